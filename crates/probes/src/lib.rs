@@ -1,0 +1,23 @@
+//! Hooks through which the simulator watches and sabotages the protocol.
+//!
+//! A [`Mark`] names a rare path, so that a sweep which never reaches it can fail. A [`Mutant`] breaks
+//! one rule, so that a test can show that the simulator would notice. Both act on the current thread,
+//! and exist only with the `enabled` feature: a release build has no switches.
+
+macro_rules! listed_enum {
+    ($(#[$doc:meta])* $name:ident { $($(#[$variant_doc:meta])* $variant:ident,)* }) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+        pub enum $name { $($(#[$variant_doc])* $variant,)* }
+
+        impl $name {
+            pub const ALL: &[$name] = &[$($name::$variant,)*];
+        }
+    };
+}
+
+mod mark;
+mod mutant;
+
+pub use mark::Mark;
+pub use mutant::Mutant;

@@ -1,0 +1,26 @@
+listed_enum! {
+    /// A rare path that the simulator must reach.
+    Mark {
+        HeadAbandoned,
+    }
+}
+
+#[cfg(feature = "enabled")]
+thread_local! {
+    static HITS: std::cell::RefCell<[u64; Mark::ALL.len()]> =
+        const { std::cell::RefCell::new([0; Mark::ALL.len()]) };
+}
+
+impl Mark {
+    #[inline]
+    pub fn hit(self) {
+        #[cfg(feature = "enabled")]
+        HITS.with_borrow_mut(|hits| hits[self as usize] += 1);
+    }
+
+    /// How often this thread has reached the mark since it last asked.
+    #[cfg(feature = "enabled")]
+    pub fn take_hits(self) -> u64 {
+        HITS.with_borrow_mut(|hits| std::mem::take(&mut hits[self as usize]))
+    }
+}

@@ -1,0 +1,88 @@
+//! What an operator's tools ask the coordinators, over the peer port.
+
+use crate::map::Member;
+use crate::{Addr, LogId, SegmentId, SlotRange};
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AdminRequest {
+    Status,
+    /// Recover this incomplete log from whatever is left of it. Saved writes may be lost.
+    AcceptLoss(LogId),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AdminReply {
+    /// This coordinator is a standby, and believes that one to be active.
+    NotActive(Option<Addr>),
+    Status(Status),
+    Done,
+    Refused(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    pub coordinator: String,
+    /// Slots whose owner, when last heard, had all their keys and a lease.
+    pub slots_served: usize,
+    pub nodes: Vec<NodeStatus>,
+    /// Dead logs that cannot be completed.
+    pub incomplete: Vec<IncompleteLog>,
+    /// The latest recoveries that this coordinator has run, oldest first.
+    pub recoveries: Vec<RecoveryReport>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub member: Member,
+    pub slots: usize,
+    /// From its last answer in this life.
+    pub health: Option<Health>,
+}
+
+/// What a node tells the coordinator with each heartbeat.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Health {
+    pub slots_served: usize,
+    pub takes_writes: bool,
+    /// Memory that live entries and the index need, and how much of that there is room for.
+    pub live_bytes: u64,
+    pub capacity_bytes: u64,
+    /// Segments of its log that lack a copy.
+    pub segments_short: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IncompleteLog {
+    pub log: LogId,
+    pub node: String,
+    pub slots: Vec<SlotRange>,
+    /// If not, the newest writes may be on backups that have not answered.
+    pub end_proven: bool,
+    pub missing_segments: Vec<SegmentId>,
+    pub missing_bytes: u64,
+    /// Backups that have not said what they hold.
+    pub silent_backups: Vec<String>,
+}
+
+/// The phases of one dead log's recovery. Each is timed from the declaration, and None until it ends.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecoveryReport {
+    pub log: LogId,
+    pub node: String,
+    /// When the death was recorded, by the coordinator's wall clock.
+    pub declared_wall_ms: u64,
+    /// The end is recorded and every segment located.
+    pub proven: Option<Duration>,
+    /// The old master's lease has run out.
+    pub fenced: Option<Duration>,
+    /// The new owners have replayed everything.
+    pub replayed: Option<Duration>,
+    /// They have three copies of it, and the log is retired.
+    pub copied: Option<Duration>,
+    pub log_bytes: u64,
+    pub segments: usize,
+    pub backups_read: usize,
+    pub recovery_masters: usize,
+}

@@ -1,0 +1,73 @@
+//! A backup's disk: one folder of files. The backup orders and paces the work; the driver only does it.
+
+use bytes::Bytes;
+use std::sync::Arc;
+
+pub type FileName = Arc<str>;
+
+/// Each lane has at most one job at a time, and lanes do not wait for each other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum DiskLane {
+    /// Writes to heads, which clients are waiting for.
+    Head,
+    Read,
+    Background,
+}
+
+/// Operations to do in order. One that fails does not stop the rest.
+#[derive(Clone, Debug)]
+pub struct DiskJob {
+    pub lane: DiskLane,
+    pub ops: Vec<DiskOp>,
+}
+
+#[derive(Clone, Debug)]
+pub enum DiskOp {
+    List,
+    /// Makes an empty file, in place of any other of that name.
+    Create(FileName),
+    /// The file must exist. A gap before `offset` reads as zeros.
+    Write {
+        file: FileName,
+        offset: u64,
+        bytes: Bytes,
+    },
+    /// Returns fewer bytes only at the end of the file.
+    Read {
+        file: FileName,
+        offset: u64,
+        length: usize,
+    },
+    /// Makes the file's contents and length survive a loss of power.
+    Sync(FileName),
+    /// Makes creations and deletions survive a loss of power.
+    SyncFolder,
+    /// Succeeds too if there is no such file.
+    Delete(FileName),
+}
+
+/// One result for each operation of the lane's job.
+#[derive(Clone, Debug)]
+pub struct DiskDone {
+    pub lane: DiskLane,
+    pub results: Vec<DiskResult>,
+}
+
+pub type DiskResult = Result<DiskValue, std::io::ErrorKind>;
+
+#[derive(Clone, Debug)]
+pub enum DiskValue {
+    Done,
+    Bytes(Bytes),
+    /// Names and lengths.
+    Files(Vec<(FileName, u64)>),
+}
+
+/// What a backup has done with a write when it says that it holds it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Durability {
+    /// Synced it.
+    Disk,
+    /// Handed it to the kernel, to be synced soon.
+    Memory,
+}

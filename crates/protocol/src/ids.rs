@@ -1,0 +1,54 @@
+//! Identifiers. None is ever used twice.
+
+use serde::{Deserialize, Serialize};
+
+macro_rules! id {
+    ($(#[$doc:meta])* $name:ident($inner:ty)) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        pub struct $name(pub $inner);
+
+        impl $name {
+            #[must_use]
+            pub fn next(self) -> Self {
+                Self(self.0 + 1)
+            }
+        }
+
+        impl std::fmt::Display for $name {
+            fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                self.0.fmt(f)
+            }
+        }
+    };
+}
+
+id! {
+    /// Drawn at random when a cluster is founded.
+    ClusterId(u64)
+}
+id! {
+    /// Belongs to a node's name, and so outlives its processes and its disk.
+    NodeId(u32)
+}
+id! {
+    /// A master's log. A node gets a new one each time it joins, so this also names one life of a node.
+    LogId(u64)
+}
+id! {
+    /// A segment within its log, counted from 1.
+    SegmentId(u64)
+}
+id! {
+    /// One assignment of slots to a log.
+    TenureId(u32)
+}
+id! {
+    /// Orders the writes to a key, counted from 1. An entry keeps its number when it is copied.
+    Seq(u64)
+}
+
+impl ClusterId {
+    /// Stands for the cluster of a process that has not joined one yet.
+    pub const UNKNOWN: Self = Self(0);
+}

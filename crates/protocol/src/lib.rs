@@ -1,0 +1,26 @@
+//! What Scatterback's parts say to each other, and to the drivers that run them.
+//!
+//! Nodes and coordinators are state machines without I/O, clocks or threads. [`machine`] is their
+//! contract with a driver; [`message`] is what they send each other; the rest is vocabulary.
+
+pub mod admin;
+pub mod checksum;
+pub mod disk;
+pub mod ids;
+pub mod machine;
+pub mod map;
+pub mod message;
+pub mod segment;
+pub mod slot;
+pub mod store;
+pub mod time;
+
+pub use ids::{ClusterId, LogId, NodeId, SegmentId, Seq, TenureId};
+pub use slot::{Slot, SlotRange};
+pub use time::{Clock, Time, Timing};
+
+/// How many backups hold each write, on as many machines.
+pub const COPIES: usize = 3;
+
+/// The address on which a node or coordinator listens for its peers.
+pub type Addr = std::net::SocketAddr;

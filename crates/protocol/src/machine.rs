@@ -1,0 +1,90 @@
+//! The contract between a state machine and its driver, real or simulated.
+
+use crate::disk::{DiskDone, DiskJob};
+use crate::message::Message;
+use crate::store::{StoreReply, StoreRequest};
+use crate::{Addr, Clock, ClusterId, Time};
+
+/// A node or a coordinator.
+///
+/// The driver works in turns: it hands over what has arrived, *then* reads the clock and calls
+/// [`poll`](Machine::poll), then carries out the [`Outbox`]. That order is what makes leases safe: a
+/// request is judged by a time that lies between its sending and its answer, however long the process
+/// was paused and wherever.
+pub trait Machine {
+    /// `now` was read after the input arrived.
+    fn handle(&mut self, now: Time, input: Input, out: &mut Outbox);
+
+    /// Does a bounded amount of work, and returns when to be polled again if nothing arrives.
+    fn poll(&mut self, clock: Clock, out: &mut Outbox) -> Time;
+
+    /// The driver sends this with each message.
+    fn cluster(&self) -> ClusterId;
+}
+
+#[derive(Clone, Debug)]
+pub enum Input {
+    Message {
+        from: Addr,
+        cluster: ClusterId,
+        message: Message,
+    },
+    /// The peer closed or reset an urgent connection, or refused a new one. A hint, never a proof.
+    /// Timeouts and connections closed for being idle are not reported.
+    Disconnected {
+        peer: Addr,
+        refused: bool,
+    },
+    Disk(DiskDone),
+    Store(StoreReply),
+    /// The operator wants the process to end. The machine sets [`Outbox::exit`] when it is ready.
+    Stop,
+}
+
+#[derive(Debug, Default)]
+pub struct Outbox {
+    /// Any of these may be lost, and a machine may write to itself. Those for one peer and
+    /// [lane](Message::lane) should stay in order; only speed depends on it.
+    pub messages: Vec<(Addr, Message)>,
+    /// Each is answered by one [`Input::Disk`].
+    pub disk: Vec<DiskJob>,
+    /// Each is answered by one [`Input::Store`], and no second is made before that.
+    pub store: Vec<StoreRequest>,
+    /// End the process: cleanly, or with this line for the operator.
+    pub exit: Option<Result<(), String>>,
+}
+
+impl Outbox {
+    pub fn send(&mut self, to: Addr, message: impl Into<Message>) {
+        self.messages.push((to, message.into()));
+    }
+}
+
+/// A client's connection. The driver picks small numbers, and may reuse one after closing it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ClientId(pub usize);
+
+/// A node's client port, as streams of bytes. Commands run when the node is polled.
+pub trait ClientPort {
+    fn open(&mut self, client: ClientId);
+
+    fn receive(&mut self, client: ClientId, bytes: &[u8]);
+
+    /// Forgets the connection, and its commands that have not run.
+    fn close(&mut self, client: ClientId);
+
+    /// While this is false, the driver leaves the client's bytes in the socket.
+    fn wants_input(&self, client: ClientId) -> bool;
+
+    /// A client that has new output, wants input again, or is finished.
+    fn next_ready(&mut self) -> Option<ClientId>;
+
+    fn output(&self, client: ClientId) -> &[u8];
+
+    /// Drops the first `sent` bytes of the output. The node must be polled again if it was waiting
+    /// for room, which the result says.
+    fn advance(&mut self, client: ClientId, sent: usize) -> bool;
+
+    /// The driver is to send what output it can, and close the connection.
+    fn is_finished(&self, client: ClientId) -> bool;
+}

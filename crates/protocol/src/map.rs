@@ -1,0 +1,150 @@
+//! The cluster map: who is a member, and who owns which slots. Every node has a recent copy.
+
+use crate::{Addr, LogId, NodeId, Slot, SlotRange, TenureId};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ClusterMap {
+    /// The store's counter when the map last changed.
+    pub version: u64,
+    pub coordinator: Option<Leader>,
+    pub members: BTreeMap<NodeId, Member>,
+    /// By first slot. Empty until the cluster has formed; from then on every slot is in exactly one.
+    tenures: BTreeMap<Slot, Tenure>,
+}
+
+/// The active coordinator.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Leader {
+    pub name: String,
+    pub addr: Addr,
+}
+
+/// What a node says about itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Profile {
+    pub name: String,
+    /// Nodes that name the same machine are expected to fail together.
+    pub machine: String,
+    pub peer_addr: Addr,
+    pub client_addr: Addr,
+    pub memory_bytes: u64,
+    /// It gets no slots when the cluster forms.
+    pub starts_empty: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub id: NodeId,
+    pub profile: Profile,
+    /// From its request to join, by which the node knows that this entry is about its present life.
+    pub nonce: u64,
+    pub log: LogId,
+    /// Once false, `log` is dead for good.
+    pub up: bool,
+}
+
+/// One assignment of slots to a log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tenure {
+    pub id: TenureId,
+    pub slots: SlotRange,
+    pub node: NodeId,
+    pub log: LogId,
+    /// Where the slots' older entries are, until `log` has its own copies of them.
+    pub sources: Vec<Source>,
+}
+
+/// The entries that a log holds for an earlier tenure.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Source {
+    pub log: LogId,
+    pub tenure: TenureId,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MapChange {
+    Coordinator(Leader),
+    Member(Member),
+    /// Takes its slots from whichever tenures had them.
+    Tenure(Tenure),
+}
+
+impl ClusterMap {
+    pub fn is_formed(&self) -> bool {
+        !self.tenures.is_empty()
+    }
+
+    /// In the order of their slots.
+    pub fn tenures(&self) -> impl Iterator<Item = &Tenure> {
+        self.tenures.values()
+    }
+
+    pub fn tenure_of(&self, slot: Slot) -> Option<&Tenure> {
+        let (_, tenure) = self.tenures.range(..=slot).next_back()?;
+        tenure.slots.contains(slot).then_some(tenure)
+    }
+
+    /// None from a master's death until its slots are given to others.
+    pub fn owner(&self, tenure: &Tenure) -> Option<&Member> {
+        self.alive(tenure.node, tenure.log)
+    }
+
+    /// The node, if it is still in the life in which it has this log.
+    pub fn alive(&self, node: NodeId, log: LogId) -> Option<&Member> {
+        self.members.get(&node).filter(|member| member.up && member.log == log)
+    }
+
+    pub fn up(&self) -> impl Iterator<Item = &Member> {
+        self.members.values().filter(|member| member.up)
+    }
+
+    pub fn apply(&mut self, change: MapChange) {
+        match change {
+            MapChange::Coordinator(leader) => self.coordinator = Some(leader),
+            MapChange::Member(member) => drop(self.members.insert(member.id, member)),
+            MapChange::Tenure(tenure) => self.assign(tenure),
+        }
+    }
+
+    /// The changes that turn an empty map into this one.
+    pub fn to_changes(&self) -> Vec<MapChange> {
+        let coordinator = self.coordinator.iter().cloned().map(MapChange::Coordinator);
+        let members = self.members.values().cloned().map(MapChange::Member);
+        coordinator.chain(members).chain(self.tenures().cloned().map(MapChange::Tenure)).collect()
+    }
+
+    fn assign(&mut self, tenure: Tenure) {
+        let SlotRange { first, last } = tenure.slots;
+        if first > last {
+            return;
+        }
+        if let Some(mut rest) = self.tenure_of(last).filter(|old| old.slots.last > last).cloned() {
+            rest.slots.first = Slot::at(last.index() + 1);
+            self.tenures.insert(rest.slots.first, rest);
+        }
+        if let Some((_, before)) = self.tenures.range_mut(..first).next_back() {
+            before.slots.last = before.slots.last.min(Slot::at(first.index() - 1));
+        }
+        self.tenures.extract_if(first..=last, |_, _| true).for_each(drop);
+        self.tenures.insert(first, tenure);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_new_tenure_cuts_its_slots_out_of_older_ones() {
+        let mut map = ClusterMap::default();
+        for (id, first, last) in [(1, 0, 16_383), (2, 100, 199), (3, 150, 300), (4, 0, 149)] {
+            let slots = SlotRange { first: Slot::at(first), last: Slot::at(last) };
+            let tenure = Tenure { id: TenureId(id), slots, node: NodeId(1), log: LogId(1), sources: vec![] };
+            map.apply(MapChange::Tenure(tenure));
+        }
+        let found: Vec<_> = map.tenures().map(|tenure| format!("{}:{}", tenure.id, tenure.slots)).collect();
+        assert_eq!(found, ["4:0-149", "3:150-300", "1:301-16383"]);
+    }
+}

@@ -1,0 +1,352 @@
+//! Messages between nodes and coordinators, grouped by who handles them.
+//!
+//! Any message may be lost, late or repeated. Whoever needs an answer asks again.
+
+use crate::admin::{AdminReply, AdminRequest, Health};
+use crate::map::{MapChange, Profile, Source};
+use crate::segment::{Inventory, SEGMENT_BYTES_MAX, SegmentInfo};
+use crate::{Addr, LogId, NodeId, SegmentId, Seq, SlotRange, TenureId};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// Peers exchange this when they connect. It changes whenever an existing message does.
+pub const WIRE_VERSION: u16 = 1;
+
+/// The largest message is a whole segment.
+pub const MESSAGE_BYTES_MAX: usize = SEGMENT_BYTES_MAX + (1 << 20);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Message {
+    Node(ToNode),
+    Master(ToMaster),
+    Backup(ToBackup),
+    Coordinator(ToCoordinator),
+    Operator(AdminReply),
+}
+
+/// Each lane is a connection of its own, so that bulk transfers never delay an append or a renewal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Lane {
+    Urgent,
+    Bulk,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToNode {
+    /// The changes since the map of version `since`. Since 0, they are the whole map.
+    Map {
+        since: u64,
+        version: u64,
+        changes: Vec<MapChange>,
+    },
+    /// From a coordinator. `counter` is the store's.
+    Ping {
+        id: u64,
+        counter: u64,
+        map_version: u64,
+        growth_limit: Option<u64>,
+    },
+    /// The coordinator cannot reach this peer, and wants a second opinion.
+    Check {
+        log: LogId,
+        addr: Addr,
+    },
+    Knock,
+    KnockAnswered {
+        log: LogId,
+    },
+    JoinRefused(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToMaster {
+    /// A head backup has seen request `ticket`, which renews the lease, and holds `held` bytes.
+    /// `held` is None until it holds the digest.
+    Ack {
+        log: LogId,
+        segment: SegmentId,
+        ticket: u64,
+        held: Option<u32>,
+    },
+    Closed {
+        log: LogId,
+        segment: SegmentId,
+    },
+    /// The backup will do nothing more for this head.
+    Refused {
+        log: LogId,
+        segment: SegmentId,
+    },
+    /// The log has been declared dead.
+    Sealed {
+        log: LogId,
+    },
+    FloorRaised {
+        log: LogId,
+        floor: SegmentId,
+        counter: u64,
+    },
+    Inventory(Inventory),
+    Copy(CopyReport),
+    /// A backup wants part of a segment, out of the master's memory.
+    Fetch(Fetch),
+    /// A dead log is complete, and consists of these. Its master may answer for `fence` longer.
+    Manifest {
+        source: LogId,
+        segments: Vec<(SegmentId, Seq)>,
+        fence: Duration,
+        blocked: Option<String>,
+    },
+    /// A dead log cannot be completed yet, for this reason.
+    Incomplete {
+        source: LogId,
+        why: String,
+    },
+    /// All the entries that one segment of a source has for a tenure.
+    Piece {
+        source: LogId,
+        segment: SegmentId,
+        tenure: TenureId,
+        entries: Bytes,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToBackup {
+    Open(Open),
+    Append(Append),
+    /// The head ends with this part of it.
+    Close {
+        log: LogId,
+        segment: SegmentInfo,
+    },
+    /// With a `stamp`, this spares whatever was asked for since the inventory that had it.
+    Free {
+        log: LogId,
+        segments: Vec<SegmentId>,
+        stamp: Option<(LogId, u64)>,
+    },
+    Copy(CopyOrder),
+    /// Another backup wants part of a replica.
+    Fetch(Fetch),
+    /// None if the bytes cannot be had there.
+    Fetched {
+        fetch: Fetch,
+        bytes: Option<Bytes>,
+    },
+    /// The log is dead: refuse its master from now on, and send an inventory.
+    Seal {
+        log: LogId,
+    },
+    ReadDigest {
+        log: LogId,
+        segment: SegmentId,
+    },
+    /// Read a segment of a dead log, and send each partition its piece.
+    Split {
+        log: LogId,
+        segment: SegmentInfo,
+        partitions: Vec<Partition>,
+    },
+    /// Another backup has done this split already.
+    CancelSplit {
+        log: LogId,
+        segment: SegmentId,
+    },
+    /// The store records that nothing needs this log any more.
+    Retired {
+        log: LogId,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToCoordinator {
+    /// `counter` is the highest value of the store's that the node has seen.
+    Join {
+        profile: Profile,
+        nonce: u64,
+        counter: u64,
+    },
+    WantMap {
+        have: u64,
+    },
+    Pong {
+        id: u64,
+        node: NodeId,
+        log: LogId,
+        counter: u64,
+        health: Health,
+    },
+    /// A node has lost touch with the master of this log.
+    Suspect {
+        log: LogId,
+    },
+    RaiseFloor {
+        log: LogId,
+        floor: SegmentId,
+    },
+    Inventory(Inventory),
+    /// None if it could not be read.
+    Digest {
+        log: LogId,
+        segment: SegmentId,
+        digest: Option<Bytes>,
+    },
+    Copy(CopyReport),
+    SplitDone {
+        log: LogId,
+        segment: SegmentId,
+        sent: bool,
+    },
+    /// The segments of a source that a tenure's owner has not received. None if it lacks the manifest.
+    Lacking {
+        source: LogId,
+        tenure: TenureId,
+        segments: Option<Vec<SegmentId>>,
+        replayed: bool,
+    },
+    /// The tenure's log has its own copies of everything in its sources.
+    DropSources {
+        log: LogId,
+        tenure: TenureId,
+    },
+    /// From a standby to the active coordinator, which answers [`ToCoordinator::Leading`].
+    Watching,
+    Leading {
+        counter: u64,
+    },
+    Admin(AdminRequest),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Open {
+    pub log: LogId,
+    pub segment: SegmentId,
+    /// The life of the backup that this is meant for.
+    pub life: LogId,
+    pub backups: Vec<NodeId>,
+    pub primary: bool,
+    pub lease: Duration,
+    pub ticket: u64,
+    /// An encoded [`Digest`](crate::segment::Digest).
+    pub digest: Bytes,
+}
+
+/// Whole records for a head. Without any, it only renews the lease.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Append {
+    pub log: LogId,
+    /// The head as it is with these records.
+    pub segment: SegmentInfo,
+    pub ticket: u64,
+    pub records: Bytes,
+}
+
+/// Tells a backup to hold a segment, and where to fetch it unless it has it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyOrder {
+    pub log: LogId,
+    pub segment: SegmentInfo,
+    pub from: Origin,
+    pub purpose: Purpose,
+    pub primary: bool,
+    /// To be stored with it, if it is the end of a dead log.
+    pub digest: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Origin {
+    Master(Addr),
+    Backup(Addr),
+}
+
+/// Why a segment is copied, most urgent first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Purpose {
+    /// A recovery waits for it.
+    End,
+    /// It has lost a replica.
+    Repair,
+    /// It is about to join its log.
+    New,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyReport {
+    pub log: LogId,
+    pub segment: SegmentInfo,
+    pub backup: NodeId,
+    pub life: LogId,
+    /// That of the backup's last inventory. Only later ones know of this copy.
+    pub stamp: u64,
+    pub outcome: CopyOutcome,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CopyOutcome {
+    Working,
+    Held,
+    /// The backup's own disk failed.
+    CannotStore,
+    /// The origin did not deliver the right bytes.
+    CannotFetch,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fetch {
+    pub log: LogId,
+    pub segment: SegmentInfo,
+    pub offset: u32,
+    pub length: u32,
+    pub purpose: Purpose,
+}
+
+/// The part of a source that one recovery master wants.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Partition {
+    pub master: Addr,
+    pub tenure: TenureId,
+    pub slots: SlotRange,
+    pub source: Source,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("malformed bytes: {0}")]
+pub struct Malformed(#[from] postcard::Error);
+
+/// The encoding of messages, digests, the store's records and the headers of files.
+pub fn encode(value: &impl Serialize) -> Bytes {
+    let mut bytes = Vec::new();
+    encode_into(value, &mut bytes);
+    bytes.into()
+}
+
+pub fn encode_into(value: &impl Serialize, bytes: &mut Vec<u8>) {
+    postcard::to_io(value, bytes).expect("our types can be encoded, and a Vec takes any amount");
+}
+
+pub fn decode<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
+    Ok(postcard::from_bytes(bytes)?)
+}
+
+impl Message {
+    pub fn lane(&self) -> Lane {
+        match self {
+            Message::Master(ToMaster::Piece { .. }) | Message::Backup(ToBackup::Fetched { .. }) => Lane::Bulk,
+            _ => Lane::Urgent,
+        }
+    }
+}
+
+macro_rules! wrap {
+    ($($inner:ty => $variant:ident),*) => {$(
+        impl From<$inner> for Message {
+            fn from(inner: $inner) -> Message {
+                Message::$variant(inner)
+            }
+        }
+    )*};
+}
+
+wrap!(ToNode => Node, ToMaster => Master, ToBackup => Backup, ToCoordinator => Coordinator, AdminReply => Operator);

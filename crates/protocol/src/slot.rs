@@ -1,0 +1,116 @@
+//! Redis Cluster's hash slots: the unit that is owned, partitioned and recovered.
+
+use serde::{Deserialize, Serialize};
+
+pub const SLOT_COUNT: usize = 16_384;
+
+/// Always below [`SLOT_COUNT`], even when it came off the wire.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "u16", into = "u16")]
+pub struct Slot(u16);
+
+#[derive(Debug, thiserror::Error)]
+#[error("there is no slot {0}")]
+pub struct NoSuchSlot(u16);
+
+/// Neighbouring slots, both ends included.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SlotRange {
+    pub first: Slot,
+    pub last: Slot,
+}
+
+impl Slot {
+    pub fn of(key: &[u8]) -> Slot {
+        let step = |crc: u16, byte: &u8| crc << 8 ^ CRC16[usize::from((crc >> 8) as u8 ^ byte)];
+        Slot(hash_tag(key).unwrap_or(key).iter().fold(0, step) % SLOT_COUNT as u16)
+    }
+
+    /// Panics unless `index` is below [`SLOT_COUNT`].
+    pub const fn at(index: usize) -> Slot {
+        assert!(index < SLOT_COUNT);
+        Slot(index as u16)
+    }
+
+    pub const fn index(self) -> usize {
+        self.0 as usize
+    }
+}
+
+impl SlotRange {
+    pub const ALL: SlotRange = SlotRange { first: Slot::at(0), last: Slot::at(SLOT_COUNT - 1) };
+
+    pub fn contains(self, slot: Slot) -> bool {
+        self.first <= slot && slot <= self.last
+    }
+
+    pub fn iter(self) -> impl DoubleEndedIterator<Item = Slot> + ExactSizeIterator + Clone {
+        (self.first.0..=self.last.0).map(Slot)
+    }
+
+    pub fn count(self) -> usize {
+        self.iter().len()
+    }
+}
+
+impl TryFrom<u16> for Slot {
+    type Error = NoSuchSlot;
+
+    fn try_from(number: u16) -> Result<Slot, NoSuchSlot> {
+        if usize::from(number) < SLOT_COUNT { Ok(Slot(number)) } else { Err(NoSuchSlot(number)) }
+    }
+}
+
+impl From<Slot> for u16 {
+    fn from(slot: Slot) -> u16 {
+        slot.0
+    }
+}
+
+impl std::fmt::Display for Slot {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+impl std::fmt::Display for SlotRange {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{}-{}", self.first, self.last)
+    }
+}
+
+/// The part between the first `{` and the next `}`, unless that is empty.
+fn hash_tag(key: &[u8]) -> Option<&[u8]> {
+    let rest = &key[key.iter().position(|&byte| byte == b'{')? + 1..];
+    let tag = &rest[..rest.iter().position(|&byte| byte == b'}')?];
+    (!tag.is_empty()).then_some(tag)
+}
+
+/// CRC-16/XMODEM, a byte at a time.
+const CRC16: [u16; 256] = {
+    let mut table = [0; 256];
+    let mut byte = 0;
+    while byte < 256 {
+        let (mut crc, mut bit) = ((byte as u16) << 8, 0);
+        while bit < 8 {
+            crc = if crc & 0x8000 == 0 { crc << 1 } else { crc << 1 ^ 0x1021 };
+            bit += 1;
+        }
+        table[byte] = crc;
+        byte += 1;
+    }
+    table
+};
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keys_hash_as_the_cluster_specification_says() {
+        assert_eq!(Slot::of(b"123456789").index(), 0x31c3);
+        assert_eq!(Slot::of(b"{user}.coins"), Slot::of(b"user"));
+        assert_eq!(Slot::of(b"a{{b}}c"), Slot::of(b"{b"));
+        assert_ne!(Slot::of(b"a{}{b}"), Slot::of(b"b"));
+    }
+}
