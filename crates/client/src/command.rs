@@ -1,0 +1,74 @@
+//! A command, and its form on the wire.
+
+use crate::Slot;
+
+/// A command with its arguments. Its constructor says where it goes, and whether it may be repeated freely.
+#[derive(Clone, Debug)]
+pub struct Command {
+    pub(crate) slot: Slot,
+    pub(crate) writes: bool,
+    word_count: usize,
+    /// Each already a RESP bulk string.
+    words: Vec<u8>,
+}
+
+impl Command {
+    /// A command that changes nothing, and whose first argument is `key`.
+    pub fn read(name: &str, key: impl AsRef<[u8]>) -> Command {
+        Command { slot: Slot::of(key.as_ref()), ..Command::keyless(name).arg(key) }
+    }
+
+    /// A command that may change something, and whose first argument is `key`.
+    pub fn write(name: &str, key: impl AsRef<[u8]>) -> Command {
+        Command { writes: true, ..Command::read(name, key) }
+    }
+
+    /// A command about a node and not a key, for [`Client::call_node`](crate::Client::call_node).
+    pub fn keyless(name: &str) -> Command {
+        Command { slot: Slot::default(), writes: false, word_count: 0, words: Vec::with_capacity(64) }
+            .arg(name)
+    }
+
+    /// Adds an argument. Any further key must be in the same slot as the first.
+    #[must_use]
+    pub fn arg(mut self, word: impl AsRef<[u8]>) -> Command {
+        put_word(&mut self.words, word.as_ref());
+        self.word_count += 1;
+        self
+    }
+
+    /// Adds a number as an argument.
+    #[must_use]
+    pub fn number(self, number: i64) -> Command {
+        self.arg(itoa::Buffer::new().format(number))
+    }
+
+    /// Adds all the words of another command.
+    pub(crate) fn then(mut self, inner: &Command) -> Command {
+        self.words.extend_from_slice(&inner.words);
+        self.word_count += inner.word_count;
+        self
+    }
+
+    /// Appends the command as it is sent.
+    pub(crate) fn encode(&self, wire: &mut Vec<u8>) {
+        wire.reserve(self.words.len() + HEADER_BYTES_MAX);
+        put_header(wire, b'*', self.word_count);
+        wire.extend_from_slice(&self.words);
+    }
+}
+
+const HEADER_BYTES_MAX: usize = 24;
+
+fn put_word(wire: &mut Vec<u8>, word: &[u8]) {
+    wire.reserve(word.len() + HEADER_BYTES_MAX);
+    put_header(wire, b'$', word.len());
+    wire.extend_from_slice(word);
+    wire.extend_from_slice(b"\r\n");
+}
+
+fn put_header(wire: &mut Vec<u8>, kind: u8, count: usize) {
+    wire.push(kind);
+    wire.extend_from_slice(itoa::Buffer::new().format(count).as_bytes());
+    wire.extend_from_slice(b"\r\n");
+}

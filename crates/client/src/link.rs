@@ -1,0 +1,184 @@
+//! One pipelined connection, and the task that runs it.
+
+use crate::{Command, Reply};
+use bytes::{Buf, Bytes, BytesMut};
+use std::collections::VecDeque;
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{MissedTickBehavior, interval, timeout};
+
+const CONNECT_PATIENCE: Duration = Duration::from_secs(1);
+
+/// A connection that owes answers and says nothing for this long is closed: its machine may have rebooted.
+/// Failover does not wait for this.
+const SILENT_SECONDS_MAX: u32 = 3;
+
+/// Further requests stay in the queue while this much is unsent. There they can still be given up.
+const UNSENT_BYTES_MAX: usize = 256 << 10;
+
+const READ_BYTES: usize = 16 << 10;
+
+/// The connection closes when this is dropped. It is never opened again.
+#[derive(Debug)]
+pub struct Link {
+    /// Bounded by the callers: each waits for its request, and the requests of those who left are skipped.
+    queue: mpsc::UnboundedSender<Job>,
+}
+
+/// Commands that are sent back to back.
+#[derive(Clone, Debug)]
+pub struct Frames {
+    wire: Bytes,
+    count: usize,
+}
+
+#[derive(Debug)]
+pub enum Outcome {
+    /// The last command's reply, or the first error if that reply is an error too.
+    Answered(Reply),
+    NotSent(String),
+    Lost(String),
+}
+
+struct Job {
+    frames: Frames,
+    answer: oneshot::Sender<Outcome>,
+}
+
+/// A job that has been sent.
+struct Owed {
+    replies: usize,
+    first_error: Option<Reply>,
+    answer: oneshot::Sender<Outcome>,
+}
+
+#[derive(Default)]
+struct Pipeline {
+    unsent: BytesMut,
+    unparsed: BytesMut,
+    owed: VecDeque<Owed>,
+}
+
+impl Frames {
+    pub fn new<'a>(commands: impl IntoIterator<Item = &'a Command>) -> Frames {
+        let mut wire = Vec::new();
+        let count = commands.into_iter().map(|command| command.encode(&mut wire)).count();
+        Frames { wire: wire.into(), count }
+    }
+
+    pub fn after(&self, first: &Command) -> Frames {
+        Frames { wire: [&Frames::new([first]).wire[..], &self.wire].concat().into(), count: self.count + 1 }
+    }
+}
+
+impl Link {
+    pub fn open(addr: SocketAddr) -> Link {
+        let (queue, jobs) = mpsc::unbounded_channel();
+        tokio::spawn(run(addr, jobs));
+        Link { queue }
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.queue.is_closed()
+    }
+
+    pub fn send(&self, frames: Frames) -> impl Future<Output = Outcome> + use<> {
+        let (answer, outcome) = oneshot::channel();
+        let queued = self.queue.send(Job { frames, answer }).is_ok();
+        async move {
+            match outcome.await {
+                Ok(outcome) => outcome,
+                Err(_) if queued => Outcome::Lost("the client is shutting down".into()),
+                Err(_) => Outcome::NotSent("the connection has closed".into()),
+            }
+        }
+    }
+}
+
+async fn run(addr: SocketAddr, mut jobs: mpsc::UnboundedReceiver<Job>) {
+    let mut pipeline = Pipeline::default();
+    let Err(error) = pipeline.serve(addr, &mut jobs).await else { return };
+    let why = format!("{addr}: {error}");
+    jobs.close();
+    for owed in pipeline.owed {
+        let _ = owed.answer.send(Outcome::Lost(why.clone()));
+    }
+    while let Some(job) = jobs.recv().await {
+        let _ = job.answer.send(Outcome::NotSent(why.clone()));
+    }
+}
+
+impl Pipeline {
+    async fn serve(&mut self, addr: SocketAddr, jobs: &mut mpsc::UnboundedReceiver<Job>) -> io::Result<()> {
+        let mut stream = timeout(CONNECT_PATIENCE, TcpStream::connect(addr)).await??;
+        stream.set_nodelay(true)?;
+        let (mut reader, mut writer) = stream.split();
+        // Nobody waits for this reply: Redis and Valkey refuse the command, and hold nothing anyway.
+        self.push(Frames::new([&Command::keyless("CLIENT").arg("NO-HOLD").arg("ON")]), oneshot::channel().0);
+        let mut seconds = interval(Duration::from_secs(1));
+        seconds.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut silent_seconds = 0;
+        loop {
+            self.unparsed.reserve(READ_BYTES);
+            tokio::select! {
+                biased;
+                written = writer.write_buf(&mut self.unsent), if !self.unsent.is_empty() => drop(written?),
+                read = reader.read_buf(&mut self.unparsed) => {
+                    if read? == 0 {
+                        return Err(io::Error::other("it closed the connection"));
+                    }
+                    silent_seconds = 0;
+                    self.hand_out_replies()?;
+                }
+                job = jobs.recv(), if self.unsent.len() < UNSENT_BYTES_MAX => match job {
+                    Some(job) => self.take_jobs(job, jobs),
+                    None => return Ok(()),
+                },
+                _ = seconds.tick(), if !self.owed.is_empty() => {
+                    silent_seconds += 1;
+                    if silent_seconds > SILENT_SECONDS_MAX {
+                        return Err(io::Error::other("it is silent"));
+                    }
+                }
+            }
+        }
+    }
+
+    /// Takes all that are waiting, so that they share one system call.
+    fn take_jobs(&mut self, first: Job, jobs: &mut mpsc::UnboundedReceiver<Job>) {
+        let waiting = std::iter::once(first).chain(std::iter::from_fn(|| jobs.try_recv().ok()));
+        for job in waiting.filter(|job| !job.answer.is_closed()) {
+            self.push(job.frames, job.answer);
+            if self.unsent.len() >= UNSENT_BYTES_MAX {
+                break;
+            }
+        }
+    }
+
+    fn push(&mut self, frames: Frames, answer: oneshot::Sender<Outcome>) {
+        self.unsent.extend_from_slice(&frames.wire);
+        self.owed.push_back(Owed { replies: frames.count, first_error: None, answer });
+    }
+
+    fn hand_out_replies(&mut self) -> io::Result<()> {
+        while let Some((reply, length)) = Reply::parse(&self.unparsed)? {
+            self.unparsed.advance(length);
+            let mut owed = self.owed.pop_front().ok_or_else(|| io::Error::other("it spoke unasked"))?;
+            owed.replies -= 1;
+            let reply = match reply {
+                Reply::Error(_) => owed.first_error.get_or_insert(reply).clone(),
+                _ => reply,
+            };
+            if owed.replies == 0 {
+                let _ = owed.answer.send(Outcome::Answered(reply));
+            } else {
+                self.owed.push_front(owed);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,190 @@
+//! Who owns each slot, as far as this client knows, and the task that keeps that fresh.
+
+use crate::link::{Frames, Link, Outcome};
+use crate::{Command, Reply, Slot};
+use scatterback_protocol::slot::SLOT_COUNT;
+use std::collections::{BTreeSet, HashMap};
+use std::net::SocketAddr;
+use std::ops::RangeInclusive;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until};
+
+/// Between two readings of the map, while any request is in trouble.
+const POLL_PAUSE: Duration = Duration::from_millis(10);
+
+/// How long one node has to show its map before the next is asked as well.
+const POLL_PATIENCE: Duration = Duration::from_millis(20);
+
+/// Maps have no version, so staying with one node keeps them in order. Moving on escapes a stale node.
+const POLLS_PER_NODE: usize = 16;
+
+#[derive(Debug)]
+pub struct Map {
+    owners: watch::Sender<Owners>,
+    /// How many requests are in trouble.
+    worries: watch::Sender<usize>,
+    links: Mutex<HashMap<(SocketAddr, Lane), Link>>,
+    seeds: Vec<SocketAddr>,
+}
+
+/// Each node gets one connection for each of these, when first needed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Lane {
+    Reads,
+    Writes,
+}
+
+/// The map is read again and again while one of these exists.
+pub struct Worry<'a>(&'a Map);
+
+#[derive(Debug, PartialEq)]
+struct Owners {
+    by_slot: Vec<SocketAddr>,
+    nodes: Vec<SocketAddr>,
+}
+
+impl Lane {
+    pub fn of(writes: bool) -> Lane {
+        if writes { Lane::Writes } else { Lane::Reads }
+    }
+}
+
+impl Map {
+    /// `seeds` must not be empty. Until a map has been read, the first stands for the owner of every slot.
+    pub fn new(seeds: &[SocketAddr]) -> Map {
+        Map {
+            owners: watch::Sender::new(Owners { by_slot: vec![seeds[0]; SLOT_COUNT], nodes: Vec::new() }),
+            worries: watch::Sender::new(0),
+            links: Mutex::default(),
+            seeds: seeds.to_vec(),
+        }
+    }
+
+    pub fn owner(&self, slot: Slot) -> SocketAddr {
+        self.owners.borrow().by_slot[slot.index()]
+    }
+
+    /// Empty until a map has been read.
+    pub fn nodes(&self) -> Vec<SocketAddr> {
+        self.owners.borrow().nodes.clone()
+    }
+
+    pub fn redirect(&self, slot: Slot, to: SocketAddr) {
+        self.owners.send_if_modified(|owners| std::mem::replace(&mut owners.by_slot[slot.index()], to) != to);
+    }
+
+    pub async fn first_read(&self) {
+        let _worry = self.worry();
+        let _ = self.owners.subscribe().wait_for(|owners| !owners.nodes.is_empty()).await;
+    }
+
+    /// Returns when the slot belongs to another node.
+    pub async fn moved_from(&self, slot: Slot, node: SocketAddr) {
+        let _ = self.owners.subscribe().wait_for(|owners| owners.by_slot[slot.index()] != node).await;
+    }
+
+    pub fn worry(&self) -> Worry<'_> {
+        self.worries.send_modify(|count| *count += 1);
+        Worry(self)
+    }
+
+    pub fn send(
+        &self,
+        node: SocketAddr,
+        lane: Lane,
+        frames: Frames,
+    ) -> impl Future<Output = Outcome> + use<> {
+        let mut links = self.links.lock().expect("nothing panics under this lock");
+        let link = links.entry((node, lane)).or_insert_with(|| Link::open(node));
+        if link.is_closed() {
+            *link = Link::open(node);
+        }
+        link.send(frames)
+    }
+
+    /// Reads the map whenever a request is in trouble, for ever.
+    pub async fn keep_fresh(self: Arc<Map>) {
+        let mut worries = self.worries.subscribe();
+        let mut turn = fastrand::usize(..1 << 20);
+        // Overdue polls go on, or a cluster whose nodes are all slow would never show its map.
+        let mut polls = JoinSet::new();
+        let mut newest_used = Instant::now();
+        loop {
+            // Even a worry that is over counts: one redirection means that other slots have moved too.
+            if *worries.borrow() == 0 {
+                let _ = worries.changed().await;
+            }
+            worries.mark_unchanged();
+            let (node, asked) = (self.informant(turn / POLLS_PER_NODE), Instant::now());
+            let answer =
+                self.send(node, Lane::Reads, Frames::new([&Command::keyless("CLUSTER").arg("SLOTS")]));
+            polls.spawn(async move { (asked, Owners::parse(answer.await, node)) });
+            let answered = loop {
+                let (started, owners) = tokio::select! {
+                    Some(Ok(poll)) = polls.join_next() => poll,
+                    () = sleep_until(asked + POLL_PATIENCE) => break false,
+                };
+                let usable = owners.is_some();
+                if let Some(owners) = owners.filter(|_| started >= newest_used) {
+                    newest_used = started;
+                    self.owners
+                        .send_if_modified(|old| *old != owners && std::mem::replace(old, owners) != *old);
+                }
+                if started == asked {
+                    break usable;
+                }
+            };
+            turn += if answered { 1 } else { POLLS_PER_NODE };
+            sleep((asked + POLL_PAUSE).saturating_duration_since(Instant::now())).await;
+        }
+    }
+
+    /// The seeds stay candidates, in case every node that is known has gone.
+    fn informant(&self, number: usize) -> SocketAddr {
+        let nodes = &self.owners.borrow().nodes;
+        let number = number % (nodes.len() + self.seeds.len());
+        nodes.get(number).copied().unwrap_or_else(|| self.seeds[number - nodes.len()])
+    }
+}
+
+impl Drop for Worry<'_> {
+    fn drop(&mut self) {
+        self.0.worries.send_if_modified(|count| {
+            *count -= 1;
+            false
+        });
+    }
+}
+
+impl Owners {
+    /// A slot that the reply leaves out goes to its author, who will say what is wrong with it.
+    fn parse(outcome: Outcome, author: SocketAddr) -> Option<Owners> {
+        let Outcome::Answered(Reply::Array(ranges)) = outcome else { return None };
+        let (mut by_slot, mut nodes) = (vec![author; SLOT_COUNT], BTreeSet::new());
+        for range in &ranges {
+            let (slots, owner) = parse_range(range, author)?;
+            by_slot.get_mut(slots)?.fill(owner);
+            nodes.insert(owner);
+        }
+        (!nodes.is_empty()).then(|| Owners { by_slot, nodes: nodes.into_iter().collect() })
+    }
+}
+
+fn parse_range(range: &Reply, author: SocketAddr) -> Option<(RangeInclusive<usize>, SocketAddr)> {
+    let Reply::Array(range) = range else { return None };
+    let [Reply::Integer(first), Reply::Integer(last), Reply::Array(owner), ..] = &range[..] else {
+        return None;
+    };
+    let [Reply::Bytes(host), Reply::Integer(port), ..] = &owner[..] else { return None };
+    let owner = address(str::from_utf8(host).ok()?, (*port).try_into().ok()?, author)?;
+    Some(((*first).try_into().ok()?..=(*last).try_into().ok()?, owner))
+}
+
+/// An empty host stands for that of the node which named it.
+pub fn address(host: &str, port: u16, author: SocketAddr) -> Option<SocketAddr> {
+    let ip = if host.is_empty() { author.ip() } else { host.trim_matches(['[', ']']).parse().ok()? };
+    Some(SocketAddr::new(ip, port))
+}

@@ -1,0 +1,71 @@
+//! The names under which writes are sent, so that a server can tell a repeat from a new write.
+//!
+//! A server keeps a receipt for each slot and sender, with the replies that the sender may still ask for.
+//! Here each sender has one write under way at most, and a client has as many senders on a slot as it needs.
+//! So a receipt holds one reply, and no write ever waits for a stuck one to leave a window.
+
+use crate::{Command, Slot};
+use std::collections::HashMap;
+use std::sync::{Mutex, MutexGuard};
+use std::time::{SystemTime, UNIX_EPOCH};
+
+#[derive(Debug)]
+pub struct Senders {
+    /// Sets this client's senders apart from all others, past and present.
+    identity: [u8; 12],
+    slots: Mutex<HashMap<Slot, SlotSenders>>,
+}
+
+/// One sender, kept for one write until this is dropped.
+pub struct Ticket<'a> {
+    senders: &'a Senders,
+    slot: Slot,
+    sender: u32,
+    seq: i64,
+}
+
+#[derive(Debug, Default)]
+struct SlotSenders {
+    count: u32,
+    idle: Vec<u32>,
+    last_seq: i64,
+}
+
+impl Senders {
+    pub fn new() -> std::io::Result<Senders> {
+        let mut identity = [0; 12];
+        getrandom::fill(&mut identity)?;
+        Ok(Senders { identity, slots: Mutex::default() })
+    }
+
+    pub fn ticket(&self, slot: Slot) -> Ticket<'_> {
+        let mut slots = self.lock();
+        let senders = slots.entry(slot).or_default();
+        let sender = senders.idle.pop().unwrap_or(senders.count);
+        senders.count = senders.count.max(sender + 1);
+        senders.last_seq += 1;
+        Ticket { senders: self, slot, sender, seq: senders.last_seq }
+    }
+
+    fn lock(&self) -> MutexGuard<'_, HashMap<Slot, SlotSenders>> {
+        self.slots.lock().expect("nothing panics under this lock")
+    }
+}
+
+impl Ticket<'_> {
+    /// `ONCE sender seq acked sent-ms command...`. Acknowledging all before it also keeps a write that this
+    /// sender gave up from taking effect after this one.
+    pub fn wrap(&self, command: &Command) -> Command {
+        let mut name = [0; 16];
+        name[..12].copy_from_slice(&self.senders.identity);
+        name[12..].copy_from_slice(&self.sender.to_le_bytes());
+        let wall_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as i64;
+        Command::keyless("ONCE").arg(name).number(self.seq).number(self.seq - 1).number(wall_ms).then(command)
+    }
+}
+
+impl Drop for Ticket<'_> {
+    fn drop(&mut self) {
+        self.senders.lock().entry(self.slot).or_default().idle.push(self.sender);
+    }
+}

@@ -1,0 +1,129 @@
+//! One request's life: sent, redirected, refused or lost, and sent again when that is safe.
+
+use crate::link::{Frames, Outcome};
+use crate::map::{Lane, Map, Worry, address};
+use crate::{Command, Error, Reply, Slot};
+use std::net::SocketAddr;
+use std::time::Duration;
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
+
+/// A request that has waited this long starts to look for a new owner.
+const OVERDUE: Duration = Duration::from_millis(20);
+
+/// A refused request pauses for an eighth of the time that it has waited so far, within these bounds.
+const PAUSE_MIN: Duration = Duration::from_millis(2);
+const PAUSE_MAX: Duration = Duration::from_millis(25);
+
+/// The errors after which a command has had no effect, and never will have.
+const REFUSALS: [&str; 7] = ["MOVED", "ASK", "TRYAGAIN", "LOADING", "CLUSTERDOWN", "OOM", "UNAVAILABLE"];
+
+/// Refusals that say something is wrong for longer than a caller would want to wait unawares.
+const LASTING_REFUSALS: [&str; 2] = ["OOM", "UNAVAILABLE"];
+
+pub struct Request {
+    pub slot: Slot,
+    pub writes: bool,
+    /// It may be sent again although an earlier sending may have taken effect.
+    pub repeatable: bool,
+    pub retries: bool,
+    pub frames: Frames,
+}
+
+impl Request {
+    pub async fn run(self, map: &Map, patience: Duration) -> Result<Reply, Error> {
+        let began = Instant::now();
+        let deadline = began + patience;
+        let mut worry = None;
+        let mut in_doubt = false;
+        let mut asked_node = None;
+        let mut may_hurry = true;
+        loop {
+            let owner = map.owner(self.slot);
+            let (node, frames) = match asked_node.take() {
+                Some(node) => (node, self.frames.after(&Command::keyless("ASKING"))),
+                None => (owner, self.frames.clone()),
+            };
+            let answer = map.send(node, Lane::of(self.writes), frames);
+            let outcome = self.await_answer(answer, map, owner, deadline, &mut worry).await;
+            let (why, may_retry) = match result_of(outcome, self.writes) {
+                Err(Error::NoEffect(why)) => {
+                    let lasting = LASTING_REFUSALS.contains(&code(&why));
+                    (why, in_doubt || !lasting)
+                }
+                Err(Error::Unknown(why)) => {
+                    in_doubt = true;
+                    let forgotten = code(&why) == "FORGOTTEN";
+                    (why, self.repeatable && !forgotten)
+                }
+                settled => return settled,
+            };
+            worry.get_or_insert_with(|| map.worry());
+            let now = Instant::now();
+            if !(may_retry && self.retries && now < deadline) {
+                return Err(if in_doubt { Error::Unknown(why) } else { Error::NoEffect(why) });
+            }
+            let pause_end = deadline.min(now + ((now - began) / 8).clamp(PAUSE_MIN, PAUSE_MAX));
+            let Some(target) = redirection(&why, node) else {
+                let _ = timeout_at(pause_end, map.moved_from(self.slot, owner)).await;
+                continue;
+            };
+            if code(&why) == "ASK" {
+                asked_node = Some(target);
+            } else {
+                map.redirect(self.slot, target);
+            }
+            // Two nodes whose maps differ point at each other, so only every other redirection is prompt.
+            if !may_hurry {
+                sleep_until(pause_end).await;
+            }
+            may_hurry = !may_hurry;
+        }
+    }
+
+    /// Gives up on a node that is silent and no longer the owner.
+    async fn await_answer<'a>(
+        &self,
+        answer: impl Future<Output = Outcome>,
+        map: &'a Map,
+        owner: SocketAddr,
+        deadline: Instant,
+        worry: &mut Option<Worry<'a>>,
+    ) -> Outcome {
+        tokio::pin!(answer);
+        if let Ok(outcome) = timeout(OVERDUE, &mut answer).await {
+            return outcome;
+        }
+        worry.get_or_insert_with(|| map.worry());
+        tokio::select! {
+            biased;
+            outcome = answer => outcome,
+            () = map.moved_from(self.slot, owner) => Outcome::Lost(format!("{owner} lost the slot and did not answer")),
+            () = sleep_until(deadline) => Outcome::Lost(format!("{owner} did not answer")),
+        }
+    }
+}
+
+/// What one sending says about a command's effect.
+pub fn result_of(outcome: Outcome, writes: bool) -> Result<Reply, Error> {
+    match outcome {
+        Outcome::Answered(Reply::Error(text)) if REFUSALS.contains(&code(&text)) => {
+            Err(Error::NoEffect(text))
+        }
+        Outcome::Answered(Reply::Error(text)) if code(&text) == "FORGOTTEN" => Err(Error::Unknown(text)),
+        Outcome::Answered(Reply::Error(text)) => Err(Error::Server(text)),
+        Outcome::Answered(reply) => Ok(reply),
+        Outcome::Lost(why) if writes => Err(Error::Unknown(why)),
+        Outcome::Lost(why) | Outcome::NotSent(why) => Err(Error::NoEffect(why)),
+    }
+}
+
+fn code(error: &str) -> &str {
+    error.split_once(' ').map_or(error, |(code, _)| code)
+}
+
+/// Where `MOVED slot host:port` or `ASK slot host:port` points.
+fn redirection(error: &str, author: SocketAddr) -> Option<SocketAddr> {
+    let (_slot, target) = error.strip_prefix("MOVED ").or(error.strip_prefix("ASK "))?.split_once(' ')?;
+    let (host, port) = target.rsplit_once(':')?;
+    address(host, port.parse().ok()?, author)
+}
