@@ -1,0 +1,84 @@
+//! Writing to the head of the log, and deciding whether there is room.
+
+use crate::Log;
+use crate::buffer::Handle;
+use crate::entry::{KEY_BYTES_MAX, Kind, SEQ_MAX, Write};
+use scatterback_protocol::{Seq, Slot};
+
+/// Handles that only the cleaner may take, since it needs some in order to free others.
+const CLEANER_HANDLES: usize = 64;
+
+/// In every case nothing was written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AppendError {
+    #[error("there is no memory left for more data")]
+    OutOfMemory,
+    /// Not a refusal: hold the write, and try again after [`Log::maintain`].
+    #[error("the cleaner has yet to make room")]
+    CleanerBehind,
+    #[error("the key, the value or the transaction is too large")]
+    TooLarge,
+}
+
+impl Log {
+    /// Appends one record, which survives a crash whole or not at all, and returns its last sequence
+    /// number. Of two writes to one key the later wins. The slot must have been adopted.
+    pub fn append(&mut self, slot: Slot, writes: &[Write]) -> Result<Seq, AppendError> {
+        let tenure = self.index.tenure(slot).expect("only adopted slots are written to");
+        if writes.is_empty() {
+            return Ok(self.last_seq);
+        }
+        let bytes = writes.iter().map(Write::encoded_bytes).sum();
+        self.admit(slot, writes, bytes)?;
+        let head = self.head_with_room(bytes);
+        let (start, first_seq) = (self.buffers[head].length, self.last_seq.next());
+        for (number, write) in (1..).zip(writes) {
+            let seq = self.last_seq.next();
+            self.last_seq = seq;
+            let hash = self.index.hash(slot, write.key);
+            self.index.prefetch(hash);
+            let encode = |out: &mut [u8]| write.encode(slot, tenure, seq, number == writes.len(), out);
+            let location = self.buffers.push(head, write.encoded_bytes(), encode);
+            self.link(hash, self.find(hash, write.key), location);
+        }
+        self.unsaved.push(head, start..start + bytes, first_seq, self.last_seq);
+        Ok(self.last_seq)
+    }
+
+    /// Whether `bytes` more can be taken now without using more than `ceiling`.
+    pub(crate) fn has_room(&mut self, bytes: usize, ceiling: usize) -> bool {
+        self.used_bytes() + bytes <= ceiling && self.buffers.spare_handles() > CLEANER_HANDLES
+    }
+
+    fn admit(&mut self, slot: Slot, writes: &[Write], bytes: usize) -> Result<(), AppendError> {
+        let too_large =
+            |write: &Write| write.key.len() > KEY_BYTES_MAX || write.value.len() > self.value_bytes_max();
+        if bytes > self.record_bytes_max() || writes.iter().any(too_large) {
+            return Err(AppendError::TooLarge);
+        }
+        let only_deletes = writes.iter().all(|write| write.kind == Kind::Tombstone);
+        let ceiling = if only_deletes { self.config.memory_bytes } else { self.ceiling_bytes() };
+        let limit = self.growth_limit.unwrap_or(u64::MAX).min(self.capacity_bytes() as u64);
+        let peak = self.live_bytes() + bytes;
+        let outgrows = !only_deletes && peak as u64 > limit && bytes > self.replaced_bytes(slot, writes);
+        if outgrows || peak > ceiling || self.last_seq.0 + writes.len() as u64 > SEQ_MAX.0 {
+            return Err(AppendError::OutOfMemory);
+        }
+        if self.has_room(bytes, ceiling) { Ok(()) } else { Err(AppendError::CleanerBehind) }
+    }
+
+    fn replaced_bytes(&self, slot: Slot, writes: &[Write]) -> usize {
+        let find = |write: &Write| self.find(self.index.hash(slot, write.key), write.key);
+        let mut replaced: Vec<_> = writes.iter().filter_map(find).map(|found| found.location).collect();
+        replaced.sort_unstable_by_key(|location| location.0);
+        replaced.dedup();
+        replaced.into_iter().map(|location| self.buffers.entry(location).len()).sum()
+    }
+
+    fn head_with_room(&mut self, bytes: usize) -> Handle {
+        match self.head {
+            Some(head) if self.buffers.has_room(head, bytes) => head,
+            _ => *self.head.insert(self.buffers.open(bytes)),
+        }
+    }
+}

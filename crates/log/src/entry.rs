@@ -1,0 +1,308 @@
+//! The format of an entry, the same in memory, on the wire and on disk. Numbers are little-endian.
+//!
+//! ```text
+//! 0          4       6        10     11    18       20         23
+//! +----------+-------+--------+------+-----+--------+----------+-----------+-----+-------+
+//! | checksum | label | tenure | kind | seq | key    | value    | expiry: 8 | key | value |
+//! |          |       |        |      |     | length | length   | bytes or 0|     |       |
+//! +----------+-------+--------+------+-----+--------+----------+-----------+-----+-------+
+//!
+//! label: bits 0-13 the slot, bit 14 "has an expiry", bit 15 "the record goes on"
+//! ```
+//!
+//! A *record* is a run of entries of which only the last has bit 15 clear. It counts whole or not at all.
+//!
+//! The checksum is the CRC-32C of everything from `kind` on, xored with a scramble of label and tenure.
+//! So a copy can be restamped without reading its value, and still has the checksum it was born with.
+
+use scatterback_protocol::{Seq, Slot, TenureId, checksum::checksum};
+
+pub const FORMAT_VERSION: u8 = 1;
+pub const KEY_BYTES_MAX: usize = u16::MAX as usize;
+pub(crate) const SEQ_MAX: Seq = Seq((1 << 56) - 1);
+
+const HEADER_BYTES: usize = 23;
+const EXPIRY_BYTES: usize = 8;
+const LABEL_AT: usize = 4;
+const TENURE_AT: usize = 6;
+const KIND_AT: usize = 10;
+const KEY_LENGTH_AT: usize = 18;
+const VALUE_LENGTH_AT: usize = 20;
+
+const EXPIRES: u16 = 1 << 14;
+const GOES_ON: u16 = 1 << 15;
+
+/// Zero is no kind, so that blank space never passes for an entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Tombstone = 1,
+    String = 2,
+    Hash = 3,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Entry<'a> {
+    pub slot: Slot,
+    pub tenure: TenureId,
+    pub seq: Seq,
+    pub kind: Kind,
+    pub expires_at_ms: Option<u64>,
+    pub key: &'a [u8],
+    pub value: &'a [u8],
+}
+
+/// An entry to be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Write<'a> {
+    pub kind: Kind,
+    pub expires_at_ms: Option<u64>,
+    pub key: &'a [u8],
+    pub value: &'a [u8],
+}
+
+/// An entry whose checksum has not been looked at.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RawEntry<'a> {
+    pub slot: Slot,
+    pub tenure: TenureId,
+    pub bytes: &'a [u8],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a log entry is damaged")]
+pub struct Corrupt;
+
+/// The length and highest sequence number of the longest prefix of whole, undamaged records.
+pub fn whole_records(bytes: &[u8]) -> (usize, Seq) {
+    let mut whole = (0, Seq(0));
+    let (mut length, mut highest) = whole;
+    while let Ok(entry) = Encoded::checked(&bytes[length..]) {
+        length += entry.len();
+        highest = highest.max(entry.seq());
+        if entry.ends_record() {
+            whole = (length, highest);
+        }
+    }
+    whole
+}
+
+/// Walks entries without checking their checksums. An error is the last item.
+pub fn entries(mut bytes: &[u8]) -> impl Iterator<Item = Result<RawEntry<'_>, Corrupt>> {
+    std::iter::from_fn(move || {
+        if bytes.is_empty() {
+            return None;
+        }
+        let entry = Encoded::parse(bytes);
+        bytes = entry.map_or(&[], |entry| &bytes[entry.len()..]);
+        Some(entry.map(|entry| RawEntry { slot: entry.slot(), tenure: entry.tenure(), bytes: entry.bytes }))
+    })
+}
+
+impl Kind {
+    /// Whether an entry of this kind counts as a key that clients can see.
+    pub fn is_key(self) -> bool {
+        self != Kind::Tombstone
+    }
+
+    fn from_byte(byte: u8) -> Option<Kind> {
+        [Kind::Tombstone, Kind::String, Kind::Hash].into_iter().find(|&kind| kind as u8 == byte)
+    }
+}
+
+impl<'a> Write<'a> {
+    pub fn tombstone(key: &'a [u8]) -> Write<'a> {
+        Write { kind: Kind::Tombstone, expires_at_ms: None, key, value: &[] }
+    }
+
+    /// The room that it takes in the log.
+    pub fn encoded_bytes(&self) -> usize {
+        HEADER_BYTES + self.expires_at_ms.map_or(0, |_| EXPIRY_BYTES) + self.key.len() + self.value.len()
+    }
+
+    /// Fills `out`, which is [`Self::encoded_bytes`] long.
+    pub(crate) fn encode(&self, slot: Slot, tenure: TenureId, seq: Seq, ends_record: bool, out: &mut [u8]) {
+        let expires = self.expires_at_ms.map_or(0, |_| EXPIRES);
+        let label = u16::from(slot) | expires | if ends_record { 0 } else { GOES_ON };
+        put(out, KIND_AT, &(seq.0 << 8 | self.kind as u64).to_le_bytes());
+        put(out, KEY_LENGTH_AT, &self.key.len().to_le_bytes()[..2]);
+        put(out, VALUE_LENGTH_AT, &self.value.len().to_le_bytes()[..3]);
+        if let Some(at_ms) = self.expires_at_ms {
+            put(out, HEADER_BYTES, &at_ms.to_le_bytes());
+        }
+        put(out, key_at(label), self.key);
+        put(out, key_at(label) + self.key.len(), self.value);
+        stamp(out, checksum(&out[KIND_AT..]), label, tenure);
+    }
+}
+
+/// Exactly one entry's bytes.
+#[derive(Clone, Copy)]
+pub(crate) struct Encoded<'a> {
+    header: &'a [u8; HEADER_BYTES],
+    bytes: &'a [u8],
+}
+
+impl<'a> Encoded<'a> {
+    /// The entry with which `bytes` begins.
+    #[inline]
+    pub fn parse(bytes: &'a [u8]) -> Result<Encoded<'a>, Corrupt> {
+        let header = bytes.first_chunk().ok_or(Corrupt)?;
+        let open_ended = Encoded { header, bytes };
+        let [low, middle, high] = open_ended.field(VALUE_LENGTH_AT);
+        let length = open_ended.value_at() + u32::from_le_bytes([low, middle, high, 0]) as usize;
+        Ok(Encoded { header, bytes: bytes.get(..length).ok_or(Corrupt)? })
+    }
+
+    /// As [`Self::parse`], for bytes from outside.
+    #[inline]
+    pub fn checked(bytes: &'a [u8]) -> Result<Encoded<'a>, Corrupt> {
+        let entry = Encoded::parse(bytes)?;
+        Kind::from_byte(entry.header[KIND_AT]).ok_or(Corrupt)?;
+        if entry.crc() == checksum(&entry.bytes[KIND_AT..]) { Ok(entry) } else { Err(Corrupt) }
+    }
+
+    #[inline]
+    pub fn decode(self) -> Entry<'a> {
+        Entry {
+            slot: self.slot(),
+            tenure: self.tenure(),
+            seq: self.seq(),
+            kind: self.kind(),
+            expires_at_ms: self.expires_at_ms(),
+            key: self.key(),
+            value: &self.bytes[self.value_at()..],
+        }
+    }
+
+    /// Fills `out` with a copy that is a record by itself, since its companions may be left behind.
+    #[inline]
+    pub fn copy_to(self, tenure: TenureId, out: &mut [u8]) {
+        out.copy_from_slice(self.bytes);
+        stamp(out, self.crc(), self.label() & !GOES_ON, tenure);
+    }
+
+    pub fn len(self) -> usize {
+        self.bytes.len()
+    }
+
+    pub fn slot(self) -> Slot {
+        Slot::at(usize::from(self.label() & !(EXPIRES | GOES_ON)))
+    }
+
+    pub fn tenure(self) -> TenureId {
+        TenureId(u32::from_le_bytes(self.field(TENURE_AT)))
+    }
+
+    pub fn seq(self) -> Seq {
+        Seq(u64::from_le_bytes(self.field(KIND_AT)) >> 8)
+    }
+
+    pub fn kind(self) -> Kind {
+        Kind::from_byte(self.header[KIND_AT]).expect("kinds are checked on their way into the log")
+    }
+
+    pub fn expires_at_ms(self) -> Option<u64> {
+        let expiry = self.bytes[HEADER_BYTES..key_at(self.label())].first_chunk()?;
+        Some(u64::from_le_bytes(*expiry))
+    }
+
+    #[inline]
+    pub fn key(self) -> &'a [u8] {
+        &self.bytes[key_at(self.label())..self.value_at()]
+    }
+
+    pub fn ends_record(self) -> bool {
+        self.label() & GOES_ON == 0
+    }
+
+    fn label(self) -> u16 {
+        u16::from_le_bytes(self.field(LABEL_AT))
+    }
+
+    fn value_at(self) -> usize {
+        key_at(self.label()) + usize::from(u16::from_le_bytes(self.field(KEY_LENGTH_AT)))
+    }
+
+    fn crc(self) -> u32 {
+        u32::from_le_bytes(self.field(0)) ^ scramble(self.label(), self.tenure())
+    }
+
+    fn field<const N: usize>(self, at: usize) -> [u8; N] {
+        std::array::from_fn(|byte| self.header[at + byte])
+    }
+}
+
+fn key_at(label: u16) -> usize {
+    HEADER_BYTES + if label & EXPIRES == 0 { 0 } else { EXPIRY_BYTES }
+}
+
+fn stamp(out: &mut [u8], crc: u32, label: u16, tenure: TenureId) {
+    put(out, 0, &(crc ^ scramble(label, tenure)).to_le_bytes());
+    put(out, LABEL_AT, &label.to_le_bytes());
+    put(out, TENURE_AT, &tenure.0.to_le_bytes());
+}
+
+/// The factors are odd, so any change to one of the two fields changes the result.
+fn scramble(label: u16, tenure: TenureId) -> u32 {
+    u32::from(label).wrapping_mul(0x9e37_79b1) ^ tenure.0.wrapping_mul(0x85eb_ca6b)
+}
+
+#[inline]
+fn put(out: &mut [u8], at: usize, bytes: &[u8]) {
+    out[at..at + bytes.len()].copy_from_slice(bytes);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SET: Write = Write { kind: Kind::String, expires_at_ms: Some(0x0a0b), key: b"k", value: b"vv" };
+
+    fn record() -> Vec<u8> {
+        let delete = Write::tombstone(b"gone");
+        let mut bytes = vec![0; SET.encoded_bytes() + delete.encoded_bytes()];
+        let (first, second) = bytes.split_at_mut(SET.encoded_bytes());
+        SET.encode(Slot::at(0x123), TenureId(7), Seq(0x0405), false, first);
+        delete.encode(Slot::at(0x123), TenureId(7), Seq(0x0406), true, second);
+        bytes
+    }
+
+    #[test]
+    fn the_format_is_that_of_version_1() {
+        let golden: [&[u8]; 2] = [
+            b"\x47\x7c\x4c\x10\x23\xc1\x07\0\0\0\x02\x05\x04\0\0\0\0\0\x01\0\x02\0\0\x0b\x0a\0\0\0\0\0\0kvv",
+            b"\x7d\xc0\xef\xb8\x23\x01\x07\0\0\0\x01\x06\x04\0\0\0\0\0\x04\0\0\0\0gone",
+        ];
+        assert_eq!((FORMAT_VERSION, record()), (1, golden.concat()));
+    }
+
+    #[test]
+    fn a_record_counts_whole_or_not_at_all() {
+        let bytes = record();
+        assert_eq!(whole_records(&[&bytes[..], &[0; 100]].concat()), (bytes.len(), Seq(0x0406)));
+        for length in 0..bytes.len() {
+            assert_eq!(whole_records(&bytes[..length]), (0, Seq(0)));
+        }
+    }
+
+    #[test]
+    fn every_flipped_bit_is_noticed() {
+        for bit in 0..record().len() * 8 {
+            let mut bytes = record();
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            assert_eq!(whole_records(&bytes).0, 0, "bit {bit}");
+            assert!(entries(&bytes).count() <= 3);
+        }
+    }
+
+    #[test]
+    fn a_copy_has_a_new_tenure_and_stands_alone() {
+        let bytes = record();
+        let original = Encoded::checked(&bytes).unwrap();
+        let mut copy = vec![0; original.len()];
+        original.copy_to(TenureId(8), &mut copy);
+        assert_eq!(whole_records(&copy), (copy.len(), Seq(0x0405)));
+        let expected = Entry { tenure: TenureId(8), ..original.decode() };
+        assert_eq!(Encoded::checked(&copy).unwrap().decode(), expected);
+    }
+}

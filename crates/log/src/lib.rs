@@ -1,0 +1,30 @@
+//! A master's memory: every value is an entry in a log, and an index refers to the newest of each key.
+//!
+//! The log knows nothing of backups. It is made of *buffers*, segments in memory, which reach the
+//! log on disk in one of two ways:
+//!
+//! - Writes go to the head buffer, and leave in order through [`Log::take_appended`].
+//! - Replayed entries and the cleaner's survivors go to side buffers, which a [`Revision`] adds whole.
+//!
+//! Position means nothing: of the entries for one key, the one with the highest sequence number wins.
+
+mod append;
+mod buffer;
+mod entry;
+mod index;
+mod log;
+mod region;
+mod replay;
+mod revision;
+mod table;
+mod unsaved;
+
+pub use append::AppendError;
+pub use buffer::BufferId;
+pub use entry::{Corrupt, Entry, FORMAT_VERSION, KEY_BYTES_MAX, Kind, RawEntry, Write};
+pub use entry::{entries, whole_records};
+pub use index::SlotState;
+pub use log::{Config, Log, Usage};
+pub use replay::ReplayError;
+pub use revision::{Revision, RevisionId, SideBuffer};
+pub use unsaved::Appended;

@@ -1,0 +1,124 @@
+//! Taking in the entries of a dead master's log, in any order.
+
+use crate::Log;
+use crate::buffer::Handle;
+use crate::entry::{Corrupt, Encoded};
+use crate::index::KeyHash;
+use crate::revision::RevisionId;
+
+/// So many entries' cache misses in the index overlap.
+const BATCH_ENTRIES: usize = 16;
+/// Each revision costs a change of head, but its buffers count for nothing until all are copied.
+const BUFFERS_PER_REVISION: usize = 8;
+
+/// In every case nothing was consumed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReplayError {
+    #[error("there is no memory left for more data")]
+    OutOfMemory,
+    /// Not a failure: try again after [`Log::maintain`].
+    #[error("the cleaner has yet to make room")]
+    CleanerBehind,
+    #[error("a log entry is damaged")]
+    Corrupt,
+}
+
+#[derive(Default)]
+pub(crate) struct Replayed {
+    /// Side buffers that no revision has offered yet. The last one is open.
+    buffers: Vec<Handle>,
+    unfinished: bool,
+    revisions: Vec<RevisionId>,
+}
+
+impl Log {
+    /// Replays about `bytes_max` of `entries`, and returns how many bytes that was.
+    ///
+    /// An entry is kept, under its slot's present tenure, if it is newer than what the log has for its
+    /// key. Entries of slots that are not adopted are skipped.
+    pub fn replay(&mut self, entries: &[u8], bytes_max: usize) -> Result<usize, ReplayError> {
+        self.replayed.unfinished = true;
+        let mut consumed = 0;
+        let outcome = self.replay_batches(entries, bytes_max.max(1).min(entries.len()), &mut consumed);
+        if let Some(&open) = self.replayed.buffers.last() {
+            self.buffers[open].checksum();
+        }
+        if consumed > 0 { Ok(consumed) } else { outcome.map(|()| 0) }
+    }
+
+    /// Offers all that was replayed as revisions, and returns those that are not done yet. When they
+    /// are, this log on disk no longer needs the logs that were replayed.
+    pub fn finish_replay(&mut self) -> Vec<RevisionId> {
+        if std::mem::take(&mut self.replayed.unfinished) {
+            let buffers = std::mem::take(&mut self.replayed.buffers);
+            // Even with nothing to add, a revision must wait for the writes to which replayed entries lost.
+            for added in buffers.chunks(BUFFERS_PER_REVISION).chain(buffers.is_empty().then_some(&[][..])) {
+                let id = self.offer_revision(added, &[]);
+                self.replayed.revisions.push(id);
+            }
+        }
+        self.replayed.revisions.retain(|&id| self.revisions.is_pending(id));
+        self.replayed.revisions.clone()
+    }
+
+    fn replay_batches(
+        &mut self,
+        entries: &[u8],
+        goal: usize,
+        consumed: &mut usize,
+    ) -> Result<(), ReplayError> {
+        let mut batch = Vec::with_capacity(BATCH_ENTRIES);
+        while *consumed < goal {
+            let mut offset = *consumed;
+            while offset < goal && batch.len() < BATCH_ENTRIES {
+                let entry = match Encoded::checked(&entries[offset..]) {
+                    Ok(entry) => entry,
+                    Err(Corrupt) if batch.is_empty() => return Err(ReplayError::Corrupt),
+                    Err(Corrupt) => break,
+                };
+                let hash = self.index.hash(entry.slot(), entry.key());
+                self.index.prefetch(hash);
+                batch.push((entry, hash));
+                offset += entry.len();
+            }
+            for (entry, hash) in batch.drain(..) {
+                self.replay_entry(entry, hash)?;
+                *consumed += entry.len();
+            }
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn replay_entry(&mut self, entry: Encoded, hash: KeyHash) -> Result<(), ReplayError> {
+        let Some(tenure) = self.index.tenure(hash.slot) else { return Ok(()) };
+        let old = self.find(hash, entry.key());
+        if old.is_some_and(|old| self.buffers.entry(old.location).seq() >= entry.seq()) {
+            return Ok(());
+        }
+        // A recovery may go beyond the capacity, but must leave the cleaner some room.
+        if self.live_bytes() + entry.len() > self.capacity_bytes().midpoint(self.ceiling_bytes()) {
+            return Err(ReplayError::OutOfMemory);
+        }
+        if !self.has_room(entry.len(), self.ceiling_bytes()) {
+            return Err(ReplayError::CleanerBehind);
+        }
+        let side = self.side_buffer_with_room(entry.len());
+        let location = self.buffers.push(side, entry.len(), |out| entry.copy_to(tenure, out));
+        self.link(hash, old, location);
+        self.skip_past(entry.seq());
+        Ok(())
+    }
+
+    fn side_buffer_with_room(&mut self, bytes: usize) -> Handle {
+        if let Some(&open) = self.replayed.buffers.last() {
+            if self.buffers.has_room(open, bytes) {
+                return open;
+            }
+            self.buffers[open].checksum();
+        }
+        let open = self.buffers.open(bytes);
+        self.replayed.buffers.push(open);
+        open
+    }
+}

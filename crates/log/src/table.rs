@@ -1,0 +1,147 @@
+//! A small hash table of locations, kept in the order of their hashes.
+//!
+//! A cell is eight bytes: as much of the key's hash as fits, above a location. A hash's *home* grows
+//! with the hash, and each cell lies at its home or is pushed to the right by smaller ones. The order
+//! gives three things: a table may have any size, so it grows in small steps and stays full; it is
+//! rebuilt or split in one pass that reads no keys; and a hash is a cursor that survives both.
+
+use crate::buffer::Location;
+use crate::region::prefetch;
+
+/// Sorts last, so that one comparison ends a probe.
+const EMPTY: u64 = u64::MAX;
+/// Cells past the last home, for those pushed off the end.
+const OVERFLOW_CELLS: usize = 4;
+
+pub struct Table {
+    cells: Vec<u64>,
+    homes: u32,
+    count: u32,
+    /// All hashes here begin with the same so many bits.
+    depth: u32,
+    location_bits: u32,
+}
+
+impl Table {
+    pub fn new(location_bits: u32) -> Table {
+        Table { cells: Vec::new(), homes: 0, count: 0, depth: 0, location_bits: location_bits.max(32) }
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        size_of::<Table>() + self.cells.capacity() * size_of::<u64>()
+    }
+
+    #[inline]
+    pub fn prefetch(&self, hash: u32) {
+        let home = self.home(self.tag(hash));
+        // A probe often runs on into the next cache line.
+        [home, home + 7].into_iter().filter_map(|at| self.cells.get(at)).for_each(prefetch);
+    }
+
+    /// The position and location of the first cell that may have this hash and that `accept`s.
+    #[inline]
+    pub fn find(&self, hash: u32, mut accept: impl FnMut(Location) -> bool) -> Option<(usize, Location)> {
+        let tag = self.tag(hash);
+        let start = self.lower_bound(tag);
+        let cells = (start..).zip(&self.cells[start..]);
+        cells
+            .take_while(|&(_, &cell)| cell != EMPTY && self.tag_of(cell) == tag)
+            .map(|(position, &cell)| (position, self.location_of(cell)))
+            .find(|&(_, location)| accept(location))
+    }
+
+    pub fn replace(&mut self, position: usize, location: Location) {
+        self.cells[position] = self.tag_of(self.cells[position]) | location.0;
+    }
+
+    #[inline]
+    pub fn insert(&mut self, hash: u32, location: Location) {
+        if self.count >= self.homes - self.homes / 8 {
+            *self = self.rebuilt(self.depth, &self.cells, self.count);
+        }
+        let tag = self.tag(hash);
+        let mut carried = tag | location.0;
+        self.count += 1;
+        let start = self.lower_bound(tag);
+        for cell in &mut self.cells[start..] {
+            carried = std::mem::replace(cell, carried);
+            if carried == EMPTY {
+                return;
+            }
+        }
+        self.overflow(carried);
+    }
+
+    /// Moves the upper half of this table's range of hashes to a new table.
+    pub fn split(&mut self) -> Table {
+        let is_upper = |&cell: &u64| cell != EMPTY && cell << self.depth >> 63 == 1;
+        let middle = self.cells.iter().position(is_upper).unwrap_or(self.cells.len());
+        let (lower, upper) = self.cells.split_at(middle);
+        let lower_count = lower.iter().filter(|&&cell| cell != EMPTY).count() as u32;
+        let upper = self.rebuilt(self.depth + 1, upper, self.count - lower_count);
+        *self = self.rebuilt(self.depth + 1, lower, lower_count);
+        upper
+    }
+
+    /// Whether a split would leave enough bits of hash to spread cells over homes.
+    pub fn can_split(&self) -> bool {
+        self.depth + self.location_bits < 56
+    }
+
+    /// The hashes, as far as they are kept, and locations from `hash` on, in order.
+    pub fn iter_from(&self, hash: u32) -> impl Iterator<Item = (u32, Location)> {
+        let cells = self.cells[self.lower_bound(self.tag(hash))..].iter().filter(|&&cell| cell != EMPTY);
+        cells.map(|&cell| ((self.tag_of(cell) >> 32) as u32, self.location_of(cell)))
+    }
+
+    /// The lowest hash above this table's range, in which `hash` lies.
+    pub fn end(&self, hash: u32) -> Option<u32> {
+        (hash | u32::MAX >> self.depth).checked_add(1)
+    }
+
+    /// A table two thirds full of the `count` occupied `cells`.
+    fn rebuilt(&self, depth: u32, cells: &[u64], count: u32) -> Table {
+        let homes = count + count / 2 + 2;
+        let mut table =
+            Table { cells: vec![EMPTY; homes as usize + OVERFLOW_CELLS], homes, count, depth, ..*self };
+        let mut next = 0;
+        for &cell in cells.iter().filter(|&&cell| cell != EMPTY) {
+            next = next.max(table.home(table.tag_of(cell)));
+            match table.cells.get_mut(next) {
+                Some(place) => *place = cell,
+                None => table.overflow(cell),
+            }
+            next += 1;
+        }
+        table
+    }
+
+    #[cold]
+    fn overflow(&mut self, cell: u64) {
+        self.cells.reserve_exact(OVERFLOW_CELLS);
+        self.cells.push(cell);
+        self.cells.resize(self.cells.len() + OVERFLOW_CELLS - 1, EMPTY);
+    }
+
+    #[inline]
+    fn lower_bound(&self, tag: u64) -> usize {
+        let home = self.home(tag);
+        home + self.cells[home..].iter().take_while(|&&cell| cell < tag).count()
+    }
+
+    fn home(&self, tag: u64) -> usize {
+        (((tag << self.depth >> 32) * u64::from(self.homes)) >> 32) as usize
+    }
+
+    fn tag(&self, hash: u32) -> u64 {
+        self.tag_of(u64::from(hash) << 32)
+    }
+
+    fn tag_of(&self, cell: u64) -> u64 {
+        cell >> self.location_bits << self.location_bits
+    }
+
+    fn location_of(&self, cell: u64) -> Location {
+        Location(cell ^ self.tag_of(cell))
+    }
+}

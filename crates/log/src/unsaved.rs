@@ -1,0 +1,83 @@
+//! The end of the log: records on their way to the backups.
+
+use crate::Log;
+use crate::buffer::{BufferId, Handle};
+use scatterback_protocol::Seq;
+use std::collections::VecDeque;
+use std::ops::Range;
+
+/// Whole records, to be replicated.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Appended {
+    pub buffer: BufferId,
+    pub range: Range<usize>,
+    pub last_seq: Seq,
+}
+
+#[derive(Default)]
+pub(crate) struct Unsaved {
+    taken: VecDeque<Run>,
+    waiting: VecDeque<Run>,
+    bytes: usize,
+}
+
+/// Neighbouring records in one buffer.
+struct Run {
+    buffer: Handle,
+    range: Range<usize>,
+    first_seq: Seq,
+    last_seq: Seq,
+}
+
+impl Log {
+    /// The next records in order, from one buffer: as many as fit in `bytes_max`, but at least one.
+    pub fn take_appended(&mut self, bytes_max: usize) -> Option<Appended> {
+        let mut run = self.unsaved.waiting.pop_front()?;
+        let buffer = &self.buffers[run.buffer];
+        if run.range.len() > bytes_max {
+            let (start, mut offset, mut cut) = (run.range.start, run.range.start, None);
+            while cut.is_none() || offset - start < bytes_max {
+                let entry = buffer.entry(offset);
+                offset += entry.len();
+                if entry.ends_record() && (cut.is_none() || offset - start <= bytes_max) {
+                    cut = Some((offset, entry.seq()));
+                }
+            }
+            if let Some((end, last_seq)) = cut.filter(|&(end, _)| end < run.range.end) {
+                let first_seq = buffer.entry(end).seq();
+                self.unsaved.waiting.push_front(Run { range: end..run.range.end, first_seq, ..run });
+                (run.range.end, run.last_seq) = (end, last_seq);
+            }
+        }
+        let appended = Appended { buffer: buffer.id, range: run.range.clone(), last_seq: run.last_seq };
+        self.unsaved.taken.push_back(run);
+        Some(appended)
+    }
+
+    /// Everything up to the [`Appended`] with this `last_seq` is held by the backups.
+    pub fn mark_saved(&mut self, last_seq: Seq) {
+        while let Some(run) = self.unsaved.taken.pop_front_if(|run| run.last_seq <= last_seq) {
+            self.unsaved.bytes -= run.range.len();
+        }
+    }
+
+    /// Whether `seq` is below every record that is not saved yet.
+    #[inline]
+    pub fn is_saved(&self, seq: Seq) -> bool {
+        self.unsaved.taken.front().or(self.unsaved.waiting.front()).is_none_or(|run| seq < run.first_seq)
+    }
+
+    pub fn unsaved_bytes(&self) -> usize {
+        self.unsaved.bytes
+    }
+}
+
+impl Unsaved {
+    pub fn push(&mut self, buffer: Handle, range: Range<usize>, first_seq: Seq, last_seq: Seq) {
+        self.bytes += range.len();
+        match self.waiting.back_mut() {
+            Some(run) if run.buffer == buffer => (run.range.end, run.last_seq) = (range.end, last_seq),
+            _ => self.waiting.push_back(Run { buffer, range, first_seq, last_seq }),
+        }
+    }
+}

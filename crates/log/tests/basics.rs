@@ -1,0 +1,95 @@
+//! The log's interface, one behaviour at a time.
+
+use scatterback_log::{AppendError, Config, Kind, Log, SlotState, Write, whole_records};
+use scatterback_protocol::{Seq, Slot, SlotRange, TenureId, checksum::checksum};
+use std::collections::BTreeSet;
+
+const SLOT: Slot = Slot::at(5);
+
+fn log(memory_bytes: usize, segment_bytes: usize) -> Log {
+    let mut log = Log::new(Config { memory_bytes, segment_bytes, hash_seed: [1, 2] });
+    log.adopt(SlotRange::ALL, TenureId(1), SlotState::Owned);
+    log
+}
+
+fn set<'a>(key: &'a [u8], value: &'a [u8]) -> Write<'a> {
+    Write { kind: Kind::String, expires_at_ms: None, key, value }
+}
+
+/// Saves all that was appended, and returns it in pieces of at most `bytes_max`.
+fn save(log: &mut Log, bytes_max: usize) -> Vec<Vec<u8>> {
+    let take = || {
+        let appended = log.take_appended(bytes_max)?;
+        let bytes = log.bytes(appended.buffer, appended.range).unwrap().to_vec();
+        assert_eq!(whole_records(&bytes), (bytes.len(), appended.last_seq));
+        assert!(!log.is_saved(appended.last_seq));
+        log.mark_saved(appended.last_seq);
+        assert!(log.is_saved(appended.last_seq));
+        Some(bytes)
+    };
+    std::iter::from_fn(take).collect()
+}
+
+#[test]
+fn records_leave_whole_and_replay_in_any_order() {
+    let mut old = log(1 << 20, 4096);
+    for round in 0..200u32 {
+        let value = round.to_le_bytes();
+        old.append(SLOT, &[set(b"a", b"first"), set(b"a", &value), set(b"b", &value)]).unwrap();
+    }
+    let last = old.append(SLOT, &[Write::tombstone(b"b")]).unwrap();
+    let pieces = save(&mut old, 200);
+    assert_eq!(old.unsaved_bytes(), 0);
+
+    let mut new = log(1 << 20, 4096);
+    new.adopt(SlotRange::ALL, TenureId(2), SlotState::Replaying);
+    for piece in pieces.iter().rev() {
+        assert_eq!(new.replay(piece, usize::MAX), Ok(piece.len()));
+    }
+    let a = new.get(SLOT, b"a").unwrap();
+    assert_eq!((a.value, a.tenure), (&199u32.to_le_bytes()[..], TenureId(2)));
+    assert_eq!(new.get(SLOT, b"b").map(|b| (b.kind, b.seq)), Some((Kind::Tombstone, last)));
+    assert_eq!(new.append(SLOT, &[set(b"c", b"")]), Ok(Seq(last.0 + 1)));
+
+    assert_eq!(new.take_revision(), None);
+    let awaited = new.finish_replay();
+    let revision = new.take_revision().unwrap();
+    assert_eq!(awaited, [revision.id]);
+    let side = revision.added[0];
+    let bytes = new.bytes(side.buffer, 0..side.length).unwrap();
+    assert_eq!((whole_records(bytes), checksum(bytes)), ((side.length, last), side.checksum));
+    new.revision_done(revision.id);
+    assert_eq!(new.finish_replay(), []);
+}
+
+#[test]
+fn a_scan_meets_every_key_once_while_the_index_grows() {
+    let mut log = log(64 << 30, 8 << 20);
+    let mut keys = (0u32..).map(u32::to_le_bytes);
+    let mut add = |log: &mut Log, count| {
+        for key in keys.by_ref().take(count) {
+            log.append(SLOT, &[set(&key, &key)]).unwrap();
+        }
+    };
+    add(&mut log, 20_000);
+    let (mut seen, mut cursor) = (BTreeSet::new(), Some(0));
+    while let Some(from) = cursor {
+        cursor = log.scan(SLOT, from, 100, |entry| assert!(seen.insert(entry.key.to_vec())));
+        add(&mut log, 100);
+    }
+    assert!((0..20_000u32).all(|key| seen.contains(&key.to_le_bytes()[..])));
+    for key in (0..log.key_count(SLOT) as u32).map(u32::to_le_bytes) {
+        assert_eq!(log.get(SLOT, &key).unwrap().value, key);
+    }
+}
+
+#[test]
+fn a_full_log_refuses_only_growth() {
+    let mut log = log(256 << 10, 4096);
+    let refused = (0u32..).find_map(|key| log.append(SLOT, &[set(&key.to_le_bytes(), &[0; 100])]).err());
+    assert_eq!(refused, Some(AppendError::OutOfMemory));
+    assert_eq!(log.append(SLOT, &[set(&[0; 4], &[0; 101])]), Err(AppendError::OutOfMemory));
+    assert!(log.append(SLOT, &[set(&[0; 4], &[1; 100])]).is_ok());
+    assert!(log.append(SLOT, &[Write::tombstone(&[0; 4])]).is_ok());
+    assert_eq!(log.append(SLOT, &[set(b"k", &[0; 1025])]), Err(AppendError::TooLarge));
+}
