@@ -1,0 +1,196 @@
+//! A backup: it holds replicas, grants leases, seals, and restarts on any disk.
+//!
+//! Receiving, syncing and confirming are one step. That loses nothing as long as no confirmation leaves
+//! after the seal: what was received and not synced either vanishes, as if it had never come, or turns
+//! up on the disk, as if its confirmation had been lost.
+
+use super::master::Master;
+use super::{Fencing, Flaw, HEADS_MAX, HeadId, State};
+
+type Replicas = [Option<Replica>; HEADS_MAX];
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Backup {
+    pub named_in: [bool; HEADS_MAX],
+    /// The most that it has ever confirmed, which is also what an intact disk holds.
+    confirmed: Replicas,
+    /// The replicas that this process opened.
+    unbroken: [bool; HEADS_MAX],
+    /// The Opens of heads below this one name an earlier life.
+    first_head_of_life: HeadId,
+    pub has_restarted: bool,
+    /// In memory only.
+    pub sealed: bool,
+    /// Kept only until it has answered.
+    granted_since_watched: bool,
+    pub answered_watched: bool,
+    /// What the coordinator has from it, however long ago.
+    pub answer: Option<Answer>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Replica {
+    pub length: u8,
+    pub closed: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Answer {
+    pub replicas: Replicas,
+    pub unbroken: [bool; HEADS_MAX],
+    pub granted_since_watched: bool,
+    /// Nobody in the protocol knows this.
+    disk: Disk,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Disk {
+    Intact,
+    /// Some replicas are gone, perhaps all.
+    Emptied,
+    /// Some replica is as it was earlier: shorter, or not closed yet.
+    Old,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum BackupStep {
+    Open(HeadId),
+    Append(HeadId),
+    Close(HeadId),
+    AnswerWatched,
+    Restart,
+    /// A replica from an earlier life is never written again, so what the disk did to it can be chosen
+    /// as late as this, when it is reported.
+    Seal(Replicas, Disk),
+}
+
+impl Backup {
+    pub fn takes_part(&self) -> bool {
+        self.named_in.contains(&true)
+    }
+
+    pub fn confirmed(&self, head: HeadId) -> Option<Replica> {
+        self.confirmed[usize::from(head)]
+    }
+
+    pub fn disk(&self) -> Disk {
+        self.answer.map_or(Disk::Intact, |answer| answer.disk)
+    }
+}
+
+impl Fencing {
+    pub(super) fn backup_steps(&self, state: &State, backup: &Backup, offer: &mut impl FnMut(BackupStep)) {
+        self.request_steps(state, backup, offer);
+        let restarted = state.backups.iter().filter(|backup| backup.has_restarted).count();
+        if (backup.has_restarted || restarted < self.restarting) && self.restart_matters(state, backup) {
+            offer(BackupStep::Restart);
+        }
+        // One answer each is enough: a coordinator that asks again is one whose first Seal came late.
+        if state.death.is_some() && backup.answer.is_none() {
+            let believed =
+                |head: usize| backup.confirmed[head].filter(|_| self.believes(state, head as HeadId));
+            self.seal_steps(backup, 0, std::array::from_fn(believed), Disk::Intact, offer);
+        }
+    }
+
+    pub(super) fn backup_takes(&self, backup: &mut Backup, master: &Master, step: BackupStep) {
+        let now = master.watched.is_some() && backup.answer.is_none();
+        match step {
+            BackupStep::Open(head) => {
+                backup.confirmed[usize::from(head)].get_or_insert_default();
+                backup.unbroken[usize::from(head)] = true;
+                backup.granted_since_watched |= now && !self.has(Flaw::OpenIsNoGrant);
+            }
+            BackupStep::Append(head) => {
+                backup.confirmed[usize::from(head)].get_or_insert_default().length += 1;
+                backup.granted_since_watched = now;
+            }
+            BackupStep::Close(head) => {
+                backup.confirmed[usize::from(head)].get_or_insert_default().closed = true
+            }
+            BackupStep::AnswerWatched => {
+                (backup.answered_watched, backup.granted_since_watched) = (true, now)
+            }
+            BackupStep::Restart => {
+                backup.has_restarted = true;
+                backup.sealed = false;
+                backup.unbroken = [false; HEADS_MAX];
+                backup.first_head_of_life = master.current + 1;
+                // It cannot know what it granted before, so it counts its start as a grant.
+                backup.granted_since_watched = now && !self.has(Flaw::StartIsNoGrant);
+            }
+            BackupStep::Seal(replicas, disk) => {
+                let Backup { unbroken, granted_since_watched, .. } = *backup;
+                backup.answer = Some(Answer { replicas, unbroken, granted_since_watched, disk });
+                backup.sealed = true;
+                backup.granted_since_watched = false;
+            }
+        }
+    }
+
+    /// Once a backup has answered, all that a restart does is lift the seal. That is worth exploring only
+    /// if it would then accept something, or a head is still to come.
+    fn restart_matters(&self, state: &State, backup: &Backup) -> bool {
+        let mut matters = backup.answer.is_none();
+        matters |= backup.named_in[usize::from(state.master.current) + 1..].contains(&true);
+        let mut restarted = *backup;
+        self.backup_takes(&mut restarted, &state.master, BackupStep::Restart);
+        self.request_steps(state, &restarted, &mut |_| matters = true);
+        matters
+    }
+
+    fn request_steps(&self, state: &State, backup: &Backup, offer: &mut impl FnMut(BackupStep)) {
+        for head in state.master.head_ids().filter(|&head| backup.named_in[usize::from(head)]) {
+            self.head_steps(state, backup, head, offer);
+        }
+    }
+
+    /// What the backup accepts from the master for one head.
+    fn head_steps(&self, state: &State, backup: &Backup, head: HeadId, offer: &mut impl FnMut(BackupStep)) {
+        let unbroken = backup.unbroken[usize::from(head)];
+        let unsealed_or = |flaw| !backup.sealed || self.has(flaw);
+        let names_this_life = head >= backup.first_head_of_life || self.has(Flaw::OpenInAnyLife);
+        if !backup.sealed && !unbroken && names_this_life {
+            offer(BackupStep::Open(head));
+        }
+        // Rule 6: only replicas that this process opened, so that a restart cannot undo a seal.
+        let usable = unbroken || self.has(Flaw::ResumeAfterRestart);
+        let Some(replica) = backup.confirmed(head).filter(|replica| usable && !replica.closed) else {
+            return;
+        };
+        if unsealed_or(Flaw::ConfirmDataAfterSeal) && self.sent_record(state, head, replica.length + 1) {
+            offer(BackupStep::Append(head));
+        }
+        if unsealed_or(Flaw::ConfirmCloseAfterSeal) && self.sent_close(state, head) {
+            offer(BackupStep::Close(head));
+        }
+        if unsealed_or(Flaw::RenewAfterSeal) && state.master.watched == Some(head) {
+            offer(BackupStep::AnswerWatched);
+        }
+    }
+
+    /// Offers every answer that the disk could give about the heads from `head` on. Each replica goes
+    /// back in time by itself, which covers old snapshots, torn files and lost ones alike.
+    fn seal_steps(
+        &self,
+        backup: &Backup,
+        head: usize,
+        mut found: Replicas,
+        disk: Disk,
+        offer: &mut impl FnMut(BackupStep),
+    ) {
+        if head == self.heads.len() {
+            return offer(BackupStep::Seal(found, disk));
+        }
+        self.seal_steps(backup, head + 1, found, disk, offer);
+        let Some(replica) = found[head].filter(|_| !backup.unbroken[head]) else { return };
+        for length in 0..replica.length + u8::from(replica.closed) {
+            found[head] = Some(Replica { length, closed: false });
+            self.seal_steps(backup, head + 1, found, Disk::Old, offer);
+        }
+        found[head] = None;
+        // Rule 5: the floor passes a head before any of its replicas is freed, so only a fault removes one.
+        let freed = replica.closed && self.has(Flaw::FreeAboveFloor);
+        self.seal_steps(backup, head + 1, found, if freed { disk } else { disk.max(Disk::Emptied) }, offer);
+    }
+}

@@ -1,0 +1,74 @@
+//! Ways to get the protocol wrong.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Flaw {
+    // The master's.
+    /// A write gets its OK once two backups hold it.
+    OkAfterTwo,
+    /// Late confirmations still earn an OK after the next head's digest has fixed this one's length.
+    OkFromEndedHead,
+    /// Records go to a head before all three backups have opened it.
+    DataBeforeOpen,
+    /// The old head is closed before all three backups have opened the new one.
+    CloseBeforeOpen,
+    /// The floor is raised to a head before all three backups have opened it.
+    FloorBeforeOpen,
+    /// A new head counts as soon as it is open.
+    CountAtOnce,
+    /// A new head counts once two backups have closed the old one.
+    CountAfterTwoCloses,
+    /// Closing the last head that counted is enough, although a later one was abandoned.
+    CountPastAbandonedHead,
+    /// Closing the previous head is enough, although that one never counted.
+    CountAfterUncountedHead,
+    /// The first head counts as soon as it is open.
+    FirstHeadNeedsNoFloor,
+    /// Two backups' answers make a lease.
+    LeaseFromTwo,
+    /// The lease runs from when the answers came.
+    LeaseFromAnswer,
+    /// A head gives a lease before it counts.
+    LeaseBeforeCounting,
+    /// The old head is renewed while the new one opens.
+    RenewEndedHead,
+    /// A closed replica is freed, say as a surplus after a repair, before the floor has passed it.
+    FreeAboveFloor,
+
+    // A backup's.
+    /// A sync that was under way at the seal is confirmed, though the answer left it out.
+    ConfirmDataAfterSeal,
+    /// The same for a close.
+    ConfirmCloseAfterSeal,
+    /// The seal does not stop renewals.
+    RenewAfterSeal,
+    /// A replica found on the disk takes requests again.
+    ResumeAfterRestart,
+    /// An Open is accepted by a later life than the one it was meant for.
+    OpenInAnyLife,
+    /// Only appends and renewals count as grants.
+    OpenIsNoGrant,
+    /// A restarted backup reports that it has granted nothing.
+    StartIsNoGrant,
+
+    // The coordinator's.
+    /// The floor is raised for a log that is being recovered.
+    FloorMovesAfterDeath,
+    /// A head below the floor is believed.
+    IgnoreFloor,
+    /// An open replica found on a disk is trusted like an unbroken one.
+    RestartedProvesAlone,
+    /// Two restarted replicas prove the end without the third backup's answer.
+    TwoAnswersSuffice,
+    /// One restarted replica proves the end if the other two backups have nothing.
+    OneOpenSuffices,
+    /// Two open replicas outvote a closed one.
+    IgnoreClosed,
+    /// Data in a later head is no objection.
+    IgnoreLaterData,
+    /// The shortest wins among restarted replicas too.
+    ShortestOfRestarted,
+
+    // The world's.
+    /// Two of a head's disks are old, and the third is bad too. No rule covers this.
+    ThreeBadDisks,
+}
