@@ -1,9 +1,10 @@
 //! The coordinators' store: a counter, and a list of records that only the coordinators understand.
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 /// Both requests are linearizable.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum StoreRequest {
     Load,
     /// If the counter is `expected`, adds one to it and appends the record, all in one step.
@@ -15,7 +16,7 @@ pub enum StoreRequest {
     },
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum StoreReply {
     /// The records, oldest first.
     Loaded {

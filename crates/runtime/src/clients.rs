@@ -1,0 +1,183 @@
+//! Moves bytes between clients' sockets and a node's [`ClientPort`].
+
+use crate::driver::Source;
+use crate::listener::Listener;
+use crate::readiness::Readiness;
+use mio::event::Event;
+use mio::net::TcpStream;
+use mio::{Interest, Registry};
+use scatterback_protocol::Time;
+use scatterback_protocol::machine::{ClientId, ClientPort};
+use slab::Slab;
+use std::collections::VecDeque;
+use std::io::{ErrorKind, Read, Write};
+
+// A turn must stay far shorter than a lease, however many clients there are. The rest wait for the next.
+const READS_PER_TURN_MAX: usize = 256;
+const WRITES_PER_TURN_MAX: usize = 512;
+const BYTES_PER_TURN_MAX: usize = 2 << 20;
+const READ_BYTES_MAX: usize = 64 << 10;
+const WRITE_BYTES_MAX: usize = 256 << 10;
+
+/// Clients may not use up the files that peers and the disk need.
+const FILES_RESERVED: usize = 4096;
+
+pub struct Clients {
+    pub listener: Listener,
+    registry: Registry,
+    sockets: Slab<Socket>,
+    sockets_max: usize,
+    to_read: VecDeque<usize>,
+    to_write: VecDeque<usize>,
+}
+
+struct Socket {
+    stream: TcpStream,
+    readiness: Readiness,
+    broken: bool,
+    in_to_read: bool,
+    in_to_write: bool,
+}
+
+impl Clients {
+    pub fn new(listener: Listener, registry: Registry, files_max: usize) -> Clients {
+        Clients {
+            listener,
+            registry,
+            sockets: Slab::new(),
+            sockets_max: files_max - FILES_RESERVED.min(files_max / 2),
+            to_read: VecDeque::new(),
+            to_write: VecDeque::new(),
+        }
+    }
+
+    pub fn notice(&mut self, key: usize, event: &Event) {
+        let Some(socket) = self.sockets.get_mut(key) else { return };
+        let was_full = socket.readiness.full;
+        socket.readiness.notice(event);
+        socket.broken |= event.is_error();
+        if was_full && !socket.readiness.full {
+            self.plan_write(key);
+        }
+        self.plan_read(key);
+    }
+
+    pub fn receive(&mut self, now: Time, scratch: &mut [u8], port: &mut dyn ClientPort) {
+        for stream in self.listener.accept(now) {
+            self.admit(stream, port);
+        }
+        let mut bytes = 0;
+        for _ in 0..self.to_read.len().min(READS_PER_TURN_MAX) {
+            let Some(key) = self.to_read.pop_front_if(|_| bytes < BYTES_PER_TURN_MAX) else { break };
+            bytes += self.read(key, &mut scratch[..READ_BYTES_MAX], port);
+        }
+    }
+
+    /// Returns when the next turn is due.
+    pub fn send(&mut self, port: &mut dyn ClientPort) -> Time {
+        while let Some(ClientId(key)) = port.next_ready() {
+            self.plan_write(key);
+        }
+        let (mut bytes, mut poll_again) = (0, false);
+        for _ in 0..self.to_write.len().min(WRITES_PER_TURN_MAX) {
+            let Some(key) = self.to_write.pop_front_if(|_| bytes < BYTES_PER_TURN_MAX) else { break };
+            let sent = self.write(key, port);
+            bytes += sent;
+            poll_again |= sent > 0 && port.advance(ClientId(key), sent);
+            self.plan_next(key, port);
+        }
+        let is_idle = !poll_again && self.to_read.is_empty() && self.to_write.is_empty();
+        if is_idle { self.listener.due() } else { Time(0) }
+    }
+
+    fn admit(&mut self, mut stream: TcpStream, port: &mut dyn ClientPort) {
+        if self.sockets.len() >= self.sockets_max {
+            drop(stream.write(b"-ERR max number of clients reached\r\n"));
+            return;
+        }
+        let key = self.sockets.vacant_key();
+        let interest = Interest::READABLE | Interest::WRITABLE;
+        if self.registry.register(&mut stream, Source::Client(key).into(), interest).is_ok() {
+            let readiness = Readiness::default();
+            self.sockets.insert(Socket {
+                stream,
+                readiness,
+                broken: false,
+                in_to_read: false,
+                in_to_write: false,
+            });
+            port.open(ClientId(key));
+        }
+    }
+
+    fn read(&mut self, key: usize, buffer: &mut [u8], port: &mut dyn ClientPort) -> usize {
+        let Some(socket) = self.sockets.get_mut(key) else { return 0 };
+        socket.in_to_read = false;
+        if !socket.broken && !port.wants_input(ClientId(key)) {
+            return 0;
+        }
+        match socket.stream.read(buffer) {
+            Ok(length @ 1..) if !socket.broken => {
+                socket.readiness.after_read(length == buffer.len());
+                port.receive(ClientId(key), &buffer[..length]);
+                self.plan_read(key);
+                return length;
+            }
+            Err(error) if error.kind() == ErrorKind::WouldBlock => socket.readiness.readable = false,
+            _ => self.close(key, port),
+        }
+        0
+    }
+
+    fn write(&mut self, key: usize, port: &mut dyn ClientPort) -> usize {
+        let Some(socket) = self.sockets.get_mut(key) else { return 0 };
+        socket.in_to_write = false;
+        let output = port.output(ClientId(key));
+        let output = &output[..output.len().min(WRITE_BYTES_MAX)];
+        if output.is_empty() || socket.readiness.full {
+            return 0;
+        }
+        let sent = socket.stream.write(output).unwrap_or_else(|error| {
+            socket.broken |= error.kind() != ErrorKind::WouldBlock;
+            0
+        });
+        socket.readiness.full = sent < output.len();
+        sent
+    }
+
+    fn plan_next(&mut self, key: usize, port: &mut dyn ClientPort) {
+        let Some(socket) = self.sockets.get(key) else { return };
+        let can_send = !socket.readiness.full && !port.output(ClientId(key)).is_empty();
+        if socket.broken || (!can_send && port.is_finished(ClientId(key))) {
+            return self.close(key, port);
+        }
+        if can_send {
+            self.plan_write(key);
+        }
+        if port.wants_input(ClientId(key)) {
+            self.plan_read(key);
+        }
+    }
+
+    fn plan_read(&mut self, key: usize) {
+        if let Some(socket) = self.sockets.get_mut(key)
+            && socket.readiness.readable
+            && !std::mem::replace(&mut socket.in_to_read, true)
+        {
+            self.to_read.push_back(key);
+        }
+    }
+
+    fn plan_write(&mut self, key: usize) {
+        if let Some(socket) = self.sockets.get_mut(key)
+            && !std::mem::replace(&mut socket.in_to_write, true)
+        {
+            self.to_write.push_back(key);
+        }
+    }
+
+    fn close(&mut self, key: usize, port: &mut dyn ClientPort) {
+        self.sockets.remove(key);
+        port.close(ClientId(key));
+    }
+}

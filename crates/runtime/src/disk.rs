@@ -1,0 +1,185 @@
+//! Does a backup's [`DiskJob`]s on real files, with a thread for each lane.
+
+use crate::worker::{Results, Worker};
+use crate::{Error, sys};
+use bytes::Bytes;
+use rustix::buffer::spare_capacity;
+use scatterback_protocol::disk::{DiskDone, DiskJob, DiskLane, DiskOp, DiskResult, DiskValue, FileName};
+use scatterback_protocol::machine::Input;
+use std::collections::VecDeque;
+use std::collections::btree_map::{BTreeMap, Entry};
+use std::fs::{self, DirBuilder, File, TryLockError};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+const OPEN_FILES_MAX: usize = 64;
+/// A process that was just killed holds its lock until the kernel has freed its memory.
+const LOCK_PATIENCE: Duration = Duration::from_secs(2);
+
+/// A private folder, which no other process can have while this exists.
+pub struct DataDir {
+    path: PathBuf,
+    /// The lock is on the folder itself, so there is no lock file to be lost, damaged or listed.
+    handle: File,
+    cache: Mutex<OpenFiles>,
+}
+
+#[derive(Default)]
+struct OpenFiles {
+    /// The one used last comes first.
+    files: VecDeque<(FileName, Arc<File>)>,
+    /// A file that was opened while another lane deleted one may be that one, and must not be kept.
+    deletions: u64,
+}
+
+pub struct Disk {
+    folder: Arc<DataDir>,
+    results: Results,
+    /// Started when first needed: a thousand nodes on one machine should not need four thousand threads.
+    workers: BTreeMap<DiskLane, Worker<Vec<DiskOp>>>,
+}
+
+impl Disk {
+    pub fn new(folder: DataDir, results: Results) -> Disk {
+        Disk { folder: Arc::new(folder), results, workers: BTreeMap::new() }
+    }
+
+    pub fn start(&mut self, DiskJob { lane, ops }: DiskJob) -> io::Result<()> {
+        let worker = match self.workers.entry(lane) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                let folder = self.folder.clone();
+                let work = move |ops: Vec<_>| Input::Disk(DiskDone { lane, results: folder.run(&ops) });
+                entry.insert(Worker::start(&format!("disk {lane:?}"), self.results.clone(), work)?)
+            }
+        };
+        worker.give(ops);
+        Ok(())
+    }
+}
+
+impl DataDir {
+    /// Makes the folder if there is none.
+    pub fn lock(path: &Path) -> Result<DataDir, Error> {
+        let failed = |error| Error::Folder(path.into(), error);
+        if !path.is_dir() {
+            DirBuilder::new().recursive(true).mode(0o700).create(path).map_err(failed)?;
+            File::open(path.join("..")).and_then(|parent| parent.sync_all()).map_err(failed)?;
+        }
+        let handle = File::open(path).map_err(failed)?;
+        let began = Instant::now();
+        loop {
+            match handle.try_lock() {
+                Ok(()) => return Ok(DataDir { path: path.into(), handle, cache: Mutex::default() }),
+                Err(TryLockError::Error(error)) => return Err(failed(error)),
+                Err(_) if began.elapsed() > LOCK_PATIENCE => return Err(Error::FolderInUse(path.into())),
+                Err(_) => std::thread::sleep(Duration::from_millis(10)),
+            }
+        }
+    }
+
+    fn run(&self, ops: &[DiskOp]) -> Vec<DiskResult> {
+        let mut results = Vec::with_capacity(ops.len());
+        for group in ops.chunk_by(|a, b| matches!((a, b), (DiskOp::Sync(_), DiskOp::Sync(_)))) {
+            // The disk works on all of these while we wait for the first.
+            for op in &group[1..] {
+                if let DiskOp::Sync(name) = op
+                    && let Ok(file) = self.open(name)
+                {
+                    sys::start_writeback(&file);
+                }
+            }
+            results.extend(group.iter().map(|op| self.apply(op).map_err(|error| error.kind())));
+        }
+        results
+    }
+
+    fn apply(&self, op: &DiskOp) -> io::Result<DiskValue> {
+        match op {
+            DiskOp::List => return self.list().map(DiskValue::Files),
+            DiskOp::Read { file, offset, length } => {
+                return read(&*self.open(file)?, *offset, *length).map(DiskValue::Bytes);
+            }
+            DiskOp::Create(name) => drop(self.open_anew(name, true)?),
+            DiskOp::Write { file, offset, bytes } => self.open(file)?.write_all_at(bytes, *offset)?,
+            DiskOp::Sync(name) => self.open(name)?.sync_data()?,
+            DiskOp::SyncFolder => self.handle.sync_all()?,
+            DiskOp::Delete(name) => self.delete(name)?,
+        }
+        Ok(DiskValue::Done)
+    }
+
+    fn list(&self) -> io::Result<Vec<(FileName, u64)>> {
+        let mut files = Vec::new();
+        for entry in fs::read_dir(&self.path)? {
+            let entry = entry?;
+            match (entry.file_name().to_str(), entry.metadata()) {
+                (Some(name), Ok(metadata)) if metadata.is_file() => files.push((name.into(), metadata.len())),
+                (_, Err(error)) if error.kind() != ErrorKind::NotFound => return Err(error),
+                _ => {}
+            }
+        }
+        Ok(files)
+    }
+
+    fn delete(&self, name: &FileName) -> io::Result<()> {
+        let result = fs::remove_file(self.path.join(&**name));
+        let mut cache = self.cache();
+        cache.deletions += 1;
+        let _closed_unlocked = cache.take(name);
+        drop(cache);
+        result.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
+    }
+
+    fn open(&self, name: &FileName) -> io::Result<Arc<File>> {
+        let mut cache = self.cache();
+        if let Some(file) = cache.take(name) {
+            cache.files.push_front((name.clone(), file.clone()));
+            return Ok(file);
+        }
+        drop(cache);
+        self.open_anew(name, false)
+    }
+
+    /// Opening and closing may wait for the disk, so neither is done while other lanes are locked out.
+    fn open_anew(&self, name: &FileName, create: bool) -> io::Result<Arc<File>> {
+        let deletions = self.cache().deletions;
+        let mut options = File::options();
+        options.read(true).write(true).create(create).truncate(create).mode(0o600);
+        let file = Arc::new(options.open(self.path.join(&**name))?);
+        let mut cache = self.cache();
+        let replaced = cache.take(name);
+        if cache.deletions == deletions {
+            cache.files.push_front((name.clone(), file.clone()));
+        }
+        let evicted = cache.files.remove(OPEN_FILES_MAX);
+        drop((cache, replaced, evicted));
+        Ok(file)
+    }
+
+    fn cache(&self) -> MutexGuard<'_, OpenFiles> {
+        self.cache.lock().expect("no lane panics")
+    }
+}
+
+impl OpenFiles {
+    fn take(&mut self, name: &FileName) -> Option<Arc<File>> {
+        let index = self.files.iter().position(|(open, _)| open == name)?;
+        self.files.remove(index).map(|(_, file)| file)
+    }
+}
+
+fn read(file: &File, offset: u64, length: usize) -> io::Result<Bytes> {
+    let mut bytes = Vec::with_capacity(length);
+    while bytes.len() < length {
+        let position = offset + bytes.len() as u64;
+        if rustix::io::pread(file, spare_capacity(&mut bytes), position)? == 0 {
+            break;
+        }
+    }
+    bytes.truncate(length);
+    Ok(bytes.into())
+}

@@ -1,0 +1,238 @@
+//! The serving thread.
+
+use crate::clients::Clients;
+use crate::disk::{DataDir, Disk};
+use crate::listener::Listener;
+use crate::peers::Peers;
+use crate::store::Store;
+use crate::worker::{Results, Worker};
+use crate::{Error, clock, sys};
+use mio::{Events, Interest, Poll, Token, Waker};
+use scatterback_protocol::machine::{ClientPort, Input, Machine, Outbox};
+use scatterback_protocol::message::Lane;
+use scatterback_protocol::store::StoreRequest;
+use scatterback_protocol::{Addr, Time, Timing};
+use signal_hook::consts::{SIGINT, SIGTERM};
+use std::io::{self, ErrorKind, Read};
+use std::os::unix::net::UnixStream;
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, channel};
+use std::time::Duration;
+
+const EVENTS_MAX: usize = 1024;
+/// The most that one read takes. All connections share the buffer, so that an idle one needs none.
+const SCRATCH_BYTES: usize = 128 << 10;
+
+/// Runs one machine, in turns.
+pub struct Driver<M> {
+    machine: M,
+    addr: Addr,
+    poll: Poll,
+    events: Events,
+    scratch: Box<[u8]>,
+    peers: Peers,
+    clients: Option<(Clients, PortOf<M>)>,
+    disk: Option<Disk>,
+    store: Option<Worker<StoreRequest>>,
+    signals: Option<mio::net::UnixStream>,
+    results: Results,
+    finished: Receiver<Input>,
+    inputs: Vec<Input>,
+    outbox: Outbox,
+}
+
+type PortOf<M> = fn(&mut M) -> &mut dyn ClientPort;
+
+/// What an event is about.
+#[derive(Clone, Copy)]
+pub(crate) enum Source {
+    Worker,
+    Signal,
+    PeerListener,
+    ClientListener,
+    Peer(usize),
+    Client(usize),
+}
+
+impl<M: Machine> Driver<M> {
+    /// Listens for peers on `listen`. They know this process as `addr`.
+    pub fn new(machine: M, listen: Addr, addr: Addr, timing: Timing) -> Result<Self, Error> {
+        let poll = Poll::new()?;
+        sys::raise_file_limit();
+        sys::grow_file_table(poll.registry());
+        let listener = Listener::bind(listen, poll.registry(), Source::PeerListener.into())?;
+        let peers = Peers::new(listener, poll.registry().try_clone()?, listen.ip(), addr, timing);
+        let (sender, finished) = channel();
+        let waker = Arc::new(Waker::new(poll.registry(), Source::Worker.into())?);
+        Ok(Driver {
+            machine,
+            addr,
+            poll,
+            events: Events::with_capacity(EVENTS_MAX),
+            scratch: vec![0; SCRATCH_BYTES].into(),
+            peers,
+            clients: None,
+            disk: None,
+            store: None,
+            signals: None,
+            results: Results { sender, waker },
+            finished,
+            inputs: Vec::new(),
+            outbox: Outbox::default(),
+        })
+    }
+
+    pub fn with_clients(mut self, listen: Addr, port: PortOf<M>) -> Result<Self, Error> {
+        let registry = self.poll.registry().try_clone()?;
+        let listener = Listener::bind(listen, &registry, Source::ClientListener.into())?;
+        self.clients = Some((Clients::new(listener, registry, sys::raise_file_limit()), port));
+        Ok(self)
+    }
+
+    pub fn with_disk(mut self, folder: DataDir) -> Self {
+        self.disk = Some(Disk::new(folder, self.results.clone()));
+        self
+    }
+
+    pub fn with_store(mut self, mut store: Box<dyn Store>) -> Result<Self, Error> {
+        let work = move |request| Input::Store(store.answer(request));
+        self.store = Some(Worker::start("store", self.results.clone(), work)?);
+        Ok(self)
+    }
+
+    /// Turns SIGTERM and SIGINT into [`Input::Stop`].
+    pub fn with_signals(mut self) -> Result<Self, Error> {
+        let (reader, writer) = UnixStream::pair()?;
+        reader.set_nonblocking(true)?;
+        let mut reader = mio::net::UnixStream::from_std(reader);
+        self.poll.registry().register(&mut reader, Source::Signal.into(), Interest::READABLE)?;
+        for signal in [SIGTERM, SIGINT] {
+            signal_hook::low_level::pipe::register(signal, writer.try_clone()?)?;
+        }
+        self.signals = Some(reader);
+        Ok(self)
+    }
+
+    /// Returns when the machine asks to exit.
+    pub fn run(mut self) -> Result<(), Error> {
+        let mut due = Time(0);
+        loop {
+            self.wait_until(due)?;
+            due = self.turn()?;
+            if let Some(exit) = self.outbox.exit.take() {
+                return exit.map_err(Error::Machine);
+            }
+        }
+    }
+
+    /// Returns when the next turn is due. Urgent traffic goes first in both directions, because leases
+    /// and other nodes' clients wait for it.
+    fn turn(&mut self) -> io::Result<Time> {
+        let now = clock::now();
+        self.inputs.extend(self.finished.try_iter());
+        self.peers.maintain(now);
+        self.peers.receive(Lane::Urgent, now, &mut self.scratch, &mut self.inputs);
+        self.hand_over();
+        self.carry_out(now)?;
+
+        self.peers.receive(Lane::Bulk, now, &mut self.scratch, &mut self.inputs);
+        self.hand_over();
+        if let Some((clients, port)) = &mut self.clients {
+            clients.receive(now, &mut self.scratch, port(&mut self.machine));
+        }
+
+        // Leases depend on this reading being later than the last receive.
+        let clock = clock::read();
+        let mut due = self.machine.poll(clock, &mut self.outbox);
+        self.carry_out(clock.now)?;
+        if let Some((clients, port)) = &mut self.clients {
+            due = due.min(clients.send(port(&mut self.machine)));
+        }
+        self.peers.flush(Lane::Bulk, &mut self.inputs);
+        Ok(if self.inputs.is_empty() { due.min(self.peers.due()) } else { Time(0) })
+    }
+
+    fn hand_over(&mut self) {
+        if !self.inputs.is_empty() {
+            let now = clock::now();
+            for input in self.inputs.drain(..) {
+                self.machine.handle(now, input, &mut self.outbox);
+            }
+        }
+    }
+
+    fn carry_out(&mut self, now: Time) -> io::Result<()> {
+        for job in self.outbox.disk.drain(..) {
+            self.disk.as_mut().expect("a machine that uses a disk was given one").start(job)?;
+        }
+        for request in self.outbox.store.drain(..) {
+            self.store.as_ref().expect("a machine that uses a store was given one").give(request);
+        }
+        let cluster = self.machine.cluster();
+        for (to, message) in self.outbox.messages.drain(..) {
+            if to == self.addr {
+                self.inputs.push(Input::Message { from: to, cluster, message });
+            } else {
+                self.peers.send(now, to, cluster, message, &mut self.inputs);
+            }
+        }
+        self.peers.flush(Lane::Urgent, &mut self.inputs);
+        Ok(())
+    }
+
+    /// Collects every event there is, so that no timeout is judged while its answer lies unseen.
+    fn wait_until(&mut self, due: Time) -> io::Result<()> {
+        let mut timeout = due - clock::now();
+        loop {
+            match self.poll.poll(&mut self.events, Some(timeout)) {
+                Ok(()) if self.notice_events() < EVENTS_MAX => return Ok(()),
+                Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
+                _ => timeout = Duration::ZERO,
+            }
+        }
+    }
+
+    fn notice_events(&mut self) -> usize {
+        for event in &self.events {
+            match (Source::from(event.token()), &mut self.clients) {
+                (Source::Signal, _) => {
+                    if self.signals.as_mut().is_some_and(|pipe| pipe.read(&mut self.scratch).is_ok()) {
+                        self.inputs.push(Input::Stop);
+                    }
+                }
+                (Source::PeerListener, _) => self.peers.listener.notice(),
+                (Source::Peer(key), _) => self.peers.notice(key, event),
+                (Source::ClientListener, Some((clients, _))) => clients.listener.notice(),
+                (Source::Client(key), Some((clients, _))) => clients.notice(key, event),
+                (Source::Worker | Source::ClientListener | Source::Client(_), _) => {}
+            }
+        }
+        self.events.iter().count()
+    }
+}
+
+impl From<Source> for Token {
+    fn from(source: Source) -> Token {
+        Token(match source {
+            Source::Worker => 0,
+            Source::Signal => 1,
+            Source::PeerListener => 2,
+            Source::ClientListener => 3,
+            Source::Peer(key) => 4 + 2 * key,
+            Source::Client(key) => 5 + 2 * key,
+        })
+    }
+}
+
+impl From<Token> for Source {
+    fn from(Token(number): Token) -> Source {
+        match number {
+            0 => Source::Worker,
+            1 => Source::Signal,
+            2 => Source::PeerListener,
+            3 => Source::ClientListener,
+            _ if number.is_multiple_of(2) => Source::Peer((number - 4) / 2),
+            _ => Source::Client((number - 5) / 2),
+        }
+    }
+}

@@ -1,0 +1,39 @@
+//! The real driver: it gives a state machine sockets, a disk, a store and the time.
+//!
+//! One thread, the [`Driver`]'s, owns the machine and every socket. Whatever may block (files and the
+//! store) runs on workers, which report back through the same event loop.
+
+pub mod admin;
+mod clients;
+pub mod clock;
+mod disk;
+mod driver;
+mod listener;
+mod peers;
+mod readiness;
+pub mod store;
+mod sys;
+mod worker;
+
+pub use disk::DataDir;
+pub use driver::Driver;
+pub use sys::raise_file_limit;
+
+use scatterback_protocol::Addr;
+use std::io;
+use std::path::PathBuf;
+
+/// Why a process cannot start or go on, in one line for its operator.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("cannot listen on {0}: {1}")]
+    Listen(Addr, io::Error),
+    #[error("cannot use the folder {0}: {1}")]
+    Folder(PathBuf, io::Error),
+    #[error("another process is using the folder {0}")]
+    FolderInUse(PathBuf),
+    #[error("{0}")]
+    Machine(String),
+    #[error(transparent)]
+    System(#[from] io::Error),
+}

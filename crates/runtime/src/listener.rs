@@ -1,0 +1,63 @@
+//! A listening socket that survives running out of files.
+
+use crate::Error;
+use mio::net::{TcpListener, TcpStream};
+use mio::{Interest, Registry, Token};
+use scatterback_protocol::{Addr, Time};
+use socket2::{Domain, Socket, Type};
+use std::io::{self, ErrorKind};
+use std::time::Duration;
+
+/// A thousand nodes may call at once. The kernel lowers this to `net.core.somaxconn`.
+const BACKLOG: i32 = 16_384;
+const ACCEPTS_PER_TURN_MAX: usize = 128;
+const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(100);
+
+pub struct Listener {
+    socket: TcpListener,
+    /// When there may be a connection to accept.
+    due: Time,
+}
+
+impl Listener {
+    pub fn bind(addr: Addr, registry: &Registry, token: Token) -> Result<Listener, Error> {
+        let listen = || -> io::Result<TcpListener> {
+            let socket = Socket::new(Domain::for_address(addr), Type::STREAM.nonblocking(), None)?;
+            socket.set_reuse_address(true)?;
+            socket.set_tcp_nodelay(true)?; // Accepted sockets inherit it.
+            socket.bind(&addr.into())?;
+            socket.listen(BACKLOG)?;
+            Ok(TcpListener::from_std(socket.into()))
+        };
+        let mut socket = listen().map_err(|error| Error::Listen(addr, error))?;
+        registry.register(&mut socket, token, Interest::READABLE)?;
+        Ok(Listener { socket, due: Time::NEVER })
+    }
+
+    pub fn notice(&mut self) {
+        if self.due == Time::NEVER {
+            self.due = Time(0);
+        }
+    }
+
+    pub fn due(&self) -> Time {
+        self.due
+    }
+
+    pub fn accept(&mut self, now: Time) -> Vec<TcpStream> {
+        let mut streams = Vec::new();
+        while self.due <= now && streams.len() < ACCEPTS_PER_TURN_MAX {
+            match self.socket.accept() {
+                Ok((stream, _)) => streams.push(stream),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => self.due = Time::NEVER,
+                Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
+                Err(error) => {
+                    // The callers stay in the backlog, and no new event will remind us of them.
+                    tracing::warn!(%error, "cannot accept a connection");
+                    self.due = now + PAUSE_AFTER_ERROR;
+                }
+            }
+        }
+        streams
+    }
+}

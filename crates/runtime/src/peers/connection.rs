@@ -1,0 +1,115 @@
+//! One socket to a peer.
+
+use super::queue::SendQueue;
+use super::wire::{Decoder, Item, WireError};
+use crate::readiness::Readiness;
+use crate::sys;
+use mio::net::TcpStream;
+use rustix::buffer::spare_capacity;
+use scatterback_protocol::message::Lane;
+use scatterback_protocol::{Addr, Time};
+use socket2::{Domain, Socket, Type};
+use std::io::{self, ErrorKind, Read};
+use std::net::IpAddr;
+
+/// Below this, a read of its own costs more than the copy that it saves.
+const DIRECT_READ_BYTES_MIN: usize = 16 << 10;
+const WRITE_BYTES_MAX: usize = 512 << 10;
+
+pub struct Connection {
+    pub stream: TcpStream,
+    /// None until a caller has said hello.
+    pub peer: Option<Addr>,
+    pub lane: Lane,
+    pub last_used: Time,
+    pub said_goodbye: bool,
+    pub readiness: Readiness,
+    pub in_to_write: bool,
+    pub queue: SendQueue,
+    decoder: Decoder,
+}
+
+/// Why a connection is given up.
+pub enum End {
+    /// The peer closed or reset it.
+    Closed,
+    Refused,
+    /// It is idle, or silent, or the fault is ours: nothing that speaks against the peer.
+    Dropped,
+    Garbled(WireError),
+}
+
+/// Starts to connect from `own_ip`, so that firewalls see this process under one address.
+pub fn dial(own_ip: IpAddr, to: Addr) -> io::Result<TcpStream> {
+    let socket = Socket::new(Domain::for_address(to), Type::STREAM.nonblocking(), None)?;
+    socket.set_tcp_nodelay(true)?;
+    if !own_ip.is_unspecified() && own_ip.is_ipv4() == to.is_ipv4() {
+        sys::bind_address_only(&socket)?;
+        socket.bind(&Addr::new(own_ip, 0).into())?;
+    }
+    match socket.connect(&to.into()) {
+        Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => Err(error),
+        _ => Ok(TcpStream::from_std(socket.into())),
+    }
+}
+
+impl Connection {
+    pub fn new(stream: TcpStream, now: Time) -> Connection {
+        Connection {
+            stream,
+            peer: None,
+            lane: Lane::Urgent,
+            last_used: now,
+            said_goodbye: false,
+            readiness: Readiness::default(),
+            in_to_write: false,
+            queue: SendQueue::default(),
+            decoder: Decoder::default(),
+        }
+    }
+
+    /// Makes one read, and returns its length.
+    pub fn read(&mut self, scratch: &mut [u8], items: &mut Vec<Item>) -> Result<usize, End> {
+        let (room, result, is_direct) = match self.decoder.large_frame(DIRECT_READ_BYTES_MIN) {
+            Some(frame) => {
+                let room = frame.capacity() - frame.len();
+                (room, rustix::io::read(&self.stream, spare_capacity(frame)).map_err(io::Error::from), true)
+            }
+            None => (scratch.len(), self.stream.read(scratch), false),
+        };
+        match result {
+            Ok(0) => Err(End::Closed),
+            Ok(length) => {
+                self.readiness.after_read(length == room);
+                let copied = if is_direct { &[] } else { &scratch[..length] };
+                self.decoder.feed(copied, items).map_err(End::Garbled)?;
+                Ok(length)
+            }
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                self.readiness.readable = false;
+                Ok(0)
+            }
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Makes one write, and returns its length.
+    pub fn write(&mut self) -> Result<usize, End> {
+        let (offered, taken) = match self.queue.write_to(&mut self.stream, WRITE_BYTES_MAX) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => (self.queue.bytes(), 0),
+            result => result?,
+        };
+        self.readiness.full = taken < offered;
+        Ok(taken)
+    }
+}
+
+impl From<io::Error> for End {
+    fn from(error: io::Error) -> End {
+        match error.kind() {
+            ErrorKind::ConnectionRefused => End::Refused,
+            ErrorKind::ConnectionReset | ErrorKind::BrokenPipe => End::Closed,
+            _ => End::Dropped,
+        }
+    }
+}

@@ -1,0 +1,310 @@
+//! Connections to other nodes, coordinators and operators' tools: made on demand, one for each lane.
+//!
+//! Messages may be lost, so nothing is ever sent again here. A connection in doubt is dropped with its
+//! queue, and the next message makes a new one. That is also why traffic resumes soon after a partition:
+//! TCP's own retries would by then be seconds apart.
+
+mod connection;
+mod queue;
+pub(crate) mod wire;
+
+use crate::driver::Source;
+use crate::listener::Listener;
+use connection::{Connection, End};
+use mio::event::Event;
+use mio::net::TcpStream;
+use mio::{Interest, Registry};
+use scatterback_protocol::machine::Input;
+use scatterback_protocol::message::{Lane, Message};
+use scatterback_protocol::{Addr, ClusterId, Time, Timing};
+use slab::Slab;
+use socket2::SockRef;
+use std::collections::{HashMap, VecDeque};
+use std::io;
+use std::net::IpAddr;
+use std::time::Duration;
+use wire::{Item, WireError};
+
+/// With the default timing, a minute. A connection is closed by the first sweep that finds it this idle.
+const IDLE_TIMEOUTS: u32 = 150;
+/// With the default timing, ten seconds. It is also the time allowed for a hello, or to answer a goodbye.
+const SWEEP_TIMEOUTS: u32 = 25;
+
+pub struct Peers {
+    pub listener: Listener,
+    registry: Registry,
+    own_ip: IpAddr,
+    addr: Addr,
+    timing: Timing,
+    connections: Slab<Connection>,
+    /// The newest connection with each peer, whichever side made it. Older ones are only read.
+    routes: HashMap<(Addr, Lane), usize>,
+    /// By lane.
+    to_read: [VecDeque<usize>; 2],
+    to_write: [VecDeque<usize>; 2],
+    /// When each attempt to connect is given up, and on which connection, to whom.
+    dials: VecDeque<(Time, usize, Addr)>,
+    next_sweep: Time,
+    next_complaint: Time,
+    items: Vec<Item>,
+}
+
+impl Peers {
+    pub fn new(listener: Listener, registry: Registry, own_ip: IpAddr, addr: Addr, timing: Timing) -> Peers {
+        Peers {
+            listener,
+            registry,
+            own_ip,
+            addr,
+            timing,
+            connections: Slab::new(),
+            routes: HashMap::new(),
+            to_read: Default::default(),
+            to_write: Default::default(),
+            dials: VecDeque::new(),
+            next_sweep: Time(0),
+            next_complaint: Time(0),
+            items: Vec::new(),
+        }
+    }
+
+    pub fn notice(&mut self, key: usize, event: &Event) {
+        let Some(connection) = self.connections.get_mut(key) else { return };
+        let (was_readable, was_full) = (connection.readiness.readable, connection.readiness.full);
+        connection.readiness.notice(event);
+        if connection.readiness.readable && !was_readable {
+            self.to_read[connection.lane as usize].push_back(key);
+        }
+        if was_full {
+            self.plan_write(key);
+        }
+    }
+
+    /// When there is something to do, if no event comes first.
+    pub fn due(&self) -> Time {
+        if self.to_read.iter().chain(&self.to_write).any(|queue| !queue.is_empty()) {
+            return Time(0);
+        }
+        let dial = self.dials.front().map_or(Time::NEVER, |&(deadline, ..)| deadline);
+        dial.min(self.next_sweep).min(self.listener.due())
+    }
+
+    /// Accepts connections, and gives up those whose time is over.
+    pub fn maintain(&mut self, now: Time) {
+        for stream in self.listener.accept(now) {
+            if let Ok(key) = self.adopt(stream, now) {
+                // Its first message has usually arrived already.
+                self.connections[key].readiness.readable = true;
+                self.to_read[Lane::Urgent as usize].push_back(key);
+            }
+        }
+        while let Some((_, key, peer)) = self.dials.pop_front_if(|(deadline, ..)| *deadline <= now) {
+            // A readable one has its answer, which may be a refusal to report.
+            let is_unanswered = |connection: &Connection| {
+                let Connection { readiness, stream, .. } = connection;
+                connection.peer == Some(peer) && !readiness.readable && stream.peer_addr().is_err()
+            };
+            if self.connections.get(key).is_some_and(is_unanswered) {
+                self.remove(key);
+            }
+        }
+        if self.next_sweep <= now {
+            self.sweep(now);
+        }
+    }
+
+    /// Reads once from each of the lane's connections that has something, as far as one turn allows.
+    pub fn receive(&mut self, lane: Lane, now: Time, scratch: &mut [u8], inputs: &mut Vec<Input>) {
+        let mut bytes = 0;
+        for _ in 0..self.to_read[lane as usize].len() {
+            let queue = &mut self.to_read[lane as usize];
+            let Some(key) = queue.pop_front_if(|_| bytes < bytes_per_turn_max(lane)) else { break };
+            let Some(connection) = self.connections.get_mut(key) else { continue };
+            connection.last_used = now;
+            let result = connection.read(scratch, &mut self.items);
+            match self.deliver(key, inputs).and(result) {
+                Ok(length) => {
+                    bytes += length;
+                    let connection = &self.connections[key];
+                    if connection.readiness.readable {
+                        self.to_read[connection.lane as usize].push_back(key);
+                    }
+                }
+                Err(end) => self.close(key, end, inputs),
+            }
+        }
+    }
+
+    /// Queues the message until the next flush of its lane.
+    pub fn send(
+        &mut self,
+        now: Time,
+        to: Addr,
+        cluster: ClusterId,
+        message: Message,
+        inputs: &mut Vec<Input>,
+    ) {
+        let lane = message.lane();
+        let route = self.routes.get(&(to, lane)).copied();
+        let key = match route.map_or_else(|| self.dial(to, lane, now), Ok) {
+            Ok(key) => key,
+            Err(error) => return report(to, lane, &error.into(), inputs),
+        };
+        let connection = &mut self.connections[key];
+        connection.last_used = now;
+        connection.queue.push(cluster, message);
+        if connection.queue.bytes() > queue_bytes_max(lane) {
+            tracing::warn!(peer = %to, ?lane, "dropping a connection that cannot keep up");
+            self.remove(key);
+        } else {
+            self.plan_write(key);
+        }
+    }
+
+    /// Writes once to each of the lane's connections that has something, as far as one turn allows.
+    pub fn flush(&mut self, lane: Lane, inputs: &mut Vec<Input>) {
+        let mut bytes = 0;
+        for _ in 0..self.to_write[lane as usize].len() {
+            let queue = &mut self.to_write[lane as usize];
+            let Some(key) = queue.pop_front_if(|_| bytes < bytes_per_turn_max(lane)) else { break };
+            let Some(connection) = self.connections.get_mut(key).filter(|it| it.in_to_write) else {
+                continue;
+            };
+            connection.in_to_write = false;
+            match connection.write() {
+                Ok(length) => {
+                    bytes += length;
+                    self.plan_write(key);
+                }
+                Err(end) => self.close(key, end, inputs),
+            }
+        }
+    }
+
+    fn plan_write(&mut self, key: usize) {
+        let connection = &mut self.connections[key];
+        if !connection.in_to_write && !connection.readiness.full && connection.queue.bytes() > 0 {
+            connection.in_to_write = true;
+            self.to_write[connection.lane as usize].push_back(key);
+        }
+    }
+
+    fn deliver(&mut self, key: usize, inputs: &mut Vec<Input>) -> Result<(), End> {
+        let mut items = std::mem::take(&mut self.items);
+        for item in items.drain(..) {
+            match (item, self.connections[key].peer) {
+                (Item::Hello { lane, addr }, None) => self.introduce(key, addr, lane)?,
+                (Item::Message(cluster, message), Some(from)) => {
+                    inputs.push(Input::Message { from, cluster, message });
+                }
+                (Item::Goodbye, _) => return Err(End::Dropped),
+                // We know whom we called, and nothing comes before a hello.
+                (Item::Hello { .. }, Some(_)) | (Item::Message(..), None) => {}
+            }
+        }
+        self.items = items;
+        Ok(())
+    }
+
+    fn dial(&mut self, to: Addr, lane: Lane, now: Time) -> io::Result<usize> {
+        let key = self.adopt(connection::dial(self.own_ip, to)?, now)?;
+        self.dials.push_back((now + self.timing.failure_timeout / 2, key, to));
+        self.introduce(key, to, lane).inspect_err(|_| drop(self.remove(key)))?;
+        Ok(key)
+    }
+
+    fn adopt(&mut self, mut stream: TcpStream, now: Time) -> io::Result<usize> {
+        let token = Source::Peer(self.connections.vacant_key()).into();
+        self.registry.register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;
+        Ok(self.connections.insert(Connection::new(stream, now)))
+    }
+
+    /// Makes this the connection for sending to the peer. Our hello goes out with the first message.
+    fn introduce(&mut self, key: usize, peer: Addr, lane: Lane) -> io::Result<()> {
+        let connection = &mut self.connections[key];
+        let patience = unacknowledged_max(lane, self.timing);
+        SockRef::from(&connection.stream).set_tcp_user_timeout(Some(patience))?;
+        (connection.peer, connection.lane) = (Some(peer), lane);
+        wire::write_hello(lane, self.addr, &mut connection.queue.tail);
+        self.routes.insert((peer, lane), key);
+        Ok(())
+    }
+
+    fn sweep(&mut self, now: Time) {
+        let interval = self.timing.failure_timeout * SWEEP_TIMEOUTS;
+        self.next_sweep = now + interval;
+        let quiet = self.connections.iter().filter(|(_, connection)| now - connection.last_used >= interval);
+        for key in quiet.map(|(key, _)| key).collect::<Vec<_>>() {
+            let connection = &mut self.connections[key];
+            if connection.peer.is_none() || connection.said_goodbye {
+                self.remove(key);
+            } else if now - connection.last_used >= self.timing.failure_timeout * IDLE_TIMEOUTS {
+                // The peer closes it, so that a message which crosses the goodbye is still read.
+                connection.said_goodbye = true;
+                connection.queue.tail.extend_from_slice(&wire::GOODBYE);
+                self.forget_route(key);
+                self.plan_write(key);
+            }
+        }
+    }
+
+    fn close(&mut self, key: usize, end: End, inputs: &mut Vec<Input>) {
+        let was_route = self.forget_route(key);
+        let mut connection = self.connections.remove(key);
+        if let Some(peer) = connection.peer.filter(|_| was_route) {
+            report(peer, connection.lane, &end, inputs);
+        }
+        let End::Garbled(error) = end else { return };
+        if self.next_complaint <= connection.last_used {
+            self.next_complaint = connection.last_used + Duration::from_secs(5);
+            let peer = connection.peer.or(connection.stream.peer_addr().ok());
+            tracing::warn!(peer = peer.map(tracing::field::display), "refusing a peer: {error}");
+        }
+        if matches!(error, WireError::Version(_)) && connection.peer.is_none() {
+            // So that the caller can tell its own operator.
+            wire::write_hello(Lane::Urgent, self.addr, &mut connection.queue.tail);
+            drop(connection.write());
+        }
+    }
+
+    fn remove(&mut self, key: usize) -> Connection {
+        self.forget_route(key);
+        self.connections.remove(key)
+    }
+
+    /// Returns whether messages were being sent on this connection.
+    fn forget_route(&mut self, key: usize) -> bool {
+        let Connection { peer, lane, .. } = self.connections[key];
+        let route = peer.map(|peer| (peer, lane)).filter(|route| self.routes.get(route) == Some(&key));
+        route.and_then(|route| self.routes.remove(&route)).is_some()
+    }
+}
+
+fn report(peer: Addr, lane: Lane, end: &End, inputs: &mut Vec<Input>) {
+    if lane == Lane::Urgent && matches!(end, End::Closed | End::Refused) {
+        inputs.push(Input::Disconnected { peer, refused: matches!(end, End::Refused) });
+    }
+}
+
+/// In each direction. A megabyte takes a fraction of a millisecond.
+fn bytes_per_turn_max(lane: Lane) -> usize {
+    match lane {
+        Lane::Urgent => 8 << 20,
+        Lane::Bulk => 1 << 20,
+    }
+}
+
+fn queue_bytes_max(lane: Lane) -> usize {
+    match lane {
+        Lane::Urgent => 64 << 20,
+        Lane::Bulk => 256 << 20,
+    }
+}
+
+/// The kernel also counts the time for which a busy peer has no room, and losing bulk data costs more.
+fn unacknowledged_max(lane: Lane, timing: Timing) -> Duration {
+    match lane {
+        Lane::Urgent => timing.failure_timeout * 3 / 2,
+        Lane::Bulk => timing.failure_timeout * 3,
+    }
+}

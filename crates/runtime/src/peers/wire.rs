@@ -1,0 +1,170 @@
+//! The bytes on a connection between peers. Each side sends a hello, and then frames.
+//!
+//! ```text
+//! hello:  "SCBK" | version: u16 | lane: u8 | the sender's IP, as IPv6: 16 bytes | its port: u16
+//! frame:  message length: u32 | payload length: u32 | cluster: u64 | message | payload
+//! ```
+//! Numbers are little-endian. The payload is the message's bulky field, taken out so that neither side
+//! has to copy it. A frame without a message is a goodbye: the connection is closed for being idle.
+
+use bytes::{Buf, BufMut, Bytes};
+use scatterback_protocol::message::{self, Lane, MESSAGE_BYTES_MAX, Malformed, WIRE_VERSION};
+use scatterback_protocol::message::{Message, ToBackup, ToMaster};
+use scatterback_protocol::{Addr, ClusterId};
+use std::net::Ipv6Addr;
+
+const MAGIC: &[u8; 4] = b"SCBK";
+/// The magic and the version, which every later version must begin with too.
+const PREAMBLE_BYTES: usize = 6;
+const HELLO_BYTES: usize = PREAMBLE_BYTES + 19;
+const HEADER_BYTES: usize = 16;
+pub const GOODBYE: [u8; HEADER_BYTES] = [0; HEADER_BYTES];
+
+/// A length is only a claim, so a frame gets room for this many times what has arrived of it.
+const TRUST_FACTOR: usize = 32;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Item {
+    Hello { lane: Lane, addr: Addr },
+    Message(ClusterId, Message),
+    Goodbye,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum WireError {
+    #[error("it does not speak Scatterback's peer protocol")]
+    Stranger,
+    #[error("it speaks version {0} of the peer protocol, and this program version {WIRE_VERSION}")]
+    Version(u16),
+    #[error("it announced a message of {0} bytes")]
+    TooLarge(usize),
+    #[error("it sent a payload with a message that has none")]
+    StrayPayload,
+    #[error("it sent {0}")]
+    Malformed(#[from] Malformed),
+}
+
+/// Cuts a stream into items.
+#[derive(Default)]
+pub struct Decoder {
+    greeted: bool,
+    /// The start of an item. It has no capacity between items.
+    partial: Vec<u8>,
+}
+
+pub fn write_hello(lane: Lane, addr: Addr, out: &mut Vec<u8>) {
+    let ip = match addr {
+        Addr::V4(addr) => addr.ip().to_ipv6_mapped(),
+        Addr::V6(addr) => *addr.ip(),
+    };
+    out.put_slice(MAGIC);
+    out.put_u16_le(WIRE_VERSION);
+    out.put_u8(u8::from(lane == Lane::Bulk));
+    out.put_slice(&ip.octets());
+    out.put_u16_le(addr.port());
+}
+
+/// Writes a frame up to its payload, and returns that.
+#[must_use]
+pub fn write_frame(cluster: ClusterId, mut message: Message, out: &mut Vec<u8>) -> Bytes {
+    let payload = payload_of(&mut message).map(std::mem::take).unwrap_or_default();
+    let start = out.len();
+    out.put_u32_le(0);
+    out.put_u32_le(payload.len() as u32);
+    out.put_u64_le(cluster.0);
+    message::encode_into(&message, out);
+    let length = (out.len() - start - HEADER_BYTES) as u32;
+    out[start..start + 4].copy_from_slice(&length.to_le_bytes());
+    payload
+}
+
+impl Decoder {
+    pub fn feed(&mut self, mut bytes: &[u8], items: &mut Vec<Item>) -> Result<(), WireError> {
+        loop {
+            if self.partial.is_empty() {
+                if let Some((whole, rest)) = bytes.split_at_checked(self.length(bytes)?) {
+                    items.push(self.parse(whole, Bytes::copy_from_slice)?);
+                    bytes = rest;
+                    continue;
+                }
+            } else if self.partial.len() == self.length(&self.partial)? {
+                let whole = Bytes::from(std::mem::take(&mut self.partial));
+                items.push(self.parse(&whole, |payload| whole.slice_ref(payload))?);
+                continue;
+            }
+            if bytes.is_empty() {
+                return Ok(());
+            }
+            let length = self.length(&self.partial)?;
+            let (more, rest) = bytes.split_at(bytes.len().min(length - self.partial.len()));
+            self.make_room(self.partial.len() + more.len(), length);
+            self.partial.extend_from_slice(more);
+            bytes = rest;
+        }
+    }
+
+    /// While at least `bytes_min` of a frame are missing, they can be read straight into the spare capacity
+    /// of this buffer, which ends no later than the frame. Call [`feed`](Self::feed) with nothing after that.
+    pub fn large_frame(&mut self, bytes_min: usize) -> Option<&mut Vec<u8>> {
+        let (arrived, length) = (self.partial.len(), self.length(&self.partial).ok()?);
+        if length - arrived < bytes_min {
+            return None;
+        }
+        self.make_room(arrived + 1, length);
+        (self.partial.capacity() <= length).then_some(&mut self.partial)
+    }
+
+    fn make_room(&mut self, needed: usize, length: usize) {
+        if self.partial.capacity() < needed {
+            self.partial.reserve_exact(length.min(needed * TRUST_FACTOR) - self.partial.len());
+        }
+    }
+
+    /// The length of the item that begins with these bytes, or as much as it takes to tell.
+    fn length(&self, mut start: &[u8]) -> Result<usize, WireError> {
+        if self.greeted {
+            if start.len() < HEADER_BYTES {
+                return Ok(HEADER_BYTES);
+            }
+            return match start.get_u32_le() as usize + start.get_u32_le() as usize {
+                body @ ..=MESSAGE_BYTES_MAX => Ok(HEADER_BYTES + body),
+                body => Err(WireError::TooLarge(body)),
+            };
+        }
+        if start.len() < PREAMBLE_BYTES {
+            return Ok(PREAMBLE_BYTES);
+        }
+        match start.strip_prefix(MAGIC).ok_or(WireError::Stranger)?.get_u16_le() {
+            WIRE_VERSION => Ok(HELLO_BYTES),
+            version => Err(WireError::Version(version)),
+        }
+    }
+
+    fn parse(&mut self, mut whole: &[u8], keep: impl Fn(&[u8]) -> Bytes) -> Result<Item, WireError> {
+        if !std::mem::replace(&mut self.greeted, true) {
+            whole.advance(PREAMBLE_BYTES);
+            let lane = if whole.get_u8() == 0 { Lane::Urgent } else { Lane::Bulk };
+            let ip = Ipv6Addr::from(whole.get_u128()).to_canonical();
+            return Ok(Item::Hello { lane, addr: Addr::new(ip, whole.get_u16_le()) });
+        }
+        if whole == GOODBYE {
+            return Ok(Item::Goodbye);
+        }
+        let (length, _, cluster) = (whole.get_u32_le(), whole.get_u32_le(), whole.get_u64_le());
+        let (encoded, payload) = whole.split_at(length as usize);
+        let mut message = message::decode(encoded)?;
+        if !payload.is_empty() {
+            *payload_of(&mut message).ok_or(WireError::StrayPayload)? = keep(payload);
+        }
+        Ok(Item::Message(ClusterId(cluster), message))
+    }
+}
+
+fn payload_of(message: &mut Message) -> Option<&mut Bytes> {
+    match message {
+        Message::Master(ToMaster::Piece { entries, .. }) => Some(entries),
+        Message::Backup(ToBackup::Append(append)) => Some(&mut append.records),
+        Message::Backup(ToBackup::Fetched { bytes, .. }) => bytes.as_mut(),
+        _ => None,
+    }
+}

@@ -1,0 +1,14 @@
+//! Where the coordinators keep their state.
+
+mod child;
+mod sqlite;
+
+pub use child::{ChildStore, serve_parent};
+pub use sqlite::Sqlite;
+
+use scatterback_protocol::store::{StoreReply, StoreRequest};
+
+/// A store may block: it has a thread of its own. It connects when first asked, and again after a failure.
+pub trait Store: Send {
+    fn answer(&mut self, request: StoreRequest) -> StoreReply;
+}

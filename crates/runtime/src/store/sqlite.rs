@@ -1,0 +1,90 @@
+//! The store for a cluster on one machine: a SQLite file that its coordinators share.
+
+use super::Store;
+use rusqlite::{Connection, TransactionBehavior};
+use scatterback_protocol::store::{StoreReply, StoreRequest};
+use std::error::Error;
+use std::fs::File;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+const LOCK_PATIENCE: Duration = Duration::from_secs(1);
+
+/// Whoever is paused in the middle of a write locks all others out, so coordinators use this only
+/// through a [`ChildStore`](super::ChildStore).
+pub struct Sqlite {
+    path: PathBuf,
+    connection: Option<Connection>,
+}
+
+impl Sqlite {
+    pub fn new(path: PathBuf) -> Sqlite {
+        Sqlite { path, connection: None }
+    }
+
+    fn try_answer(&mut self, request: StoreRequest) -> Result<StoreReply, Box<dyn Error>> {
+        let mut connection = self.connection.take().map_or_else(|| open(&self.path), Ok)?;
+        let reply = match request {
+            StoreRequest::Load => load(&connection)?,
+            StoreRequest::Append { expected, record, snapshot } => {
+                append(&mut connection, expected.try_into()?, &record, snapshot)?
+            }
+        };
+        self.connection = Some(connection);
+        Ok(reply)
+    }
+}
+
+impl Store for Sqlite {
+    fn answer(&mut self, request: StoreRequest) -> StoreReply {
+        let result = self.try_answer(request);
+        result.unwrap_or_else(|error| StoreReply::Failed(format!("{}: {error}", self.path.display())))
+    }
+}
+
+fn open(path: &Path) -> Result<Connection, Box<dyn Error>> {
+    if !path.exists() {
+        // SQLite would make it readable by all. Its other files copy this one's mode.
+        File::options().create(true).append(true).mode(0o600).open(path)?;
+    }
+    let connection = Connection::open(path)?;
+    connection.busy_timeout(LOCK_PATIENCE)?;
+    connection.execute_batch(
+        "PRAGMA journal_mode = WAL;
+         PRAGMA synchronous = FULL;
+         CREATE TABLE IF NOT EXISTS records (counter INTEGER PRIMARY KEY, record BLOB NOT NULL) STRICT;",
+    )?;
+    Ok(connection)
+}
+
+/// Each record is filed under the counter that it brought about, so the last one gives the counter.
+fn load(connection: &Connection) -> rusqlite::Result<StoreReply> {
+    let mut statement = connection.prepare("SELECT counter, record FROM records ORDER BY counter")?;
+    let mut rows = statement.query([])?;
+    let (mut counter, mut records) = (0, Vec::new());
+    while let Some(row) = rows.next()? {
+        counter = row.get::<_, i64>(0)?.cast_unsigned();
+        records.push(row.get::<_, Vec<u8>>(1)?.into());
+    }
+    Ok(StoreReply::Loaded { counter, records })
+}
+
+fn append(
+    connection: &mut Connection,
+    expected: i64,
+    record: &[u8],
+    snapshot: bool,
+) -> rusqlite::Result<StoreReply> {
+    let transaction = connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
+    let insert =
+        "INSERT INTO records SELECT ?1 + 1, ?2 WHERE ?1 = (SELECT ifnull(max(counter), 0) FROM records)";
+    if transaction.execute(insert, (expected, record))? == 0 {
+        return Ok(StoreReply::Conflict);
+    }
+    if snapshot {
+        transaction.execute("DELETE FROM records WHERE counter <= ?1", [expected])?;
+    }
+    transaction.commit()?;
+    Ok(StoreReply::Appended)
+}

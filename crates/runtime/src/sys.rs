@@ -1,0 +1,41 @@
+//! Settings of the process, and the two system calls that our libraries do not wrap.
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use socket2::Socket;
+use std::fs::File;
+use std::io;
+use std::os::fd::{AsFd, AsRawFd};
+
+/// Lets the process open as many files as it may, and returns that number.
+pub fn raise_file_limit() -> usize {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+    getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize)
+}
+
+/// Once a process has threads, each doubling of its table of files waits for every core to pass through
+/// the scheduler. That would happen in the middle of a recovery, when connections are made by the hundred.
+pub fn grow_file_table(any: impl AsFd) {
+    drop(rustix::io::fcntl_dupfd_cloexec(any, 4000));
+}
+
+/// Leaves the choice of a port to `connect`, which can use one port for many destinations.
+#[expect(unsafe_code)]
+pub fn bind_address_only(socket: &Socket) -> io::Result<()> {
+    let on: libc::c_int = 1;
+    let (value, length) = ((&raw const on).cast(), size_of_val(&on) as libc::socklen_t);
+    // SAFETY: the socket is open, and `value` points to `length` bytes that outlive the call.
+    let result = unsafe {
+        libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_IP, libc::IP_BIND_ADDRESS_NO_PORT, value, length)
+    };
+    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
+/// Starts writing the file's dirty pages, without waiting. The sync that follows reports any error.
+#[expect(unsafe_code)]
+pub fn start_writeback(file: &File) {
+    // SAFETY: the file is open, and the call takes no pointers.
+    unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE) };
+}
