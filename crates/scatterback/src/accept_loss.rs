@@ -1,0 +1,47 @@
+//! `scatterback accept-loss`: the only way in which a saved write is ever given up.
+
+use crate::flags::Target;
+use crate::status::describe_incomplete;
+use anyhow::{Context, bail, ensure};
+use clap::Args;
+use scatterback_protocol::LogId;
+use scatterback_protocol::admin::{AdminReply, AdminRequest};
+use std::io::Write;
+use std::time::Duration;
+
+const PATIENCE: Duration = Duration::from_secs(5);
+
+#[derive(Args)]
+pub struct Flags {
+    /// The log's number, as `scatterback status` shows it
+    log: u64,
+    #[command(flatten)]
+    target: Target,
+    /// Do not ask for confirmation
+    #[arg(long)]
+    yes: bool,
+}
+
+pub fn run(flags: &Flags) -> anyhow::Result<()> {
+    let (mut admin, log) = (flags.target.admin()?, LogId(flags.log));
+    let status = admin.status(PATIENCE)?;
+    let incomplete = status.incomplete.iter().find(|incomplete| incomplete.log == log);
+    let incomplete =
+        incomplete.with_context(|| format!("log {log} is not waiting for anything that is missing"))?;
+    println!("{}\n", describe_incomplete(incomplete).join("\n"));
+    println!("Going on loses the saved writes in the missing parts for good, even if their backups return.");
+    println!("Any key in these slots may vanish, go back to an older value, or return after being deleted.");
+    if !flags.yes {
+        print!("Type the log's number to go on: ");
+        std::io::stdout().flush()?;
+        let mut answer = String::new();
+        std::io::stdin().read_line(&mut answer)?;
+        ensure!(answer.trim() == log.to_string(), "not confirmed, so nothing was done");
+    }
+    match admin.ask(&AdminRequest::AcceptLoss(log), PATIENCE)? {
+        AdminReply::Done => println!("Accepted. The slots are being recovered from what is left."),
+        AdminReply::Refused(why) => bail!("the coordinator refused: {why}"),
+        other => bail!("the coordinator gave an unexpected answer: {other:?}"),
+    }
+    Ok(())
+}

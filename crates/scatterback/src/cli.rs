@@ -1,0 +1,75 @@
+//! The command line.
+
+use crate::{accept_loss, local, status};
+use clap::error::ErrorKind;
+use clap::{Parser, Subcommand};
+use scatterback_runtime::store::{Sqlite, serve_parent};
+use std::path::PathBuf;
+use std::process::ExitCode;
+use tracing::Level;
+
+/// An in-memory key-value store whose data is back within seconds of a crash.
+#[derive(Parser)]
+#[command(name = "scatterback", version)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+    /// error, warn, info, debug or trace
+    #[arg(long, global = true, env = "SCATTERBACK_LOG", default_value = "info", value_name = "LEVEL")]
+    #[arg(display_order = 100)]
+    log_level: Level,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Start or stop a whole cluster on this machine
+    #[command(subcommand)]
+    Local(local::Command),
+    /// Show whether every slot is served, and if not, why
+    Status(status::Flags),
+    /// Bring back the keys of a log that cannot be completed, without what is missing
+    AcceptLoss(accept_loss::Flags),
+    /// A coordinator starts this to use the embedded store for it
+    #[command(hide = true)]
+    StoreFile { path: PathBuf },
+}
+
+pub fn main() -> ExitCode {
+    let cli = match Cli::try_parse() {
+        Ok(cli) => cli,
+        Err(help) if !help.use_stderr() => help.exit(),
+        Err(help) if help.kind() == ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand => help.exit(),
+        Err(error) => {
+            eprintln!("{}", one_line(&error));
+            return ExitCode::from(2);
+        }
+    };
+    // A log on a full disk must not stop a server.
+    let logger = tracing_subscriber::fmt().with_writer(std::io::stderr).log_internal_errors(false);
+    logger.with_max_level(cli.log_level).init();
+    match run(cli.command) {
+        Ok(code) => code,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn run(command: Command) -> anyhow::Result<ExitCode> {
+    match command {
+        Command::Local(command) => command.run()?,
+        Command::Status(flags) => return status::run(&flags),
+        Command::AcceptLoss(flags) => accept_loss::run(&flags)?,
+        Command::StoreFile { path } => serve_parent(Sqlite::new(path))?,
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+/// The complaint and any tip, without the usage that follows them.
+fn one_line(error: &clap::Error) -> String {
+    let text = error.to_string();
+    let is_usage = |part: &str| part.starts_with("Usage:") || part.starts_with("For more information");
+    let parts = text.split("\n\n").take_while(|part| !is_usage(part));
+    parts.map(|part| part.split_whitespace().collect::<Vec<_>>().join(" ")).collect::<Vec<_>>().join("; ")
+}

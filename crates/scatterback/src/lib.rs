@@ -1,0 +1,9 @@
+//! The one program: servers, a cluster on one machine, and an operator's tools.
+//!
+//! It is a library so that benchmarks and tests can start clusters through [`local::Cluster`].
+
+mod accept_loss;
+pub mod cli;
+mod flags;
+pub mod local;
+mod status;

@@ -1,0 +1,258 @@
+//! A local cluster whose processes are our children.
+
+use super::plan::Plan;
+use super::process::{self, find_running, make_private_dir, write_json, write_processes};
+use super::{Process, Role, Settings};
+use anyhow::{Context, bail, ensure};
+use rustix::process::{Pid, Signal, kill_process};
+use scatterback_protocol::admin::Status;
+use scatterback_protocol::slot::SLOT_COUNT;
+use scatterback_protocol::{Addr, COPIES, LogId};
+use scatterback_runtime::admin::Admin;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::ErrorKind;
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::process::Child;
+use std::time::{Duration, Instant};
+
+/// How long a start may go without any progress.
+const START_PATIENCE: Duration = Duration::from_secs(60);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Dropping it kills its processes.
+pub struct Cluster {
+    dir: PathBuf,
+    settings: Settings,
+    processes: Vec<Process>,
+    children: BTreeMap<String, Child>,
+    admin: Admin,
+}
+
+/// How far a cluster is from being ready. Processes that were killed through [`Cluster::kill`] do not count.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Progress {
+    pub nodes: usize,
+    pub nodes_up: usize,
+    pub nodes_ready: usize,
+    pub slots_served: usize,
+    pub incomplete_logs: Vec<LogId>,
+}
+
+impl Cluster {
+    /// Starts a cluster in `dir`, or the stopped one that is there, and waits until it is ready.
+    /// `program` is the `scatterback` executable.
+    pub fn start(program: &Path, dir: &Path, settings: &Settings) -> anyhow::Result<Cluster> {
+        let mut cluster = Cluster::launch(program, dir, settings)?;
+        cluster.wait_until_ready(|_| Ok(()))?;
+        Ok(cluster)
+    }
+
+    /// Starts the processes, and does not wait for them.
+    pub fn launch(program: &Path, dir: &Path, settings: &Settings) -> anyhow::Result<Cluster> {
+        settings.check()?;
+        make_private_dir(&dir.join("logs"))?;
+        let dir = dir.canonicalize()?;
+        if let Ok(earlier) = process::read_processes(&dir) {
+            let is_stopped = find_running(&earlier)?.is_empty();
+            ensure!(
+                is_stopped,
+                "a cluster is running in {0}: `scatterback local down --dir {0}` stops it",
+                dir.display()
+            );
+        }
+        if let Some(flag) = saved_settings(&dir)?.and_then(|saved| saved.conflict_with(settings)) {
+            bail!(
+                "the cluster in {} was made with another {flag}: leave that out, or use a new --dir",
+                dir.display()
+            );
+        }
+        let processes = Plan { program: &std::path::absolute(program)?, dir: &dir, settings }.processes();
+        processes
+            .iter()
+            .flat_map(|it| it.client_addr.into_iter().chain([it.peer_addr]))
+            .try_for_each(check_free)?;
+        write_json(&dir.join("settings.json"), settings)?;
+        // So that `local down` can find the processes even if we are killed while starting them.
+        write_processes(&dir, &processes)?;
+
+        let admin = process::admin(&processes);
+        let mut cluster =
+            Cluster { dir, settings: settings.clone(), processes, children: BTreeMap::new(), admin };
+        // The coordinators come last, so that a restarted cluster is recovered onto all its nodes.
+        for role in [Role::Store, Role::Node, Role::Coordinator] {
+            for process in cluster.processes.iter_mut().filter(|process| process.role == role) {
+                make_private_dir(&process.data_dir)?;
+                cluster.children.insert(process.name.clone(), process.spawn()?);
+            }
+        }
+        write_processes(&cluster.dir, &cluster.processes)?;
+        Ok(cluster)
+    }
+
+    /// Waits until every slot is served and, given enough machines, every node takes writes.
+    /// An error from `watch` ends the wait.
+    pub fn wait_until_ready(
+        &mut self,
+        mut watch: impl FnMut(&Progress) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let (mut last, mut changed) = (Progress::default(), Instant::now());
+        loop {
+            if let Some(death) = self.unasked_death() {
+                bail!(death);
+            }
+            let status = self.admin.status(Duration::ZERO);
+            let progress = self.progress(status.as_ref().ok());
+            watch(&progress)?;
+            if progress.slots_served == SLOT_COUNT && progress.nodes_ready == progress.nodes {
+                return Ok(());
+            } else if progress != last {
+                (last, changed) = (progress, Instant::now());
+            } else if changed.elapsed() > START_PATIENCE {
+                let why = status.map_or_else(|error| error.to_string(), |_| progress.to_string());
+                bail!("the cluster does not get ready: {why}; see {}", self.dir.join("logs").display());
+            }
+            std::thread::sleep(POLL_INTERVAL);
+        }
+    }
+
+    /// The nodes in order, then the coordinators, then the store's members.
+    pub fn processes(&self) -> &[Process] {
+        &self.processes
+    }
+
+    pub fn nodes(&self) -> &[Process] {
+        &self.processes[..self.settings.nodes]
+    }
+
+    pub fn client_addrs(&self) -> Vec<Addr> {
+        self.processes.iter().filter_map(|process| process.client_addr).collect()
+    }
+
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    /// Waits some seconds for an active coordinator, if need be.
+    pub fn status(&mut self) -> anyhow::Result<Status> {
+        Ok(self.admin.status(Duration::from_secs(10))?)
+    }
+
+    /// Crashes these processes at one instant, as far as they can tell, and waits until they are gone.
+    pub fn kill(&mut self, names: &[impl AsRef<str>]) -> anyhow::Result<()> {
+        for signal in [Signal::STOP, Signal::KILL] {
+            names.iter().try_for_each(|name| self.signal(name.as_ref(), signal))?;
+        }
+        for mut child in names.iter().filter_map(|name| self.children.remove(name.as_ref())) {
+            child.wait()?;
+        }
+        Ok(())
+    }
+
+    pub fn pause(&self, name: &str) -> anyhow::Result<()> {
+        self.signal(name, Signal::STOP)
+    }
+
+    pub fn resume(&self, name: &str) -> anyhow::Result<()> {
+        self.signal(name, Signal::CONT)
+    }
+
+    /// Starts a process that was killed, on whatever its folder now holds.
+    pub fn restart(&mut self, name: &str) -> anyhow::Result<()> {
+        ensure!(!self.children.contains_key(name), "{name} is still running");
+        let process = self.processes.iter_mut().find(|process| process.name == name);
+        let child = process.with_context(|| format!("there is no {name}"))?.spawn()?;
+        self.children.insert(name.into(), child);
+        write_processes(&self.dir, &self.processes)
+    }
+
+    /// Tells of one process that has ended without [`kill`](Self::kill), once.
+    pub fn unasked_death(&mut self) -> Option<String> {
+        self.processes.iter().find_map(|process| {
+            let status = self.children.get_mut(&process.name)?.try_wait().ok()??;
+            self.children.remove(&process.name);
+            Some(match status.code() {
+                Some(1..) => format!("{} has stopped: {}", process.name, process.last_words()),
+                _ => format!(
+                    "{} has ended ({status}); its log is {}",
+                    process.name,
+                    process.log_path().display()
+                ),
+            })
+        })
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.children.is_empty()
+    }
+
+    /// Stops it cleanly. [`start`](Self::start) brings it back with its data.
+    pub fn stop(self) -> anyhow::Result<()> {
+        process::stop(&find_running(&self.processes)?)
+    }
+
+    /// Leaves it running.
+    pub fn detach(mut self) {
+        self.children.clear();
+    }
+
+    /// A child's pid cannot go to another process before we have waited for it.
+    fn signal(&self, name: &str, signal: Signal) -> anyhow::Result<()> {
+        let child = self.children.get(name).with_context(|| format!("{name} is not running"))?;
+        Ok(kill_process(Pid::from_child(child), signal)?)
+    }
+
+    fn progress(&self, status: Option<&Status>) -> Progress {
+        let running = || self.nodes().iter().filter(|node| self.children.contains_key(&node.name));
+        let nodes = running().count();
+        let Some(status) = status else { return Progress { nodes, ..Progress::default() } };
+        let machines: BTreeSet<_> = running().map(|node| &node.machine).collect();
+        let is_writable = machines.len() > COPIES;
+        let (up, gone): (Vec<_>, Vec<_>) = (status.nodes.iter().filter(|node| node.member.up))
+            .partition(|node| self.children.contains_key(&node.member.profile.name));
+        let healths = up.iter().filter_map(|node| node.health);
+        Progress {
+            nodes,
+            nodes_up: up.len(),
+            nodes_ready: healths.filter(|health| health.takes_writes || !is_writable).count(),
+            // The coordinator may not have noticed a kill yet.
+            slots_served: status.slots_served.saturating_sub(gone.iter().map(|node| node.slots).sum()),
+            incomplete_logs: status.incomplete.iter().map(|incomplete| incomplete.log).collect(),
+        }
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        self.children.values_mut().for_each(|child| drop(child.kill()));
+        self.children.values_mut().for_each(|child| drop(child.wait()));
+    }
+}
+
+impl std::fmt::Display for Progress {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Progress { nodes, nodes_up, nodes_ready, slots_served, .. } = self;
+        write!(
+            f,
+            "{nodes_up} of {nodes} nodes joined, {nodes_ready} ready, {slots_served} of {SLOT_COUNT} slots served"
+        )
+    }
+}
+
+pub fn saved_settings(dir: &Path) -> anyhow::Result<Option<Settings>> {
+    let path = dir.join("settings.json");
+    let text = match std::fs::read(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        text => text.with_context(|| format!("cannot read {}", path.display()))?,
+    };
+    serde_json::from_slice(&text).with_context(|| format!("{} is damaged", path.display()))
+}
+
+fn check_free(addr: Addr) -> anyhow::Result<()> {
+    match TcpListener::bind(addr) {
+        Err(error) if error.kind() == ErrorKind::AddrInUse => {
+            bail!("port {} is taken: stop what uses it, or choose other ports with --base-port", addr.port())
+        }
+        bound => bound.map(drop).with_context(|| format!("cannot listen on {addr}")),
+    }
+}

@@ -1,0 +1,203 @@
+//! `scatterback local up` and `scatterback local down`.
+
+use super::cluster::saved_settings;
+use super::process::{find_running, read_processes, stop};
+use super::{Cluster, DEFAULT_DIR, Progress, Settings, StoreKind};
+use crate::flags::{self, Durability};
+use anyhow::ensure;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use clap::{Args, Subcommand};
+use indicatif::{ProgressBar, ProgressStyle};
+use scatterback_protocol::COPIES;
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Start a cluster, or bring back a stopped one with its data and its settings
+    Up(Up),
+    /// Stop a cluster, and keep its data
+    Down {
+        /// The cluster's folder
+        #[arg(long, default_value = DEFAULT_DIR)]
+        dir: PathBuf,
+    },
+}
+
+// The flags are optional rather than defaulted, so that a stopped cluster keeps those that are left out.
+#[derive(Args)]
+pub struct Up {
+    /// The folder for the cluster's data and logs
+    #[arg(long, default_value = DEFAULT_DIR)]
+    dir: PathBuf,
+    /// How many nodes [default: 6]
+    #[arg(long)]
+    nodes: Option<usize>,
+    /// Put node i on machine "m<i mod MACHINES>" [default: a machine each]
+    #[arg(long)]
+    machines: Option<usize>,
+    /// Give slots at first only to so many nodes [default: all]
+    #[arg(long)]
+    masters: Option<usize>,
+    /// How many coordinators [default: 3]
+    #[arg(long)]
+    coordinators: Option<usize>,
+    /// Node i serves clients on 127.0.0.1:(PORT + i) [default: 7000]
+    #[arg(long, value_name = "PORT")]
+    base_port: Option<u16>,
+    /// Each node's cap for its log and index, taken only as needed [default: 256MiB]
+    #[arg(long, value_name = "SIZE", value_parser = flags::size)]
+    memory: Option<u64>,
+    /// The unit in which a log is scattered over backups [default: 8MiB]
+    #[arg(long, value_name = "SIZE", value_parser = flags::segment_size)]
+    segment_size: Option<u64>,
+    /// Bytes a second for each backup, reads and writes together; 0 is no limit [default: 100MB]
+    #[arg(long, value_name = "SIZE", value_parser = flags::size)]
+    disk_rate: Option<u64>,
+    /// When a write counts as saved [default: disk]
+    #[arg(long)]
+    durability: Option<Durability>,
+    /// Where the coordinators keep their state [default: embedded]
+    #[arg(long)]
+    store: Option<StoreKind>,
+    /// With off, slots move only by recovery or by an operator's command [default: on]
+    #[arg(long, value_parser = PossibleValuesParser::new(["on", "off"]).map(|word| word == "on"))]
+    rebalance: Option<bool>,
+    /// Refuse growth once the others could not take over so many of the largest masters [default: 2]
+    #[arg(long, value_name = "MASTERS")]
+    absorb: Option<usize>,
+    /// How long a node may be silent before it is declared dead [default: 400ms]
+    #[arg(long, value_name = "TIME", value_parser = flags::failure_timeout)]
+    failure_timeout: Option<Duration>,
+    /// Return once every slot is served, and leave the cluster running
+    #[arg(long)]
+    detach: bool,
+}
+
+impl Command {
+    pub fn run(self) -> anyhow::Result<()> {
+        scatterback_runtime::raise_file_limit();
+        match self {
+            Command::Up(up) => up.run(),
+            Command::Down { dir } => down(&dir),
+        }
+    }
+}
+
+impl Up {
+    fn run(self) -> anyhow::Result<()> {
+        let interrupted = Arc::new(AtomicBool::new(false));
+        for signal in [SIGINT, SIGTERM, SIGHUP] {
+            signal_hook::flag::register(signal, interrupted.clone())?;
+        }
+        let is_interrupted = || interrupted.load(Ordering::Relaxed);
+        let saved = saved_settings(&self.dir)?;
+        let verb = if saved.is_some() { "Restarting" } else { "Starting" };
+        let settings = self.settings(saved.unwrap_or_default());
+
+        let began = Instant::now();
+        let bar = ProgressBar::new(2 * settings.nodes as u64).with_prefix(verb).with_message("processes");
+        bar.set_style(ProgressStyle::with_template("{prefix} {bar:24} {wide_msg}")?);
+        let mut cluster = Cluster::launch(&std::env::current_exe()?, &self.dir, &settings)
+            .inspect_err(|_| bar.finish_and_clear())?;
+        let mut last = Progress::default();
+        let ready = cluster.wait_until_ready(|progress| {
+            bar.set_position((progress.nodes_up + progress.nodes_ready) as u64);
+            bar.set_message(progress.to_string());
+            last.clone_from(progress);
+            ensure!(!is_interrupted(), "interrupted");
+            Ok(())
+        });
+        bar.finish_and_clear();
+        match ready {
+            Ok(()) => self.greet(&settings, began.elapsed()),
+            // Only a running cluster can say what is missing, and be told to do without it.
+            Err(_) if !last.incomplete_logs.is_empty() && !is_interrupted() => {
+                let problem =
+                    format!("some keys stay unavailable: see `scatterback status{}`", self.dir_flag());
+                if self.detach {
+                    cluster.detach();
+                    anyhow::bail!("the cluster is running, but {problem}");
+                }
+                eprintln!("warning: {problem}");
+            }
+            Err(error) => return cluster.stop().and(Err(error)),
+        }
+        if self.detach {
+            cluster.detach();
+            return Ok(());
+        }
+        attend(cluster, is_interrupted)
+    }
+
+    fn settings(&self, base: Settings) -> Settings {
+        Settings {
+            nodes: self.nodes.unwrap_or(base.nodes),
+            machines: self.machines.or(base.machines),
+            masters: self.masters.or(base.masters),
+            coordinators: self.coordinators.unwrap_or(base.coordinators),
+            base_port: self.base_port.unwrap_or(base.base_port),
+            memory_bytes: self.memory.unwrap_or(base.memory_bytes),
+            segment_bytes: self.segment_size.unwrap_or(base.segment_bytes),
+            disk_rate: self.disk_rate.unwrap_or(base.disk_rate),
+            durability: self.durability.unwrap_or(base.durability),
+            store: self.store.unwrap_or(base.store),
+            rebalance: self.rebalance.unwrap_or(base.rebalance),
+            absorb: self.absorb.unwrap_or(base.absorb),
+            failure_timeout: self.failure_timeout.unwrap_or(base.failure_timeout),
+        }
+    }
+
+    fn greet(&self, settings: &Settings, took: Duration) {
+        let (nodes, port, dir_flag) = (settings.nodes, settings.base_port, self.dir_flag());
+        let ports = format!("{port}-{}", usize::from(port) + nodes - 1);
+        println!("Ready after {:.1} s. Nodes: {nodes}, on 127.0.0.1:{ports}.\n", took.as_secs_f64());
+        println!("  Connect  redis-cli -c -p {port}");
+        println!("  Watch    scatterback status{dir_flag} --watch");
+        println!("  Logs     {}", self.dir.join("logs").display());
+        match self.detach {
+            true => println!("  Stop     scatterback local down{dir_flag}"),
+            false => println!("  Stop     Ctrl-C"),
+        }
+        if settings.machine_count() <= COPIES {
+            println!(
+                "\nIt refuses writes: each needs a master and {COPIES} backups, all on different machines."
+            );
+        }
+    }
+
+    fn dir_flag(&self) -> String {
+        if self.dir == Path::new(DEFAULT_DIR) {
+            String::new()
+        } else {
+            format!(" --dir {}", self.dir.display())
+        }
+    }
+}
+
+/// Stays in the foreground, and tells of processes that end.
+fn attend(mut cluster: Cluster, is_interrupted: impl Fn() -> bool) -> anyhow::Result<()> {
+    while !is_interrupted() && !cluster.has_ended() {
+        match cluster.unasked_death() {
+            Some(death) => eprintln!("{death}"),
+            None => std::thread::sleep(Duration::from_millis(100)),
+        }
+    }
+    let dir = cluster.dir().to_owned();
+    cluster.stop()?;
+    println!("Stopped. The data stays in {}.", dir.display());
+    Ok(())
+}
+
+fn down(dir: &Path) -> anyhow::Result<()> {
+    let running = find_running(&read_processes(dir)?)?;
+    stop(&running)?;
+    match running.len() {
+        0 => println!("The cluster in {} is not running.", dir.display()),
+        count => println!("Stopped {count} processes. The data stays in {}.", dir.display()),
+    }
+    Ok(())
+}

@@ -1,0 +1,114 @@
+//! The addresses and command lines of a local cluster's processes.
+//!
+//! Each process has a loopback IP of its own, so that a firewall rule can cut it off, and so that all can
+//! use one port. That port follows from the first client port, which no two running clusters share.
+
+use super::{Process, Role, Settings, StoreKind};
+use crate::flags::word;
+use scatterback_protocol::Addr;
+use std::fmt::Display;
+use std::net::Ipv4Addr;
+use std::path::Path;
+
+const STORE_MEMBERS: usize = 3;
+
+// The second byte of each kind of address.
+const NODE_NET: u8 = 77;
+const COORDINATOR_NET: u8 = 78;
+const STORE_CLIENT_NET: u8 = 79;
+const STORE_PEER_NET: u8 = 80;
+
+pub struct Plan<'a> {
+    pub program: &'a Path,
+    pub dir: &'a Path,
+    pub settings: &'a Settings,
+}
+
+impl Plan<'_> {
+    pub fn processes(&self) -> Vec<Process> {
+        let nodes = (0..self.settings.nodes).map(|index| self.node(index));
+        let coordinators = (0..self.settings.coordinators).map(|index| self.coordinator(index));
+        let members = if self.settings.store == StoreKind::Etcd { STORE_MEMBERS } else { 0 };
+        nodes.chain(coordinators).chain((0..members).map(|index| self.store_member(index))).collect()
+    }
+
+    fn node(&self, index: usize) -> Process {
+        let settings = self.settings;
+        let client_addr = Addr::new(Ipv4Addr::LOCALHOST.into(), settings.base_port + index as u16);
+        let mut node = self.process(Role::Node, index, NODE_NET);
+        node.client_addr = Some(client_addr);
+        node.machine = format!("m{}", index % settings.machine_count());
+        node.flag("machine", node.machine.clone());
+        node.flag("client-addr", client_addr);
+        node.flag("coordinators", list(settings.coordinators, |index| self.addr(COORDINATOR_NET, index)));
+        node.flag("memory", settings.memory_bytes);
+        node.flag("segment-size", settings.segment_bytes);
+        node.flag("disk-rate", settings.disk_rate);
+        node.flag("durability", word(&settings.durability));
+        node.flag("failure-timeout", humantime::format_duration(settings.failure_timeout));
+        if index >= settings.master_count() {
+            node.argv.push("--start-empty".into());
+        }
+        node
+    }
+
+    fn coordinator(&self, index: usize) -> Process {
+        let settings = self.settings;
+        let mut coordinator = self.process(Role::Coordinator, index, COORDINATOR_NET);
+        match settings.store {
+            StoreKind::Embedded => coordinator.flag("store-file", self.dir.join("store.db").display()),
+            StoreKind::Etcd => {
+                coordinator.flag("etcd", list(STORE_MEMBERS, |index| self.addr(STORE_CLIENT_NET, index)));
+            }
+        }
+        coordinator.flag("initial-nodes", settings.nodes);
+        coordinator.flag("absorb", settings.absorb);
+        coordinator.flag("failure-timeout", humantime::format_duration(settings.failure_timeout));
+        coordinator
+    }
+
+    fn store_member(&self, index: usize) -> Process {
+        let mut member = self.process(Role::Store, index, STORE_PEER_NET);
+        for other in 0..STORE_MEMBERS {
+            let (peer, client) = (self.addr(STORE_PEER_NET, other), self.addr(STORE_CLIENT_NET, other));
+            member.flag("member", format!("store-{other}={peer},{client}"));
+        }
+        member
+    }
+
+    fn process(&self, role: Role, index: usize, net: u8) -> Process {
+        let (kind, command) = match role {
+            Role::Node => ("node", "node"),
+            Role::Coordinator => ("coordinator", "coordinator"),
+            Role::Store => ("store", "store-member"),
+        };
+        let name = format!("{kind}-{index}");
+        let (peer_addr, data_dir) = (self.addr(net, index), self.dir.join(&name));
+        let argv = vec![self.program.display().to_string(), command.into()];
+        let machine = name.clone();
+        let mut process =
+            Process { name, role, machine, pid: 0, client_addr: None, peer_addr, data_dir, argv };
+        process.flag("name", process.name.clone());
+        process.flag("data-dir", process.data_dir.clone().display());
+        if role != Role::Store {
+            process.flag("peer-addr", peer_addr);
+        }
+        process
+    }
+
+    /// The port stays below those that the kernel gives to outgoing connections.
+    fn addr(&self, net: u8, index: usize) -> Addr {
+        let ip = Ipv4Addr::new(127, net, (index / 250) as u8, (index % 250 + 1) as u8);
+        Addr::new(ip.into(), 2000 + self.settings.base_port % 30_000)
+    }
+}
+
+impl Process {
+    fn flag(&mut self, name: &str, value: impl Display) {
+        self.argv.extend([format!("--{name}"), value.to_string()]);
+    }
+}
+
+fn list(count: usize, addr: impl Fn(usize) -> Addr) -> String {
+    (0..count).map(|index| addr(index).to_string()).collect::<Vec<_>>().join(",")
+}

@@ -1,0 +1,168 @@
+//! The processes in `cluster.json`: starting them, and finding and stopping whichever run now.
+
+use anyhow::{Context, bail};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
+use scatterback_protocol::Addr;
+use scatterback_runtime::admin::Admin;
+use serde::{Deserialize, Serialize};
+use std::fs::{self, DirBuilder, File};
+use std::os::fd::OwnedFd;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+/// Nodes sync their replicas before they exit.
+const STOP_PATIENCE: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Process {
+    pub name: String,
+    pub role: Role,
+    pub machine: String,
+    pub pid: u32,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub client_addr: Option<Addr>,
+    pub peer_addr: Addr,
+    pub data_dir: PathBuf,
+    /// Runs it again, in the foreground.
+    pub argv: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    Node,
+    Coordinator,
+    Store,
+}
+
+#[derive(Serialize, Deserialize)]
+struct ClusterFile {
+    processes: Vec<Process>,
+}
+
+/// A process that was seen to be one of ours. The handle stays with it even if its pid is used again.
+pub struct Running {
+    role: Role,
+    handle: OwnedFd,
+}
+
+pub fn read_processes(dir: &Path) -> anyhow::Result<Vec<Process>> {
+    let path = dir.join("cluster.json");
+    let text = fs::read(&path).with_context(|| format!("there is no cluster in {}", dir.display()))?;
+    let file: ClusterFile = serde_json::from_slice(&text).with_context(|| path.display().to_string())?;
+    Ok(file.processes)
+}
+
+pub fn write_processes(dir: &Path, processes: &[Process]) -> anyhow::Result<()> {
+    write_json(&dir.join("cluster.json"), &ClusterFile { processes: processes.to_vec() })
+}
+
+/// A reader finds the old file or the new one, whole.
+pub fn write_json(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
+    let draft = path.with_extension("new");
+    fs::write(&draft, serde_json::to_string_pretty(value)? + "\n")
+        .and_then(|()| File::open(&draft)?.sync_all())
+        .and_then(|()| fs::rename(&draft, path))
+        .with_context(|| format!("cannot write {}", path.display()))
+}
+
+pub fn make_private_dir(path: &Path) -> anyhow::Result<()> {
+    let made = DirBuilder::new().recursive(true).mode(0o700).create(path);
+    made.with_context(|| format!("cannot make the folder {}", path.display()))
+}
+
+pub fn admin(processes: &[Process]) -> Admin {
+    let coordinators = processes.iter().filter(|process| process.role == Role::Coordinator);
+    Admin::new(coordinators.map(|process| process.peer_addr).collect())
+}
+
+/// Goes by command lines and not by recorded pids: anyone may have restarted a process from its argv.
+pub fn find_running(processes: &[Process]) -> anyhow::Result<Vec<Running>> {
+    let role_of = |pid: Pid| {
+        let text = fs::read_to_string(format!("/proc/{}/cmdline", pid.as_raw_nonzero())).ok()?;
+        let argv: Vec<&str> = text.split_terminator('\0').collect();
+        processes.iter().find(|process| process.runs_as(&argv)).map(|process| process.role)
+    };
+    let mut running = Vec::new();
+    for entry in fs::read_dir("/proc")?.flatten() {
+        let pid = entry.file_name().to_str().and_then(|name| Pid::from_raw(name.parse().ok()?));
+        if let Some(pid) = pid.filter(|&pid| role_of(pid).is_some())
+            && let Ok(handle) = pidfd_open(pid, PidfdFlags::empty())
+            && let Some(role) = role_of(pid)
+        {
+            running.push(Running { role, handle });
+        }
+    }
+    Ok(running)
+}
+
+/// The coordinators go first, or they would take the nodes' leaving for failures and start recoveries.
+pub fn stop(running: &[Running]) -> anyhow::Result<()> {
+    // etcd loses nothing to SIGKILL, and on SIGTERM spends seconds looking for a successor.
+    for (role, signal) in
+        [(Role::Coordinator, Signal::TERM), (Role::Node, Signal::TERM), (Role::Store, Signal::KILL)]
+    {
+        let group: Vec<_> = running.iter().filter(|process| process.role == role).collect();
+        if !signal_and_wait(&group, signal) && !signal_and_wait(&group, Signal::KILL) {
+            bail!("some processes do not end, even when killed");
+        }
+    }
+    Ok(())
+}
+
+/// Returns whether all have ended.
+fn signal_and_wait(group: &[&Running], signal: Signal) -> bool {
+    for process in group {
+        // A paused one must wake to stop. One that has ended needs no signal.
+        for signal in [signal, Signal::CONT] {
+            pidfd_send_signal(&process.handle, signal).ok();
+        }
+    }
+    let (began, interval) = (Instant::now(), Timespec { tv_sec: 0, tv_nsec: 100_000_000 });
+    group.iter().all(|process| {
+        while poll(&mut [PollFd::new(&process.handle, PollFlags::IN)], Some(&interval)) != Ok(1) {
+            if began.elapsed() > STOP_PATIENCE {
+                return false;
+            }
+        }
+        true
+    })
+}
+
+impl Process {
+    /// Outside its data folder, which may be wiped.
+    pub fn log_path(&self) -> PathBuf {
+        self.data_dir.with_file_name("logs").join(format!("{}.log", self.name))
+    }
+
+    pub(super) fn spawn(&mut self) -> anyhow::Result<Child> {
+        let log = File::options().create(true).append(true).mode(0o600).open(self.log_path())?;
+        let mut command = Command::new(&self.argv[0]);
+        command.args(&self.argv[1..]).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        // Ctrl-C must reach only us, so that the cluster stops in the right order.
+        let child =
+            command.process_group(0).spawn().with_context(|| format!("cannot start {}", self.name))?;
+        self.pid = child.id();
+        Ok(child)
+    }
+
+    /// The last line of its log, which says why it ended.
+    pub(super) fn last_words(&self) -> String {
+        let log = fs::read_to_string(self.log_path()).unwrap_or_default();
+        log.lines().next_back().unwrap_or("its log is empty").trim_start_matches("error: ").into()
+    }
+
+    fn runs_as(&self, argv: &[&str]) -> bool {
+        match argv {
+            ["etcd", "--data-dir", data_dir, ..] => {
+                self.role == Role::Store && Path::new(data_dir).starts_with(&self.data_dir)
+            }
+            [_, arguments @ ..] => self.argv.get(1..).is_some_and(|ours| ours == arguments),
+            [] => false,
+        }
+    }
+}
