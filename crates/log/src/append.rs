@@ -56,7 +56,11 @@ impl Log {
         if bytes > self.record_bytes_max() || writes.iter().any(too_large) {
             return Err(AppendError::TooLarge);
         }
-        let only_deletes = writes.iter().all(|write| write.kind == Kind::Tombstone);
+        // A deletion stays one when it brings its receipt along.
+        let is_tombstone = |write: &Write| write.kind == Kind::Tombstone;
+        let is_receipt = |write: &Write| matches!(write.kind, Kind::Receipts | Kind::Horizon);
+        let only_deletes = writes.iter().any(is_tombstone)
+            && writes.iter().all(|write| is_tombstone(write) || is_receipt(write));
         let ceiling = if only_deletes { self.config.memory_bytes } else { self.ceiling_bytes() };
         let limit = self.growth_limit.unwrap_or(u64::MAX).min(self.capacity_bytes() as u64);
         let peak = self.live_bytes() + bytes;

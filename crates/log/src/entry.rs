@@ -38,6 +38,16 @@ pub enum Kind {
     Tombstone = 1,
     String = 2,
     Hash = 3,
+    /// The key of a hash that is stored in pieces.
+    LargeHash = 4,
+    // Clients never see the rest.
+    Piece = 5,
+    /// Says which key a hash's pieces belong to.
+    Anchor = 6,
+    /// The replies that one client may ask for again.
+    Receipts = 7,
+    /// Says which receipts a slot has dropped.
+    Horizon = 8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -101,11 +111,18 @@ pub fn entries(mut bytes: &[u8]) -> impl Iterator<Item = Result<RawEntry<'_>, Co
 impl Kind {
     /// Whether an entry of this kind counts as a key that clients can see.
     pub fn is_key(self) -> bool {
-        self != Kind::Tombstone
+        matches!(self, Kind::String | Kind::Hash | Kind::LargeHash)
+    }
+
+    /// Whether [`crate::Log::next_on_roster`] finds the entries of this kind.
+    pub fn is_on_roster(self) -> bool {
+        matches!(self, Kind::Anchor | Kind::Receipts)
     }
 
     fn from_byte(byte: u8) -> Option<Kind> {
-        [Kind::Tombstone, Kind::String, Kind::Hash].into_iter().find(|&kind| kind as u8 == byte)
+        use Kind::*;
+        const ALL: [Kind; 8] = [Tombstone, String, Hash, LargeHash, Piece, Anchor, Receipts, Horizon];
+        ALL.get(usize::from(byte).wrapping_sub(1)).copied()
     }
 }
 

@@ -16,6 +16,7 @@ mod log;
 mod region;
 mod replay;
 mod revision;
+mod roster;
 mod table;
 mod unsaved;
 
@@ -27,4 +28,5 @@ pub use index::SlotState;
 pub use log::{Config, Log, Usage};
 pub use replay::ReplayError;
 pub use revision::{Revision, RevisionId, SideBuffer};
+pub use roster::RosterPlace;
 pub use unsaved::Appended;

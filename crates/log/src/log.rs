@@ -5,9 +5,11 @@ use crate::entry::{Entry, SEQ_MAX};
 use crate::index::{Found, Index, KeyHash, SlotState, Tally};
 use crate::replay::Replayed;
 use crate::revision::Revisions;
+use crate::roster::RosterPlace;
 use crate::unsaved::Unsaved;
 use scatterback_protocol::segment::Size;
 use scatterback_protocol::{Seq, Slot, SlotRange, TenureId};
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 #[derive(Clone, Copy, Debug)]
@@ -41,6 +43,7 @@ pub struct Log {
     pub(crate) unsaved: Unsaved,
     pub(crate) replayed: Replayed,
     pub(crate) revisions: Revisions,
+    pub(crate) roster: BTreeSet<RosterPlace>,
     pub(crate) growth_limit: Option<u64>,
 }
 
@@ -56,6 +59,7 @@ impl Log {
             unsaved: Unsaved::default(),
             replayed: Replayed::default(),
             revisions: Revisions::default(),
+            roster: BTreeSet::new(),
             growth_limit: None,
         }
     }
@@ -77,6 +81,11 @@ impl Log {
     /// Their entries become garbage. They need no tombstones, as their tenure never returns (rule 12).
     pub fn drop_slots(&mut self, slots: SlotRange) {
         slots.iter().for_each(|slot| self.drop_slot(slot));
+    }
+
+    /// `None` unless the slot is adopted.
+    pub fn tenure(&self, slot: Slot) -> Option<TenureId> {
+        self.index.tenure(slot)
     }
 
     /// The key's newest entry, even if that is a tombstone, has expired or is not saved yet.
@@ -189,6 +198,9 @@ impl Log {
     #[inline]
     pub(crate) fn link(&mut self, hash: KeyHash, old: Option<Found>, location: Location) {
         let new = Tally::of(self.buffers.entry(location));
+        if self.buffers.entry(location).kind().is_on_roster() {
+            self.roster.insert(RosterPlace { slot: hash.slot, hash: hash.hash });
+        }
         match old {
             None => self.index.insert(hash, location, new),
             Some(old) => {

@@ -1,0 +1,34 @@
+//! Finds the entries that only their writer can declare garbage, without a scan of all the others.
+//!
+//! The roster holds just their hashes. One that no longer leads to such an entry is dropped when met.
+
+use crate::Log;
+use scatterback_protocol::Slot;
+use std::ops::Bound::{Excluded, Unbounded};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct RosterPlace {
+    pub slot: Slot,
+    pub(crate) hash: u32,
+}
+
+impl Log {
+    pub fn has_roster(&self) -> bool {
+        !self.roster.is_empty()
+    }
+
+    /// The next place, and the keys there whose entries are [on the roster](crate::Kind::is_on_roster).
+    pub fn next_on_roster(&mut self, after: Option<RosterPlace>) -> Option<(RosterPlace, Vec<Vec<u8>>)> {
+        let place = *self.roster.range((after.map_or(Unbounded, Excluded), Unbounded)).next()?;
+        let mut keys = Vec::new();
+        self.scan(place.slot, place.hash, 1, |entry| {
+            if entry.kind.is_on_roster() && self.index.hash(place.slot, entry.key).hash == place.hash {
+                keys.push(entry.key.to_vec());
+            }
+        });
+        if keys.is_empty() {
+            self.roster.remove(&place);
+        }
+        Some((place, keys))
+    }
+}
