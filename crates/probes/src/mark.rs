@@ -1,6 +1,17 @@
 listed_enum! {
     /// A rare path that the simulator must reach.
     Mark {
+        DuplicateAnswered,
+        ExpiredOnAccess,
+        HashCutIntoPieces,
+        HashPiecesSwept,
+        HoldGivenUp,
+        ReceiptsDropped,
+        ReplyAbandoned,
+        RequestHeld,
+        ServedWhileThawing,
+        WatchFailed,
+        WriteOutOfMemory,
         HeadAbandoned,
     }
 }

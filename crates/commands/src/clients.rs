@@ -1,0 +1,346 @@
+//! All of a node's client connections, and whose turn it is.
+
+use crate::connection::{Connection, Context, Hold, Step};
+use crate::families::cluster::MapReplies;
+use crate::host::{Conditions, Host};
+use crate::output::Output;
+use crate::sweeper::Sweeper;
+use crate::watches::Watches;
+use bumpalo::Bump;
+use scatterback_probes::Mark;
+use scatterback_protocol::machine::{ClientId, ClientPort};
+use scatterback_protocol::{Clock, Seq, Time};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+/// In bytes copied: about 128 small requests for a connection's turn, and 1,024 for one call to `serve`.
+const TURN_WORK: usize = 128 << 10;
+const SERVE_WORK: usize = 1 << 20;
+/// A connection is closed when a reply has waited this long to be saved.
+const UNSAVED_MAX: Duration = Duration::from_secs(10);
+/// What an empty buffer keeps for next time: much while memory is plentiful, and little otherwise.
+const SPARE_BYTES_PLENTY: usize = 256 << 10;
+const SPARE_BYTES_SCARCE: usize = 1 << 10;
+const ARENA_SPARE_BYTES: usize = 4 << 20;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Whether clients may use `FLUSHALL` and `FLUSHDB`.
+    pub allow_flush: bool,
+    /// For all connections' buffers together. Beyond it, the connection that holds most is closed.
+    pub buffer_bytes_max: usize,
+    /// How long after it was first sent a request in `ONCE` can be retried.
+    pub receipts_kept: Duration,
+}
+
+pub struct Clients {
+    seats: Vec<Option<Box<Seat>>>,
+    /// Both may name a client that has gone. The seat's flags say whether an item counts.
+    runnable: VecDeque<ClientId>,
+    ready: VecDeque<ClientId>,
+    held: BTreeMap<ClientId, Hold>,
+    /// The connections with a reply kept back, by what the first such reply waits for.
+    gated: BTreeSet<(Seq, ClientId)>,
+    /// No reply will have been kept back for too long before this.
+    overdue_at: Time,
+    shared: Shared,
+    sweeper: Sweeper,
+    arena: Bump,
+}
+
+/// What commands share among connections.
+#[derive(Default)]
+pub struct Shared {
+    pub config: Config,
+    pub watches: Watches,
+    pub map_replies: MapReplies,
+    pub connections: usize,
+    pub connections_ever: u64,
+    pub connections_held: usize,
+    pub requests: u64,
+    pub buffer_bytes: usize,
+}
+
+/// A connection, and how it is entered in the books of [`Clients`].
+#[derive(Default)]
+struct Seat {
+    connection: Connection,
+    is_runnable: bool,
+    is_ready: bool,
+    gated_at: Option<Seq>,
+    footprint: usize,
+}
+
+impl Default for Config {
+    fn default() -> Config {
+        Config { allow_flush: false, buffer_bytes_max: 256 << 20, receipts_kept: Duration::from_secs(600) }
+    }
+}
+
+impl Clients {
+    pub fn new(config: Config) -> Clients {
+        Clients {
+            seats: Vec::new(),
+            runnable: VecDeque::new(),
+            ready: VecDeque::new(),
+            held: BTreeMap::new(),
+            gated: BTreeSet::new(),
+            overdue_at: Time::NEVER,
+            shared: Shared { config, ..Shared::default() },
+            sweeper: Sweeper::default(),
+            arena: Bump::new(),
+        }
+    }
+
+    /// Releases the replies that are saved, and runs a bounded share of the requests. Returns when to
+    /// be called again if nothing else happens.
+    pub fn serve(&mut self, clock: Clock, host: &mut impl Host) -> Time {
+        self.release_saved(host);
+        self.close_overdue(clock.now);
+        let mut wake = self.retry_held(clock.now, host);
+        let mut work = 0;
+        while work < SERVE_WORK
+            && let Some(client) = self.runnable.pop_front()
+        {
+            work += self.take_turn(client, clock, host);
+            wake = self.held.get(&client).map_or(wake, |hold| wake.min(hold.until));
+        }
+        let mut context = Context { clock, host, shared: &mut self.shared, arena: &mut self.arena };
+        wake = wake.min(self.sweeper.sweep(&mut context));
+        if self.arena.allocated_bytes() > ARENA_SPARE_BYTES {
+            self.arena = Bump::new();
+        }
+        if self.runnable.is_empty() { wake.min(self.overdue_at) } else { clock.now }
+    }
+
+    /// The log is dead and about to be replaced, so what it has not saved will never be known.
+    pub fn abandon_log(&mut self) {
+        for client in (0..self.seats.len()).map(ClientId) {
+            let Some(seat) = self.seat_mut(client) else { continue };
+            seat.connection.session.watched.spoil();
+            if seat.connection.is_in_doubt() {
+                Mark::ReplyAbandoned.hit();
+                self.abort(client);
+            }
+        }
+        self.sweeper = Sweeper::default();
+    }
+
+    fn release_saved(&mut self, host: &mut dyn Host) {
+        let log = host.log();
+        while let Some(&(_, client)) = self.gated.first().filter(|(seq, _)| log.is_saved(*seq)) {
+            self.update(client, |connection| connection.output.release_saved(log));
+        }
+    }
+
+    fn close_overdue(&mut self, now: Time) {
+        if now < self.overdue_at {
+            return;
+        }
+        self.overdue_at = Time::NEVER;
+        for (_, client) in self.gated.clone() {
+            let gate = self.connection(client).and_then(|connection| connection.output.first_gate());
+            let overdue_at = gate.map_or(Time::NEVER, |gate| gate.since + UNSAVED_MAX);
+            if overdue_at <= now {
+                self.abort(client);
+            } else {
+                self.overdue_at = self.overdue_at.min(overdue_at);
+            }
+        }
+    }
+
+    /// Makes runnable the held requests that may fare differently now, and says when the next one will.
+    fn retry_held(&mut self, now: Time, host: &dyn Host) -> Time {
+        let mut wake = Time::NEVER;
+        let mut due = Vec::new();
+        for (&client, hold) in &self.held {
+            if hold.until <= now || hold.conditions != Conditions::of(hold.slot, host) {
+                due.push(client);
+            } else {
+                wake = wake.min(hold.until);
+            }
+        }
+        due.into_iter().for_each(|client| self.schedule(client));
+        self.shared.connections_held = self.held.len();
+        wake
+    }
+
+    fn take_turn(&mut self, client: ClientId, clock: Clock, host: &mut dyn Host) -> usize {
+        let Some(Some(seat)) = self.seats.get_mut(client.0) else { return 0 };
+        if !std::mem::take(&mut seat.is_runnable) {
+            return 0;
+        }
+        let before = Signs::of(&seat.connection);
+        let mut context = Context { clock, host, shared: &mut self.shared, arena: &mut self.arena };
+        let mut work = 0;
+        loop {
+            match seat.connection.step(&mut context) {
+                Step::Worked(more) if work + more < TURN_WORK => work += more,
+                Step::Worked(more) => {
+                    work += more;
+                    self.schedule(client);
+                    break;
+                }
+                Step::Idle => break,
+                Step::Held(hold) => {
+                    work += hold.work;
+                    self.held.insert(client, hold);
+                    break;
+                }
+            }
+        }
+        self.settle(client, before);
+        work
+    }
+
+    fn schedule(&mut self, client: ClientId) {
+        self.held.remove(&client);
+        if self.seat_mut(client).is_some_and(|seat| !std::mem::replace(&mut seat.is_runnable, true)) {
+            self.runnable.push_back(client);
+        }
+    }
+
+    fn abort(&mut self, client: ClientId) {
+        self.held.remove(&client);
+        self.update(client, Connection::abort);
+    }
+
+    /// Changes a connection and the books together. Returns whether that gave it room to go on.
+    fn update(&mut self, client: ClientId, change: impl FnOnce(&mut Connection)) -> bool {
+        let Some(seat) = self.seat_mut(client) else { return false };
+        let (before, had_room) = (Signs::of(&seat.connection), seat.connection.output.has_room());
+        change(&mut seat.connection);
+        let got_room = !had_room && seat.connection.output.has_room();
+        if got_room {
+            self.schedule(client);
+        }
+        self.settle(client, before);
+        got_room
+    }
+
+    /// Brings the books up to date with a connection that has changed.
+    fn settle(&mut self, client: ClientId, before: Signs) {
+        let Some(Some(seat)) = self.seats.get_mut(client.0) else { return };
+        if Signs::of(&seat.connection).are_news(before) && !std::mem::replace(&mut seat.is_ready, true) {
+            self.ready.push_back(client);
+        }
+
+        let gate = seat.connection.output.first_gate();
+        if gate.map(|gate| gate.seq) != seat.gated_at {
+            if let Some(seq) = seat.gated_at.take() {
+                self.gated.remove(&(seq, client));
+            }
+            if let Some(gate) = gate {
+                seat.gated_at = Some(gate.seq);
+                self.gated.insert((gate.seq, client));
+                self.overdue_at = self.overdue_at.min(gate.since + UNSAVED_MAX);
+            }
+        }
+
+        let (total, most) = (&mut self.shared.buffer_bytes, self.shared.config.buffer_bytes_max);
+        let spare_bytes = if *total < most / 16 { SPARE_BYTES_PLENTY } else { SPARE_BYTES_SCARCE };
+        seat.connection.input.trim(spare_bytes);
+        seat.connection.output.trim(spare_bytes);
+        let before = std::mem::replace(&mut seat.footprint, seat.connection.footprint());
+        *total = *total + seat.footprint - before;
+        if *total > most && seat.footprint > before {
+            self.evict_largest();
+        }
+    }
+
+    fn evict_largest(&mut self) {
+        let footprint = |seat: &Option<Box<Seat>>| seat.as_ref().map_or(0, |seat| seat.footprint);
+        let largest = self.seats.iter_mut().enumerate().max_by_key(|(_, seat)| footprint(seat));
+        let Some((index, Some(seat))) = largest else { return };
+        seat.connection.session.watched.clear(&mut self.shared.watches);
+        seat.connection.output = Output::default();
+        self.abort(ClientId(index));
+    }
+
+    fn connection(&self, client: ClientId) -> Option<&Connection> {
+        Some(&self.seats.get(client.0)?.as_ref()?.connection)
+    }
+
+    fn seat_mut(&mut self, client: ClientId) -> Option<&mut Seat> {
+        self.seats.get_mut(client.0)?.as_deref_mut()
+    }
+}
+
+impl ClientPort for Clients {
+    fn open(&mut self, client: ClientId) {
+        self.close(client);
+        if self.seats.len() <= client.0 {
+            self.seats.resize_with(client.0 + 1, || None);
+        }
+        self.shared.connections += 1;
+        self.shared.connections_ever += 1;
+        self.seats[client.0].insert(Box::default()).connection.session.id = self.shared.connections_ever;
+    }
+
+    fn receive(&mut self, client: ClientId, bytes: &[u8]) {
+        if self.connection(client).is_some_and(|connection| !connection.session.quitting) {
+            self.update(client, |connection| connection.input.push(bytes));
+            self.schedule(client);
+        }
+    }
+
+    fn close(&mut self, client: ClientId) {
+        let Some(mut seat) = self.seats.get_mut(client.0).and_then(Option::take) else { return };
+        seat.connection.session.watched.clear(&mut self.shared.watches);
+        self.held.remove(&client);
+        if let Some(seq) = seat.gated_at {
+            self.gated.remove(&(seq, client));
+        }
+        self.shared.connections -= 1;
+        self.shared.buffer_bytes -= seat.footprint;
+    }
+
+    fn wants_input(&self, client: ClientId) -> bool {
+        self.connection(client).is_some_and(Connection::wants_input)
+    }
+
+    fn next_ready(&mut self) -> Option<ClientId> {
+        loop {
+            let client = self.ready.pop_front()?;
+            if self.seat_mut(client).is_some_and(|seat| std::mem::take(&mut seat.is_ready)) {
+                return Some(client);
+            }
+        }
+    }
+
+    fn output(&self, client: ClientId) -> &[u8] {
+        self.connection(client).map_or(&[], |connection| connection.output.released())
+    }
+
+    fn advance(&mut self, client: ClientId, sent: usize) -> bool {
+        self.update(client, |connection| connection.output.advance(sent))
+    }
+
+    fn is_finished(&self, client: ClientId) -> bool {
+        self.connection(client).is_some_and(Connection::is_finished)
+    }
+}
+
+/// What the driver can see of a connection.
+#[derive(Clone, Copy)]
+struct Signs {
+    released_bytes: usize,
+    wants_input: bool,
+    is_finished: bool,
+}
+
+impl Signs {
+    fn of(connection: &Connection) -> Signs {
+        Signs {
+            released_bytes: connection.output.released().len(),
+            wants_input: connection.wants_input(),
+            is_finished: connection.is_finished(),
+        }
+    }
+
+    fn are_news(self, before: Signs) -> bool {
+        self.released_bytes > before.released_bytes
+            || self.wants_input && !before.wants_input
+            || self.is_finished && !before.is_finished
+    }
+}

@@ -1,0 +1,195 @@
+//! One client: runs its requests in order, and decides how long one of them may be held.
+
+use crate::clients::Shared;
+use crate::families::transactions::{self, Transaction};
+use crate::host::{Conditions, Host};
+use crate::input::Input;
+use crate::outcome::{Cause, Outcome, Stop, refused};
+use crate::output::Output;
+use crate::parser::Parsed;
+use crate::request::{Request, Tally};
+use crate::view::LOOKUP_WORK;
+use crate::watches::Watched;
+use bumpalo::Bump;
+use scatterback_probes::{Mark, Mutant};
+use scatterback_protocol::{Clock, Slot, Time};
+use std::time::Duration;
+
+/// Most clients send all requests for a node over one connection, so a held request stalls healthy keys.
+const HOLD_AHEAD_OF_OTHERS: Duration = Duration::from_millis(100);
+const HOLD_ALONE: Duration = Duration::from_secs(2);
+const HOLD_FOR_BACKLOG: Duration = Duration::from_secs(30);
+/// Nothing announces that the cleaner has made room.
+const RETRY_FOR_CLEANER: Duration = Duration::from_millis(1);
+
+#[derive(Default)]
+pub struct Connection {
+    pub input: Input,
+    pub output: Output,
+    pub session: Session,
+    /// Requests have waited too long, so those that came with them are not held at all.
+    shedding: bool,
+    aborted: bool,
+}
+
+/// What commands remember about their connection.
+#[derive(Default)]
+pub struct Session {
+    pub id: u64,
+    pub name: Vec<u8>,
+    /// The client would rather retry than have a request held.
+    pub no_hold: bool,
+    pub transaction: Option<Transaction>,
+    pub watched: Watched,
+    /// How far an unfinished `FLUSHALL` has come.
+    pub flush_cursor: Option<u64>,
+    /// Nothing more is run, and the connection ends when its replies are sent.
+    pub quitting: bool,
+}
+
+/// What a turn needs from outside the connection.
+pub struct Context<'a> {
+    pub clock: Clock,
+    pub host: &'a mut dyn Host,
+    pub shared: &'a mut Shared,
+    pub arena: &'a mut Bump,
+}
+
+pub enum Step {
+    /// It did this much work, and may have more.
+    Worked(usize),
+    /// It waits for input, or for room for its output.
+    Idle,
+    Held(Hold),
+}
+
+/// The request is to be run again at `until`, or as soon as the conditions of its slot are different.
+pub struct Hold {
+    pub slot: Slot,
+    pub conditions: Conditions,
+    pub until: Time,
+    /// What the attempt cost.
+    pub work: usize,
+}
+
+impl Connection {
+    pub fn step(&mut self, context: &mut Context) -> Step {
+        if self.session.quitting || !self.output.has_room() {
+            return Step::Idle;
+        }
+        self.output.reply.begin();
+        let (outcome, tally) = match self.input.parse() {
+            Ok(Parsed::Incomplete) => return Step::Idle,
+            Ok(Parsed::Request) => self.run(context),
+            Ok(Parsed::Oversized) => {
+                transactions::spoil(&mut self.session);
+                (Err(refused("ERR the request is too large")), Tally::default())
+            }
+            Err(malformed) => {
+                self.output.reply.error(&format!("ERR Protocol error: {malformed}"));
+                self.session.quitting = true;
+                return Step::Idle;
+            }
+        };
+        let work = LOOKUP_WORK / 2 + tally.work + self.output.reply.written().len();
+        if outcome.is_err() {
+            self.output.reply.rewind(0);
+        }
+        match outcome {
+            Ok(()) => {}
+            Err(Stop::Error(text)) => self.output.reply.error(&text),
+            Err(Stop::Refused(text)) => self.refuse(&text, context),
+            Err(Stop::Unfinished) => return Step::Worked(work),
+            Err(Stop::Held(slot, cause)) => match self.patience(cause, context.clock.now) {
+                Some(until) => {
+                    Mark::RequestHeld.hit();
+                    let conditions = Conditions::of(slot, context.host);
+                    return Step::Held(Hold { slot, conditions, until, work });
+                }
+                None if cause != Cause::NotReady => self.refuse("TRYAGAIN writes are backed up", context),
+                None => self.refuse(&format!("TRYAGAIN slot {slot} is not ready yet"), context),
+            },
+        }
+        if self.aborted {
+            return Step::Idle;
+        }
+        if !context.host.log().is_saved(tally.shown) && !Mutant::ReplyBeforeSaved.is_on() {
+            self.output.gate(tally.shown, context.clock.now);
+        }
+        context.shared.requests += 1;
+        Step::Worked(work + self.input.pop())
+    }
+
+    /// Whether the log's death would leave a request with an outcome that nobody knows.
+    pub fn is_in_doubt(&self) -> bool {
+        self.output.first_gate().is_some() || self.session.flush_cursor.is_some()
+    }
+
+    /// Ends the connection after the replies that are released. Silence is the only true answer to a
+    /// request that was appended and may or may not be saved (rule 8).
+    pub fn abort(&mut self) {
+        let lies = self.is_in_doubt() && Mutant::RefuseAfterAppend.is_on();
+        self.output.discard_gated();
+        if lies {
+            self.output.reply.error("TRYAGAIN the log is dead");
+        }
+        self.input = Input::default();
+        (self.session.transaction, self.session.flush_cursor) = (None, None);
+        (self.session.quitting, self.aborted) = (true, true);
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.aborted || self.session.quitting && self.output.is_empty()
+    }
+
+    pub fn wants_input(&self) -> bool {
+        !self.session.quitting && self.input.has_room()
+    }
+
+    pub fn footprint(&self) -> usize {
+        let queued = self.session.transaction.as_ref().map_or(0, Transaction::footprint);
+        self.input.footprint() + self.output.footprint() + queued + self.session.watched.footprint()
+    }
+
+    fn run(&mut self, context: &mut Context) -> (Outcome, Tally) {
+        context.arena.reset();
+        let mut request = Request {
+            args: self.input.args(context.arena),
+            clock: context.clock,
+            host: context.host,
+            shared: context.shared,
+            session: &mut self.session,
+            reply: &mut self.output.reply,
+            arena: context.arena,
+            tally: Tally::default(),
+        };
+        let outcome = if request.args.is_empty() { Ok(()) } else { request.run() };
+        (outcome, request.tally)
+    }
+
+    fn refuse(&mut self, text: &str, context: &mut Context) {
+        if self.session.flush_cursor.is_some() {
+            return self.abort();
+        }
+        transactions::note_refusal(self.input.args(context.arena), &mut self.session, context.shared);
+        self.output.reply.error(text);
+    }
+
+    /// Until when the front request may be held, unless that time has come.
+    fn patience(&mut self, cause: Cause, now: Time) -> Option<Time> {
+        let waiting = self.input.waiting(now);
+        let until = match (cause, waiting.next) {
+            (Cause::Backlog | Cause::Cleaner, _) => waiting.front + HOLD_FOR_BACKLOG,
+            _ if self.session.no_hold => now,
+            _ if self.shedding && waiting.front + HOLD_AHEAD_OF_OTHERS <= now => now,
+            (_, Some(next)) => (next + HOLD_AHEAD_OF_OTHERS).min(waiting.front + HOLD_ALONE),
+            (_, None) => waiting.front + HOLD_ALONE,
+        };
+        self.shedding = until <= now;
+        if self.shedding {
+            Mark::HoldGivenUp.hit();
+        }
+        let retry = if cause == Cause::Cleaner { now + RETRY_FOR_CLEANER } else { until };
+        (!self.shedding).then_some(retry)
+    }
+}

@@ -1,0 +1,76 @@
+//! The arithmetic of `INCRBYFLOAT`. Redis adds in x86's 80-bit floats and prints 17 decimals, which
+//! makes 0.1 + 0.2 come out as 0.3. Applications rely on that, so it is reproduced on every processor.
+
+use crate::outcome::{Outcome, error};
+use rustc_apfloat::ieee::X87DoubleExtended;
+use rustc_apfloat::{Float, Round, Status};
+
+/// The worst case, with an exponent in the thousands, in bytes copied.
+pub const WORK: usize = 16 << 10;
+const TEXT_BYTES_MAX: usize = 5 << 10;
+const DECIMALS: usize = 17;
+
+#[derive(Clone, Copy)]
+pub struct Decimal(X87DoubleExtended);
+
+impl Decimal {
+    pub const ZERO: Decimal = Decimal(X87DoubleExtended::ZERO);
+
+    pub fn parse(text: &[u8]) -> Option<Decimal> {
+        let text = str::from_utf8(text).ok().filter(|text| text.len() < TEXT_BYTES_MAX)?;
+        // The standard library judges the syntax.
+        let rough: f64 = text.parse().ok().filter(|rough: &f64| !rough.is_nan())?;
+        if rough.is_infinite() && !text.contains(|letter: char| letter.is_ascii_digit()) {
+            return Some(Decimal(X87DoubleExtended::INFINITY));
+        }
+        let parsed = X87DoubleExtended::from_str_r(text, Round::NearestTiesToEven).ok()?;
+        let vanished = parsed.status.contains(Status::UNDERFLOW) && parsed.value.is_zero();
+        (parsed.value.is_finite() && !vanished).then_some(Decimal(parsed.value))
+    }
+
+    pub fn is_finite(self) -> bool {
+        self.0.is_finite()
+    }
+
+    pub fn add_and_print(self, other: Decimal) -> Outcome<String> {
+        let sum = (self.0 + other.0).value;
+        if !sum.is_finite() {
+            return Err(error("ERR increment would produce NaN or Infinity"));
+        }
+        let bits = sum.to_bits();
+        let (mantissa, exponent) = (bits as u64, (bits >> 64 & 0x7fff) as i32 - 16_383 - 63);
+        let digits = match u32::try_from(exponent) {
+            Ok(exponent) => print_whole(mantissa, exponent),
+            Err(_) => print_fraction(mantissa, exponent.unsigned_abs()),
+        };
+        Ok(if sum.is_negative() && digits != "0" { format!("-{digits}") } else { digits })
+    }
+}
+
+/// `mantissa` times two to the `exponent`.
+fn print_whole(mantissa: u64, mut exponent: u32) -> String {
+    const BASE: u128 = 10u128.pow(18);
+    let mut limbs = vec![u128::from(mantissa) % BASE, u128::from(mantissa) / BASE];
+    while exponent > 0 {
+        let shift = exponent.min(59);
+        let mut carry = 0;
+        for limb in &mut limbs {
+            let product = (*limb << shift) + carry;
+            (*limb, carry) = (product % BASE, product / BASE);
+        }
+        limbs.extend((carry > 0).then_some(carry));
+        exponent -= shift;
+    }
+    let digits: String = limbs.iter().rev().map(|limb| format!("{limb:018}")).collect();
+    digits.trim_start_matches('0').to_owned()
+}
+
+/// `mantissa` divided by two to the `shift`, rounded to even and without trailing zeros.
+fn print_fraction(mantissa: u64, shift: u32) -> String {
+    const SCALE: u128 = 10u128.pow(DECIMALS as u32);
+    let (exact, shift) = (u128::from(mantissa) * SCALE, shift.min(127));
+    let (below, rest, half) = (exact >> shift, exact & ((1 << shift) - 1), 1 << (shift - 1));
+    let scaled = below + u128::from(rest > half || rest == half && below % 2 == 1);
+    let digits = format!("{}.{:0DECIMALS$}", scaled / SCALE, scaled % SCALE);
+    digits.trim_end_matches('0').trim_end_matches('.').to_owned()
+}

@@ -1,0 +1,46 @@
+//! `ONCE`, which makes a command safe to send again. How that works is in `receipts`.
+
+use super::transactions;
+use crate::arguments::parse_integer;
+use crate::outcome::{Outcome, Stop, refused};
+use crate::receipts::{self, RequestId};
+use crate::request::Request;
+use crate::table::{Command, Run};
+
+/// How many arguments come before the wrapped command.
+pub const PREFIX_ARGS: usize = 5;
+const CLIENT_BYTES_MAX: usize = 64;
+const NOT_WRAPPABLE: Stop = refused("ERR ONCE wraps only EXEC, or a command with keys");
+
+pub fn once(request: &mut Request) -> Outcome {
+    let args = &request.args[PREFIX_ARGS..];
+    let command = Command::find(args).inspect_err(|_| transactions::spoil(request.session))?;
+    if command.name().as_str() == "exec" {
+        let id = parse_id(request)?;
+        return transactions::execute(request, Some(id));
+    }
+    transactions::forbid_in_transaction(request)?;
+    let (id, slot) = (parse_id(request)?, command.slot(args)?);
+    let (Run::Keys(run), Some(_)) = (command.run, slot) else { return Err(NOT_WRAPPABLE) };
+    request.on_slot(slot, |call| receipts::run_once(call, Some(id), |call| call.run(run, args)))
+}
+
+fn parse_id<'a>(request: &Request<'a>) -> Outcome<RequestId<'a>> {
+    let number = |position: usize| {
+        let number = parse_integer(request.args[position]).and_then(|number| u64::try_from(number).ok());
+        number.ok_or(refused("ERR seq, acked and sent-ms must be whole numbers"))
+    };
+    let id = RequestId { client: request.args[1], seq: number(2)?, acked: number(3)?, sent_ms: number(4)? };
+    if !(1..=CLIENT_BYTES_MAX).contains(&id.client.len()) {
+        return Err(refused("ERR a client's id must have 1 to 64 bytes"));
+    }
+    if id.acked >= id.seq {
+        return Err(refused("ERR acked must be below seq"));
+    }
+    // Its receipt would stay until that time had passed.
+    let lead_ms_max = request.shared.config.receipts_kept.as_millis() as u64 / 2;
+    if id.sent_ms > request.clock.wall_ms.saturating_add(lead_ms_max) {
+        return Err(refused("ERR sent-ms is too far ahead of this node's clock"));
+    }
+    Ok(id)
+}

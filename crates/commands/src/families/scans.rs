@@ -1,0 +1,193 @@
+//! Commands on all keys of this node. A cursor is a slot in its upper half, and the log's own below.
+
+use super::cluster::my_slots;
+use super::keys::type_name;
+use crate::arguments::{Args, Keyword, excerpt, integer};
+use crate::glob;
+use crate::outcome::{Outcome, SYNTAX, Stop, TOO_MUCH, error, error_from};
+use crate::request::Request;
+use crate::view::{LOOKUP_WORK, REQUEST_WORK_MAX};
+use scatterback_log::Kind;
+use scatterback_protocol::Slot;
+
+/// `COUNT` is a hint, and no more than this is taken.
+const COUNT_MAX: usize = 10_000;
+/// On a node with more entries, `KEYS` is refused.
+const KEYS_ENTRIES_MAX: usize = 100_000;
+const FLUSH_ENTRIES_PER_STEP: usize = 64;
+/// What comparing one byte with one item of a pattern costs, in bytes copied.
+const MATCH_WORK: usize = 4;
+
+/// The options of `SCAN` and `HSCAN`.
+pub struct Scan<'a> {
+    pub count: usize,
+    pub with_values: bool,
+    pattern: Option<&'a [u8]>,
+    type_name: Option<Keyword>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Subject {
+    Keys,
+    Fields,
+}
+
+struct Found<'a> {
+    slot: Slot,
+    key: &'a [u8],
+    kind: Kind,
+    is_expired: bool,
+}
+
+pub fn dbsize(request: &mut Request) -> Outcome {
+    let mut keys = 0;
+    for slot in my_slots(request)?.into_iter().flat_map(|slots| slots.iter()) {
+        request.survey(slot)?;
+        keys += request.host.log().key_count(slot);
+    }
+    request.reply.integer(keys);
+    Ok(())
+}
+
+pub fn scan(request: &mut Request) -> Outcome {
+    let cursor = Scan::cursor(request.args[1])?;
+    let scan = Scan::parse(&request.args[2..], Subject::Keys)?;
+    let (found, next) = walk(request, cursor, scan.count)?;
+    let keys = select(request, found, &scan)?;
+    request.reply.array(2);
+    request.reply.bulk(next.unwrap_or(0).to_string());
+    request.reply.bulks(&keys);
+    Ok(())
+}
+
+pub fn keys(request: &mut Request) -> Outcome {
+    let (found, None) = walk(request, 0, KEYS_ENTRIES_MAX)? else {
+        return Err(error("ERR this node has too many keys for KEYS: use SCAN"));
+    };
+    let scan = Scan { pattern: Some(request.args[1]), ..Scan::parse(&[], Subject::Keys)? };
+    let keys = select(request, found, &scan)?;
+    request.reply.bulks(&keys);
+    Ok(())
+}
+
+/// Deletes key by key, over many turns. It is not atomic, so once it has begun it cannot be refused:
+/// the connection is closed instead.
+pub fn flushall(request: &mut Request) -> Outcome {
+    match request.args {
+        [_] => {}
+        [_, mode] if matches!(Keyword::new(mode).as_str(), "async" | "sync") => {}
+        _ => return Err(SYNTAX),
+    }
+    if !request.shared.config.allow_flush {
+        return Err(error("ERR flushing is disabled: start the node with --allow-flush"));
+    }
+    let cursor = request.session.flush_cursor.unwrap_or(0);
+    let (found, next) = walk(request, cursor, FLUSH_ENTRIES_PER_STEP)?;
+    for Found { slot, key, .. } in found {
+        request.on_slot(Some(slot), |call| {
+            call.keys.delete(key);
+            Ok(())
+        })?;
+        request.session.flush_cursor = Some(cursor);
+    }
+    request.session.flush_cursor = next;
+    if next.is_some() {
+        return Err(Stop::Unfinished);
+    }
+    request.tally.shown = request.host.log().last_seq();
+    request.reply.ok();
+    Ok(())
+}
+
+impl<'a> Scan<'a> {
+    pub fn cursor(argument: &[u8]) -> Outcome<u64> {
+        str::from_utf8(argument).ok().and_then(|text| text.parse().ok()).ok_or(error("ERR invalid cursor"))
+    }
+
+    pub fn parse(mut args: Args<'a>, subject: Subject) -> Outcome<Scan<'a>> {
+        let mut scan = Scan { count: 10, with_values: true, pattern: None, type_name: None };
+        while let Some(word) = args.split_off_first() {
+            let mut value = || args.split_off_first().copied().ok_or(SYNTAX);
+            match (Keyword::new(word).as_str(), subject) {
+                ("count", _) => match integer(value()?)? {
+                    ..1 => return Err(SYNTAX),
+                    count => scan.count = COUNT_MAX.min(count as usize),
+                },
+                ("match", _) => scan.pattern = Some(value()?),
+                ("type", Subject::Keys) => scan.type_name = Some(known_type(value()?)?),
+                ("novalues", Subject::Fields) => scan.with_values = false,
+                ("novalues", Subject::Keys) => {
+                    return Err(error("ERR NOVALUES option can only be used in HSCAN"));
+                }
+                _ => return Err(SYNTAX),
+            }
+        }
+        Ok(scan)
+    }
+
+    pub fn matches(&self, name: &[u8]) -> bool {
+        self.pattern.is_none_or(|pattern| glob::matches(pattern, name))
+    }
+
+    /// The most that [`Self::matches`] can cost.
+    pub fn matching_work(&self, name: &[u8]) -> usize {
+        self.pattern.map_or(0, |pattern| pattern.len() * (name.len() + 1) * MATCH_WORK)
+    }
+}
+
+fn known_type(name: &[u8]) -> Outcome<Keyword> {
+    let keyword = Keyword::new(name);
+    match keyword.as_str() {
+        "string" | "hash" | "list" | "set" | "zset" | "stream" => Ok(keyword),
+        _ => Err(error_from(format!("ERR unknown type name '{}'", excerpt(name)))),
+    }
+}
+
+/// The keys among about `count` entries from `cursor` on, and the cursor to go on from.
+fn walk<'a>(request: &mut Request<'a>, cursor: u64, count: usize) -> Outcome<(Vec<Found<'a>>, Option<u64>)> {
+    let (arena, wall_ms) = (request.arena, request.clock.wall_ms);
+    let (mut found, mut visited, mut key_bytes) = (Vec::new(), 0, 0);
+    for slots in my_slots(request)? {
+        for slot in (slots.first.index().max((cursor >> 32) as usize)..=slots.last.index()).map(Slot::at) {
+            request.survey(slot)?;
+            let start = (slot.index() as u64) << 32;
+            let mut next = Some(cursor.saturating_sub(start) as u32);
+            while let Some(from) = next {
+                if visited >= count || key_bytes > REQUEST_WORK_MAX / 8 {
+                    return Ok((found, Some(start | u64::from(from))));
+                }
+                next = request.host.log().scan(slot, from, (count - visited).min(64), |entry| {
+                    visited += 1;
+                    request.tally.work += LOOKUP_WORK;
+                    if entry.kind.is_key() {
+                        key_bytes += entry.key.len();
+                        let is_expired = entry.expires_at_ms.is_some_and(|at| at <= wall_ms);
+                        found.push(Found {
+                            slot,
+                            key: arena.alloc_slice_copy(entry.key),
+                            kind: entry.kind,
+                            is_expired,
+                        });
+                    }
+                });
+            }
+        }
+    }
+    Ok((found, None))
+}
+
+fn select<'a>(request: &mut Request<'a>, found: Vec<Found<'a>>, scan: &Scan) -> Outcome<Vec<&'a [u8]>> {
+    if found.iter().map(|found| scan.matching_work(found.key)).sum::<usize>() > REQUEST_WORK_MAX {
+        return Err(TOO_MUCH);
+    }
+    let mut keys = Vec::new();
+    for Found { slot, key, kind, is_expired } in found {
+        if is_expired {
+            // Leaving it out says that it is gone, which looking at it makes true for good.
+            request.on_slot(Some(slot), |call| call.keys.get(key).map(drop))?;
+        } else if scan.matches(key) && scan.type_name.is_none_or(|name| name.as_str() == type_name(kind)) {
+            keys.push(key);
+        }
+    }
+    Ok(keys)
+}

@@ -1,0 +1,108 @@
+//! Commands about the connection.
+
+use super::server::REDIS_VERSION;
+use super::transactions;
+use crate::arguments::{Keyword, excerpt, integer, parse_integer, unknown_subcommand};
+use crate::connection::Session;
+use crate::outcome::{Outcome, SYNTAX, error, error_from, wrong_arity};
+use crate::request::{Call, Request};
+
+const NAME_BYTES_MAX: usize = 256;
+
+pub fn ping(call: &mut Call) -> Outcome {
+    match call.args {
+        [_] => call.reply.status("PONG"),
+        [_, message] => call.reply.bulk(message),
+        _ => return Err(wrong_arity("ping")),
+    }
+    Ok(())
+}
+
+pub fn echo(call: &mut Call) -> Outcome {
+    call.reply.bulk(call.args[1]);
+    Ok(())
+}
+
+/// For commands that clients send as a matter of course, and that change nothing here.
+pub fn accept(call: &mut Call) -> Outcome {
+    call.reply.ok();
+    Ok(())
+}
+
+pub fn select(call: &mut Call) -> Outcome {
+    if integer(call.args[1])? != 0 {
+        return Err(error("ERR DB index is out of range"));
+    }
+    accept(call)
+}
+
+pub fn quit(request: &mut Request) -> Outcome {
+    request.session.quitting = true;
+    request.reply.ok();
+    Ok(())
+}
+
+pub fn reset(request: &mut Request) -> Outcome {
+    transactions::end(request.session, request.shared);
+    *request.session = Session { id: request.session.id, ..Session::default() };
+    request.reply.resp3 = false;
+    request.reply.status("RESET");
+    Ok(())
+}
+
+pub fn hello(request: &mut Request) -> Outcome {
+    let resp3 = match request.args.get(1).map(|version| parse_integer(version)) {
+        None => request.reply.resp3,
+        Some(Some(version @ (2 | 3))) => version == 3,
+        Some(Some(_)) => return Err(error("NOPROTO unsupported protocol version")),
+        Some(None) => return Err(error("ERR Protocol version is not an integer or out of range")),
+    };
+    let mut options = request.args.get(2..).unwrap_or_default();
+    while let [option, rest @ ..] = options {
+        match (Keyword::new(option).as_str(), rest) {
+            ("setname", [name, rest @ ..]) => (request.session.name, options) = (checked_name(name)?, rest),
+            _ => return Err(error_from(format!("ERR Syntax error in HELLO option '{}'", excerpt(option)))),
+        }
+    }
+    let reply = &mut *request.reply;
+    reply.resp3 = resp3;
+    reply.map(7);
+    reply.field("server").bulk("scatterback");
+    reply.field("version").bulk(REDIS_VERSION);
+    reply.field("proto").integer(2 + u8::from(resp3));
+    reply.field("id").integer(request.session.id);
+    reply.field("mode").bulk("cluster");
+    reply.field("role").bulk("master");
+    reply.field("modules").array(0);
+    Ok(())
+}
+
+pub fn client(request: &mut Request) -> Outcome {
+    let (session, reply) = (&mut *request.session, &mut *request.reply);
+    match (Keyword::new(request.args[1]).as_str(), &request.args[2..]) {
+        ("id", []) => reply.integer(session.id),
+        ("getname", []) => reply.optional(Some(&session.name[..]).filter(|name| !name.is_empty())),
+        ("setname", [name]) => {
+            session.name = checked_name(name)?;
+            reply.ok();
+        }
+        ("setinfo", [_, _]) => reply.ok(),
+        ("no-hold", [switch]) => {
+            session.no_hold = match Keyword::new(switch).as_str() {
+                "on" => true,
+                "off" => false,
+                _ => return Err(SYNTAX),
+            };
+            reply.ok();
+        }
+        _ => return Err(unknown_subcommand(request.args)),
+    }
+    Ok(())
+}
+
+fn checked_name(name: &[u8]) -> Outcome<Vec<u8>> {
+    if !name.iter().all(u8::is_ascii_graphic) {
+        return Err(error("ERR Client names cannot contain spaces, newlines or special characters."));
+    }
+    if name.len() > NAME_BYTES_MAX { Err(error("ERR the name is too long")) } else { Ok(name.to_vec()) }
+}

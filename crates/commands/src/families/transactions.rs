@@ -1,0 +1,183 @@
+//! `MULTI`, `EXEC` and `WATCH`. A transaction's commands share one view, so they become one record.
+
+use super::once::PREFIX_ARGS;
+use crate::arguments::{Args, Keyword};
+use crate::clients::Shared;
+use crate::connection::Session;
+use crate::outcome::{Outcome, Stop, error, error_from};
+use crate::parser::REQUEST_BYTES_MAX;
+use crate::receipts::{self, RequestId};
+use crate::request::{Call, Request};
+use crate::table::{Command, Run, common_slot};
+use bumpalo::Bump;
+use scatterback_probes::Mark;
+use scatterback_protocol::Slot;
+
+/// What queueing a command or an argument costs beyond its bytes.
+const OVERHEAD_BYTES: usize = 48;
+
+#[derive(Default)]
+pub struct Transaction {
+    queued: Vec<Queued>,
+    bytes: usize,
+    /// A command could not be queued, so none may run.
+    spoiled: bool,
+}
+
+struct Queued {
+    run: fn(&mut Call) -> Outcome,
+    slot: Option<Slot>,
+    args: Vec<Vec<u8>>,
+}
+
+pub fn multi(request: &mut Request) -> Outcome {
+    forbid_in_transaction(request)?;
+    request.session.transaction = Some(Transaction::default());
+    request.reply.ok();
+    Ok(())
+}
+
+pub fn discard(request: &mut Request) -> Outcome {
+    request.session.transaction.as_ref().ok_or(error("ERR DISCARD without MULTI"))?;
+    end(request.session, request.shared);
+    request.reply.ok();
+    Ok(())
+}
+
+pub fn exec(request: &mut Request) -> Outcome {
+    execute(request, None)
+}
+
+pub fn watch(request: &mut Request) -> Outcome {
+    forbid_in_transaction(request)?;
+    let keys = &request.args[1..];
+    let slot = common_slot(keys.iter().map(|key| Slot::of(key)))?;
+    if request.session.watched.footprint() > REQUEST_BYTES_MAX {
+        return Err(Stop::Refused("ERR too many keys are watched".into()));
+    }
+    // Keys that have expired are deleted here, before the watch begins.
+    let exist: Vec<bool> =
+        request.on_slot(slot, |call| keys.iter().map(|key| Ok(call.keys.get(key)?.is_some())).collect())?;
+    let tenure = slot.and_then(|slot| request.host.log().tenure(slot));
+    for (key, exists) in keys.iter().zip(exist) {
+        request.session.watched.add(&mut request.shared.watches, key, tenure, exists);
+    }
+    request.reply.ok();
+    Ok(())
+}
+
+pub fn unwatch(request: &mut Request) -> Outcome {
+    if request.session.transaction.is_some() {
+        // By the time it runs, the watches are checked and gone.
+        return push(request, super::session::accept, None);
+    }
+    request.session.watched.clear(&mut request.shared.watches);
+    request.reply.ok();
+    Ok(())
+}
+
+pub fn queue(request: &mut Request, command: &Command) -> Outcome {
+    let Run::Keys(run) = command.run else { return forbid_in_transaction(request) };
+    let queued = command.slot(request.args).and_then(|slot| match slot.map(|slot| request.admit(slot)) {
+        Some(Err(refusal @ Stop::Refused(_))) => Err(refusal),
+        _ => push(request, run, slot),
+    });
+    queued.inspect_err(|_| spoil(request.session))
+}
+
+pub fn execute(request: &mut Request, id: Option<RequestId>) -> Outcome {
+    let transaction = request.session.transaction.take().ok_or(error("ERR EXEC without MULTI"))?;
+    let outcome = transaction.run(request, id);
+    match outcome {
+        Err(Stop::Held(..)) => request.session.transaction = Some(transaction),
+        _ => end(request.session, request.shared),
+    }
+    outcome
+}
+
+/// Makes sure that the open transaction, if there is one, does not run without a command meant for it.
+pub fn spoil(session: &mut Session) {
+    if let Some(transaction) = &mut session.transaction {
+        *transaction = Transaction { spoiled: true, ..Transaction::default() };
+    }
+}
+
+/// A request had no effect, perhaps after being held for too long.
+pub fn note_refusal(args: Args, session: &mut Session, shared: &mut Shared) {
+    let name = |position: usize| Keyword::new(args.get(position).copied().unwrap_or_default());
+    match (name(0).as_str(), name(PREFIX_ARGS).as_str()) {
+        ("watch", _) => session.watched.note_refused(),
+        ("exec", _) | ("once", "exec") => end(session, shared),
+        _ => {}
+    }
+}
+
+pub fn end(session: &mut Session, shared: &mut Shared) {
+    session.transaction = None;
+    session.watched.clear(&mut shared.watches);
+}
+
+pub fn forbid_in_transaction(request: &mut Request) -> Outcome {
+    if request.session.transaction.is_none() {
+        return Ok(());
+    }
+    spoil(request.session);
+    let name = Keyword::new(request.args[0]);
+    Err(error_from(format!("ERR Command '{}' not allowed inside a transaction", name.as_str())))
+}
+
+impl Transaction {
+    pub fn footprint(&self) -> usize {
+        self.bytes
+    }
+
+    fn run(&self, request: &mut Request, id: Option<RequestId>) -> Outcome {
+        if self.spoiled {
+            return Err(error("EXECABORT Transaction discarded because of previous errors."));
+        }
+        let (watched, arena) = (&request.session.watched, request.arena);
+        let slot = common_slot(self.queued.iter().filter_map(|queued| queued.slot).chain(watched.slots()))?;
+        let tenure = slot.and_then(|slot| request.host.log().tenure(slot));
+        let mut untouched = watched.is_untouched(&request.shared.watches, tenure);
+        let must_exist = copy_all(arena, watched.existing_keys().collect());
+        request.tally.work += self.bytes;
+        request.on_slot(slot, |call| {
+            receipts::run_once(call, id.filter(|_| slot.is_some()), |call| {
+                for key in must_exist {
+                    untouched = untouched && call.keys.get(key)?.is_some();
+                }
+                if !untouched {
+                    Mark::WatchFailed.hit();
+                    call.reply.null_array();
+                    return Ok(());
+                }
+                call.reply.array(self.queued.len());
+                self.queued.iter().try_for_each(|queued| {
+                    call.run(queued.run, copy_all(arena, queued.args.iter().map(Vec::as_slice).collect()))
+                })
+            })
+        })
+    }
+}
+
+fn push(request: &mut Request, run: fn(&mut Call) -> Outcome, slot: Option<Slot>) -> Outcome {
+    let transaction = request.session.transaction.get_or_insert_default();
+    if !transaction.spoiled {
+        transaction.bytes += request.args.iter().map(|arg| arg.len() + OVERHEAD_BYTES).sum::<usize>();
+        if transaction.bytes > REQUEST_BYTES_MAX {
+            spoil(request.session);
+            return Err(error("ERR the transaction is too large"));
+        }
+        transaction.queued.push(Queued {
+            run,
+            slot,
+            args: request.args.iter().map(|arg| arg.to_vec()).collect(),
+        });
+    }
+    request.reply.status("QUEUED");
+    Ok(())
+}
+
+fn copy_all<'a>(arena: &'a Bump, strings: Vec<&[u8]>) -> Args<'a> {
+    arena.alloc_slice_fill_iter(strings.into_iter().map(|string| &*arena.alloc_slice_copy(string)))
+}

@@ -1,0 +1,404 @@
+//! How a hash is stored.
+//!
+//! A small hash is one value: its fields in the order they came, each as two lengths (LEB128), the
+//! name and the value. One that outgrows [`PIECE_BYTES_MAX`] is cut into *pieces* of that format, so
+//! that changing a field appends one piece and not the whole:
+//!
+//! ```text
+//! key                     -> LargeHash: id, number of fields, depth of the deepest piece
+//! hidden 'p' id node      -> Piece:     the fields whose names' hashes begin with the node's bits
+//! hidden 'a' id           -> Anchor:    how far the pieces are swept, and the key
+//! ```
+//!
+//! The pieces are the leaves of a binary trie, whose inner nodes are not stored. Deleting, overwriting
+//! or expiring the key touches none of them: the sweeper finds an anchor that its key no longer refers
+//! to, and calls [`sweep`].
+
+use crate::outcome::{CORRUPT, Outcome, WRONG_TYPE};
+use crate::view::{Value, View};
+use scatterback_log::Kind;
+use scatterback_probes::Mark;
+use siphasher::sip::SipHasher13;
+use std::ops::Range;
+
+/// A split appends one full piece, the new field and a few headers, which stays under 4 kB.
+const PIECE_BYTES_MAX: usize = 2048;
+const DEPTH_MAX: u8 = 32;
+const PIECES_PER_SWEEP: usize = 16;
+
+pub struct Hash<'a, 'log> {
+    key: &'a [u8],
+    expires_at_ms: Option<u64>,
+    shape: Shape<'log>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Field<'v> {
+    pub name: &'v [u8],
+    pub value: &'v [u8],
+}
+
+#[derive(Clone, Copy)]
+enum Shape<'log> {
+    Whole(&'log [u8]),
+    Large(Large),
+}
+
+#[derive(Clone, Copy)]
+struct Large {
+    id: u64,
+    fields: u64,
+    depth: u8,
+}
+
+/// The positions that share their first `depth` bits with `first`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Node {
+    first: u32,
+    depth: u8,
+}
+
+impl<'a: 'log, 'log> Hash<'a, 'log> {
+    /// A missing key is an empty hash.
+    pub fn open(keys: &mut View<'a, 'log>, key: &'a [u8]) -> Outcome<Self> {
+        let value = keys.get(key)?;
+        let shape = match value {
+            None => Shape::Whole(&[]),
+            Some(Value { kind: Kind::Hash, bytes, .. }) => Shape::Whole(bytes),
+            Some(Value { kind: Kind::LargeHash, bytes, .. }) => Shape::Large(Large::decode(bytes)?),
+            Some(_) => return Err(WRONG_TYPE),
+        };
+        Ok(Hash { key, expires_at_ms: value.and_then(|value| value.expires_at_ms), shape })
+    }
+
+    pub fn len(&self) -> u64 {
+        match self.shape {
+            Shape::Whole(bytes) => fields(bytes).count() as u64,
+            Shape::Large(large) => large.fields,
+        }
+    }
+
+    pub fn get(&self, keys: &mut View<'a, 'log>, name: &[u8]) -> Outcome<Option<&'log [u8]>> {
+        let (_, piece) = self.piece_of(keys, name)?;
+        Ok(find(piece, name).map(|(_, field)| field.value))
+    }
+
+    /// Returns whether the field is new.
+    pub fn set(&mut self, keys: &mut View<'a, 'log>, name: &[u8], value: &[u8]) -> Outcome<bool> {
+        let (node, piece) = self.piece_of(keys, name)?;
+        let old = find(piece, name).map(|(place, _)| place);
+        let place = old.clone().unwrap_or(piece.len()..piece.len());
+        let mut lengths = [0; 20];
+        let lengths = encode_lengths([name.len(), value.len()], &mut lengths);
+        let piece = keys.join(&[&piece[..place.start], lengths, name, value, &piece[place.end..]]);
+        match self.shape {
+            Shape::Whole(_) if !is_too_large(keys, piece) => self.store_whole(keys, piece),
+            Shape::Whole(_) => {
+                Mark::HashCutIntoPieces.hit();
+                let mut large = Large { id: new_id(keys)?, fields: fields(piece).count() as u64, depth: 0 };
+                put_anchor(keys, large.id, 0, self.key);
+                large.split(keys, node, piece);
+                self.store_large(keys, large);
+            }
+            Shape::Large(mut large) => {
+                if node.depth < DEPTH_MAX && is_too_large(keys, piece) {
+                    large.delete_piece(keys, node);
+                }
+                large.split(keys, node, piece);
+                large.fields += u64::from(old.is_none());
+                self.store_large(keys, large);
+            }
+        }
+        Ok(old.is_none())
+    }
+
+    /// Returns the value that the field had.
+    pub fn remove(&mut self, keys: &mut View<'a, 'log>, name: &[u8]) -> Outcome<Option<&'log [u8]>> {
+        let (node, piece) = self.piece_of(keys, name)?;
+        let Some((place, field)) = find(piece, name) else { return Ok(None) };
+        let piece = keys.join(&[&piece[..place.start], &piece[place.end..]]);
+        match self.shape {
+            Shape::Large(large) if large.fields > 1 => match large.merge(keys, node, piece)? {
+                Some(whole) => self.store_whole(keys, whole),
+                None => self.store_large(keys, Large { fields: large.fields - 1, ..large }),
+            },
+            _ => self.store_whole(keys, piece),
+        }
+        Ok(Some(field.value))
+    }
+
+    /// Whole pieces from `cursor` on, until there are `count` fields, and the cursor to go on from.
+    pub fn scan(
+        &self,
+        keys: &mut View<'a, 'log>,
+        mut cursor: u32,
+        count: usize,
+    ) -> Outcome<(Vec<Field<'log>>, Option<u32>)> {
+        let mut found = Vec::new();
+        loop {
+            let (node, piece) = self.piece_at(keys, || cursor)?;
+            let before = found.len();
+            found.extend(fields(piece));
+            keys.charge((found.len() - before) * 4 * size_of::<Field>())?;
+            match node.end() {
+                Some(next) if found.len() < count => cursor = next,
+                next => return Ok((found, next)),
+            }
+        }
+    }
+
+    pub fn all(&self, keys: &mut View<'a, 'log>) -> Outcome<Vec<Field<'log>>> {
+        Ok(self.scan(keys, 0, usize::MAX)?.0)
+    }
+
+    fn piece_of(&self, keys: &mut View<'a, 'log>, name: &[u8]) -> Outcome<(Node, &'log [u8])> {
+        self.piece_at(keys, || position(name))
+    }
+
+    fn piece_at(&self, keys: &mut View<'a, 'log>, position: impl Fn() -> u32) -> Outcome<(Node, &'log [u8])> {
+        let (node, piece) = match self.shape {
+            Shape::Whole(bytes) => (Node::ROOT, bytes),
+            Shape::Large(large) => large.leaf(keys, position())?.ok_or(CORRUPT)?,
+        };
+        keys.charge(piece.len().min(PIECE_BYTES_MAX))?;
+        Ok((node, piece))
+    }
+
+    fn store_whole(&mut self, keys: &mut View<'a, 'log>, bytes: &'a [u8]) {
+        self.shape = Shape::Whole(bytes);
+        if bytes.is_empty() {
+            keys.delete(self.key)
+        } else {
+            keys.put(self.key, Kind::Hash, self.expires_at_ms, bytes)
+        }
+    }
+
+    /// Done on every change, so that watching the key is enough to notice any.
+    fn store_large(&mut self, keys: &mut View<'a, 'log>, large: Large) {
+        self.shape = Shape::Large(large);
+        let bytes = keys.join(&[&large.id.to_le_bytes(), &large.fields.to_le_bytes(), &[large.depth]]);
+        keys.put(self.key, Kind::LargeHash, self.expires_at_ms, bytes);
+    }
+}
+
+/// To be called when a value of any kind moves to another key.
+pub fn note_renamed(keys: &mut View, value: Value, new_key: &[u8]) -> Outcome {
+    if value.kind == Kind::LargeHash {
+        put_anchor(keys, Large::decode(value.bytes)?.id, 0, new_key);
+    }
+    Ok(())
+}
+
+/// If the anchor's hash is gone, deletes some of its pieces, or at last the anchor. Returns whether
+/// there is more to delete.
+pub fn sweep<'a>(keys: &mut View<'a, '_>, anchor_key: &'a [u8], anchor: &[u8]) -> Outcome<bool> {
+    let id = u64::from_le_bytes(*anchor_key.last_chunk().ok_or(CORRUPT)?);
+    let (&swept, key) = anchor.split_first_chunk().ok_or(CORRUPT)?;
+    let key = keys.keep(key);
+    if let Some(Value { kind: Kind::LargeHash, bytes, .. }) = keys.get(key)?
+        && Large::decode(bytes)?.id == id
+    {
+        return Ok(false);
+    }
+    Mark::HashPiecesSwept.hit();
+    let gone = Large { id, fields: 0, depth: DEPTH_MAX };
+    let mut swept = u32::from_le_bytes(swept);
+    for _ in 0..PIECES_PER_SWEEP {
+        let node = gone.leaf(keys, swept)?.map(|(node, _)| node);
+        node.into_iter().for_each(|node| gone.delete_piece(keys, node));
+        let Some(next) = node.and_then(Node::end) else {
+            keys.delete(anchor_key);
+            return Ok(false);
+        };
+        swept = next;
+    }
+    put_anchor(keys, id, swept, key);
+    Ok(true)
+}
+
+impl Large {
+    fn decode(bytes: &[u8]) -> Outcome<Large> {
+        let ([id, fields], &[depth @ ..=DEPTH_MAX]) = bytes.as_chunks() else { return Err(CORRUPT) };
+        Ok(Large { id: u64::from_le_bytes(*id), fields: u64::from_le_bytes(*fields), depth })
+    }
+
+    /// Leaves lie at nearly the same depth, so this takes few lookups.
+    fn leaf<'log>(self, keys: &mut View<'_, 'log>, position: u32) -> Outcome<Option<(Node, &'log [u8])>> {
+        keys.require_whole_slot()?;
+        for node in (0..=self.depth).rev().map(|depth| Node::around(position, depth)) {
+            if let Some(piece) = self.piece(keys, node)? {
+                return Ok(Some((node, piece)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Stores fields under `node`, in as many pieces as they need.
+    fn split<'a>(&mut self, keys: &mut View<'a, '_>, node: Node, piece: &'a [u8]) {
+        if node.depth == DEPTH_MAX || !is_too_large(keys, piece) {
+            self.depth = self.depth.max(node.depth);
+            return self.put_piece(keys, node, piece);
+        }
+        for child in node.children() {
+            let inside = |field: &Field| Node::around(position(field.name), child.depth) == child;
+            let parts: Vec<_> =
+                walk(piece).filter(|(_, field)| inside(field)).map(|(at, _)| &piece[at]).collect();
+            let half = keys.join(&parts);
+            self.split(keys, child, half);
+        }
+    }
+
+    /// Stores a piece that has shrunk, joined with its siblings while they are small together. If that
+    /// leaves only one, it is returned and not stored.
+    fn merge<'a>(
+        self,
+        keys: &mut View<'a, '_>,
+        leaf: Node,
+        mut piece: &'a [u8],
+    ) -> Outcome<Option<&'a [u8]>> {
+        let mut node = leaf;
+        while let Some((parent, sibling)) = node.parent_and_sibling()
+            && let Some(other) = self.piece(keys, sibling)?
+            && piece.len() + other.len() <= piece_bytes_max(keys) / 2
+        {
+            self.delete_piece(keys, sibling);
+            (node, piece) = (parent, keys.join(&[piece, other]));
+        }
+        if node != leaf {
+            self.delete_piece(keys, leaf);
+        }
+        if node == Node::ROOT {
+            return Ok(Some(piece));
+        }
+        self.put_piece(keys, node, piece);
+        Ok(None)
+    }
+
+    fn piece<'log>(self, keys: &mut View<'_, 'log>, node: Node) -> Outcome<Option<&'log [u8]>> {
+        let key = self.piece_key(keys, node);
+        Ok(keys.get(key)?.map(|value| value.bytes))
+    }
+
+    fn put_piece<'a>(self, keys: &mut View<'a, '_>, node: Node, piece: &'a [u8]) {
+        let key = self.piece_key(keys, node);
+        keys.put(key, Kind::Piece, None, piece);
+    }
+
+    fn delete_piece(self, keys: &mut View, node: Node) {
+        let key = self.piece_key(keys, node);
+        keys.delete(key);
+    }
+
+    fn piece_key<'a>(self, keys: &mut View<'a, '_>, node: Node) -> &'a [u8] {
+        keys.join(&[
+            &keys.hidden_prefix(b'p'),
+            &self.id.to_le_bytes(),
+            &node.first.to_le_bytes(),
+            &[node.depth],
+        ])
+    }
+}
+
+impl Node {
+    const ROOT: Node = Node { first: 0, depth: 0 };
+
+    fn around(position: u32, depth: u8) -> Node {
+        Node { first: position & !u32::MAX.unbounded_shr(depth.into()), depth }
+    }
+
+    fn last(self) -> u32 {
+        self.first | u32::MAX.unbounded_shr(self.depth.into())
+    }
+
+    /// The first position after it.
+    fn end(self) -> Option<u32> {
+        self.last().checked_add(1)
+    }
+
+    fn children(self) -> [Node; 2] {
+        [self.first, self.last()].map(|position| Node::around(position, self.depth + 1))
+    }
+
+    fn parent_and_sibling(self) -> Option<(Node, Node)> {
+        let parent = Node::around(self.first, self.depth.checked_sub(1)?);
+        let [low, high] = parent.children();
+        Some((parent, if self == low { high } else { low }))
+    }
+}
+
+/// Part of the format: the same on every node and in every version.
+fn position(name: &[u8]) -> u32 {
+    SipHasher13::new().hash(name) as u32
+}
+
+/// An id without an anchor has no pieces, since the anchor is deleted last.
+fn new_id(keys: &mut View) -> Outcome<u64> {
+    let mut id = keys.fresh_number();
+    loop {
+        let key = anchor_key(keys, id);
+        if keys.get(key)?.is_none() {
+            return Ok(id);
+        }
+        id = id.wrapping_add(1);
+    }
+}
+
+fn anchor_key<'a>(keys: &mut View<'a, '_>, id: u64) -> &'a [u8] {
+    keys.join(&[&keys.hidden_prefix(b'a'), &id.to_le_bytes()])
+}
+
+fn put_anchor(keys: &mut View, id: u64, swept: u32, key: &[u8]) {
+    let (anchor_key, anchor) = (anchor_key(keys, id), keys.join(&[&swept.to_le_bytes(), key]));
+    keys.put(anchor_key, Kind::Anchor, None, anchor);
+}
+
+fn piece_bytes_max(keys: &View) -> usize {
+    PIECE_BYTES_MAX.min(keys.value_bytes_max() / 2)
+}
+
+/// A single field is never too large, since nothing could be gained.
+fn is_too_large(keys: &View, piece: &[u8]) -> bool {
+    piece.len() > piece_bytes_max(keys) && fields(piece).nth(1).is_some()
+}
+
+fn find<'v>(piece: &'v [u8], name: &[u8]) -> Option<(Range<usize>, Field<'v>)> {
+    walk(piece).find(|(_, field)| field.name == name)
+}
+
+fn fields(piece: &[u8]) -> impl Iterator<Item = Field<'_>> {
+    walk(piece).map(|(_, field)| field)
+}
+
+/// Each field, and where it lies.
+fn walk(piece: &[u8]) -> impl Iterator<Item = (Range<usize>, Field<'_>)> {
+    let mut rest = piece;
+    std::iter::from_fn(move || {
+        let start = piece.len() - rest.len();
+        let (name, value) = (decode_length(&mut rest)?, decode_length(&mut rest)?);
+        let field = Field { name: rest.split_off(..name)?, value: rest.split_off(..value)? };
+        Some((start..piece.len() - rest.len(), field))
+    })
+}
+
+fn decode_length(bytes: &mut &[u8]) -> Option<usize> {
+    let mut length = 0;
+    for shift in [0, 7, 14, 21] {
+        let byte = *bytes.split_off_first()?;
+        length |= usize::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Some(length);
+        }
+    }
+    None
+}
+
+fn encode_lengths(lengths: [usize; 2], out: &mut [u8; 20]) -> &[u8] {
+    let mut used = 0;
+    for mut length in lengths {
+        while length >= 0x80 {
+            (out[used], used, length) = (length as u8 | 0x80, used + 1, length >> 7);
+        }
+        (out[used], used) = (length as u8, used + 1);
+    }
+    &out[..used]
+}

@@ -1,0 +1,74 @@
+//! What the client port needs from the node around it.
+
+use scatterback_log::Log;
+use scatterback_protocol::map::{ClusterMap, Member};
+use scatterback_protocol::{Addr, Seq, Slot};
+
+pub trait Host {
+    fn log(&mut self) -> &mut Log;
+
+    /// None while this node may not serve a map: it has no lease, or has not joined.
+    fn map(&self) -> Option<&ClusterMap>;
+
+    fn myself(&self) -> Option<&Member>;
+
+    /// Already accounts for the lease, at this poll's time.
+    fn access(&self, slot: Slot) -> Access<'_>;
+
+    fn writes(&self) -> Writes;
+
+    /// The lines of `INFO`'s "scatterback" section.
+    fn info(&self) -> Vec<(&'static str, String)>;
+
+    fn disk_rate(&self) -> u64;
+
+    fn set_disk_rate(&mut self, bytes_per_second: u64);
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access<'a> {
+    Open,
+    /// The slot is being replayed. An entry or tombstone above `final_above` is final. Anything else,
+    /// "not found" included, is not known yet: the request is held, or gets `-UNAVAILABLE` if there
+    /// is a reason why replay is `blocked`.
+    Thawing {
+        final_above: Seq,
+        blocked: Option<&'a str>,
+    },
+    /// Hold the request.
+    Wait,
+    Unavailable(&'a str),
+    /// To this client address.
+    Moved(Addr),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Writes {
+    Open,
+    /// Hold writes: they will go on soon.
+    Backlogged,
+    /// Writes get `-TRYAGAIN`, with this reason.
+    Refused(&'static str),
+}
+
+/// What the host says that bears on a held request. While it stays the same, a retry is pointless.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Conditions {
+    access: Access<'static>,
+    writes: Writes,
+}
+
+impl Conditions {
+    pub fn of(slot: Slot, host: &dyn Host) -> Conditions {
+        let access = match host.access(slot) {
+            Access::Open => Access::Open,
+            Access::Thawing { final_above, blocked } => {
+                Access::Thawing { final_above, blocked: blocked.map(|_| "") }
+            }
+            Access::Wait => Access::Wait,
+            Access::Unavailable(_) => Access::Unavailable(""),
+            Access::Moved(addr) => Access::Moved(addr),
+        };
+        Conditions { access, writes: host.writes() }
+    }
+}

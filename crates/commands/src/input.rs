@@ -1,0 +1,95 @@
+//! What a client has sent and has not been run, and since when it waits.
+
+use crate::arguments::Args;
+use crate::parser::{Malformed, Parsed, Parser};
+use bumpalo::Bump;
+use scatterback_protocol::Time;
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// How much is read beyond the request at the front.
+const AHEAD_BYTES_MAX: usize = 64 << 10;
+/// Arrivals closer together than this are noted as one.
+const ARRIVAL_GRAIN: Duration = Duration::from_millis(5);
+
+#[derive(Default)]
+pub struct Input {
+    bytes: Vec<u8>,
+    /// Where in `bytes` the front request starts.
+    start: usize,
+    /// Where in the whole stream it starts.
+    offset: usize,
+    parser: Parser,
+    /// The stream had reached each offset by that time. Kept only from when a request is held.
+    arrivals: VecDeque<(usize, Time)>,
+}
+
+/// Since when the front request has waited, and the one behind it if there is one.
+pub struct Waiting {
+    pub front: Time,
+    pub next: Option<Time>,
+}
+
+impl Input {
+    pub fn push(&mut self, bytes: &[u8]) {
+        if self.start >= self.len() {
+            self.bytes.drain(..std::mem::take(&mut self.start));
+        }
+        self.bytes.extend_from_slice(bytes);
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.len() < self.parser.extent() + AHEAD_BYTES_MAX
+    }
+
+    /// Parses the front request, if that is not done yet.
+    pub fn parse(&mut self) -> Result<Parsed, Malformed> {
+        let parsed = self.parser.parse(&mut self.bytes[self.start..])?;
+        let discarded = self.parser.take_discarded();
+        self.consume(discarded);
+        Ok(parsed)
+    }
+
+    pub fn args<'a>(&'a self, arena: &'a Bump) -> Args<'a> {
+        let request = &self.bytes[self.start..];
+        arena.alloc_slice_fill_iter(self.parser.arguments().iter().map(|range| &request[range.clone()]))
+    }
+
+    /// Drops the front request, and returns its length.
+    pub fn pop(&mut self) -> usize {
+        let length = self.parser.finish();
+        self.consume(length);
+        length
+    }
+
+    pub fn waiting(&mut self, now: Time) -> Waiting {
+        let (front_end, end) = (self.offset + self.parser.extent(), self.offset + self.len());
+        match self.arrivals.back_mut() {
+            Some((reached, at)) if *reached == end || now - *at < ARRIVAL_GRAIN => *reached = end,
+            _ => self.arrivals.push_back((end, now)),
+        }
+        let reached = |offset| self.arrivals.iter().find(|&&(end, _)| end >= offset).map(|&(_, at)| at);
+        Waiting { front: reached(front_end).unwrap_or(now), next: reached(front_end + 1) }
+    }
+
+    pub fn footprint(&self) -> usize {
+        self.bytes.capacity() + size_of_val(self.parser.arguments())
+    }
+
+    /// Gives back the room beyond `spare_bytes`, if none of it is in use.
+    pub fn trim(&mut self, spare_bytes: usize) {
+        if self.len() == 0 && self.bytes.capacity() > spare_bytes {
+            (self.bytes, self.start, self.arrivals) = (Vec::new(), 0, VecDeque::new());
+        }
+    }
+
+    fn len(&self) -> usize {
+        self.bytes.len() - self.start
+    }
+
+    fn consume(&mut self, length: usize) {
+        self.start += length;
+        self.offset += length;
+        while self.arrivals.pop_front_if(|(end, _)| *end <= self.offset).is_some() {}
+    }
+}

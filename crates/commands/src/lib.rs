@@ -1,0 +1,35 @@
+//! A node's client port: the Redis Cluster protocol, without I/O.
+//!
+//! Bytes come in through [`Clients`], which takes turns among the connections. The `parser` cuts them
+//! into requests, and the `table` names the function that runs each. Those functions, in `families`,
+//! know nothing of leases, recovery or replication. They see keys only through a `View`, which notes
+//! what they read and collects what they write, and `Request::on_slot` applies the rules to that:
+//!
+//! - A request has no effect, or is appended as one record. Once appended it gets its result or a
+//!   closed connection, never a reply that denies its effect (rule 8).
+//! - A reply stays in the connection's `Output` until all that it shows is saved.
+//! - While a slot is replayed, a request may look only at entries that are final (rule 13).
+
+mod arguments;
+mod clients;
+mod connection;
+mod decimal;
+mod families;
+mod glob;
+mod hash;
+mod host;
+mod input;
+mod outcome;
+mod output;
+mod parser;
+mod receipts;
+mod reply;
+mod request;
+mod sweeper;
+mod table;
+mod view;
+mod watches;
+
+pub use clients::{Clients, Config};
+pub use host::{Access, Host, Writes};
+pub use table::reference;

@@ -1,0 +1,53 @@
+//! The ways in which a request ends, other than with its reply.
+
+use scatterback_protocol::Slot;
+use std::borrow::Cow;
+
+pub type Outcome<T = ()> = Result<T, Stop>;
+
+#[derive(Debug)]
+pub enum Stop {
+    /// The command ran, and this is its answer. The rest of its transaction goes on.
+    Error(Cow<'static, str>),
+    /// The whole request has no effect, and gets this error.
+    Refused(Cow<'static, str>),
+    /// The whole request has no effect yet, and is to be run again.
+    Held(Slot, Cause),
+    /// The request has done a turn's work, and goes on when it is run again.
+    Unfinished,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cause {
+    /// The slot, or the key within it, cannot be served yet.
+    NotReady,
+    /// The backups are behind.
+    Backlog,
+    /// The cleaner has yet to make room.
+    Cleaner,
+}
+
+pub const SYNTAX: Stop = error("ERR syntax error");
+pub const NOT_AN_INTEGER: Stop = error("ERR value is not an integer or out of range");
+pub const NOT_A_FLOAT: Stop = error("ERR value is not a valid float");
+pub const WRONG_TYPE: Stop = error("WRONGTYPE Operation against a key holding the wrong kind of value");
+pub const CROSS_SLOT: Stop = error("CROSSSLOT Keys in request don't hash to the same slot");
+pub const NO_MAP: Stop = refused("TRYAGAIN this node has no current map of the cluster");
+pub const TOO_MUCH: Stop = refused("ERR the request reads or writes too much at once");
+pub const CORRUPT: Stop = refused("ERR the stored value cannot be decoded");
+
+pub const fn error(text: &'static str) -> Stop {
+    Stop::Error(Cow::Borrowed(text))
+}
+
+pub const fn refused(text: &'static str) -> Stop {
+    Stop::Refused(Cow::Borrowed(text))
+}
+
+pub fn error_from(text: String) -> Stop {
+    Stop::Error(Cow::Owned(text))
+}
+
+pub fn wrong_arity(command: &str) -> Stop {
+    error_from(format!("ERR wrong number of arguments for '{command}' command"))
+}

@@ -1,0 +1,93 @@
+//! A connection's replies, in order, each kept back until what it shows is saved.
+
+use crate::reply::Reply;
+use scatterback_log::Log;
+use scatterback_protocol::{Seq, Time};
+use std::collections::VecDeque;
+
+/// Beyond these, the connection's requests wait. The room is generous because many clients write a
+/// whole pipeline before they read anything.
+const UNSENT_BYTES_MAX: usize = 8 << 20;
+const GATES_MAX: usize = 4096;
+
+#[derive(Default)]
+pub struct Output {
+    pub reply: Reply,
+    /// Where in the whole stream the buffer starts.
+    offset: usize,
+    /// How much of the buffer the driver has sent.
+    sent: usize,
+    /// In the order of both their offsets and their numbers.
+    gates: VecDeque<Gate>,
+}
+
+/// Nothing from `offset` on may be sent until `seq` is saved.
+#[derive(Clone, Copy)]
+pub struct Gate {
+    offset: usize,
+    pub seq: Seq,
+    pub since: Time,
+}
+
+impl Output {
+    /// Keeps back the reply just written, and so all later ones.
+    pub fn gate(&mut self, seq: Seq, now: Time) {
+        if self.gates.back().is_none_or(|last| last.seq < seq) {
+            let offset = self.offset + self.reply.bytes.len() - self.reply.written().len();
+            self.gates.push_back(Gate { offset, seq, since: now });
+        }
+    }
+
+    pub fn first_gate(&self) -> Option<Gate> {
+        self.gates.front().copied()
+    }
+
+    pub fn release_saved(&mut self, log: &Log) {
+        while self.gates.pop_front_if(|gate| log.is_saved(gate.seq)).is_some() {}
+    }
+
+    pub fn discard_gated(&mut self) {
+        self.reply.bytes.truncate(self.released_end());
+        self.gates.clear();
+    }
+
+    pub fn released(&self) -> &[u8] {
+        &self.reply.bytes[self.sent..self.released_end()]
+    }
+
+    pub fn advance(&mut self, sent: usize) {
+        assert!(sent <= self.released().len(), "the driver sent more than was released");
+        self.sent += sent;
+        if self.sent >= self.len() {
+            self.reply.bytes.drain(..self.sent);
+            self.offset += std::mem::take(&mut self.sent);
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.len() < UNSENT_BYTES_MAX && self.gates.len() < GATES_MAX
+    }
+
+    pub fn footprint(&self) -> usize {
+        self.reply.bytes.capacity() + self.gates.capacity() * size_of::<Gate>()
+    }
+
+    /// Gives back the room beyond `spare_bytes`, if none of it is in use.
+    pub fn trim(&mut self, spare_bytes: usize) {
+        if self.is_empty() && self.footprint() > spare_bytes {
+            (self.reply.bytes, self.gates) = (Vec::new(), VecDeque::new());
+        }
+    }
+
+    fn len(&self) -> usize {
+        self.reply.bytes.len() - self.sent
+    }
+
+    fn released_end(&self) -> usize {
+        self.gates.front().map_or(self.reply.bytes.len(), |gate| gate.offset - self.offset)
+    }
+}

@@ -1,0 +1,226 @@
+//! Cuts a client's bytes into requests: arrays of strings, or lines typed by hand.
+//!
+//! The parser keeps its place between calls, so a request costs the same however it is split up. It
+//! copies nothing, and allocates only for arguments that have arrived.
+
+use crate::arguments::parse_integer;
+use std::ops::Range;
+
+pub const REQUEST_BYTES_MAX: usize = 8 << 20;
+const ARGUMENTS_MAX: usize = 1 << 17;
+const INLINE_BYTES_MAX: usize = 64 << 10;
+const HEADER_BYTES_MAX: usize = 24;
+/// A longer string is taken for garbage, not for a request that is too large.
+const DECLARED_BYTES_MAX: usize = 512 << 20;
+
+#[derive(Default)]
+pub struct Parser {
+    state: State,
+    /// How much of the input is behind us.
+    position: usize,
+    arguments: Vec<Range<usize>>,
+    /// The request is read to its end without being kept, so that the connection can go on.
+    oversized: bool,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Parsed {
+    Incomplete,
+    Request,
+    Oversized,
+}
+
+/// The rest of the stream cannot be understood.
+#[derive(Debug, thiserror::Error)]
+pub enum Malformed {
+    #[error("invalid multibulk length")]
+    Count,
+    #[error("invalid bulk length")]
+    Length,
+    #[error("expected '$', got '{}'", .0.escape_ascii())]
+    NotAString(u8),
+    #[error("a string is longer than its length")]
+    Terminator,
+    #[error("too big inline request")]
+    LongLine,
+    #[error("unbalanced quotes in request")]
+    Quotes,
+}
+
+/// `left` counts the strings that are not yet complete.
+#[derive(Clone, Copy, Default)]
+enum State {
+    #[default]
+    Start,
+    Line,
+    Header {
+        left: usize,
+    },
+    Body {
+        left: usize,
+        length: usize,
+    },
+    Done,
+}
+
+impl Parser {
+    /// `input` begins with the request, and only grows between calls. A typed line is unquoted in place.
+    pub fn parse(&mut self, input: &mut [u8]) -> Result<Parsed, Malformed> {
+        loop {
+            let next = match self.state {
+                State::Start => self.start(input)?,
+                State::Line => self.line(input)?,
+                State::Header { left } => self.header(input, left)?,
+                State::Body { left, length } => self.body(input, left, length)?,
+                State::Done if self.oversized => return Ok(Parsed::Oversized),
+                State::Done => return Ok(Parsed::Request),
+            };
+            let Some(next) = next else { return Ok(Parsed::Incomplete) };
+            self.state = next;
+        }
+    }
+
+    pub fn arguments(&self) -> &[Range<usize>] {
+        if self.oversized { &[] } else { &self.arguments }
+    }
+
+    /// How far the request is known to reach.
+    pub fn extent(&self) -> usize {
+        match self.state {
+            State::Body { length, .. } if !self.oversized => self.position + length,
+            _ => self.position,
+        }
+    }
+
+    /// Of a request that is incomplete: how many bytes the caller must now drop from the input.
+    pub fn take_discarded(&mut self) -> usize {
+        if self.oversized { std::mem::take(&mut self.position) } else { 0 }
+    }
+
+    /// Moves on to the next request, and says how many bytes the caller must drop.
+    pub fn finish(&mut self) -> usize {
+        self.arguments.clear();
+        self.arguments.shrink_to(16);
+        (self.state, self.oversized) = (State::Start, false);
+        std::mem::take(&mut self.position)
+    }
+
+    fn start(&mut self, input: &[u8]) -> Result<Option<State>, Malformed> {
+        match input.first() {
+            None => Ok(None),
+            Some(b'*') => Ok(self.number(input, Malformed::Count)?.map(|count| {
+                let left = usize::try_from(count).unwrap_or(0);
+                self.oversized = left > ARGUMENTS_MAX;
+                State::Header { left }
+            })),
+            Some(_) => Ok(Some(State::Line)),
+        }
+    }
+
+    fn header(&mut self, input: &[u8], left: usize) -> Result<Option<State>, Malformed> {
+        match input.get(self.position) {
+            _ if left == 0 => return Ok(Some(State::Done)),
+            None => return Ok(None),
+            Some(b'$') => {}
+            Some(&other) => return Err(Malformed::NotAString(other)),
+        }
+        let Some(length) = self.number(input, Malformed::Length)? else { return Ok(None) };
+        let length = usize::try_from(length).ok().filter(|&length| length <= DECLARED_BYTES_MAX);
+        let length = length.ok_or(Malformed::Length)?;
+        self.oversized |= self.position + length > REQUEST_BYTES_MAX;
+        Ok(Some(State::Body { left, length }))
+    }
+
+    fn body(&mut self, input: &[u8], left: usize, length: usize) -> Result<Option<State>, Malformed> {
+        let end = self.position + length;
+        match input.get(end..end + 2) {
+            Some(b"\r\n") => {
+                if !self.oversized {
+                    self.arguments.push(self.position..end);
+                }
+                self.position = end + 2;
+                Ok(Some(State::Header { left: left - 1 }))
+            }
+            Some(_) => Err(Malformed::Terminator),
+            None if self.oversized => {
+                self.position = end.min(input.len());
+                self.state = State::Body { left, length: end - self.position };
+                Ok(None)
+            }
+            None => Ok(None),
+        }
+    }
+
+    /// Reads a line such as `$12`.
+    fn number(&mut self, input: &[u8], malformed: Malformed) -> Result<Option<i64>, Malformed> {
+        let rest = &input[self.position + 1..];
+        let Some(end) = rest.iter().take(HEADER_BYTES_MAX).position(|&byte| byte == b'\n') else {
+            return if rest.len() < HEADER_BYTES_MAX { Ok(None) } else { Err(malformed) };
+        };
+        self.position += end + 2;
+        let number = match rest[..end] {
+            [ones @ b'0'..=b'9', b'\r'] => Some(i64::from(ones - b'0')),
+            [tens @ b'1'..=b'9', ones @ b'0'..=b'9', b'\r'] => {
+                Some(i64::from((tens - b'0') * 10 + (ones - b'0')))
+            }
+            [ref digits @ .., b'\r'] => parse_integer(digits),
+            _ => None,
+        };
+        number.filter(|&number| number <= i32::MAX.into()).map(Some).ok_or(malformed)
+    }
+
+    fn line(&mut self, input: &mut [u8]) -> Result<Option<State>, Malformed> {
+        let searched = &input[self.position..input.len().min(INLINE_BYTES_MAX)];
+        let Some(end) = searched.iter().position(|&byte| byte == b'\n') else {
+            self.position += searched.len();
+            return if self.position < INLINE_BYTES_MAX { Ok(None) } else { Err(Malformed::LongLine) };
+        };
+        self.position += end + 1;
+        let line = &mut input[..self.position];
+        let mut start = 0;
+        while let Some(gap) = line[start..].iter().position(|byte| !byte.is_ascii_whitespace()) {
+            start += gap;
+            let (read, written) = unquote_word(&mut line[start..])?;
+            self.arguments.push(start..start + written);
+            start += read;
+        }
+        Ok(Some(State::Done))
+    }
+}
+
+/// Rewrites the first word without its quotes and escapes. Returns its lengths before and after.
+fn unquote_word(text: &mut [u8]) -> Result<(usize, usize), Malformed> {
+    let (mut read, mut written, mut quote) = (0, 0, None);
+    loop {
+        let (byte, width) = match (quote, &text[read..]) {
+            (None, [] | [b' ' | b'\t' | b'\r' | b'\n', ..]) => return Ok((read, written)),
+            (None, &[mark @ (b'"' | b'\''), ..]) => {
+                (quote, read) = (Some(mark), read + 1);
+                continue;
+            }
+            (Some(_), []) => return Err(Malformed::Quotes),
+            (Some(mark), [byte, rest @ ..]) if *byte == mark => {
+                let ends_word = rest.first().is_none_or(u8::is_ascii_whitespace);
+                return if ends_word { Ok((read + 1, written)) } else { Err(Malformed::Quotes) };
+            }
+            (Some(b'"'), [b'\\', escaped, rest @ ..]) => unescape(*escaped, rest),
+            (Some(b'\''), [b'\\', b'\'', ..]) => (b'\'', 2),
+            (_, &[byte, ..]) => (byte, 1),
+        };
+        text[written] = byte;
+        (read, written) = (read + width, written + 1);
+    }
+}
+
+fn unescape(escaped: u8, rest: &[u8]) -> (u8, usize) {
+    let digit = |at: usize| char::from(*rest.get(at)?).to_digit(16);
+    match (escaped, digit(0), digit(1)) {
+        (b'x', Some(high), Some(low)) => ((high * 16 + low) as u8, 4),
+        (b'n', ..) => (b'\n', 2),
+        (b'r', ..) => (b'\r', 2),
+        (b't', ..) => (b'\t', 2),
+        (b'a', ..) => (7, 2),
+        (b'b', ..) => (8, 2),
+        (other, ..) => (other, 2),
+    }
+}

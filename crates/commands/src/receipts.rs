@@ -1,0 +1,127 @@
+//! Exactly once, after RAMCloud's RIFL: a request's reply is saved in the same record as its writes,
+//! and a duplicate gets that reply and is not run.
+//!
+//! ```text
+//! hidden 'r' client  -> Receipts: that client's unacknowledged replies in this slot
+//! hidden 'h'         -> Horizon:  the latest sending time in any receipts that this slot has dropped
+//! ```
+//!
+//! Receipts lie in their slot, so they follow it through recovery like any key. Those of a quiet client
+//! are dropped in the record that raises the horizon, and a request without a receipt runs only if it
+//! was sent after the horizon. So clocks decide when to forget, but never whether a request runs twice.
+
+use crate::outcome::{CORRUPT, Outcome, refused};
+use crate::request::Call;
+use crate::view::View;
+use scatterback_log::Kind;
+use scatterback_probes::{Mark, Mutant};
+use serde::{Deserialize, Serialize};
+
+const REPLIES_MAX: usize = 512;
+/// The most that the encoding adds to a list of replies, and to each of them.
+const OVERHEAD_BYTES: usize = 32;
+const REPLY_OVERHEAD_BYTES: usize = 14;
+
+#[derive(Clone, Copy)]
+pub struct RequestId<'a> {
+    pub client: &'a [u8],
+    pub seq: u64,
+    /// The client will not ask again for this request or earlier ones.
+    pub acked: u64,
+    /// By the client's clock, of the first attempt.
+    pub sent_ms: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Receipts<'v> {
+    /// The slot's, from when these were begun: earlier receipts of this client may have been dropped.
+    horizon_ms: u64,
+    last_sent_ms: u64,
+    acked: u64,
+    /// By `seq`, all above `acked`.
+    #[serde(borrow)]
+    replies: Vec<(u64, &'v [u8])>,
+}
+
+/// Runs `body`, which writes the whole reply, unless it has an id and has run under that before.
+pub fn run_once<'a, 'log>(
+    call: &mut Call<'a, 'log>,
+    id: Option<RequestId>,
+    body: impl FnOnce(&mut Call<'a, 'log>) -> Outcome,
+) -> Outcome {
+    let Some(id) = id else { return body(call) };
+    let key = call.keys.join(&[&call.keys.hidden_prefix(b'r'), id.client]);
+    let mut receipts = match call.keys.get(key)? {
+        Some(value) => Receipts::decode(value.bytes)?,
+        None => {
+            Receipts { horizon_ms: horizon_ms(&mut call.keys)?, last_sent_ms: 0, acked: 0, replies: vec![] }
+        }
+    };
+    let place = match receipts.replies.binary_search_by_key(&id.seq, |&(seq, _)| seq) {
+        Ok(place) if !Mutant::DuplicateRunsAgain.is_on() => {
+            Mark::DuplicateAnswered.hit();
+            call.reply.encoded(receipts.replies[place].1);
+            return Ok(());
+        }
+        Ok(place) | Err(place) => place,
+    };
+    if id.seq <= receipts.acked || id.sent_ms <= receipts.horizon_ms {
+        return Err(refused("FORGOTTEN this request may have run before, and its reply is no longer kept"));
+    }
+    body(call)?;
+    receipts.replies.insert(place, (id.seq, call.reply.written()));
+    receipts.last_sent_ms = receipts.last_sent_ms.max(id.sent_ms);
+    receipts.acknowledge(id.acked);
+    receipts.trim(call.keys.value_bytes_max());
+    let encoded = call.keys.keep(&postcard::to_stdvec(&receipts).map_err(|_| CORRUPT)?);
+    call.keys.put(key, Kind::Receipts, None, encoded);
+    Ok(())
+}
+
+/// Drops a client's receipts, if it has sent nothing for `kept_ms`.
+pub fn sweep<'a>(keys: &mut View<'a, '_>, key: &'a [u8], receipts: &[u8], kept_ms: u64) -> Outcome {
+    let last_sent_ms = Receipts::decode(receipts)?.last_sent_ms;
+    if last_sent_ms.saturating_add(kept_ms) > keys.wall_ms {
+        return Ok(());
+    }
+    Mark::ReceiptsDropped.hit();
+    keys.delete(key);
+    if last_sent_ms > horizon_ms(keys)? && !Mutant::ForgetWithoutHorizon.is_on() {
+        let (key, value) = (horizon_key(keys), keys.keep(&last_sent_ms.to_le_bytes()));
+        keys.put(key, Kind::Horizon, None, value);
+    }
+    Ok(())
+}
+
+impl<'v> Receipts<'v> {
+    fn decode(bytes: &'v [u8]) -> Outcome<Self> {
+        postcard::from_bytes(bytes).map_err(|_| CORRUPT)
+    }
+
+    fn acknowledge(&mut self, seq: u64) {
+        self.acked = self.acked.max(seq);
+        self.replies.retain(|&(seq, _)| seq > self.acked);
+    }
+
+    /// A client that does not acknowledge loses its oldest replies as if it had.
+    fn trim(&mut self, bytes_max: usize) {
+        let mut bytes = OVERHEAD_BYTES;
+        let first_without_room = self.replies.iter().rev().enumerate().find(|&(newer, (_, reply))| {
+            bytes += REPLY_OVERHEAD_BYTES + reply.len();
+            newer >= REPLIES_MAX || newer > 0 && bytes > bytes_max
+        });
+        if let Some((_, &(seq, _))) = first_without_room {
+            self.acknowledge(seq);
+        }
+    }
+}
+
+fn horizon_ms(keys: &mut View) -> Outcome<u64> {
+    let key = horizon_key(keys);
+    let Some(value) = keys.get(key)? else { return Ok(0) };
+    value.bytes.try_into().map(u64::from_le_bytes).map_err(|_| CORRUPT)
+}
+
+fn horizon_key<'a>(keys: &mut View<'a, '_>) -> &'a [u8] {
+    keys.keep(&keys.hidden_prefix(b'h'))
+}

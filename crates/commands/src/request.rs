@@ -1,0 +1,161 @@
+//! Runs one request. Every command that touches keys goes through [`Request::on_slot`].
+
+use crate::arguments::{Args, Keyword};
+use crate::clients::Shared;
+use crate::connection::Session;
+use crate::families::transactions;
+use crate::host::{Access, Host, Writes};
+use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, refused};
+use crate::reply::Reply;
+use crate::table::{Command, Run};
+use crate::view::{LOOKUP_WORK, View};
+use bumpalo::Bump;
+use scatterback_log::{AppendError, Write};
+use scatterback_probes::Mark;
+use scatterback_protocol::{Clock, Seq, Slot};
+
+pub struct Request<'a> {
+    pub args: Args<'a>,
+    pub clock: Clock,
+    pub host: &'a mut dyn Host,
+    pub shared: &'a mut Shared,
+    pub session: &'a mut Session,
+    pub reply: &'a mut Reply,
+    pub arena: &'a Bump,
+    pub tally: Tally,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Tally {
+    /// The reply may not be sent until this is saved.
+    pub shown: Seq,
+    pub work: usize,
+}
+
+/// All that a command on keys is given.
+pub struct Call<'a: 'log, 'log> {
+    pub args: Args<'a>,
+    pub keys: View<'a, 'log>,
+    pub reply: &'log mut Reply,
+}
+
+impl<'a> Request<'a> {
+    pub fn run(&mut self) -> Outcome {
+        let command = Command::find(self.args).inspect_err(|_| {
+            transactions::spoil(self.session);
+            // A web page can make a browser post to this port. What follows must not be run.
+            self.session.quitting |= matches!(Keyword::new(self.args[0]).as_str(), "post" | "host:");
+        })?;
+        match command.run {
+            Run::Control(run) => run(self),
+            _ if self.session.transaction.is_some() => transactions::queue(self, command),
+            Run::Server(run) => run(self),
+            Run::Keys(run) => {
+                let args = self.args;
+                self.on_slot(command.slot(args)?, |call| call.run(run, args))
+            }
+        }
+    }
+
+    /// Runs `body` on the keys of a slot, and appends all that it wrote as one record. On failure,
+    /// nothing was appended. A body that touches no key needs no slot.
+    pub fn on_slot<T>(
+        &mut self,
+        slot: Option<Slot>,
+        body: impl FnOnce(&mut Call<'a, '_>) -> Outcome<T>,
+    ) -> Outcome<T> {
+        let final_above = slot.map_or(Ok(None), |slot| self.admit(slot))?;
+        let slot = slot.unwrap_or_default();
+        let seed = self.clock.now.0 ^ self.shared.requests.rotate_right(24);
+        let keys = View::new(self.host.log(), slot, final_above, self.clock.wall_ms, seed, self.arena);
+        let mut call = Call { args: self.args, keys, reply: self.reply };
+        let result = body(&mut call).and_then(|result| call.keys.charge(0).map(|()| result));
+        let effects = call.keys.into_effects();
+        self.tally.work += effects.work;
+        let result = result.map_err(|stop| self.unless_blocked(stop))?;
+        if self.reply.overflowed() {
+            return Err(TOO_MUCH);
+        }
+        let appended = if effects.writes.is_empty() { Seq(0) } else { self.append(slot, &effects.writes)? };
+        self.tally.shown = self.tally.shown.max(effects.newest_seen).max(appended);
+        Ok(result)
+    }
+
+    /// For scans and counts, which read the log without a view: all of the slot must be here, and the
+    /// reply waits for every write so far.
+    pub fn survey(&mut self, slot: Slot) -> Outcome {
+        if self.admit(slot)?.is_some() {
+            return Err(self.unless_blocked(Stop::Held(slot, Cause::NotReady)));
+        }
+        self.tally.work += LOOKUP_WORK / 8;
+        self.tally.shown = self.tally.shown.max(self.host.log().last_seq());
+        Ok(())
+    }
+
+    /// This is the check of the lease, too. Returns the number above which entries are final, while
+    /// the slot is being replayed.
+    pub fn admit(&self, slot: Slot) -> Outcome<Option<Seq>> {
+        match self.host.access(slot) {
+            Access::Open => Ok(None),
+            Access::Thawing { final_above, .. } => Ok(Some(final_above)),
+            Access::Wait => Err(Stop::Held(slot, Cause::NotReady)),
+            Access::Unavailable(why) => Err(unavailable(why)),
+            Access::Moved(to) => Err(Stop::Refused(format!("MOVED {slot} {}:{}", to.ip(), to.port()).into())),
+        }
+    }
+
+    /// A request is not held for a replay that cannot go on.
+    fn unless_blocked(&self, stop: Stop) -> Stop {
+        let Stop::Held(slot, Cause::NotReady) = stop else { return stop };
+        match self.host.access(slot) {
+            Access::Thawing { blocked: Some(why), .. } => unavailable(why),
+            _ => stop,
+        }
+    }
+
+    fn append(&mut self, slot: Slot, writes: &[Write]) -> Outcome<Seq> {
+        match self.host.writes() {
+            Writes::Open => {}
+            Writes::Backlogged => return Err(Stop::Held(slot, Cause::Backlog)),
+            Writes::Refused(why) => return Err(Stop::Refused(format!("TRYAGAIN {why}").into())),
+        }
+        let log = self.host.log();
+        let seq = log.append(slot, writes).map_err(|error| match error {
+            AppendError::OutOfMemory => {
+                Mark::WriteOutOfMemory.hit();
+                refused("OOM command not allowed: there is no room for more data")
+            }
+            AppendError::CleanerBehind => Stop::Held(slot, Cause::Cleaner),
+            AppendError::TooLarge => {
+                let most = log.value_bytes_max();
+                let limits =
+                    format!("a value may have {most} bytes, and one request's writes must fit a segment");
+                Stop::Refused(format!("ERR key, value or request too large: {limits}").into())
+            }
+        })?;
+        self.shared.watches.note(writes);
+        Ok(seq)
+    }
+}
+
+impl<'a> Call<'a, '_> {
+    /// Runs one command, whose own error is a reply like any other. So a command must not write before
+    /// it has checked all that can fail.
+    pub fn run(&mut self, command: fn(&mut Call) -> Outcome, args: Args<'a>) -> Outcome {
+        self.keys.charge(LOOKUP_WORK)?;
+        self.args = args;
+        let before = self.reply.written().len();
+        match command(self) {
+            Err(Stop::Error(text)) => {
+                self.reply.rewind(before);
+                self.reply.error(&text);
+                Ok(())
+            }
+            outcome => outcome,
+        }
+    }
+}
+
+fn unavailable(why: &str) -> Stop {
+    Stop::Refused(format!("UNAVAILABLE {why}").into())
+}

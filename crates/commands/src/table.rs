@@ -1,0 +1,256 @@
+//! Every command: the one table behind dispatch, `COMMAND` and `docs/commands.md`.
+
+use crate::arguments::{Args, Keyword, excerpt, parse_integer};
+use crate::families::{
+    cluster, expiry, hashes, keys, lcs, once, scans, server, session, strings, transactions,
+};
+use crate::outcome::{CROSS_SLOT, Outcome, error_from, wrong_arity};
+use crate::request::{Call, Request};
+use Keys::{All, Counted, First, FirstTwo, Pairs};
+use scatterback_protocol::Slot;
+use std::fmt::Write;
+use std::sync::LazyLock;
+
+pub struct Command {
+    /// Begins with the name.
+    usage: &'static str,
+    /// The number of arguments with the name, or if negative the least.
+    pub arity: i8,
+    pub keys: Keys,
+    pub writes: bool,
+    pub run: Run,
+}
+
+/// Which arguments are keys.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Keys {
+    None,
+    First,
+    FirstTwo,
+    All,
+    /// Keys and values by turns.
+    Pairs,
+    /// A number, then so many keys and values by turns.
+    Counted,
+    /// The first key of the command that `ONCE` wraps.
+    Wrapped,
+}
+
+#[derive(Clone, Copy)]
+pub enum Run {
+    /// On the keys of one slot, or on none. Only these can be part of a transaction.
+    Keys(fn(&mut Call) -> Outcome),
+    Server(fn(&mut Request) -> Outcome),
+    /// Runs at once even after `MULTI`.
+    Control(fn(&mut Request) -> Outcome),
+}
+
+#[rustfmt::skip]
+static FAMILIES: &[(&str, &[Command])] = &[
+    ("Strings", &[
+        write(3, First, strings::append, "APPEND key value"),
+        write(2, First, strings::decr, "DECR key"),
+        write(3, First, strings::decrby, "DECRBY key decrement"),
+        write(3, First, strings::delifeq, "DELIFEQ key value"),
+        read(2, First, strings::get, "GET key"),
+        write(2, First, strings::getdel, "GETDEL key"),
+        write(-2, First, strings::getex, "GETEX key [EX s | PX ms | EXAT unix-s | PXAT unix-ms | PERSIST]"),
+        read(4, First, strings::getrange, "GETRANGE key start end"),
+        write(3, First, strings::getset, "GETSET key value"),
+        write(2, First, strings::incr, "INCR key"),
+        write(3, First, strings::incrby, "INCRBY key increment"),
+        write(3, First, strings::incrbyfloat, "INCRBYFLOAT key increment"),
+        read(-3, FirstTwo, lcs::lcs, "LCS key1 key2 [LEN] [IDX] [MINMATCHLEN length] [WITHMATCHLEN]"),
+        read(-2, All, strings::mget, "MGET key [key ...]"),
+        write(-3, Pairs, strings::mset, "MSET key value [key value ...]"),
+        write(-4, Counted, strings::msetex,
+            "MSETEX count key value [key value ...] [NX | XX] [EX s | PX ms | EXAT unix-s | PXAT unix-ms | KEEPTTL]"),
+        write(-3, Pairs, strings::msetnx, "MSETNX key value [key value ...]"),
+        write(4, First, strings::psetex, "PSETEX key ms value"),
+        write(-3, First, strings::set,
+            "SET key value [NX | XX | IFEQ old] [GET] [EX s | PX ms | EXAT unix-s | PXAT unix-ms | KEEPTTL]"),
+        write(4, First, strings::setex, "SETEX key seconds value"),
+        write(3, First, strings::setnx, "SETNX key value"),
+        write(4, First, strings::setrange, "SETRANGE key offset value"),
+        read(2, First, strings::strlen, "STRLEN key"),
+        read(4, First, strings::getrange, "SUBSTR key start end"),
+    ]),
+    ("Hashes", &[
+        write(-3, First, hashes::hdel, "HDEL key field [field ...]"),
+        read(3, First, hashes::hexists, "HEXISTS key field"),
+        read(3, First, hashes::hget, "HGET key field"),
+        read(2, First, hashes::hgetall, "HGETALL key"),
+        write(-5, First, hashes::hgetdel, "HGETDEL key FIELDS count field [field ...]"),
+        write(4, First, hashes::hincrby, "HINCRBY key field increment"),
+        write(4, First, hashes::hincrbyfloat, "HINCRBYFLOAT key field increment"),
+        read(2, First, hashes::hkeys, "HKEYS key"),
+        read(2, First, hashes::hlen, "HLEN key"),
+        read(-3, First, hashes::hmget, "HMGET key field [field ...]"),
+        write(-4, First, hashes::hmset, "HMSET key field value [field value ...]"),
+        read(-2, First, hashes::hrandfield, "HRANDFIELD key [count [WITHVALUES]]"),
+        read(-3, First, hashes::hscan, "HSCAN key cursor [MATCH pattern] [COUNT count] [NOVALUES]"),
+        write(-4, First, hashes::hset, "HSET key field value [field value ...]"),
+        write(4, First, hashes::hsetnx, "HSETNX key field value"),
+        read(3, First, hashes::hstrlen, "HSTRLEN key field"),
+        read(2, First, hashes::hvals, "HVALS key"),
+    ]),
+    ("Keys", &[
+        write(-2, All, keys::del, "DEL key [key ...]"),
+        read(-2, All, keys::exists, "EXISTS key [key ...]"),
+        write(3, FirstTwo, keys::rename, "RENAME key new-key"),
+        write(3, FirstTwo, keys::renamenx, "RENAMENX key new-key"),
+        read(-2, All, keys::exists, "TOUCH key [key ...]"),
+        read(2, First, keys::type_of, "TYPE key"),
+        write(-2, All, keys::del, "UNLINK key [key ...]"),
+    ]),
+    ("Expiry", &[
+        write(-3, First, expiry::expire, "EXPIRE key seconds [NX | XX | GT | LT]"),
+        write(-3, First, expiry::expireat, "EXPIREAT key unix-s [NX | XX | GT | LT]"),
+        read(2, First, expiry::expiretime, "EXPIRETIME key"),
+        write(2, First, expiry::persist, "PERSIST key"),
+        write(-3, First, expiry::pexpire, "PEXPIRE key ms [NX | XX | GT | LT]"),
+        write(-3, First, expiry::pexpireat, "PEXPIREAT key unix-ms [NX | XX | GT | LT]"),
+        read(2, First, expiry::pexpiretime, "PEXPIRETIME key"),
+        read(2, First, expiry::pttl, "PTTL key"),
+        read(2, First, expiry::ttl, "TTL key"),
+    ]),
+    ("Transactions and retries", &[
+        control(1, Keys::None, transactions::discard, "DISCARD"),
+        control(1, Keys::None, transactions::exec, "EXEC"),
+        control(1, Keys::None, transactions::multi, "MULTI"),
+        control(-6, Keys::Wrapped, once::once, "ONCE client seq acked sent-ms command [argument ...]").writing(),
+        control(1, Keys::None, transactions::unwatch, "UNWATCH"),
+        control(-2, All, transactions::watch, "WATCH key [key ...]"),
+    ]),
+    ("All keys of one node", &[
+        server(1, scans::dbsize, "DBSIZE"),
+        server(-1, scans::flushall, "FLUSHALL [ASYNC | SYNC]").writing(),
+        server(-1, scans::flushall, "FLUSHDB [ASYNC | SYNC]").writing(),
+        server(2, scans::keys, "KEYS pattern"),
+        server(-2, scans::scan, "SCAN cursor [MATCH pattern] [COUNT count] [TYPE type]"),
+    ]),
+    ("The connection", &[
+        read(1, Keys::None, session::accept, "ASKING"),
+        server(-2, session::client, "CLIENT ID | GETNAME | SETNAME name | SETINFO attribute value | NO-HOLD ON|OFF"),
+        read(2, Keys::None, session::echo, "ECHO message"),
+        server(-1, session::hello, "HELLO [2 | 3 [SETNAME name]]"),
+        read(-1, Keys::None, session::ping, "PING [message]"),
+        control(-1, Keys::None, session::quit, "QUIT"),
+        read(1, Keys::None, session::accept, "READONLY"),
+        read(1, Keys::None, session::accept, "READWRITE"),
+        control(1, Keys::None, session::reset, "RESET"),
+        read(2, Keys::None, session::select, "SELECT 0"),
+    ]),
+    ("The node and the cluster", &[
+        server(-2, cluster::cluster, "CLUSTER INFO | KEYSLOT key | MYID | NODES | SHARDS | SLOTS"),
+        server(-1, server::command, "COMMAND [COUNT | LIST | INFO [name ...] | GETKEYS command [argument ...]]"),
+        server(-2, server::config, "CONFIG GET pattern [pattern ...] | SET disk-rate size"),
+        server(-1, server::info, "INFO [section ...]"),
+        read(1, Keys::None, server::time, "TIME"),
+    ]),
+];
+
+static BY_NAME: LazyLock<Vec<(u128, &Command)>> = LazyLock::new(|| {
+    let mut commands: Vec<_> = Command::all().map(|command| (command.name().as_number(), command)).collect();
+    commands.sort_by_key(|&(name, _)| name);
+    commands
+});
+
+/// The list of commands in `docs/commands.md`.
+pub fn reference() -> String {
+    let mut text = String::new();
+    for (title, commands) in FAMILIES {
+        let usages: Vec<_> = commands.iter().map(|command| command.usage).collect();
+        writeln!(text, "### {title}\n\n```\n{}\n```\n", usages.join("\n")).expect("a string takes any text");
+    }
+    text
+}
+
+impl Command {
+    pub fn all() -> impl Iterator<Item = &'static Command> {
+        FAMILIES.iter().flat_map(|(_, commands)| *commands)
+    }
+
+    pub fn named(name: &[u8]) -> Option<&'static Command> {
+        let (commands, name) = (&*BY_NAME, Keyword::new(name).as_number());
+        commands.binary_search_by_key(&name, |&(name, _)| name).ok().map(|position| commands[position].1)
+    }
+
+    /// The command that these arguments call, if they are as many as it needs.
+    pub fn find(args: Args) -> Outcome<&'static Command> {
+        let Some(command) = Command::named(args[0]) else {
+            let quoted: String = args[1..].iter().take(8).map(|arg| format!("'{}' ", excerpt(arg))).collect();
+            let name = excerpt(args[0]);
+            return Err(error_from(format!(
+                "ERR unknown command '{name}', with args beginning with: {quoted}"
+            )));
+        };
+        let needed = usize::from(command.arity.unsigned_abs());
+        if args.len() == needed || command.arity < 0 && args.len() > needed {
+            Ok(command)
+        } else {
+            Err(wrong_arity(command.name().as_str()))
+        }
+    }
+
+    pub fn name(&self) -> Keyword {
+        Keyword::new(self.usage.split(' ').next().unwrap_or_default().as_bytes())
+    }
+
+    pub fn keys_in<'a>(&self, args: Args<'a>) -> impl Iterator<Item = &'a [u8]> {
+        let (first, count, step) = match self.keys {
+            Keys::None => (0, 0, 1),
+            First => (1, 1, 1),
+            FirstTwo => (1, 2, 1),
+            All => (1, args.len(), 1),
+            Pairs => (1, args.len(), 2),
+            Counted => (2, parse_integer(args[1]).map_or(0, |count| count.max(0) as usize), 2),
+            Keys::Wrapped => (once::PREFIX_ARGS + 1, 1, 1),
+        };
+        args[first..].iter().copied().step_by(step).take(count)
+    }
+
+    /// The one slot of its keys, if it has any.
+    pub fn slot(&self, args: Args) -> Outcome<Option<Slot>> {
+        common_slot(self.keys_in(args).map(Slot::of))
+    }
+
+    const fn writing(self) -> Command {
+        Command { writes: true, ..self }
+    }
+}
+
+impl Keys {
+    /// As `COMMAND` gives them: the first, the last (counted from the end if negative), and the step.
+    pub fn positions(self) -> [i8; 3] {
+        match self {
+            Keys::None | Counted => [0, 0, 0],
+            First => [1, 1, 1],
+            FirstTwo => [1, 2, 1],
+            All => [1, -1, 1],
+            Pairs => [1, -1, 2],
+            Keys::Wrapped => [once::PREFIX_ARGS as i8 + 1, once::PREFIX_ARGS as i8 + 1, 1],
+        }
+    }
+}
+
+pub fn common_slot(mut slots: impl Iterator<Item = Slot>) -> Outcome<Option<Slot>> {
+    let first = slots.next();
+    if slots.all(|slot| Some(slot) == first) { Ok(first) } else { Err(CROSS_SLOT) }
+}
+
+const fn read(arity: i8, keys: Keys, run: fn(&mut Call) -> Outcome, usage: &'static str) -> Command {
+    Command { usage, arity, keys, writes: false, run: Run::Keys(run) }
+}
+
+const fn write(arity: i8, keys: Keys, run: fn(&mut Call) -> Outcome, usage: &'static str) -> Command {
+    read(arity, keys, run, usage).writing()
+}
+
+const fn server(arity: i8, run: fn(&mut Request) -> Outcome, usage: &'static str) -> Command {
+    Command { usage, arity, keys: Keys::None, writes: false, run: Run::Server(run) }
+}
+
+const fn control(arity: i8, keys: Keys, run: fn(&mut Request) -> Outcome, usage: &'static str) -> Command {
+    Command { usage, arity, keys, writes: false, run: Run::Control(run) }
+}

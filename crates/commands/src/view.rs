@@ -1,0 +1,191 @@
+//! The keys of one slot, as one request sees them.
+//!
+//! A view changes nothing in the log. It notes the newest entry that was looked at, which the reply
+//! must wait for, and collects the writes, which become one record or are dropped together.
+
+use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, WRONG_TYPE};
+use bumpalo::Bump;
+use bumpalo::collections::Vec as ArenaVec;
+use scatterback_log::{Kind, Log, Write};
+use scatterback_probes::{Mark, Mutant};
+use scatterback_protocol::{Seq, Slot};
+use std::collections::BTreeMap;
+
+/// Work is counted in bytes copied. Finding an entry takes about as long as copying this many.
+pub const LOOKUP_WORK: usize = 512;
+/// One request may not keep the node from its lease, nor fill its memory.
+pub const REQUEST_WORK_MAX: usize = 128 << 20;
+/// So many writes are searched one by one, which spares most requests an index.
+const UNINDEXED_WRITES: usize = 8;
+
+/// What is written lives for `'a`, and what is read only for `'log`, since appending may move it.
+pub struct View<'a: 'log, 'log> {
+    pub wall_ms: u64,
+    slot: Slot,
+    seed: u64,
+    log: &'log Log,
+    /// Set while the slot is being replayed.
+    final_above: Option<Seq>,
+    arena: &'a Bump,
+    effects: Effects<'a>,
+    positions: BTreeMap<&'a [u8], usize>,
+}
+
+pub struct Effects<'a> {
+    /// At most one for each key.
+    pub writes: ArenaVec<'a, Write<'a>>,
+    pub newest_seen: Seq,
+    pub work: usize,
+}
+
+#[derive(Clone, Copy)]
+pub struct Value<'v> {
+    pub kind: Kind,
+    pub expires_at_ms: Option<u64>,
+    pub bytes: &'v [u8],
+}
+
+impl<'a, 'log> View<'a, 'log> {
+    pub fn new(
+        log: &'log Log,
+        slot: Slot,
+        final_above: Option<Seq>,
+        wall_ms: u64,
+        seed: u64,
+        arena: &'a Bump,
+    ) -> Self {
+        let effects = Effects { writes: ArenaVec::new_in(arena), newest_seen: Seq(0), work: 0 };
+        View { slot, wall_ms, seed, log, final_above, arena, effects, positions: BTreeMap::new() }
+    }
+
+    pub fn get(&mut self, key: &'a [u8]) -> Outcome<Option<Value<'log>>> {
+        self.charge(LOOKUP_WORK)?;
+        let value = match self.position(key).map(|position| &self.effects.writes[position]) {
+            Some(write) => {
+                Some(Value { kind: write.kind, expires_at_ms: write.expires_at_ms, bytes: write.value })
+            }
+            None => self.look_up(key)?,
+        };
+        let value = value.filter(|value| value.kind != Kind::Tombstone);
+        if value.is_some_and(|value| self.is_past(value.expires_at_ms)) {
+            // The next owner's clock may be slower, so the key is gone only once the log says so.
+            if !Mutant::ExpiryWithoutWrite.is_on() {
+                Mark::ExpiredOnAccess.hit();
+                self.delete(key);
+            }
+            return Ok(None);
+        }
+        Ok(value)
+    }
+
+    pub fn string(&mut self, key: &'a [u8]) -> Outcome<Option<Value<'log>>> {
+        match self.get(key)? {
+            Some(value) if value.kind != Kind::String => Err(WRONG_TYPE),
+            value => Ok(value),
+        }
+    }
+
+    pub fn put(&mut self, key: &'a [u8], kind: Kind, expires_at_ms: Option<u64>, value: &'a [u8]) {
+        if self.is_past(expires_at_ms) {
+            return self.delete(key);
+        }
+        self.effects.work += LOOKUP_WORK;
+        let write = Write { kind, expires_at_ms, key, value };
+        if let Some(position) = self.position(key) {
+            self.effects.writes[position] = write;
+            return;
+        }
+        if self.effects.writes.len() >= UNINDEXED_WRITES {
+            self.positions.insert(key, self.effects.writes.len());
+        }
+        self.effects.writes.push(write);
+    }
+
+    /// Writes a value that was read, perhaps under another key or with another expiry.
+    pub fn put_copy(&mut self, key: &'a [u8], value: Value, expires_at_ms: Option<u64>) {
+        let bytes = self.keep(value.bytes);
+        self.put(key, value.kind, expires_at_ms, bytes);
+    }
+
+    pub fn delete(&mut self, key: &'a [u8]) {
+        self.put(key, Kind::Tombstone, None, &[]);
+    }
+
+    /// Copies bytes to where they last until the request is appended.
+    pub fn keep(&mut self, bytes: &[u8]) -> &'a [u8] {
+        self.join(&[bytes])
+    }
+
+    pub fn join(&mut self, parts: &[&[u8]]) -> &'a [u8] {
+        let mut joined = ArenaVec::with_capacity_in(parts.iter().map(|part| part.len()).sum(), self.arena);
+        joined.extend_from_slices_copy(parts);
+        self.effects.work += joined.len();
+        joined.into_bump_slice()
+    }
+
+    /// Begins the key of an entry that is ours and not a client's. Its hash tag belongs to another slot
+    /// than the one that it is stored in, so no client can name it.
+    pub fn hidden_prefix(&self, purpose: u8) -> [u8; 4] {
+        [b'{', if self.slot == Slot::of(b"a") { b'b' } else { b'a' }, b'}', purpose]
+    }
+
+    /// A number that is unlikely to have been given out before.
+    pub fn fresh_number(&self) -> u64 {
+        self.seed.wrapping_add(self.effects.work as u64)
+    }
+
+    /// For an answer that one entry cannot give: holds the request until the slot is replayed (rule 13).
+    pub fn require_whole_slot(&self) -> Outcome {
+        self.final_above.map_or(Ok(()), |_| Err(Stop::Held(self.slot, Cause::NotReady)))
+    }
+
+    pub fn charge(&mut self, work: usize) -> Outcome {
+        self.effects.work = self.effects.work.saturating_add(work).min(2 * REQUEST_WORK_MAX);
+        if self.effects.work > REQUEST_WORK_MAX { Err(TOO_MUCH) } else { Ok(()) }
+    }
+
+    pub fn check_value_size(&self, bytes: usize) -> Outcome {
+        let most = self.value_bytes_max();
+        if bytes <= most {
+            return Ok(());
+        }
+        Err(Stop::Refused(format!("ERR string exceeds maximum allowed size ({most} bytes)").into()))
+    }
+
+    pub fn value_bytes_max(&self) -> usize {
+        self.log.value_bytes_max()
+    }
+
+    pub fn into_effects(self) -> Effects<'a> {
+        self.effects
+    }
+
+    fn look_up(&mut self, key: &[u8]) -> Outcome<Option<Value<'log>>> {
+        let entry = self.log.get(self.slot, key);
+        let seq = entry.as_ref().map_or(Seq(0), |entry| entry.seq);
+        match self.final_above {
+            Some(final_above) if seq > final_above => Mark::ServedWhileThawing.hit(),
+            Some(_) if !Mutant::ServeBeforeFinal.is_on() => {
+                return Err(Stop::Held(self.slot, Cause::NotReady));
+            }
+            _ => {}
+        }
+        if !Mutant::ReadShowsUnsaved.is_on() {
+            self.effects.newest_seen = self.effects.newest_seen.max(seq);
+        }
+        Ok(entry.map(|entry| Value {
+            kind: entry.kind,
+            expires_at_ms: entry.expires_at_ms,
+            bytes: entry.value,
+        }))
+    }
+
+    fn position(&self, key: &[u8]) -> Option<usize> {
+        let unindexed = self.effects.writes.iter().take(UNINDEXED_WRITES).position(|write| write.key == key);
+        unindexed.or_else(|| self.positions.get(key).copied())
+    }
+
+    fn is_past(&self, expires_at_ms: Option<u64>) -> bool {
+        expires_at_ms.is_some_and(|at| at <= self.wall_ms)
+    }
+}

@@ -1,0 +1,96 @@
+//! Tells whether a key was written since a connection began to watch it.
+//!
+//! The log cannot tell: a key that was set and deleted again leaves no trace once its tombstone is
+//! cleaned. So writes to watched keys are counted here. The count covers only this process and this
+//! tenure of the slot, and a watch that outlives either fails.
+
+use scatterback_log::Write;
+use scatterback_probes::Mutant;
+use scatterback_protocol::{Slot, TenureId};
+use std::collections::BTreeMap;
+
+/// The keys that anybody watches.
+#[derive(Default)]
+pub struct Watches(BTreeMap<Vec<u8>, Counts>);
+
+#[derive(Default)]
+struct Counts {
+    watchers: usize,
+    writes: u64,
+}
+
+/// The keys that one connection watches.
+#[derive(Default)]
+pub struct Watched {
+    keys: BTreeMap<Vec<u8>, Seen>,
+    footprint: usize,
+    spoiled: bool,
+}
+
+struct Seen {
+    writes: u64,
+    tenure: Option<TenureId>,
+    existed: bool,
+}
+
+impl Watches {
+    pub fn note(&mut self, writes: &[Write]) {
+        for write in writes {
+            if let Some(counts) = self.0.get_mut(write.key) {
+                counts.writes += 1;
+            }
+        }
+    }
+}
+
+impl Watched {
+    pub fn add(&mut self, all: &mut Watches, key: &[u8], tenure: Option<TenureId>, existed: bool) {
+        if !self.keys.contains_key(key) {
+            let counts = all.0.entry(key.to_vec()).or_default();
+            counts.watchers += 1;
+            self.keys.insert(key.to_vec(), Seen { writes: counts.writes, tenure, existed });
+            self.footprint += 2 * (key.len() + size_of::<(Vec<u8>, Seen)>());
+        }
+    }
+
+    /// Makes the next transaction fail, since a change might go unnoticed.
+    pub fn spoil(&mut self) {
+        self.spoiled |= !self.keys.is_empty();
+    }
+
+    /// A client may send its transaction without waiting to hear that `WATCH` was refused.
+    pub fn note_refused(&mut self) {
+        self.spoiled = true;
+    }
+
+    pub fn clear(&mut self, all: &mut Watches) {
+        for key in std::mem::take(self).keys.into_keys() {
+            let counts = all.0.get_mut(&key).expect("a watched key is counted");
+            counts.watchers -= 1;
+            if counts.watchers == 0 {
+                all.0.remove(&key);
+            }
+        }
+    }
+
+    pub fn slots(&self) -> impl Iterator<Item = Slot> {
+        self.keys.keys().map(|key| Slot::of(key))
+    }
+
+    /// The log expires keys by itself, uncounted, so the caller must see that these still exist.
+    pub fn existing_keys(&self) -> impl Iterator<Item = &[u8]> {
+        self.keys.iter().filter(|(_, seen)| seen.existed).map(|(key, _)| key.as_slice())
+    }
+
+    pub fn is_untouched(&self, all: &Watches, tenure: Option<TenureId>) -> bool {
+        let is_same = |(key, seen): (&Vec<u8>, &Seen)| {
+            let same_tenure = seen.tenure == tenure && tenure.is_some();
+            all.0[key].writes == seen.writes && (same_tenure || Mutant::WatchOutlivesTenure.is_on())
+        };
+        (!self.spoiled || Mutant::WatchOutlivesTenure.is_on()) && self.keys.iter().all(is_same)
+    }
+
+    pub fn footprint(&self) -> usize {
+        self.footprint
+    }
+}
