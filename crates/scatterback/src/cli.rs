@@ -1,6 +1,6 @@
 //! The command line.
 
-use crate::{accept_loss, local, status};
+use crate::{accept_loss, local, status, store_member};
 use clap::error::ErrorKind;
 use clap::{Parser, Subcommand};
 use scatterback_runtime::store::{Sqlite, serve_parent};
@@ -29,6 +29,8 @@ enum Command {
     Status(status::Flags),
     /// Bring back the keys of a log that cannot be completed, without what is missing
     AcceptLoss(accept_loss::Flags),
+    /// Run a member of etcd, so that an old or empty disk cannot undo a commit
+    StoreMember(store_member::Flags),
     /// A coordinator starts this to use the embedded store for it
     #[command(hide = true)]
     StoreFile { path: PathBuf },
@@ -61,6 +63,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Local(command) => command.run()?,
         Command::Status(flags) => return status::run(&flags),
         Command::AcceptLoss(flags) => accept_loss::run(&flags)?,
+        Command::StoreMember(flags) => store_member::run(flags)?,
         Command::StoreFile { path } => serve_parent(Sqlite::new(path))?,
     }
     Ok(ExitCode::SUCCESS)

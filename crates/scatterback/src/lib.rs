@@ -7,3 +7,4 @@ pub mod cli;
 mod flags;
 pub mod local;
 mod status;
+mod store_member;

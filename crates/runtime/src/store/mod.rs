@@ -1,9 +1,14 @@
 //! Where the coordinators keep their state.
 
 mod child;
+mod etcd;
+mod gateway;
+pub mod member;
 mod sqlite;
+mod wal;
 
 pub use child::{ChildStore, serve_parent};
+pub use etcd::Etcd;
 pub use sqlite::Sqlite;
 
 use scatterback_protocol::store::{StoreReply, StoreRequest};

@@ -1,0 +1,59 @@
+//! Calls to etcd's JSON gateway, in which bytes are base64, numbers are strings and defaults are left out.
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use scatterback_protocol::Addr;
+use serde_json::Value;
+use std::time::Duration;
+use ureq::Agent;
+
+const REPLY_BYTES_MAX: u64 = 1 << 30;
+
+/// Clones share their connections.
+#[derive(Clone)]
+pub struct Gateway(Agent);
+
+impl Gateway {
+    pub fn new(timeout: Duration) -> Gateway {
+        let config = Agent::config_builder().timeout_global(Some(timeout)).http_status_as_error(false);
+        Gateway(config.proxy(None).build().into())
+    }
+
+    pub fn post(&self, member: Addr, path: &str, body: &Value) -> Result<Value, String> {
+        read(member, self.0.post(format!("http://{member}{path}")).send(body.to_string()))
+    }
+
+    pub fn get(&self, member: Addr, path: &str) -> Result<Value, String> {
+        read(member, self.0.get(format!("http://{member}{path}")).call())
+    }
+}
+
+pub fn to_base64(bytes: impl AsRef<[u8]>) -> String {
+    STANDARD.encode(bytes)
+}
+
+pub fn bytes(value: &Value) -> Option<Vec<u8>> {
+    STANDARD.decode(value.as_str()?).ok()
+}
+
+pub fn number(value: &Value) -> u64 {
+    value.as_str().and_then(|digits| digits.parse().ok()).unwrap_or(0)
+}
+
+pub fn list(value: &Value) -> &[Value] {
+    value.as_array().map_or(&[], Vec::as_slice)
+}
+
+fn read(
+    member: Addr,
+    response: Result<ureq::http::Response<ureq::Body>, ureq::Error>,
+) -> Result<Value, String> {
+    let failed = |error: ureq::Error| format!("{member}: {error}");
+    let (head, mut body) = response.map_err(failed)?.into_parts();
+    let text = body.with_config().limit(REPLY_BYTES_MAX).read_to_vec().map_err(failed)?;
+    match serde_json::from_slice::<Value>(&text) {
+        Ok(value) if head.status.is_success() => Ok(value),
+        Ok(value) => Err(format!("{member}: {}", value["error"].as_str().unwrap_or(head.status.as_str()))),
+        Err(_) => Err(format!("{member}: {}, without JSON", head.status)),
+    }
+}

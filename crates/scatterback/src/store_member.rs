@@ -1,0 +1,43 @@
+//! `scatterback store-member`
+
+use crate::flags;
+use anyhow::{Context, ensure};
+use clap::Args;
+use scatterback_runtime::store::member::{Launcher, Member};
+use std::path::PathBuf;
+use std::time::Duration;
+
+#[derive(Args)]
+pub struct Flags {
+    /// Which of the members this is
+    #[arg(long)]
+    name: String,
+    /// Once for each member, this one included, and the same on all: where it listens for members and clients
+    #[arg(long = "member", required = true, value_name = "NAME=HOST:PORT,HOST:PORT", value_parser = member)]
+    members: Vec<Member>,
+    /// etcd's folder. It is emptied whenever the other members can fill it again
+    #[arg(long, value_name = "DIR")]
+    data_dir: PathBuf,
+    /// How long the members do without a leader before they elect another
+    #[arg(long, value_name = "TIME", default_value = "250ms", value_parser = flags::failure_timeout)]
+    election_timeout: Duration,
+    /// More flags for etcd
+    #[arg(last = true)]
+    etcd_flags: Vec<String>,
+}
+
+pub fn run(flags: Flags) -> anyhow::Result<()> {
+    let Flags { name, members, data_dir, election_timeout, etcd_flags } = flags;
+    ensure!(members.len() % 2 == 1, "give an odd number of --member flags, usually three");
+    let (mut mine, others): (Vec<_>, _) = members.into_iter().partition(|member| member.name == name);
+    let myself =
+        mine.pop().filter(|_| mine.is_empty()).with_context(|| format!("one --member must be {name}"))?;
+    let Err(error) = Launcher { myself, others, data_dir, election_timeout, extra_flags: etcd_flags }.run();
+    Err(error.into())
+}
+
+fn member(text: &str) -> Result<Member, String> {
+    let parts = text.split_once('=').and_then(|(name, addrs)| Some((name, addrs.split_once(',')?)));
+    let (name, (peer, client)) = parts.ok_or("expected NAME=HOST:PORT,HOST:PORT")?;
+    Ok(Member { name: name.into(), peer_addr: flags::address(peer)?, client_addr: flags::address(client)? })
+}
