@@ -183,3 +183,69 @@ fn read(file: &File, offset: u64, length: usize) -> io::Result<Bytes> {
     bytes.truncate(length);
     Ok(bytes.into())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::os::unix::fs::PermissionsExt;
+
+    fn write(name: &str, offset: u64, bytes: &'static [u8]) -> DiskOp {
+        DiskOp::Write { file: name.into(), offset, bytes: bytes.into() }
+    }
+
+    fn contents(folder: &DataDir, name: &str) -> Result<Bytes, ErrorKind> {
+        match folder.run(&[DiskOp::Read { file: name.into(), offset: 0, length: 100 }]).remove(0)? {
+            DiskValue::Bytes(bytes) => Ok(bytes),
+            other => panic!("{other:?}"),
+        }
+    }
+
+    #[test]
+    fn a_failed_operation_does_not_stop_the_rest() {
+        let temp = tempfile::tempdir().unwrap();
+        let folder = DataDir::lock(&temp.path().join("new")).unwrap();
+        let (sync_a, sync_b) = (DiskOp::Sync("a".into()), DiskOp::Sync("b".into()));
+        let ops = [
+            write("a", 0, b"x"),
+            DiskOp::Create("a".into()),
+            write("a", 2, b"y"),
+            sync_b,
+            sync_a,
+            DiskOp::List,
+        ];
+        let results = folder.run(&ops);
+        assert_eq!(
+            results.iter().map(Result::is_ok).collect::<Vec<_>>(),
+            [false, true, true, false, true, true]
+        );
+        assert!(matches!(&results[5], Ok(DiskValue::Files(files)) if files[..] == [("a".into(), 3)]));
+        assert_eq!(contents(&folder, "a").unwrap(), &b"\0\0y"[..]);
+        let mode = |path: &str| fs::metadata(temp.path().join(path)).unwrap().permissions().mode() & 0o777;
+        assert_eq!((mode("new"), mode("new/a")), (0o700, 0o600));
+    }
+
+    #[test]
+    fn open_files_are_few_and_never_stale() {
+        let temp = tempfile::tempdir().unwrap();
+        let folder = DataDir::lock(temp.path()).unwrap();
+        for name in (0..200).map(|number| number.to_string()) {
+            folder.run(&[DiskOp::Create(name.as_str().into()), write(&name, 0, b"old")]);
+        }
+        assert_eq!(folder.cache().files.len(), OPEN_FILES_MAX);
+        let delete = DiskOp::Delete("199".into());
+        assert!(
+            folder.run(&[DiskOp::Create("198".into()), delete.clone(), delete]).iter().all(Result::is_ok)
+        );
+        let found = ["0", "198", "199"].map(|name| contents(&folder, name));
+        assert_eq!(found, [Ok("old".into()), Ok("".into()), Err(ErrorKind::NotFound)]);
+    }
+
+    #[test]
+    fn a_folder_has_one_user_at_a_time() {
+        let temp = tempfile::tempdir().unwrap();
+        let first = DataDir::lock(temp.path()).unwrap();
+        assert!(matches!(DataDir::lock(temp.path()), Err(Error::FolderInUse(_))));
+        drop(first);
+        DataDir::lock(temp.path()).unwrap();
+    }
+}

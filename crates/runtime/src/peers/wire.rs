@@ -168,3 +168,92 @@ fn payload_of(message: &mut Message) -> Option<&mut Bytes> {
         _ => None,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use scatterback_protocol::{LogId, SegmentId, TenureId};
+
+    const ADDR: Addr = Addr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::new(10, 0, 0, 7)), 9000);
+
+    fn piece(length: usize) -> Message {
+        let entries = (0..length).map(|index| index as u8).collect();
+        ToMaster::Piece { source: LogId(1), segment: SegmentId(2), tenure: TenureId(3), entries }.into()
+    }
+
+    fn stream(messages: &[Message]) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        write_hello(Lane::Bulk, ADDR, &mut bytes);
+        for message in messages {
+            let payload = write_frame(ClusterId(9), message.clone(), &mut bytes);
+            bytes.extend_from_slice(&payload);
+        }
+        bytes
+    }
+
+    /// Also checks that the decoder never takes much more memory than it was sent bytes.
+    fn decode(bytes: &[u8], step: usize) -> Result<Vec<Item>, WireError> {
+        let (mut decoder, mut items) = (Decoder::default(), Vec::new());
+        for chunk in bytes.chunks(step.max(1)) {
+            decoder.feed(chunk, &mut items)?;
+            decoder.large_frame(1);
+            assert!(decoder.partial.capacity() <= (bytes.len() + 1) * TRUST_FACTOR);
+        }
+        Ok(items)
+    }
+
+    #[test]
+    fn the_format_stays_as_it_is() {
+        let hello = b"SCBK\x01\0\x01\0\0\0\0\0\0\0\0\0\0\xff\xff\x0a\0\0\x07\x28\x23";
+        let bytes = stream(&[piece(2)]);
+        assert_eq!(&bytes[..HELLO_BYTES], hello);
+        assert_eq!(&bytes[HELLO_BYTES..][..HEADER_BYTES], b"\x06\0\0\0\x02\0\0\0\x09\0\0\0\0\0\0\0");
+    }
+
+    #[test]
+    fn a_stream_may_be_cut_anywhere() {
+        let messages = [piece(0), ToBackup::Seal { log: LogId(4) }.into(), piece(70_000), piece(1)];
+        let mut expected = vec![Item::Hello { lane: Lane::Bulk, addr: ADDR }];
+        expected.extend(messages.iter().map(|message| Item::Message(ClusterId(9), message.clone())));
+        expected.push(Item::Goodbye);
+        let bytes = [stream(&messages), GOODBYE.into()].concat();
+        for step in (1..100).chain([4096, usize::MAX]) {
+            assert_eq!(decode(&bytes, step).unwrap(), expected);
+        }
+    }
+
+    #[test]
+    fn strangers_other_versions_and_huge_frames_are_refused() {
+        assert!(matches!(decode(b"GET / HTTP/1.1", 1), Err(WireError::Stranger)));
+        assert!(matches!(decode(b"SCBK\x07\x01", 1), Err(WireError::Version(0x107))));
+        assert!(matches!(decode(&[stream(&[]), vec![0xff; 16]].concat(), 1), Err(WireError::TooLarge(_))));
+    }
+
+    #[test]
+    fn fuzz_damaged_streams() {
+        let good = stream(&[piece(40), ToBackup::Seal { log: LogId(4) }.into(), piece(0)]);
+        bolero::check!().with_type::<(Vec<(u8, u8)>, Vec<u8>, u8)>().for_each(|(changes, suffix, step)| {
+            let mut bytes = [&good[..], suffix].concat();
+            for &(place, byte) in changes.iter().take(3) {
+                bytes[usize::from(place) % good.len()] = byte;
+            }
+            assert_eq!(decode(&bytes, (*step).into()).ok(), decode(&bytes, usize::MAX).ok());
+        });
+    }
+
+    /// Random bytes would rarely get past the first two tags, and small numbers make lists that end in time.
+    #[test]
+    fn fuzz_messages() {
+        bolero::check!().with_type::<(u8, u8, u8, Vec<u8>)>().for_each(|(group, kind, modulus, fields)| {
+            let mut body = vec![group % 8, kind % 24];
+            body.extend(fields.iter().map(|&byte| byte.checked_rem(modulus % 8).unwrap_or(byte)));
+            let mut bytes = stream(&[]);
+            bytes.put_u64_le(body.len() as u64);
+            bytes.put_u64_le(9);
+            bytes.put_slice(&body);
+            if let Ok(items @ [_, Item::Message(_, message)]) = decode(&bytes, usize::MAX).as_deref() {
+                assert_eq!(decode(&stream(std::slice::from_ref(message)), 7).unwrap(), items);
+            }
+        });
+    }
+}

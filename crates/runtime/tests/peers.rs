@@ -1,0 +1,162 @@
+//! Drivers on real sockets, around machines that only pass on what the test tells them and what they hear.
+
+use scatterback_protocol::machine::{Input, Machine, Outbox};
+use scatterback_protocol::message::{Message, ToMaster, ToNode};
+use scatterback_protocol::{Addr, Clock, ClusterId, LogId, SegmentId, TenureId, Time, Timing};
+use scatterback_runtime::Driver;
+use std::io::{Read, Write};
+use std::net::{Ipv4Addr, TcpListener, TcpStream};
+use std::sync::atomic::{AtomicU8, Ordering};
+use std::sync::mpsc::{Receiver, Sender, TryRecvError, channel};
+use std::time::Duration;
+
+const PATIENCE: Duration = Duration::from_secs(30);
+/// So long that no timeout plays a part.
+const SLOW: Timing = Timing { failure_timeout: PATIENCE };
+
+struct Puppet {
+    orders: Receiver<(Addr, Message)>,
+    heard: Sender<Input>,
+}
+
+/// The test's end of a puppet. Dropping it ends the driver.
+struct Peer {
+    addr: Addr,
+    orders: Sender<(Addr, Message)>,
+    heard: Receiver<Input>,
+}
+
+impl Machine for Puppet {
+    fn handle(&mut self, _: Time, input: Input, _: &mut Outbox) {
+        drop(self.heard.send(input));
+    }
+
+    fn poll(&mut self, clock: Clock, out: &mut Outbox) -> Time {
+        loop {
+            match self.orders.try_recv() {
+                Ok((to, message)) => out.send(to, message),
+                Err(error) => {
+                    out.exit = (error == TryRecvError::Disconnected).then_some(Ok(()));
+                    return clock.now + Duration::from_millis(2);
+                }
+            }
+        }
+    }
+
+    fn cluster(&self) -> ClusterId {
+        ClusterId(7)
+    }
+}
+
+impl Peer {
+    fn start(timing: Timing) -> Peer {
+        let (addr, (orders, their_orders), (their_heard, heard)) = (unused_addr(), channel(), channel());
+        let driver =
+            Driver::new(Puppet { orders: their_orders, heard: their_heard }, addr, addr, timing).unwrap();
+        std::thread::spawn(|| driver.run().unwrap());
+        Peer { addr, orders, heard }
+    }
+
+    fn send(&self, to: Addr, message: Message) {
+        self.orders.send((to, message)).unwrap();
+    }
+
+    fn next_message(&self) -> (Addr, Message) {
+        match self.heard.recv_timeout(PATIENCE).unwrap() {
+            Input::Message { from, cluster: ClusterId(7), message } => (from, message),
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn next_disconnection(&self) -> (Addr, bool) {
+        match self.heard.recv_timeout(PATIENCE).unwrap() {
+            Input::Disconnected { peer, refused } => (peer, refused),
+            other => panic!("{other:?}"),
+        }
+    }
+}
+
+/// A loopback IP that nothing else in this process has, and a free port on it.
+fn unused_addr() -> Addr {
+    static NEXT: AtomicU8 = AtomicU8::new(1);
+    let ip = Ipv4Addr::new(127, 90, std::process::id() as u8, NEXT.fetch_add(1, Ordering::Relaxed));
+    TcpListener::bind((ip, 0)).unwrap().local_addr().unwrap()
+}
+
+fn urgent(number: u64) -> Message {
+    ToNode::KnockAnswered { log: LogId(number) }.into()
+}
+
+fn bulk(length: usize) -> Message {
+    let entries = (0..length).map(|index| (index % 251) as u8).collect();
+    ToMaster::Piece { source: LogId(1), segment: SegmentId(1), tenure: TenureId(1), entries }.into()
+}
+
+#[test]
+fn messages_of_any_size_arrive_whole_and_in_order() {
+    let (a, b) = (Peer::start(SLOW), Peer::start(SLOW));
+    let lengths = || (0..300).map(|index| index * index).chain([16 << 20, 0, 1 << 20]);
+    lengths().for_each(|length| a.send(b.addr, bulk(length)));
+    assert!(lengths().all(|length| b.next_message() == (a.addr, bulk(length))));
+    for to in [&a, &b] {
+        (0..10_000).for_each(|number| b.send(to.addr, urgent(number)));
+        assert!((0..10_000).all(|number| to.next_message() == (b.addr, urgent(number))));
+    }
+}
+
+#[test]
+fn an_urgent_message_overtakes_bulk() {
+    let (a, b, piece) = (Peer::start(SLOW), Peer::start(SLOW), bulk(4 << 20));
+    (0..50).for_each(|_| a.send(b.addr, piece.clone()));
+    a.send(b.addr, urgent(1));
+    assert!((0..50).any(|_| b.next_message().1 == urgent(1)));
+}
+
+#[test]
+fn a_dead_peer_is_reported_and_then_refuses() {
+    let (a, b) = (Peer::start(SLOW), Peer::start(SLOW));
+    let dead = b.addr;
+    b.send(a.addr, urgent(1));
+    a.next_message();
+    drop(b);
+    assert_eq!(a.next_disconnection(), (dead, false));
+    a.send(dead, bulk(1));
+    a.send(dead, urgent(2));
+    assert_eq!(a.next_disconnection(), (dead, true));
+    a.send(a.addr, urgent(3));
+    assert_eq!(a.next_message().1, urgent(3), "the bulk lane reports nothing");
+}
+
+#[test]
+fn connections_come_from_the_own_ip_and_close_silently_when_idle() {
+    let quick = Timing { failure_timeout: Duration::from_millis(10) };
+    let (a, b, relay) = (Peer::start(quick), Peer::start(SLOW), TcpListener::bind(unused_addr()).unwrap());
+    a.send(relay.local_addr().unwrap(), urgent(1));
+    let (mut from_a, source) = relay.accept().unwrap();
+    assert_eq!(source.ip(), a.addr.ip());
+    from_a.set_read_timeout(Some(PATIENCE)).unwrap();
+    std::io::copy(&mut from_a, &mut TcpStream::connect(b.addr).unwrap()).unwrap();
+    assert_eq!(b.next_message(), (a.addr, urgent(1)));
+    // Either would have reported the end before this exchange.
+    b.send(a.addr, urgent(2));
+    assert_eq!(a.next_message(), (b.addr, urgent(2)));
+    a.send(b.addr, urgent(3));
+    assert_eq!(b.next_message(), (a.addr, urgent(3)));
+}
+
+#[test]
+fn a_peer_that_never_reads_loses_its_connection() {
+    let (a, deaf, piece) = (Peer::start(SLOW), TcpListener::bind(unused_addr()).unwrap(), bulk(16 << 20));
+    (0..20).for_each(|_| a.send(deaf.local_addr().unwrap(), piece.clone()));
+    let (_first, _second) = (deaf.accept().unwrap(), deaf.accept().unwrap());
+}
+
+#[test]
+fn a_caller_of_another_version_is_told_ours() {
+    let mut answer = Vec::new();
+    let a = Peer::start(SLOW);
+    let mut stream = TcpStream::connect(a.addr).unwrap();
+    stream.write_all(b"SCBK\xff\xff").unwrap();
+    stream.read_to_end(&mut answer).unwrap();
+    assert_eq!(answer[4..6], scatterback_protocol::message::WIRE_VERSION.to_le_bytes());
+}

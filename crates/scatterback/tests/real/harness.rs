@@ -1,0 +1,39 @@
+//! Ports, patience and the program.
+
+use std::fmt::Debug;
+use std::net::TcpListener;
+use std::time::{Duration, Instant};
+
+pub const PROGRAM: &str = env!("CARGO_BIN_EXE_scatterback");
+
+/// Far more than anything should take, even on two busy cores.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// Nineteen ports that no other test has, in this process or another. The twentieth is the claim.
+pub struct Ports {
+    pub first: u16,
+    _claim: TcpListener,
+}
+
+impl Ports {
+    pub fn claim() -> Ports {
+        let bind = |port| TcpListener::bind(("127.0.0.1", port)).ok();
+        let claim = |first| {
+            let ports = Ports { first, _claim: bind(first + 19)? };
+            (first..first + 19).all(|port| bind(port).is_some()).then_some(ports)
+        };
+        (20_000..28_000).step_by(20).find_map(claim).expect("some ports are free")
+    }
+}
+
+#[track_caller]
+pub fn eventually<T, E: Debug>(what: &str, mut attempt: impl FnMut() -> Result<T, E>) -> T {
+    let began = Instant::now();
+    loop {
+        match attempt() {
+            Ok(value) => return value,
+            Err(error) => assert!(began.elapsed() < PATIENCE, "gave up waiting until {what}: {error:?}"),
+        }
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}

@@ -1,0 +1,4 @@
+//! Tests that start the real program. They need no privileges, and may run beside each other.
+
+mod harness;
+mod stores;
