@@ -1,12 +1,9 @@
 //! Writing to the head of the log, and deciding whether there is room.
 
 use crate::Log;
-use crate::buffer::Handle;
+use crate::buffer::{Handle, Stage};
 use crate::entry::{KEY_BYTES_MAX, Kind, SEQ_MAX, Write};
 use scatterback_protocol::{Seq, Slot};
-
-/// Handles that only the cleaner may take, since it needs some in order to free others.
-const CLEANER_HANDLES: usize = 64;
 
 /// In every case nothing was written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -31,7 +28,7 @@ impl Log {
         let bytes = writes.iter().map(Write::encoded_bytes).sum();
         self.admit(slot, writes, bytes)?;
         let head = self.head_with_room(bytes);
-        let (start, first_seq) = (self.buffers[head].length, self.last_seq.next());
+        let (start, first_seq) = (self.buffers[head].held.end, self.last_seq.next());
         for (number, write) in (1..).zip(writes) {
             let seq = self.last_seq.next();
             self.last_seq = seq;
@@ -40,14 +37,22 @@ impl Log {
             let encode = |out: &mut [u8]| write.encode(slot, tenure, seq, number == writes.len(), out);
             let location = self.buffers.push(head, write.encoded_bytes(), encode);
             self.link(hash, self.find(hash, write.key), location);
+            if write.kind == Kind::Tombstone {
+                self.sweeper.has_news = true;
+                self.sweeper.encourage();
+            }
         }
+        self.buffers.clock += bytes as u64;
+        self.revisions.disk_bytes += bytes;
+        self.revisions.planned_disk_bytes += bytes;
         self.unsaved.push(head, start..start + bytes, first_seq, self.last_seq);
         Ok(self.last_seq)
     }
 
-    /// Whether `bytes` more can be taken now without using more than `ceiling`.
-    pub(crate) fn has_room(&mut self, bytes: usize, ceiling: usize) -> bool {
-        self.used_bytes() + bytes <= ceiling && self.buffers.spare_handles() > CLEANER_HANDLES
+    pub(crate) fn close_head(&mut self) {
+        if let Some(head) = self.head.take() {
+            self.buffers[head].stage = Stage::Settled;
+        }
     }
 
     fn admit(&mut self, slot: Slot, writes: &[Write], bytes: usize) -> Result<(), AppendError> {
@@ -62,13 +67,20 @@ impl Log {
         let only_deletes = writes.iter().any(is_tombstone)
             && writes.iter().all(|write| is_tombstone(write) || is_receipt(write));
         let ceiling = if only_deletes { self.config.memory_bytes } else { self.ceiling_bytes() };
-        let limit = self.growth_limit.unwrap_or(u64::MAX).min(self.capacity_bytes() as u64);
-        let peak = self.live_bytes() + bytes;
-        let outgrows = !only_deletes && peak as u64 > limit && bytes > self.replaced_bytes(slot, writes);
-        if outgrows || peak > ceiling || self.last_seq.0 + writes.len() as u64 > SEQ_MAX.0 {
+        let limit = self.growth_limit.unwrap_or(u64::MAX).min(self.capacity_bytes() as u64) as usize;
+        let grown = self.live_bytes() - self.tombstone_bytes() + bytes;
+        if grown > limit - limit / 32 {
+            // Some of what fills the log may have expired.
+            self.sweeper.encourage();
+        }
+        let outgrows = !only_deletes && grown > limit && bytes > self.replaced_bytes(slot, writes);
+        if outgrows
+            || self.lasting_bytes() + bytes > ceiling
+            || self.last_seq.0 + writes.len() as u64 > SEQ_MAX.0
+        {
             return Err(AppendError::OutOfMemory);
         }
-        if self.has_room(bytes, ceiling) { Ok(()) } else { Err(AppendError::CleanerBehind) }
+        if self.claim(bytes, ceiling) { Ok(()) } else { Err(AppendError::CleanerBehind) }
     }
 
     fn replaced_bytes(&self, slot: Slot, writes: &[Write]) -> usize {
@@ -76,13 +88,17 @@ impl Log {
         let mut replaced: Vec<_> = writes.iter().filter_map(find).map(|found| found.location).collect();
         replaced.sort_unstable_by_key(|location| location.0);
         replaced.dedup();
-        replaced.into_iter().map(|location| self.buffers.entry(location).len()).sum()
+        let entries = replaced.into_iter().map(|location| self.buffers.entry(location));
+        entries.filter(|entry| entry.kind() != Kind::Tombstone).map(|entry| entry.len()).sum()
     }
 
     fn head_with_room(&mut self, bytes: usize) -> Handle {
         match self.head {
             Some(head) if self.buffers.has_room(head, bytes) => head,
-            _ => *self.head.insert(self.buffers.open(bytes)),
+            _ => {
+                self.close_head();
+                *self.head.insert(self.buffers.open(Stage::Head, bytes))
+            }
         }
     }
 }

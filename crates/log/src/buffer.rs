@@ -1,10 +1,10 @@
 //! Buffers, the segments of the log in memory, and the locations of entries within them.
 
-use crate::entry::Encoded;
+use crate::entry::{Encoded, Kind};
 use crate::region::Region;
 use scatterback_protocol::{Seq, checksum};
 use std::collections::BTreeMap;
-use std::ops::{Index, IndexMut};
+use std::ops::{Index, IndexMut, Range};
 
 /// Never used twice in one log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -18,11 +18,38 @@ pub struct Handle(usize);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Location(pub u64);
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stage {
+    Head,
+    /// Not in the log on disk until its revision is done.
+    Side,
+    /// Closed and, once its last record is saved, the cleaner's to choose.
+    Settled,
+    Compacting,
+    /// Its entries are leaving or have left. It stays on disk until its revision is done.
+    Victim,
+}
+
 pub struct Buffer {
     pub id: BufferId,
+    pub stage: Stage,
     region: Region,
-    pub length: usize,
+    /// The part of the region that has not been given back.
+    pub held: Range<usize>,
+    /// The length of its replicas, which compaction leaves alone.
+    pub disk_bytes: usize,
+    pub matches_disk: bool,
+    /// What the index refers to.
+    pub live_bytes: usize,
+    pub live_tombstones: usize,
     pub highest_seq: Seq,
+    /// Nothing here expires before this.
+    pub first_expiry_ms: u64,
+    /// The fingerprints of the keys whose dead values its replicas hold.
+    pub graves: Vec<u32>,
+    /// [`Buffers::clock`] when it was last written to, and when its memory last had no garbage.
+    pub written_at: u64,
+    pub compacted_at: u64,
     /// The checksum of the first so many bytes.
     summed: (usize, u32),
 }
@@ -35,12 +62,15 @@ pub struct Buffers {
     segment_bytes: usize,
     offset_bits: u32,
     handle_bits: u32,
-    pub memory_bytes: usize,
+    pub held_bytes: usize,
+    pub grave_bytes: usize,
+    /// The bytes ever appended to a head: the cleaner's measure of time.
+    pub clock: u64,
 }
 
 impl Buffer {
     pub fn bytes(&self) -> &[u8] {
-        &self.region[..self.length]
+        &self.region[..self.held.end]
     }
 
     #[inline]
@@ -51,8 +81,36 @@ impl Buffer {
     /// Reads only what was added since the last call, which is best done while that is in the cache.
     pub fn checksum(&mut self) -> u32 {
         let (length, sum) = self.summed;
-        self.summed = (self.length, checksum::extend(sum, &self.bytes()[length..]));
+        self.summed = (self.held.end, checksum::extend(sum, &self.bytes()[length..]));
         self.summed.1
+    }
+
+    pub fn memory_garbage(&self) -> usize {
+        self.held.len() - self.live_bytes
+    }
+
+    pub fn disk_garbage(&self) -> usize {
+        self.disk_bytes - self.live_bytes
+    }
+
+    pub fn slide(&mut self, entry: Range<usize>, to: usize) {
+        self.region.copy_within(entry, to);
+    }
+
+    #[inline]
+    fn push(&mut self, bytes: usize, clock: u64, fill: impl FnOnce(&mut [u8])) -> usize {
+        let offset = self.held.end;
+        fill(&mut self.region[offset..offset + bytes]);
+        let entry = self.entry(offset);
+        let (seq, kind, expiry) = (entry.seq(), entry.kind(), entry.expires_at_ms());
+        self.highest_seq = self.highest_seq.max(seq);
+        self.first_expiry_ms = self.first_expiry_ms.min(expiry.unwrap_or(u64::MAX));
+        self.live_tombstones += usize::from(kind == Kind::Tombstone);
+        self.live_bytes += bytes;
+        self.disk_bytes += bytes;
+        self.held.end += bytes;
+        (self.written_at, self.compacted_at) = (clock, clock);
+        offset
     }
 }
 
@@ -67,7 +125,9 @@ impl Buffers {
             segment_bytes,
             offset_bits: segment_bytes.next_power_of_two().ilog2(),
             handle_bits: handles.next_power_of_two().ilog2(),
-            memory_bytes: 0,
+            held_bytes: 0,
+            grave_bytes: 0,
+            clock: 0,
         }
     }
 
@@ -75,12 +135,32 @@ impl Buffers {
         self.offset_bits + self.handle_bits
     }
 
+    pub fn count(&self) -> usize {
+        self.handles.len()
+    }
+
     pub fn spare_handles(&self) -> usize {
-        (1 << self.handle_bits) - self.handles.len()
+        (1 << self.handle_bits) - self.count()
+    }
+
+    pub fn next_id(&self) -> BufferId {
+        self.next_id
+    }
+
+    pub fn find(&self, id: BufferId) -> Option<Handle> {
+        self.handles.get(&id).copied()
+    }
+
+    pub fn first_of(&self, ids: Range<BufferId>) -> Option<Handle> {
+        self.handles.range(ids).next().map(|(_, &handle)| handle)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (Handle, &Buffer)> {
+        (0..).zip(&self.places).filter_map(|(place, buffer)| Some((Handle(place), buffer.as_ref()?)))
     }
 
     /// An entry from a log with larger segments gets a buffer to itself.
-    pub fn open(&mut self, first_entry_bytes: usize) -> Handle {
+    pub fn open(&mut self, stage: Stage, first_entry_bytes: usize) -> Handle {
         assert!(self.spare_handles() > 0);
         let handle = self.vacant.pop().unwrap_or_else(|| {
             self.places.push(None);
@@ -89,29 +169,100 @@ impl Buffers {
         let id = self.next_id;
         self.next_id.0 += 1;
         self.handles.insert(id, handle);
-        let region = Region::new(self.segment_bytes.max(first_entry_bytes));
-        self.places[handle.0] = Some(Buffer { id, region, length: 0, highest_seq: Seq(0), summed: (0, 0) });
+        self.places[handle.0] = Some(Buffer {
+            id,
+            stage,
+            region: Region::new(self.segment_bytes.max(first_entry_bytes)),
+            held: 0..0,
+            disk_bytes: 0,
+            matches_disk: true,
+            live_bytes: 0,
+            live_tombstones: 0,
+            highest_seq: Seq(0),
+            first_expiry_ms: u64::MAX,
+            graves: Vec::new(),
+            written_at: self.clock,
+            compacted_at: self.clock,
+            summed: (0, 0),
+        });
         handle
     }
 
     pub fn has_room(&self, handle: Handle, bytes: usize) -> bool {
-        self[handle].length + bytes <= self.segment_bytes
+        self[handle].held.end + bytes <= self.segment_bytes
     }
 
-    /// Adds an entry of `bytes`, which `fill` writes.
+    /// The last of `sides` if it has room, or else a new last one.
+    #[inline]
+    pub fn side_with_room(&mut self, sides: &mut Vec<Handle>, bytes: usize) -> Handle {
+        if let Some(&last) = sides.last() {
+            if self.has_room(last, bytes) {
+                return last;
+            }
+            self[last].checksum();
+        }
+        *sides.push_mut(self.open(Stage::Side, bytes))
+    }
+
+    /// Adds a live entry of `bytes`, which `fill` writes.
     #[inline]
     pub fn push(&mut self, handle: Handle, bytes: usize, fill: impl FnOnce(&mut [u8])) -> Location {
-        self.memory_bytes += bytes;
-        let buffer = &mut self[handle];
-        let offset = buffer.length;
-        fill(&mut buffer.region[offset..offset + bytes]);
-        buffer.length += bytes;
-        buffer.highest_seq = buffer.highest_seq.max(buffer.entry(offset).seq());
+        self.held_bytes += bytes;
+        let clock = self.clock;
+        let offset = self[handle].push(bytes, clock, fill);
         self.location(handle, offset)
     }
 
-    pub fn find(&self, id: BufferId) -> Option<Handle> {
-        self.handles.get(&id).copied()
+    /// Adds a live copy of an entry in another buffer, and kills the original.
+    #[inline]
+    pub fn transfer(&mut self, from: Location, to: Handle) -> Location {
+        let (source, offset) = self.unpack(from);
+        let Ok([Some(source), Some(target)]) = self.places.get_disjoint_mut([source.0, to.0]) else {
+            unreachable!("an entry moves between two buffers that exist");
+        };
+        let entry = source.entry(offset);
+        self.held_bytes += entry.len();
+        let offset = target.push(entry.len(), self.clock, |out| entry.copy_to(entry.tenure(), out));
+        self.kill(from, None);
+        self.location(to, offset)
+    }
+
+    /// The index no longer refers to this entry. A value that a tombstone may have to hide leaves a `grave`.
+    #[inline]
+    pub fn kill(&mut self, location: Location, grave: Option<u32>) {
+        let (handle, offset) = self.unpack(location);
+        let buffer = &mut self[handle];
+        let entry = buffer.entry(offset);
+        let (bytes, kind) = (entry.len(), entry.kind());
+        buffer.live_bytes -= bytes;
+        if kind == Kind::Tombstone {
+            buffer.live_tombstones -= 1;
+        } else if let Some(grave) = grave {
+            let before = buffer.graves.capacity();
+            if buffer.graves.len() == before {
+                buffer.graves.reserve_exact(before / 4 + 4);
+            }
+            buffer.graves.push(grave);
+            self.grave_bytes += (buffer.graves.capacity() - before) * size_of::<u32>();
+        }
+    }
+
+    /// Gives back all of a buffer's memory outside `keep`.
+    pub fn shrink(&mut self, handle: Handle, keep: Range<usize>) {
+        let buffer = &mut self[handle];
+        buffer.region.shrink(buffer.held.clone(), keep.clone());
+        let freed = buffer.held.len() - keep.len();
+        buffer.held = keep;
+        self.held_bytes -= freed;
+    }
+
+    /// The buffer has left the log on disk.
+    pub fn remove(&mut self, handle: Handle) {
+        let buffer = self.places[handle.0].take().expect("no handle outlives its buffer");
+        assert!(buffer.live_bytes == 0 && buffer.held.is_empty());
+        self.grave_bytes -= buffer.graves.capacity() * size_of::<u32>();
+        self.handles.remove(&buffer.id);
+        self.vacant.push(handle);
     }
 
     #[inline]

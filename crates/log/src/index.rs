@@ -4,15 +4,18 @@
 //! alone. A shard grows by splitting one small table at a time, so no insertion ever pauses for long.
 
 use crate::buffer::Location;
-use crate::entry::Encoded;
+use crate::entry::{Encoded, Kind};
 use crate::table::Table;
 use scatterback_protocol::segment::Size;
 use scatterback_protocol::slot::SLOT_COUNT;
-use scatterback_protocol::{Slot, SlotRange, TenureId};
+use scatterback_protocol::{Slot, TenureId};
 use siphasher::sip::SipHasher13;
 
 /// A shard gets another table for every so many entries.
 const ENTRIES_PER_TABLE: u64 = 1024;
+/// Tables are between 60% and 88% full, so this is about what an entry costs on average.
+const ENTRY_BYTES_AVERAGE: usize = 11;
+const SHARD_BYTES_AVERAGE: usize = 160;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SlotState {
@@ -43,6 +46,8 @@ pub struct Tally {
     pub entries: u64,
     pub keys: u64,
     pub bytes: u64,
+    pub tombstones: u64,
+    pub tombstone_bytes: u64,
 }
 
 pub struct Index {
@@ -50,6 +55,7 @@ pub struct Index {
     shards: Vec<Shard>,
     hasher: SipHasher13,
     location_bits: u32,
+    unowned_slots: usize,
     pub total: Tally,
     pub memory_bytes: usize,
 }
@@ -76,9 +82,15 @@ impl Index {
             shards: Vec::new(),
             hasher: SipHasher13::new_with_keys(seed[0], seed[1]),
             location_bits,
+            unowned_slots: 0,
             total: Tally::default(),
             memory_bytes: 0,
         }
+    }
+
+    /// Unlike `memory_bytes` this does not jump when tables grow, so equal data always weighs the same.
+    pub fn average_bytes(&self) -> usize {
+        self.total.entries as usize * ENTRY_BYTES_AVERAGE + self.shards.len() * SHARD_BYTES_AVERAGE
     }
 
     /// `None` unless the slot is this log's.
@@ -87,22 +99,24 @@ impl Index {
         info.state.map(|_| info.tenure)
     }
 
+    pub fn state(&self, slot: Slot) -> Option<SlotState> {
+        self.slots[slot.index()].state
+    }
+
+    /// Whether every adopted slot is [`SlotState::Owned`].
+    pub fn all_owned(&self) -> bool {
+        self.unowned_slots == 0
+    }
+
     pub fn assign(&mut self, slot: Slot, tenure: TenureId, state: SlotState) {
-        let info = &mut self.slots[slot.index()];
-        (info.tenure, info.state) = (tenure, Some(state));
+        self.slots[slot.index()].tenure = tenure;
+        self.set_state(slot, Some(state));
     }
 
-    pub fn set_state(&mut self, slots: SlotRange, state: SlotState) {
-        for slot in slots.iter() {
-            let info = &mut self.slots[slot.index()];
-            info.state = info.state.and(Some(state));
-        }
-    }
-
-    /// Forgets the slot, and returns what it held.
-    pub fn unassign(&mut self, slot: Slot) -> Option<Shard> {
-        self.slots[slot.index()].state = None;
-        self.take_shard(slot)
+    /// Forgets the slot, and returns the tables that it had.
+    pub fn unassign(&mut self, slot: Slot) -> Vec<Table> {
+        self.set_state(slot, None);
+        self.take_shard(slot).map_or(Vec::new(), |shard| shard.tables)
     }
 
     #[inline]
@@ -157,6 +171,26 @@ impl Index {
         }
     }
 
+    #[inline]
+    pub fn relocate(&mut self, key: KeyHash, found: Found, location: Location) {
+        let position = self.shard_position(key.slot).expect("the key was found");
+        self.shards[position].table_mut(key.hash).replace(found.position, location);
+    }
+
+    pub fn remove(&mut self, key: KeyHash, found: Found, entry: Tally) {
+        let position = self.shard_position(key.slot).expect("the key was found");
+        let shard = &mut self.shards[position];
+        shard.tally -= entry;
+        self.total -= entry;
+        let table = shard.table_mut(key.hash);
+        self.memory_bytes -= table.memory_bytes();
+        table.remove(found.position);
+        self.memory_bytes += table.memory_bytes();
+        if shard.tally.entries == 0 {
+            self.take_shard(key.slot);
+        }
+    }
+
     pub fn shard(&self, slot: Slot) -> Option<&Shard> {
         self.shard_position(slot).map(|position| &self.shards[position])
     }
@@ -166,6 +200,12 @@ impl Index {
         let mut sizes: Vec<_> = self.shards.iter().map(|shard| (shard.slot, size(shard.tally))).collect();
         sizes.sort_unstable_by_key(|&(slot, _)| slot);
         sizes
+    }
+
+    fn set_state(&mut self, slot: Slot, state: Option<SlotState>) {
+        let unowned = |state| usize::from(matches!(state, Some(SlotState::Replaying | SlotState::Borrowed)));
+        self.unowned_slots += unowned(state);
+        self.unowned_slots -= unowned(std::mem::replace(&mut self.slots[slot.index()].state, state));
     }
 
     fn shard_position(&self, slot: Slot) -> Option<usize> {
@@ -203,7 +243,7 @@ impl Shard {
         let (mut visited, mut last) = (0, None);
         loop {
             let table = self.table(cursor);
-            for (hash, location) in table.iter_from(cursor) {
+            for (hash, location) in table.iter_from(Some(cursor)) {
                 // A cursor cannot point between equal hashes.
                 if visited >= count.max(1) && last != Some(hash) {
                     return Some(hash);
@@ -241,7 +281,25 @@ impl Shard {
 impl Tally {
     #[inline]
     pub fn of(entry: Encoded) -> Tally {
-        Tally { entries: 1, keys: u64::from(entry.kind().is_key()), bytes: entry.len() as u64 }
+        let (bytes, tombstones) = (entry.len() as u64, u64::from(entry.kind() == Kind::Tombstone));
+        Tally {
+            entries: 1,
+            keys: u64::from(entry.kind().is_key()),
+            bytes,
+            tombstones,
+            tombstone_bytes: tombstones * bytes,
+        }
+    }
+
+    /// What its tombstones take, with their cells in the index.
+    pub fn tombstone_memory_bytes(&self) -> usize {
+        self.tombstone_bytes as usize + self.tombstones as usize * ENTRY_BYTES_AVERAGE
+    }
+}
+
+impl KeyHash {
+    pub fn fingerprint(self) -> u32 {
+        self.hash ^ self.slot.index() as u32
     }
 }
 
@@ -250,6 +308,8 @@ impl std::ops::AddAssign for Tally {
         self.entries += other.entries;
         self.keys += other.keys;
         self.bytes += other.bytes;
+        self.tombstones += other.tombstones;
+        self.tombstone_bytes += other.tombstone_bytes;
     }
 }
 
@@ -258,5 +318,7 @@ impl std::ops::SubAssign for Tally {
         self.entries -= other.entries;
         self.keys -= other.keys;
         self.bytes -= other.bytes;
+        self.tombstones -= other.tombstones;
+        self.tombstone_bytes -= other.tombstone_bytes;
     }
 }

@@ -7,17 +7,25 @@
 //! - Replayed entries and the cleaner's survivors go to side buffers, which a [`Revision`] adds whole.
 //!
 //! Position means nothing: of the entries for one key, the one with the highest sequence number wins.
+//! So an overwrite needs no tombstone, and a delete's is kept while the disk has a value for it to hide.
 
 mod append;
 mod buffer;
+mod census;
+mod cleaner;
+mod compaction;
 mod entry;
 mod index;
 mod log;
+mod memory;
+mod merge;
 mod region;
 mod replay;
 mod revision;
 mod roster;
+mod sweeper;
 mod table;
+mod turn;
 mod unsaved;
 
 pub use append::AppendError;
@@ -25,7 +33,8 @@ pub use buffer::BufferId;
 pub use entry::{Corrupt, Entry, FORMAT_VERSION, KEY_BYTES_MAX, Kind, RawEntry, Write};
 pub use entry::{entries, whole_records};
 pub use index::SlotState;
-pub use log::{Config, Log, Usage};
+pub use log::{Config, Log};
+pub use memory::Usage;
 pub use replay::ReplayError;
 pub use revision::{Revision, RevisionId, SideBuffer};
 pub use roster::RosterPlace;

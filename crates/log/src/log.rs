@@ -1,11 +1,13 @@
 //! The log as a whole: its slots, its reads and its accounts.
 
 use crate::buffer::{BufferId, Buffers, Handle, Location};
+use crate::cleaner::Cleaner;
 use crate::entry::{Entry, SEQ_MAX};
 use crate::index::{Found, Index, KeyHash, SlotState, Tally};
 use crate::replay::Replayed;
 use crate::revision::Revisions;
 use crate::roster::RosterPlace;
+use crate::sweeper::Sweeper;
 use crate::unsaved::Unsaved;
 use scatterback_protocol::segment::Size;
 use scatterback_protocol::{Seq, Slot, SlotRange, TenureId};
@@ -21,19 +23,6 @@ pub struct Config {
     pub hash_seed: [u64; 2],
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Usage {
-    /// The index and the entries that it refers to.
-    pub live_bytes: u64,
-    /// The most that may be live. The rest of the memory is the cleaner's room to work.
-    pub capacity_bytes: u64,
-    /// Memory in use, garbage included.
-    pub used_bytes: u64,
-    /// One copy of the log on disk, garbage included.
-    pub disk_bytes: u64,
-    pub keys: u64,
-}
-
 pub struct Log {
     pub(crate) config: Config,
     pub(crate) buffers: Buffers,
@@ -44,6 +33,8 @@ pub struct Log {
     pub(crate) replayed: Replayed,
     pub(crate) revisions: Revisions,
     pub(crate) roster: BTreeSet<RosterPlace>,
+    pub(crate) cleaner: Cleaner,
+    pub(crate) sweeper: Sweeper,
     pub(crate) growth_limit: Option<u64>,
 }
 
@@ -60,6 +51,8 @@ impl Log {
             replayed: Replayed::default(),
             revisions: Revisions::default(),
             roster: BTreeSet::new(),
+            cleaner: Cleaner::default(),
+            sweeper: Sweeper::default(),
             growth_limit: None,
         }
     }
@@ -72,10 +65,16 @@ impl Log {
             }
             self.index.assign(slot, tenure, state);
         }
+        self.sweeper.has_news = true;
     }
 
     pub fn set_state(&mut self, slots: SlotRange, state: SlotState) {
-        self.index.set_state(slots, state);
+        for slot in slots.iter() {
+            if let Some(tenure) = self.index.tenure(slot) {
+                self.index.assign(slot, tenure, state);
+            }
+        }
+        self.sweeper.has_news = true;
     }
 
     /// Their entries become garbage. They need no tombstones, as their tenure never returns (rule 12).
@@ -120,7 +119,8 @@ impl Log {
 
     /// `None` once the buffer no longer matches its replicas, which is only after it was saved.
     pub fn bytes(&self, buffer: BufferId, range: Range<usize>) -> Option<&[u8]> {
-        self.buffers[self.buffers.find(buffer)?].bytes().get(range)
+        let buffer = &self.buffers[self.buffers.find(buffer)?];
+        buffer.matches_disk.then(|| buffer.bytes().get(range))?
     }
 
     /// Later appends get higher numbers than this.
@@ -133,19 +133,6 @@ impl Log {
         self.last_seq
     }
 
-    /// Asks for a buffer to be replaced on disk soon, because its replicas are lost.
-    pub fn rewrite(&mut self, _buffer: BufferId) {}
-
-    /// Does one short turn of cleaning and expiry. Returns whether there is more to do at once.
-    pub fn maintain(&mut self, _wall_ms: u64, _may_append: bool) -> bool {
-        false
-    }
-
-    /// Writes that would take [`Usage::live_bytes`] above this are refused (rule 18).
-    pub fn set_growth_limit(&mut self, live_bytes_max: Option<u64>) {
-        self.growth_limit = live_bytes_max;
-    }
-
     pub fn value_bytes_max(&self) -> usize {
         (self.config.segment_bytes / 4).min(1 << 20)
     }
@@ -155,38 +142,9 @@ impl Log {
         self.config.segment_bytes
     }
 
-    pub fn usage(&self) -> Usage {
-        Usage {
-            live_bytes: self.live_bytes() as u64,
-            capacity_bytes: self.capacity_bytes() as u64,
-            used_bytes: self.used_bytes() as u64,
-            disk_bytes: self.buffers.memory_bytes as u64,
-            keys: self.index.total.keys,
-        }
-    }
-
     /// The slots that hold anything, in order.
     pub fn slot_sizes(&self) -> Vec<(Slot, Size)> {
         self.index.slot_sizes()
-    }
-
-    pub(crate) fn live_bytes(&self) -> usize {
-        self.index.total.bytes as usize + self.index.memory_bytes
-    }
-
-    pub(crate) fn used_bytes(&self) -> usize {
-        self.buffers.memory_bytes + self.index.memory_bytes
-    }
-
-    /// Leaves enough over for the largest value to be overwritten, and for cleaning to be worth its cost.
-    pub(crate) fn capacity_bytes(&self) -> usize {
-        let memory = self.config.memory_bytes;
-        memory - (memory / 20).max(memory / 50 + 2 * self.value_bytes_max()).min(memory / 2)
-    }
-
-    /// The memory above this is reserved for tombstones.
-    pub(crate) fn ceiling_bytes(&self) -> usize {
-        self.config.memory_bytes - self.config.memory_bytes / 200
     }
 
     #[inline]
@@ -201,15 +159,12 @@ impl Log {
         if self.buffers.entry(location).kind().is_on_roster() {
             self.roster.insert(RosterPlace { slot: hash.slot, hash: hash.hash });
         }
-        match old {
-            None => self.index.insert(hash, location, new),
-            Some(old) => {
-                self.index.replace(hash, old, Tally::of(self.buffers.entry(old.location)), location, new)
-            }
-        }
+        let Some(old) = old else { return self.index.insert(hash, location, new) };
+        self.index.replace(hash, old, Tally::of(self.buffers.entry(old.location)), location, new);
+        self.buffers.kill(old.location, Some(hash.fingerprint()));
     }
 
     fn drop_slot(&mut self, slot: Slot) {
-        self.index.unassign(slot);
+        self.cleaner.dropped.extend(self.index.unassign(slot));
     }
 }

@@ -1,7 +1,7 @@
 //! The memory behind one buffer.
 
-use memmap2::MmapMut;
-use std::ops::{Deref, DerefMut};
+use memmap2::{MmapMut, UncheckedAdvice};
+use std::ops::{Deref, DerefMut, Range};
 
 /// Below this, system calls and rounding to pages cost more than the heap does.
 const MAPPED_BYTES_MIN: usize = 256 << 10;
@@ -18,6 +18,31 @@ impl Region {
             return Region::Heap(vec![0; bytes]);
         }
         Region::Mapped(MmapMut::map_anon(bytes).expect("the system has no memory left for the log"))
+    }
+
+    /// Gives back what lies in `held` but not in `keep`, as far as pages and the heap allow.
+    #[allow(unsafe_code)]
+    pub fn shrink(&mut self, held: Range<usize>, keep: Range<usize>) {
+        match self {
+            _ if keep.is_empty() => *self = Region::Heap(Vec::new()),
+            Region::Heap(bytes) => {
+                bytes.truncate(keep.end);
+                bytes.shrink_to_fit();
+            }
+            Region::Mapped(map) => {
+                let page = rustix::param::page_size();
+                let front = held.start / page * page..keep.start / page * page;
+                let back = keep.end.next_multiple_of(page)..held.end;
+                for pages in [front, back].into_iter().filter(|pages| !pages.is_empty()) {
+                    // SAFETY: the pages turn to zeros, which is like writing to them, and we hold `&mut`.
+                    let advice = unsafe {
+                        map.unchecked_advise_range(UncheckedAdvice::DontNeed, pages.start, pages.len())
+                    };
+                    // It fails on locked memory, which then goes back when the whole region does.
+                    drop(advice);
+                }
+            }
+        }
     }
 }
 

@@ -2,12 +2,11 @@
 
 use crate::Log;
 use crate::buffer::Handle;
-use crate::entry::{Corrupt, Encoded};
+use crate::entry::{Corrupt, Encoded, Kind};
 use crate::index::KeyHash;
 use crate::revision::RevisionId;
+use crate::turn::BATCH_ENTRIES;
 
-/// So many entries' cache misses in the index overlap.
-const BATCH_ENTRIES: usize = 16;
 /// Each revision costs a change of head, but its buffers count for nothing until all are copied.
 const BUFFERS_PER_REVISION: usize = 8;
 
@@ -26,7 +25,7 @@ pub enum ReplayError {
 #[derive(Default)]
 pub(crate) struct Replayed {
     /// Side buffers that no revision has offered yet. The last one is open.
-    buffers: Vec<Handle>,
+    pub buffers: Vec<Handle>,
     unfinished: bool,
     revisions: Vec<RevisionId>,
 }
@@ -50,15 +49,19 @@ impl Log {
     /// are, this log on disk no longer needs the logs that were replayed.
     pub fn finish_replay(&mut self) -> Vec<RevisionId> {
         if std::mem::take(&mut self.replayed.unfinished) {
-            let buffers = std::mem::take(&mut self.replayed.buffers);
-            // Even with nothing to add, a revision must wait for the writes to which replayed entries lost.
-            for added in buffers.chunks(BUFFERS_PER_REVISION).chain(buffers.is_empty().then_some(&[][..])) {
-                let id = self.offer_revision(added, &[]);
-                self.replayed.revisions.push(id);
-            }
+            self.offer_replayed();
         }
         self.replayed.revisions.retain(|&id| self.revisions.is_pending(id));
         self.replayed.revisions.clone()
+    }
+
+    pub(crate) fn offer_replayed(&mut self) {
+        let buffers = std::mem::take(&mut self.replayed.buffers);
+        // Even with nothing to add, a revision must wait for the writes to which replayed entries lost.
+        for added in buffers.chunks(BUFFERS_PER_REVISION).chain(buffers.is_empty().then_some(&[][..])) {
+            let id = self.offer_revision(added.to_vec(), Vec::new());
+            self.replayed.revisions.push(id);
+        }
     }
 
     fn replay_batches(
@@ -97,28 +100,20 @@ impl Log {
             return Ok(());
         }
         // A recovery may go beyond the capacity, but must leave the cleaner some room.
-        if self.live_bytes() + entry.len() > self.capacity_bytes().midpoint(self.ceiling_bytes()) {
+        if self.lasting_bytes() + entry.len() > self.capacity_bytes().midpoint(self.ceiling_bytes()) {
             return Err(ReplayError::OutOfMemory);
         }
-        if !self.has_room(entry.len(), self.ceiling_bytes()) {
+        if !self.claim(entry.len(), self.ceiling_bytes()) {
             return Err(ReplayError::CleanerBehind);
         }
-        let side = self.side_buffer_with_room(entry.len());
+        let side = self.buffers.side_with_room(&mut self.replayed.buffers, entry.len());
         let location = self.buffers.push(side, entry.len(), |out| entry.copy_to(tenure, out));
         self.link(hash, old, location);
         self.skip_past(entry.seq());
-        Ok(())
-    }
-
-    fn side_buffer_with_room(&mut self, bytes: usize) -> Handle {
-        if let Some(&open) = self.replayed.buffers.last() {
-            if self.buffers.has_room(open, bytes) {
-                return open;
-            }
-            self.buffers[open].checksum();
+        self.revisions.planned_disk_bytes += entry.len();
+        if entry.kind() == Kind::Tombstone {
+            self.sweeper.discard_census();
         }
-        let open = self.buffers.open(bytes);
-        self.replayed.buffers.push(open);
-        open
+        Ok(())
     }
 }

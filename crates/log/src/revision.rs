@@ -1,9 +1,9 @@
 //! Changes to the set of buffers that make up the log on disk.
 
 use crate::Log;
-use crate::buffer::{BufferId, Handle};
+use crate::buffer::{BufferId, Handle, Stage};
 use scatterback_protocol::Seq;
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RevisionId(pub u64);
@@ -30,8 +30,17 @@ pub struct SideBuffer {
 #[derive(Default)]
 pub(crate) struct Revisions {
     offered: VecDeque<Revision>,
-    pending: BTreeSet<RevisionId>,
+    pending: BTreeMap<RevisionId, Pending>,
     count: u64,
+    merges_pending: usize,
+    /// The size of the log on disk: now, and once all that was replayed or merged so far has joined it.
+    pub disk_bytes: usize,
+    pub planned_disk_bytes: usize,
+}
+
+struct Pending {
+    added: Vec<Handle>,
+    removed: Vec<Handle>,
 }
 
 impl Log {
@@ -39,28 +48,53 @@ impl Log {
         self.revisions.offered.pop_front()
     }
 
+    /// A recovery would now read the revision's `added`, and no longer its `removed`.
     pub fn revision_done(&mut self, id: RevisionId) {
-        self.revisions.pending.remove(&id);
+        let Some(Pending { added, removed }) = self.revisions.pending.remove(&id) else { return };
+        self.revisions.merges_pending -= usize::from(!removed.is_empty());
+        self.revisions.disk_bytes += self.disk_bytes_of(&added);
+        self.revisions.disk_bytes -= self.disk_bytes_of(&removed);
+        added.into_iter().for_each(|handle| self.buffers[handle].stage = Stage::Settled);
+        removed.into_iter().for_each(|handle| self.buffers.remove(handle));
+        self.sweeper.has_news = true;
     }
 
-    pub(crate) fn offer_revision(&mut self, added: &[Handle], removed: &[Handle]) -> RevisionId {
+    pub(crate) fn offer_revision(&mut self, added: Vec<Handle>, removed: Vec<Handle>) -> RevisionId {
         self.revisions.count += 1;
         let id = RevisionId(self.revisions.count);
         let describe = |&handle: &Handle| {
             let buffer = &mut self.buffers[handle];
             let checksum = buffer.checksum();
-            SideBuffer { buffer: buffer.id, length: buffer.length, checksum, highest_seq: buffer.highest_seq }
+            SideBuffer {
+                buffer: buffer.id,
+                length: buffer.disk_bytes,
+                checksum,
+                highest_seq: buffer.highest_seq,
+            }
         };
-        let added = added.iter().map(describe).collect();
-        let removed = removed.iter().map(|&handle| self.buffers[handle].id).collect();
-        self.revisions.offered.push_back(Revision { id, added, removed });
-        self.revisions.pending.insert(id);
+        let described = added.iter().map(describe).collect();
+        let ids = removed.iter().map(|&handle| self.buffers[handle].id).collect();
+        self.revisions.offered.push_back(Revision { id, added: described, removed: ids });
+        if !removed.is_empty() {
+            self.revisions.merges_pending += 1;
+            self.revisions.planned_disk_bytes += self.disk_bytes_of(&added);
+            self.revisions.planned_disk_bytes -= self.disk_bytes_of(&removed);
+        }
+        self.revisions.pending.insert(id, Pending { added, removed });
         id
+    }
+
+    fn disk_bytes_of(&self, buffers: &[Handle]) -> usize {
+        buffers.iter().map(|&handle| self.buffers[handle].disk_bytes).sum()
     }
 }
 
 impl Revisions {
     pub fn is_pending(&self, id: RevisionId) -> bool {
-        self.pending.contains(&id)
+        self.pending.contains_key(&id)
+    }
+
+    pub fn merges_pending(&self) -> usize {
+        self.merges_pending
     }
 }

@@ -72,6 +72,21 @@ impl Table {
         self.overflow(carried);
     }
 
+    pub fn remove(&mut self, mut position: usize) {
+        while let Some(&next) = self.cells.get(position + 1)
+            && next != EMPTY
+            && self.home(self.tag_of(next)) <= position
+        {
+            self.cells[position] = next;
+            position += 1;
+        }
+        self.cells[position] = EMPTY;
+        self.count -= 1;
+        if self.count + 2 < self.homes * 3 / 5 {
+            *self = self.rebuilt(self.depth, &self.cells, self.count);
+        }
+    }
+
     /// Moves the upper half of this table's range of hashes to a new table.
     pub fn split(&mut self) -> Table {
         let is_upper = |&cell: &u64| cell != EMPTY && cell << self.depth >> 63 == 1;
@@ -88,9 +103,10 @@ impl Table {
         self.depth + self.location_bits < 56
     }
 
-    /// The hashes, as far as they are kept, and locations from `hash` on, in order.
-    pub fn iter_from(&self, hash: u32) -> impl Iterator<Item = (u32, Location)> {
-        let cells = self.cells[self.lower_bound(self.tag(hash))..].iter().filter(|&&cell| cell != EMPTY);
+    /// The hashes, as far as they are kept, and locations in order: from `hash` on, or all.
+    pub fn iter_from(&self, hash: Option<u32>) -> impl Iterator<Item = (u32, Location)> {
+        let start = hash.map_or(0, |hash| self.lower_bound(self.tag(hash)));
+        let cells = self.cells[start..].iter().filter(|&&cell| cell != EMPTY);
         cells.map(|&cell| ((self.tag_of(cell) >> 32) as u32, self.location_of(cell)))
     }
 

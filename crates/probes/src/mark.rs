@@ -12,6 +12,14 @@ listed_enum! {
         ServedWhileThawing,
         WatchFailed,
         WriteOutOfMemory,
+        BufferCompacted,
+        BuffersMerged,
+        KeyExpiredUnread,
+        TombstoneDropped,
+        TombstoneKeptForSource,
+        WriteHeldForCleaner,
+        /// A replay ran out of memory, so its buffers went to disk before it ended, to be cleaned.
+        ReplayOfferedEarly,
         HeadAbandoned,
     }
 }

@@ -17,6 +17,10 @@ listed_enum! {
         DuplicateRunsAgain,
         /// Receipts are dropped without raising the slot's horizon.
         ForgetWithoutHorizon,
+        /// A tombstone is dropped while the log on disk still holds a value that it hides.
+        TombstoneDroppedEarly,
+        /// A tombstone is dropped while a recovery would still read its slot's sources.
+        TombstoneDroppedWhileBorrowed,
         /// A write is confirmed once two backups hold it.
         OkAfterTwoBackups,
         /// A master answers reads although its lease has run out.

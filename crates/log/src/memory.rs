@@ -1,0 +1,103 @@
+//! How the memory is shared out.
+//!
+//! ```text
+//! 0                                            capacity      ceiling  memory
+//! | values and index | tombstones | garbage, graves, free space   | reserve |
+//! |<------------ live ----------->|<----------- slack ----------->|
+//!                    |<------------------- room ----------------->|
+//! ```
+//!
+//! Values and index may grow up to the capacity. Only tombstones may use the reserve. Beyond the memory
+//! there can be a merge's lead over its victims, half a segment at most, a census of one byte for each dead
+//! value on disk, and the unused end of each buffer's last page.
+
+use crate::Log;
+use scatterback_probes::Mark;
+
+/// Handles that only the cleaner may take, since it needs some in order to free others.
+const CLEANER_HANDLES: usize = 64;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Usage {
+    /// The index, at its average size, and the entries that it refers to, tombstones among them.
+    pub live_bytes: u64,
+    /// The most that may be live. The rest of the memory is the cleaner's room to work.
+    pub capacity_bytes: u64,
+    /// Memory in use, garbage included.
+    pub used_bytes: u64,
+    /// One copy of the log on disk, garbage included.
+    pub disk_bytes: u64,
+    pub keys: u64,
+}
+
+impl Log {
+    pub fn usage(&self) -> Usage {
+        Usage {
+            live_bytes: self.live_bytes() as u64,
+            capacity_bytes: self.capacity_bytes() as u64,
+            used_bytes: self.used_bytes() as u64,
+            disk_bytes: self.revisions.disk_bytes as u64,
+            keys: self.index.total.keys,
+        }
+    }
+
+    /// Writes that would take values and index above this are refused (rule 18).
+    pub fn set_growth_limit(&mut self, live_bytes_max: Option<u64>) {
+        self.growth_limit = live_bytes_max;
+    }
+
+    /// Whether `bytes` more can be taken now without using more than `ceiling`. If not, the cleaner hurries.
+    #[inline]
+    pub(crate) fn claim(&mut self, bytes: usize, ceiling: usize) -> bool {
+        // Backups too slow for the cleaner's copies must slow the writes, or the disk log would grow for ever.
+        let disk_bytes_max = self.config.memory_bytes / 2 * 3 + 8 * self.config.segment_bytes;
+        let fits = self.used_bytes() + bytes <= ceiling
+            && self.buffers.spare_handles() > CLEANER_HANDLES
+            && self.revisions.disk_bytes <= disk_bytes_max;
+        if !fits {
+            Mark::WriteHeldForCleaner.hit();
+            self.cleaner.write_waits = true;
+        }
+        fits
+    }
+
+    /// The live bytes that no cleaning can free, as things stand.
+    pub(crate) fn lasting_bytes(&self) -> usize {
+        self.needed_bytes().saturating_sub(if self.index.all_owned() { self.tombstone_bytes() } else { 0 })
+    }
+
+    pub(crate) fn live_bytes(&self) -> usize {
+        self.index.total.bytes as usize + self.index.average_bytes()
+    }
+
+    pub(crate) fn tombstone_bytes(&self) -> usize {
+        self.index.total.tombstone_memory_bytes()
+    }
+
+    pub(crate) fn used_bytes(&self) -> usize {
+        self.buffers.held_bytes + self.buffers.grave_bytes + self.index.memory_bytes
+    }
+
+    /// Leaves enough over for the largest value to be overwritten, and for cleaning to be worth its cost.
+    pub(crate) fn capacity_bytes(&self) -> usize {
+        let memory = self.config.memory_bytes;
+        memory - (memory / 20).max(memory / 50 + 2 * self.value_bytes_max()).min(memory / 2)
+    }
+
+    pub(crate) fn ceiling_bytes(&self) -> usize {
+        self.config.memory_bytes - self.config.memory_bytes / 200
+    }
+
+    pub(crate) fn slack_bytes(&self) -> usize {
+        self.ceiling_bytes().saturating_sub(self.needed_bytes())
+    }
+
+    pub(crate) fn room_bytes(&self) -> usize {
+        (self.ceiling_bytes() + self.tombstone_bytes()).saturating_sub(self.needed_bytes())
+    }
+
+    /// What would be in use with no garbage at all.
+    fn needed_bytes(&self) -> usize {
+        self.index.total.bytes as usize + self.index.memory_bytes
+    }
+}

@@ -1,0 +1,101 @@
+//! The second level of cleaning: replacing some buffers, in memory and on disk, by their live entries.
+//!
+//! The victims are merged by sequence number, so survivors are sorted by age. That keeps hot entries apart
+//! from cold ones, and lets a recovery read the newest first. Each victim's memory is given back from the
+//! front as its entries leave, so this too needs next to no memory of its own.
+
+use crate::Log;
+use crate::buffer::{Handle, Stage};
+use crate::compaction::BATCH_BYTES;
+use crate::turn::{BATCH_ENTRIES, Probe, Turn};
+use scatterback_probes::Mark;
+use scatterback_protocol::Seq;
+
+pub(crate) struct Merge {
+    victims: Vec<Handle>,
+    /// One for each victim that still has memory.
+    cursors: Vec<Cursor>,
+    survivors: Vec<Handle>,
+}
+
+struct Cursor {
+    buffer: Handle,
+    offset: usize,
+    /// That of the entry at `offset`, unless nothing is left to move.
+    seq: Option<Seq>,
+}
+
+impl Log {
+    pub(crate) fn start_merge(&mut self, victims: Vec<Handle>) -> Merge {
+        for &victim in &victims {
+            let buffer = &mut self.buffers[victim];
+            (buffer.stage, buffer.matches_disk) = (Stage::Victim, false);
+        }
+        let cursors = victims.iter().map(|&victim| self.cursor(victim, 0)).collect();
+        Merge { victims, cursors, survivors: Vec::new() }
+    }
+
+    /// Returns the job if it is not finished.
+    pub(crate) fn merge(&mut self, mut job: Merge, turn: &mut Turn) -> Option<Merge> {
+        let mut batch = Vec::with_capacity(BATCH_ENTRIES);
+        while !turn.is_over() && !job.cursors.is_empty() {
+            if self.release_victim(&mut job.cursors, turn) {
+                continue;
+            }
+            self.probe_oldest(&mut job.cursors, &mut batch);
+            turn.look_up(batch.len());
+            for probe in batch.drain(..) {
+                if let Some(found) = self.find_live(probe) {
+                    let survivor = self.buffers.side_with_room(&mut job.survivors, probe.bytes);
+                    let location = self.buffers.transfer(probe.location, survivor);
+                    self.index.relocate(probe.hash, found, location);
+                    turn.copy_to_new(probe.bytes);
+                }
+            }
+        }
+        if let Some(&open) = job.survivors.last() {
+            self.buffers[open].checksum();
+        }
+        if !job.cursors.is_empty() {
+            return Some(job);
+        }
+        Mark::BuffersMerged.hit();
+        self.offer_revision(job.survivors, job.victims);
+        None
+    }
+
+    fn probe_oldest(&self, cursors: &mut [Cursor], batch: &mut Vec<Probe>) {
+        let mut bytes = 0;
+        while batch.len() < BATCH_ENTRIES && bytes < BATCH_BYTES {
+            let unfinished = cursors.iter_mut().filter(|cursor| cursor.seq.is_some());
+            let Some(oldest) = unfinished.min_by_key(|cursor| cursor.seq) else { return };
+            let probe = batch.push_mut(self.probe(self.buffers.location(oldest.buffer, oldest.offset)));
+            bytes += probe.bytes;
+            *oldest = self.cursor(oldest.buffer, oldest.offset + probe.bytes);
+        }
+    }
+
+    /// Gives back one step of the memory that a cursor has passed, if there is any.
+    fn release_victim(&mut self, cursors: &mut Vec<Cursor>, turn: &mut Turn) -> bool {
+        let step = self.release_bytes();
+        let has_passed = |cursor: &Cursor| {
+            cursor.seq.is_none() || cursor.offset >= self.buffers[cursor.buffer].held.start + step
+        };
+        let Some(position) = cursors.iter().position(has_passed) else { return false };
+        let victim = cursors[position].buffer;
+        let held = self.buffers[victim].held.clone();
+        let start = held.end.min(held.start + step);
+        self.buffers.shrink(victim, start..held.end);
+        turn.release(start - held.start);
+        if start == held.end {
+            cursors.swap_remove(position);
+        }
+        true
+    }
+
+    fn cursor(&self, handle: Handle, offset: usize) -> Cursor {
+        let buffer = &self.buffers[handle];
+        let has_more = offset < buffer.held.end && buffer.live_bytes > 0;
+        Cursor { buffer: handle, offset, seq: has_more.then(|| buffer.entry(offset).seq()) }
+    }
+}

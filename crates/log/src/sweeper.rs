@@ -1,0 +1,209 @@
+//! Walks the buffers to expire keys that nobody reads, and to drop tombstones that hide nothing.
+//!
+//! Both only turn live entries into garbage, so the cleaner need not know about either.
+
+use crate::Log;
+use crate::buffer::{Buffer, BufferId, Handle, Stage};
+use crate::census::Census;
+use crate::entry::{Kind, Write};
+use crate::index::{SlotState, Tally};
+use crate::turn::{BATCH_ENTRIES, Probe, Turn};
+use scatterback_probes::{Mark, Mutant};
+use std::ops::Range;
+
+const SWEEP_INTERVAL_MS: u64 = 100;
+/// A sweep may find nothing, so it walks on credit, counted in entries. Time earns about 1% of a core.
+const CREDIT_PER_MS: usize = 200;
+/// Earned by each sign that sweeping pays: a tombstone written or dropped, a write to a nearly full log.
+const CREDIT_PER_SIGN: usize = 24;
+const CREDIT_MAX: usize = 1 << 18;
+
+#[derive(Default)]
+pub(crate) struct Sweeper {
+    sweep: Option<Sweep>,
+    sweeps: u64,
+    credit: usize,
+    credited_at_ms: u64,
+    started_at_ms: u64,
+    /// Whether a tombstone may have come free since the last census began.
+    pub has_news: bool,
+    /// What the last sweep with a census left.
+    tombstone_bytes: usize,
+}
+
+/// One walk through all buffers.
+struct Sweep {
+    census: Option<Census>,
+    unvisited: Range<BufferId>,
+    visit: Option<Visit>,
+    /// Tombstones that only the cleaner can set free.
+    needed_bytes: usize,
+}
+
+struct Visit {
+    buffer: Handle,
+    offset: usize,
+    first_expiry_ms: u64,
+}
+
+impl Sweeper {
+    pub fn encourage(&mut self) {
+        self.credit = (self.credit + CREDIT_PER_SIGN).min(CREDIT_MAX);
+    }
+
+    /// The buffer whose entries must stay where they are.
+    pub fn visiting(&self) -> Option<Handle> {
+        Some(self.sweep.as_ref()?.visit.as_ref()?.buffer)
+    }
+
+    /// A replayed tombstone has an old number and new graves, so the census would wrongly clear it.
+    pub fn discard_census(&mut self) {
+        self.has_news = true;
+        if let Some(sweep) = &mut self.sweep {
+            sweep.census = None;
+        }
+    }
+}
+
+impl Log {
+    /// Returns whether there is more to do at once.
+    pub(crate) fn sweep(&mut self, wall_ms: u64, may_append: bool, write_waits: bool) -> bool {
+        let sweeper = &mut self.sweeper;
+        let elapsed_ms = wall_ms.abs_diff(std::mem::replace(&mut sweeper.credited_at_ms, wall_ms));
+        let earned = if write_waits { BATCH_ENTRIES * CREDIT_PER_SIGN } else { 0 };
+        sweeper.credit =
+            (sweeper.credit + earned + elapsed_ms.min(1000) as usize * CREDIT_PER_MS).min(CREDIT_MAX);
+        let Some(mut sweep) = self.sweeper.sweep.take().or_else(|| self.start_sweep(wall_ms)) else {
+            return false;
+        };
+        let turn =
+            &mut Turn::new(self.tombstone_bytes().saturating_sub(self.room_bytes() / 3), self.room_bytes());
+        if sweep.census.as_mut().is_none_or(|census| census.advance(&self.buffers, turn)) {
+            while !turn.is_over() && self.sweeper.credit > 0 {
+                if let Some(visit) = sweep.visit.take() {
+                    sweep.visit = self.visit(visit, &mut sweep, wall_ms, may_append, turn);
+                } else if let Some(handle) = self.buffers.first_of(sweep.unvisited.clone()) {
+                    sweep.visit = self.start_visit(handle, &mut sweep, wall_ms);
+                    turn.spend(100);
+                } else {
+                    if sweep.census.is_some() {
+                        self.sweeper.tombstone_bytes = self.tombstone_bytes();
+                        self.free_tombstones(sweep.needed_bytes);
+                    }
+                    return write_waits;
+                }
+            }
+        }
+        self.sweeper.sweep = Some(sweep);
+        turn.is_over() || write_waits
+    }
+
+    fn start_sweep(&mut self, wall_ms: u64) -> Option<Sweep> {
+        let piling_up = self.tombstone_bytes() > self.sweeper.tombstone_bytes + self.room_bytes() / 8;
+        let wants_census = self.sweeper.has_news && self.index.total.tombstone_bytes > 0;
+        if wall_ms.abs_diff(self.sweeper.started_at_ms) < SWEEP_INTERVAL_MS && !(piling_up && wants_census) {
+            return None;
+        }
+        self.sweeper.started_at_ms = wall_ms;
+        if self.index.total.tombstone_bytes == 0 {
+            self.sweeper.tombstone_bytes = 0;
+            self.free_tombstones(0);
+        }
+        if !wants_census && self.buffers.iter().all(|(_, buffer)| buffer.first_expiry_ms >= wall_ms) {
+            return None;
+        }
+        self.sweeper.has_news = false;
+        self.sweeper.sweeps += 1;
+        let census = wants_census.then(|| Census::new(&self.buffers, self.last_seq, self.sweeper.sweeps));
+        Some(Sweep { census, unvisited: BufferId(0)..self.buffers.next_id(), visit: None, needed_bytes: 0 })
+    }
+
+    fn start_visit(&mut self, handle: Handle, sweep: &mut Sweep, wall_ms: u64) -> Option<Visit> {
+        let Buffer { id, stage, live_tombstones, first_expiry_ms, .. } = self.buffers[handle];
+        sweep.unvisited.start = BufferId(id.0 + 1);
+        let has_tombstones = live_tombstones > 0 && sweep.census.is_some();
+        if matches!(stage, Stage::Compacting | Stage::Victim) {
+            self.sweeper.has_news |= has_tombstones;
+            return None;
+        }
+        let visit = Visit { buffer: handle, offset: 0, first_expiry_ms: u64::MAX };
+        (has_tombstones || first_expiry_ms < wall_ms).then_some(visit)
+    }
+
+    /// Looks at one batch of entries, and returns the visit if it is not finished.
+    fn visit(
+        &mut self,
+        mut visit: Visit,
+        sweep: &mut Sweep,
+        wall_ms: u64,
+        may_append: bool,
+        turn: &mut Turn,
+    ) -> Option<Visit> {
+        let buffer = &self.buffers[visit.buffer];
+        let (mut suspects, mut walked) = (Vec::new(), 0);
+        while visit.offset < buffer.held.end && walked < 2 * BATCH_ENTRIES {
+            let entry = buffer.entry(visit.offset);
+            let expiry_ms = entry.expires_at_ms().unwrap_or(u64::MAX);
+            if expiry_ms >= wall_ms {
+                visit.first_expiry_ms = visit.first_expiry_ms.min(expiry_ms);
+            }
+            if expiry_ms < wall_ms || (entry.kind() == Kind::Tombstone && sweep.census.is_some()) {
+                suspects.push(self.probe(self.buffers.location(visit.buffer, visit.offset)));
+            }
+            visit.offset += entry.len();
+            walked += 1;
+        }
+        turn.look_up(walked + suspects.len());
+        self.sweeper.credit = self.sweeper.credit.saturating_sub(walked);
+        for probe in suspects {
+            if self.buffers.entry(probe.location).kind() == Kind::Tombstone {
+                self.drop_tombstone(probe, sweep);
+            } else if !self.expire(probe, may_append, turn) {
+                visit.first_expiry_ms = 0;
+            }
+        }
+        let buffer = &mut self.buffers[visit.buffer];
+        if visit.offset < buffer.held.end {
+            return Some(visit);
+        }
+        buffer.first_expiry_ms = visit.first_expiry_ms;
+        None
+    }
+
+    /// An expiry is a write like any other (rule 2). Returns whether the entry is dead now.
+    fn expire(&mut self, probe: Probe, may_append: bool, turn: &mut Turn) -> bool {
+        if self.find_live(probe).is_none() {
+            return true;
+        }
+        if !may_append || self.index.state(probe.hash.slot) == Some(SlotState::Replaying) {
+            return false;
+        }
+        turn.spend(300);
+        let key = self.buffers.entry(probe.location).key().to_vec();
+        self.append(probe.hash.slot, &[Write::tombstone(&key)])
+            .inspect(|_| Mark::KeyExpiredUnread.hit())
+            .is_ok()
+    }
+
+    fn drop_tombstone(&mut self, probe: Probe, sweep: &mut Sweep) {
+        let (Some(census), Some(found)) = (&sweep.census, self.find_live(probe)) else { return };
+        // The graves speak only for this log, and a recovery would read the slot's sources too.
+        let state = self.index.state(probe.hash.slot);
+        let mutated = state == Some(SlotState::Borrowed) && Mutant::TombstoneDroppedWhileBorrowed.is_on();
+        if state != Some(SlotState::Owned) && !mutated {
+            Mark::TombstoneKeptForSource.hit();
+            return;
+        }
+        let entry = self.buffers.entry(probe.location);
+        if entry.seq() > census.last_seq || !self.is_saved(entry.seq()) {
+            self.sweeper.has_news = true;
+        } else if census.may_hold(probe.hash.fingerprint()) && !Mutant::TombstoneDroppedEarly.is_on() {
+            sweep.needed_bytes += Tally::of(entry).tombstone_memory_bytes();
+        } else {
+            Mark::TombstoneDropped.hit();
+            self.index.remove(probe.hash, found, Tally::of(entry));
+            self.buffers.kill(probe.location, None);
+            self.sweeper.encourage();
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! Background work is metered in rough nanoseconds, since the log has no clock.
+
+use crate::Log;
+use crate::buffer::Location;
+use crate::index::{Found, KeyHash};
+
+/// So many entries' cache misses in the index overlap.
+pub const BATCH_ENTRIES: usize = 16;
+
+/// What is left of one turn.
+pub struct Turn {
+    left_ns: usize,
+}
+
+/// An entry whose place in the index is on its way into the cache.
+#[derive(Clone, Copy)]
+pub struct Probe {
+    pub hash: KeyHash,
+    pub location: Location,
+    pub bytes: usize,
+}
+
+impl Turn {
+    /// Short enough to hide in a read's round trip.
+    const SHORTEST_NS: usize = 15_000;
+    const LONGEST_NS: usize = 200_000;
+
+    /// The further the work is `behind`, up to `behind_max`, the longer the turn.
+    pub fn new(behind: usize, behind_max: usize) -> Turn {
+        let extra = (Self::LONGEST_NS - Self::SHORTEST_NS) * behind.min(behind_max) / behind_max.max(1);
+        Turn { left_ns: Self::SHORTEST_NS + extra }
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.left_ns == 0
+    }
+
+    pub fn look_up(&mut self, entries: usize) {
+        self.spend(entries * 50);
+    }
+
+    pub fn copy(&mut self, bytes: usize) {
+        self.spend(bytes / 8);
+    }
+
+    /// Copying to pages that must first be faulted in.
+    pub fn copy_to_new(&mut self, bytes: usize) {
+        self.spend(bytes / 2);
+    }
+
+    pub fn release(&mut self, bytes: usize) {
+        self.spend(bytes / 8);
+    }
+
+    pub fn spend(&mut self, ns: usize) {
+        self.left_ns = self.left_ns.saturating_sub(ns);
+    }
+}
+
+impl Log {
+    #[inline]
+    pub(crate) fn probe(&self, location: Location) -> Probe {
+        let entry = self.buffers.entry(location);
+        let hash = self.index.hash(entry.slot(), entry.key());
+        self.index.prefetch(hash);
+        Probe { hash, location, bytes: entry.len() }
+    }
+
+    /// An entry is live if the index refers to it, so no keys need comparing.
+    #[inline]
+    pub(crate) fn find_live(&self, probe: Probe) -> Option<Found> {
+        self.index.find(probe.hash, |location| location == probe.location)
+    }
+}

@@ -1,0 +1,164 @@
+//! A log that is full to its capacity goes on for ever, within its memory.
+
+use fastrand::Rng;
+use scatterback_log::{AppendError, Config, Kind, Log, SlotState, Usage, Write};
+use scatterback_protocol::{Slot, SlotRange, TenureId};
+
+const SLOT: Slot = Slot::at(0);
+/// Memory and segment: tiny, few and large, and mapped from the system.
+const SHAPES: [(usize, usize); 3] = [(128 << 10, 4096), (1 << 20, 512 << 10), (8 << 20, 256 << 10)];
+
+/// A master whose backups answer at once.
+struct Master {
+    log: Log,
+    config: Config,
+    wall_ms: u64,
+}
+
+impl Master {
+    fn new((memory_bytes, segment_bytes): (usize, usize)) -> Master {
+        let config = Config { memory_bytes, segment_bytes, hash_seed: [3, 4] };
+        let mut log = Log::new(config);
+        log.adopt(SlotRange::ALL, TenureId(1), SlotState::Owned);
+        Master { log, config, wall_ms: 0 }
+    }
+
+    /// Cleans only when the write is held, which is the worst that can happen to the cleaner.
+    fn write(
+        &mut self,
+        key: u32,
+        value: Option<&[u8]>,
+        expires_at_ms: Option<u64>,
+    ) -> Result<(), AppendError> {
+        let key = &key.to_le_bytes();
+        let write = value.map_or(Write::tombstone(key), |value| Write {
+            kind: Kind::String,
+            expires_at_ms,
+            key,
+            value,
+        });
+        for _ in 0..100_000 {
+            match self.log.append(SLOT, &[write]) {
+                Err(AppendError::CleanerBehind) => self.poll(),
+                outcome => return outcome.map(drop),
+            }
+        }
+        panic!("the write is held for ever: {:?}", self.log.usage());
+    }
+
+    fn poll(&mut self) {
+        self.wall_ms += 1;
+        self.log.maintain(self.wall_ms, true);
+        while let Some(appended) = self.log.take_appended(usize::MAX) {
+            self.log.mark_saved(appended.last_seq);
+        }
+        while let Some(revision) = self.log.take_revision() {
+            self.log.revision_done(revision.id);
+        }
+        assert!(
+            self.log.usage().used_bytes as usize <= self.config.memory_bytes + self.config.segment_bytes / 2
+        );
+    }
+
+    fn fill(&mut self, value: &[u8], expires_at_ms: Option<u64>) -> u32 {
+        (0..).find(|&key| self.write(key, Some(value), expires_at_ms).is_err()).unwrap()
+    }
+
+    fn rest(&mut self) -> Usage {
+        (0..20_000).for_each(|_| self.poll());
+        self.log.usage()
+    }
+
+    fn value(&self, key: u32) -> Option<&[u8]> {
+        self.log.get(SLOT, &key.to_le_bytes()).filter(|entry| entry.kind.is_key()).map(|entry| entry.value)
+    }
+}
+
+#[test]
+fn overwrites_go_on_at_capacity() {
+    for (shape, value_bytes) in
+        SHAPES.into_iter().flat_map(|shape| [1, 100, shape.1 / 4].map(|bytes| (shape, bytes)))
+    {
+        let (mut master, mut rng) = (Master::new(shape), Rng::with_seed(1));
+        let mut bytes = vec![0; master.fill(&vec![0; value_bytes], None) as usize];
+        for _ in 0..3 * bytes.len() {
+            let key = rng.usize(..bytes.len());
+            bytes[key] = rng.u8(..);
+            assert_eq!(master.write(key as u32, Some(&vec![bytes[key]; value_bytes]), None), Ok(()));
+        }
+        for (key, &byte) in (0..).zip(&bytes) {
+            assert_eq!(master.value(key), Some(&vec![byte; value_bytes][..]));
+        }
+    }
+}
+
+#[test]
+fn tombstones_do_not_pile_up_among_cold_keys() {
+    for shape in SHAPES {
+        let (mut master, mut rng) = (Master::new(shape), Rng::with_seed(2));
+        let mut keys: Vec<u32> = (0..master.fill(&[0; 20], None)).collect();
+        let count = keys.len() as u32;
+        for key in keys.split_off(keys.len() * 97 / 100) {
+            master.write(key, None, None).unwrap();
+        }
+        for new_key in count..4 * count {
+            let hot_or_any = keys.len() / if rng.u8(..10) == 0 { 1 } else { 50 };
+            let old_key = std::mem::replace(&mut keys[rng.usize(..hot_or_any)], new_key);
+            assert_eq!(master.write(old_key, None, None), Ok(()));
+            assert_eq!(master.write(new_key, Some(&[0; 20]), None), Ok(()));
+        }
+        assert_eq!(master.log.usage().keys, keys.len() as u64);
+    }
+}
+
+#[test]
+fn expired_deleted_and_dropped_keys_give_their_memory_back() {
+    for (shape, way) in
+        SHAPES.into_iter().flat_map(|shape| ["expire", "delete", "drop"].map(|way| (shape, way)))
+    {
+        let mut master = Master::new(shape);
+        let count = master.fill(&[7; 50], (way == "expire").then_some(5000));
+        match way {
+            "delete" => (0..count).for_each(|key| master.write(key, None, None).unwrap()),
+            "drop" => master.log.drop_slots(SlotRange::ALL),
+            _ => assert!(master.value(0).is_some()),
+        }
+        let usage = master.rest();
+        assert_eq!(usage.keys, 0, "{way}");
+        assert!(usage.disk_bytes.max(usage.used_bytes) <= 4 * shape.1 as u64, "{way}: {usage:?}");
+    }
+}
+
+#[test]
+fn nothing_expires_while_its_slot_is_being_replayed() {
+    let mut master = Master::new(SHAPES[0]);
+    master.write(1, Some(b"stale"), Some(1)).unwrap();
+    master.log.set_state(SlotRange::ALL, SlotState::Replaying);
+    assert_eq!(master.rest().keys, 1);
+    master.log.set_state(SlotRange::ALL, SlotState::Borrowed);
+    assert_eq!(master.rest().keys, 0);
+}
+
+#[test]
+fn a_growth_limit_stops_only_growth() {
+    let mut master = Master::new(SHAPES[0]);
+    let count = master.fill(&[0; 50], None);
+    master.log.set_growth_limit(Some(1000));
+    assert_eq!(master.write(0, None, None), Ok(()));
+    assert_eq!(master.write(1, Some(&[1; 50]), None), Ok(()));
+    assert_eq!(master.write(count, Some(&[]), None), Err(AppendError::OutOfMemory));
+    master.log.set_growth_limit(None);
+    assert_eq!(master.write(count, Some(&[]), None), Ok(()));
+}
+
+#[test]
+fn a_buffer_whose_replicas_are_lost_is_written_again() {
+    let mut log = Master::new(SHAPES[0]).log;
+    log.append(SLOT, &[Write { kind: Kind::String, expires_at_ms: None, key: b"k", value: b"v" }]).unwrap();
+    let appended = log.take_appended(usize::MAX).unwrap();
+    log.mark_saved(appended.last_seq);
+    log.rewrite(appended.buffer);
+    while log.maintain(1, true) {}
+    let revision = log.take_revision().unwrap();
+    assert_eq!((revision.removed, revision.added[0].length), (vec![appended.buffer], appended.range.len()));
+}
