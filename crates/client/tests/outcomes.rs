@@ -1,0 +1,96 @@
+//! What the client makes of each kind of answer, against a scripted node that owns every slot.
+
+use scatterback_client::{Client, Error, Options};
+use std::io::{BufRead, BufReader, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+/// In a script: close the connection without an answer.
+const HANG_UP: &str = "";
+
+type Words = Vec<Vec<u8>>;
+
+#[tokio::test]
+async fn a_refused_write_is_sent_again() {
+    let (result, seen) = increment(false, &["-TRYAGAIN soon", "-LOADING", ":1"]).await;
+    assert_eq!((result, seen.len()), (Ok(1), 3));
+}
+
+#[tokio::test]
+async fn a_lasting_refusal_is_reported_as_having_no_effect() {
+    for refusal in ["-OOM full", "-UNAVAILABLE a segment is missing"] {
+        assert_eq!(increment(true, &[refusal, ":1"]).await.0, Err(Error::NoEffect(refusal[1..].into())));
+    }
+}
+
+#[tokio::test]
+async fn a_plain_write_whose_answer_is_lost_is_never_sent_again() {
+    let (result, seen) = increment(false, &[HANG_UP, ":2"]).await;
+    assert!(matches!(result, Err(Error::Unknown(_))));
+    assert_eq!(seen.len(), 1);
+}
+
+#[tokio::test]
+async fn a_wrapped_write_whose_answer_is_lost_is_sent_again_unchanged() {
+    let (result, seen) = increment(true, &[HANG_UP, ":1"]).await;
+    assert_eq!((result, &seen[0][0][..]), (Ok(1), &b"ONCE"[..]));
+    assert_eq!(seen[0], seen[1]);
+}
+
+#[tokio::test]
+async fn a_refusal_does_not_settle_an_earlier_sending() {
+    for refusal in ["-OOM full", "-TRYAGAIN soon", "-FORGOTTEN"] {
+        assert!(matches!(increment(true, &[HANG_UP, refusal]).await.0, Err(Error::Unknown(_))));
+    }
+}
+
+/// The node gives the script's answers in turn, and the last for ever. Also returns the writes that it got.
+async fn increment(exactly_once: bool, script: &[&'static str]) -> (Result<i64, Error>, Vec<Words>) {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (addr, seen) = (listener.local_addr().unwrap(), Arc::new(Mutex::new(Vec::new())));
+    let (script, writes) = (script.to_vec(), seen.clone());
+    std::thread::spawn(move || {
+        for stream in listener.incoming().flatten() {
+            let (script, writes) = (script.clone(), writes.clone());
+            std::thread::spawn(move || serve(stream, &script, &writes));
+        }
+    });
+    let client = Client::connect(&[addr], Options { timeout: Duration::from_secs(2), exactly_once }).await;
+    let result = client.unwrap().incr_by("coins", 1).await;
+    (result, seen.lock().unwrap().clone())
+}
+
+fn serve(stream: TcpStream, script: &[&str], writes: &Mutex<Vec<Words>>) -> Option<()> {
+    let map = format!("*1\r\n*3\r\n:0\r\n:16383\r\n*2\r\n$0\r\n\r\n:{}", stream.local_addr().ok()?.port());
+    let mut reader = BufReader::new(&stream);
+    loop {
+        let words: Words =
+            (0..read_count(&mut reader)?).map(|_| read_word(&mut reader)).collect::<Option<_>>()?;
+        let answer = match &words[0][..] {
+            b"CLIENT" => "+OK",
+            b"CLUSTER" => &map,
+            _ => {
+                let mut writes = writes.lock().unwrap();
+                writes.push(words);
+                script[writes.len().min(script.len()) - 1]
+            }
+        };
+        if answer == HANG_UP {
+            return None;
+        }
+        (&stream).write_all(format!("{answer}\r\n").as_bytes()).ok()?;
+    }
+}
+
+fn read_count(reader: &mut impl BufRead) -> Option<usize> {
+    reader.lines().next()?.ok()?[1..].parse().ok()
+}
+
+fn read_word(reader: &mut impl BufRead) -> Option<Vec<u8>> {
+    let length = read_count(reader)?;
+    let mut word = vec![0; length + 2];
+    reader.read_exact(&mut word).ok()?;
+    word.truncate(length);
+    Some(word)
+}
