@@ -1,6 +1,6 @@
 //! The command line.
 
-use crate::{accept_loss, local, status, store_member};
+use crate::{accept_loss, bench, local, status, store_member};
 use clap::error::ErrorKind;
 use clap::{Parser, Subcommand};
 use scatterback_runtime::store::{Sqlite, serve_parent};
@@ -31,6 +31,9 @@ enum Command {
     AcceptLoss(accept_loss::Flags),
     /// Run a member of etcd, so that an old or empty disk cannot undo a commit
     StoreMember(store_member::Flags),
+    /// Measure a recovery or steady traffic, or test with random faults
+    #[command(subcommand)]
+    Bench(bench::Bench),
     /// A coordinator starts this to use the embedded store for it
     #[command(hide = true)]
     StoreFile { path: PathBuf },
@@ -64,6 +67,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Status(flags) => return status::run(&flags),
         Command::AcceptLoss(flags) => accept_loss::run(&flags)?,
         Command::StoreMember(flags) => store_member::run(flags)?,
+        Command::Bench(bench) => bench.run()?,
         Command::StoreFile { path } => serve_parent(Sqlite::new(path))?,
     }
     Ok(ExitCode::SUCCESS)

@@ -3,6 +3,7 @@
 //! It is a library so that benchmarks and tests can start clusters through [`local::Cluster`].
 
 mod accept_loss;
+mod bench;
 pub mod cli;
 mod flags;
 pub mod local;

@@ -1,7 +1,6 @@
 //! `scatterback local up` and `scatterback local down`.
 
 use super::cluster::saved_settings;
-use super::process::{find_running, read_processes, stop};
 use super::{Cluster, DEFAULT_DIR, Progress, Settings, StoreKind};
 use crate::flags::{self, Durability};
 use anyhow::ensure;
@@ -193,9 +192,7 @@ fn attend(mut cluster: Cluster, is_interrupted: impl Fn() -> bool) -> anyhow::Re
 }
 
 fn down(dir: &Path) -> anyhow::Result<()> {
-    let running = find_running(&read_processes(dir)?)?;
-    stop(&running)?;
-    match running.len() {
+    match super::stop_in(dir)? {
         0 => println!("The cluster in {} is not running.", dir.display()),
         count => println!("Stopped {count} processes. The data stays in {}.", dir.display()),
     }

@@ -18,6 +18,6 @@ pub use command::Command;
 pub use process::{Process, Role};
 pub use settings::{Settings, StoreKind};
 
-pub(crate) use process::{admin, read_processes};
+pub(crate) use process::{admin, read_processes, stop_in};
 
 pub(crate) const DEFAULT_DIR: &str = "scatterback-data";

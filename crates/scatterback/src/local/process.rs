@@ -100,6 +100,12 @@ pub fn find_running(processes: &[Process]) -> anyhow::Result<Vec<Running>> {
     Ok(running)
 }
 
+/// Stops whatever runs of the cluster in `dir`, and says how many processes that was.
+pub fn stop_in(dir: &Path) -> anyhow::Result<usize> {
+    let running = find_running(&read_processes(dir)?)?;
+    stop(&running).map(|()| running.len())
+}
+
 /// The coordinators go first, or they would take the nodes' leaving for failures and start recoveries.
 pub fn stop(running: &[Running]) -> anyhow::Result<()> {
     // etcd loses nothing to SIGKILL, and on SIGTERM spends seconds looking for a successor.

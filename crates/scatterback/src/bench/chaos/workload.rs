@@ -1,0 +1,92 @@
+//! What clients do while the faults go on, and the checks at the end.
+
+use super::bank::Bank;
+use super::registers::{Register, Registers, Sender};
+use crate::bench::harness::{Crew, Keys, Pace, Waiting, block_on};
+use anyhow::{Result, bail};
+use fastrand::Rng;
+use scatterback_client::{Client, Options};
+use std::cell::RefCell;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+pub struct Workload<'a> {
+    pub crew: &'a Crew,
+    pub ballast: &'a Keys,
+    pub began: Instant,
+    pub per_second: u32,
+    pub rng: Rng,
+}
+
+#[derive(Clone, Copy, Default, serde::Serialize)]
+pub struct Totals {
+    pub writes_saved: u64,
+    pub writes_unknown: u64,
+    pub reads: u64,
+    pub increments: u64,
+    pub increments_delayed: u64,
+    pub transfers: u64,
+    pub audits: u64,
+}
+
+/// What all requests share. They run on one thread.
+pub struct Shared {
+    /// Retries every write until it knows the outcome.
+    pub patient: Client,
+    /// Sends a write once, and soon gives up on it, like a stock client with its retries off.
+    pub hasty: Client,
+    pub totals: RefCell<Totals>,
+}
+
+impl Workload<'_> {
+    /// Sends requests until `over`, then reads everything and checks it all.
+    pub fn run(self, over: &AtomicBool) -> Result<Totals> {
+        block_on(async {
+            let connect = |seconds, exactly_once| {
+                Client::connect(
+                    &self.crew.seeds,
+                    Options { timeout: Duration::from_secs(seconds), exactly_once },
+                )
+            };
+            let shared = Shared {
+                patient: connect(60, true).await?,
+                hasty: connect(2, false).await?,
+                totals: RefCell::default(),
+            };
+            let (registers, bank) = (Registers::new(&shared, self.began), Bank::new(&shared));
+            let begin = |_, rng: &mut Rng| request(&shared, &registers, &bank, self.ballast, rng.fork());
+            let pace = Pace { per_second: self.per_second.into(), waiting: Waiting::Sleep, rng: self.rng };
+            pace.run(|_| !over.load(Relaxed), begin, drop).await?;
+            registers.check().await?;
+            bank.check().await?;
+            Ok(*shared.totals.borrow())
+        })
+    }
+}
+
+async fn request(
+    shared: &Shared,
+    registers: &Registers<'_>,
+    bank: &Bank<'_>,
+    ballast: &Keys,
+    mut rng: Rng,
+) -> Result<()> {
+    let sender = [Sender::Patient, Sender::Hasty, Sender::Hasty, Sender::Stale][rng.usize(..4)];
+    match rng.u32(..100) {
+        0..35 => registers.request(Register::text(&mut rng), sender, rng).await,
+        35..45 => registers.request(Register::field(&mut rng), sender, rng).await,
+        45..85 => registers.request(Register::counter(&mut rng), sender, rng).await,
+        85..92 => bank.transfer(rng).await,
+        92..95 => bank.audit(rng).await,
+        _ => {
+            let writes = rng.u32(..4) == 0;
+            let answered = ballast.request(&shared.patient, rng.u32(..ballast.count()), writes).await;
+            answered.map(drop).map_err(Into::into)
+        }
+    }
+}
+
+/// An error that only a bug explains, since every command here is well formed.
+pub fn unexpected<T>(key: &str, what: impl std::fmt::Debug) -> Result<T> {
+    bail!("{key}: unexpected {what:?}")
+}

@@ -1,0 +1,23 @@
+//! `scatterback bench`: measurements and fault tests on real processes. All of them check every answer.
+
+mod chaos;
+mod harness;
+mod recovery;
+mod traffic;
+
+#[derive(clap::Subcommand)]
+pub enum Bench {
+    Recovery(recovery::Recovery),
+    Traffic(traffic::Traffic),
+    Chaos(chaos::Chaos),
+}
+
+impl Bench {
+    pub fn run(self) -> anyhow::Result<()> {
+        match self {
+            Bench::Recovery(bench) => bench.run(),
+            Bench::Traffic(bench) => bench.run(),
+            Bench::Chaos(bench) => bench.run(),
+        }
+    }
+}

@@ -1,0 +1,219 @@
+//! `scatterback bench recovery`: how long a crash freezes the dead master's keys, as clients see it.
+
+mod picture;
+mod players;
+mod probe;
+mod report;
+
+use super::harness::{Crew, Keys, Scratch, Sizes, block_on, print_report, set_disk_rate};
+use crate::flags;
+use crate::local::{Cluster, Settings};
+use anyhow::{Context, Result, bail, ensure};
+use bytesize::ByteSize;
+use players::Players;
+use probe::{Freeze, Probes};
+use report::Report;
+use scatterback_client::{Options, Slot};
+use scatterback_protocol::SlotRange;
+use scatterback_protocol::admin::RecoveryReport;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::{Duration, Instant, SystemTime};
+
+/// Start a cluster, kill a master under load, and time how soon its keys are back
+#[derive(clap::Args)]
+pub struct Recovery {
+    /// Nodes in the cluster, each with a disk of its own speed
+    #[arg(long, default_value_t = 21, value_parser = clap::value_parser!(u16).range(5..))]
+    nodes: u16,
+    /// Keys and values on the master that dies
+    #[arg(long, default_value = "1GB", value_parser = flags::size)]
+    size: u64,
+    /// How it dies
+    #[arg(long, value_enum, default_value_t = Fault::Kill)]
+    fault: Fault,
+    /// First overwrite its data until its memory is full, and go on overwriting, so that the cleaner runs
+    #[arg(long)]
+    overwrite: bool,
+    /// Bytes a second for each backup's disk; lifted while loading
+    #[arg(long, default_value = "100MB", value_parser = flags::size)]
+    disk_rate: u64,
+    #[arg(long, default_value = "2MiB", value_parser = flags::segment_size)]
+    segment_size: u64,
+    /// Requests a second: a quarter for the doomed master, a fifth of all writes
+    #[arg(long, default_value_t = 20_000, value_parser = clap::value_parser!(u32).range(100..))]
+    rate: u32,
+    /// Seconds of traffic before the fault; keys written in them count as recently written
+    #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u64).range(1..))]
+    recent_seconds: u64,
+    /// Send writes without ONCE; some then end with an unknown outcome
+    #[arg(long)]
+    plain_writes: bool,
+    /// Where to write a picture of the recovery
+    #[arg(long, default_value = "recovery.svg")]
+    svg: PathBuf,
+    /// Print the report as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum, serde::Serialize)]
+#[serde(rename_all = "lowercase")]
+enum Fault {
+    /// SIGKILL: its connections close
+    Kill,
+    /// SIGSTOP: it falls silent, like a machine that has lost power
+    Freeze,
+}
+
+/// The keys of the master that dies, and those of all the others.
+struct Data {
+    doomed: Keys,
+    doomed_slots: u32,
+    others: Keys,
+}
+
+/// What happened from the fault on.
+struct Crash {
+    at: Instant,
+    wall: SystemTime,
+    freeze: Freeze,
+    phases: RecoveryReport,
+    /// When the masters that had kept replicas on the dead node were last seen to lack some.
+    last_short: Duration,
+}
+
+const VALUE_SIZES: Sizes = Sizes(100, 1000);
+const COPY_PATIENCE: Duration = Duration::from_secs(300);
+
+impl Recovery {
+    pub fn run(self) -> Result<()> {
+        ensure!(self.disk_rate > 0, "--disk-rate must be above 0, or there is no floor to compare with");
+        let mut scratch = Scratch::start(Settings {
+            nodes: self.nodes.into(),
+            memory_bytes: self.memory_bytes(),
+            segment_bytes: self.segment_size,
+            disk_rate: 0,
+            ..Settings::default()
+        })?;
+        let result = self.measure(&mut scratch.cluster);
+        let (report, picture) = scratch.finish(result)?;
+        print_report(&report, self.json)?;
+        std::fs::write(&self.svg, picture).with_context(|| format!("cannot write {}", self.svg.display()))?;
+        eprintln!("\nThe picture is in {}.", self.svg.display());
+        Ok(())
+    }
+
+    /// Returns the report and its picture.
+    fn measure(&self, cluster: &mut Cluster) -> Result<(Report, String)> {
+        let crew = Crew::new(cluster.client_addrs());
+        let victim = cluster.nodes()[fastrand::usize(..crew.seeds.len())].clone();
+        let data = self.load(&crew, victim.client_addr.expect("it is a node"))?;
+        let options = Options { exactly_once: !self.plain_writes, ..crew.options.clone() };
+        let players = Players::new(&data, self.rate, self.overwrite);
+        eprintln!(
+            "{} s of traffic, and then one master with {} fails",
+            self.recent_seconds,
+            ByteSize(self.size).display().si()
+        );
+        let (crash, requests) = players.during(&Crew { options, threads: 2, ..crew.clone() }, || {
+            self.crash(cluster, &victim.name, &crew, &data, &players)
+        })?;
+        crew.check(&data.doomed)?;
+        crew.check(&data.others)?;
+        let report = Report::new(self, &data, &crash, &requests, &cluster.status()?);
+        let picture = picture::draw(&report, crash.at, &requests);
+        Ok((report, picture))
+    }
+
+    /// Leaves room for the log's own bytes and the index, and little enough that overwriting soon fills it.
+    fn memory_bytes(&self) -> u64 {
+        self.size * 7 / 4 + 32 * self.segment_size.max(1 << 20)
+    }
+
+    fn load(&self, crew: &Crew, victim: SocketAddr) -> Result<Data> {
+        let owned_by_victim = async || -> Result<(Vec<Slot>, Vec<Slot>)> {
+            let client = crew.connect().await?;
+            Ok(SlotRange::ALL.iter().partition(|&slot| client.owner(slot) == victim))
+        };
+        let (slots, other_slots) = block_on(owned_by_victim())?;
+        let doomed = Keys::weighing("match", self.size, VALUE_SIZES, slots.clone());
+        let others = Keys::new("other", doomed.count().min(200_000), VALUE_SIZES, other_slots);
+        crew.load(&others)?;
+        crew.load(&doomed)?;
+        if self.overwrite {
+            crew.overwrite(&doomed, self.memory_bytes())?;
+        }
+        ensure!(
+            block_on(owned_by_victim())?.0 == slots,
+            "the master lost its slots while it was being loaded"
+        );
+        block_on(async {
+            let client = crew.connect().await?;
+            for &node in &crew.seeds {
+                set_disk_rate(&client, node, self.disk_rate).await?;
+            }
+            Ok(Data { doomed, doomed_slots: slots.len() as u32, others })
+        })
+    }
+
+    fn crash(
+        &self,
+        cluster: &mut Cluster,
+        victim: &str,
+        crew: &Crew,
+        data: &Data,
+        players: &Players,
+    ) -> Result<Crash> {
+        let window = Duration::from_secs(self.recent_seconds);
+        let (go, told_to_go) = std::sync::mpsc::channel();
+        let probe = async move || {
+            // The probes' connections are open beforehand, as a running service's would be.
+            let client = crew.connect().await?;
+            for id in (0..data.others.count().min(16_384)).step_by(8) {
+                data.others.read(&client, id).await?;
+            }
+            tokio::time::sleep_until((players.began + window).into()).await;
+            let probes = Probes::new(data, &players.written_since(Instant::now() - window));
+            let (at, wall) = (Instant::now(), SystemTime::now());
+            go.send(())?;
+            let freeze = probes.time_freeze(&client, at, || players.written_since(at - window)).await?;
+            Ok((at, wall, probes, freeze))
+        };
+        // A kill returns only when the process is gone, and freeing gigabytes takes a while.
+        let mut strike = || match self.fault {
+            Fault::Kill => cluster.kill(&[victim]),
+            Fault::Freeze => cluster.pause(victim),
+        };
+        let (at, wall, probes, mut freeze) = std::thread::scope(|scope| {
+            let prober = scope.spawn(move || block_on(probe()));
+            told_to_go.recv().map_or(Ok(()), |()| strike())?;
+            prober.join().expect("a thread panicked")
+        })?;
+        let (phases, last_short) = await_copies(cluster, victim, at)?;
+        freeze.probe_cost = block_on(async { probes.cost(&crew.connect().await?).await })?;
+        Ok(Crash { at, wall, freeze, phases, last_short })
+    }
+}
+
+/// Waits until the dead log is retired, and no other log lacks a replica.
+fn await_copies(cluster: &mut Cluster, victim: &str, fault: Instant) -> Result<(RecoveryReport, Duration)> {
+    // Masters say what they lack only with a heartbeat, so an early "nothing" may be from before the fault.
+    let heard_from_all = Instant::now() + scatterback_protocol::Timing::default().heartbeat();
+    let mut last_short = Duration::ZERO;
+    while fault.elapsed() < COPY_PATIENCE {
+        let status = cluster.status()?;
+        let mut living = status.nodes.iter().filter(|node| node.member.up);
+        let short = living.any(|node| node.health.is_some_and(|health| health.segments_short > 0));
+        let phases = status.recoveries.into_iter().rfind(|report| report.node == victim);
+        match phases {
+            _ if short => last_short = fault.elapsed(),
+            Some(phases) if phases.copied.is_some() && Instant::now() > heard_from_all => {
+                return Ok((phases, last_short));
+            }
+            _ => {}
+        }
+        std::thread::sleep(Duration::from_millis(50));
+    }
+    bail!("three copies of everything did not exist again within {COPY_PATIENCE:?}")
+}

@@ -1,0 +1,122 @@
+//! Finds out when the dead master's keys are back.
+//!
+//! Reading all of them would take longer than the recovery. So the clock stops on a few thousand probes,
+//! chosen to be the last to return:
+//! - For *recently written*: in each slot, the key whose last write is the oldest of them. Every other recently
+//!   written key is read straight afterwards, and if one is refused, the clock runs on until it is answered.
+//! - For *every key*: in each slot, the first key that was loaded and a key that never existed, which cannot be
+//!   denied until the whole slot is back; and a sample from all along the log.
+//!
+//! Each slot must also save a write. Few probes are under way at once, so their retries cost the servers little.
+
+use super::Data;
+use crate::bench::harness::{Failure, Keys};
+use anyhow::Result;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use scatterback_client::{Client, Error};
+use std::cell::Cell;
+use std::collections::HashSet;
+use std::time::{Duration, Instant};
+
+const UNDER_WAY: usize = 256;
+const SAMPLE: u32 = 1000;
+
+/// A signal takes a moment to arrive, and an answer from the dying master would stop the clock.
+const SIGNAL_DELAY: Duration = Duration::from_millis(10);
+
+pub struct Probes<'a> {
+    keys: &'a Keys,
+    recent: Vec<Probe>,
+    cold: Vec<Probe>,
+}
+
+/// Times from the fault.
+pub struct Freeze {
+    pub recent_back: Duration,
+    /// When the last of all the recently written keys had been read.
+    pub recent_read: Duration,
+    pub recent_keys: usize,
+    pub all_back: Duration,
+    /// What the probes for `recent_back` and for `all_back` take when nothing is wrong.
+    pub probe_cost: [Duration; 2],
+}
+
+#[derive(Clone, Copy)]
+enum Probe {
+    Read(u32),
+    ReadThenWrite(u32),
+    AbsentBeside(u32),
+}
+
+impl<'a> Probes<'a> {
+    /// `recent` has the recently written keys, oldest first.
+    pub fn new(data: &'a Data, recent: &[u32]) -> Probes<'a> {
+        let (count, mut slots_seen) = (data.doomed.count(), HashSet::new());
+        let recent = recent.iter().filter(|&id| slots_seen.insert(id % data.doomed_slots));
+        let first_loaded = count.saturating_sub(data.doomed_slots)..count;
+        let cold = first_loaded.flat_map(|id| [Probe::AbsentBeside(id), Probe::Read(id)]);
+        let sample = (0..count).step_by(count.div_ceil(SAMPLE) as usize).map(Probe::Read);
+        Probes {
+            keys: &data.doomed,
+            recent: recent.map(|&id| Probe::ReadThenWrite(id)).collect(),
+            cold: sample.chain(cold).collect(),
+        }
+    }
+
+    /// `recent` lists all the recently written keys, up to the fault.
+    pub async fn time_freeze(
+        &self,
+        client: &Client,
+        fault: Instant,
+        recent: impl FnOnce() -> Vec<u32>,
+    ) -> Result<Freeze> {
+        tokio::time::sleep(SIGNAL_DELAY).await;
+        let recent = recent();
+        let live = async {
+            let probed = self.send(client, &self.recent).await?;
+            let last_refused = self.read_all(client, &recent).await?;
+            Ok((last_refused.unwrap_or(probed), Instant::now()))
+        };
+        let ((recent_back, recent_read), cold_back) = tokio::try_join!(live, self.send(client, &self.cold))?;
+        Ok(Freeze {
+            recent_back: recent_back - fault,
+            recent_read: recent_read - fault,
+            recent_keys: recent.len(),
+            all_back: cold_back.max(recent_back) - fault,
+            probe_cost: Default::default(),
+        })
+    }
+
+    pub async fn cost(&self, client: &Client) -> Result<[Duration; 2]> {
+        let began = Instant::now();
+        let recent = self.send(client, &self.recent).await?;
+        Ok([recent - began, self.send(client, &self.cold).await? - recent])
+    }
+
+    /// Returns when the last was answered.
+    async fn send(&self, client: &Client, probes: &[Probe]) -> Result<Instant> {
+        let send = async |probe: &Probe| match *probe {
+            Probe::Read(id) => self.keys.read(client, id).await,
+            Probe::AbsentBeside(id) => self.keys.read_absent(client, id).await,
+            Probe::ReadThenWrite(id) => {
+                self.keys.read(client, id).await?;
+                Ok(self.keys.write(client, id).await?)
+            }
+        };
+        stream::iter(probes).map(Ok).try_for_each_concurrent(UNDER_WAY, send).await?;
+        Ok(Instant::now())
+    }
+
+    /// Returns when the last key that was refused at first was answered.
+    async fn read_all(&self, client: &Client, ids: &[u32]) -> Result<Option<Instant>> {
+        let last_refused = Cell::new(None);
+        let read = async |id: &u32| match self.keys.try_read(client, *id).await {
+            Err(Failure::Unanswered(Error::NoEffect(_))) => {
+                self.keys.read(client, *id).await.inspect(|()| last_refused.set(Some(Instant::now())))
+            }
+            result => result,
+        };
+        stream::iter(ids).map(Ok).try_for_each_concurrent(UNDER_WAY, read).await?;
+        Ok(last_refused.get())
+    }
+}
