@@ -25,6 +25,60 @@ listed_enum! {
         OkAfterTwoBackups,
         /// A master answers reads although its lease has run out.
         ReadWithoutLease,
+        /// Rule 1: a head ends with all that was sent to it, which then passes for saved.
+        KeepUnsavedTail,
+        /// Rule 2: a new head counts without waiting for closes or the floor.
+        HeadCountsAtOnce,
+        /// Rule 2: the old head is closed before the new one is open.
+        CloseBeforeOpen,
+        /// Rule 2: a dead master is told that its floor was raised.
+        RaiseDeadFloor,
+        /// Rule 2: recovery believes a head below the floor.
+        IgnoreFloor,
+        /// Rule 3: a replica is used although it does not match the digest.
+        BelieveAnyReplica,
+        /// Rule 3: a log is replayed without the segments that cannot be found.
+        IgnoreMissingSegments,
+        /// Rule 3: a digest drops entries whose replacements are not saved yet.
+        PublishBeforeSaved,
+        /// Rule 4: a restarted backup's open replica proves the end alone.
+        TrustRestartedReplica,
+        /// Rule 4: an unsynced head is believed after a reboot.
+        TrustHeadAfterReboot,
+        /// Rule 4: the newest head that can be found is the end, although it is closed.
+        ClosedHeadIsEnd,
+        /// Rule 5: the end is recorded without being brought to three copies.
+        RecordEndUncopied,
+        /// Rule 5: replicas are freed before the floor has passed them.
+        FreeAboveFloor,
+        /// Rule 6: a sealed log's heads stay open.
+        AppendAfterSeal,
+        /// Rule 6: a backup takes appends for a head that an earlier process opened.
+        AppendAfterRestart,
+        /// Rule 6: a backup takes an open that was meant for an earlier process.
+        OpenFromEarlierLife,
+        /// Rule 7: a new owner does not wait for the old lease to run out.
+        NoWaitForLease,
+        /// Rule 9: a head with fewer than three backups takes writes.
+        WriteWithFewBackups,
+        /// Rule 10: a floor is confirmed before the store has it.
+        ActBeforeRecording,
+        /// Rule 11: a coordinator works from a store that is behind what nodes have seen.
+        IgnoreOldStore,
+        /// Rule 12: replay takes entries of any tenure.
+        ReplayOtherTenures,
+        /// A new owner does not number its writes above its sources'.
+        ReuseSequenceNumbers,
+        /// A recovery master's heirs read its log, but not its sources.
+        ForgetEarlierSources,
+        /// Sources are dropped before the owner's log has copies of their entries.
+        DropSourcesEarly,
+        /// Rule 14: a backup frees a log because its map shows no master for it.
+        FreeWhenMapLacksLog,
+        /// Rule 14: a log is retired while it is still a source.
+        RetireSources,
+        /// Under `Durability::Disk`, a backup confirms a write before syncing it.
+        HeldBeforeSync,
     }
 }
 

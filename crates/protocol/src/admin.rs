@@ -45,6 +45,8 @@ pub struct NodeStatus {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Health {
     pub slots_served: usize,
+    /// Slots that it owns and has not replayed yet.
+    pub slots_waiting: usize,
     pub takes_writes: bool,
     /// Memory that live entries and the index need, and how much of that there is room for.
     pub live_bytes: u64,
@@ -85,4 +87,10 @@ pub struct RecoveryReport {
     pub segments: usize,
     pub backups_read: usize,
     pub recovery_masters: usize,
+}
+
+impl Health {
+    pub fn free_bytes(&self) -> u64 {
+        self.capacity_bytes.saturating_sub(self.live_bytes)
+    }
 }

@@ -26,7 +26,8 @@ pub enum DiskOp {
     List,
     /// Makes an empty file, in place of any other of that name.
     Create(FileName),
-    /// The file must exist. A gap before `offset` reads as zeros.
+    /// The file must exist. A gap before `offset` reads as zeros. A loss of power may tear a write,
+    /// but not within a 512-byte sector.
     Write {
         file: FileName,
         offset: u64,

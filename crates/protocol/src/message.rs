@@ -42,7 +42,7 @@ pub enum ToNode {
     },
     /// From a coordinator. `counter` is the store's.
     Ping {
-        id: u64,
+        node: NodeId,
         counter: u64,
         map_version: u64,
         growth_limit: Option<u64>,
@@ -96,7 +96,6 @@ pub enum ToMaster {
         source: LogId,
         segments: Vec<(SegmentId, Seq)>,
         fence: Duration,
-        blocked: Option<String>,
     },
     /// A dead log cannot be completed yet, for this reason.
     Incomplete {
@@ -135,6 +134,11 @@ pub enum ToBackup {
         fetch: Fetch,
         bytes: Option<Bytes>,
     },
+    /// What was fetched from this replica did not match its checksum.
+    Verify {
+        log: LogId,
+        segment: SegmentInfo,
+    },
     /// The log is dead: refuse its master from now on, and send an inventory.
     Seal {
         log: LogId,
@@ -162,21 +166,22 @@ pub enum ToBackup {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToCoordinator {
-    /// `counter` is the highest value of the store's that the node has seen.
+    /// `counter` is the highest value of the store's that the node has seen. The request `replaces`
+    /// one earlier life, so that a late repeat of it cannot end another.
     Join {
         profile: Profile,
         nonce: u64,
+        replaces: Option<LogId>,
         counter: u64,
     },
     WantMap {
         have: u64,
     },
+    /// `life` is None between two of them.
     Pong {
-        id: u64,
         node: NodeId,
-        log: LogId,
         counter: u64,
-        health: Health,
+        life: Option<(LogId, Health)>,
     },
     /// A node has lost touch with the master of this log.
     Suspect {
@@ -328,6 +333,14 @@ pub fn encode_into(value: &impl Serialize, bytes: &mut Vec<u8>) {
 
 pub fn decode<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
     Ok(postcard::from_bytes(bytes)?)
+}
+
+impl Fetch {
+    /// None if it is not within the segment.
+    pub fn range(&self) -> Option<std::ops::Range<usize>> {
+        let end = self.offset.checked_add(self.length).filter(|&end| end <= self.segment.length)?;
+        Some(self.offset as usize..end as usize)
+    }
 }
 
 impl Message {

@@ -43,6 +43,11 @@ impl Sub for Time {
     }
 }
 
+/// Another machine's clock is taken to measure any duration to within this much.
+pub fn drift(duration: Duration) -> Duration {
+    duration / 64
+}
+
 impl Default for Timing {
     fn default() -> Self {
         Timing { failure_timeout: Duration::from_millis(400) }
