@@ -1,0 +1,284 @@
+//! Copies: whole segments that this backup is told to fetch, from their master or from another backup.
+//!
+//! One mechanism stores a master's side segments, repairs lost replicas and brings a dead log's end to
+//! three copies. The backup asks for each piece when it is ready for it, so a slow disk holds up only
+//! its own copies, and needs no memory for them.
+
+use crate::Backup;
+use crate::file::{BLOCKS_BYTES, Block, Closing, Header, Key};
+use crate::reads::Urgency;
+use crate::shelf::Stored;
+use crate::throttle::Class;
+use bytes::Bytes;
+use scatterback_probes::Mark;
+use scatterback_protocol::disk::{DiskLane, DiskOp, DiskResult};
+use scatterback_protocol::machine::Outbox;
+use scatterback_protocol::message::{CopyOrder, CopyOutcome, CopyReport, Fetch, Origin, Purpose};
+use scatterback_protocol::message::{ToBackup, ToCoordinator, ToMaster};
+use scatterback_protocol::segment::ReplicaState;
+use scatterback_protocol::{Addr, LogId, Time, checksum};
+use std::collections::BTreeMap;
+
+/// Enough to keep the disk busy while a fetch is on its way.
+const RUNNING_MAX: usize = 3;
+/// A fetch is asked for this many times before its origin is given up.
+const TRIES_MAX: u32 = 6;
+
+#[derive(Default)]
+pub struct Copies {
+    jobs: BTreeMap<Key, Job>,
+    /// The job whose piece is on the disk's background lane. The inner None: it has been dropped since.
+    writing: Option<Option<Key>>,
+    arrivals: u64,
+}
+
+struct Job {
+    order: CopyOrder,
+    requester: Addr,
+    /// Orders are repeated for as long as they stand.
+    expires: Time,
+    arrival: u64,
+    received: u32,
+    checksum: u32,
+    stage: Stage,
+}
+
+enum Stage {
+    Queued,
+    Fetching {
+        again_at: Time,
+        tries: u32,
+    },
+    Fetched(Bytes),
+    /// All of it is synced, and only its closing block is missing.
+    Complete,
+    Writing {
+        closes: bool,
+    },
+}
+
+impl Copies {
+    pub fn is_writing(&self) -> bool {
+        self.writing.is_some()
+    }
+
+    pub fn forget(&mut self, key: Key) {
+        self.jobs.remove(&key);
+        if self.writing == Some(Some(key)) {
+            self.writing = Some(None);
+        }
+    }
+}
+
+impl Backup {
+    pub(crate) fn copy(&mut self, now: Time, requester: Addr, order: CopyOrder, out: &mut Outbox) {
+        let (key, stamp) = (Key::copy(order.log, &order.segment), self.inventories.stamp);
+        let expires = now + self.config.timing.heartbeat() * 2;
+        let existing = self.shelf.of_segment(order.log, order.segment.id).find_map(|(key, stored)| {
+            let replica = stored.replica.as_ref()?;
+            (replica.covers(&order.segment) && (replica.has_digest || order.digest.is_empty())).then_some(key)
+        });
+        if let Some(stored) = self.shelf.get_mut(existing.unwrap_or(key)) {
+            stored.wanted_at = stamp;
+        }
+        let outcome = match (existing, self.copies.jobs.get_mut(&key)) {
+            (Some(found), _) if self.shelf.get(found).is_some_and(|stored| stored.verified) => {
+                CopyOutcome::Held
+            }
+            (Some(found), _) => {
+                Mark::OldReplicaChecked.hit();
+                self.examine_whole(found, Urgency::Repair);
+                CopyOutcome::Working
+            }
+            (None, Some(job)) if job.order.digest.len() >= order.digest.len() => {
+                (job.order.from, job.requester, job.expires) = (order.from, requester, expires);
+                CopyOutcome::Working
+            }
+            (None, _) => {
+                self.copies.forget(key);
+                self.copies.arrivals += 1;
+                let (order, arrival, stage) = (order.clone(), self.copies.arrivals, Stage::Queued);
+                self.copies
+                    .jobs
+                    .insert(key, Job { order, requester, expires, arrival, received: 0, checksum: 0, stage });
+                CopyOutcome::Working
+            }
+        };
+        self.report(requester, &order, outcome, out);
+    }
+
+    /// A dead master's orders are void, and nothing can be fetched from it.
+    pub(crate) fn cancel_copies(&mut self, log: LogId) {
+        let void: Vec<Key> = self.copies.jobs.keys().copied().filter(|key| key.log == log).collect();
+        void.into_iter().for_each(|key| self.drop_job(key));
+    }
+
+    pub(crate) fn fetch_copies(&mut self, now: Time, out: &mut Outbox) -> Time {
+        if self.copies.jobs.is_empty() {
+            return Time::NEVER;
+        }
+        self.start_copies(now);
+        let (mut deadline, mut failed) = (Time::NEVER, Vec::new());
+        for (&key, job) in &mut self.copies.jobs {
+            if let Stage::Fetching { again_at, tries } = &mut job.stage {
+                if now >= *again_at {
+                    (*again_at, *tries) = (now + self.config.timing.silence(), *tries + 1);
+                    let CopyOrder { log, segment, purpose, .. } = job.order;
+                    let length = (segment.length - job.received).min(self.throttle.piece_bytes() as u32);
+                    let fetch = Fetch { log, segment, offset: job.received, length, purpose };
+                    match job.order.from {
+                        _ if *tries > TRIES_MAX => failed.push(key),
+                        Origin::Master(master) => out.send(master, ToMaster::Fetch(fetch)),
+                        Origin::Backup(backup) => out.send(backup, ToBackup::Fetch(fetch)),
+                    }
+                }
+                deadline = deadline.min(*again_at);
+            } else if matches!(job.stage, Stage::Queued) && now >= job.expires {
+                failed.push(key);
+            }
+        }
+        if !failed.is_empty() {
+            deadline = now;
+        }
+        failed.into_iter().for_each(|key| self.fail(key, CopyOutcome::CannotFetch, out));
+        deadline
+    }
+
+    pub(crate) fn fetched(&mut self, from: Addr, fetch: Fetch, bytes: Option<Bytes>, out: &mut Outbox) {
+        let key = Key::copy(fetch.log, &fetch.segment);
+        let awaited =
+            |job: &&mut Job| matches!(job.stage, Stage::Fetching { .. }) && job.received == fetch.offset;
+        let Some(job) = self.copies.jobs.get_mut(&key).filter(awaited) else { return };
+        let segment = job.order.segment;
+        let Some(bytes) = bytes.filter(|bytes| bytes.len() <= (segment.length - job.received) as usize)
+        else {
+            return self.fail(key, CopyOutcome::CannotFetch, out);
+        };
+        job.received += bytes.len() as u32;
+        job.checksum = checksum::extend(job.checksum, &bytes);
+        job.stage = Stage::Fetched(bytes);
+        if job.received == segment.length && job.checksum != segment.checksum {
+            Mark::FetchedDamage.hit();
+            out.send(from, ToBackup::Verify { log: fetch.log, segment });
+            self.fail(key, CopyOutcome::CannotFetch, out);
+        }
+    }
+
+    /// Each piece is synced before the next, so that a head's sync never waits behind much.
+    pub(crate) fn write_copies(&mut self, now: Time, out: &mut Outbox) -> Time {
+        if self.copies.jobs.is_empty() || self.copies.is_writing() || self.upkeep.is_busy() {
+            return Time::NEVER;
+        }
+        let ready = self
+            .copies
+            .jobs
+            .iter_mut()
+            .filter(|(_, job)| matches!(job.stage, Stage::Fetched(_) | Stage::Complete));
+        let mut ready: Vec<_> = ready.collect();
+        ready.sort_by_key(|(_, job)| (job.order.purpose, job.arrival));
+        let mut deadline = Time::NEVER;
+        for (&key, job) in ready {
+            let class = match job.order.purpose {
+                Purpose::End => Class::Recovery,
+                Purpose::Repair => Class::Repair,
+                Purpose::New => Class::Other,
+            };
+            match self.throttle.admit(now, class) {
+                Ok(()) => {
+                    let header = self.shelf.get(key).and_then(|stored| stored.header.as_ref());
+                    let ops = job.next_write(key, header.expect("a running copy is on the shelf"));
+                    self.copies.writing = Some(Some(key));
+                    self.throttle.start(DiskLane::Background, ops, out);
+                    return Time::NEVER;
+                }
+                Err(later) => deadline = deadline.min(later),
+            }
+        }
+        deadline
+    }
+
+    pub(crate) fn copy_written(&mut self, results: &[DiskResult], out: &mut Outbox) {
+        let Some(key) = self.copies.writing.take().expect("the background lane had a job") else { return };
+        if results.iter().any(Result::is_err) {
+            return self.fail(key, CopyOutcome::CannotStore, out);
+        }
+        let job = self.copies.jobs.get_mut(&key).expect("it would have been forgotten");
+        if !matches!(job.stage, Stage::Writing { closes: true }) {
+            let is_complete = job.received == job.order.segment.length;
+            job.stage =
+                if is_complete { Stage::Complete } else { Stage::Fetching { again_at: Time(0), tries: 0 } };
+            return;
+        }
+        let job = self.copies.jobs.remove(&key).expect("it is there");
+        self.shelf
+            .get_mut(key)
+            .expect("a running copy is on the shelf")
+            .advance(job.order.segment, ReplicaState::Copy);
+        self.report(job.requester, &job.order, CopyOutcome::Held, out);
+        let damaged = self.shelf.of_segment(key.log, key.segment).filter(|(_, stored)| stored.is_damaged());
+        for replaced in damaged.map(|(key, _)| key).collect::<Vec<_>>() {
+            self.delete(replaced);
+        }
+    }
+
+    fn start_copies(&mut self, now: Time) {
+        let (mut queued, running): (Vec<_>, Vec<_>) =
+            self.copies.jobs.iter_mut().partition(|(_, job)| matches!(job.stage, Stage::Queued));
+        // A file that is about to be deleted cannot be written yet.
+        queued.retain(|(key, job)| now < job.expires && !self.upkeep.will_delete(**key));
+        queued.sort_by_key(|(_, job)| (job.order.purpose, job.arrival));
+        for (ahead, (&key, job)) in (running.len()..).zip(queued) {
+            if ahead >= RUNNING_MAX && job.order.purpose != Purpose::End {
+                break;
+            }
+            let header = Header::new(self.identity.cluster, key, &job.order.digest, job.order.primary, None);
+            self.shelf.insert(key, Stored::being_written(header, self.inventories.stamp));
+            job.stage = Stage::Fetching { again_at: now, tries: 0 };
+        }
+    }
+
+    fn fail(&mut self, key: Key, outcome: CopyOutcome, out: &mut Outbox) {
+        if let Some(job) = self.copies.jobs.get(&key) {
+            self.report(job.requester, &job.order, outcome, out);
+            self.drop_job(key);
+        }
+    }
+
+    fn drop_job(&mut self, key: Key) {
+        self.copies.forget(key);
+        if self.shelf.get(key).is_some_and(|stored| stored.replica.is_none()) {
+            self.delete(key);
+        }
+    }
+
+    fn report(&self, requester: Addr, order: &CopyOrder, outcome: CopyOutcome, out: &mut Outbox) {
+        let Some(me) = self.membership else { return };
+        let (log, segment, stamp) = (order.log, order.segment, self.inventories.stamp);
+        let report = CopyReport { log, segment, backup: me.node, life: me.life, stamp, outcome };
+        // Once a log is sealed, the coordinator looks after its replicas.
+        if self.sealed.contains(&log) {
+            out.send(requester, ToCoordinator::Copy(report));
+        } else {
+            out.send(requester, ToMaster::Copy(report));
+        }
+    }
+}
+
+impl Job {
+    fn next_write(&mut self, key: Key, header: &Header) -> Vec<DiskOp> {
+        let file = key.file_name();
+        let closes = matches!(self.stage, Stage::Complete);
+        let Stage::Fetched(bytes) = std::mem::replace(&mut self.stage, Stage::Writing { closes }) else {
+            return vec![Closing(self.order.segment).write_to(&file), DiskOp::Sync(file), DiskOp::SyncFolder];
+        };
+        let (mut ops, start) = (Vec::new(), self.received as usize - bytes.len());
+        if start == 0 {
+            ops.extend(header.create(&file));
+            let digest = self.order.digest.clone();
+            ops.push(DiskOp::Write { file: file.clone(), offset: BLOCKS_BYTES as u64, bytes: digest });
+        }
+        let offset = (header.records_start() + start) as u64;
+        ops.extend([DiskOp::Write { file: file.clone(), offset, bytes }, DiskOp::Sync(file)]);
+        ops
+    }
+}

@@ -1,0 +1,290 @@
+//! Finding out what a file really holds: for every file at start-up, and again and again by scrubbing.
+
+use crate::file::{BLOCKS_BYTES, Block, Closing, Header, IDENTITY_FILE, Key, Unread, Watermark};
+use crate::reads::{Goal, ReadFailed, Urgency};
+use crate::shelf::Stored;
+use crate::{Backup, Identity};
+use scatterback_probes::{Mark, Mutant};
+use scatterback_protocol::checksum::checksum;
+use scatterback_protocol::disk::FileName;
+use scatterback_protocol::machine::Outbox;
+use scatterback_protocol::segment::{Custody, OpenHead, ReplicaState, SEGMENT_BYTES_MAX, SegmentInfo};
+use scatterback_protocol::{ClusterId, LogId, Time};
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// Scrubbing takes at most one part in this many of the disk's time.
+const SCRUB_SHARE: f64 = 50.0;
+/// A full segment, and a digest that is no larger.
+const FILE_BYTES_MAX: usize = BLOCKS_BYTES + 2 * SEGMENT_BYTES_MAX;
+
+#[derive(Default)]
+pub struct Examiner {
+    stage: Stage,
+    last_scrubbed: Option<Key>,
+    scrub_at: Time,
+    /// Files that the disk could not read, and when to try each again.
+    unreadable: VecDeque<(Time, Key)>,
+}
+
+#[derive(PartialEq, Eq)]
+enum Stage {
+    Listing { at: Time },
+    Loading,
+    Loaded,
+}
+
+impl Default for Stage {
+    fn default() -> Stage {
+        Stage::Listing { at: Time(0) }
+    }
+}
+
+enum Finding {
+    Holds(Header, SegmentInfo, ReplicaState),
+    /// The blocks alone do not tell.
+    ReadItAll,
+    Damaged,
+    OtherVersion(u8),
+}
+
+impl Examiner {
+    pub fn wants_listing(&self, now: Time) -> bool {
+        matches!(self.stage, Stage::Listing { at } if at <= now)
+    }
+}
+
+impl Backup {
+    /// The node joins only then, so that no inventory leaves out a replica.
+    pub fn is_loaded(&self) -> bool {
+        self.examiner.stage == Stage::Loaded
+    }
+
+    pub(crate) fn listed(&mut self, now: Time, files: Option<Vec<(FileName, u64)>>) {
+        let Some(files) = files else {
+            tracing::warn!("cannot list the data folder; trying again");
+            return self.examiner.stage = Stage::Listing { at: now + self.config.timing.heartbeat() };
+        };
+        self.examiner.stage = Stage::Loading;
+        if files.iter().any(|(name, _)| **name == *IDENTITY_FILE) {
+            self.reads.add(IDENTITY_FILE.into(), Identity::PLACE, Urgency::Proof, Goal::Identity);
+        }
+        for (name, length) in files {
+            let Some(key) = Key::from_file_name(&name) else { continue };
+            let file_bytes =
+                usize::try_from(length).map_or(FILE_BYTES_MAX, |length| length.min(FILE_BYTES_MAX));
+            let stored = Stored {
+                header: None,
+                replica: None,
+                file_bytes,
+                verified: false,
+                wanted_at: 0,
+                lease_until: now,
+            };
+            self.shelf.insert(key, stored);
+            self.reads.add(name, 0..BLOCKS_BYTES, Urgency::Proof, Goal::Examine { key, whole: false });
+        }
+    }
+
+    pub(crate) fn identity_read(&mut self, read: Result<Vec<u8>, ReadFailed>) {
+        if let Some(identity) = read.ok().and_then(|bytes| Identity::read_from(&bytes).ok()) {
+            (self.identity, self.upkeep.saved_identity) = (identity, Some(identity));
+        }
+    }
+
+    pub(crate) fn examine_next(&mut self, now: Time) -> Time {
+        match self.examiner.stage {
+            Stage::Listing { at } => return if at > now { at } else { Time::NEVER },
+            Stage::Loading if self.reads.is_idle() && self.is_settled() => {
+                self.examiner.stage = Stage::Loaded
+            }
+            Stage::Loading => return Time::NEVER,
+            Stage::Loaded => {}
+        }
+        while let Some((_, key)) = self.examiner.unreadable.pop_front_if(|(at, _)| *at <= now) {
+            self.read_whole(key, Urgency::Repair);
+        }
+        if now >= self.examiner.scrub_at {
+            self.scrub_one(now);
+        }
+        self.examiner.unreadable.front().map_or(Time::NEVER, |(at, _)| *at).min(self.examiner.scrub_at)
+    }
+
+    /// Another backup has fetched this segment from here, and found it wrong.
+    pub(crate) fn verify(&mut self, log: LogId, segment: &SegmentInfo) {
+        if let Some((key, _)) = self.shelf.covering(log, segment) {
+            self.examine_whole(key, Urgency::Repair);
+        }
+    }
+
+    /// Checks a replica that is thought to be sound.
+    pub(crate) fn examine_whole(&mut self, key: Key, urgency: Urgency) {
+        if self.shelf.get(key).is_some_and(|stored| stored.replica.is_some() && !stored.is_damaged()) {
+            self.read_whole(key, urgency);
+        }
+    }
+
+    pub(crate) fn examined(
+        &mut self,
+        now: Time,
+        key: Key,
+        whole: bool,
+        read: Result<Vec<u8>, ReadFailed>,
+        out: &mut Outbox,
+    ) {
+        let Some(stored) = self.shelf.get_mut(key) else { return };
+        if stored.replica.is_none() && stored.header.is_some() {
+            return; // It was deleted, and is being written anew.
+        }
+        let Ok(bytes) = read else {
+            Mark::ReadFailed.hit();
+            self.examiner.unreadable.push_back((now + self.config.timing.heartbeat(), key));
+            return self.lose(key, out);
+        };
+        if stored.replica.is_some() && !stored.is_damaged() {
+            stored.verified = still_holds(stored, &bytes);
+            if !stored.verified {
+                Mark::ScrubberFoundDamage.hit();
+                self.lose(key, out);
+            }
+            return;
+        }
+        match find_out(key, &bytes, whole, self.identity.cluster, self.config.boot_id) {
+            Finding::Holds(header, segment, state) => {
+                self.identity.cluster = header.cluster;
+                (stored.header, stored.verified) = (Some(header), whole);
+                if let ReplicaState::Open(head) = &state {
+                    // An earlier process may have granted a lease until the moment this one began.
+                    stored.lease_until = now + head.lease;
+                    // What was read may be only in the page cache.
+                    self.upkeep.settle(key);
+                }
+                stored.advance(segment, state);
+                self.inventories.announce(key.log, now);
+            }
+            Finding::ReadItAll => self.read_whole(key, Urgency::Proof),
+            Finding::Damaged => self.mark_damaged(key),
+            Finding::OtherVersion(version) => {
+                let name = key.file_name();
+                out.exit =
+                    Some(Err(format!("{name} is in format {version}, which this version cannot read")));
+            }
+        }
+    }
+
+    pub(crate) fn mark_damaged(&mut self, key: Key) {
+        if let Some(stored) = self.shelf.get_mut(key).filter(|stored| !stored.is_damaged()) {
+            tracing::warn!(file = &*key.file_name(), "a replica is damaged or incomplete");
+            stored.mark_damaged(key.segment);
+            self.inventories.announce(key.log, Time(0));
+        }
+    }
+
+    fn lose(&mut self, key: Key, out: &mut Outbox) {
+        if self.heads.is_open(key) { self.condemn(key, out) } else { self.mark_damaged(key) }
+    }
+
+    fn scrub_one(&mut self, now: Time) {
+        let mut pause = self.config.scrub_interval / self.shelf.len().max(1) as u32;
+        if let Some(key) = self.shelf.after(self.examiner.last_scrubbed).filter(|_| self.reads.is_idle()) {
+            self.examiner.last_scrubbed = Some(key);
+            self.examine_whole(key, Urgency::Scrub);
+            let bytes = self.shelf.get(key).map_or(0, |stored| stored.file_bytes);
+            if self.throttle.rate() != 0 {
+                pause = pause
+                    .max(Duration::from_secs_f64(bytes as f64 * SCRUB_SHARE / self.throttle.rate() as f64));
+            }
+        }
+        self.examiner.scrub_at = now + pause.max(self.config.timing.renewal());
+    }
+
+    fn read_whole(&mut self, key: Key, urgency: Urgency) {
+        let Some(stored) = self.shelf.get(key) else { return };
+        if !self.is_loaded()
+            || !self.reads.has(|goal| matches!(goal, Goal::Examine { key: other, .. } if *other == key))
+        {
+            self.reads.add(
+                key.file_name(),
+                0..stored.file_bytes,
+                urgency,
+                Goal::Examine { key, whole: true },
+            );
+        }
+    }
+}
+
+/// Whether the file still has what the shelf says it has.
+fn still_holds(stored: &Stored, file: &[u8]) -> bool {
+    let (Some(header), Some(replica)) = (&stored.header, &stored.replica) else { return false };
+    let records = header.records_start()..header.records_start() + replica.segment.length as usize;
+    let records_are_sound = match (file.get(records), &replica.state) {
+        (Some(records), _) => checksum(records) == replica.segment.checksum,
+        // A head that has grown since it was read. What was read of it ends with a whole record.
+        (None, _) if file.len() < stored.file_bytes && stored.verified && header.head.is_some() => file
+            .get(header.records_start()..)
+            .is_some_and(|records| scatterback_log::whole_records(records).0 == records.len()),
+        (None, _) => false,
+    };
+    let blocks_are_sound = Header::read_from(file).is_ok_and(|found| found == *header)
+        && !matches!(Closing::read_from(file), Err(Unread::Damaged));
+    blocks_are_sound && has_its_digest(header, file) && records_are_sound
+}
+
+fn has_its_digest(header: &Header, file: &[u8]) -> bool {
+    file.get(header.digest_range()).is_some_and(|digest| checksum(digest) == header.digest_checksum)
+}
+
+/// Judges a file of which nothing is known, from its blocks or from the `whole` of it.
+fn find_out(key: Key, file: &[u8], whole: bool, cluster: ClusterId, boot_id: u64) -> Finding {
+    let header = match Header::read_from(file) {
+        Ok(header) if header.entry_format == scatterback_log::FORMAT_VERSION => header,
+        Ok(Header { entry_format: version, .. }) | Err(Unread::OtherVersion(version)) => {
+            return Finding::OtherVersion(version);
+        }
+        Err(_) => return Finding::Damaged,
+    };
+    let is_ours = cluster == ClusterId::UNKNOWN || cluster == header.cluster;
+    if !is_ours
+        || (header.log, header.segment) != (key.log, key.segment)
+        || whole && !has_its_digest(&header, file)
+    {
+        return Finding::Damaged;
+    }
+    let records = file.get(header.records_start()..).unwrap_or_default();
+    match (Closing::read_from(file), &header.head) {
+        (Ok(Closing(segment)), head) => {
+            let is_sound =
+                records.get(..segment.length as usize).is_some_and(|all| checksum(all) == segment.checksum);
+            if segment.id != key.segment || whole && !is_sound {
+                return Finding::Damaged;
+            }
+            let state = if head.is_some() { ReplicaState::Closed } else { ReplicaState::Copy };
+            Finding::Holds(header, segment, state)
+        }
+        (Err(_), None) => Finding::Damaged,
+        (Err(_), Some(_)) if !whole => Finding::ReadItAll,
+        (Err(closing), Some(head)) => {
+            let (length, highest_seq) = scatterback_log::whole_records(records);
+            let segment = SegmentInfo {
+                id: key.segment,
+                length: length as u32,
+                checksum: checksum(&records[..length]),
+                highest_seq,
+            };
+            let watermark = Watermark::read_from(file).ok();
+            let is_short = watermark.is_some_and(|watermark| watermark.length > segment.length);
+            let lost_unsynced = head.boot_id.is_some_and(|boot| boot != boot_id)
+                && !watermark.is_some_and(|watermark| watermark.is_final)
+                && !Mutant::TrustHeadAfterReboot.is_on();
+            let custody = if lost_unsynced { Custody::Rebooted } else { Custody::Restarted };
+            let state = match closing {
+                Unread::Blank if !is_short => {
+                    ReplicaState::Open(OpenHead { backups: head.backups.clone(), lease: head.lease, custody })
+                }
+                // The records that are left are right, but they may not be all there were.
+                _ => ReplicaState::Copy,
+            };
+            Finding::Holds(header, segment, state)
+        }
+    }
+}

@@ -1,0 +1,214 @@
+//! A replica's file.
+//!
+//! ```text
+//! 0        128       192         256
+//! | header | closing | watermark | digest, if any | the segment's records ...
+//! ```
+//!
+//! The first three are *blocks*, each written whole and in place. They share one sector, which a disk
+//! writes atomically. A block that was never written is all zeros; any other is
+//!
+//! ```text
+//! | checksum of the rest: u32 | version: u8 | encoded value | zeros ...
+//! ```
+
+use bytes::Bytes;
+use scatterback_protocol::checksum::checksum;
+use scatterback_protocol::disk::{DiskOp, FileName};
+use scatterback_protocol::message::{decode, encode};
+use scatterback_protocol::segment::SegmentInfo;
+use scatterback_protocol::{ClusterId, LogId, NodeId, SegmentId};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+use std::time::Duration;
+
+pub const BLOCKS_BYTES: usize = 256;
+pub const IDENTITY_FILE: &str = "identity";
+const VERSION: u8 = 1;
+
+/// Names a file. A copy never replaces a head, which may be evidence of where its log ends, nor a
+/// copy of another length, which another coordinator may have chosen as that end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Key {
+    pub log: LogId,
+    pub segment: SegmentId,
+    pub copy_length: Option<u32>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Header {
+    pub entry_format: u8,
+    pub cluster: ClusterId,
+    pub log: LogId,
+    pub segment: SegmentId,
+    pub digest_length: u32,
+    pub digest_checksum: u32,
+    pub primary: bool,
+    /// None in a copy.
+    pub head: Option<HeadHeader>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeadHeader {
+    pub backups: Vec<NodeId>,
+    pub lease: Duration,
+    /// Set if writes are confirmed before they are synced: they are sure to last only for this boot.
+    pub boot_id: Option<u64>,
+}
+
+/// Written last in a copy, which is therefore invisible until it is complete (rule 3).
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Closing(pub SegmentInfo);
+
+/// A length that an open head has reached, which tells damage from a write that was cut short.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Watermark {
+    pub length: u32,
+    /// Nothing beyond it was ever confirmed, so a head that has all of it lost nothing in a reboot.
+    pub is_final: bool,
+}
+
+pub enum Unread {
+    Blank,
+    Damaged,
+    OtherVersion(u8),
+}
+
+pub trait Block: Serialize + DeserializeOwned {
+    const PLACE: Range<usize>;
+
+    fn write_to(&self, file: &FileName) -> DiskOp {
+        let mut block = [&[0, 0, 0, 0, VERSION][..], &encode(self)].concat();
+        assert!(block.len() <= Self::PLACE.len());
+        block.resize(Self::PLACE.len(), 0);
+        let sum = checksum(&block[4..]);
+        block[..4].copy_from_slice(&sum.to_le_bytes());
+        DiskOp::Write { file: file.clone(), offset: Self::PLACE.start as u64, bytes: block.into() }
+    }
+
+    fn read_from(file: &[u8]) -> Result<Self, Unread> {
+        let block = file.get(Self::PLACE).ok_or(Unread::Damaged)?;
+        if block.iter().all(|&byte| byte == 0) {
+            Err(Unread::Blank)
+        } else if block[..4] != checksum(&block[4..]).to_le_bytes() {
+            Err(Unread::Damaged)
+        } else if block[4] != VERSION {
+            Err(Unread::OtherVersion(block[4]))
+        } else {
+            decode(&block[5..]).map_err(|_| Unread::Damaged)
+        }
+    }
+}
+
+impl Block for Header {
+    const PLACE: Range<usize> = 0..128;
+}
+
+impl Block for Closing {
+    const PLACE: Range<usize> = 128..192;
+}
+
+impl Block for Watermark {
+    const PLACE: Range<usize> = 192..BLOCKS_BYTES;
+}
+
+/// It has a file to itself.
+impl Block for crate::Identity {
+    const PLACE: Range<usize> = 0..64;
+}
+
+impl Key {
+    pub fn head(log: LogId, segment: SegmentId) -> Key {
+        Key { log, segment, copy_length: None }
+    }
+
+    pub fn copy(log: LogId, segment: &SegmentInfo) -> Key {
+        Key { log, segment: segment.id, copy_length: Some(segment.length) }
+    }
+
+    pub fn file_name(self) -> FileName {
+        let Key { log, segment, copy_length } = self;
+        match copy_length {
+            None => format!("{log}-{segment}.head").into(),
+            Some(length) => format!("{log}-{segment}-{length}.copy").into(),
+        }
+    }
+
+    pub fn from_file_name(name: &str) -> Option<Key> {
+        let mut numbers = name.split_once('.')?.0.split('-');
+        let (log, segment) = (LogId(numbers.next()?.parse().ok()?), SegmentId(numbers.next()?.parse().ok()?));
+        let key = Key { log, segment, copy_length: numbers.next().and_then(|length| length.parse().ok()) };
+        (*key.file_name() == *name).then_some(key)
+    }
+}
+
+impl Header {
+    pub fn new(
+        cluster: ClusterId,
+        key: Key,
+        digest: &[u8],
+        primary: bool,
+        head: Option<HeadHeader>,
+    ) -> Header {
+        Header {
+            entry_format: scatterback_log::FORMAT_VERSION,
+            cluster,
+            log: key.log,
+            segment: key.segment,
+            digest_length: digest.len() as u32,
+            digest_checksum: checksum(digest),
+            primary,
+            head,
+        }
+    }
+
+    pub fn digest_range(&self) -> Range<usize> {
+        BLOCKS_BYTES..self.records_start()
+    }
+
+    pub fn records_start(&self) -> usize {
+        BLOCKS_BYTES + self.digest_length as usize
+    }
+
+    /// Makes the file, with all its blocks but the header blank.
+    pub fn create(&self, file: &FileName) -> [DiskOp; 3] {
+        let blank = Bytes::from_static(&[0; BLOCKS_BYTES]);
+        let reserve = DiskOp::Write { file: file.clone(), offset: 0, bytes: blank };
+        [DiskOp::Create(file.clone()), reserve, self.write_to(file)]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn written(block: &impl Block) -> Bytes {
+        let DiskOp::Write { bytes, .. } = block.write_to(&"".into()) else { panic!("not a write") };
+        bytes
+    }
+
+    #[test]
+    fn the_largest_header_fits_and_any_flipped_bit_is_noticed() {
+        let head = HeadHeader { backups: vec![NodeId(!0); 3], lease: Duration::MAX, boot_id: Some(!0) };
+        let key = Key::head(LogId(!0), SegmentId(!0));
+        let header = Header::new(ClusterId(!0), key, b"digest", true, Some(head));
+        let bytes = written(&header);
+        assert!(Header::read_from(&bytes).is_ok_and(|read| read == header));
+        for bit in 0..bytes.len() * 8 {
+            let mut flipped = bytes.to_vec();
+            flipped[bit / 8] ^= 1 << (bit % 8);
+            assert!(matches!(Header::read_from(&flipped), Err(Unread::Damaged)));
+        }
+    }
+
+    #[test]
+    fn only_our_own_file_names_are_taken_for_replicas() {
+        for name in ["7-12.head", "7-12-4096.copy"] {
+            assert_eq!(&*Key::from_file_name(name).unwrap().file_name(), name);
+        }
+        for name in ["identity", "7-12.copy", "07-12.head", "7-12-1.head", "7-12.head.bak"] {
+            assert_eq!(Key::from_file_name(name), None);
+        }
+    }
+}

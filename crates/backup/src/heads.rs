@@ -1,0 +1,359 @@
+//! Heads: the replicas that masters are writing. Each answer about one also renews its master's lease.
+//!
+//! Only a head that this process opened is ever here. So a seal cannot be forgotten by restarting, and
+//! an old disk cannot confirm a write (rule 6).
+
+use crate::file::{BLOCKS_BYTES, Block, Closing, HeadHeader, Header, Key};
+use crate::shelf::Stored;
+use crate::throttle::Class;
+use crate::{Backup, Membership};
+use bytes::Bytes;
+use scatterback_probes::{Mark, Mutant};
+use scatterback_protocol::disk::{DiskLane, DiskOp, DiskResult, Durability, FileName};
+use scatterback_protocol::machine::Outbox;
+use scatterback_protocol::map::ClusterMap;
+use scatterback_protocol::message::{Append, Open, ToCoordinator, ToMaster};
+use scatterback_protocol::segment::{Custody, OpenHead, ReplicaState, SegmentInfo};
+use scatterback_protocol::{Addr, COPIES, LogId, Time, checksum};
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::time::Duration;
+
+/// After this many reports, each twice as far from the last, the head is taken to be abandoned.
+const REPORTS_MAX: u32 = 8;
+
+#[derive(Default)]
+pub struct Heads {
+    open: BTreeMap<Key, Head>,
+    /// The job on the disk's head lane.
+    writing: Option<Batch>,
+    /// The next batch starts after this head, so that a busy one cannot crowd out the rest.
+    last_served: Option<Key>,
+}
+
+struct Head {
+    master: Addr,
+    file: FileName,
+    records_start: u64,
+    terms: OpenHead,
+    received: SegmentInfo,
+    held: Option<u32>,
+    ticket: u64,
+    unwritten: VecDeque<Step>,
+    closing: bool,
+    report_at: Time,
+    reports: u32,
+}
+
+/// One operation, and what is achieved once it and all before it are held.
+struct Step {
+    op: DiskOp,
+    achieves: Option<Achievement>,
+}
+
+#[derive(Clone, Copy)]
+enum Achievement {
+    Holds(SegmentInfo),
+    Closed(SegmentInfo),
+}
+
+/// The steps of several heads, written together and then synced together.
+#[derive(Default)]
+struct Batch {
+    shares: Vec<Share>,
+    folder_sync: Option<usize>,
+}
+
+/// One head's part of a batch, as indexes into the job.
+struct Share {
+    key: Key,
+    writes: Range<usize>,
+    sync: Option<usize>,
+    achieves: Option<Achievement>,
+}
+
+impl Heads {
+    pub fn is_open(&self, key: Key) -> bool {
+        self.open.contains_key(&key)
+    }
+
+    pub fn is_writing(&self) -> bool {
+        self.writing.is_some()
+    }
+
+    pub fn forget(&mut self, key: Key) {
+        self.open.remove(&key);
+    }
+}
+
+impl Backup {
+    pub(crate) fn open(&mut self, now: Time, master: Addr, open: Open, me: Membership, out: &mut Outbox) {
+        let key = Key::head(open.log, open.segment);
+        if let Some(head) = self.heads.open.get(&key) {
+            return head.acknowledge(key, out);
+        }
+        // An open meant for an earlier process would make an empty replica that looks unbroken.
+        let is_late = open.life < me.first_life && !Mutant::OpenFromEarlierLife.is_on();
+        if is_late
+            || self.sealed.contains(&key.log)
+            || self.shelf.get(key).is_some()
+            || open.backups.len() > COPIES
+        {
+            return self.refuse(master, key, out);
+        }
+        let boot_id = (self.config.durability == Durability::Memory).then_some(self.config.boot_id);
+        let head_header = HeadHeader { backups: open.backups.clone(), lease: open.lease, boot_id };
+        let header = Header::new(self.identity.cluster, key, &open.digest, open.primary, Some(head_header));
+        let mut head = Head::new(master, key, &header, open.backups, open.lease);
+        head.unwritten.extend(header.create(&head.file).map(|op| Step { op, achieves: None }));
+        head.queue(BLOCKS_BYTES as u64, open.digest, head.received);
+        self.shelf.insert(key, Stored::being_written(header, self.inventories.stamp));
+        self.heads.open.insert(key, head);
+        self.grant(now, key, open.ticket).acknowledge(key, out);
+    }
+
+    pub(crate) fn append(&mut self, now: Time, master: Addr, append: Append, out: &mut Outbox) {
+        let Append { log, segment, ticket, records } = append;
+        let key = Key::head(log, segment.id);
+        if Mutant::AppendAfterRestart.is_on() {
+            self.revive_head(master, key);
+        }
+        let Some(head) = self.heads.open.get_mut(&key).filter(|head| !head.closing) else {
+            return self.refuse(master, key, out);
+        };
+        let is_news = segment.length > head.received.length;
+        if is_news {
+            let follows = head.received.length as usize + records.len() == segment.length as usize;
+            if !follows || checksum::extend(head.received.checksum, &records) != segment.checksum {
+                Mark::AppendOutOfOrder.hit();
+                return self.refuse(master, key, out);
+            }
+            head.queue(head.records_start + u64::from(head.received.length), records, segment);
+            head.received = segment;
+        }
+        let head = self.grant(now, key, ticket);
+        // New records are answered when they are held. A renewal must not wait for the disk.
+        if !is_news {
+            head.acknowledge(key, out);
+        }
+    }
+
+    pub(crate) fn close(&mut self, master: Addr, log: LogId, segment: SegmentInfo, out: &mut Outbox) {
+        let key = Key::head(log, segment.id);
+        match self.heads.open.get_mut(&key) {
+            Some(head) if head.closing => {}
+            Some(head) if segment.length <= head.received.length => {
+                let op = Closing(segment).write_to(&head.file);
+                head.unwritten.push_back(Step { op, achieves: Some(Achievement::Closed(segment)) });
+                head.closing = true;
+            }
+            _ => self.refuse(master, key, out),
+        }
+    }
+
+    /// From now on nothing is confirmed for these heads, so what the shelf says of them is final.
+    pub(crate) fn give_up_heads(&mut self, chosen: impl Fn(Key) -> bool) {
+        for (key, _) in self.heads.open.extract_if(.., |key, _| chosen(*key)) {
+            self.upkeep.settle(key);
+        }
+    }
+
+    /// A master whose connection closes is reported at once.
+    pub fn disconnected(&mut self, now: Time, peer: Addr) {
+        for head in self.heads.open.values_mut().filter(|head| head.master == peer && head.reports == 0) {
+            head.report_at = now;
+        }
+    }
+
+    pub(crate) fn report_silent_masters(&mut self, now: Time, map: &ClusterMap, out: &mut Outbox) -> Time {
+        let mut abandoned = Vec::new();
+        for (key, head) in self.heads.open.iter_mut().filter(|(_, head)| head.report_at <= now) {
+            if let Some(coordinator) = &map.coordinator {
+                out.send(coordinator.addr, ToCoordinator::Suspect { log: key.log });
+            }
+            head.report_at = now + self.config.timing.renewal() * (1 << head.reports);
+            head.reports += 1;
+            if head.reports == REPORTS_MAX {
+                abandoned.push(*key);
+            }
+        }
+        if !abandoned.is_empty() {
+            self.give_up_heads(|key| abandoned.contains(&key));
+        }
+        self.heads.open.values().map(|head| head.report_at).fold(Time::NEVER, Time::min)
+    }
+
+    /// Starts one batch with what has arrived for all heads while the last was being written.
+    pub(crate) fn write_heads(&mut self, now: Time, out: &mut Outbox) -> Time {
+        let heads = &mut self.heads;
+        if heads.writing.is_some() || heads.open.values().all(|head| head.unwritten.is_empty()) {
+            return Time::NEVER;
+        }
+        if let Err(later) = self.throttle.admit(now, Class::Head) {
+            return later;
+        }
+        let mut waiting: Vec<_> =
+            heads.open.iter_mut().filter(|(_, head)| !head.unwritten.is_empty()).collect();
+        let served = waiting.partition_point(|(key, _)| Some(**key) <= heads.last_served);
+        waiting.rotate_left(served);
+
+        let (mut batch, mut ops, mut room) = (Batch::default(), Vec::new(), self.throttle.piece_bytes());
+        let mut files = Vec::new();
+        for (&key, head) in waiting {
+            let first = ops.len();
+            let achieves = head.take_steps(&mut room, &mut ops);
+            batch.shares.push(Share { key, writes: first..ops.len(), sync: None, achieves });
+            files.push(head.file.clone());
+            heads.last_served = Some(key);
+            if room == 0 {
+                break;
+            }
+        }
+        if self.config.durability == Durability::Disk && !Mutant::HeldBeforeSync.is_on() {
+            let creates = ops.iter().any(|op| matches!(op, DiskOp::Create(_)));
+            for (share, file) in batch.shares.iter_mut().zip(files) {
+                share.sync = Some(ops.len());
+                ops.push(DiskOp::Sync(file));
+            }
+            if creates {
+                batch.folder_sync = Some(ops.len());
+                ops.push(DiskOp::SyncFolder);
+            }
+        }
+        heads.writing = Some(batch);
+        self.throttle.start(DiskLane::Head, ops, out);
+        Time::NEVER
+    }
+
+    pub(crate) fn heads_written(&mut self, results: &[DiskResult], out: &mut Outbox) {
+        let batch = self.heads.writing.take().expect("the head lane had a job");
+        for Share { key, writes, sync, achieves } in batch.shares {
+            if writes.chain(sync).chain(batch.folder_sync).any(|op| results[op].is_err()) {
+                self.condemn(key, out);
+            } else if let Some(achievement) = achieves {
+                self.confirm(key, achievement, out);
+            }
+        }
+    }
+
+    /// A write or sync has failed. The file may look whole in the page cache, but is never believed again.
+    pub(crate) fn condemn(&mut self, key: Key, out: &mut Outbox) {
+        Mark::WriteFailed.hit();
+        if let Some(head) = self.heads.open.remove(&key) {
+            self.refuse(head.master, key, out);
+        }
+        self.mark_damaged(key);
+    }
+
+    fn confirm(&mut self, key: Key, achievement: Achievement, out: &mut Outbox) {
+        // If the log was sealed while the disk was busy, the master must hear nothing.
+        let (Some(head), Some(stored)) = (self.heads.open.get_mut(&key), self.shelf.get_mut(key)) else {
+            return;
+        };
+        match achievement {
+            Achievement::Holds(segment) => {
+                stored.advance(segment, ReplicaState::Open(head.terms.clone()));
+                head.held = Some(segment.length);
+                head.acknowledge(key, out);
+                self.upkeep.settle(key);
+            }
+            Achievement::Closed(segment) => {
+                stored.advance(segment, ReplicaState::Closed);
+                out.send(head.master, ToMaster::Closed { log: key.log, segment: key.segment });
+                self.heads.open.remove(&key);
+                if self.config.durability == Durability::Memory {
+                    self.upkeep.settle(key);
+                }
+            }
+        }
+    }
+
+    /// Notes a request from an open head's master. The lease that it asks for began before now.
+    fn grant(&mut self, now: Time, key: Key, ticket: u64) -> &Head {
+        let head = self.heads.open.get_mut(&key).expect("the head is open");
+        self.shelf.get_mut(key).expect("an open head is on the shelf").lease_until = now + head.terms.lease;
+        head.ticket = head.ticket.max(ticket);
+        (head.report_at, head.reports) = (now + self.config.timing.silence(), 0);
+        head
+    }
+
+    fn refuse(&self, master: Addr, Key { log, segment, .. }: Key, out: &mut Outbox) {
+        if self.sealed.contains(&log) {
+            Mark::SealedLogRefused.hit();
+            out.send(master, ToMaster::Sealed { log });
+        } else {
+            out.send(master, ToMaster::Refused { log, segment });
+        }
+    }
+
+    /// What rule 6 forbids.
+    fn revive_head(&mut self, master: Addr, key: Key) {
+        if let Some(Stored { header: Some(header), replica: Some(replica), .. }) = self.shelf.get(key)
+            && let ReplicaState::Open(terms) = &replica.state
+            && !self.heads.is_open(key)
+            && !self.sealed.contains(&key.log)
+        {
+            let mut head = Head::new(master, key, header, terms.backups.clone(), terms.lease);
+            (head.received, head.held) = (replica.segment, Some(replica.segment.length));
+            self.heads.open.insert(key, head);
+        }
+    }
+}
+
+impl Head {
+    fn new(
+        master: Addr,
+        key: Key,
+        header: &Header,
+        backups: Vec<scatterback_protocol::NodeId>,
+        lease: Duration,
+    ) -> Head {
+        Head {
+            master,
+            file: key.file_name(),
+            records_start: header.records_start() as u64,
+            terms: OpenHead { backups, lease, custody: Custody::Unbroken },
+            received: SegmentInfo { id: key.segment, ..SegmentInfo::default() },
+            held: None,
+            ticket: 0,
+            unwritten: VecDeque::new(),
+            closing: false,
+            report_at: Time::NEVER,
+            reports: 0,
+        }
+    }
+
+    fn queue(&mut self, offset: u64, bytes: Bytes, then_holds: SegmentInfo) {
+        let op = DiskOp::Write { file: self.file.clone(), offset, bytes };
+        self.unwritten.push_back(Step { op, achieves: Some(Achievement::Holds(then_holds)) });
+    }
+
+    /// Moves up to `room` bytes of steps to `ops`, and returns what they achieve.
+    fn take_steps(&mut self, room: &mut usize, ops: &mut Vec<DiskOp>) -> Option<Achievement> {
+        let mut achieved = None;
+        while let Some(mut step) = self.unwritten.pop_front() {
+            if let DiskOp::Write { file, offset, bytes } = &mut step.op {
+                // A block is never split: half of one would look like damage.
+                if bytes.len() > (*room).max(BLOCKS_BYTES) {
+                    let part = bytes.split_to((*room).max(BLOCKS_BYTES));
+                    let part_offset = std::mem::replace(offset, *offset + part.len() as u64);
+                    ops.push(DiskOp::Write { file: file.clone(), offset: part_offset, bytes: part });
+                    self.unwritten.push_front(step);
+                    *room = 0;
+                    break;
+                }
+                *room = room.saturating_sub(bytes.len());
+            }
+            ops.push(step.op);
+            achieved = step.achieves.or(achieved);
+            if *room == 0 {
+                break;
+            }
+        }
+        achieved
+    }
+
+    fn acknowledge(&self, Key { log, segment, .. }: Key, out: &mut Outbox) {
+        out.send(self.master, ToMaster::Ack { log, segment, ticket: self.ticket, held: self.held });
+    }
+}

@@ -1,0 +1,186 @@
+//! The backup: it keeps other masters' segments on disk, grants their leases, seals their logs when
+//! they die, and reads the segments back for recovery.
+//!
+//! | file | concept |
+//! |---|---|
+//! | `file` | what a replica looks like on disk |
+//! | `shelf` | which replicas there are |
+//! | `heads` | replicas that a master is still writing |
+//! | `copies` | replicas that are fetched whole |
+//! | `reads`, `split` | reading, for recovery and for other backups |
+//! | `examine` | start-up and scrubbing |
+//! | `inventory` | telling others what is here, and freeing it |
+//! | `upkeep` | deletions and late syncs |
+//! | `throttle` | the disk limit, and who goes first |
+
+mod copies;
+mod examine;
+mod file;
+mod heads;
+mod inventory;
+mod reads;
+mod shelf;
+mod split;
+mod throttle;
+mod upkeep;
+
+use scatterback_protocol::disk::{DiskDone, DiskLane, Durability};
+use scatterback_protocol::machine::Outbox;
+use scatterback_protocol::map::ClusterMap;
+use scatterback_protocol::message::ToBackup;
+use scatterback_protocol::{Addr, ClusterId, LogId, NodeId, Time, Timing};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Bytes a second, reads and writes together. 0 is no limit.
+    pub disk_rate: u64,
+    pub durability: Durability,
+    pub timing: Timing,
+    /// Changes when the machine reboots.
+    pub boot_id: u64,
+    /// The time to aim for in which every replica is read and checked once.
+    pub scrub_interval: Duration,
+}
+
+/// What a node remembers of its cluster from one process to the next.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Identity {
+    pub cluster: ClusterId,
+    /// The highest value of the store's counter that it has seen (rule 11).
+    pub counter: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct DiskStats {
+    pub rate: u64,
+    pub bytes_read: u64,
+    pub bytes_written: u64,
+    pub replicas: usize,
+}
+
+pub struct Backup {
+    config: Config,
+    identity: Identity,
+    /// None until the cluster has admitted this process, and again once it is stopping.
+    membership: Option<Membership>,
+    shelf: shelf::Shelf,
+    /// Kept only in memory: a later process refuses every head of an earlier one anyway (rule 6).
+    sealed: BTreeSet<LogId>,
+    heads: heads::Heads,
+    copies: copies::Copies,
+    reads: reads::Reads,
+    examiner: examine::Examiner,
+    inventories: inventory::Inventories,
+    upkeep: upkeep::Upkeep,
+    throttle: throttle::Throttle,
+}
+
+#[derive(Clone, Copy)]
+struct Membership {
+    node: NodeId,
+    life: LogId,
+    /// A node that is wrongly declared dead has several lives in one process.
+    first_life: LogId,
+}
+
+impl Backup {
+    pub fn new(config: Config) -> Backup {
+        Backup {
+            throttle: throttle::Throttle::new(config.disk_rate),
+            config,
+            identity: Identity::default(),
+            membership: None,
+            shelf: Default::default(),
+            sealed: Default::default(),
+            heads: Default::default(),
+            copies: Default::default(),
+            reads: Default::default(),
+            examiner: Default::default(),
+            inventories: Default::default(),
+            upkeep: Default::default(),
+        }
+    }
+
+    pub fn identity(&self) -> Identity {
+        self.identity
+    }
+
+    /// Called each time the node has joined.
+    pub fn admit(&mut self, now: Time, cluster: ClusterId, node: NodeId, life: LogId) {
+        let first_life = self.membership.map_or(life, |membership| membership.first_life);
+        self.membership = Some(Membership { node, life, first_life });
+        self.identity.cluster = cluster;
+        // Rule 15. The masters need a moment to hear of this life from the coordinator.
+        self.announce_everything(now + self.config.timing.retry());
+    }
+
+    pub fn remember_counter(&mut self, counter: u64) {
+        self.identity.counter = self.identity.counter.max(counter);
+    }
+
+    pub fn handle(&mut self, now: Time, from: Addr, message: ToBackup, out: &mut Outbox) {
+        let Some(me) = self.membership else { return };
+        match message {
+            ToBackup::Open(open) => self.open(now, from, open, me, out),
+            ToBackup::Append(append) => self.append(now, from, append, out),
+            ToBackup::Close { log, segment } => self.close(from, log, segment, out),
+            ToBackup::Free { log, segments, stamp } => self.free(log, &segments, stamp, me),
+            ToBackup::Copy(order) => self.copy(now, from, order, out),
+            ToBackup::Fetch(fetch) => self.serve_fetch(from, fetch, out),
+            ToBackup::Fetched { fetch, bytes } => self.fetched(from, fetch, bytes, out),
+            ToBackup::Verify { log, segment } => self.verify(log, &segment),
+            ToBackup::Seal { log } => self.seal(now, from, log, me, out),
+            ToBackup::ReadDigest { log, segment } => self.read_digest(from, log, segment, out),
+            ToBackup::Split { log, segment, partitions } => self.split(from, log, segment, partitions, out),
+            ToBackup::CancelSplit { log, segment } => self.reads.cancel_split(log, segment),
+            ToBackup::Retired { log } => self.retire(log),
+        }
+    }
+
+    pub fn disk_done(&mut self, now: Time, done: DiskDone, out: &mut Outbox) {
+        match done.lane {
+            DiskLane::Head => self.heads_written(&done.results, out),
+            DiskLane::Read => self.read_done(now, done.results, out),
+            DiskLane::Background if self.upkeep.is_busy() => self.upkeep_done(&done.results, out),
+            DiskLane::Background => self.copy_written(&done.results, out),
+        }
+    }
+
+    /// Starts whatever the disk has room for, and returns when to be called again.
+    pub fn poll(&mut self, now: Time, map: &ClusterMap, out: &mut Outbox) -> Time {
+        let deadlines = [
+            self.write_heads(now, out),
+            self.examine_next(now),
+            self.read_next(now, out),
+            self.fetch_copies(now, out),
+            self.do_upkeep(now, out),
+            self.write_copies(now, out),
+            self.report_silent_masters(now, map, out),
+            self.send_inventories(now, map, out),
+        ];
+        deadlines.into_iter().fold(Time::NEVER, Time::min)
+    }
+
+    /// Confirms nothing more, and syncs all that it has confirmed.
+    pub fn stop(&mut self) {
+        self.membership = None;
+        self.give_up_heads(|_| true);
+        self.upkeep.hurry();
+    }
+
+    pub fn set_disk_rate(&mut self, bytes_per_second: u64) {
+        self.throttle.set_rate(bytes_per_second);
+    }
+
+    pub fn disk_stats(&self) -> DiskStats {
+        DiskStats {
+            rate: self.throttle.rate(),
+            bytes_read: self.throttle.bytes_read,
+            bytes_written: self.throttle.bytes_written,
+            replicas: self.shelf.len(),
+        }
+    }
+}

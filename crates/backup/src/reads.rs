@@ -1,0 +1,236 @@
+//! The disk's read lane: each task reads one range of one file, a piece at a time.
+
+use crate::Backup;
+use crate::file::Key;
+use crate::split::Splitter;
+use crate::throttle::Class;
+use bytes::Bytes;
+use scatterback_probes::Mark;
+use scatterback_protocol::checksum::checksum;
+use scatterback_protocol::disk::{DiskLane, DiskOp, DiskResult, DiskValue, FileName};
+use scatterback_protocol::machine::Outbox;
+use scatterback_protocol::message::{Fetch, Partition, Purpose, ToBackup, ToCoordinator};
+use scatterback_protocol::segment::SegmentInfo;
+use scatterback_protocol::{Addr, LogId, SegmentId, Time};
+use std::collections::VecDeque;
+use std::ops::Range;
+
+/// Tasks of one urgency run in order.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Urgency {
+    /// Short reads that a whole recovery is waiting for.
+    Proof,
+    Split,
+    Repair,
+    Scrub,
+}
+
+const CLASSES: [Class; 4] = [Class::Recovery, Class::Recovery, Class::Repair, Class::Other];
+
+#[derive(Default)]
+pub struct Reads {
+    waiting: [VecDeque<Task>; 4],
+    lane: Lane,
+}
+
+#[derive(Default)]
+enum Lane {
+    #[default]
+    Idle,
+    Listing,
+    Reading(Box<Task>),
+    Cancelled,
+}
+
+pub struct Task {
+    file: FileName,
+    unread: Range<usize>,
+    urgency: Urgency,
+    goal: Goal,
+    bytes: Vec<u8>,
+}
+
+pub enum Goal {
+    Identity,
+    /// To learn what a file holds: from its blocks alone if they tell, or from all of it.
+    Examine {
+        key: Key,
+        whole: bool,
+    },
+    Digest {
+        key: Key,
+        coordinator: Addr,
+        checksum: u32,
+    },
+    Fetch {
+        key: Key,
+        backup: Addr,
+        fetch: Fetch,
+    },
+    Split {
+        key: Key,
+        coordinator: Addr,
+        splitter: Splitter,
+    },
+}
+
+/// The disk returned an error. Unlike damage, that may pass.
+pub struct ReadFailed;
+
+impl Reads {
+    pub fn add(&mut self, file: FileName, range: Range<usize>, urgency: Urgency, goal: Goal) {
+        self.waiting[urgency as usize].push_back(Task {
+            file,
+            unread: range,
+            urgency,
+            goal,
+            bytes: Vec::new(),
+        });
+    }
+
+    pub fn has(&self, matches: impl Fn(&Goal) -> bool) -> bool {
+        let running = if let Lane::Reading(task) = &self.lane { Some(&**task) } else { None };
+        self.waiting.iter().flatten().chain(running).any(|task| matches(&task.goal))
+    }
+
+    pub fn is_idle(&self) -> bool {
+        matches!(self.lane, Lane::Idle) && self.waiting.iter().all(VecDeque::is_empty)
+    }
+
+    pub fn cancel_split(&mut self, log: LogId, segment: SegmentId) {
+        let cancelled = |task: &Task| matches!(task.goal, Goal::Split { key, .. } if (key.log, key.segment) == (log, segment));
+        self.waiting[Urgency::Split as usize].retain(|task| !cancelled(task));
+        if matches!(&self.lane, Lane::Reading(task) if cancelled(task)) {
+            self.lane = Lane::Cancelled;
+        }
+    }
+}
+
+impl Backup {
+    pub(crate) fn read_digest(
+        &mut self,
+        coordinator: Addr,
+        log: LogId,
+        segment: SegmentId,
+        out: &mut Outbox,
+    ) {
+        let found = self.shelf.of_segment(log, segment).find_map(|(key, stored)| {
+            stored.replica.as_ref()?.has_digest.then_some((key, stored.header.as_ref()?))
+        });
+        let Some((key, header)) = found else {
+            return out.send(coordinator, ToCoordinator::Digest { log, segment, digest: None });
+        };
+        if !self.reads.has(|goal| matches!(goal, Goal::Digest { key: other, coordinator: to, .. } if (*other, *to) == (key, coordinator))) {
+            let goal = Goal::Digest { key, coordinator, checksum: header.digest_checksum };
+            self.reads.add(key.file_name(), header.digest_range(), Urgency::Proof, goal);
+        }
+    }
+
+    pub(crate) fn serve_fetch(&mut self, backup: Addr, fetch: Fetch, out: &mut Outbox) {
+        let (Some((key, start)), Some(range)) =
+            (self.shelf.covering(fetch.log, &fetch.segment), fetch.range())
+        else {
+            return out.send(backup, ToBackup::Fetched { fetch, bytes: None });
+        };
+        if !self.reads.has(|goal| matches!(goal, Goal::Fetch { backup: to, fetch: other, .. } if (*to, *other) == (backup, fetch))) {
+            let urgency = if fetch.purpose == Purpose::End { Urgency::Proof } else { Urgency::Repair };
+            let goal = Goal::Fetch { key, backup, fetch };
+            self.reads.add(key.file_name(), start + range.start..start + range.end, urgency, goal);
+        }
+    }
+
+    pub(crate) fn split(
+        &mut self,
+        coordinator: Addr,
+        log: LogId,
+        segment: SegmentInfo,
+        partitions: Vec<Partition>,
+        out: &mut Outbox,
+    ) {
+        let Some((key, start)) = self.shelf.covering(log, &segment) else {
+            return out.send(coordinator, ToCoordinator::SplitDone { log, segment: segment.id, sent: false });
+        };
+        let splitter = Splitter::new(log, segment, partitions);
+        if !self.reads.has(|goal| matches!(goal, Goal::Split { splitter: other, coordinator: to, .. } if *to == coordinator && other.does_same_as(&splitter))) {
+            let goal = Goal::Split { key, coordinator, splitter };
+            self.reads.add(key.file_name(), start..start + segment.length as usize, Urgency::Split, goal);
+        }
+    }
+
+    pub(crate) fn read_next(&mut self, now: Time, out: &mut Outbox) -> Time {
+        if !matches!(self.reads.lane, Lane::Idle) {
+            return Time::NEVER;
+        }
+        if self.examiner.wants_listing(now) {
+            self.reads.lane = Lane::Listing;
+            self.throttle.start(DiskLane::Read, vec![DiskOp::List], out);
+            return Time::NEVER;
+        }
+        let mut deadline = Time::NEVER;
+        for (queue, class) in
+            self.reads.waiting.iter_mut().zip(CLASSES).filter(|(queue, _)| !queue.is_empty())
+        {
+            if let Err(later) = self.throttle.admit(now, class) {
+                deadline = deadline.min(later);
+                continue;
+            }
+            let task = queue.pop_front().expect("it is not empty");
+            let length = task.unread.len().min(self.throttle.piece_bytes());
+            let read = DiskOp::Read { file: task.file.clone(), offset: task.unread.start as u64, length };
+            self.reads.lane = Lane::Reading(Box::new(task));
+            self.throttle.start(DiskLane::Read, vec![read], out);
+            return Time::NEVER;
+        }
+        deadline
+    }
+
+    pub(crate) fn read_done(&mut self, now: Time, mut results: Vec<DiskResult>, out: &mut Outbox) {
+        match (std::mem::take(&mut self.reads.lane), results.pop()) {
+            (Lane::Listing, Some(Ok(DiskValue::Files(files)))) => self.listed(now, Some(files)),
+            (Lane::Listing, _) => self.listed(now, None),
+            (Lane::Reading(mut task), Some(Ok(DiskValue::Bytes(piece)))) => {
+                task.unread.start += piece.len();
+                match &mut task.goal {
+                    Goal::Split { splitter, .. } => splitter.feed(&piece),
+                    _ => task.bytes.extend_from_slice(&piece),
+                }
+                if task.unread.is_empty() || piece.is_empty() {
+                    self.finish(now, task.goal, Ok(task.bytes), out);
+                } else {
+                    self.reads.waiting[task.urgency as usize].push_front(*task);
+                }
+            }
+            (Lane::Reading(task), _) => self.finish(now, task.goal, Err(ReadFailed), out),
+            (Lane::Idle | Lane::Cancelled, _) => {}
+        }
+    }
+
+    /// `read` is short if the file was.
+    fn finish(&mut self, now: Time, goal: Goal, read: Result<Vec<u8>, ReadFailed>, out: &mut Outbox) {
+        let (key, is_sound) = match goal {
+            Goal::Identity => return self.identity_read(read),
+            Goal::Examine { key, whole } => return self.examined(now, key, whole, read, out),
+            Goal::Digest { key, coordinator, checksum: expected } => {
+                let digest = read.ok().filter(|bytes| checksum(bytes) == expected).map(Bytes::from);
+                let is_sound = digest.is_some();
+                out.send(coordinator, ToCoordinator::Digest { log: key.log, segment: key.segment, digest });
+                (key, is_sound)
+            }
+            Goal::Fetch { key, backup, fetch } => {
+                let bytes = read.ok().filter(|bytes| bytes.len() == fetch.length as usize).map(Bytes::from);
+                let is_sound = bytes.is_some();
+                out.send(backup, ToBackup::Fetched { fetch, bytes });
+                (key, is_sound)
+            }
+            Goal::Split { key, coordinator, splitter } => {
+                let sent = read.is_ok() && splitter.send_if_sound(out);
+                out.send(coordinator, ToCoordinator::SplitDone { log: key.log, segment: key.segment, sent });
+                (key, sent)
+            }
+        };
+        if !is_sound {
+            Mark::BadReplicaPassedOver.hit();
+            self.examine_whole(key, Urgency::Repair);
+        }
+    }
+}

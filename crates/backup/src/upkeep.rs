@@ -1,0 +1,127 @@
+//! Disk work that nobody waits for: deleting files, settling heads, and saving the node's identity.
+//!
+//! To *settle* a head is to write its watermark and sync it. Under `Durability::Memory` that is the
+//! sync which follows a confirmation.
+
+use crate::file::{Block, IDENTITY_FILE, Key, Watermark};
+use crate::{Backup, Identity};
+use scatterback_protocol::Time;
+use scatterback_protocol::disk::{DiskLane, DiskOp, DiskResult};
+use scatterback_protocol::machine::Outbox;
+use scatterback_protocol::segment::{Custody, ReplicaState};
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+/// Deleting a large file is not free, and copies share this lane.
+const DELETIONS_PER_JOB: usize = 16;
+/// The counter moves all the time, and a slightly old one still exposes a store that was rolled back.
+const HEARTBEATS_PER_IDENTITY: u32 = 8;
+
+#[derive(Default)]
+pub struct Upkeep {
+    deletions: BTreeSet<Key>,
+    unsettled: BTreeSet<Key>,
+    settle_at: Time,
+    /// What the identity file holds, if it exists.
+    pub saved_identity: Option<Identity>,
+    identity_at: Time,
+    hurried: bool,
+    /// For the running job: the operations that settle each head.
+    running: Option<Vec<(Key, Range<usize>)>>,
+}
+
+impl Upkeep {
+    pub fn settle(&mut self, key: Key) {
+        self.unsettled.insert(key);
+    }
+
+    pub fn hurry(&mut self) {
+        self.hurried = true;
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.running.is_some()
+    }
+
+    pub fn will_delete(&self, key: Key) -> bool {
+        self.deletions.contains(&key)
+    }
+}
+
+impl Backup {
+    /// Everything that was confirmed or found at start-up is synced.
+    pub fn is_settled(&self) -> bool {
+        self.upkeep.unsettled.is_empty() && !self.upkeep.is_busy() && !self.heads.is_writing()
+    }
+
+    pub(crate) fn delete(&mut self, key: Key) {
+        self.shelf.remove(key);
+        self.heads.forget(key);
+        self.copies.forget(key);
+        self.upkeep.deletions.insert(key);
+    }
+
+    pub(crate) fn do_upkeep(&mut self, now: Time, out: &mut Outbox) -> Time {
+        if self.upkeep.is_busy() || self.copies.is_writing() {
+            return Time::NEVER;
+        }
+        let heartbeat = self.config.timing.heartbeat();
+        let (mut ops, mut settling) = (Vec::new(), Vec::new());
+        let urgent = self.upkeep.hurried || self.membership.is_none();
+        if !self.upkeep.unsettled.is_empty() && (urgent || now >= self.upkeep.settle_at) {
+            self.upkeep.settle_at = now + heartbeat;
+            for key in std::mem::take(&mut self.upkeep.unsettled) {
+                let first = ops.len();
+                self.settle(key, &mut ops);
+                settling.push((key, first..ops.len()));
+            }
+            ops.push(DiskOp::SyncFolder);
+        }
+        let identity_is_due = self.upkeep.hurried || now >= self.upkeep.identity_at;
+        if identity_is_due
+            && self.is_loaded()
+            && self.upkeep.saved_identity.unwrap_or_default() != self.identity
+        {
+            self.upkeep.identity_at = now + heartbeat * HEARTBEATS_PER_IDENTITY;
+            self.save_identity(&mut ops);
+        }
+        let deletions = std::iter::from_fn(|| self.upkeep.deletions.pop_first()).take(DELETIONS_PER_JOB);
+        ops.extend(deletions.map(|key| DiskOp::Delete(key.file_name())));
+        if ops.is_empty() {
+            return if self.upkeep.unsettled.is_empty() { Time::NEVER } else { self.upkeep.settle_at };
+        }
+        self.upkeep.running = Some(settling);
+        self.throttle.start(DiskLane::Background, ops, out);
+        Time::NEVER
+    }
+
+    pub(crate) fn upkeep_done(&mut self, results: &[DiskResult], out: &mut Outbox) {
+        for (key, ops) in self.upkeep.running.take().expect("upkeep had a job") {
+            // Without its watermark a head is as good as it was. After a failed sync, it may not be.
+            if results[ops].last().is_some_and(Result::is_err) {
+                self.condemn(key, out);
+            }
+        }
+    }
+
+    fn settle(&self, key: Key, ops: &mut Vec<DiskOp>) {
+        let Some(replica) = self.shelf.get(key).and_then(|stored| stored.replica.as_ref()) else { return };
+        let file = key.file_name();
+        if let ReplicaState::Open(head) = &replica.state
+            && head.custody != Custody::Rebooted
+        {
+            let watermark = Watermark { length: replica.segment.length, is_final: !self.heads.is_open(key) };
+            ops.push(watermark.write_to(&file));
+        }
+        ops.push(DiskOp::Sync(file));
+    }
+
+    fn save_identity(&mut self, ops: &mut Vec<DiskOp>) {
+        let file = IDENTITY_FILE.into();
+        let write = self.identity.write_to(&file);
+        if self.upkeep.saved_identity.replace(self.identity).is_none() {
+            ops.extend([DiskOp::Create(file.clone()), DiskOp::SyncFolder]);
+        }
+        ops.extend([write, DiskOp::Sync(file)]);
+    }
+}
