@@ -1,0 +1,349 @@
+//! From head to head: when a write is saved, and how long the lease lasts.
+//!
+//! Recovery takes an open head for the end of the log. So a new head is opened before the old one is
+//! closed, and it *counts*, for writes and for the lease, only when no earlier one can be taken for the
+//! end any more: because all its backups closed it, or because the coordinator's floor is above it.
+//!
+//! ```text
+//! end N at what is saved -> open N+1 on all three -> close N, or raise the floor -> N+1 counts
+//!                                                 -> append to N+1
+//! ```
+
+use crate::head::{Head, Trouble};
+use crate::placement::BackupId;
+use crate::{Master, Turn};
+use scatterback_log::Appended;
+use scatterback_probes::{Mark, Mutant};
+use scatterback_protocol::message::{ToBackup, ToCoordinator, encode};
+use scatterback_protocol::segment::SegmentInfo;
+use scatterback_protocol::time::drift;
+use scatterback_protocol::{Addr, SegmentId, Seq, Time};
+use std::collections::VecDeque;
+
+/// Backups confirm whole appends, so this is how finely a slow one shows progress.
+const APPEND_BYTES: usize = 128 << 10;
+/// Renewals queue behind appends, so this must cross the network well within a stall.
+const IN_FLIGHT_BYTES_MAX: usize = 1 << 20;
+/// A master that is cut off gives up head after head. Backups report the older ones in the end.
+const ENDED_MAX: usize = 4;
+const DISK_PATIENCE_MAX: u32 = 32;
+
+pub struct Chain {
+    pub head: Option<Head>,
+    stage: Stage,
+    pub lease_until: Time,
+    /// As the coordinator has recorded it. Until there is one, recovery takes the log to be empty.
+    floor: SegmentId,
+    /// Nothing waits for this floor but the freeing of replicas, so it is asked for at leisure.
+    floor_wanted: SegmentId,
+    lazy_floor_at: Time,
+    /// Earlier heads, to be closed once the present one is open.
+    ended: VecDeque<(SegmentInfo, Vec<BackupId>)>,
+    /// Records that the present head does not have yet.
+    unsent: VecDeque<Appended>,
+    pub last_appended: Seq,
+    changed: Time,
+    /// In stalls. It grows while every disk seems slow, since a new head then only adds to their work.
+    disk_patience: u32,
+    last_slow_disk: Option<Time>,
+}
+
+enum Stage {
+    Opening {
+        /// The head before this one, if it counted, and its backups.
+        follows: Option<(SegmentId, Vec<Addr>)>,
+        after_trouble: bool,
+    },
+    Fencing {
+        /// The same, less those that have closed it.
+        unclosed: Option<(SegmentId, Vec<Addr>)>,
+        /// When to stop hoping for the closes alone.
+        floor_at: Time,
+    },
+    Counts,
+}
+
+impl Chain {
+    pub fn new(now: Time) -> Chain {
+        Chain {
+            head: None,
+            stage: Stage::Opening { follows: None, after_trouble: false },
+            lease_until: now,
+            floor: SegmentId(0),
+            floor_wanted: SegmentId(0),
+            lazy_floor_at: now,
+            ended: VecDeque::new(),
+            unsent: VecDeque::new(),
+            last_appended: Seq(0),
+            changed: now,
+            disk_patience: 2,
+            last_slow_disk: None,
+        }
+    }
+
+    /// Whether the floor has reached `wanted`. If not, it will be asked for.
+    pub fn floor_reaches(&mut self, wanted: SegmentId) -> bool {
+        self.floor_wanted = self.floor_wanted.max(wanted);
+        self.floor >= wanted || Mutant::FreeAboveFloor.is_on()
+    }
+
+    fn head_if(&mut self, id: SegmentId) -> Option<&mut Head> {
+        self.head.as_mut().filter(|head| head.id() == id)
+    }
+}
+
+impl Master {
+    pub(crate) fn acked(
+        &mut self,
+        from: Addr,
+        segment: SegmentId,
+        ticket: u64,
+        held: Option<u32>,
+        turn: &mut Turn,
+    ) {
+        let Some(head) = self.chain.head_if(segment) else { return };
+        head.acked(from, ticket, held, turn.now);
+        if head.is_open()
+            && let Stage::Opening { follows, after_trouble } = &mut self.chain.stage
+        {
+            let closes_will_do = follows.is_some() && !*after_trouble;
+            let floor_at = if closes_will_do { turn.now + self.timing.renewal() } else { turn.now };
+            self.chain.stage = Stage::Fencing { unclosed: follows.take(), floor_at };
+            self.close_ended_heads(segment, turn);
+        }
+    }
+
+    pub(crate) fn closed(&mut self, from: Addr, segment: SegmentId) {
+        if let Stage::Fencing { unclosed: Some((id, backups)), .. } = &mut self.chain.stage
+            && *id == segment
+        {
+            backups.retain(|&addr| addr != from);
+        }
+    }
+
+    pub(crate) fn refused(&mut self, from: Addr, segment: SegmentId, now: Time) {
+        if let Some(backup) = self.chain.head_if(segment).and_then(|head| head.lose_backup(from)) {
+            self.placement.shun(backup, now);
+        } else if let Stage::Fencing { unclosed: Some((id, _)), floor_at } = &mut self.chain.stage
+            && *id == segment
+        {
+            *floor_at = now;
+        }
+    }
+
+    /// A connection to this peer has closed, and whatever was on its way is lost.
+    pub fn disconnected(&mut self, peer: Addr, now: Time) {
+        if let Some(head) = &self.chain.head {
+            self.refused(peer, head.id(), now);
+        }
+    }
+
+    pub(crate) fn floor_raised(&mut self, floor: SegmentId) {
+        self.chain.floor = self.chain.floor.max(floor);
+    }
+
+    pub(crate) fn check_head_backups(&mut self, turn: &Turn) {
+        if let Some(head) = &mut self.chain.head {
+            for backup in head.backups().filter(|backup| !backup.is_alive(turn.map)).collect::<Vec<_>>() {
+                head.lose_backup(backup.addr);
+            }
+        }
+    }
+
+    /// The only place where a write becomes saved, or the lease longer (rule 2).
+    pub(crate) fn count_confirmations(&mut self) {
+        let chain = &mut self.chain;
+        let Some(head) = &mut chain.head else { return };
+        if let Stage::Fencing { unclosed, .. } = &chain.stage {
+            let all_closed = unclosed.as_ref().is_some_and(|(_, backups)| backups.is_empty());
+            let hasty = Mutant::HeadCountsAtOnce.is_on() && chain.floor > SegmentId(0);
+            if all_closed || chain.floor >= head.id() || hasty {
+                chain.stage = Stage::Counts;
+                for revision in self.segments.take_published() {
+                    self.log.revision_done(revision);
+                    self.slots.revision_done(revision);
+                }
+            }
+        }
+        if matches!(chain.stage, Stage::Counts) {
+            if head.confirm() {
+                self.log.mark_saved(head.saved.highest_seq);
+            }
+            let lease = self.timing.lease();
+            chain.lease_until = chain.lease_until.max(head.granted() + (lease - drift(lease)));
+        }
+    }
+
+    pub(crate) fn collect_appends(&mut self) {
+        while let Some(appended) = self.log.take_appended(APPEND_BYTES) {
+            self.chain.last_appended = appended.last_seq;
+            match self.chain.unsent.back_mut() {
+                Some(last)
+                    if last.buffer == appended.buffer
+                        && appended.range.end - last.range.start <= APPEND_BYTES =>
+                {
+                    (last.range.end, last.last_seq) = (appended.range.end, appended.last_seq);
+                }
+                _ => self.chain.unsent.push_back(appended),
+            }
+        }
+    }
+
+    pub(crate) fn drive_head(&mut self, turn: &mut Turn) -> Time {
+        let is_in_trouble = self.shun_troublemakers(turn.now);
+        let is_outdated = self.head_is_outdated(turn);
+        let is_drained = self.chain.head.as_ref().is_none_or(|head| head.in_flight.is_empty());
+        if is_in_trouble || (is_outdated && is_drained) {
+            self.change_head(is_in_trouble, turn);
+        } else if !is_outdated {
+            self.send_appends(turn);
+        }
+        let renewal = self.chain.head.as_mut().map_or(Time::NEVER, |head| head.renew(turn));
+        renewal.min(self.ask_for_floor(turn))
+    }
+
+    fn send_appends(&mut self, turn: &mut Turn) {
+        // Data in a head tells recovery that this head is open on all three (rule 4).
+        let Some(head) = self.chain.head.as_mut().filter(|head| head.is_open() && head.takes_writes()) else {
+            return;
+        };
+        while head.unsaved_bytes() < IN_FLIGHT_BYTES_MAX
+            && let Some(next) = self
+                .chain
+                .unsent
+                .pop_front_if(|next| head.start.is_none_or(|(buffer, _)| buffer == next.buffer))
+        {
+            let records =
+                self.log.bytes(next.buffer, next.range.clone()).expect("unsaved records stay in place");
+            head.append(next, records, turn);
+        }
+    }
+
+    /// Gives up on stalled backups without waiting for a verdict on them (rule 1).
+    fn shun_troublemakers(&mut self, now: Time) -> bool {
+        let chain = &mut self.chain;
+        let Some(head) = &chain.head else { return false };
+        if chain.last_slow_disk.is_some_and(|then| now > then + self.timing.stall() * chain.disk_patience * 8)
+        {
+            (chain.last_slow_disk, chain.disk_patience) = (None, 2);
+        }
+        let troubles = head.troubles(now, self.timing.stall() * chain.disk_patience);
+        for trouble in &troubles {
+            tracing::info!(log = %self.me.log, head = %head.id(), ?trouble, "leaving the head");
+            if let Trouble::Silent(backup) | Trouble::SlowDisk(backup) = trouble {
+                self.placement.shun(*backup, now);
+            }
+        }
+        if troubles.iter().any(|trouble| matches!(trouble, Trouble::SlowDisk(_)))
+            && chain.last_slow_disk.replace(now).is_some()
+        {
+            chain.disk_patience = (chain.disk_patience * 2).min(DISK_PATIENCE_MAX);
+        }
+        !troubles.is_empty()
+    }
+
+    /// Whether a sound head should give way to another, once what was sent to it is saved.
+    fn head_is_outdated(&mut self, turn: &Turn) -> bool {
+        let Some(head) = &self.chain.head else { return true };
+        if !matches!(self.chain.stage, Stage::Counts) {
+            return false;
+        }
+        let is_full = head
+            .start
+            .zip(self.chain.unsent.front())
+            .is_some_and(|((buffer, _), next)| buffer != next.buffer);
+        // A change holds up writes for two round trips, so those that can wait are spaced out.
+        let has_rested = turn.now >= self.chain.changed + self.timing.retry();
+        let mut could_be_stronger =
+            || self.placement.for_head(turn.map, turn.now).len() > head.backups().count();
+        is_full
+            || has_rested
+                && (self.segments.has_ready_revision(&self.log)
+                    || !head.takes_writes() && could_be_stronger())
+    }
+
+    fn change_head(&mut self, after_trouble: bool, turn: &mut Turn) {
+        let backups = self.placement.for_head(turn.map, turn.now);
+        let mut follows = None;
+        // From here on the old head renews nothing, so its last lease began before the new one was opened.
+        // That is what lets recovery time the lease from any head that it takes for the end (rule 7).
+        if let Some(old) = self.chain.head.take() {
+            if matches!(self.chain.stage, Stage::Counts) {
+                follows = Some((old.id(), old.backups().map(|backup| backup.addr).collect()));
+            }
+            self.end_head(old, turn);
+        }
+        if after_trouble {
+            Mark::HeadAbandoned.hit();
+        }
+        (self.chain.stage, self.chain.changed) = (Stage::Opening { follows, after_trouble }, turn.now);
+        if backups.is_empty() {
+            return;
+        }
+        let id = self.segments.new_id();
+        self.publish_revisions(id);
+        let digest = encode(&self.segments.digest(self.log.slot_sizes()));
+        let head = Head::open(self.me.log, id, &backups, digest, self.timing, turn);
+        if !head.takes_writes() {
+            Mark::ReadOnlyHead.hit();
+        }
+        self.chain.head = Some(head);
+        if Mutant::CloseBeforeOpen.is_on() {
+            self.close_ended_heads(id, turn);
+        }
+    }
+
+    /// The head joins the log with what is saved. The rest will be appended again (rule 1).
+    fn end_head(&mut self, mut head: Head, turn: &Turn) {
+        if Mutant::KeepUnsavedTail.is_on()
+            && let Some((_, sent)) = head.in_flight.pop_back()
+        {
+            head.saved = sent;
+            head.in_flight.clear();
+            self.log.mark_saved(sent.highest_seq);
+        }
+        let backups: Vec<BackupId> = head.backups().collect();
+        if let Some((buffer, start)) = head.start.filter(|_| head.saved.length > 0) {
+            self.add_ended_head(head.saved, buffer, start, &backups, turn.map);
+        }
+        for (appended, _) in head.in_flight.into_iter().rev() {
+            Mark::TailAppendedAgain.hit();
+            self.chain.unsent.push_front(appended);
+        }
+        if self.chain.ended.len() == ENDED_MAX {
+            self.chain.ended.remove(1);
+        }
+        self.chain.ended.push_back((head.saved, backups));
+    }
+
+    fn close_ended_heads(&mut self, successor: SegmentId, turn: &mut Turn) {
+        for (segment, backups) in self.chain.ended.drain(..) {
+            for backup in &backups {
+                turn.out.send(backup.addr, ToBackup::Close { log: self.me.log, segment });
+            }
+            if segment.length == 0 {
+                self.segments.retire(segment.id, backups, successor);
+            }
+        }
+    }
+
+    fn ask_for_floor(&mut self, turn: &mut Turn) -> Time {
+        let chain = &mut self.chain;
+        // The floor may only be a head that recovery can find.
+        let Some(head) = chain.head.as_ref().filter(|head| head.is_open() && head.id() > chain.floor) else {
+            return Time::NEVER;
+        };
+        let (due, pause) = match &mut chain.stage {
+            Stage::Fencing { floor_at, .. } => (floor_at, self.timing.renewal()),
+            Stage::Counts if chain.floor_wanted > chain.floor => {
+                (&mut chain.lazy_floor_at, self.timing.heartbeat())
+            }
+            _ => return Time::NEVER,
+        };
+        if turn.now >= *due {
+            *due = turn.now + pause;
+            turn.tell_coordinator(ToCoordinator::RaiseFloor { log: self.me.log, floor: head.id() });
+        }
+        *due
+    }
+}

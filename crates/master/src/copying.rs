@@ -1,0 +1,261 @@
+//! Keeping three copies of each segment: new side segments get them, lost ones are made again, and
+//! spare ones are freed.
+
+use crate::placement::BackupId;
+use crate::segments::{Kind, Segment};
+use crate::{Master, Turn};
+use bytes::Bytes;
+use scatterback_probes::Mark;
+use scatterback_protocol::map::ClusterMap;
+use scatterback_protocol::message::{CopyOrder, CopyOutcome, CopyReport, Fetch, Origin, Purpose, ToBackup};
+use scatterback_protocol::segment::{Inventory, ReplicaState};
+use scatterback_protocol::{Addr, COPIES, SegmentId, Time};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+/// Segments being copied at once, for each purpose, so that a long repair cannot hold up the cleaner.
+const RUNNING_MAX: usize = 4;
+
+/// The segments that lack a copy.
+#[derive(Default)]
+pub struct Copying {
+    repairs: Queue,
+    new: Queue,
+}
+
+#[derive(Default)]
+struct Queue {
+    waiting: VecDeque<SegmentId>,
+    running: BTreeSet<SegmentId>,
+    /// Set when a segment could not be given a backup, which the next is unlikely to fare better at.
+    paused_until: Time,
+}
+
+#[derive(Clone, Copy)]
+pub struct Holder {
+    pub backup: BackupId,
+    /// Inventories with a later stamp must show the replica.
+    pub since_stamp: u64,
+}
+
+pub struct Transfer {
+    pub backup: BackupId,
+    origin: Origin,
+    repeat_at: Time,
+    heard: Time,
+}
+
+impl Copying {
+    pub fn short_count(&self) -> usize {
+        [&self.repairs, &self.new].iter().map(|queue| queue.waiting.len() + queue.running.len()).sum()
+    }
+
+    pub fn enqueue(&mut self, segment: &Segment) {
+        let id = segment.info.id;
+        if ![&self.repairs, &self.new]
+            .iter()
+            .any(|queue| queue.running.contains(&id) || queue.waiting.contains(&id))
+        {
+            self.queue(purpose(segment)).waiting.push_back(id);
+        }
+    }
+
+    pub fn forget(&mut self, id: SegmentId) {
+        for queue in [&mut self.repairs, &mut self.new] {
+            queue.running.remove(&id);
+            queue.waiting.retain(|&other| other != id);
+        }
+    }
+
+    fn queue(&mut self, purpose: Purpose) -> &mut Queue {
+        if purpose == Purpose::New { &mut self.new } else { &mut self.repairs }
+    }
+}
+
+impl Master {
+    pub(crate) fn check_holders(&mut self, map: &ClusterMap) {
+        let is_gone = |holder: &Holder| !holder.backup.is_alive(map);
+        let touched = self.segments.all.iter().filter(|(_, segment)| segment.holders.iter().any(is_gone));
+        for id in touched.map(|(id, _)| *id).collect::<Vec<_>>() {
+            self.lose_holders(id, is_gone);
+        }
+    }
+
+    pub(crate) fn lose_holders(&mut self, id: SegmentId, is_lost: impl Fn(&Holder) -> bool) {
+        let Some(segment) = self.segments.all.get_mut(&id) else { return };
+        segment.holders.retain(|holder| !is_lost(holder));
+        if segment.holders.len() < COPIES {
+            self.copying.enqueue(segment);
+            if segment.kind == Kind::EndedHead {
+                // The lost replica was evidence that this head is not the end, and a copy will not be.
+                self.chain.floor_reaches(id.next());
+            }
+        }
+    }
+
+    pub(crate) fn copy_segments(&mut self, turn: &mut Turn) -> Time {
+        let mut deadline = Time::NEVER;
+        for purpose in [Purpose::Repair, Purpose::New] {
+            let queue = self.copying.queue(purpose);
+            while queue.running.len() < RUNNING_MAX
+                && turn.now >= queue.paused_until
+                && let Some(id) = queue.waiting.pop_front()
+            {
+                queue.running.insert(id);
+            }
+            for id in queue.running.iter().copied().collect::<Vec<_>>() {
+                deadline = deadline.min(self.copy_segment(id, purpose, turn));
+            }
+        }
+        deadline
+    }
+
+    pub(crate) fn copy_reported(&mut self, report: CopyReport, now: Time) {
+        let Some(segment) = self.segments.all.get_mut(&report.segment.id) else { return };
+        let Some(place) = segment.transfers.iter().position(|transfer| transfer.backup.life == report.life)
+        else {
+            return;
+        };
+        let transfer = &mut segment.transfers[place];
+        match report.outcome {
+            CopyOutcome::Working => return transfer.heard = now,
+            CopyOutcome::Held => {
+                segment.holders.push(Holder { backup: transfer.backup, since_stamp: report.stamp })
+            }
+            CopyOutcome::CannotStore => self.placement.shun(transfer.backup, now),
+            CopyOutcome::CannotFetch => {
+                self.copying.queue(purpose(segment)).paused_until = now + self.timing.renewal()
+            }
+        }
+        segment.transfers.remove(place);
+        if segment.holders.len() >= COPIES {
+            self.copying.forget(report.segment.id);
+        }
+    }
+
+    pub(crate) fn serve_fetch(&mut self, backup: Addr, fetch: Fetch, turn: &mut Turn) {
+        let segment = self.segments.all.get(&fetch.segment.id).filter(|_| fetch.log == self.me.log);
+        let bytes = segment.and_then(|segment| segment.bytes(&self.log)?.get(fetch.range()?));
+        turn.out.send(backup, ToBackup::Fetched { fetch, bytes: bytes.map(Bytes::copy_from_slice) });
+    }
+
+    /// Compares what a backup holds with what it is thought to hold (rule 15).
+    pub(crate) fn reconcile(&mut self, inventory: Inventory, turn: &mut Turn) {
+        let Some(member) = turn.map.alive(inventory.backup, inventory.life) else { return };
+        let backup = BackupId::of(member);
+        // For each segment listed: whether a sound replica is there, and whether a head's file is.
+        let mut listed: BTreeMap<SegmentId, (bool, bool)> = BTreeMap::new();
+        for replica in &inventory.replicas {
+            let (is_sound, is_head) = listed.entry(replica.segment.id).or_default();
+            *is_sound |= self
+                .segments
+                .all
+                .get(&replica.segment.id)
+                .is_some_and(|segment| replica.covers(&segment.info));
+            *is_head |= matches!(replica.state, ReplicaState::Open(_) | ReplicaState::Closed);
+        }
+        let should_show = |holder: &Holder| holder.backup == backup && holder.since_stamp < inventory.stamp;
+        let expected =
+            self.segments.all.iter().filter(|(_, segment)| segment.holders.iter().any(should_show));
+        let lost =
+            expected.map(|(id, _)| *id).filter(|id| !listed.get(id).is_some_and(|(is_sound, _)| *is_sound));
+        for id in lost.collect::<Vec<_>>() {
+            Mark::ReplicaFoundMissing.hit();
+            self.lose_holders(id, should_show);
+        }
+
+        let mut spare = Vec::new();
+        for (id, (is_sound, is_head)) in listed {
+            let is_spare = match self.segments.all.get_mut(&id) {
+                None => {
+                    self.segments.is_forgotten(id)
+                        && self.chain.head.as_ref().is_some_and(|head| head.id() != id)
+                }
+                Some(segment) if segment.backups().contains(&backup) => false,
+                Some(segment) => {
+                    let others = segment.backups();
+                    if is_sound && others.len() < COPIES && self.placement.may_join(turn.map, member, &others)
+                    {
+                        // It is ordered like any copy, and the backup finds that it need not fetch it.
+                        Mark::OldReplicaAdopted.hit();
+                        segment.transfers.push(Transfer::new(
+                            backup,
+                            Origin::Master(self.me.profile.peer_addr),
+                            turn.now,
+                        ));
+                        self.copying.forget(id);
+                        self.copying.queue(purpose(segment)).running.insert(id);
+                    }
+                    segment.holders.len() >= COPIES
+                }
+            };
+            if is_spare && (!is_head || self.chain.floor_reaches(id.next())) {
+                spare.push(id);
+            }
+        }
+        if !spare.is_empty() {
+            let stamp = Some((inventory.life, inventory.stamp));
+            turn.out.send(backup.addr, ToBackup::Free { log: self.me.log, segments: spare, stamp });
+        }
+    }
+
+    fn copy_segment(&mut self, id: SegmentId, purpose: Purpose, turn: &mut Turn) -> Time {
+        let segment = self.segments.all.get_mut(&id).expect("a segment that leaves the log leaves the queue");
+        let is_given_up = |transfer: &mut Transfer| {
+            !transfer.backup.is_alive(turn.map) || turn.now >= transfer.heard + self.timing.heartbeat()
+        };
+        for transfer in segment.transfers.extract_if(.., is_given_up) {
+            self.placement.shun(transfer.backup, turn.now);
+        }
+        let queue = self.copying.queue(purpose);
+        while segment.holders.len() + segment.transfers.len() < COPIES && turn.now >= queue.paused_until {
+            let origin = match self.placement.rng.choice(&segment.holders) {
+                _ if segment.bytes(&self.log).is_some() => Some(Origin::Master(self.me.profile.peer_addr)),
+                Some(holder) => Some(Origin::Backup(holder.backup.addr)),
+                None => {
+                    Mark::SegmentRewritten.hit();
+                    self.log.rewrite(segment.buffer);
+                    None
+                }
+            };
+            let backup =
+                self.placement.another(turn.map, turn.now, &segment.backups(), segment.primary.is_none());
+            let Some((origin, backup)) = origin.zip(backup) else {
+                queue.paused_until = turn.now + self.timing.renewal();
+                break;
+            };
+            if segment.primary.is_none() {
+                segment.primary = Some(backup.node);
+                self.placement.count_primary(backup.node, 1);
+            }
+            segment.transfers.push(Transfer::new(backup, origin, turn.now));
+        }
+        if segment.transfers.is_empty() {
+            queue.running.remove(&id);
+            queue.waiting.push_back(id);
+        }
+        for transfer in segment.transfers.iter_mut().filter(|transfer| turn.now >= transfer.repeat_at) {
+            transfer.repeat_at = turn.now + self.timing.silence();
+            let primary = segment.primary == Some(transfer.backup.node);
+            let order = CopyOrder {
+                log: self.me.log,
+                segment: segment.info,
+                from: transfer.origin,
+                purpose,
+                primary,
+                digest: Bytes::new(),
+            };
+            turn.out.send(transfer.backup.addr, ToBackup::Copy(order));
+        }
+        segment.transfers.iter().map(|transfer| transfer.repeat_at).fold(Time::NEVER, Time::min)
+    }
+}
+
+impl Transfer {
+    fn new(backup: BackupId, origin: Origin, now: Time) -> Transfer {
+        Transfer { backup, origin, repeat_at: now, heard: now }
+    }
+}
+
+fn purpose(segment: &Segment) -> Purpose {
+    if segment.kind == Kind::Staged { Purpose::New } else { Purpose::Repair }
+}

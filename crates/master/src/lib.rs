@@ -1,0 +1,187 @@
+//! The master: one life of one log. It keeps the log on three backups, holds the lease that lets it
+//! answer, and replays the slots that it inherits. Commands reach the log through [`Master::log`].
+//!
+//! | file | concept |
+//! |---|---|
+//! | `head` | one head and its three backups |
+//! | `chain` | from head to head: when a write is saved, and how long the lease lasts |
+//! | `segments` | the rest of the log on disk, and how it is revised |
+//! | `copying` | keeping three copies of each segment |
+//! | `placement` | choosing backups |
+//! | `slots` | which slots are served |
+//! | `replay` | rebuilding inherited slots from their sources |
+
+mod chain;
+mod copying;
+mod head;
+mod placement;
+mod replay;
+mod segments;
+mod slots;
+
+pub use slots::Service;
+
+use scatterback_log::Log;
+use scatterback_probes::Mutant;
+use scatterback_protocol::admin::Health;
+use scatterback_protocol::machine::Outbox;
+use scatterback_protocol::map::{ClusterMap, Member};
+use scatterback_protocol::message::{ToCoordinator, ToMaster};
+use scatterback_protocol::{Addr, Clock, LogId, NodeId, Time, Timing};
+
+#[derive(Clone, Copy, Debug)]
+pub struct Config {
+    pub segment_bytes: usize,
+    pub timing: Timing,
+    pub seed: u64,
+}
+
+pub struct Master {
+    me: Member,
+    timing: Timing,
+    log: Log,
+    chain: chain::Chain,
+    segments: segments::Segments,
+    copying: copying::Copying,
+    placement: placement::Placement,
+    slots: slots::Slots,
+    unsaved_bytes_max: usize,
+    is_sealed: bool,
+}
+
+/// What every step of a master needs from its node.
+pub struct Turn<'a> {
+    pub now: Time,
+    pub map: &'a ClusterMap,
+    pub out: &'a mut Outbox,
+}
+
+impl Turn<'_> {
+    fn tell_coordinator(&mut self, message: ToCoordinator) {
+        if let Some(coordinator) = &self.map.coordinator {
+            self.out.send(coordinator.addr, message);
+        }
+    }
+}
+
+impl Master {
+    pub fn new(config: Config, me: Member, now: Time) -> Master {
+        let mut rng = fastrand::Rng::with_seed(config.seed);
+        let memory_bytes = me.profile.memory_bytes as usize;
+        let hash_seed = [rng.u64(..), rng.u64(..)];
+        Master {
+            timing: config.timing,
+            log: Log::new(scatterback_log::Config {
+                memory_bytes,
+                segment_bytes: config.segment_bytes,
+                hash_seed,
+            }),
+            chain: chain::Chain::new(now),
+            segments: Default::default(),
+            copying: Default::default(),
+            placement: placement::Placement::new(&me, config.timing, rng),
+            slots: Default::default(),
+            unsaved_bytes_max: (memory_bytes / 16).min(4 << 20),
+            is_sealed: false,
+            me,
+        }
+    }
+
+    pub fn member(&self) -> &Member {
+        &self.me
+    }
+
+    pub fn log(&mut self) -> &mut Log {
+        &mut self.log
+    }
+
+    /// Once true, the node must drop this master and all its keys.
+    pub fn is_dead(&self, map: &ClusterMap) -> bool {
+        self.is_sealed || map.alive(self.me.id, self.me.log).is_none()
+    }
+
+    /// Until then, no other node answers for this master's slots.
+    pub fn lease_until(&self) -> Time {
+        self.chain.lease_until
+    }
+
+    pub fn has_lease(&self, now: Time) -> bool {
+        now < self.chain.lease_until || Mutant::ReadWithoutLease.is_on()
+    }
+
+    /// False while there are too few machines for three backups (rule 9).
+    pub fn takes_writes(&self) -> bool {
+        self.chain.head.as_ref().is_some_and(head::Head::takes_writes)
+    }
+
+    /// The backups are behind, and writes should wait for them.
+    pub fn is_backlogged(&self) -> bool {
+        self.log.unsaved_bytes() >= self.unsaved_bytes_max
+    }
+
+    pub fn head_backups(&self) -> impl Iterator<Item = NodeId> {
+        self.chain.head.iter().flat_map(|head| head.backups()).map(|backup| backup.node)
+    }
+
+    pub fn health(&self, now: Time) -> Health {
+        let (usage, has_lease) = (self.log.usage(), self.has_lease(now));
+        Health {
+            slots_served: if has_lease { self.slots.open_count() } else { 0 },
+            slots_waiting: self.slots.waiting_count(),
+            takes_writes: has_lease && self.takes_writes(),
+            live_bytes: usage.live_bytes,
+            capacity_bytes: usage.capacity_bytes,
+            segments_short: self.copying.short_count() as u64,
+        }
+    }
+
+    /// Called first, and then whenever the map has changed.
+    pub fn follow_map(&mut self, turn: &mut Turn) {
+        self.placement.follow_map(turn.map);
+        self.check_head_backups(turn);
+        self.check_holders(turn.map);
+        self.take_slots(turn);
+    }
+
+    pub fn handle(&mut self, from: Addr, message: ToMaster, turn: &mut Turn) {
+        let is_mine = |log: LogId| log == self.me.log;
+        match message {
+            ToMaster::Ack { log, segment, ticket, held } if is_mine(log) => {
+                self.acked(from, segment, ticket, held, turn)
+            }
+            ToMaster::Closed { log, segment } if is_mine(log) => self.closed(from, segment),
+            ToMaster::Refused { log, segment } if is_mine(log) => self.refused(from, segment, turn.now),
+            ToMaster::Sealed { log } if is_mine(log) => self.is_sealed = true,
+            ToMaster::FloorRaised { log, floor, .. } if is_mine(log) => self.floor_raised(floor),
+            ToMaster::Inventory(inventory) if is_mine(inventory.log) => self.reconcile(inventory, turn),
+            ToMaster::Copy(report) if is_mine(report.log) => self.copy_reported(report, turn.now),
+            ToMaster::Fetch(fetch) => self.serve_fetch(from, fetch, turn),
+            ToMaster::Manifest { source, segments, fence } => {
+                self.take_manifest(source, &segments, fence, turn)
+            }
+            ToMaster::Incomplete { source, why } => self.note_incomplete(source, &why),
+            ToMaster::Piece { source, segment, tenure, entries } => {
+                self.take_piece(tenure, source, segment, entries)
+            }
+            // Meant for an earlier life of this node.
+            _ => {}
+        }
+    }
+
+    /// The first half of a turn, before commands run: take in what the backups have confirmed.
+    pub fn prepare(&mut self, turn: &mut Turn) -> Time {
+        self.count_confirmations();
+        self.replay(turn)
+    }
+
+    /// The second half: replicate what commands have appended.
+    pub fn finish(&mut self, clock: Clock, turn: &mut Turn) -> Time {
+        let may_append = self.has_lease(turn.now) && self.takes_writes() && !self.is_backlogged();
+        let has_more = self.log.maintain(clock.wall_ms, may_append);
+        self.collect_appends();
+        self.stage_revisions();
+        self.free_retired(turn);
+        let deadline = self.copy_segments(turn).min(self.drive_head(turn));
+        if has_more { turn.now } else { deadline.min(turn.now + self.timing.retry()) }
+    }
+}

@@ -1,0 +1,144 @@
+//! Choosing backups: at random, on different machines, and avoiding those that have just let us down.
+
+use scatterback_protocol::map::{ClusterMap, Member};
+use scatterback_protocol::{Addr, COPIES, LogId, NodeId, Time, Timing};
+use std::collections::BTreeMap;
+
+/// A primary goes to the least used of this many. The fullest disk sets the time of a recovery, and
+/// blind choice would leave some far fuller than the rest.
+const PRIMARY_CHOICES: usize = 5;
+
+/// One life of a backup. What it held in an earlier one has to be checked again (rule 15).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BackupId {
+    pub node: NodeId,
+    pub life: LogId,
+    pub addr: Addr,
+}
+
+pub struct Placement {
+    machine: String,
+    timing: Timing,
+    pub rng: fastrand::Rng,
+    /// The nodes that are up on other machines.
+    candidates: Vec<NodeId>,
+    shunned: BTreeMap<LogId, Shun>,
+    primaries: BTreeMap<NodeId, u32>,
+}
+
+#[derive(Default)]
+struct Shun {
+    until: Time,
+    strikes: u32,
+}
+
+impl BackupId {
+    pub fn of(member: &Member) -> BackupId {
+        BackupId { node: member.id, life: member.log, addr: member.profile.peer_addr }
+    }
+
+    pub fn is_alive(self, map: &ClusterMap) -> bool {
+        map.alive(self.node, self.life).is_some()
+    }
+}
+
+impl Placement {
+    pub fn new(me: &Member, timing: Timing, rng: fastrand::Rng) -> Placement {
+        let machine = me.profile.machine.clone();
+        Placement {
+            machine,
+            timing,
+            rng,
+            candidates: Vec::new(),
+            shunned: BTreeMap::new(),
+            primaries: BTreeMap::new(),
+        }
+    }
+
+    pub fn follow_map(&mut self, map: &ClusterMap) {
+        self.candidates = map
+            .up()
+            .filter(|member| member.profile.machine != self.machine)
+            .map(|member| member.id)
+            .collect();
+    }
+
+    pub fn shun(&mut self, backup: BackupId, now: Time) {
+        self.shunned.retain(|_, shun| now < shun.until);
+        let shun = self.shunned.entry(backup.life).or_default();
+        *shun = Shun { until: now + self.timing.heartbeat() * 2, strikes: shun.strikes + 1 };
+    }
+
+    /// Three backups if at all possible, the primary first.
+    pub fn for_head(&mut self, map: &ClusterMap, now: Time) -> Vec<BackupId> {
+        // In a small cluster a backup gets a second chance. After that two that work are better than
+        // three that do not, since they keep reads going. One alone would put the log's end at risk.
+        for (strikes_max, enough) in [(0, COPIES), (1, COPIES - 1)] {
+            let chosen = self.choose_all(map, now, strikes_max);
+            if chosen.len() >= enough {
+                return chosen;
+            }
+        }
+        self.choose_all(map, now, u32::MAX)
+    }
+
+    /// One more backup for a segment that has these.
+    pub fn another(
+        &mut self,
+        map: &ClusterMap,
+        now: Time,
+        others: &[BackupId],
+        primary: bool,
+    ) -> Option<BackupId> {
+        self.choose(map, now, others, primary, 0)
+    }
+
+    pub fn may_join(&self, map: &ClusterMap, member: &Member, others: &[BackupId]) -> bool {
+        let machine = &member.profile.machine;
+        let shares_machine = |other: &BackupId| {
+            map.members.get(&other.node).is_some_and(|other| other.profile.machine == *machine)
+        };
+        *machine != self.machine && !others.iter().any(shares_machine)
+    }
+
+    pub fn count_primary(&mut self, node: NodeId, change: i32) {
+        let count = self.primaries.entry(node).or_default();
+        *count = count.saturating_add_signed(change);
+    }
+
+    fn choose_all(&mut self, map: &ClusterMap, now: Time, strikes_max: u32) -> Vec<BackupId> {
+        let mut chosen = Vec::new();
+        while chosen.len() < COPIES
+            && let Some(backup) = self.choose(map, now, &chosen, chosen.is_empty(), strikes_max)
+        {
+            chosen.push(backup);
+        }
+        chosen
+    }
+
+    fn choose(
+        &mut self,
+        map: &ClusterMap,
+        now: Time,
+        others: &[BackupId],
+        primary: bool,
+        strikes_max: u32,
+    ) -> Option<BackupId> {
+        let mut found = Vec::new();
+        // A shuffle that stops as soon as it has dealt enough.
+        for dealt in 0..self.candidates.len() {
+            let pick = self.rng.usize(dealt..self.candidates.len());
+            self.candidates.swap(dealt, pick);
+            let member = &map.members[&self.candidates[dealt]];
+            let strikes =
+                self.shunned.get(&member.log).filter(|shun| now < shun.until).map_or(0, |shun| shun.strikes);
+            if strikes <= strikes_max && self.may_join(map, member, others) {
+                found.push(BackupId::of(member));
+                if !primary || found.len() == PRIMARY_CHOICES {
+                    break;
+                }
+            }
+        }
+        found.into_iter().min_by_key(|backup| self.primaries.get(&backup.node).copied().unwrap_or(0))
+    }
+}

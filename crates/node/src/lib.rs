@@ -1,0 +1,186 @@
+//! A node: a master, a backup and a client port in one state machine.
+//!
+//! The backup lasts as long as the process. A master lasts for one *life*, from joining the cluster to
+//! being declared dead; then its keys are dropped, and the node joins again with a new log.
+
+mod host;
+mod membership;
+mod second_opinion;
+
+use scatterback_backup::Backup;
+use scatterback_commands::Clients;
+use scatterback_master::{Master, Turn};
+use scatterback_protocol::disk::Durability;
+use scatterback_protocol::machine::{Input, Machine, Outbox};
+use scatterback_protocol::map::{ClusterMap, Profile};
+use scatterback_protocol::message::{Message, ToMaster, ToNode};
+use scatterback_protocol::{Addr, Clock, ClusterId, Time, Timing};
+use std::time::Duration;
+
+/// A disk that takes longer than this to sync is not waited for.
+const STOP_PATIENCE: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub profile: Profile,
+    pub coordinators: Vec<Addr>,
+    pub segment_bytes: usize,
+    /// Bytes a second, reads and writes together. 0 is no limit.
+    pub disk_rate: u64,
+    pub durability: Durability,
+    pub timing: Timing,
+    /// The time to aim for in which every replica is read and checked once.
+    pub scrub_interval: Duration,
+    /// Changes when the machine reboots.
+    pub boot_id: u64,
+    /// Must be new for each process.
+    pub seed: u64,
+    pub clients: scatterback_commands::Config,
+}
+
+pub struct Node {
+    config: Config,
+    rng: fastrand::Rng,
+    map: ClusterMap,
+    joining: membership::Joining,
+    master: Option<Master>,
+    backup: Backup,
+    clients: Clients,
+    /// Stands in for the master's log between lives, when no slot is served.
+    no_log: scatterback_log::Log,
+    checks: second_opinion::Checks,
+    stop_by: Option<Time>,
+}
+
+impl Node {
+    pub fn new(config: Config) -> Node {
+        let Config { segment_bytes, disk_rate, durability, timing, scrub_interval, boot_id, .. } = config;
+        let mut rng = fastrand::Rng::with_seed(config.seed);
+        let memory_bytes = config.profile.memory_bytes as usize;
+        Node {
+            map: ClusterMap::default(),
+            joining: membership::Joining::new(&mut rng),
+            master: None,
+            backup: Backup::new(scatterback_backup::Config {
+                disk_rate,
+                durability,
+                timing,
+                boot_id,
+                scrub_interval,
+            }),
+            clients: Clients::new(config.clients.clone()),
+            no_log: scatterback_log::Log::new(scatterback_log::Config {
+                memory_bytes,
+                segment_bytes,
+                hash_seed: [0; 2],
+            }),
+            checks: Default::default(),
+            stop_by: None,
+            rng,
+            config,
+        }
+    }
+
+    pub fn clients(&mut self) -> &mut Clients {
+        &mut self.clients
+    }
+
+    fn receive(&mut self, now: Time, from: Addr, cluster: ClusterId, message: Message, out: &mut Outbox) {
+        if !self.backup.is_loaded() || self.stop_by.is_some() {
+            return;
+        }
+        match message {
+            Message::Node(ToNode::JoinRefused(why)) => self.join_refused(now, why, out),
+            Message::Node(ToNode::Map { since, version, changes }) => {
+                self.update_map(now, (from, cluster), since..version, changes, out)
+            }
+            _ if cluster != self.cluster() || cluster == ClusterId::UNKNOWN => {}
+            Message::Node(ToNode::Ping { node, counter, map_version, growth_limit }) => {
+                self.backup.remember_counter(counter);
+                self.answer_ping(now, from, node, map_version, out);
+                if let Some((master, limit)) = self.master.as_mut().zip(growth_limit) {
+                    master.log().set_growth_limit(Some(limit));
+                }
+            }
+            Message::Node(ToNode::Check { log, addr }) => {
+                self.checks.start(log, addr, from, now + self.config.timing.silence(), out)
+            }
+            Message::Node(ToNode::KnockAnswered { log }) => self.checks.answered(log),
+            Message::Node(ToNode::Knock) => {
+                if let Some(master) = &self.master {
+                    out.send(from, ToNode::KnockAnswered { log: master.member().log });
+                }
+            }
+            Message::Master(message) => {
+                if let ToMaster::FloorRaised { counter, .. } = message {
+                    self.backup.remember_counter(counter);
+                }
+                if let Some(master) = &mut self.master {
+                    master.handle(from, message, &mut Turn { now, map: &self.map, out });
+                }
+            }
+            Message::Backup(message) => self.backup.handle(now, from, message, out),
+            Message::Coordinator(_) | Message::Operator(_) => {}
+        }
+    }
+
+    fn serve(&mut self, clock: Clock, out: &mut Outbox) -> Time {
+        let turn = &mut Turn { now: clock.now, map: &self.map, out };
+        let replay = self.master.as_mut().map_or(Time::NEVER, |master| master.prepare(turn));
+        let mut host = host::NodeHost {
+            now: clock.now,
+            config: &self.config,
+            map: &self.map,
+            master: self.master.as_mut(),
+            backup: &mut self.backup,
+            no_log: &mut self.no_log,
+        };
+        let commands = self.clients.serve(clock, &mut host);
+        let replication = self.master.as_mut().map_or(Time::NEVER, |master| master.finish(clock, turn));
+        replay.min(commands).min(replication)
+    }
+}
+
+impl Machine for Node {
+    fn handle(&mut self, now: Time, input: Input, out: &mut Outbox) {
+        match input {
+            Input::Message { from, cluster, message } => self.receive(now, from, cluster, message, out),
+            Input::Disconnected { peer, refused } => {
+                self.backup.disconnected(now, peer);
+                if let Some(master) = &mut self.master {
+                    master.disconnected(peer, now);
+                }
+                if refused {
+                    self.checks.refused(peer, now);
+                }
+            }
+            Input::Disk(done) => self.backup.disk_done(now, done, out),
+            Input::Store(_) => {}
+            Input::Stop => {
+                self.stop_by.get_or_insert(now + STOP_PATIENCE);
+                self.end_life();
+                self.backup.stop();
+            }
+        }
+    }
+
+    fn poll(&mut self, clock: Clock, out: &mut Outbox) -> Time {
+        if self.master.as_ref().is_some_and(|master| master.is_dead(&self.map)) {
+            self.end_life();
+        }
+        let deadline = self.serve(clock, out).min(self.backup.poll(clock.now, &self.map, out));
+        let Some(stop_by) = self.stop_by else {
+            return deadline.min(self.stay_joined(clock.now, out)).min(self.checks.poll(clock.now, out));
+        };
+        if self.backup.is_settled() {
+            out.exit = Some(Ok(()));
+        } else if clock.now >= stop_by {
+            out.exit = Some(Err("stopped before the disk had synced everything".into()));
+        }
+        deadline.min(stop_by)
+    }
+
+    fn cluster(&self) -> ClusterId {
+        self.backup.identity().cluster
+    }
+}

@@ -1,0 +1,148 @@
+//! Joining the cluster, following its map, and joining again after being declared dead.
+
+use crate::Node;
+use scatterback_master::{Master, Turn};
+use scatterback_probes::Mark;
+use scatterback_protocol::machine::{Machine, Outbox};
+use scatterback_protocol::map::{ClusterMap, MapChange, Member};
+use scatterback_protocol::message::ToCoordinator;
+use scatterback_protocol::{Addr, ClusterId, NodeId, Time};
+use std::ops::Range;
+
+/// A refusal may be about an earlier process that is not yet known to be dead.
+const HEARTBEATS_OF_REFUSAL: u32 = 8;
+
+pub struct Joining {
+    nonce: u64,
+    /// Whose map this node has, which matters only until it has joined for the first time.
+    map_of: ClusterId,
+    ask_at: Time,
+    refused_since: Option<Time>,
+}
+
+impl Joining {
+    pub fn new(rng: &mut fastrand::Rng) -> Joining {
+        Joining { nonce: rng.u64(..), map_of: ClusterId::UNKNOWN, ask_at: Time(0), refused_since: None }
+    }
+}
+
+impl Node {
+    pub(crate) fn stay_joined(&mut self, now: Time, out: &mut Outbox) -> Time {
+        let timing = self.config.timing;
+        let due = match &self.master {
+            None if !self.backup.is_loaded() => return Time::NEVER,
+            None => self.joining.ask_at,
+            // Without a lease it may have been declared dead, or have missed a change of coordinator.
+            Some(master) => self.joining.ask_at.max(master.lease_until() + timing.renewal()),
+        };
+        if now < due {
+            return due;
+        }
+        self.joining.ask_at = now + timing.silence();
+        let request = match &self.master {
+            Some(_) => ToCoordinator::WantMap { have: self.map.version },
+            None => ToCoordinator::Join {
+                profile: self.config.profile.clone(),
+                nonce: self.joining.nonce,
+                replaces: self.entry_in_map().map(|member| member.log),
+                counter: self.backup.identity().counter,
+            },
+        };
+        self.config.coordinators.iter().for_each(|&coordinator| out.send(coordinator, request.clone()));
+        self.joining.ask_at
+    }
+
+    pub(crate) fn join_refused(&mut self, now: Time, why: String, out: &mut Outbox) {
+        let patience = self.config.timing.heartbeat() * HEARTBEATS_OF_REFUSAL;
+        if self.master.is_none() && now > *self.joining.refused_since.get_or_insert(now) + patience {
+            out.exit = Some(Err(format!("cannot join: {why}")));
+        }
+    }
+
+    pub(crate) fn update_map(
+        &mut self,
+        now: Time,
+        (from, cluster): (Addr, ClusterId),
+        versions: Range<u64>,
+        changes: Vec<MapChange>,
+        out: &mut Outbox,
+    ) {
+        if ![cluster, ClusterId::UNKNOWN].contains(&self.cluster()) || cluster == ClusterId::UNKNOWN {
+            return;
+        }
+        if std::mem::replace(&mut self.joining.map_of, cluster) != cluster {
+            self.map = ClusterMap::default();
+        }
+        if versions.end <= self.map.version {
+            return;
+        }
+        if versions.start == 0 {
+            self.map = ClusterMap::default();
+        } else if versions.start != self.map.version {
+            return out.send(from, ToCoordinator::WantMap { have: self.map.version });
+        }
+        let replaced = self.entry_in_map().map(|member| member.log);
+        changes.into_iter().for_each(|change| self.map.apply(change));
+        self.map.version = versions.end;
+        self.backup.remember_counter(versions.end);
+
+        if self.master.as_ref().is_some_and(|master| master.is_dead(&self.map)) {
+            self.end_life();
+        } else if self.master.is_none() {
+            match self.entry_in_map().cloned() {
+                Some(member) if member.nonce == self.joining.nonce && !member.up => self.end_life(),
+                Some(member) if member.nonce == self.joining.nonce && self.map.is_formed() => {
+                    self.begin_life(now, cluster, member)
+                }
+                Some(member) if Some(member.log) != replaced => self.joining.ask_at = now,
+                _ => {}
+            }
+        }
+        if let Some(master) = &mut self.master {
+            master.follow_map(&mut Turn { now, map: &self.map, out });
+        }
+    }
+
+    pub(crate) fn answer_ping(
+        &mut self,
+        now: Time,
+        coordinator: Addr,
+        node: NodeId,
+        map_version: u64,
+        out: &mut Outbox,
+    ) {
+        if map_version > self.map.version {
+            out.send(coordinator, ToCoordinator::WantMap { have: self.map.version });
+        }
+        let counter = self.backup.identity().counter;
+        let life = self.master.as_ref().map(|master| (master.member().log, master.health(now)));
+        out.send(coordinator, ToCoordinator::Pong { node, counter, life });
+    }
+
+    /// Drops the keys. As a backup the node keeps its replicas, which may be the last there are.
+    pub(crate) fn end_life(&mut self) {
+        if let Some(master) = self.master.take() {
+            if self.stop_by.is_none() {
+                Mark::ZombieRejoined.hit();
+                tracing::warn!(log = %master.member().log, "declared dead; dropping all keys and joining again");
+            }
+            self.clients.abandon_log();
+        }
+        self.joining = Joining { map_of: self.joining.map_of, ..Joining::new(&mut self.rng) };
+    }
+
+    fn begin_life(&mut self, now: Time, cluster: ClusterId, me: Member) {
+        tracing::info!(node = %me.id, log = %me.log, "joined");
+        self.backup.admit(now, cluster, me.id, me.log);
+        let config = scatterback_master::Config {
+            segment_bytes: self.config.segment_bytes,
+            timing: self.config.timing,
+            seed: self.rng.u64(..),
+        };
+        self.master = Some(Master::new(config, me, now));
+    }
+
+    fn entry_in_map(&self) -> Option<&Member> {
+        self.map.members.values().find(|member| member.profile.name == self.config.profile.name)
+    }
+}
