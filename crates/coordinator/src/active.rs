@@ -1,0 +1,190 @@
+//! The active coordinator. Beyond the ledger it holds only what it can learn again by asking.
+
+use crate::Turn;
+use crate::assignment::Assigner;
+use crate::detector::Detector;
+use crate::ledger::Ledger;
+use crate::recovery::{Recovery, View};
+use crate::state::Change;
+use scatterback_probes::Mutant;
+use scatterback_protocol::admin::RecoveryReport;
+use scatterback_protocol::map::MapChange;
+use scatterback_protocol::message::{ToBackup, ToCoordinator, ToMaster, ToNode};
+use scatterback_protocol::{Addr, LogId, TenureId, Time, Timing};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+const REPORTS_KEPT: usize = 32;
+
+pub struct Active {
+    pub ledger: Ledger,
+    pub detector: Detector,
+    pub assigner: Assigner,
+    /// One for each dead log that some slot needs.
+    pub recoveries: BTreeMap<LogId, Recovery>,
+    pub reports: VecDeque<RecoveryReport>,
+    /// Each change of the map goes to every node, so those that can wait are gathered.
+    pub sources_to_drop: BTreeSet<(LogId, TenureId)>,
+}
+
+impl Active {
+    /// The ledger's first write, which names this coordinator, has just succeeded.
+    pub fn new(ledger: Ledger, turn: &mut Turn) -> Active {
+        let mut active = Active {
+            ledger,
+            detector: Detector::new(turn.ticks),
+            assigner: Assigner::default(),
+            recoveries: BTreeMap::new(),
+            reports: VecDeque::new(),
+            sources_to_drop: BTreeSet::new(),
+        };
+        active.committed(turn);
+        active
+    }
+
+    pub fn handle(&mut self, from: Addr, message: ToCoordinator, turn: &mut Turn) {
+        let state = &self.ledger.committed;
+        match message {
+            ToCoordinator::Join { profile, nonce, replaces, .. } => {
+                self.join(from, profile, nonce, replaces, turn)
+            }
+            ToCoordinator::WantMap { have } if have < state.map.version => {
+                turn.out.send(from, self.whole_map())
+            }
+            ToCoordinator::Pong { node, life, .. } => self.detector.ponged(node, life, turn),
+            ToCoordinator::Suspect { log } => self.detector.suspect(log, state, turn),
+            ToCoordinator::RaiseFloor { log, floor } => self.raise_floor(from, log, floor, turn),
+            ToCoordinator::DropSources { log, tenure } => drop(self.sources_to_drop.insert((log, tenure))),
+            ToCoordinator::Inventory(inventory) if state.is_retired(inventory.log) => {
+                turn.out.send(from, ToBackup::Retired { log: inventory.log });
+            }
+            // One that no node can reach had better let a standby try.
+            ToCoordinator::Watching if self.detector.hears_anyone(turn) || !state.map.is_formed() => {
+                turn.out.send(from, ToCoordinator::Leading { counter: state.counter });
+            }
+            ToCoordinator::Admin(request) => {
+                let reply = self.administer(request, turn);
+                turn.out.send(from, reply);
+            }
+            message => {
+                if let Some(recovery) =
+                    Recovery::subject(&message).and_then(|log| self.recoveries.get_mut(&log))
+                {
+                    recovery.handle(from, message, View { state, detector: &self.detector }, turn);
+                }
+            }
+        }
+    }
+
+    pub fn disconnected(&mut self, peer: Addr, refused: bool, turn: &mut Turn) {
+        self.detector.disconnected(peer, refused, &self.ledger.committed, turn);
+    }
+
+    pub fn poll(&mut self, is_tick: bool, turn: &mut Turn) -> Time {
+        if is_tick {
+            self.detector.tick(&self.ledger.committed, turn);
+            if turn.ticks.is_multiple_of(turn.config.ticks_in(Timing::retry)) {
+                self.drop_sources();
+            }
+        }
+        for log in self.detector.verdicts(&self.ledger.committed, turn) {
+            self.declare_dead(log);
+        }
+        for (&log, recovery) in &mut self.recoveries {
+            let view = View { state: &self.ledger.committed, detector: &self.detector };
+            let draft =
+                self.ledger.draft.logs.get(&log).filter(|draft| Some(*draft) == view.state.logs.get(&log));
+            if let Some(end) = recovery.poll(is_tick, draft.is_some(), view, turn)
+                && let Some(record) = draft
+            {
+                self.ledger.propose(Change::Log(log, crate::state::LogRecord { end, ..record.clone() }));
+            }
+        }
+        self.assign_orphans(is_tick, turn);
+        self.ledger.write(turn.out);
+        Time::NEVER
+    }
+
+    /// Acts on what the store has just recorded.
+    pub fn committed(&mut self, turn: &mut Turn) {
+        let (since, was_formed) = (self.ledger.committed.map.version, self.ledger.committed.map.is_formed());
+        let mut map_changes = Vec::new();
+        let changes = self.ledger.commit();
+        let state = &self.ledger.committed;
+        for change in changes {
+            match change {
+                Change::Map(change) => map_changes.push(change),
+                Change::Log(log, record) => {
+                    if let Some(master) = state.map.alive(record.node, log).filter(|_| record.floor.0 > 0) {
+                        let raised =
+                            ToMaster::FloorRaised { log, floor: record.floor, counter: state.counter };
+                        turn.out.send(master.profile.peer_addr, raised);
+                    }
+                }
+                Change::Retire(log) => {
+                    state.map.up().for_each(|member| {
+                        turn.out.send(member.profile.peer_addr, ToBackup::Retired { log })
+                    });
+                    if let Some(recovery) = self.recoveries.remove(&log) {
+                        self.reports.push_back(recovery.conclude(turn.now));
+                        self.reports.drain(..self.reports.len().saturating_sub(REPORTS_KEPT));
+                    }
+                }
+                Change::Found { .. } => {}
+            }
+        }
+        if !map_changes.is_empty() {
+            self.publish(if was_formed { since } else { 0 }, map_changes, turn);
+            self.detector.follow_map(&self.ledger.committed, turn);
+            self.follow_dead_logs(turn);
+        }
+    }
+
+    pub fn whole_map(&self) -> ToNode {
+        let map = &self.ledger.committed.map;
+        ToNode::Map { since: 0, version: map.version, changes: map.to_changes() }
+    }
+
+    fn publish(&self, since: u64, changes: Vec<MapChange>, turn: &mut Turn) {
+        let map = &self.ledger.committed.map;
+        if !map.is_formed() {
+            return;
+        }
+        let has_joined = |log| {
+            changes.iter().any(|change| matches!(change, MapChange::Member(member) if member.log == log))
+        };
+        for member in map.up() {
+            let update = if since == 0 || has_joined(member.log) {
+                self.whole_map()
+            } else {
+                ToNode::Map { since, version: map.version, changes: changes.clone() }
+            };
+            turn.out.send(member.profile.peer_addr, update);
+        }
+    }
+
+    /// Recovers the dead logs that some slot needs, and retires the others (rule 14).
+    fn follow_dead_logs(&mut self, turn: &mut Turn) {
+        let state = &self.ledger.committed;
+        let mut needed = BTreeSet::new();
+        for tenure in state.map.tenures() {
+            needed.extend(state.map.owner(tenure).is_none().then_some(tenure.log));
+            needed.extend(
+                tenure.sources.iter().map(|source| source.log).filter(|_| !Mutant::RetireSources.is_on()),
+            );
+        }
+        let mut unneeded = Vec::new();
+        for (log, record) in state.dead_logs() {
+            let view = View { state, detector: &self.detector };
+            if !needed.contains(&log) {
+                unneeded.extend(self.ledger.draft.logs.contains_key(&log).then_some(log));
+            } else if record.floor.0 > 0 {
+                self.recoveries
+                    .entry(log)
+                    .or_insert_with(|| Recovery::new(log, view, turn))
+                    .follow_map(view, turn);
+            }
+        }
+        unneeded.into_iter().for_each(|log| self.ledger.propose(Change::Retire(log)));
+        self.assigner.follow_map(&self.ledger.draft, turn);
+    }
+}

@@ -1,0 +1,238 @@
+//! Finding out who is dead.
+//!
+//! A silent node is declared dead only when three things agree: another node has reported it, it does
+//! not answer the coordinator, and some *witnesses* do. So neither one bad link nor a coordinator that
+//! is itself cut off can kill anyone. A wrong verdict is safe, but costs a recovery.
+
+use crate::state::State;
+use crate::{Ticks, Turn};
+use scatterback_probes::Mark;
+use scatterback_protocol::admin::Health;
+use scatterback_protocol::map::Member;
+use scatterback_protocol::message::ToNode;
+use scatterback_protocol::{Addr, LogId, NodeId, Timing};
+use std::collections::{BTreeMap, BTreeSet};
+
+const WITNESSES: usize = 5;
+const SECOND_OPINIONS: usize = 2;
+/// When more machines than this fall silent together, and more than an eighth of all nodes, overload
+/// or the network is the likelier cause.
+const WAVE_MACHINES: usize = 4;
+/// How long a verdict then waits, and how long one waits that few witnesses support.
+const HEARTBEATS_OF_DOUBT: Ticks = 3;
+
+pub struct Detector {
+    /// One for each member that is up.
+    contacts: BTreeMap<NodeId, Contact>,
+    probes: BTreeMap<NodeId, Probe>,
+    last_heard: Ticks,
+    /// Counts answers, to tell those before a probe from those after it.
+    answers: u64,
+    /// The part of each node's free memory that is held back for absorbing dead masters.
+    reserved_share: Option<f64>,
+}
+
+struct Contact {
+    log: LogId,
+    /// When the oldest unanswered ping was sent.
+    asked: Option<Ticks>,
+    is_overdue: bool,
+    last_answer: u64,
+    health: Option<Health>,
+    /// It answers, but is no longer the master of `log`, or is not yet.
+    is_between_lives: bool,
+}
+
+struct Probe {
+    since: Ticks,
+    answers_before: u64,
+    witnesses: Vec<NodeId>,
+    /// Nothing listens at its address. Its machine is up, so there is no need to wait.
+    was_refused: bool,
+}
+
+impl Detector {
+    pub fn new(ticks: Ticks) -> Detector {
+        Detector {
+            contacts: BTreeMap::new(),
+            probes: BTreeMap::new(),
+            last_heard: ticks,
+            answers: 0,
+            reserved_share: None,
+        }
+    }
+
+    pub fn health(&self, node: NodeId) -> Option<Health> {
+        self.contacts.get(&node)?.health
+    }
+
+    /// It has answered in this life, and there is no reason to doubt it.
+    pub fn is_responsive(&self, node: NodeId) -> bool {
+        self.health(node).is_some() && !self.is_in_doubt(node)
+    }
+
+    pub fn is_in_doubt(&self, node: NodeId) -> bool {
+        self.probes.contains_key(&node)
+            || self.contacts.get(&node).is_none_or(|contact| contact.is_overdue || contact.is_between_lives)
+    }
+
+    pub fn hears_anyone(&self, turn: &Turn) -> bool {
+        turn.ticks - self.last_heard <= turn.config.ticks_in(Timing::heartbeat) * 2
+    }
+
+    pub fn follow_map(&mut self, state: &State, turn: &mut Turn) {
+        self.contacts.retain(|&node, contact| state.map.alive(node, contact.log).is_some());
+        self.probes.retain(|node, _| self.contacts.contains_key(node));
+        // Nodes learn which cluster they belong to only when it forms, and answer no ping before.
+        for member in state.map.up().filter(|_| state.map.is_formed()) {
+            if !self.contacts.contains_key(&member.id) {
+                let contact = Contact {
+                    log: member.log,
+                    asked: None,
+                    is_overdue: false,
+                    last_answer: 0,
+                    health: None,
+                    is_between_lives: false,
+                };
+                self.contacts.insert(member.id, contact);
+                self.ping(member.id, state, turn);
+            }
+        }
+    }
+
+    pub fn ponged(&mut self, node: NodeId, life: Option<(LogId, Health)>, turn: &Turn) {
+        let is_its_answer = |contact: &&mut Contact| life.is_none_or(|(log, _)| log == contact.log);
+        let Some(contact) = self.contacts.get_mut(&node).filter(is_its_answer) else { return };
+        (self.answers, self.last_heard) = (self.answers + 1, turn.ticks);
+        (contact.asked, contact.is_overdue, contact.last_answer) = (None, false, self.answers);
+        (contact.health, contact.is_between_lives) = (life.map(|(_, health)| health), life.is_none());
+        if self.probes.remove(&node).is_some() {
+            Mark::SuspectWasAlive.hit();
+        }
+    }
+
+    pub fn suspect(&mut self, log: LogId, state: &State, turn: &mut Turn) {
+        if let Some(record) = state.live_log(log) {
+            self.probe(record.node, state, turn);
+        }
+    }
+
+    pub fn disconnected(&mut self, peer: Addr, refused: bool, state: &State, turn: &mut Turn) {
+        let Some(member) = state.map.up().find(|member| member.profile.peer_addr == peer) else { return };
+        if refused {
+            self.probe(member.id, state, turn);
+            self.probes.entry(member.id).and_modify(|probe| probe.was_refused = true);
+        } else {
+            self.ping(member.id, state, turn);
+        }
+    }
+
+    /// The heartbeat, spread evenly over the ticks. It catches a master that died with its head's backups.
+    pub fn tick(&mut self, state: &State, turn: &mut Turn) {
+        let (heartbeat, retry) =
+            (turn.config.ticks_in(Timing::heartbeat), turn.config.ticks_in(Timing::retry));
+        if turn.ticks.is_multiple_of(retry) {
+            self.reserved_share = self.share_to_reserve(turn.config.absorb);
+        }
+        let (mut to_ping, mut to_check) = (Vec::new(), Vec::new());
+        for (&node, contact) in &mut self.contacts {
+            let is_due = |period: Ticks| (turn.ticks + u64::from(node.0)).is_multiple_of(period);
+            let was_overdue = contact.is_overdue;
+            contact.is_overdue =
+                contact.asked.is_some_and(|asked| turn.ticks - asked >= turn.config.ticks_in(Timing::probe));
+            let is_settled = contact.asked.is_none()
+                && contact.health.is_some_and(|health| health.takes_writes && health.slots_waiting == 0);
+            if is_due(if is_settled { heartbeat } else { retry })
+                || self.probes.contains_key(&node) && is_due(retry / 2)
+            {
+                to_ping.push(node);
+            }
+            if contact.is_overdue && (!was_overdue || is_due(heartbeat)) {
+                to_check.push(node);
+            }
+        }
+        to_ping.into_iter().for_each(|node| self.ping(node, state, turn));
+        for suspect in to_check.iter().map(|node| &state.map.members[node]) {
+            for helper in self.sample(suspect, SECOND_OPINIONS, state, turn) {
+                let check = ToNode::Check { log: suspect.log, addr: suspect.profile.peer_addr };
+                turn.out.send(state.map.members[&helper].profile.peer_addr, check);
+            }
+        }
+    }
+
+    /// The logs whose masters are to be declared dead now.
+    pub fn verdicts(&mut self, state: &State, turn: &mut Turn) -> Vec<LogId> {
+        let silent = self.probes.iter().filter(|(_, probe)| !probe.was_refused);
+        let machines: BTreeSet<&str> =
+            silent.map(|(node, _)| state.map.members[node].profile.machine.as_str()).collect();
+        let is_wave = machines.len() > WAVE_MACHINES.max(self.contacts.len() / 8);
+        let doubt = turn.config.ticks_in(Timing::heartbeat) * HEARTBEATS_OF_DOUBT;
+        let (mut dead, mut unsupported) = (Vec::new(), Vec::new());
+        for (&node, probe) in &self.probes {
+            let has_answered = |witness: &&NodeId| {
+                self.contacts.get(witness).is_some_and(|contact| contact.last_answer > probe.answers_before)
+            };
+            let support = probe.witnesses.iter().filter(has_answered).count();
+            let age = turn.ticks - probe.since;
+            let is_supported = support * 2 > probe.witnesses.len();
+            let is_overdue = age > turn.config.ticks_in(Timing::probe) && is_supported && !is_wave;
+            if (probe.was_refused || age >= doubt) && support > 0 || is_overdue {
+                dead.push(self.contacts[&node].log);
+            } else if age >= doubt {
+                unsupported.push(node);
+            }
+        }
+        for node in unsupported {
+            Mark::VerdictWithheld.hit();
+            self.probes.remove(&node);
+        }
+        dead
+    }
+
+    fn probe(&mut self, node: NodeId, state: &State, turn: &mut Turn) {
+        if self.contacts.contains_key(&node) && !self.probes.contains_key(&node) {
+            let witnesses = self.sample(&state.map.members[&node], WITNESSES, state, turn);
+            witnesses.iter().chain([&node]).for_each(|&node| self.ping(node, state, turn));
+            self.probes.insert(
+                node,
+                Probe { since: turn.ticks, answers_before: self.answers, witnesses, was_refused: false },
+            );
+        }
+    }
+
+    /// Some nodes that are not in doubt, on other machines than the suspect's if there are any.
+    fn sample(&self, suspect: &Member, count: usize, state: &State, turn: &mut Turn) -> Vec<NodeId> {
+        let others =
+            || self.contacts.keys().copied().filter(|&node| node != suspect.id && !self.is_in_doubt(node));
+        let elsewhere =
+            others().filter(|node| state.map.members[node].profile.machine != suspect.profile.machine);
+        Some(turn.rng.choose_multiple(elsewhere, count))
+            .filter(|found| !found.is_empty())
+            .unwrap_or_else(|| turn.rng.choose_multiple(others(), count))
+    }
+
+    fn ping(&mut self, node: NodeId, state: &State, turn: &mut Turn) {
+        let Some(contact) = self.contacts.get_mut(&node) else { return };
+        contact.asked.get_or_insert(turn.ticks);
+        let growth_limit = contact
+            .health
+            .zip(self.reserved_share)
+            .map(|(health, share)| health.capacity_bytes - (health.free_bytes() as f64 * share) as u64);
+        let ping =
+            ToNode::Ping { node, counter: state.counter, map_version: state.map.version, growth_limit };
+        turn.out.send(state.map.members[&node].profile.peer_addr, ping);
+    }
+
+    /// Rule 18. The others have room for some masters' data exactly when all the free memory, theirs
+    /// included, is at least those masters' capacity. Each node holds back the same share of what it has free.
+    fn share_to_reserve(&self, absorb: usize) -> Option<f64> {
+        let mut healths: Vec<Health> = self.contacts.values().filter_map(|contact| contact.health).collect();
+        if self.contacts.values().any(|contact| contact.health.is_none() && !contact.is_overdue) {
+            return None;
+        }
+        healths.sort_by_key(|health| std::cmp::Reverse(health.live_bytes));
+        let needed: f64 = healths.iter().take(absorb).map(|health| health.capacity_bytes as f64).sum();
+        let free: f64 = healths.iter().map(|health| health.free_bytes() as f64).sum();
+        Some((needed / free.max(1.0)).min(1.0))
+    }
+}

@@ -1,0 +1,220 @@
+//! The coordinator: it admits nodes, declares them dead, gives their slots to others and directs the
+//! recovery of their logs. It keeps nothing of its own, and no read or write passes through it.
+//!
+//! | file | concept |
+//! |---|---|
+//! | `state` | what is in the store |
+//! | `ledger` | writing to the store, before acting |
+//! | `standby` | watching the active coordinator, and taking over |
+//! | `active` | the active coordinator |
+//! | `membership` | joining, dying, floors |
+//! | `detector` | finding out who is dead |
+//! | `assignment`, `partition` | new owners for a dead master's slots |
+//! | `recovery` | proving a dead log complete, and having it read |
+//! | `status` | what operators see |
+
+mod active;
+mod assignment;
+mod detector;
+mod ledger;
+mod membership;
+mod partition;
+mod recovery;
+mod standby;
+mod state;
+mod status;
+
+use active::Active;
+use scatterback_probes::{Mark, Mutant};
+use scatterback_protocol::machine::{Input, Machine, Outbox};
+use scatterback_protocol::message::{Message, ToCoordinator, ToNode};
+use scatterback_protocol::store::StoreReply;
+use scatterback_protocol::{Addr, Clock, ClusterId, Time, Timing};
+use standby::Standby;
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub name: String,
+    pub addr: Addr,
+    /// Slots are first assigned when this many nodes have joined.
+    pub initial_nodes: usize,
+    /// Data may grow only while the other nodes have room for this many of the largest (rule 18).
+    pub absorb: usize,
+    pub timing: Timing,
+    /// Must be new for each process.
+    pub seed: u64,
+}
+
+pub struct Coordinator {
+    config: Config,
+    role: Role,
+    rng: fastrand::Rng,
+    cluster: ClusterId,
+    /// The highest value of the store's counter that anyone is known to have seen.
+    highest_counter: u64,
+    clock: Clock,
+    ticks: Ticks,
+    tick_at: Time,
+    /// How many times in quick succession another has taken over from this one, and when last.
+    deposed: (u32, Ticks),
+}
+
+enum Role {
+    Standby(Box<Standby>),
+    Active(Box<Active>),
+}
+
+/// The time by which others' silence is measured. A tick counts once however late it comes, so a
+/// coordinator that was paused or starved does not hold that against anyone.
+type Ticks = u64;
+
+/// What every step of a coordinator needs.
+struct Turn<'a> {
+    now: Time,
+    wall_ms: u64,
+    ticks: Ticks,
+    config: &'a Config,
+    rng: &'a mut fastrand::Rng,
+    out: &'a mut Outbox,
+}
+
+impl Config {
+    fn tick(&self) -> Duration {
+        self.timing.renewal() / 2
+    }
+
+    fn ticks_in(&self, duration: fn(Timing) -> Duration) -> Ticks {
+        (duration(self.timing).as_nanos() / self.tick().as_nanos()) as Ticks
+    }
+}
+
+impl Coordinator {
+    pub fn new(config: Config) -> Coordinator {
+        Coordinator {
+            role: Role::Standby(Box::new(Standby::new(0))),
+            rng: fastrand::Rng::with_seed(config.seed),
+            cluster: ClusterId::UNKNOWN,
+            highest_counter: 0,
+            clock: Clock::default(),
+            ticks: 0,
+            tick_at: Time(0),
+            deposed: (0, 0),
+            config,
+        }
+    }
+
+    fn split<'a>(&'a mut self, out: &'a mut Outbox) -> (&'a mut Role, Turn<'a>) {
+        let Clock { now, wall_ms } = self.clock;
+        (
+            &mut self.role,
+            Turn { now, wall_ms, ticks: self.ticks, config: &self.config, rng: &mut self.rng, out },
+        )
+    }
+
+    fn receive(&mut self, from: Addr, cluster: ClusterId, message: ToCoordinator, out: &mut Outbox) {
+        let is_ours = cluster == self.cluster && cluster != ClusterId::UNKNOWN;
+        match message {
+            ToCoordinator::Join { counter, .. }
+            | ToCoordinator::Pong { counter, .. }
+            | ToCoordinator::Leading { counter }
+                if is_ours =>
+            {
+                self.highest_counter = self.highest_counter.max(counter);
+            }
+            ToCoordinator::Join { .. } | ToCoordinator::Admin(_) if cluster == ClusterId::UNKNOWN => {}
+            ToCoordinator::Join { .. } if self.cluster != ClusterId::UNKNOWN => {
+                let why = format!(
+                    "its disk belongs to cluster {cluster}, but the coordinators' store to {}",
+                    self.cluster
+                );
+                return out.send(from, ToNode::JoinRefused(why));
+            }
+            _ if is_ours => {}
+            _ => return,
+        }
+        let highest_counter = self.highest_counter;
+        match self.split(out) {
+            (Role::Standby(standby), mut turn) => standby.handle(from, message, &mut turn),
+            (Role::Active(active), _) if active.ledger.is_behind(highest_counter) => {}
+            (Role::Active(active), mut turn) => active.handle(from, message, &mut turn),
+        }
+    }
+
+    fn store_replied(&mut self, reply: StoreReply, out: &mut Outbox) {
+        match self.split(out) {
+            (Role::Standby(standby), mut turn) => {
+                let won = standby.store_replied(reply, &mut turn);
+                let known = standby.known();
+                if let Some(ledger) = won {
+                    tracing::info!(counter = ledger.draft.counter, "now the active coordinator");
+                    let cluster = ledger.draft.cluster;
+                    self.role = Role::Active(Box::new(Active::new(ledger, &mut turn)));
+                    self.cluster = cluster;
+                } else if let Some((cluster, counter)) = known {
+                    self.cluster = cluster;
+                    self.highest_counter = self.highest_counter.max(counter);
+                }
+            }
+            (Role::Active(active), mut turn) if reply == StoreReply::Appended => active.committed(&mut turn),
+            (Role::Active(_), _) => {
+                tracing::warn!(?reply, "a write to the store failed");
+                self.step_down(reply == StoreReply::Conflict);
+            }
+        }
+    }
+
+    /// Two coordinators that cannot hear each other would take turns for ever, so the loser of each
+    /// round waits longer.
+    fn step_down(&mut self, was_deposed: bool) {
+        if was_deposed {
+            Mark::CoordinatorDeposed.hit();
+            let (times, last) = self.deposed;
+            let is_recent = self.ticks - last < self.config.ticks_in(Timing::heartbeat) * 32;
+            self.deposed = (if is_recent { (times + 1).min(6) } else { 1 }, self.ticks);
+        }
+        self.role = Role::Standby(Box::new(Standby::new(self.deposed.0.saturating_sub(1))));
+    }
+}
+
+impl Machine for Coordinator {
+    fn handle(&mut self, now: Time, input: Input, out: &mut Outbox) {
+        self.clock.now = now;
+        match input {
+            Input::Message { from, cluster, message: Message::Coordinator(message) } => {
+                self.receive(from, cluster, message, out)
+            }
+            Input::Disconnected { peer, refused } => match self.split(out) {
+                (Role::Standby(standby), mut turn) => standby.disconnected(peer, refused, &mut turn),
+                (Role::Active(active), mut turn) => active.disconnected(peer, refused, &mut turn),
+            },
+            Input::Store(reply) => self.store_replied(reply, out),
+            Input::Stop => out.exit = Some(Ok(())),
+            Input::Message { .. } | Input::Disk(_) => {}
+        }
+    }
+
+    fn poll(&mut self, clock: Clock, out: &mut Outbox) -> Time {
+        self.clock = clock;
+        let is_tick = clock.now >= self.tick_at;
+        if is_tick {
+            (self.ticks, self.tick_at) = (self.ticks + 1, clock.now + self.config.tick());
+        }
+        if let Role::Active(active) = &self.role {
+            self.highest_counter = self.highest_counter.max(active.ledger.committed.counter);
+            if active.ledger.is_behind(self.highest_counter) && !active.ledger.is_writing() {
+                self.step_down(true);
+            }
+        }
+        let must_reach = if Mutant::IgnoreOldStore.is_on() { 0 } else { self.highest_counter };
+        let deadline = match self.split(out) {
+            (Role::Standby(standby), mut turn) => standby.poll(is_tick, must_reach, &mut turn),
+            (Role::Active(active), mut turn) => active.poll(is_tick, &mut turn),
+        };
+        deadline.min(self.tick_at)
+    }
+
+    fn cluster(&self) -> ClusterId {
+        self.cluster
+    }
+}

@@ -1,0 +1,109 @@
+//! The decisions about live logs: nodes join, raise their floors, drop their sources, and die.
+
+use crate::Turn;
+use crate::active::Active;
+use crate::state::{Change, LogRecord};
+use scatterback_probes::{Mark, Mutant};
+use scatterback_protocol::map::{MapChange, Member, Profile, Tenure};
+use scatterback_protocol::message::{ToMaster, ToNode};
+use scatterback_protocol::slot::SLOT_COUNT;
+use scatterback_protocol::{Addr, LogId, NodeId, SegmentId, Slot, SlotRange};
+
+impl Active {
+    pub fn join(
+        &mut self,
+        from: Addr,
+        profile: Profile,
+        nonce: u64,
+        replaces: Option<LogId>,
+        turn: &mut Turn,
+    ) {
+        let draft = &self.ledger.draft;
+        let known = draft.map.members.values().find(|member| member.profile.name == profile.name);
+        match known {
+            Some(member) if member.nonce == nonce && !draft.map.is_formed() => return,
+            Some(member) if member.nonce == nonce || Some(member.log) != replaces => {
+                return turn.out.send(from, self.whole_map());
+            }
+            Some(member) if member.up && member.profile.peer_addr != profile.peer_addr => {
+                let why = format!("a node named {} is running at {}", profile.name, member.profile.peer_addr);
+                return turn.out.send(from, ToNode::JoinRefused(why));
+            }
+            _ => {}
+        }
+        let last_id = draft.map.members.last_key_value().map_or(NodeId(0), |(id, _)| *id);
+        let (id, log) = (known.map_or(last_id.next(), |member| member.id), draft.last_log.next());
+        tracing::info!(node = profile.name, %log, "joining");
+        // Its earlier log dies with the entry that this one replaces.
+        self.ledger.propose(Change::Map(MapChange::Member(Member { id, profile, nonce, log, up: true })));
+        self.ledger.propose(Change::Log(log, LogRecord { node: id, floor: SegmentId(0), end: None }));
+        self.assigner.note_join(turn);
+        if !self.ledger.draft.map.is_formed()
+            && self.ledger.draft.map.up().count() >= turn.config.initial_nodes
+        {
+            self.form_cluster();
+        }
+    }
+
+    pub fn declare_dead(&mut self, log: LogId) {
+        let draft = &self.ledger.draft;
+        if let Some(member) = draft.live_log(log).map(|record| &draft.map.members[&record.node]) {
+            tracing::warn!(node = member.profile.name, %log, "declaring it dead");
+            self.ledger.propose(Change::Map(MapChange::Member(Member { up: false, ..member.clone() })));
+        }
+    }
+
+    /// A dead log's floor never moves (rule 2): its end may have been chosen already.
+    pub fn raise_floor(&mut self, master: Addr, log: LogId, floor: SegmentId, turn: &mut Turn) {
+        let (committed, draft) = (&self.ledger.committed, &self.ledger.draft);
+        match (committed.logs.get(&log), draft.live_log(log)) {
+            (Some(record), _)
+                if record.floor >= floor
+                    || Mutant::RaiseDeadFloor.is_on() && committed.live_log(log).is_none() =>
+            {
+                turn.out.send(master, ToMaster::FloorRaised { log, floor, counter: committed.counter });
+            }
+            (_, Some(record)) if record.floor < floor => {
+                let change = Change::Log(log, LogRecord { floor, ..record.clone() });
+                if Mutant::ActBeforeRecording.is_on() {
+                    turn.out.send(master, ToMaster::FloorRaised { log, floor, counter: committed.counter });
+                }
+                self.ledger.propose(change);
+            }
+            _ if log <= committed.last_log && committed.live_log(log).is_none() => {
+                Mark::DeadFloorRefused.hit();
+                turn.out.send(master, ToMaster::Sealed { log });
+            }
+            _ => {}
+        }
+    }
+
+    /// Only a live owner's word counts: a dead one's log may end before the copies that it speaks of.
+    pub fn drop_sources(&mut self) {
+        let (asked, draft) = (std::mem::take(&mut self.sources_to_drop), &self.ledger.draft);
+        let may_drop = |tenure: &&Tenure| {
+            !tenure.sources.is_empty()
+                && asked.contains(&(tenure.log, tenure.id))
+                && draft.map.owner(tenure).is_some()
+        };
+        for tenure in draft.map.tenures().filter(may_drop).cloned().collect::<Vec<_>>() {
+            self.assigner.release(tenure.id);
+            self.ledger.propose(Change::Map(MapChange::Tenure(Tenure { sources: Vec::new(), ..tenure })));
+        }
+    }
+
+    fn form_cluster(&mut self) {
+        let mut masters: Vec<Member> =
+            self.ledger.draft.map.up().filter(|member| !member.profile.starts_empty).cloned().collect();
+        masters.sort_by_key(|member| member.profile.client_addr);
+        masters.truncate(SLOT_COUNT);
+        for (place, master) in masters.iter().enumerate() {
+            let boundary = |place: usize| place * SLOT_COUNT / masters.len();
+            let slots =
+                SlotRange { first: Slot::at(boundary(place)), last: Slot::at(boundary(place + 1) - 1) };
+            let id = self.ledger.draft.last_tenure.next();
+            let tenure = Tenure { id, slots, node: master.id, log: master.log, sources: Vec::new() };
+            self.ledger.propose(Change::Map(MapChange::Tenure(tenure)));
+        }
+    }
+}

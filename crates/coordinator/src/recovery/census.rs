@@ -1,0 +1,146 @@
+//! Sealing a dead log on every backup, and keeping track of what each holds of it.
+
+use super::View;
+use crate::Turn;
+use scatterback_protocol::message::ToBackup;
+use scatterback_protocol::segment::{Inventory, Replica, SegmentInfo};
+use scatterback_protocol::{Addr, LogId, NodeId, SegmentId, Time};
+use std::collections::{BTreeMap, BTreeSet};
+
+pub struct Census {
+    log: LogId,
+    answers: BTreeMap<NodeId, Answer>,
+    /// The backups that list each segment.
+    index: BTreeMap<SegmentId, BTreeSet<NodeId>>,
+    /// The lives that have been asked and have not answered, and when to ask again.
+    unanswered: BTreeMap<LogId, (Addr, Time)>,
+    /// Changes whenever the answers do.
+    pub revision: u64,
+}
+
+/// What one backup said after it had sealed the log.
+pub struct Answer {
+    pub node: NodeId,
+    pub life: LogId,
+    pub addr: Addr,
+    /// No lease that it granted lasts longer.
+    pub lease_until: Time,
+    stamp: u64,
+    replicas: Vec<Replica>,
+}
+
+impl Census {
+    pub fn new(log: LogId) -> Census {
+        Census {
+            log,
+            answers: BTreeMap::new(),
+            index: BTreeMap::new(),
+            unanswered: BTreeMap::new(),
+            revision: 0,
+        }
+    }
+
+    pub fn answers(&self) -> impl Iterator<Item = &Answer> {
+        self.answers.values()
+    }
+
+    pub fn answer(&self, node: NodeId) -> Option<&Answer> {
+        self.answers.get(&node)
+    }
+
+    pub fn has_answered(&self, node: NodeId) -> bool {
+        self.answers.contains_key(&node)
+    }
+
+    /// All that is listed, the highest segment first.
+    pub fn replicas(&self) -> impl Iterator<Item = (&Answer, &Replica)> {
+        self.index.keys().rev().flat_map(|&id| self.replicas_of(id))
+    }
+
+    pub fn replicas_of(&self, id: SegmentId) -> impl Iterator<Item = (&Answer, &Replica)> {
+        self.index.get(&id).into_iter().flatten().flat_map(move |node| {
+            let answer = &self.answers[node];
+            let first = answer.replicas.partition_point(|replica| replica.segment.id < id);
+            answer.replicas[first..]
+                .iter()
+                .take_while(move |replica| replica.segment.id == id)
+                .map(move |replica| (answer, replica))
+        })
+    }
+
+    /// The replicas that match (rule 3).
+    pub fn holders(&self, segment: SegmentInfo) -> impl Iterator<Item = (&Answer, &Replica)> {
+        self.replicas_of(segment.id).filter(move |(_, replica)| replica.covers(&segment))
+    }
+
+    pub fn has_digest(&self, head: SegmentId) -> bool {
+        self.replicas_of(head).any(|(_, replica)| replica.has_digest)
+    }
+
+    /// Forgets the backups that have died, and asks those that have joined.
+    pub fn follow_map(&mut self, view: View, turn: &mut Turn) {
+        let map = &view.state.map;
+        let dead = self.answers.values().filter(|answer| map.alive(answer.node, answer.life).is_none());
+        for node in dead.map(|answer| answer.node).collect::<Vec<_>>() {
+            self.remove(node);
+        }
+        let unanswered = map.up().filter(|member| !self.answers.contains_key(&member.id));
+        let ask = |member: &scatterback_protocol::map::Member| {
+            (
+                member.log,
+                self.unanswered.get(&member.log).copied().unwrap_or((member.profile.peer_addr, turn.now)),
+            )
+        };
+        self.unanswered = unanswered.map(ask).collect();
+        self.ask_again(turn);
+    }
+
+    pub fn ask_again(&mut self, turn: &mut Turn) {
+        for (addr, at) in self.unanswered.values_mut().filter(|(_, at)| turn.now >= *at) {
+            *at = turn.now + turn.config.timing.retry();
+            turn.out.send(*addr, ToBackup::Seal { log: self.log });
+        }
+    }
+
+    /// Returns whether the inventory told anything new.
+    pub fn take(&mut self, inventory: Inventory, view: View, turn: &Turn) -> bool {
+        let Inventory { backup: node, life, stamp, mut replicas, .. } = inventory;
+        let (Some(member), Some(lease_left)) = (view.state.map.alive(node, life), inventory.sealed) else {
+            return false;
+        };
+        if self.answers.get(&node).is_some_and(|answer| answer.stamp >= stamp) {
+            return false;
+        }
+        self.remove(node);
+        self.unanswered.remove(&life);
+        replicas.sort_by_key(|replica| replica.segment.id);
+        for replica in &replicas {
+            self.index.entry(replica.segment.id).or_default().insert(node);
+        }
+        let lease_until = turn.now + lease_left.saturating_add(scatterback_protocol::time::drift(lease_left));
+        self.answers.insert(
+            node,
+            Answer { node, life, addr: member.profile.peer_addr, lease_until, stamp, replicas },
+        );
+        self.revision += 1;
+        true
+    }
+
+    /// A backup has made a copy, which its inventories up to `stamp` do not show.
+    pub fn add(&mut self, node: NodeId, stamp: u64, replica: Replica) {
+        let Some(answer) = self.answers.get_mut(&node) else { return };
+        self.index.entry(replica.segment.id).or_default().insert(node);
+        answer.stamp = answer.stamp.max(stamp);
+        answer
+            .replicas
+            .insert(answer.replicas.partition_point(|other| other.segment.id < replica.segment.id), replica);
+        self.revision += 1;
+    }
+
+    fn remove(&mut self, node: NodeId) {
+        for replica in self.answers.remove(&node).into_iter().flat_map(|answer| answer.replicas) {
+            self.index.entry(replica.segment.id).or_default().remove(&node);
+            self.revision += 1;
+        }
+    }
+}

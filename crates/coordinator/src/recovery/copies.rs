@@ -1,0 +1,201 @@
+//! Keeping three copies of a dead log: of its end before that is recorded (rule 5), and of all its
+//! segments for as long as it is a source (rule 15).
+
+use super::View;
+use super::census::{Answer, Census};
+use crate::Turn;
+use bytes::Bytes;
+use scatterback_probes::Mark;
+use scatterback_protocol::message::{CopyOrder, CopyOutcome, CopyReport, Origin, Purpose, ToBackup};
+use scatterback_protocol::segment::{Replica, ReplicaState, SegmentInfo};
+use scatterback_protocol::{COPIES, LogId, NodeId, Time};
+use std::collections::{BTreeMap, BTreeSet};
+
+const REPAIRS_MAX: usize = 16;
+
+pub struct Copies {
+    log: LogId,
+    transfers: Vec<Transfer>,
+    /// Backups that have failed at a copy, and until when they get no other.
+    resting: BTreeMap<NodeId, Time>,
+    repair_at: Time,
+}
+
+struct Transfer {
+    order: CopyOrder,
+    node: NodeId,
+    life: LogId,
+    started: Time,
+    repeat_at: Time,
+    heard: Time,
+}
+
+/// One segment that should have three copies. The end counts only with its digest.
+struct Wanted {
+    segment: SegmentInfo,
+    digest: Bytes,
+    purpose: Purpose,
+}
+
+impl Copies {
+    pub fn new(log: LogId) -> Copies {
+        Copies { log, transfers: Vec::new(), resting: BTreeMap::new(), repair_at: Time(0) }
+    }
+
+    /// Returns whether the end is on three machines, or on as many as there are.
+    pub fn replicate_end(
+        &mut self,
+        end: &super::proof::Proven,
+        digest: Bytes,
+        declared: Time,
+        census: &Census,
+        view: View,
+        turn: &mut Turn,
+    ) -> bool {
+        let wanted = Wanted { segment: end.head, digest, purpose: Purpose::End };
+        self.transfers.retain(|transfer| transfer.order.segment == end.head);
+        let held_on = wanted.machines(census, view).len();
+        if held_on >= COPIES || held_on >= machines_up(view) {
+            return true;
+        }
+        // The head's own backups very likely have it, and are about to say so.
+        let is_expected = |&node: &NodeId| !census.has_answered(node) && !view.detector.is_in_doubt(node);
+        if turn.now >= declared + turn.config.timing.renewal() || !end.backups.iter().any(is_expected) {
+            Mark::EndCopied.hit();
+            self.start(&wanted, census, view, turn);
+            self.send_orders(census, turn);
+        }
+        false
+    }
+
+    pub fn repair(
+        &mut self,
+        end: Option<(SegmentInfo, Bytes)>,
+        segments: impl Iterator<Item = SegmentInfo>,
+        census: &Census,
+        view: View,
+        turn: &mut Turn,
+    ) {
+        if turn.now < self.repair_at && self.transfers.is_empty() {
+            return;
+        }
+        self.repair_at = turn.now + turn.config.timing.silence();
+        for (segment, digest) in end.into_iter().chain(segments.map(|segment| (segment, Bytes::new()))) {
+            if self.transfers.len() < REPAIRS_MAX
+                && self.start(&Wanted { segment, digest, purpose: Purpose::Repair }, census, view, turn)
+            {
+                Mark::SourceRepaired.hit();
+            }
+        }
+        self.send_orders(census, turn);
+    }
+
+    /// Returns whether a transfer has ended.
+    pub fn reported(&mut self, report: CopyReport, census: &mut Census, turn: &Turn) -> bool {
+        let is_it =
+            |transfer: &Transfer| (transfer.life, transfer.order.segment) == (report.life, report.segment);
+        let Some(place) = self.transfers.iter().position(is_it) else { return false };
+        let has_digest = !self.transfers[place].order.digest.is_empty();
+        match report.outcome {
+            CopyOutcome::Working => self.transfers[place].heard = turn.now,
+            CopyOutcome::Held
+                if census.answer(report.backup).is_some_and(|answer| answer.life == report.life) =>
+            {
+                census.add(
+                    report.backup,
+                    report.stamp,
+                    Replica {
+                        segment: report.segment,
+                        state: ReplicaState::Copy,
+                        has_digest,
+                        primary: false,
+                    },
+                );
+            }
+            _ => drop(self.resting.insert(report.backup, turn.now + turn.config.timing.retry())),
+        }
+        let has_ended = report.outcome != CopyOutcome::Working;
+        if has_ended {
+            self.transfers.remove(place);
+        }
+        has_ended
+    }
+
+    /// Returns whether it started a transfer.
+    fn start(&mut self, wanted: &Wanted, census: &Census, view: View, turn: &mut Turn) -> bool {
+        let mut taken = wanted.machines(census, view);
+        let mut lacking = COPIES.saturating_sub(taken.len());
+        for transfer in self.transfers.iter().filter(|transfer| transfer.order.segment == wanted.segment) {
+            taken.insert(machine(transfer.node, view));
+            // A whole recovery waits for its end, so a slow copy of that gets a rival.
+            let is_slow =
+                wanted.purpose == Purpose::End && turn.now >= transfer.started + turn.config.timing.silence();
+            lacking = lacking.saturating_sub(usize::from(!is_slow || taken.len() > COPIES + 1));
+        }
+        let before = self.transfers.len();
+        for _ in 0..lacking {
+            let is_fit = |answer: &&Answer| {
+                let is_rested = self.resting.get(&answer.node).is_none_or(|&until| turn.now >= until);
+                is_rested
+                    && !view.detector.is_in_doubt(answer.node)
+                    && !taken.contains(machine(answer.node, view))
+            };
+            let origin = turn.rng.choose_multiple(census.holders(wanted.segment), 1).pop();
+            let Some(((origin, _), target)) =
+                origin.zip(turn.rng.choose_multiple(census.answers().filter(is_fit), 1).pop())
+            else {
+                break;
+            };
+            taken.insert(machine(target.node, view));
+            let Wanted { segment, purpose, .. } = *wanted;
+            let order = CopyOrder {
+                log: self.log,
+                segment,
+                from: Origin::Backup(origin.addr),
+                purpose,
+                primary: false,
+                digest: wanted.digest.clone(),
+            };
+            self.transfers.push(Transfer {
+                order,
+                node: target.node,
+                life: target.life,
+                started: turn.now,
+                repeat_at: turn.now,
+                heard: turn.now,
+            });
+        }
+        self.transfers.len() > before
+    }
+
+    fn send_orders(&mut self, census: &Census, turn: &mut Turn) {
+        let timing = turn.config.timing;
+        self.transfers.retain_mut(|transfer| {
+            let Some(target) = census.answer(transfer.node).filter(|answer| answer.life == transfer.life)
+            else {
+                return false;
+            };
+            if turn.now >= transfer.repeat_at {
+                transfer.repeat_at = turn.now + timing.retry();
+                turn.out.send(target.addr, ToBackup::Copy(transfer.order.clone()));
+            }
+            turn.now < transfer.heard + timing.heartbeat()
+        });
+    }
+}
+
+impl Wanted {
+    fn machines<'a>(&self, census: &Census, view: View<'a>) -> BTreeSet<&'a str> {
+        let holders =
+            census.holders(self.segment).filter(|(_, replica)| replica.has_digest || self.digest.is_empty());
+        holders.map(|(answer, _)| machine(answer.node, view)).collect()
+    }
+}
+
+fn machine<'a>(node: NodeId, view: View<'a>) -> &'a str {
+    &view.state.map.members[&node].profile.machine
+}
+
+fn machines_up(view: View) -> usize {
+    view.state.map.up().map(|member| &member.profile.machine).collect::<BTreeSet<_>>().len()
+}

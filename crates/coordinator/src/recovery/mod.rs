@@ -1,0 +1,392 @@
+//! The recovery of one dead log.
+//!
+//! ```text
+//! seal, and take inventory -> prove the end -> read its digest -> three copies of the end
+//!   -> record the end -> locate every segment -> manifests to the new owners -> read and split
+//! ```
+//!
+//! Only the end is recorded. The rest is worked out anew from what backups and owners say, so a new
+//! coordinator simply starts again, and a recovery that is stuck goes on by itself when a backup returns.
+
+mod census;
+mod copies;
+mod proof;
+mod reading;
+
+use crate::Turn;
+use crate::detector::Detector;
+use crate::state::{End, LogRecord, State};
+use census::Census;
+use copies::Copies;
+use reading::Reading;
+use scatterback_probes::{Mark, Mutant};
+use scatterback_protocol::admin::{IncompleteLog, RecoveryReport};
+use scatterback_protocol::map::Tenure;
+use scatterback_protocol::message::{ToBackup, ToCoordinator, ToMaster, decode};
+use scatterback_protocol::segment::{Digest, SegmentInfo, Size};
+use scatterback_protocol::{Addr, LogId, SegmentId, Slot, TenureId, Time};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// A source is usually dropped within seconds, and repairing it meanwhile would only slow that down.
+const HEARTBEATS_BEFORE_REPAIR: u32 = 4;
+
+/// What a recovery may know of the cluster.
+#[derive(Clone, Copy)]
+pub struct View<'a> {
+    pub state: &'a State,
+    pub detector: &'a Detector,
+}
+
+pub struct Recovery {
+    log: LogId,
+    declared: Time,
+    census: Census,
+    /// Something has been learned since the last poll.
+    has_news: bool,
+    digest: Option<HeadDigest>,
+    /// The head whose digest was last asked for, and when.
+    digest_asked: Option<(SegmentId, Time)>,
+    /// Until then, the dead master may hold a lease (rule 7).
+    fence: Option<Time>,
+    copies: Copies,
+    /// Exists once the end is recorded and its digest is known.
+    reading: Option<Reading>,
+    heirs: BTreeMap<TenureId, Heir>,
+    accepts_loss: bool,
+    report: RecoveryReport,
+}
+
+struct HeadDigest {
+    head: SegmentId,
+    bytes: bytes::Bytes,
+    digest: Digest,
+}
+
+/// A live tenure that has this log as a source.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Heir {
+    Untold,
+    Told,
+    ToldIncomplete,
+    Replayed,
+}
+
+impl Recovery {
+    pub fn new(log: LogId, view: View, turn: &Turn) -> Recovery {
+        let record = &view.state.logs[&log];
+        let node = view.state.map.members[&record.node].profile.name.clone();
+        Recovery {
+            log,
+            declared: turn.now,
+            census: Census::new(log),
+            has_news: true,
+            digest: None,
+            digest_asked: None,
+            // Whoever recorded the end had sealed the log before, and that is all that is known.
+            fence: record.end.as_ref().map(|end| turn.now + end.lease),
+            copies: Copies::new(log),
+            reading: None,
+            heirs: BTreeMap::new(),
+            accepts_loss: false,
+            report: RecoveryReport { log, node, declared_wall_ms: turn.wall_ms, ..RecoveryReport::default() },
+        }
+    }
+
+    /// The log that a message is about, if it is for a recovery.
+    pub fn subject(message: &ToCoordinator) -> Option<LogId> {
+        match message {
+            ToCoordinator::Inventory(inventory) => Some(inventory.log),
+            ToCoordinator::Copy(report) => Some(report.log),
+            ToCoordinator::Digest { log, .. } | ToCoordinator::SplitDone { log, .. } => Some(*log),
+            ToCoordinator::Lacking { source, .. } => Some(*source),
+            _ => None,
+        }
+    }
+
+    pub fn has_digest(&self) -> bool {
+        self.digest.is_some()
+    }
+
+    pub fn size_of(&self, slot: Slot) -> Option<Size> {
+        let slots = &self.digest.as_ref()?.digest.slots;
+        slots.binary_search_by_key(&slot, |(slot, _)| *slot).ok().map(|found| slots[found].1)
+    }
+
+    pub fn accept_loss(&mut self) {
+        (self.accepts_loss, self.has_news) = (true, true);
+    }
+
+    pub fn follow_map(&mut self, view: View, turn: &mut Turn) {
+        self.census.follow_map(view, turn);
+        let heirs = self.dependents(view).filter(|tenure| view.state.map.owner(tenure).is_some());
+        self.heirs = heirs
+            .map(|tenure| (tenure.id, self.heirs.get(&tenure.id).copied().unwrap_or(Heir::Untold)))
+            .collect();
+        self.report.recovery_masters = self.report.recovery_masters.max(self.heirs.len());
+        if let Some(reading) = &mut self.reading {
+            reading.follow_map(view);
+        }
+        self.has_news = true;
+    }
+
+    pub fn handle(&mut self, from: Addr, message: ToCoordinator, view: View, turn: &mut Turn) {
+        match message {
+            ToCoordinator::Inventory(inventory) => self.has_news |= self.census.take(inventory, view, turn),
+            ToCoordinator::Digest { segment, digest: Some(bytes), .. }
+                if self.digest_asked.is_some_and(|(head, _)| head == segment) =>
+            {
+                if let Ok(digest) = decode(&bytes) {
+                    (self.digest, self.has_news) = (Some(HeadDigest { head: segment, bytes, digest }), true);
+                }
+            }
+            ToCoordinator::Copy(report) => {
+                self.has_news |= self.copies.reported(report, &mut self.census, turn)
+            }
+            ToCoordinator::SplitDone { segment, sent, .. } => {
+                if let Some(reading) = &mut self.reading {
+                    reading.split_done(from, segment, sent, turn);
+                }
+            }
+            ToCoordinator::Lacking { tenure, segments, replayed, .. } => {
+                self.lacking(from, tenure, segments, replayed, view, turn)
+            }
+            _ => {}
+        }
+    }
+
+    /// If `may_record`, it may return a new value for the log's end, to be written to the store.
+    pub fn poll(
+        &mut self,
+        is_tick: bool,
+        may_record: bool,
+        view: View,
+        turn: &mut Turn,
+    ) -> Option<Option<End>> {
+        if is_tick {
+            self.census.ask_again(turn);
+        }
+        let record = &view.state.logs[&self.log];
+        let just_recorded = record.end.is_some() && self.reading.is_none();
+        let mut to_record = None;
+        if may_record && (std::mem::take(&mut self.has_news) || is_tick || just_recorded) {
+            to_record = match &record.end {
+                None => self.find_end(record, view, turn).map(Some),
+                Some(end) => self.use_end(end, view, turn),
+            };
+        }
+        if let Some(reading) = &mut self.reading {
+            reading.poll(is_tick, turn);
+        }
+        to_record
+    }
+
+    /// What is missing, once there has been time for the backups to answer.
+    pub fn incomplete(&self, view: View, turn: &Turn) -> Option<IncompleteLog> {
+        let record = &view.state.logs[&self.log];
+        let missing: Vec<SegmentInfo> = match (&self.reading, &record.end) {
+            (Some(reading), _) => reading.missing().collect(),
+            (None, Some(end)) => {
+                end.head.filter(|head| !self.census.has_digest(head.id)).into_iter().collect()
+            }
+            (None, None) => Vec::new(),
+        };
+        let end_proven = record.end.is_some() || proof::prove(&self.census, record.floor).is_some();
+        let is_needed = self.heirs.values().any(|&heir| heir != Heir::Replayed) || self.heirs.is_empty();
+        if end_proven && missing.is_empty()
+            || !is_needed
+            || turn.now < self.declared + turn.config.timing.failure_timeout
+        {
+            return None;
+        }
+        let silent = view.state.map.members.values().filter(|member| !self.census.has_answered(member.id));
+        Some(IncompleteLog {
+            log: self.log,
+            node: self.report.node.clone(),
+            slots: self.dependents(view).map(|tenure| tenure.slots).collect(),
+            end_proven,
+            missing_segments: missing.iter().map(|segment| segment.id).collect(),
+            missing_bytes: missing.iter().map(|segment| u64::from(segment.length)).sum(),
+            silent_backups: silent.map(|member| member.profile.name.clone()).collect(),
+        })
+    }
+
+    pub fn report(&self) -> RecoveryReport {
+        RecoveryReport {
+            backups_read: self.reading.as_ref().map_or(0, Reading::backups_read),
+            ..self.report.clone()
+        }
+    }
+
+    /// The log has been retired.
+    pub fn conclude(self, now: Time) -> RecoveryReport {
+        let report = RecoveryReport { copied: Some(now - self.declared), ..self.report() };
+        let RecoveryReport {
+            log,
+            proven,
+            fenced,
+            replayed,
+            copied,
+            log_bytes,
+            segments,
+            backups_read,
+            recovery_masters,
+            ..
+        } = report;
+        tracing::info!(node = report.node, %log, ?proven, ?fenced, ?replayed, ?copied, log_bytes, segments, backups_read, recovery_masters, "recovered");
+        report
+    }
+
+    /// Rule 5: an end is recorded only when it can no longer be lost.
+    fn find_end(&mut self, record: &LogRecord, view: View, turn: &mut Turn) -> Option<End> {
+        self.reading = None;
+        let lease = turn.config.timing.lease();
+        let proven = match proof::prove(&self.census, record.floor) {
+            None if self.accepts_loss => proof::best_guess(&self.census, turn.now, lease),
+            proven => proven,
+        };
+        let Some(proven) = proven else {
+            self.fence = self.accepts_loss.then_some(turn.now + lease);
+            return self.accepts_loss.then_some(End { head: None, lease, given_up: Vec::new() });
+        };
+        let digest = self.digest_of(proven.head.id, turn)?.bytes.clone();
+        let is_safe = self.copies.replicate_end(&proven, digest, self.declared, &self.census, view, turn);
+        self.fence = Some(proven.fence);
+        (is_safe || Mutant::RecordEndUncopied.is_on()).then_some(End {
+            head: Some(proven.head),
+            lease: proven.lease,
+            given_up: Vec::new(),
+        })
+    }
+
+    fn use_end(&mut self, end: &End, view: View, turn: &mut Turn) -> Option<Option<End>> {
+        if self.reading.is_none() {
+            let mut segments: Vec<SegmentInfo> =
+                end.head.into_iter().filter(|head| head.length > 0).collect();
+            if let Some(head) = end.head {
+                if self.accepts_loss && !self.census.has_digest(head.id) {
+                    return Some(None);
+                }
+                segments.extend(&self.digest_of(head.id, turn)?.digest.segments);
+            }
+            self.report.segments = segments.len();
+            self.report.log_bytes = segments.iter().map(|segment| u64::from(segment.length)).sum();
+            self.reading = Some(Reading::new(self.log, segments, view));
+        }
+        let reading = self.reading.as_mut().expect("it has just been made");
+        reading.give_up(&end.given_up);
+        reading.follow_census(&self.census);
+        let missing: Vec<SegmentId> = reading.missing().map(|segment| segment.id).collect();
+        if std::mem::take(&mut self.accepts_loss) && !missing.is_empty() {
+            Mark::LossAccepted.hit();
+            return Some(Some(End { given_up: [&end.given_up[..], &missing].concat(), ..end.clone() }));
+        }
+        if turn.now >= self.declared + turn.config.timing.heartbeat() * HEARTBEATS_BEFORE_REPAIR {
+            let head = end.head.zip(self.digest.as_ref()).map(|(head, digest)| (head, digest.bytes.clone()));
+            self.copies.repair(head, reading.segments(), &self.census, view, turn);
+        }
+        if missing.is_empty() || Mutant::IgnoreMissingSegments.is_on() {
+            self.report.proven.get_or_insert(turn.now - self.declared);
+            let untold =
+                self.dependents(view).filter(|tenure| self.heirs.get(&tenure.id) == Some(&Heir::Untold));
+            for tenure in untold.collect::<Vec<_>>() {
+                self.send_manifest(view.state.map.members[&tenure.node].profile.peer_addr, tenure.id, turn);
+            }
+        }
+        None
+    }
+
+    /// Asks all its holders at once: any of them may be slow.
+    fn digest_of(&mut self, head: SegmentId, turn: &mut Turn) -> Option<&HeadDigest> {
+        if self.digest.as_ref().is_some_and(|digest| digest.head == head) {
+            return self.digest.as_ref();
+        }
+        if self
+            .digest_asked
+            .is_none_or(|(asked, at)| asked != head || turn.now >= at + turn.config.timing.renewal())
+        {
+            for (backup, _) in self.census.replicas_of(head).filter(|(_, replica)| replica.has_digest) {
+                self.digest_asked = Some((head, turn.now));
+                turn.out.send(backup.addr, ToBackup::ReadDigest { log: self.log, segment: head });
+            }
+        }
+        None
+    }
+
+    fn lacking(
+        &mut self,
+        owner: Addr,
+        tenure: TenureId,
+        segments: Option<Vec<SegmentId>>,
+        replayed: bool,
+        view: View,
+        turn: &mut Turn,
+    ) {
+        let Some(heir) = self.heirs.get(&tenure).copied() else { return };
+        if replayed {
+            self.heirs.insert(tenure, Heir::Replayed);
+            if self.heirs.values().all(|&heir| heir == Heir::Replayed) {
+                self.report.replayed = Some(turn.now - self.declared);
+            }
+            return;
+        }
+        let Some(reading) = &mut self.reading else { return self.send_incomplete(owner, tenure, view, turn) };
+        let missing: BTreeSet<SegmentId> = reading
+            .missing()
+            .map(|segment| segment.id)
+            .filter(|_| !Mutant::IgnoreMissingSegments.is_on())
+            .collect();
+        let (is_blocked, is_outdated) = match &segments {
+            None => (!missing.is_empty(), true),
+            Some(lacking) => {
+                (lacking.iter().any(|id| missing.contains(id)), !reading.want(tenure, lacking, turn))
+            }
+        };
+        if is_blocked {
+            if segments.is_some() {
+                Mark::SegmentLostInReplay.hit();
+            }
+            self.send_incomplete(owner, tenure, view, turn);
+        } else if is_outdated || heir == Heir::ToldIncomplete {
+            self.send_manifest(owner, tenure, turn);
+        }
+    }
+
+    fn send_manifest(&mut self, owner: Addr, tenure: TenureId, turn: &mut Turn) {
+        let (Some(reading), Some(fence)) = (&mut self.reading, self.fence) else { return };
+        reading.expect_answer(tenure, turn);
+        let is_left_out =
+            |id| Mutant::IgnoreMissingSegments.is_on() && reading.missing().any(|missing| missing.id == id);
+        let segments = reading
+            .segments()
+            .filter(|segment| !is_left_out(segment.id))
+            .map(|segment| (segment.id, segment.highest_seq))
+            .collect();
+        turn.out.send(owner, ToMaster::Manifest { source: self.log, segments, fence: fence - turn.now });
+        self.heirs.insert(tenure, Heir::Told);
+        self.report.fenced = Some(fence - self.declared);
+    }
+
+    fn send_incomplete(&mut self, owner: Addr, tenure: TenureId, view: View, turn: &mut Turn) {
+        let Some(incomplete) = self.incomplete(view, turn) else { return };
+        Mark::LogIncomplete.hit();
+        let what = match incomplete.missing_segments.len() {
+            0 => "its end cannot be proven".to_owned(),
+            count => format!("{count} of its segments cannot be found"),
+        };
+        let why = format!(
+            "log {} of dead master {} is incomplete: {what}; see `scatterback status`",
+            self.log, incomplete.node
+        );
+        turn.out.send(owner, ToMaster::Incomplete { source: self.log, why });
+        self.heirs.insert(tenure, Heir::ToldIncomplete);
+    }
+
+    /// The tenures that need this log, with or without a live owner.
+    fn dependents<'a>(&self, view: View<'a>) -> impl Iterator<Item = &'a Tenure> + use<'a> {
+        let log = self.log;
+        view.state
+            .map
+            .tenures()
+            .filter(move |tenure| tenure.log == log || tenure.sources.iter().any(|source| source.log == log))
+    }
+}

@@ -1,0 +1,92 @@
+//! Proving where a dead log ends (rule 4).
+//!
+//! A head that is still open on a backup which has sealed the log can never be followed by one that
+//! counts: that backup will not close it, and a dead log's floor does not move. So every saved write
+//! is in that head or in its digest. What remains is whether the backup can be believed.
+
+use super::census::{Answer, Census};
+use scatterback_probes::{Mark, Mutant};
+use scatterback_protocol::segment::{Custody, OpenHead, ReplicaState, SegmentInfo};
+use scatterback_protocol::{NodeId, SegmentId, Time};
+use std::time::Duration;
+
+/// An end that holds every saved write. There may be several: they differ only in unsaved ones.
+pub struct Proven {
+    pub head: SegmentInfo,
+    pub backups: Vec<NodeId>,
+    pub lease: Duration,
+    /// When the master's last lease runs out.
+    pub fence: Time,
+}
+
+pub fn prove(census: &Census, floor: SegmentId) -> Option<Proven> {
+    let floor = if Mutant::IgnoreFloor.is_on() { SegmentId(0) } else { floor };
+    for (_, replica) in census.replicas().take_while(|(_, replica)| replica.segment.id >= floor) {
+        match &replica.state {
+            ReplicaState::Open(terms) => {
+                let id = replica.segment.id;
+                if let Some(proven) =
+                    by_unbroken_replica(census, id, terms).or_else(|| by_all_backups(census, id, terms))
+                {
+                    return Some(proven);
+                }
+            }
+            ReplicaState::Closed if Mutant::ClosedHeadIsEnd.is_on() => {
+                return best_guess(census, Time(0), Duration::ZERO);
+            }
+            _ => {}
+        }
+    }
+    None
+}
+
+/// The most that can be had, for an operator who accepts that it may not be all.
+pub fn best_guess(census: &Census, now: Time, lease: Duration) -> Option<Proven> {
+    let heads = census.replicas().filter(|(_, replica)| replica.has_digest);
+    let head =
+        heads.map(|(_, replica)| replica.segment).max_by_key(|segment| (segment.id, segment.length))?;
+    Some(Proven { head, backups: Vec::new(), lease, fence: now + lease })
+}
+
+/// A backup that has run without a break holds all that it ever confirmed, so each of them holds every
+/// saved write. The shortest is taken because the others have it too, and nothing need be copied.
+fn by_unbroken_replica(census: &Census, id: SegmentId, terms: &OpenHead) -> Option<Proven> {
+    let is_unbroken = |custody| custody == Custody::Unbroken || Mutant::TrustRestartedReplica.is_on();
+    let unbroken = || open_replicas(census, id).filter(|(.., custody)| is_unbroken(*custody));
+    let head = unbroken().map(|(_, segment, _)| segment).min_by_key(|segment| segment.length)?;
+    // A lease needs all three backups, so it ends with the earliest of their last grants (rule 7).
+    let fence = unbroken().map(|(answer, ..)| answer.lease_until).min()?;
+    Some(Proven { head, backups: terms.backups.clone(), lease: terms.lease, fence })
+}
+
+/// A restarted backup may have an old disk, and so may a second. The third would then show it.
+fn by_all_backups(census: &Census, id: SegmentId, terms: &OpenHead) -> Option<Proven> {
+    let answers: Vec<&Answer> =
+        terms.backups.iter().map(|&node| census.answer(node)).collect::<Option<_>>()?;
+    let believed = || {
+        open_replicas(census, id).filter(|(answer, _, custody)| {
+            *custody != Custody::Rebooted && terms.backups.contains(&answer.node)
+        })
+    };
+    let went_on = census.replicas().take_while(|(_, replica)| replica.segment.id >= id).any(
+        |(_, replica)| match replica.state {
+            ReplicaState::Closed => replica.segment.id == id || replica.segment.length > 0,
+            ReplicaState::Open(_) => replica.segment.id > id && replica.segment.length > 0,
+            ReplicaState::Copy | ReplicaState::Damaged => false,
+        },
+    );
+    if went_on || believed().count() < terms.backups.len().min(2) {
+        return None;
+    }
+    Mark::EndProvenAfterRestart.hit();
+    let head = believed().map(|(_, segment, _)| segment).max_by_key(|segment| segment.length)?;
+    let fence = answers.iter().map(|answer| answer.lease_until).max()?;
+    Some(Proven { head, backups: terms.backups.clone(), lease: terms.lease, fence })
+}
+
+fn open_replicas(census: &Census, id: SegmentId) -> impl Iterator<Item = (&Answer, SegmentInfo, Custody)> {
+    census.replicas_of(id).filter_map(|(answer, replica)| match &replica.state {
+        ReplicaState::Open(head) => Some((answer, replica.segment, head.custody)),
+        _ => None,
+    })
+}

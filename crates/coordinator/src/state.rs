@@ -1,0 +1,126 @@
+//! What is in the store: a list of records, each a list of changes to one [`State`].
+
+use bytes::Bytes;
+use scatterback_protocol::map::{ClusterMap, MapChange};
+use scatterback_protocol::message::{decode, encode};
+use scatterback_protocol::segment::SegmentInfo;
+use scatterback_protocol::{ClusterId, LogId, NodeId, SegmentId, TenureId};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+const FORMAT_VERSION: u8 = 1;
+
+#[derive(Clone, Debug, Default)]
+pub struct State {
+    pub counter: u64,
+    pub cluster: ClusterId,
+    pub map: ClusterMap,
+    /// Every log up to `last_log` that is not here has been retired.
+    pub logs: BTreeMap<LogId, LogRecord>,
+    pub last_log: LogId,
+    pub last_tenure: TenureId,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogRecord {
+    pub node: NodeId,
+    /// No earlier segment may be taken for the end. While it is 0, nothing was ever saved or served.
+    pub floor: SegmentId,
+    /// Only a dead log has one.
+    pub end: Option<End>,
+}
+
+/// Where a dead log ends, for every recovery of it by any coordinator.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct End {
+    /// None only if an operator has accepted that nothing is left.
+    pub head: Option<SegmentInfo>,
+    /// The length of the master's lease, which it could not renew after this was recorded.
+    pub lease: Duration,
+    /// Segments whose loss an operator has accepted.
+    pub given_up: Vec<SegmentId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Change {
+    Found { cluster: ClusterId, last_log: LogId, last_tenure: TenureId },
+    Map(MapChange),
+    Log(LogId, LogRecord),
+    Retire(LogId),
+}
+
+#[derive(Serialize, Deserialize)]
+struct Record {
+    map_version: u64,
+    changes: Vec<Change>,
+}
+
+impl State {
+    pub fn load(counter: u64, records: &[Bytes]) -> Result<State, String> {
+        let mut state = State { counter, ..State::default() };
+        for bytes in records {
+            let record: Record = match bytes.split_first() {
+                Some((&FORMAT_VERSION, rest)) => {
+                    decode(rest).map_err(|error| format!("the store is damaged: {error}"))?
+                }
+                other => {
+                    return Err(format!(
+                        "the store is in format {:?}, which this version cannot read",
+                        other.map(|(version, _)| version)
+                    ));
+                }
+            };
+            record.changes.into_iter().for_each(|change| state.apply(change));
+            state.map.version = record.map_version;
+        }
+        Ok(state)
+    }
+
+    pub fn record(map_version: u64, changes: Vec<Change>) -> Bytes {
+        encode(&(FORMAT_VERSION, Record { map_version, changes }))
+    }
+
+    pub fn apply(&mut self, change: Change) {
+        match change {
+            Change::Found { cluster, last_log, last_tenure } => {
+                (self.cluster, self.last_log, self.last_tenure) = (cluster, last_log, last_tenure);
+            }
+            Change::Map(change) => {
+                if let MapChange::Tenure(tenure) = &change {
+                    self.last_tenure = self.last_tenure.max(tenure.id);
+                }
+                self.map.apply(change);
+            }
+            Change::Log(log, record) => {
+                self.last_log = self.last_log.max(log);
+                self.logs.insert(log, record);
+            }
+            Change::Retire(log) => drop(self.logs.remove(&log)),
+        }
+    }
+
+    /// The changes that turn an empty state into this one.
+    pub fn to_changes(&self) -> Vec<Change> {
+        let found =
+            Change::Found { cluster: self.cluster, last_log: self.last_log, last_tenure: self.last_tenure };
+        let logs = self.logs.iter().map(|(&log, record)| Change::Log(log, record.clone()));
+        [found].into_iter().chain(self.map.to_changes().into_iter().map(Change::Map)).chain(logs).collect()
+    }
+
+    /// The record of a log whose master has not been declared dead.
+    pub fn live_log(&self, log: LogId) -> Option<&LogRecord> {
+        self.logs.get(&log).filter(|record| self.map.alive(record.node, log).is_some())
+    }
+
+    pub fn dead_logs(&self) -> impl Iterator<Item = (LogId, &LogRecord)> {
+        self.logs
+            .iter()
+            .filter(|(log, record)| self.map.alive(record.node, **log).is_none())
+            .map(|(log, record)| (*log, record))
+    }
+
+    pub fn is_retired(&self, log: LogId) -> bool {
+        log <= self.last_log && !self.logs.contains_key(&log)
+    }
+}

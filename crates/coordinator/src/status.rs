@@ -1,0 +1,57 @@
+//! What operators see and do.
+
+use crate::Turn;
+use crate::active::Active;
+use crate::recovery::View;
+use scatterback_protocol::NodeId;
+use scatterback_protocol::admin::{AdminReply, AdminRequest, NodeStatus, Status};
+use std::collections::BTreeMap;
+
+impl Active {
+    pub fn administer(&mut self, request: AdminRequest, turn: &Turn) -> AdminReply {
+        let view = View { state: &self.ledger.committed, detector: &self.detector };
+        match request {
+            AdminRequest::Status => AdminReply::Status(self.status(turn)),
+            AdminRequest::AcceptLoss(log) => match self.recoveries.get_mut(&log) {
+                Some(recovery) if recovery.incomplete(view, turn).is_some() => {
+                    tracing::warn!(%log, "an operator accepts the loss of what is missing");
+                    recovery.accept_loss();
+                    AdminReply::Done
+                }
+                _ => AdminReply::Refused(format!("log {log} is not incomplete")),
+            },
+        }
+    }
+
+    fn status(&self, turn: &Turn) -> Status {
+        let view = View { state: &self.ledger.committed, detector: &self.detector };
+        let map = &view.state.map;
+        let mut slots: BTreeMap<NodeId, usize> = BTreeMap::new();
+        for tenure in map.tenures().filter(|tenure| map.owner(tenure).is_some()) {
+            *slots.entry(tenure.node).or_default() += tenure.slots.count();
+        }
+        let nodes = map.members.values().map(|member| NodeStatus {
+            member: member.clone(),
+            slots: slots.get(&member.id).copied().unwrap_or(0),
+            health: self.detector.health(member.id),
+        });
+        let nodes: Vec<NodeStatus> = nodes.collect();
+        let responsive = nodes.iter().filter(|node| self.detector.is_responsive(node.member.id));
+        Status {
+            coordinator: turn.config.name.clone(),
+            slots_served: responsive.filter_map(|node| Some(node.health?.slots_served.min(node.slots))).sum(),
+            incomplete: self
+                .recoveries
+                .values()
+                .filter_map(|recovery| recovery.incomplete(view, turn))
+                .collect(),
+            recoveries: self
+                .reports
+                .iter()
+                .cloned()
+                .chain(self.recoveries.values().map(|recovery| recovery.report()))
+                .collect(),
+            nodes,
+        }
+    }
+}
