@@ -72,7 +72,8 @@ impl Copies {
 
 impl Backup {
     pub(crate) fn copy(&mut self, now: Time, requester: Addr, order: CopyOrder, out: &mut Outbox) {
-        let (key, stamp) = (Key::copy(order.log, &order.segment), self.inventories.stamp);
+        let (key, stamp) =
+            (Key::copy(order.log, order.segment, !order.digest.is_empty()), self.inventories.stamp);
         let expires = now + self.config.timing.heartbeat() * 2;
         let existing = self.shelf.of_segment(order.log, order.segment.id).find_map(|(key, stored)| {
             let replica = stored.replica.as_ref()?;
@@ -82,20 +83,22 @@ impl Backup {
             stored.wanted_at = stamp;
         }
         let outcome = match (existing, self.copies.jobs.get_mut(&key)) {
+            (Some(found), _) if self.upkeep.will_settle(found) => CopyOutcome::Working,
             (Some(found), _) if self.shelf.get(found).is_some_and(|stored| stored.verified) => {
                 CopyOutcome::Held
             }
             (Some(found), _) => {
                 Mark::OldReplicaChecked.hit();
-                self.examine_whole(found, Urgency::Repair);
+                self.scrub(found, Urgency::Repair);
+                // An earlier process may have left it in the page cache.
+                self.upkeep.settle(found);
                 CopyOutcome::Working
             }
-            (None, Some(job)) if job.order.digest.len() >= order.digest.len() => {
+            (None, Some(job)) => {
                 (job.order.from, job.requester, job.expires) = (order.from, requester, expires);
                 CopyOutcome::Working
             }
-            (None, _) => {
-                self.copies.forget(key);
+            (None, None) => {
                 self.copies.arrivals += 1;
                 let (order, arrival, stage) = (order.clone(), self.copies.arrivals, Stage::Queued);
                 self.copies
@@ -145,10 +148,14 @@ impl Backup {
     }
 
     pub(crate) fn fetched(&mut self, from: Addr, fetch: Fetch, bytes: Option<Bytes>, out: &mut Outbox) {
-        let key = Key::copy(fetch.log, &fetch.segment);
-        let awaited =
-            |job: &&mut Job| matches!(job.stage, Stage::Fetching { .. }) && job.received == fetch.offset;
-        let Some(job) = self.copies.jobs.get_mut(&key).filter(awaited) else { return };
+        let keys = [false, true].map(|has_digest| Key::copy(fetch.log, fetch.segment, has_digest));
+        let awaits_it =
+            |job: &Job| matches!(job.stage, Stage::Fetching { .. }) && job.received == fetch.offset;
+        let Some((&key, job)) =
+            self.copies.jobs.iter_mut().find(|(key, job)| keys.contains(key) && awaits_it(job))
+        else {
+            return;
+        };
         let segment = job.order.segment;
         let Some(bytes) = bytes.filter(|bytes| bytes.len() <= (segment.length - job.received) as usize)
         else {

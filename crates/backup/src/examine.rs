@@ -113,15 +113,48 @@ impl Backup {
     /// Another backup has fetched this segment from here, and found it wrong.
     pub(crate) fn verify(&mut self, log: LogId, segment: &SegmentInfo) {
         if let Some((key, _)) = self.shelf.covering(log, segment) {
-            self.examine_whole(key, Urgency::Repair);
+            self.scrub(key, Urgency::Repair);
         }
     }
 
     /// Checks a replica that is thought to be sound.
-    pub(crate) fn examine_whole(&mut self, key: Key, urgency: Urgency) {
-        if self.shelf.get(key).is_some_and(|stored| stored.replica.is_some() && !stored.is_damaged()) {
-            self.read_whole(key, urgency);
+    pub(crate) fn scrub(&mut self, key: Key, urgency: Urgency) {
+        let Some(stored) = self.shelf.get(key).filter(|stored| !stored.is_damaged()) else { return };
+        let is_under_way =
+            self.reads.has(|goal| matches!(goal, Goal::Scrub { key: other, .. } if *other == key));
+        if let Some(replica) = stored.replica.as_ref().filter(|_| !is_under_way) {
+            self.reads.add(
+                key.file_name(),
+                0..stored.file_bytes,
+                urgency,
+                Goal::Scrub { key, segment: replica.segment },
+            );
         }
+    }
+
+    pub(crate) fn scrubbed(
+        &mut self,
+        now: Time,
+        key: Key,
+        segment: SegmentInfo,
+        read: Result<Vec<u8>, ReadFailed>,
+        out: &mut Outbox,
+    ) {
+        let is_believed = |stored: &&mut Stored| stored.replica.is_some() && !stored.is_damaged();
+        let Some(stored) = self.shelf.get_mut(key).filter(is_believed) else { return };
+        stored.verified = stored
+            .header
+            .as_ref()
+            .zip(read.as_ref().ok())
+            .is_some_and(|(header, file)| still_holds(header, segment, file));
+        if stored.verified {
+            return;
+        }
+        match read {
+            Ok(_) => Mark::ScrubberFoundDamage.hit(),
+            Err(ReadFailed) => self.read_later(now, key),
+        }
+        if self.heads.is_open(key) { self.condemn(key, out) } else { self.mark_damaged(key) }
     }
 
     pub(crate) fn examined(
@@ -132,23 +165,13 @@ impl Backup {
         read: Result<Vec<u8>, ReadFailed>,
         out: &mut Outbox,
     ) {
-        let Some(stored) = self.shelf.get_mut(key) else { return };
-        if stored.replica.is_none() && stored.header.is_some() {
-            return; // It was deleted, and is being written anew.
-        }
+        // It may have been deleted since, and written anew.
+        let is_unknown = |stored: &&mut Stored| stored.header.is_none() || stored.is_damaged();
+        let Some(stored) = self.shelf.get_mut(key).filter(is_unknown) else { return };
         let Ok(bytes) = read else {
-            Mark::ReadFailed.hit();
-            self.examiner.unreadable.push_back((now + self.config.timing.heartbeat(), key));
-            return self.lose(key, out);
+            self.read_later(now, key);
+            return self.mark_damaged(key);
         };
-        if stored.replica.is_some() && !stored.is_damaged() {
-            stored.verified = still_holds(stored, &bytes);
-            if !stored.verified {
-                Mark::ScrubberFoundDamage.hit();
-                self.lose(key, out);
-            }
-            return;
-        }
         match find_out(key, &bytes, whole, self.identity.cluster, self.config.boot_id) {
             Finding::Holds(header, segment, state) => {
                 self.identity.cluster = header.cluster;
@@ -180,15 +203,16 @@ impl Backup {
         }
     }
 
-    fn lose(&mut self, key: Key, out: &mut Outbox) {
-        if self.heads.is_open(key) { self.condemn(key, out) } else { self.mark_damaged(key) }
+    fn read_later(&mut self, now: Time, key: Key) {
+        Mark::ReadFailed.hit();
+        self.examiner.unreadable.push_back((now + self.config.timing.heartbeat(), key));
     }
 
     fn scrub_one(&mut self, now: Time) {
         let mut pause = self.config.scrub_interval / self.shelf.len().max(1) as u32;
         if let Some(key) = self.shelf.after(self.examiner.last_scrubbed).filter(|_| self.reads.is_idle()) {
             self.examiner.last_scrubbed = Some(key);
-            self.examine_whole(key, Urgency::Scrub);
+            self.scrub(key, Urgency::Scrub);
             let bytes = self.shelf.get(key).map_or(0, |stored| stored.file_bytes);
             if self.throttle.rate() != 0 {
                 pause = pause
@@ -199,10 +223,7 @@ impl Backup {
     }
 
     fn read_whole(&mut self, key: Key, urgency: Urgency) {
-        let Some(stored) = self.shelf.get(key) else { return };
-        if !self.is_loaded()
-            || !self.reads.has(|goal| matches!(goal, Goal::Examine { key: other, .. } if *other == key))
-        {
+        if let Some(stored) = self.shelf.get(key) {
             self.reads.add(
                 key.file_name(),
                 0..stored.file_bytes,
@@ -213,21 +234,15 @@ impl Backup {
     }
 }
 
-/// Whether the file still has what the shelf says it has.
-fn still_holds(stored: &Stored, file: &[u8]) -> bool {
-    let (Some(header), Some(replica)) = (&stored.header, &stored.replica) else { return false };
-    let records = header.records_start()..header.records_start() + replica.segment.length as usize;
-    let records_are_sound = match (file.get(records), &replica.state) {
-        (Some(records), _) => checksum(records) == replica.segment.checksum,
-        // A head that has grown since it was read. What was read of it ends with a whole record.
-        (None, _) if file.len() < stored.file_bytes && stored.verified && header.head.is_some() => file
-            .get(header.records_start()..)
-            .is_some_and(|records| scatterback_log::whole_records(records).0 == records.len()),
-        (None, _) => false,
-    };
+fn still_holds(header: &Header, segment: SegmentInfo, file: &[u8]) -> bool {
     let blocks_are_sound = Header::read_from(file).is_ok_and(|found| found == *header)
         && !matches!(Closing::read_from(file), Err(Unread::Damaged));
-    blocks_are_sound && has_its_digest(header, file) && records_are_sound
+    blocks_are_sound && has_its_digest(header, file) && has_its_records(header, segment, file)
+}
+
+fn has_its_records(header: &Header, segment: SegmentInfo, file: &[u8]) -> bool {
+    let records = file.get(header.records_start()..header.records_start() + segment.length as usize);
+    records.is_some_and(|records| checksum(records) == segment.checksum)
 }
 
 fn has_its_digest(header: &Header, file: &[u8]) -> bool {
@@ -253,9 +268,7 @@ fn find_out(key: Key, file: &[u8], whole: bool, cluster: ClusterId, boot_id: u64
     let records = file.get(header.records_start()..).unwrap_or_default();
     match (Closing::read_from(file), &header.head) {
         (Ok(Closing(segment)), head) => {
-            let is_sound =
-                records.get(..segment.length as usize).is_some_and(|all| checksum(all) == segment.checksum);
-            if segment.id != key.segment || whole && !is_sound {
+            if segment.id != key.segment || whole && !has_its_records(&header, segment, file) {
                 return Finding::Damaged;
             }
             let state = if head.is_some() { ReplicaState::Closed } else { ReplicaState::Copy };

@@ -27,13 +27,25 @@ pub const BLOCKS_BYTES: usize = 256;
 pub const IDENTITY_FILE: &str = "identity";
 const VERSION: u8 = 1;
 
-/// Names a file. A copy never replaces a head, which may be evidence of where its log ends, nor a
-/// copy of another length, which another coordinator may have chosen as that end.
+/// Names a file. No file is ever replaced by one of another kind: a head may be evidence of where its
+/// log ends, and another coordinator may be counting on a copy of another length.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Key {
     pub log: LogId,
     pub segment: SegmentId,
-    pub copy_length: Option<u32>,
+    pub kind: Kind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Kind {
+    Head,
+    Copy {
+        length: u32,
+    },
+    /// A copy with its digest.
+    End {
+        length: u32,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -120,26 +132,34 @@ impl Block for crate::Identity {
 
 impl Key {
     pub fn head(log: LogId, segment: SegmentId) -> Key {
-        Key { log, segment, copy_length: None }
+        Key { log, segment, kind: Kind::Head }
     }
 
-    pub fn copy(log: LogId, segment: &SegmentInfo) -> Key {
-        Key { log, segment: segment.id, copy_length: Some(segment.length) }
+    pub fn copy(log: LogId, SegmentInfo { id, length, .. }: SegmentInfo, has_digest: bool) -> Key {
+        Key { log, segment: id, kind: if has_digest { Kind::End { length } } else { Kind::Copy { length } } }
+    }
+
+    /// No other key of the segment is greater.
+    pub fn last(log: LogId, segment: SegmentId) -> Key {
+        Key { log, segment, kind: Kind::End { length: u32::MAX } }
     }
 
     pub fn file_name(self) -> FileName {
-        let Key { log, segment, copy_length } = self;
-        match copy_length {
-            None => format!("{log}-{segment}.head").into(),
-            Some(length) => format!("{log}-{segment}-{length}.copy").into(),
+        let Key { log, segment, kind } = self;
+        match kind {
+            Kind::Head => format!("{log}-{segment}.head").into(),
+            Kind::Copy { length } => format!("{log}-{segment}-{length}.copy").into(),
+            Kind::End { length } => format!("{log}-{segment}-{length}.end").into(),
         }
     }
 
     pub fn from_file_name(name: &str) -> Option<Key> {
         let mut numbers = name.split_once('.')?.0.split('-');
         let (log, segment) = (LogId(numbers.next()?.parse().ok()?), SegmentId(numbers.next()?.parse().ok()?));
-        let key = Key { log, segment, copy_length: numbers.next().and_then(|length| length.parse().ok()) };
-        (*key.file_name() == *name).then_some(key)
+        let length = numbers.next().and_then(|length| length.parse().ok()).unwrap_or_default();
+        let keys =
+            [Kind::Head, Kind::Copy { length }, Kind::End { length }].map(|kind| Key { log, segment, kind });
+        keys.into_iter().find(|key| *key.file_name() == *name)
     }
 }
 

@@ -14,7 +14,7 @@ use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::ClusterMap;
 use scatterback_protocol::message::{Append, Open, ToCoordinator, ToMaster};
 use scatterback_protocol::segment::{Custody, OpenHead, ReplicaState, SegmentInfo};
-use scatterback_protocol::{Addr, COPIES, LogId, Time, checksum};
+use scatterback_protocol::{Addr, COPIES, LogId, NodeId, SegmentId, Time, checksum};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
@@ -29,6 +29,8 @@ pub struct Heads {
     writing: Option<Batch>,
     /// The next batch starts after this head, so that a busy one cannot crowd out the rest.
     last_served: Option<Key>,
+    /// For each log, the highest head that this process has opened.
+    highest: BTreeMap<LogId, SegmentId>,
 }
 
 struct Head {
@@ -40,7 +42,7 @@ struct Head {
     held: Option<u32>,
     ticket: u64,
     unwritten: VecDeque<Step>,
-    closing: bool,
+    closing: Option<SegmentInfo>,
     report_at: Time,
     reports: u32,
 }
@@ -92,8 +94,12 @@ impl Backup {
         if let Some(head) = self.heads.open.get(&key) {
             return head.acknowledge(key, out);
         }
-        // An open meant for an earlier process would make an empty replica that looks unbroken.
-        let is_late = open.life < me.first_life && !Mutant::OpenFromEarlierLife.is_on();
+        // A repeat of an open that was carried out before, by this process or an earlier one, would make
+        // an empty replica that looks unbroken.
+        let highest = self.heads.highest.entry(key.log).or_default();
+        let is_late =
+            key.segment <= *highest || open.life < me.first_life && !Mutant::OpenFromEarlierLife.is_on();
+        *highest = key.segment.max(*highest);
         if is_late
             || self.sealed.contains(&key.log)
             || self.shelf.get(key).is_some()
@@ -118,7 +124,7 @@ impl Backup {
         if Mutant::AppendAfterRestart.is_on() {
             self.revive_head(master, key);
         }
-        let Some(head) = self.heads.open.get_mut(&key).filter(|head| !head.closing) else {
+        let Some(head) = self.heads.open.get_mut(&key).filter(|head| head.closing.is_none()) else {
             return self.refuse(master, key, out);
         };
         let is_news = segment.length > head.received.length;
@@ -141,11 +147,11 @@ impl Backup {
     pub(crate) fn close(&mut self, master: Addr, log: LogId, segment: SegmentInfo, out: &mut Outbox) {
         let key = Key::head(log, segment.id);
         match self.heads.open.get_mut(&key) {
-            Some(head) if head.closing => {}
+            Some(head) if head.closing.is_some() => {}
             Some(head) if segment.length <= head.received.length => {
                 let op = Closing(segment).write_to(&head.file);
                 head.unwritten.push_back(Step { op, achieves: Some(Achievement::Closed(segment)) });
-                head.closing = true;
+                head.closing = Some(segment);
             }
             _ => self.refuse(master, key, out),
         }
@@ -153,7 +159,14 @@ impl Backup {
 
     /// From now on nothing is confirmed for these heads, so what the shelf says of them is final.
     pub(crate) fn give_up_heads(&mut self, chosen: impl Fn(Key) -> bool) {
-        for (key, _) in self.heads.open.extract_if(.., |key, _| chosen(*key)) {
+        for (key, head) in self.heads.open.extract_if(.., |key, _| chosen(*key)) {
+            // A close that is on its way to the disk may still land, so nothing beyond it can be counted on.
+            let replica = self.shelf.get_mut(key).and_then(|stored| stored.replica.as_mut());
+            if let Some((replica, closed)) =
+                replica.zip(head.closing).filter(|(replica, closed)| closed.length < replica.segment.length)
+            {
+                replica.segment = closed;
+            }
             self.upkeep.settle(key);
         }
     }
@@ -301,13 +314,7 @@ impl Backup {
 }
 
 impl Head {
-    fn new(
-        master: Addr,
-        key: Key,
-        header: &Header,
-        backups: Vec<scatterback_protocol::NodeId>,
-        lease: Duration,
-    ) -> Head {
+    fn new(master: Addr, key: Key, header: &Header, backups: Vec<NodeId>, lease: Duration) -> Head {
         Head {
             master,
             file: key.file_name(),
@@ -317,7 +324,7 @@ impl Head {
             held: None,
             ticket: 0,
             unwritten: VecDeque::new(),
-            closing: false,
+            closing: None,
             report_at: Time::NEVER,
             reports: 0,
         }

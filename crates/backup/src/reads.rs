@@ -52,6 +52,11 @@ pub struct Task {
 
 pub enum Goal {
     Identity,
+    /// To check that a file still holds this.
+    Scrub {
+        key: Key,
+        segment: SegmentInfo,
+    },
     /// To learn what a file holds: from its blocks alone if they tell, or from all of it.
     Examine {
         key: Key,
@@ -209,6 +214,7 @@ impl Backup {
     fn finish(&mut self, now: Time, goal: Goal, read: Result<Vec<u8>, ReadFailed>, out: &mut Outbox) {
         let (key, is_sound) = match goal {
             Goal::Identity => return self.identity_read(read),
+            Goal::Scrub { key, segment } => return self.scrubbed(now, key, segment, read, out),
             Goal::Examine { key, whole } => return self.examined(now, key, whole, read, out),
             Goal::Digest { key, coordinator, checksum: expected } => {
                 let digest = read.ok().filter(|bytes| checksum(bytes) == expected).map(Bytes::from);
@@ -230,7 +236,7 @@ impl Backup {
         };
         if !is_sound {
             Mark::BadReplicaPassedOver.hit();
-            self.examine_whole(key, Urgency::Repair);
+            self.scrub(key, Urgency::Repair);
         }
     }
 }

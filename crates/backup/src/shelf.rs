@@ -93,8 +93,7 @@ impl Shelf {
 
     /// The log after this one, going round.
     pub fn log_after(&self, log: LogId) -> Option<LogId> {
-        let last_of_log = Key { log, segment: SegmentId(u64::MAX), copy_length: Some(u32::MAX) };
-        self.after(Some(last_of_log)).map(|key| key.log)
+        self.after(Some(Key::last(log, SegmentId(u64::MAX)))).map(|key| key.log)
     }
 
     pub fn logs(&self) -> impl Iterator<Item = LogId> {
@@ -107,7 +106,7 @@ impl Shelf {
         log: LogId,
         segments: RangeInclusive<SegmentId>,
     ) -> impl Iterator<Item = (Key, &Stored)> {
-        let last = Key { log, segment: *segments.end(), copy_length: Some(u32::MAX) };
+        let last = Key::last(log, *segments.end());
         self.0.range(Key::head(log, *segments.start())..=last).map(|(key, stored)| (*key, stored))
     }
 }

@@ -43,6 +43,10 @@ impl Upkeep {
         self.running.is_some()
     }
 
+    pub fn will_settle(&self, key: Key) -> bool {
+        self.unsettled.contains(&key) || self.running.iter().flatten().any(|(other, _)| *other == key)
+    }
+
     pub fn will_delete(&self, key: Key) -> bool {
         self.deletions.contains(&key)
     }
@@ -97,8 +101,7 @@ impl Backup {
 
     pub(crate) fn upkeep_done(&mut self, results: &[DiskResult], out: &mut Outbox) {
         for (key, ops) in self.upkeep.running.take().expect("upkeep had a job") {
-            // Without its watermark a head is as good as it was. After a failed sync, it may not be.
-            if results[ops].last().is_some_and(Result::is_err) {
+            if results[ops].iter().any(Result::is_err) {
                 self.condemn(key, out);
             }
         }
@@ -107,13 +110,15 @@ impl Backup {
     fn settle(&self, key: Key, ops: &mut Vec<DiskOp>) {
         let Some(replica) = self.shelf.get(key).and_then(|stored| stored.replica.as_ref()) else { return };
         let file = key.file_name();
+        ops.push(DiskOp::Sync(file.clone()));
+        // Only now: a watermark that reached the disk before its records would look like damage.
         if let ReplicaState::Open(head) = &replica.state
             && head.custody != Custody::Rebooted
         {
             let watermark = Watermark { length: replica.segment.length, is_final: !self.heads.is_open(key) };
             ops.push(watermark.write_to(&file));
+            ops.extend(watermark.is_final.then_some(DiskOp::Sync(file)));
         }
-        ops.push(DiskOp::Sync(file));
     }
 
     fn save_identity(&mut self, ops: &mut Vec<DiskOp>) {

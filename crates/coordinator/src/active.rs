@@ -53,7 +53,9 @@ impl Active {
             ToCoordinator::Pong { node, life, .. } => self.detector.ponged(node, life, turn),
             ToCoordinator::Suspect { log } => self.detector.suspect(log, state, turn),
             ToCoordinator::RaiseFloor { log, floor } => self.raise_floor(from, log, floor, turn),
-            ToCoordinator::DropSources { log, tenure } => drop(self.sources_to_drop.insert((log, tenure))),
+            ToCoordinator::DropSources { log, tenure } => {
+                self.sources_to_drop.insert((log, tenure));
+            }
             ToCoordinator::Inventory(inventory) if state.is_retired(inventory.log) => {
                 turn.out.send(from, ToBackup::Retired { log: inventory.log });
             }

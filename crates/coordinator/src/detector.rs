@@ -11,6 +11,7 @@ use scatterback_protocol::admin::Health;
 use scatterback_protocol::map::Member;
 use scatterback_protocol::message::ToNode;
 use scatterback_protocol::{Addr, LogId, NodeId, Timing};
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 const WITNESSES: usize = 5;
@@ -32,6 +33,7 @@ pub struct Detector {
     reserved_share: Option<f64>,
 }
 
+#[derive(Default)]
 struct Contact {
     log: LogId,
     /// When the oldest unanswered ping was sent.
@@ -85,16 +87,8 @@ impl Detector {
         self.probes.retain(|node, _| self.contacts.contains_key(node));
         // Nodes learn which cluster they belong to only when it forms, and answer no ping before.
         for member in state.map.up().filter(|_| state.map.is_formed()) {
-            if !self.contacts.contains_key(&member.id) {
-                let contact = Contact {
-                    log: member.log,
-                    asked: None,
-                    is_overdue: false,
-                    last_answer: 0,
-                    health: None,
-                    is_between_lives: false,
-                };
-                self.contacts.insert(member.id, contact);
+            if let Entry::Vacant(entry) = self.contacts.entry(member.id) {
+                entry.insert(Contact { log: member.log, ..Contact::default() });
                 self.ping(member.id, state, turn);
             }
         }

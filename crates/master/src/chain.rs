@@ -268,7 +268,8 @@ impl Master {
         // From here on the old head renews nothing, so its last lease began before the new one was opened.
         // That is what lets recovery time the lease from any head that it takes for the end (rule 7).
         if let Some(old) = self.chain.head.take() {
-            if matches!(self.chain.stage, Stage::Counts) {
+            // The closes of fewer than three backups could be undone by two old disks.
+            if matches!(self.chain.stage, Stage::Counts) && old.takes_writes() {
                 follows = Some((old.id(), old.backups().map(|backup| backup.addr).collect()));
             }
             self.end_head(old, turn);

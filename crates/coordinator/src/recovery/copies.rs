@@ -18,6 +18,8 @@ pub struct Copies {
     transfers: Vec<Transfer>,
     /// Backups that have failed at a copy, and until when they get no other.
     resting: BTreeMap<NodeId, Time>,
+    /// Those whose own disk was at fault.
+    cannot_store: BTreeSet<NodeId>,
     repair_at: Time,
 }
 
@@ -39,7 +41,13 @@ struct Wanted {
 
 impl Copies {
     pub fn new(log: LogId) -> Copies {
-        Copies { log, transfers: Vec::new(), resting: BTreeMap::new(), repair_at: Time(0) }
+        Copies {
+            log,
+            transfers: Vec::new(),
+            resting: BTreeMap::new(),
+            cannot_store: BTreeSet::new(),
+            repair_at: Time(0),
+        }
     }
 
     /// Returns whether the end is on three machines, or on as many as there are.
@@ -54,8 +62,12 @@ impl Copies {
     ) -> bool {
         let wanted = Wanted { segment: end.head, digest, purpose: Purpose::End };
         self.transfers.retain(|transfer| transfer.order.segment == end.head);
-        let held_on = wanted.machines(census, view).len();
-        if held_on >= COPIES || held_on >= machines_up(view) {
+        let held_on = wanted.machines(census, view);
+        let others =
+            || view.state.map.up().filter(|member| !held_on.contains(member.profile.machine.as_str()));
+        let others_are_full =
+            held_on.len() == COPIES - 1 && others().all(|member| self.cannot_store.contains(&member.id));
+        if held_on.len() >= COPIES || others().next().is_none() || others_are_full {
             return true;
         }
         // The head's own backups very likely have it, and are about to say so.
@@ -113,6 +125,9 @@ impl Copies {
                 );
             }
             _ => drop(self.resting.insert(report.backup, turn.now + turn.config.timing.retry())),
+        }
+        if report.outcome == CopyOutcome::CannotStore {
+            self.cannot_store.insert(report.backup);
         }
         let has_ended = report.outcome != CopyOutcome::Working;
         if has_ended {
@@ -194,8 +209,4 @@ impl Wanted {
 
 fn machine<'a>(node: NodeId, view: View<'a>) -> &'a str {
     &view.state.map.members[&node].profile.machine
-}
-
-fn machines_up(view: View) -> usize {
-    view.state.map.up().map(|member| &member.profile.machine).collect::<BTreeSet<_>>().len()
 }

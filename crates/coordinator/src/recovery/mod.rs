@@ -170,7 +170,8 @@ impl Recovery {
         let mut to_record = None;
         if may_record && (std::mem::take(&mut self.has_news) || is_tick || just_recorded) {
             to_record = match &record.end {
-                None => self.find_end(record, view, turn).map(Some),
+                // An operator who has accepted an unproven end has not seen which segments it lacks.
+                None => self.find_end(record, view, turn).inspect(|_| self.accepts_loss = false).map(Some),
                 Some(end) => self.use_end(end, view, turn),
             };
         }

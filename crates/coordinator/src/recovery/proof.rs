@@ -7,7 +7,7 @@
 use super::census::{Answer, Census};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::segment::{Custody, OpenHead, ReplicaState, SegmentInfo};
-use scatterback_protocol::{NodeId, SegmentId, Time};
+use scatterback_protocol::{COPIES, NodeId, SegmentId, Time};
 use std::time::Duration;
 
 /// An end that holds every saved write. There may be several: they differ only in unsaved ones.
@@ -51,7 +51,9 @@ pub fn best_guess(census: &Census, now: Time, lease: Duration) -> Option<Proven>
 /// A backup that has run without a break holds all that it ever confirmed, so each of them holds every
 /// saved write. The shortest is taken because the others have it too, and nothing need be copied.
 fn by_unbroken_replica(census: &Census, id: SegmentId, terms: &OpenHead) -> Option<Proven> {
-    let is_unbroken = |custody| custody == Custody::Unbroken || Mutant::TrustRestartedReplica.is_on();
+    // A head that takes no writes has nothing to lose, and only the floor ever passes it.
+    let any_will_do = terms.backups.len() < COPIES || Mutant::TrustRestartedReplica.is_on();
+    let is_unbroken = |custody| custody == Custody::Unbroken || any_will_do;
     let unbroken = || open_replicas(census, id).filter(|(.., custody)| is_unbroken(*custody));
     let head = unbroken().map(|(_, segment, _)| segment).min_by_key(|segment| segment.length)?;
     // A lease needs all three backups, so it ends with the earliest of their last grants (rule 7).
@@ -75,7 +77,7 @@ fn by_all_backups(census: &Census, id: SegmentId, terms: &OpenHead) -> Option<Pr
             ReplicaState::Copy | ReplicaState::Damaged => false,
         },
     );
-    if went_on || believed().count() < terms.backups.len().min(2) {
+    if went_on || believed().count() < 2 {
         return None;
     }
     Mark::EndProvenAfterRestart.hit();

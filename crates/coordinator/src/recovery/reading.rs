@@ -154,7 +154,7 @@ impl Reading {
         for id in lacking {
             match self.segments.get_mut(id) {
                 Some(segment) if is_first_answer || turn.now >= segment.quiet_until => {
-                    drop(segment.wanted_by.insert(tenure))
+                    segment.wanted_by.insert(tenure);
                 }
                 Some(_) => {}
                 None => knows_all = false,
