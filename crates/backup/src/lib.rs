@@ -15,7 +15,7 @@
 
 mod copies;
 mod examine;
-mod file;
+pub mod file;
 mod heads;
 mod inventory;
 mod reads;

@@ -1,0 +1,311 @@
+//! What clients ask for, and what each answer says about the keys.
+
+use super::resp::{Reply, encode};
+use super::values::Values;
+use crate::dice::Dice;
+use crate::failure::Promise;
+use crate::setup::Setup;
+use fastrand::Rng;
+use scatterback_history::{Action, History, Operation, Outcome};
+use scatterback_protocol::{Slot, Time};
+
+pub struct Workload {
+    pub keys: Vec<Key>,
+    pub values: Values,
+    pub tally: Tally,
+    /// By key, and by field for a hash.
+    history: History<(usize, u8)>,
+    value_bytes_max: usize,
+    expiry_ms_max: u64,
+}
+
+pub struct Key {
+    pub name: String,
+    pub slot: Slot,
+    pub kind: KeyKind,
+    /// An operator has accepted that its writes may be lost, so its answers are no longer checked.
+    pub forfeited: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum KeyKind {
+    String,
+    /// Seldom written, so that its entry or tombstone has to survive for long.
+    Cold,
+    Expiring,
+    Hash,
+    Counter,
+    /// A counter whose increments are sent again until they are answered, and must count once.
+    Coins,
+    /// A counter that gains what a second key loses, in one transaction.
+    Account,
+    /// A counter that clients read and write back, under `WATCH`.
+    Guarded,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Request {
+    pub key: usize,
+    pub command: Command,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Command {
+    Get,
+    Set(i64),
+    SetIfAbsent(i64),
+    SetExpiring(i64, u64),
+    Delete,
+    GetField(u8),
+    SetField(u8, i64),
+    DeleteField(u8),
+    GetAllFields,
+    Increment,
+    IncrementOnce { client: usize, seq: u64, acked: u64, sent_ms: u64 },
+    Transfer,
+    GetBalances,
+    WatchAndGet,
+    SetIfUntouched(i64),
+}
+
+/// How many requests ended in each way.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Tally {
+    pub answered: u64,
+    pub refused: u64,
+    pub unknown: u64,
+    pub increments_once: u64,
+    pub increments_retried: u64,
+    pub transfers: u64,
+}
+
+const FIELDS: u8 = 4;
+
+impl Workload {
+    pub fn new(setup: &Setup, rng: &mut Rng) -> Workload {
+        use KeyKind::*;
+        let hot = [String, String, Expiring, Hash, Counter, Coins, Account, Guarded].repeat(setup.hot_keys);
+        let first_tag = rng.usize(..1_000_000);
+        let key = |(index, kind)| {
+            let name = format!("{{{}}}k{index}", first_tag + rng.usize(..setup.slots_used));
+            Key { slot: Slot::of(name.as_bytes()), name, kind, forfeited: false }
+        };
+        Workload {
+            keys: hot.into_iter().chain(vec![Cold; setup.cold_keys]).enumerate().map(key).collect(),
+            values: Values::default(),
+            tally: Tally::default(),
+            history: History::default(),
+            value_bytes_max: setup.value_bytes_max,
+            expiry_ms_max: setup.timing.failure_timeout.as_millis() as u64 * 4,
+        }
+    }
+
+    pub fn read(&self, key: usize) -> Request {
+        let command = match self.keys[key].kind {
+            KeyKind::Hash => Command::GetAllFields,
+            KeyKind::Account => Command::GetBalances,
+            _ => Command::Get,
+        };
+        Request { key, command }
+    }
+
+    /// A write that always changes the key. For [`KeyKind::Coins`], the client makes it exactly-once.
+    pub fn write(&mut self, key: usize, rng: &mut Rng) -> Request {
+        let length = rng.usize(..=self.value_bytes_max);
+        let command = match self.keys[key].kind {
+            KeyKind::String | KeyKind::Expiring => Command::Set(self.values.issue(length)),
+            KeyKind::Cold => Command::Set(self.values.issue(length)),
+            KeyKind::Hash => Command::SetField(rng.u8(..FIELDS), self.values.issue(length / 2)),
+            KeyKind::Counter | KeyKind::Coins | KeyKind::Guarded => Command::Increment,
+            KeyKind::Account => Command::Transfer,
+        };
+        Request { key, command }
+    }
+
+    pub fn random(&mut self, key: usize, rng: &mut Rng) -> Request {
+        let kind = self.keys[key].kind;
+        if rng.one_in(3) || kind == KeyKind::Cold && !rng.one_in(3) {
+            let field = Request { key, command: Command::GetField(rng.u8(..FIELDS)) };
+            return if kind == KeyKind::Hash && rng.bool() { field } else { self.read(key) };
+        }
+        let command = match (self.write(key, rng).command, rng.u8(..8)) {
+            (Command::Set(_), 1..4) if kind == KeyKind::Cold => Command::Delete,
+            (Command::Set(_) | Command::SetField(..), 0) => Command::Delete,
+            (Command::Set(value), 1) => Command::SetIfAbsent(value),
+            (Command::Set(value), 2..7) if kind == KeyKind::Expiring => {
+                Command::SetExpiring(value, rng.u64(1..=self.expiry_ms_max) >> rng.u8(..4) | 1)
+            }
+            (Command::SetField(field, _), 1..3) => Command::DeleteField(field),
+            (_, 0..6) if kind == KeyKind::Guarded => Command::WatchAndGet,
+            (command, _) => command,
+        };
+        Request { key, command }
+    }
+
+    /// The same request for another attempt. No value is written twice, so that a read names its write.
+    pub fn renew(&mut self, request: Request, rng: &mut Rng) -> Request {
+        let is_value = matches!(request.command, Command::Set(_) | Command::SetField(..));
+        if is_value { self.write(request.key, rng) } else { request }
+    }
+
+    /// Returns how many replies it gets.
+    pub fn encode(&self, request: Request, out: &mut Vec<u8>) -> usize {
+        let name = &self.keys[request.key].name;
+        let (key, value) = (name.as_bytes(), |number| self.values.bytes(number));
+        let text = |number: u64| number.to_string().into_bytes();
+        match request.command {
+            Command::Get => encode(&[b"GET", key], out),
+            Command::Set(number) => encode(&[b"SET", key, &value(number)], out),
+            Command::SetIfAbsent(number) => encode(&[b"SET", key, &value(number), b"NX"], out),
+            Command::SetExpiring(number, ms) => encode(&[b"SET", key, &value(number), b"PX", &text(ms)], out),
+            Command::Delete => encode(&[b"DEL", key], out),
+            Command::GetField(field) => encode(&[b"HGET", key, &[b'0' + field]], out),
+            Command::SetField(field, number) => encode(&[b"HSET", key, &[b'0' + field], &value(number)], out),
+            Command::DeleteField(field) => encode(&[b"HDEL", key, &[b'0' + field]], out),
+            Command::GetAllFields => encode(&[b"HGETALL", key], out),
+            Command::Increment => encode(&[b"INCRBY", key, b"1"], out),
+            Command::IncrementOnce { client, seq, acked, sent_ms } => {
+                let [client, seq, acked, sent_ms] = [client as u64, seq, acked, sent_ms].map(text);
+                encode(&[b"ONCE", &client, &seq, &acked, &sent_ms, b"INCRBY", key, b"1"], out);
+            }
+            Command::GetBalances => encode(&[b"MGET", key, format!("{name}-").as_bytes()], out),
+            Command::WatchAndGet => {
+                encode(&[b"UNWATCH"], out);
+                encode(&[b"WATCH", key], out);
+                encode(&[b"GET", key], out);
+                return 3;
+            }
+            Command::SetIfUntouched(total) => {
+                encode(&[b"MULTI"], out);
+                encode(&[b"SET", key, &text(total as u64)], out);
+                encode(&[b"EXEC"], out);
+                return 3;
+            }
+            Command::Transfer => {
+                encode(&[b"MULTI"], out);
+                encode(&[b"INCRBY", key, b"1"], out);
+                encode(&[b"DECRBY", format!("{name}-").as_bytes(), b"1"], out);
+                encode(&[b"EXEC"], out);
+                return 4;
+            }
+        }
+        1
+    }
+
+    /// Takes any end of a request but a refusal. Without a reply, its outcome is unknown.
+    pub fn record(&mut self, client: usize, request: Request, sent: Time, answer: Option<(Time, &Reply)>) {
+        let Request { key, command } = request;
+        let outcomes = answer.map(|(_, reply)| self.outcomes(request, reply));
+        *(if answer.is_some() { &mut self.tally.answered } else { &mut self.tally.unknown }) += 1;
+        if answer.is_some() {
+            self.tally.transfers += u64::from(command == Command::Transfer);
+            self.tally.increments_once += u64::from(matches!(command, Command::IncrementOnce { .. }));
+        }
+        if self.keys[key].forfeited {
+            return;
+        }
+        let (fields, action) = match command {
+            Command::Get | Command::GetBalances | Command::WatchAndGet => (0..1, Action::Get),
+            Command::Set(value) => (0..1, Action::Set(value)),
+            Command::SetIfAbsent(value) => (0..1, Action::SetIfAbsent(value)),
+            Command::SetExpiring(value, _) => (0..1, Action::SetExpiring(value)),
+            Command::Delete => {
+                (0..if self.keys[key].kind == KeyKind::Hash { FIELDS } else { 1 }, Action::Delete)
+            }
+            Command::GetField(field) => (field..field + 1, Action::Get),
+            Command::SetField(field, value) => (field..field + 1, Action::Set(value)),
+            Command::DeleteField(field) => (field..field + 1, Action::Delete),
+            Command::GetAllFields => (0..FIELDS, Action::Get),
+            Command::Increment
+            | Command::IncrementOnce { .. }
+            | Command::Transfer
+            | Command::SetIfUntouched(_) => (0..1, Action::Add(1)),
+        };
+        for field in fields {
+            let outcome = outcomes.map_or(Outcome::Unknown, |outcomes| outcomes[usize::from(field)]);
+            let (client, sent, answered) = (client as u32, sent.0, answer.map_or(0, |(at, _)| at.0));
+            self.history.record((key, field), Operation { client, sent, answered, action, outcome });
+        }
+    }
+
+    pub fn check_history(&self) {
+        if let Err((&(key, field), violation)) = self.history.check() {
+            let Key { name, slot, kind, .. } = &self.keys[key];
+            Promise::RightAnswers
+                .fail(format!("{kind:?} key {name} (field {field}, slot {slot}): {violation}"));
+        }
+    }
+
+    fn outcomes(&self, request: Request, reply: &Reply) -> [Outcome; FIELDS as usize] {
+        use Command::*;
+        let Key { name, kind, forfeited, .. } = &self.keys[request.key];
+        let wrong =
+            || -> ! { Promise::RightAnswers.fail(format!("{:?} on {name} got {reply:?}", request.command)) };
+        let is_counter =
+            matches!(kind, KeyKind::Counter | KeyKind::Coins | KeyKind::Account | KeyKind::Guarded);
+        let number = |reply: &Reply| match reply {
+            Reply::Nil => None,
+            Reply::Integer(total) => Some(*total),
+            Reply::Bulk(bytes) if !is_counter => Some(self.values.number(bytes)),
+            Reply::Bulk(bytes) => Some(String::from_utf8_lossy(bytes).parse().unwrap_or_else(|_| wrong())),
+            _ => wrong(),
+        };
+        let outcome = match (request.command, reply) {
+            (Get | GetField(_) | WatchAndGet, Reply::Nil | Reply::Bulk(_))
+            | (Increment | IncrementOnce { .. }, Reply::Integer(_)) => Outcome::Value(number(reply)),
+            (Set(_) | SetExpiring(..), Reply::Status(_)) => Outcome::Done,
+            (SetIfUntouched(total), Reply::Array(_)) => Outcome::Value(Some(total)),
+            (SetIfAbsent(_), Reply::Status(_) | Reply::Nil) => Outcome::Existed(*reply == Reply::Nil),
+            (Delete, Reply::Integer(1)) if *kind == KeyKind::Hash => Outcome::Done,
+            (Delete | DeleteField(_), Reply::Integer(count @ 0..=1)) => Outcome::Existed(*count == 1),
+            (SetField(..), Reply::Integer(added @ 0..=1)) => Outcome::Existed(*added == 0),
+            (Transfer | GetBalances, Reply::Array(both)) => match both.as_slice() {
+                [gained, lost] if *forfeited || number(gained) == number(lost).map(|total| -total) => {
+                    Outcome::Value(number(gained))
+                }
+                _ => wrong(),
+            },
+            (GetAllFields, Reply::Array(pairs)) => {
+                let mut outcomes = [Outcome::Value(None); FIELDS as usize];
+                for pair in pairs.chunks(2) {
+                    let [Reply::Bulk(field), value] = pair else { wrong() };
+                    outcomes[usize::from(field[0] - b'0')] = Outcome::Value(number(value));
+                }
+                return outcomes;
+            }
+            _ => wrong(),
+        };
+        [outcome; FIELDS as usize]
+    }
+}
+
+impl Request {
+    /// Whether this reply says that the request had no effect, and never will.
+    pub fn is_refused_by(self, reply: &Reply) -> bool {
+        let is_transaction = matches!(self.command, Command::Transfer | Command::SetIfUntouched(_));
+        reply.is_refusal() || is_transaction && *reply == Reply::Nil
+    }
+
+    /// The value that this reply confirms as written.
+    pub fn saved_value(self, reply: &Reply) -> Option<i64> {
+        match (self.command, reply) {
+            (
+                Command::Set(value) | Command::SetIfAbsent(value) | Command::SetExpiring(value, _),
+                Reply::Status(_),
+            )
+            | (Command::SetField(_, value), Reply::Integer(_)) => Some(value),
+            _ => None,
+        }
+    }
+}
+
+impl std::ops::AddAssign for Tally {
+    fn add_assign(&mut self, other: Tally) {
+        self.answered += other.answered;
+        self.refused += other.refused;
+        self.unknown += other.unknown;
+        self.increments_once += other.increments_once;
+        self.increments_retried += other.increments_retried;
+        self.transfers += other.transfers;
+    }
+}

@@ -1,0 +1,28 @@
+//! Runs whole clusters in a seeded, hostile world, and checks their promises.
+//!
+//! The nodes and coordinators are the real ones. Time, network, disks, store and clients are
+//! simulated on one thread, from one seed, so that any failure can be replayed.
+//!
+//! [`run_seed`] draws a cluster and its faults at random. [`run_script`] gives a [`World`] to a test.
+
+#![cfg(feature = "probes")]
+
+mod audit;
+pub mod clients;
+mod dice;
+mod failure;
+mod nemesis;
+pub mod observer;
+mod operator;
+mod run;
+mod setup;
+mod sweep;
+mod trace;
+pub mod world;
+
+pub use failure::{Failure, Promise};
+pub use run::{Summary, run_script, run_seed};
+pub use setup::Setup;
+pub use sweep::{Findings, Sweep};
+pub use trace::traced;
+pub use world::World;

@@ -1,0 +1,137 @@
+//! What can be learnt about the cluster by listening to its messages.
+
+use crate::world::Id;
+use crate::world::network::{Packet, id_of};
+use scatterback_protocol::admin::AdminReply;
+use scatterback_protocol::machine::Input;
+use scatterback_protocol::map::{ClusterMap, MapChange};
+use scatterback_protocol::message::{Message, Open, ToBackup, ToNode};
+use scatterback_protocol::{LogId, Slot, Time};
+use std::collections::BTreeMap;
+
+pub struct Observer {
+    /// The newest that any coordinator has sent.
+    pub map: ClusterMap,
+    /// The logs that were declared dead, in order.
+    pub deaths: Vec<LogId>,
+    /// Each log's last head that was appended to, and those opened since.
+    pub heads: BTreeMap<LogId, Vec<Head>>,
+    /// For each process, when it last ended, and when its disk last lost something.
+    pub ended: Vec<Time>,
+    pub damaged: Vec<Time>,
+    pub admin_replies: Vec<AdminReply>,
+    pub losses_accepted: u64,
+}
+
+pub struct Head {
+    pub open: Open,
+    pub opened_at: Time,
+}
+
+impl Observer {
+    pub fn new(processes: usize) -> Observer {
+        Observer {
+            map: ClusterMap::default(),
+            deaths: Vec::new(),
+            heads: BTreeMap::new(),
+            ended: vec![Time(0); processes],
+            damaged: vec![Time(0); processes],
+            admin_replies: Vec::new(),
+            losses_accepted: 0,
+        }
+    }
+
+    pub fn owner(&self, slot: Slot) -> Option<Id> {
+        Some(id_of(self.map.owner(self.map.tenure_of(slot)?)?.profile.peer_addr))
+    }
+
+    pub fn coordinator(&self) -> Option<Id> {
+        Some(id_of(self.map.coordinator.as_ref()?.addr))
+    }
+
+    /// The node's latest log, dead or alive.
+    pub fn log_of(&self, node: Id) -> Option<LogId> {
+        self.map
+            .members
+            .values()
+            .find(|member| id_of(member.profile.peer_addr) == node)
+            .map(|member| member.log)
+    }
+
+    pub fn head(&self, log: LogId) -> Option<&Head> {
+        self.heads.get(&log)?.last()
+    }
+
+    pub fn backups(&self, head: &Head) -> Vec<Id> {
+        let members = head.open.backups.iter().filter_map(|backup| self.map.members.get(backup));
+        members.map(|member| id_of(member.profile.peer_addr)).collect()
+    }
+
+    /// Rule 4: one copy of a head proves nothing once its backup has restarted, so a log may stay
+    /// incomplete although only two disks were harmed.
+    pub fn end_may_be_unprovable(&self, log: LogId) -> bool {
+        self.heads.get(&log).into_iter().flatten().any(|head| {
+            let backups = self.backups(head);
+            let damaged = backups.iter().filter(|&&id| self.damaged[id] >= head.opened_at).count();
+            damaged >= 2 && backups.iter().all(|&id| self.damaged[id].max(self.ended[id]) >= head.opened_at)
+        })
+    }
+
+    pub(crate) fn process_sends(&mut self, now: Time, packet: &Packet) {
+        match &packet.message {
+            Message::Node(ToNode::Map { since, version, changes })
+                if (*since..*version).contains(&self.map.version) =>
+            {
+                changes.iter().for_each(|change| self.apply(change));
+                self.map.version = *version;
+            }
+            Message::Backup(ToBackup::Open(open)) => {
+                let heads = self.heads.entry(open.log).or_default();
+                if heads.last().is_none_or(|head| head.open.segment < open.segment) {
+                    heads.push(Head { open: open.clone(), opened_at: now });
+                }
+            }
+            Message::Backup(ToBackup::Append(append)) if !append.records.is_empty() => {
+                self.heads
+                    .entry(append.log)
+                    .or_default()
+                    .retain(|head| head.open.segment >= append.segment.id);
+            }
+            _ => {}
+        }
+    }
+
+    pub(crate) fn process_receives(&self, input: &Input) {
+        use scatterback_protocol::message::ToMaster::Ack;
+        match input {
+            Input::Message {
+                from,
+                message: message @ (Message::Backup(ToBackup::Append(_)) | Message::Master(Ack { .. })),
+                ..
+            } => {
+                tracing::trace!("from {}: {message:?}", id_of(*from));
+            }
+            Input::Message { from, message, .. } => tracing::debug!("from {}: {message:?}", id_of(*from)),
+            Input::Disk(_) => {}
+            other => tracing::debug!("{other:?}"),
+        }
+    }
+
+    pub(crate) fn operator_receives(&mut self, message: Message) {
+        if let Message::Operator(reply) = message {
+            self.admin_replies.push(reply);
+        }
+    }
+
+    fn apply(&mut self, change: &MapChange) {
+        if let MapChange::Member(member) = change
+            && let Some(before) = self.map.members.get(&member.id)
+            && before.up
+            && (before.log < member.log || before.log == member.log && !member.up)
+            && !self.deaths.contains(&before.log)
+        {
+            self.deaths.push(before.log);
+        }
+        self.map.apply(change.clone());
+    }
+}

@@ -1,0 +1,143 @@
+//! What an operator asks of the cluster, and demands of it once the faults have stopped.
+
+use crate::clients::{Command, Key, KeyKind, Request};
+use crate::failure::Promise;
+use crate::world::World;
+use crate::world::network::{OPERATOR, Packet};
+use scatterback_protocol::ClusterId;
+use scatterback_protocol::admin::{AdminReply, AdminRequest, IncompleteLog, Status};
+use scatterback_protocol::message::ToCoordinator;
+use scatterback_protocol::slot::SLOT_COUNT;
+use std::time::Duration;
+
+/// In failure timeouts: how long each stage of a recovery may take, and how long a log must have been
+/// incomplete before it counts as lost.
+const PATIENCE: u32 = 100;
+const LOST_AFTER: u32 = 16;
+
+impl World {
+    /// The active coordinator's answer, if it gives one.
+    pub fn ask(&mut self, request: &AdminRequest) -> Option<AdminReply> {
+        self.observer.admin_replies.clear();
+        for to in self.coordinators() {
+            let message = ToCoordinator::Admin(request.clone()).into();
+            self.transmit(Box::new(Packet { from: OPERATOR, to, cluster: ClusterId::UNKNOWN, message }));
+        }
+        self.run_for(self.timeout() / 4);
+        self.observer.admin_replies.drain(..).find(|reply| !matches!(reply, AdminReply::NotActive(_)))
+    }
+
+    pub fn status(&mut self) -> Option<Status> {
+        if let Some(AdminReply::Status(status)) = self.ask(&AdminRequest::Status) {
+            Some(status)
+        } else {
+            None
+        }
+    }
+
+    pub fn await_service(&mut self) {
+        let is_formed = |world: &World| world.observer.map.is_formed();
+        if !self.run_until(self.patience(), is_formed) {
+            Promise::Recovery.fail("the cluster did not form");
+        }
+    }
+
+    pub fn read_keys(&mut self, wanted: impl Fn(&Key) -> bool) {
+        let requests: Vec<_> = self.keys(wanted).into_iter().map(|key| self.workload.read(key)).collect();
+        let client = self.begin(&requests);
+        self.finish(client, self.patience());
+    }
+
+    pub fn write_keys(&mut self, wanted: impl Fn(&Key) -> bool) {
+        let keys = self.keys(wanted).into_iter();
+        let requests: Vec<_> = keys.map(|key| self.workload.write(key, &mut self.rng)).collect();
+        let client = self.begin(&requests);
+        self.finish(client, self.patience());
+    }
+
+    pub fn keys(&self, wanted: impl Fn(&Key) -> bool) -> Vec<usize> {
+        (0..self.workload.keys.len()).filter(|&key| wanted(&self.workload.keys[key])).collect()
+    }
+
+    /// Every key must be readable and writable, and the cluster as safe as a new one. Logs may stay
+    /// incomplete only if `may_have_lost`, or by rule 4; accepting their loss must then finish the job.
+    pub fn demand_recovery(&mut self, may_have_lost: bool) {
+        self.await_health(may_have_lost);
+        self.read_keys(|_| true);
+        let crowded = self.setup.crowded;
+        let is_ballast = |key: &Key| crowded && key.kind == KeyKind::Cold;
+        let deletions =
+            self.keys(is_ballast).into_iter().map(|key| Request { key, command: Command::Delete });
+        self.begin(&deletions.collect::<Vec<_>>());
+        (0..self.clients.len()).for_each(|client| drop(self.finish(client, self.patience())));
+        self.write_keys(|key| !is_ballast(key));
+        self.await_health(false);
+    }
+
+    fn await_health(&mut self, may_have_lost: bool) {
+        let (mut deadline, mut complete_at) = (self.now + self.patience(), self.now);
+        loop {
+            // One that was asked to stop may have taken its time.
+            self.everyone().for_each(|id| self.start(id));
+            let status = self.status();
+            let Err(complaint) = self.check_health(status.as_ref()) else { return };
+            tracing::info!("not healthy yet: {complaint}");
+            let incomplete = status.map(|status| status.incomplete).unwrap_or_default();
+            let is_excused = |lost: &IncompleteLog| {
+                may_have_lost || !lost.end_proven && self.observer.end_may_be_unprovable(lost.log)
+            };
+            if incomplete.is_empty() {
+                complete_at = self.now;
+            } else if self.now - complete_at > self.timeout() * LOST_AFTER
+                && incomplete.iter().all(is_excused)
+            {
+                self.accept_losses(&incomplete);
+                (deadline, complete_at) = (self.now + self.patience(), self.now);
+            }
+            if self.now > deadline {
+                Promise::Recovery.fail(complaint);
+            }
+        }
+    }
+
+    fn check_health(&self, status: Option<&Status>) -> Result<(), String> {
+        let status = status.ok_or("no coordinator answers")?;
+        if let Some(incomplete) = status.incomplete.first() {
+            return Err(format!("{incomplete:?}"));
+        }
+        if status.nodes.len() < self.setup.nodes || status.slots_served < SLOT_COUNT {
+            return Err(format!("{} nodes serve {} slots", status.nodes.len(), status.slots_served));
+        }
+        for node in &status.nodes {
+            let is_well = node.health.is_some_and(|health| health.segments_short == 0);
+            if !node.member.up || !is_well {
+                return Err(format!(
+                    "{} is unwell: up {}, {:?}",
+                    node.member.profile.name, node.member.up, node.health
+                ));
+            }
+        }
+        if let Some(tenure) = self.observer.map.tenures().find(|tenure| !tenure.sources.is_empty()) {
+            return Err(format!("sources are left: {tenure:?}"));
+        }
+        self.audit_replicas()
+    }
+
+    fn accept_losses(&mut self, incomplete: &[IncompleteLog]) {
+        let is_lost =
+            |key: &Key| incomplete.iter().flat_map(|lost| &lost.slots).any(|slots| slots.contains(key.slot));
+        self.read_keys(|key| !is_lost(key));
+        for key in self.keys(is_lost) {
+            self.workload.keys[key].forfeited = true;
+        }
+        for lost in incomplete {
+            tracing::info!("the operator accepts the loss of {lost:?}");
+            self.observer.losses_accepted += 1;
+            self.ask(&AdminRequest::AcceptLoss(lost.log));
+        }
+    }
+
+    fn patience(&self) -> Duration {
+        self.timeout() * PATIENCE
+    }
+}

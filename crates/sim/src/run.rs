@@ -1,0 +1,88 @@
+//! One seed's story: storms of faults under load, each followed by a demand for recovery.
+
+use crate::clients::{Habits, KeyKind, Tally};
+use crate::dice::Dice;
+use crate::failure::Failure;
+use crate::nemesis::Nemesis;
+use crate::setup::Setup;
+use crate::world::World;
+use std::time::Duration;
+
+/// What a run did.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Summary {
+    pub fingerprint: u64,
+    pub events: u64,
+    pub simulated: Duration,
+    pub deaths: u64,
+    /// Logs that could not be completed, with good reason.
+    pub losses_accepted: u64,
+    pub requests: Tally,
+}
+
+pub fn run_seed(seed: u64) -> Result<Summary, Failure> {
+    run_script(Setup::random(seed), storms)
+}
+
+/// Runs the script in a new world, and then checks all that its clients have seen.
+pub fn run_script(setup: Setup, script: impl FnOnce(&mut World)) -> Result<Summary, Failure> {
+    tracing::info!("{setup:?}");
+    let mut world = Failure::catch(|| World::new(setup))?;
+    let story = Failure::catch(|| script(&mut world));
+    // A wrong answer is the worse news, and often the cause of whatever else went wrong.
+    Failure::catch(|| world.check_history()).and(story)?;
+    Ok(Summary {
+        fingerprint: world.fingerprint,
+        events: world.events,
+        simulated: Duration::from_nanos(world.now.0),
+        deaths: world.observer.deaths.len() as u64,
+        losses_accepted: world.observer.losses_accepted,
+        requests: world.workload.tally,
+    })
+}
+
+fn storms(world: &mut World) {
+    let mut nemesis = Nemesis::new(world);
+    if !world.rng.one_in(16) {
+        world.await_service();
+        world.write_keys(|key| key.kind == KeyKind::Cold);
+    }
+    for storms_left in (0..world.rng.pick(&[1, 1, 1, 2])).rev() {
+        nemesis.budget = Default::default();
+        nemesis.budget.unlimited = storms_left == 0 && world.rng.one_in(8);
+        add_clients(world);
+        let duration = world.timeout() * world.rng.u32(4..24);
+        nemesis.storm(world, duration);
+        world.end_faults();
+        let aftermath = world.rng.up_to(world.timeout());
+        world.run_for(aftermath);
+        world.end_load();
+        world.demand_recovery(nemesis.budget.is_exceeded());
+    }
+}
+
+fn add_clients(world: &mut World) {
+    let timeout = world.timeout();
+    let (writers, stubborn) = (world.rng.u32(2..6), world.rng.u32(0..3));
+    for index in 0..writers + stubborn {
+        let rng = &mut world.rng;
+        let habits = Habits {
+            pause_max: rng.spread(timeout / 16..timeout / 2),
+            patience: rng.spread(timeout / 8..timeout * 4),
+            pipeline_max: rng.pick(&[1, 2, 8, 16]),
+            stubborn: index >= writers,
+        };
+        world.add_load(habits);
+    }
+}
+
+impl std::ops::AddAssign for Summary {
+    fn add_assign(&mut self, other: Summary) {
+        self.fingerprint ^= other.fingerprint;
+        self.events += other.events;
+        self.simulated += other.simulated;
+        self.deaths += other.deaths;
+        self.losses_accepted += other.losses_accepted;
+        self.requests += other.requests;
+    }
+}

@@ -1,0 +1,108 @@
+//! The shape of a cluster and of its surroundings.
+
+use crate::dice::Dice;
+use fastrand::Rng;
+use scatterback_protocol::Timing;
+use scatterback_protocol::disk::Durability;
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct Setup {
+    pub seed: u64,
+    pub nodes: usize,
+    /// Node `i` is on machine `i % machines`. Each coordinator has one more to itself.
+    pub machines: usize,
+    /// The other nodes start without slots.
+    pub masters: usize,
+    pub coordinators: usize,
+    pub segment_bytes: usize,
+    pub memory_bytes: u64,
+    pub absorb: usize,
+    pub disk_rate: u64,
+    pub durability: Durability,
+    pub timing: Timing,
+    /// How many failure timeouts a pass of the scrubber takes.
+    pub scrub_timeouts: u32,
+    /// The usual most that a message, a disk job, a request to the store and a process's turn take.
+    pub network_latency: Duration,
+    pub disk_latency: Duration,
+    pub store_latency: Duration,
+    pub turn_time: Duration,
+    /// Keys of each busy kind, and keys that are written about once and then only read.
+    pub hot_keys: usize,
+    pub cold_keys: usize,
+    /// Keys share this many slots. With few, one master gets all the traffic.
+    pub slots_used: usize,
+    pub value_bytes_max: usize,
+    /// All keys are in one slot, and the cold ones fill its master to the brim.
+    pub crowded: bool,
+    /// Receipts are kept so briefly that a retried request may get `-FORGOTTEN`.
+    pub forgetful: bool,
+}
+
+impl Setup {
+    pub fn random(seed: u64) -> Setup {
+        let rng = &mut Rng::with_seed(!seed);
+        let nodes = rng.pick(&[4, 5, 5, 6, 6, 6, 7, 7, 8, 9, 10]);
+        let segment_bytes = rng.pick(&[4, 4, 4, 8, 16]) << 10;
+        let failure_timeout = Duration::from_millis(rng.pick(&[80, 200, 400, 400, 1000]));
+        let segments_a_timeout = rng.pick(&[0, 0, 100, 400, 2000]);
+        let setup = Setup {
+            seed,
+            nodes,
+            machines: if rng.one_in(3) { rng.usize(4..=nodes) } else { nodes },
+            masters: if rng.bool() { rng.usize(1..=nodes) } else { nodes },
+            coordinators: rng.pick(&[1, 2, 3, 3]),
+            segment_bytes,
+            memory_bytes: segment_bytes as u64 * rng.pick(&[32, 40, 64]),
+            absorb: rng.usize(0..=2),
+            disk_rate: segments_a_timeout * segment_bytes as u64 * 1000 / failure_timeout.as_millis() as u64,
+            durability: if rng.one_in(3) { Durability::Memory } else { Durability::Disk },
+            timing: Timing { failure_timeout },
+            scrub_timeouts: rng.pick(&[2, 8, 16]),
+            network_latency: rng.spread(failure_timeout / 4000..failure_timeout / 60),
+            disk_latency: rng.spread(failure_timeout / 4000..failure_timeout / 60),
+            store_latency: rng.spread(failure_timeout / 1000..failure_timeout / 16),
+            turn_time: rng.spread(failure_timeout / 40_000..failure_timeout / 400),
+            hot_keys: rng.usize(1..=6),
+            cold_keys: rng.usize(4..=40),
+            slots_used: rng.pick(&[1, 3, 8, 20, 60]),
+            value_bytes_max: segment_bytes / rng.pick(&[5, 5, 8, 32]),
+            crowded: rng.one_in(12),
+            forgetful: rng.one_in(6),
+        };
+        if !setup.crowded {
+            return setup;
+        }
+        let (memory_bytes, value_bytes_max) = (segment_bytes as u64 * 32, segment_bytes / 5);
+        Setup { memory_bytes, value_bytes_max, cold_keys: 300, slots_used: 1, ..setup }
+    }
+
+    /// A quick, roomy cluster with a machine for each node, in which only a script makes trouble.
+    pub fn plain(seed: u64, nodes: usize) -> Setup {
+        Setup {
+            seed,
+            nodes,
+            machines: nodes,
+            masters: nodes,
+            coordinators: 3,
+            segment_bytes: 4 << 10,
+            memory_bytes: 256 << 10,
+            absorb: 2,
+            disk_rate: 0,
+            durability: Durability::Disk,
+            timing: Timing::default(),
+            scrub_timeouts: 16,
+            network_latency: Duration::from_micros(200),
+            disk_latency: Duration::from_micros(500),
+            store_latency: Duration::from_millis(2),
+            turn_time: Duration::from_micros(20),
+            hot_keys: 4,
+            cold_keys: 30,
+            slots_used: 30,
+            value_bytes_max: 800,
+            crowded: false,
+            forgetful: false,
+        }
+    }
+}

@@ -1,0 +1,215 @@
+//! A folder of files that keeps no more than `DiskOp` promises.
+
+use crate::dice::Dice;
+use bytes::Bytes;
+use fastrand::Rng;
+use scatterback_protocol::Time;
+use scatterback_protocol::disk::{DiskOp, DiskResult, DiskValue, FileName};
+use std::collections::BTreeMap;
+use std::io::ErrorKind;
+use std::ops::Range;
+
+#[derive(Clone, Default)]
+pub struct Disk {
+    files: BTreeMap<FileName, File>,
+    /// Deleted or replaced since the folder was last synced.
+    removed: BTreeMap<FileName, File>,
+    pub trouble: Option<(DiskTrouble, Time)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DiskTrouble {
+    /// Jobs take this many times longer.
+    Slow(u32),
+    Full,
+    /// One operation in so many fails.
+    FailingWrites(u32),
+    FailingReads(u32),
+    FailingSyncs(u32),
+}
+
+#[derive(Clone, Default)]
+struct File {
+    /// What reads see, even after the process that wrote it was killed.
+    cached: Vec<u8>,
+    durable: Vec<u8>,
+    dirty: Vec<Range<usize>>,
+    name_is_durable: bool,
+    /// Where bits have flipped since they were written.
+    flipped: Vec<usize>,
+}
+
+/// A write has reached the kernel, or the medium.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Reached {
+    Cache,
+    Medium,
+}
+
+const SECTOR_BYTES: usize = 512;
+
+impl Disk {
+    /// `witness` is shown a file's bytes, and which of them have just got somewhere.
+    pub fn execute(
+        &mut self,
+        op: &DiskOp,
+        now: Time,
+        rng: &mut Rng,
+        mut witness: impl FnMut(Reached, &[u8], Range<usize>),
+    ) -> DiskResult {
+        if let Some(error) = self.injected_error(op, now, rng) {
+            self.fail_halfway(op, rng);
+            return Err(error);
+        }
+        match op {
+            DiskOp::List => {
+                let lengths = self.files.iter().map(|(name, file)| (name.clone(), file.cached.len() as u64));
+                return Ok(DiskValue::Files(lengths.collect()));
+            }
+            DiskOp::Read { file, offset, length } => {
+                let rest = self.file(file)?.cached.get(*offset as usize..).unwrap_or_default();
+                return Ok(DiskValue::Bytes(Bytes::copy_from_slice(&rest[..rest.len().min(*length)])));
+            }
+            DiskOp::Create(name) => {
+                self.remove(name);
+                self.files.insert(name.clone(), File::default());
+            }
+            DiskOp::Write { file, offset, bytes } => {
+                let file = self.file(file)?;
+                let range = file.write(*offset as usize, bytes);
+                witness(Reached::Cache, &file.cached, range);
+            }
+            DiskOp::Sync(name) => {
+                let file = self.file(name)?;
+                for range in file.sync() {
+                    if file.name_is_durable {
+                        witness(Reached::Medium, &file.durable, range);
+                    }
+                }
+            }
+            DiskOp::SyncFolder => {
+                self.removed.clear();
+                for file in self.files.values_mut().filter(|file| !file.name_is_durable) {
+                    file.name_is_durable = true;
+                    witness(Reached::Medium, &file.durable, 0..file.durable.len());
+                }
+            }
+            DiskOp::Delete(name) => self.remove(name),
+        }
+        Ok(DiskValue::Done)
+    }
+
+    pub fn trouble_at(&self, now: Time) -> Option<DiskTrouble> {
+        self.trouble.filter(|&(_, until)| now < until).map(|(trouble, _)| trouble)
+    }
+
+    /// Each creation, deletion and sector that was not synced may or may not have happened.
+    pub fn lose_power(&mut self, rng: &mut Rng) {
+        let percent_kept = rng.pick(&[0, 0, 50, 90, 100]);
+        self.files.retain(|_, file| file.name_is_durable || rng.u32(..100) < percent_kept);
+        for (name, file) in std::mem::take(&mut self.removed) {
+            if rng.u32(..100) >= percent_kept {
+                self.files.entry(name).or_insert(file);
+            }
+        }
+        self.files.values_mut().for_each(|file| file.tear(percent_kept, rng));
+    }
+
+    /// What copying the folder's files would give.
+    pub fn copy(&self) -> Disk {
+        let mut files = self.files.clone();
+        for file in files.values_mut() {
+            (file.durable, file.dirty, file.name_is_durable) = (file.cached.clone(), Vec::new(), true);
+        }
+        Disk { files, ..Disk::default() }
+    }
+
+    pub fn flip_bit(&mut self, name: &FileName, offset: usize, bit: u8) {
+        let Some(file) = self.files.get_mut(name) else { return };
+        for bytes in [&mut file.cached, &mut file.durable] {
+            bytes.get_mut(offset).into_iter().for_each(|byte| *byte ^= 1 << bit);
+        }
+        file.flipped.push(offset);
+    }
+
+    pub fn files(&self) -> impl Iterator<Item = (&FileName, &[u8])> {
+        self.files.iter().map(|(name, file)| (name, file.cached.as_slice()))
+    }
+
+    pub fn flipped(&self, name: &FileName) -> &[usize] {
+        self.files.get(name).map_or(&[], |file| &file.flipped)
+    }
+
+    fn file(&mut self, name: &FileName) -> Result<&mut File, ErrorKind> {
+        self.files.get_mut(name).ok_or(ErrorKind::NotFound)
+    }
+
+    fn remove(&mut self, name: &FileName) {
+        if let Some(file) = self.files.remove(name).filter(|file| file.name_is_durable) {
+            self.removed.insert(name.clone(), file);
+        }
+    }
+
+    fn injected_error(&self, op: &DiskOp, now: Time, rng: &mut Rng) -> Option<ErrorKind> {
+        use DiskOp::*;
+        match (self.trouble_at(now)?, op) {
+            (DiskTrouble::Full, Create(_) | Write { .. }) => Some(ErrorKind::StorageFull),
+            (DiskTrouble::FailingWrites(odds), Create(_) | Write { .. } | Delete(_))
+            | (DiskTrouble::FailingReads(odds), List | Read { .. })
+            | (DiskTrouble::FailingSyncs(odds), Sync(_) | SyncFolder) => {
+                rng.one_in(odds).then_some(ErrorKind::Other)
+            }
+            _ => None,
+        }
+    }
+
+    fn fail_halfway(&mut self, op: &DiskOp, rng: &mut Rng) {
+        match op {
+            DiskOp::Write { file, offset, bytes } => {
+                if let Ok(file) = self.file(file) {
+                    file.write(*offset as usize, &bytes[..rng.usize(..=bytes.len())]);
+                }
+            }
+            // As Linux does: the pages are marked clean, and the next sync succeeds without them.
+            DiskOp::Sync(file) => self.file(file).into_iter().for_each(|file| file.dirty.clear()),
+            _ => {}
+        }
+    }
+}
+
+impl File {
+    fn write(&mut self, offset: usize, bytes: &[u8]) -> Range<usize> {
+        let range = offset..offset + bytes.len();
+        if bytes.is_empty() {
+            return 0..0;
+        }
+        self.cached.resize(self.cached.len().max(range.end), 0);
+        self.cached[range.clone()].copy_from_slice(bytes);
+        self.flipped.retain(|offset| !range.contains(offset));
+        self.dirty.push(range.clone());
+        range
+    }
+
+    fn sync(&mut self) -> Vec<Range<usize>> {
+        self.durable.resize(self.cached.len(), 0);
+        for range in &self.dirty {
+            self.durable[range.clone()].copy_from_slice(&self.cached[range.clone()]);
+        }
+        std::mem::take(&mut self.dirty)
+    }
+
+    fn tear(&mut self, percent_kept: u32, rng: &mut Rng) {
+        let (synced, written) = (self.durable.len(), self.cached.len());
+        let length = if percent_kept == 100 { written } else { rng.usize(synced..=written) };
+        let length = rng.pick(&[length, written, if percent_kept == 0 { synced } else { length }]);
+        self.durable.resize(length, 0);
+        for start in (0..length).step_by(SECTOR_BYTES) {
+            let end = length.min(start + SECTOR_BYTES);
+            let is_dirty = self.dirty.iter().any(|range| range.start < end && start < range.end);
+            if is_dirty && rng.u32(..100) < percent_kept {
+                self.durable[start..end].copy_from_slice(&self.cached[start..end]);
+            }
+        }
+        (self.cached, self.dirty, self.name_is_durable) = (self.durable.clone(), Vec::new(), true);
+    }
+}
