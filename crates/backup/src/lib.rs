@@ -144,7 +144,7 @@ impl Backup {
         match done.lane {
             DiskLane::Head => self.heads_written(&done.results, out),
             DiskLane::Read => self.read_done(now, done.results, out),
-            DiskLane::Background if self.upkeep.is_busy() => self.upkeep_done(&done.results, out),
+            DiskLane::Background if self.upkeep.is_busy() => self.upkeep_done(now, &done.results, out),
             DiskLane::Background => self.copy_written(&done.results, out),
         }
     }

@@ -9,7 +9,7 @@ use scatterback_protocol::Time;
 use scatterback_protocol::disk::{DiskLane, DiskOp, DiskResult};
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::segment::{Custody, ReplicaState};
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
 /// Deleting a large file is not free, and copies share this lane.
@@ -26,8 +26,17 @@ pub struct Upkeep {
     pub saved_identity: Option<Identity>,
     identity_at: Time,
     hurried: bool,
-    /// For the running job: the operations that settle each head.
-    running: Option<Vec<(Key, Range<usize>)>>,
+    /// Deletions that failed, and when to try each again.
+    undeleted: VecDeque<(Time, Key)>,
+    /// The running job's chores, each with its operations.
+    running: Option<Vec<(Chore, Range<usize>)>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Chore {
+    Settle(Key),
+    SaveIdentity,
+    Delete(Key),
 }
 
 impl Upkeep {
@@ -36,7 +45,7 @@ impl Upkeep {
     }
 
     pub fn hurry(&mut self) {
-        self.hurried = true;
+        (self.hurried, self.identity_at) = (true, Time(0));
     }
 
     pub fn is_busy(&self) -> bool {
@@ -44,7 +53,8 @@ impl Upkeep {
     }
 
     pub fn will_settle(&self, key: Key) -> bool {
-        self.unsettled.contains(&key) || self.running.iter().flatten().any(|(other, _)| *other == key)
+        self.unsettled.contains(&key)
+            || self.running.iter().flatten().any(|(chore, _)| *chore == Chore::Settle(key))
     }
 
     pub fn will_delete(&self, key: Key) -> bool {
@@ -70,39 +80,52 @@ impl Backup {
             return Time::NEVER;
         }
         let heartbeat = self.config.timing.heartbeat();
-        let (mut ops, mut settling) = (Vec::new(), Vec::new());
+        let (mut ops, mut chores) = (Vec::new(), Vec::new());
         let urgent = self.upkeep.hurried || self.membership.is_none();
         if !self.upkeep.unsettled.is_empty() && (urgent || now >= self.upkeep.settle_at) {
             self.upkeep.settle_at = now + heartbeat;
             for key in std::mem::take(&mut self.upkeep.unsettled) {
                 let first = ops.len();
                 self.settle(key, &mut ops);
-                settling.push((key, first..ops.len()));
+                chores.push((Chore::Settle(key), first..ops.len()));
             }
             ops.push(DiskOp::SyncFolder);
         }
-        let identity_is_due = self.upkeep.hurried || now >= self.upkeep.identity_at;
+        let identity_is_due = now >= self.upkeep.identity_at;
         if identity_is_due
             && self.is_loaded()
             && self.upkeep.saved_identity.unwrap_or_default() != self.identity
         {
             self.upkeep.identity_at = now + heartbeat * HEARTBEATS_PER_IDENTITY;
+            let first = ops.len();
             self.save_identity(&mut ops);
+            chores.push((Chore::SaveIdentity, first..ops.len()));
         }
-        let deletions = std::iter::from_fn(|| self.upkeep.deletions.pop_first()).take(DELETIONS_PER_JOB);
-        ops.extend(deletions.map(|key| DiskOp::Delete(key.file_name())));
+        while let Some((_, key)) = self.upkeep.undeleted.pop_front_if(|(at, _)| *at <= now) {
+            // The file may have been written anew since.
+            self.upkeep.deletions.extend(self.shelf.get(key).is_none().then_some(key));
+        }
+        for key in std::iter::from_fn(|| self.upkeep.deletions.pop_first()).take(DELETIONS_PER_JOB) {
+            chores.push((Chore::Delete(key), ops.len()..ops.len() + 1));
+            ops.push(DiskOp::Delete(key.file_name()));
+        }
         if ops.is_empty() {
             return if self.upkeep.unsettled.is_empty() { Time::NEVER } else { self.upkeep.settle_at };
         }
-        self.upkeep.running = Some(settling);
+        self.upkeep.running = Some(chores);
         self.throttle.start(DiskLane::Background, ops, out);
         Time::NEVER
     }
 
-    pub(crate) fn upkeep_done(&mut self, results: &[DiskResult], out: &mut Outbox) {
-        for (key, ops) in self.upkeep.running.take().expect("upkeep had a job") {
-            if results[ops].iter().any(Result::is_err) {
-                self.condemn(key, out);
+    pub(crate) fn upkeep_done(&mut self, now: Time, results: &[DiskResult], out: &mut Outbox) {
+        for (chore, ops) in self.upkeep.running.take().expect("upkeep had a job") {
+            match chore {
+                _ if results[ops].iter().all(Result::is_ok) => {}
+                Chore::Settle(key) => self.condemn(key, out),
+                Chore::SaveIdentity => self.upkeep.saved_identity = None,
+                Chore::Delete(key) => {
+                    self.upkeep.undeleted.push_back((now + self.config.timing.heartbeat(), key))
+                }
             }
         }
     }
