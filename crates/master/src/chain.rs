@@ -26,6 +26,8 @@ const APPEND_BYTES: usize = 128 << 10;
 const IN_FLIGHT_BYTES_MAX: usize = 1 << 20;
 /// A master that is cut off gives up head after head. Backups report the older ones in the end.
 const ENDED_MAX: usize = 4;
+/// When this many heads in a row have failed, the next must wait. Each costs its backups a file.
+const QUICK_CHANGES_MAX: u32 = 3;
 const DISK_PATIENCE_MAX: u32 = 32;
 
 pub struct Chain {
@@ -43,6 +45,8 @@ pub struct Chain {
     unsent: VecDeque<Appended>,
     pub last_appended: Seq,
     changed: Time,
+    /// Since a head last counted.
+    changes: u32,
     /// In stalls. It grows while every disk seems slow, since a new head then only adds to their work.
     disk_patience: u32,
     last_slow_disk: Option<Time>,
@@ -76,6 +80,7 @@ impl Chain {
             unsent: VecDeque::new(),
             last_appended: Seq(0),
             changed: now,
+            changes: 0,
             disk_patience: 2,
             last_slow_disk: None,
         }
@@ -158,7 +163,7 @@ impl Master {
             let all_closed = unclosed.as_ref().is_some_and(|(_, backups)| backups.is_empty());
             let hasty = Mutant::HeadCountsAtOnce.is_on() && chain.floor > SegmentId(0);
             if all_closed || chain.floor >= head.id() || hasty {
-                chain.stage = Stage::Counts;
+                (chain.stage, chain.changes) = (Stage::Counts, 0);
                 for revision in self.segments.take_published() {
                     self.log.revision_done(revision);
                     self.slots.revision_done(revision);
@@ -190,7 +195,9 @@ impl Master {
     }
 
     pub(crate) fn drive_head(&mut self, turn: &mut Turn) -> Time {
-        let is_in_trouble = self.shun_troublemakers(turn.now);
+        let may_change =
+            self.chain.changes < QUICK_CHANGES_MAX || turn.now >= self.chain.changed + self.timing.renewal();
+        let is_in_trouble = may_change && self.shun_troublemakers(turn.now);
         let is_outdated = self.head_is_outdated(turn);
         let is_drained = self.chain.head.as_ref().is_none_or(|head| head.in_flight.is_empty());
         if is_in_trouble || (is_outdated && is_drained) {
@@ -281,6 +288,7 @@ impl Master {
         if backups.is_empty() {
             return;
         }
+        self.chain.changes += 1;
         let id = self.segments.new_id();
         self.publish_revisions(id);
         let digest = encode(&self.segments.digest(self.log.slot_sizes()));
