@@ -103,7 +103,10 @@ impl World {
     fn check_health(&self, status: Option<&Status>) -> Result<(), String> {
         let status = status.ok_or("no coordinator answers")?;
         if let Some(incomplete) = status.incomplete.first() {
-            return Err(format!("{incomplete:?}"));
+            let IncompleteLog { log, end_proven, missing_segments, silent_backups, .. } = incomplete;
+            let details =
+                format!("end proven {end_proven}, missing {missing_segments:?}, silent {silent_backups:?}");
+            return Err(format!("log {log} is incomplete: {details}"));
         }
         if status.nodes.len() < self.setup.nodes || status.slots_served < SLOT_COUNT {
             return Err(format!("{} nodes serve {} slots", status.nodes.len(), status.slots_served));

@@ -195,7 +195,6 @@ impl Workload {
     /// Takes any end of a request but a refusal. Without a reply, its outcome is unknown.
     pub fn record(&mut self, client: usize, request: Request, sent: Time, answer: Option<(Time, &Reply)>) {
         let Request { key, command } = request;
-        let outcomes = answer.map(|(_, reply)| self.outcomes(request, reply));
         *(if answer.is_some() { &mut self.tally.answered } else { &mut self.tally.unknown }) += 1;
         if answer.is_some() {
             self.tally.transfers += u64::from(command == Command::Transfer);
@@ -204,6 +203,7 @@ impl Workload {
         if self.keys[key].forfeited {
             return;
         }
+        let outcomes = answer.map(|(_, reply)| self.outcomes(request, reply));
         let (fields, action) = match command {
             Command::Get | Command::GetBalances | Command::WatchAndGet => (0..1, Action::Get),
             Command::Set(value) => (0..1, Action::Set(value)),
@@ -238,7 +238,7 @@ impl Workload {
 
     fn outcomes(&self, request: Request, reply: &Reply) -> [Outcome; FIELDS as usize] {
         use Command::*;
-        let Key { name, kind, forfeited, .. } = &self.keys[request.key];
+        let Key { name, kind, .. } = &self.keys[request.key];
         let wrong =
             || -> ! { Promise::RightAnswers.fail(format!("{:?} on {name} got {reply:?}", request.command)) };
         let is_counter =
@@ -260,7 +260,7 @@ impl Workload {
             (Delete | DeleteField(_), Reply::Integer(count @ 0..=1)) => Outcome::Existed(*count == 1),
             (SetField(..), Reply::Integer(added @ 0..=1)) => Outcome::Existed(*added == 0),
             (Transfer | GetBalances, Reply::Array(both)) => match both.as_slice() {
-                [gained, lost] if *forfeited || number(gained) == number(lost).map(|total| -total) => {
+                [gained, lost] if number(gained) == number(lost).map(|total| -total) => {
                     Outcome::Value(number(gained))
                 }
                 _ => wrong(),
