@@ -83,6 +83,10 @@ impl Heads {
         self.writing.is_some()
     }
 
+    pub fn is_in_batch(&self, key: Key) -> bool {
+        self.writing.iter().flat_map(|batch| &batch.shares).any(|share| share.key == key)
+    }
+
     pub fn forget(&mut self, key: Key) {
         self.open.remove(&key);
     }
@@ -241,15 +245,28 @@ impl Backup {
     pub(crate) fn heads_written(&mut self, results: &[DiskResult], out: &mut Outbox) {
         let batch = self.heads.writing.take().expect("the head lane had a job");
         for Share { key, writes, sync, achieves } in batch.shares {
-            if writes.chain(sync).chain(batch.folder_sync).any(|op| results[op].is_err()) {
+            if sync.into_iter().chain(batch.folder_sync).any(|op| results[op].is_err()) {
                 self.condemn(key, out);
+            } else if results[writes].iter().any(Result::is_err) {
+                self.end_early(key, out);
             } else if let Some(achievement) = achieves {
                 self.confirm(key, achievement, out);
             }
         }
     }
 
-    /// A write or sync has failed. The file may look whole in the page cache, but is never believed again.
+    /// A write has failed, perhaps on a full disk. What was held before is unharmed, and may be all there is.
+    fn end_early(&mut self, key: Key, out: &mut Outbox) {
+        if self.shelf.get(key).is_some_and(|stored| stored.replica.is_none()) {
+            self.condemn(key, out);
+        } else if let Some(head) = self.heads.open.get(&key) {
+            Mark::WriteFailed.hit();
+            self.refuse(head.master, key, out);
+            self.give_up_heads(|other| other == key);
+        }
+    }
+
+    /// The file may look whole in the page cache, but is never believed again.
     pub(crate) fn condemn(&mut self, key: Key, out: &mut Outbox) {
         Mark::WriteFailed.hit();
         if let Some(head) = self.heads.open.remove(&key) {

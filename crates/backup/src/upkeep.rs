@@ -87,7 +87,9 @@ impl Backup {
             for key in std::mem::take(&mut self.upkeep.unsettled) {
                 let first = ops.len();
                 self.settle(key, &mut ops);
-                chores.push((Chore::Settle(key), first..ops.len()));
+                // Without its watermark a head is as good as it was. After a failed sync, it may not be.
+                let syncs = (first..ops.len()).filter(|&op| matches!(ops[op], DiskOp::Sync(_)));
+                chores.extend(syncs.map(|op| (Chore::Settle(key), op..op + 1)));
             }
             ops.push(DiskOp::SyncFolder);
         }
@@ -105,7 +107,10 @@ impl Backup {
             // The file may have been written anew since.
             self.upkeep.deletions.extend(self.shelf.get(key).is_none().then_some(key));
         }
-        for key in std::iter::from_fn(|| self.upkeep.deletions.pop_first()).take(DELETIONS_PER_JOB) {
+        // Lanes do not wait for each other, so a deletion could overtake its file's creation.
+        for key in
+            self.upkeep.deletions.extract_if(.., |&key| !self.heads.is_in_batch(key)).take(DELETIONS_PER_JOB)
+        {
             chores.push((Chore::Delete(key), ops.len()..ops.len() + 1));
             ops.push(DiskOp::Delete(key.file_name()));
         }
