@@ -102,11 +102,17 @@ impl World {
 
     fn check_health(&self, status: Option<&Status>) -> Result<(), String> {
         let status = status.ok_or("no coordinator answers")?;
-        if let Some(incomplete) = status.incomplete.first() {
-            let IncompleteLog { log, end_proven, missing_segments, silent_backups, .. } = incomplete;
-            let details =
-                format!("end proven {end_proven}, missing {missing_segments:?}, silent {silent_backups:?}");
-            return Err(format!("log {log} is incomplete: {details}"));
+        if !status.incomplete.is_empty() {
+            let describe = |IncompleteLog { log, end_proven, missing_segments, .. }: &IncompleteLog| {
+                let excuse =
+                    if self.observer.end_may_be_unprovable(*log) { ", as rule 4 allows" } else { "" };
+                if *end_proven {
+                    format!("log {log} lacks {missing_segments:?}")
+                } else {
+                    format!("log {log} has no proven end{excuse}")
+                }
+            };
+            return Err(status.incomplete.iter().map(describe).collect::<Vec<_>>().join("; "));
         }
         if status.nodes.len() < self.setup.nodes || status.slots_served < SLOT_COUNT {
             return Err(format!("{} nodes serve {} slots", status.nodes.len(), status.slots_served));

@@ -167,7 +167,8 @@ impl Disk {
         match op {
             DiskOp::Write { file, offset, bytes } => {
                 if let Ok(file) = self.file(file) {
-                    file.write(*offset as usize, &bytes[..rng.usize(..=bytes.len())]);
+                    let (start, end) = (*offset as usize, *offset as usize + rng.usize(..=bytes.len()));
+                    file.write(start, &bytes[..(end - end % SECTOR_BYTES).saturating_sub(start)]);
                 }
             }
             // As Linux does: the pages are marked clean, and the next sync succeeds without them.
