@@ -301,10 +301,11 @@ fn queue_bytes_max(lane: Lane) -> usize {
     }
 }
 
-/// The kernel also counts the time for which a busy peer has no room, and losing bulk data costs more.
+/// The kernel counts from its first retransmission, which itself comes after up to 400 ms. It also counts
+/// the time for which a busy peer has no room, and losing bulk data costs more.
 fn unacknowledged_max(lane: Lane, timing: Timing) -> Duration {
     match lane {
-        Lane::Urgent => timing.failure_timeout * 3 / 2,
+        Lane::Urgent => timing.failure_timeout / 2,
         Lane::Bulk => timing.failure_timeout * 3,
     }
 }

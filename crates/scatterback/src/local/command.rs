@@ -71,6 +71,9 @@ pub struct Up {
     /// How long a node may be silent before it is declared dead [default: 400ms]
     #[arg(long, value_name = "TIME", value_parser = flags::failure_timeout)]
     failure_timeout: Option<Duration>,
+    /// Let clients use FLUSHALL and FLUSHDB, until the cluster next stops
+    #[arg(long)]
+    allow_flush: bool,
     /// Return once every slot is served, and leave the cluster running
     #[arg(long)]
     detach: bool,
@@ -146,6 +149,7 @@ impl Up {
             store: self.store.unwrap_or(base.store),
             rebalance: self.rebalance.unwrap_or(base.rebalance),
             absorb: self.absorb.unwrap_or(base.absorb),
+            allow_flush: self.allow_flush,
             failure_timeout: self.failure_timeout.unwrap_or(base.failure_timeout),
         }
     }

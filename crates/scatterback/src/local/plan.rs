@@ -46,6 +46,9 @@ impl Plan<'_> {
         node.flag("disk-rate", settings.disk_rate);
         node.flag("durability", word(&settings.durability));
         node.flag("failure-timeout", humantime::format_duration(settings.failure_timeout));
+        if settings.allow_flush {
+            node.argv.push("--allow-flush".into());
+        }
         if index >= settings.master_count() {
             node.argv.push("--start-empty".into());
         }

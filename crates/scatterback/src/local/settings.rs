@@ -28,6 +28,7 @@ pub struct Settings {
     pub store: StoreKind,
     pub rebalance: bool,
     pub absorb: usize,
+    pub allow_flush: bool,
     pub failure_timeout: Duration,
 }
 
@@ -55,6 +56,7 @@ impl Default for Settings {
             store: StoreKind::Embedded,
             rebalance: true,
             absorb: 2,
+            allow_flush: false,
             failure_timeout: Timing::default().failure_timeout,
         }
     }
