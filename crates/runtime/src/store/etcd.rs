@@ -18,6 +18,8 @@ use std::time::{Duration, Instant};
 
 const COUNTER_KEY: &str = "scatterback/counter";
 const TAG_BYTES: usize = 8;
+/// Copies of a larger record cost etcd enough to keep it from ever answering, if they come too fast.
+const SMALL_RECORD_BYTES_MAX: usize = 16 << 10;
 
 pub struct Etcd {
     members: Vec<Addr>,
@@ -26,6 +28,8 @@ pub struct Etcd {
     gateway: Gateway,
     /// How long an attempt may be out before another joins it.
     interval: Duration,
+    /// The same for large records. It doubles each time that it passes, until one of them gets through.
+    large_interval: Duration,
     patience: Duration,
 }
 
@@ -39,7 +43,14 @@ impl Etcd {
     pub fn new(members: Vec<Addr>, timing: Timing) -> Etcd {
         assert!(!members.is_empty());
         let patience = (timing.failure_timeout * 5).max(Duration::from_secs(2));
-        Etcd { members, favourite: 0, gateway: Gateway::new(patience), interval: timing.retry(), patience }
+        Etcd {
+            members,
+            favourite: 0,
+            gateway: Gateway::new(patience),
+            interval: timing.retry(),
+            large_interval: timing.retry(),
+            patience,
+        }
     }
 
     fn load(&mut self) -> Result<StoreReply, String> {
@@ -47,7 +58,7 @@ impl Etcd {
             json!({ "requestRange": { "key": to_base64(COUNTER_KEY) } }),
             json!({ "requestRange": records_below(u64::MAX) }),
         ];
-        let answer = self.transact(json!({ "success": reads }))?;
+        let answer = self.transact(json!({ "success": reads }), false)?;
         let counter = found(&answer, 0).first().map_or(0, |entry| gateway::number(&entry["version"]));
         let untag = |entry: &Value| {
             let tagged = Bytes::from(gateway::bytes(&entry["value"])?);
@@ -68,11 +79,12 @@ impl Etcd {
         if snapshot {
             writes.push(json!({ "requestDeleteRange": records_below(expected + 1) }));
         }
-        let answer = self.transact(json!({
+        let body = json!({
             "compare": [{ "key": counter_key, "target": "VERSION", "version": expected.to_string() }],
             "success": writes,
             "failure": [{ "requestRange": { "key": key } }],
-        }))?;
+        });
+        let answer = self.transact(body, record.len() > SMALL_RECORD_BYTES_MAX)?;
         if answer.body["succeeded"] != true {
             match found(&answer, 0).first() {
                 Some(entry) if entry["value"] == value => {}
@@ -97,10 +109,10 @@ impl Etcd {
 
     /// Goes round the members until one answers. That includes asking the same one again, since a request
     /// that it forwarded to a dead leader is lost without a word.
-    fn transact(&mut self, body: Value) -> Result<Answer, String> {
+    fn transact(&mut self, body: Value, is_large: bool) -> Result<Answer, String> {
         let (began, body, (sender, results)) = (Instant::now(), Arc::new(body), channel());
         let (mut attempts, mut problem) = (0, String::from("no member answers"));
-        while began.elapsed() < self.patience {
+        'attempts: while began.elapsed() < self.patience {
             let index = (self.favourite + attempts) % self.members.len();
             let (gateway, member, body, sender) =
                 (self.gateway.clone(), self.members[index], body.clone(), sender.clone());
@@ -108,13 +120,16 @@ impl Etcd {
             std::thread::Builder::new().spawn(attempt).map_err(|error| error.to_string())?;
             attempts += 1;
 
-            let next = Instant::now() + self.interval;
+            let next = Instant::now() + if is_large { self.large_interval } else { self.interval };
             while let Ok((index, result)) =
                 results.recv_timeout(next.saturating_duration_since(Instant::now()))
             {
                 match result {
                     Ok(body) if body["header"].is_object() => {
                         self.favourite = index;
+                        if is_large {
+                            self.large_interval = self.interval;
+                        }
                         return Ok(Answer { body, attempts });
                     }
                     Ok(_) => problem = format!("{} is not etcd", self.members[index]),
@@ -122,10 +137,14 @@ impl Etcd {
                 }
                 // A refusal moves us on at once, but only through the first round.
                 if attempts < self.members.len() {
-                    break;
+                    continue 'attempts;
                 }
             }
+            if is_large {
+                self.large_interval = self.patience.min(self.large_interval * 2);
+            }
         }
+        self.favourite = (self.favourite + 1) % self.members.len();
         Err(problem)
     }
 }
