@@ -1,6 +1,6 @@
 //! The command line.
 
-use crate::{accept_loss, bench, local, status, store_member};
+use crate::{accept_loss, bench, local, server, status, store_member};
 use clap::error::ErrorKind;
 use clap::{Parser, Subcommand};
 use scatterback_runtime::store::{Sqlite, serve_parent};
@@ -25,6 +25,10 @@ enum Command {
     /// Start or stop a whole cluster on this machine
     #[command(subcommand)]
     Local(local::Command),
+    /// Run a node: a master for some slots, and a backup for other masters
+    Node(server::node::Flags),
+    /// Run a coordinator. One is active, and the others stand by
+    Coordinator(server::coordinator::Flags),
     /// Show whether every slot is served, and if not, why
     Status(status::Flags),
     /// Bring back the keys of a log that cannot be completed, without what is missing
@@ -64,6 +68,8 @@ pub fn main() -> ExitCode {
 fn run(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Local(command) => command.run()?,
+        Command::Node(flags) => server::node::run(flags)?,
+        Command::Coordinator(flags) => server::coordinator::run(flags)?,
         Command::Status(flags) => return status::run(&flags),
         Command::AcceptLoss(flags) => accept_loss::run(&flags)?,
         Command::StoreMember(flags) => store_member::run(flags)?,

@@ -7,5 +7,6 @@ mod bench;
 pub mod cli;
 mod flags;
 pub mod local;
+mod server;
 mod status;
 mod store_member;

@@ -1,0 +1,62 @@
+//! `scatterback coordinator`
+
+use super::{Common, random_seed};
+use crate::flags;
+use clap::{ArgGroup, Args};
+use scatterback_coordinator::{Config, Coordinator};
+use scatterback_protocol::Addr;
+use scatterback_runtime::store::{ChildStore, Etcd, Store};
+use scatterback_runtime::{DataDir, Driver};
+use std::num::NonZeroUsize;
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::Command;
+
+#[derive(Args)]
+#[command(group(ArgGroup::new("store").required(true).args(["etcd", "store_file"])))]
+pub struct Flags {
+    #[command(flatten)]
+    common: Common,
+    /// Keep the cluster's state in etcd, whose members take clients here
+    #[arg(long, value_delimiter = ',', value_name = "HOST:PORT,...", value_parser = flags::address)]
+    etcd: Vec<Addr>,
+    /// Or keep it in this SQLite file, if all coordinators are on one machine
+    #[arg(long, value_name = "FILE")]
+    store_file: Option<PathBuf>,
+    /// A new cluster assigns its slots once so many nodes have joined
+    #[arg(long, value_name = "COUNT")]
+    initial_nodes: NonZeroUsize,
+    /// Refuse growth once the others could not take over so many of the largest masters
+    #[arg(long, value_name = "MASTERS", default_value = "2")]
+    absorb: usize,
+    /// A folder to lock against a second copy of this process. Nothing is kept there
+    #[arg(long, value_name = "DIR")]
+    data_dir: Option<PathBuf>,
+}
+
+pub fn run(flags: Flags) -> anyhow::Result<()> {
+    let common = &flags.common;
+    let (name, addr, timing) = (common.name(), common.public_peer_addr()?, common.timing());
+    let _lock = flags.data_dir.as_deref().map(DataDir::lock).transpose()?;
+    let store: Box<dyn Store> = match flags.store_file {
+        Some(path) => {
+            // This path names our program even after an upgrade has replaced its file.
+            let mut command = Command::new("/proc/self/exe");
+            command.arg0("scatterback").arg("store-file").arg(path);
+            Box::new(ChildStore::new(command))
+        }
+        None => Box::new(Etcd::new(flags.etcd, timing)),
+    };
+    let coordinator = Coordinator::new(Config {
+        name: name.clone(),
+        addr,
+        initial_nodes: flags.initial_nodes.get(),
+        absorb: flags.absorb,
+        timing,
+        seed: random_seed(),
+    });
+    let driver =
+        Driver::new(coordinator, common.peer_addr, addr, timing)?.with_store(store)?.with_signals()?;
+    tracing::info!(name, peer_addr = %addr, "coordinator started");
+    Ok(driver.run()?)
+}

@@ -1,0 +1,67 @@
+//! The two servers: each is a state machine, handed to the real driver.
+
+pub mod coordinator;
+pub mod node;
+
+use crate::flags;
+use anyhow::Context;
+use clap::Args;
+use scatterback_protocol::{Addr, Timing};
+use std::hash::{BuildHasher, RandomState};
+use std::time::Duration;
+
+/// What nodes and coordinators have in common.
+#[derive(Args)]
+struct Common {
+    /// Unique in the cluster, and the same at every start [default: the hostname]
+    #[arg(long)]
+    name: Option<String>,
+    /// Where to listen for nodes and coordinators
+    #[arg(long, value_name = "HOST:PORT", value_parser = flags::address)]
+    peer_addr: Addr,
+    /// Where they reach this process, if that differs
+    #[arg(long, value_name = "HOST:PORT", value_parser = flags::address)]
+    advertise_peer_addr: Option<Addr>,
+    /// How long a node may be silent before it is declared dead; the same for the whole cluster
+    #[arg(long, value_name = "TIME", default_value = "400ms", value_parser = flags::failure_timeout)]
+    failure_timeout: Duration,
+    /// Listen beyond loopback, although anyone who can connect can read and change everything
+    #[arg(long)]
+    allow_unauthenticated: bool,
+}
+
+impl Common {
+    fn name(&self) -> String {
+        self.name.clone().unwrap_or_else(hostname)
+    }
+
+    fn timing(&self) -> Timing {
+        Timing { failure_timeout: self.failure_timeout }
+    }
+
+    fn public_peer_addr(&self) -> anyhow::Result<Addr> {
+        self.public_addr("peer-addr", self.peer_addr, self.advertise_peer_addr)
+    }
+
+    /// The address that others are told.
+    fn public_addr(&self, flag: &str, listen: Addr, advertised: Option<Addr>) -> anyhow::Result<Addr> {
+        anyhow::ensure!(
+            listen.ip().is_loopback() || self.allow_unauthenticated,
+            "--{flag} {listen} lets in anyone on that network; if that is meant, add --allow-unauthenticated"
+        );
+        let is_reachable = |addr: &Addr| !addr.ip().is_unspecified() && addr.port() != 0;
+        let addr = advertised.unwrap_or(listen);
+        Some(addr)
+            .filter(is_reachable)
+            .with_context(|| format!("others cannot reach {addr}: give --advertise-{flag}"))
+    }
+}
+
+fn hostname() -> String {
+    rustix::system::uname().nodename().to_string_lossy().into()
+}
+
+/// The standard library keys this hasher from the kernel's randomness.
+fn random_seed() -> u64 {
+    RandomState::new().hash_one(())
+}

@@ -1,0 +1,96 @@
+//! `scatterback node`
+
+use super::{Common, hostname, random_seed};
+use crate::flags::{self, Durability};
+use clap::Args;
+use scatterback_node::{Config, Node};
+use scatterback_protocol::map::Profile;
+use scatterback_protocol::{Addr, disk};
+use scatterback_runtime::{DataDir, Driver};
+use std::path::PathBuf;
+use std::time::Duration;
+
+#[derive(Args)]
+pub struct Flags {
+    #[command(flatten)]
+    common: Common,
+    /// Nodes on one machine never back each other up [default: the hostname]
+    #[arg(long)]
+    machine: Option<String>,
+    /// Where to listen for clients
+    #[arg(long, value_name = "HOST:PORT", value_parser = flags::address)]
+    client_addr: Addr,
+    /// Where clients reach this node, if that differs
+    #[arg(long, value_name = "HOST:PORT", value_parser = flags::address)]
+    advertise_client_addr: Option<Addr>,
+    /// The coordinators' peer addresses
+    #[arg(long, required = true, value_delimiter = ',', value_name = "HOST:PORT,...", value_parser = flags::address)]
+    coordinators: Vec<Addr>,
+    /// The folder for the replicas that it keeps for other masters
+    #[arg(long, value_name = "DIR")]
+    data_dir: PathBuf,
+    /// The cap for its log and index, taken only as needed
+    #[arg(long, value_name = "SIZE", default_value = "256MiB", value_parser = flags::size)]
+    memory: u64,
+    /// The unit in which its log is scattered over backups
+    #[arg(long, value_name = "SIZE", default_value = "8MiB", value_parser = flags::segment_size)]
+    segment_size: u64,
+    /// Bytes a second for its disk, reads and writes together; 0 is no limit
+    #[arg(long, value_name = "SIZE", default_value = "100MB", value_parser = flags::size)]
+    disk_rate: u64,
+    /// When a write counts as saved
+    #[arg(long, default_value = "disk")]
+    durability: Durability,
+    /// How long one pass over all its replicas, looking for damage, should take
+    #[arg(long, value_name = "TIME", default_value = "10m", value_parser = humantime::parse_duration)]
+    scrub_interval: Duration,
+    /// Take no slots when the cluster first forms
+    #[arg(long)]
+    start_empty: bool,
+    /// Let clients use FLUSHALL and FLUSHDB
+    #[arg(long)]
+    allow_flush: bool,
+}
+
+pub fn run(flags: Flags) -> anyhow::Result<()> {
+    let common = &flags.common;
+    flags::check_memory(flags.memory, flags.segment_size)?;
+    let profile = Profile {
+        name: common.name(),
+        machine: flags.machine.unwrap_or_else(hostname),
+        peer_addr: common.public_peer_addr()?,
+        client_addr: common.public_addr("client-addr", flags.client_addr, flags.advertise_client_addr)?,
+        memory_bytes: flags.memory,
+        starts_empty: flags.start_empty,
+    };
+    // First, since it waits for a predecessor that is still dying and has our ports.
+    let folder = DataDir::lock(&flags.data_dir)?;
+    let node = Node::new(Config {
+        profile: profile.clone(),
+        coordinators: flags.coordinators,
+        segment_bytes: flags.segment_size as usize,
+        disk_rate: flags.disk_rate,
+        durability: match flags.durability {
+            Durability::Disk => disk::Durability::Disk,
+            Durability::Memory => disk::Durability::Memory,
+        },
+        scrub_interval: flags.scrub_interval,
+        timing: common.timing(),
+        boot_id: boot_id().unwrap_or_else(random_seed),
+        seed: random_seed(),
+        clients: scatterback_commands::Config { allow_flush: flags.allow_flush, ..Default::default() },
+    });
+    let driver = Driver::new(node, common.peer_addr, profile.peer_addr, common.timing())?;
+    let driver =
+        driver.with_clients(flags.client_addr, |node| node.clients())?.with_disk(folder).with_signals()?;
+    let Profile { name, machine, peer_addr, client_addr, .. } = profile;
+    tracing::info!(name, machine, %peer_addr, %client_addr, "node started");
+    Ok(driver.run()?)
+}
+
+/// Without it, every start counts as a reboot, which errs on the safe side.
+fn boot_id() -> Option<u64> {
+    let uuid = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+    let number = u128::from_str_radix(&uuid.trim().replace('-', ""), 16).ok()?;
+    Some((number >> 64) as u64 ^ number as u64)
+}
