@@ -1,0 +1,182 @@
+//! Measures the log alone, with backups that answer at once. The figures are in `journal/cleaning.md`.
+//!
+//! ```text
+//! measure churn  MEMORY_MIB SEGMENT_KIB LIVE_PERCENT VALUE_BYTES ZIPF DELETE_PERCENT
+//! measure replay MEMORY_MIB SEGMENT_KIB SLOTS VALUE_BYTES
+//! ```
+#![allow(clippy::disallowed_methods)]
+
+use fastrand::Rng;
+use scatterback_log::{AppendError, BufferId, Config, Kind, Log, SlotState, Write};
+use scatterback_protocol::{Seq, Slot, SlotRange, TenureId};
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+const WRITES_PER_POLL: u64 = 16;
+/// Ten seconds of a server's writes.
+const RECENT_WRITES: u64 = 37_500;
+
+struct Master {
+    log: Log,
+    slots: u64,
+    start: Instant,
+    /// The length and highest sequence number of each buffer on disk.
+    disk: BTreeMap<BufferId, (usize, Seq)>,
+    appended_bytes: usize,
+    copied_bytes: usize,
+    turns: Vec<Duration>,
+}
+
+fn main() {
+    let arguments: Vec<String> = std::env::args().skip(1).collect();
+    let numbers: Vec<f64> =
+        arguments.iter().skip(1).map(|number| number.parse().expect("a number")).collect();
+    let config = |memory: f64, segment: f64| Config {
+        memory_bytes: (memory as usize) << 20,
+        segment_bytes: (segment as usize) << 10,
+        hash_seed: [1, 2],
+    };
+    match (arguments.first().map(String::as_str), &numbers[..]) {
+        (Some("churn"), &[memory, segment, live, value, zipf, deletes]) => {
+            churn(config(memory, segment), live / 100.0, &vec![1; value as usize], zipf, deletes / 100.0)
+        }
+        (Some("replay"), &[memory, segment, slots, value]) => {
+            replay(config(memory, segment), slots as u64, &vec![1; value as usize])
+        }
+        _ => eprintln!("see the top of measure.rs for the arguments"),
+    }
+}
+
+/// Overwrites the memory four times to warm up, and four times to measure. A delete is followed by the
+/// write of a new key, which takes the old one's place.
+fn churn(config: Config, live: f64, value: &[u8], zipf: f64, deletes: f64) {
+    let (mut master, mut rng) = (Master::new(config, 41), Rng::with_seed(1));
+    let mut keys: Vec<u64> = (0..master.fill(live, value)).collect();
+    rng.shuffle(&mut keys);
+    let (mut next_key, count) = (keys.len() as u64, keys.len() as f64);
+    let writes = (4.0 * count / live) as u64;
+    let (mut start, mut disk, mut recent) = (Instant::now(), Vec::new(), Vec::new());
+    for number in 0..2 * writes {
+        if number == writes {
+            (start, master.appended_bytes, master.copied_bytes) = (Instant::now(), 0, 0);
+            master.turns.clear();
+        }
+        let spread = (count + 1.0).powf(1.0 - zipf) - 1.0;
+        let rank = (rng.f64() * spread + 1.0).powf(1.0 / (1.0 - zipf)) as usize - 1;
+        let key = &mut keys[rank.min(count as usize - 1)];
+        if rng.f64() < deletes {
+            master.write(std::mem::replace(key, next_key), None);
+            next_key += 1;
+        }
+        master.write(*key, Some(value));
+        if number >= writes && number % 1024 == 0 {
+            let entry_bytes = count * (47 + value.len()) as f64;
+            disk.push(master.log.usage().disk_bytes as f64 / entry_bytes);
+            let since = Seq(master.log.last_seq().0.saturating_sub(RECENT_WRITES));
+            recent.push(
+                master.disk.values().filter(|(_, seq)| *seq > since).map(|(bytes, _)| *bytes as f64).sum(),
+            );
+        }
+    }
+    let mean = |samples: &[f64]| samples.iter().sum::<f64>() / samples.len() as f64;
+    master.turns.sort_unstable();
+    let turn_us = |share: f64| master.turns[((master.turns.len() - 1) as f64 * share) as usize].as_micros();
+    println!(
+        "{:.0} ns a write, amplification {:.2}, disk {:.3} (most {:.3}), recent {:.1} MB, turns {}/{}/{} us",
+        start.elapsed().as_nanos() as f64 / writes as f64,
+        1.0 + master.copied_bytes as f64 / master.appended_bytes as f64,
+        mean(&disk),
+        disk.iter().copied().fold(0.0, f64::max),
+        mean(&recent) / 1e6,
+        turn_us(0.5),
+        turn_us(0.999),
+        turn_us(1.0),
+    );
+}
+
+fn replay(config: Config, slots: u64, value: &[u8]) {
+    let mut old = Master::new(config, slots);
+    let count = old.fill(0.9, value);
+    // The test machine's host takes back memory that has been free for a while, as after a quiet spell.
+    std::thread::sleep(Duration::from_secs(4));
+    let (mut new, mut worst) = (Master::new(config, slots), Duration::ZERO);
+    for (&buffer, &(length, _)) in old.disk.iter().rev() {
+        let mut piece = old.log.bytes(buffer, 0..length).expect("nothing was cleaned");
+        while !piece.is_empty() {
+            let start = Instant::now();
+            piece = &piece[new.log.replay(piece, 64 << 10).expect("it fits")..];
+            worst = worst.max(start.elapsed());
+        }
+    }
+    let megabytes_per_second = old.appended_bytes as f64 / new.start.elapsed().as_micros() as f64;
+    let (start, mut rng) = (Instant::now(), Rng::with_seed(1));
+    for _ in 0..1_000_000 {
+        let (slot, key) = new.key(rng.u64(..count));
+        assert_eq!(new.log.get(slot, &key).map(|entry| entry.value), Some(value));
+    }
+    println!(
+        "replay {megabytes_per_second:.0} MB/s (worst turn {} us), {} ns a read, {:.1} bytes a key",
+        worst.as_micros(),
+        start.elapsed().as_millis(),
+        new.log.usage().used_bytes as f64 / count as f64 - (24 + value.len()) as f64,
+    );
+}
+
+impl Master {
+    fn new(config: Config, slots: u64) -> Master {
+        let mut log = Log::new(config);
+        log.adopt(SlotRange::ALL, TenureId(1), SlotState::Owned);
+        let (start, disk) = (Instant::now(), BTreeMap::new());
+        Master { log, slots, start, disk, appended_bytes: 0, copied_bytes: 0, turns: Vec::new() }
+    }
+
+    fn fill(&mut self, live: f64, value: &[u8]) -> u64 {
+        let goal = (self.log.usage().capacity_bytes as f64 / 0.95 * live) as u64;
+        let mut count = 0;
+        while self.log.usage().live_bytes < goal {
+            self.write(count, Some(value));
+            count += 1;
+        }
+        self.poll();
+        count
+    }
+
+    fn key(&self, number: u64) -> (Slot, [u8; 24]) {
+        let mut key = [0; 24];
+        key[..8].copy_from_slice(&number.to_le_bytes());
+        (Slot::at((number % self.slots) as usize), key)
+    }
+
+    fn write(&mut self, number: u64, value: Option<&[u8]>) {
+        let (slot, key) = &self.key(number);
+        let set = |value| Write { kind: Kind::String, expires_at_ms: None, key, value };
+        loop {
+            match self.log.append(*slot, &[value.map_or(Write::tombstone(key), set)]) {
+                Ok(seq) if seq.0 % WRITES_PER_POLL == 0 => return self.poll(),
+                Ok(_) => return,
+                Err(AppendError::CleanerBehind) => self.poll(),
+                Err(error) => panic!("{error}"),
+            }
+        }
+    }
+
+    fn poll(&mut self) {
+        while let Some(appended) = self.log.take_appended(usize::MAX) {
+            self.appended_bytes += appended.range.len();
+            self.disk.insert(appended.buffer, (appended.range.end, appended.last_seq));
+            self.log.mark_saved(appended.last_seq);
+        }
+        let start = Instant::now();
+        if self.log.maintain((start - self.start).as_millis() as u64, true) {
+            self.turns.push(start.elapsed());
+        }
+        while let Some(revision) = self.log.take_revision() {
+            for side in revision.added {
+                self.copied_bytes += side.length;
+                self.disk.insert(side.buffer, (side.length, side.highest_seq));
+            }
+            revision.removed.iter().for_each(|buffer| _ = self.disk.remove(buffer));
+            self.log.revision_done(revision.id);
+        }
+    }
+}
