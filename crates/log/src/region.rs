@@ -17,9 +17,7 @@ impl Region {
         if bytes < MAPPED_BYTES_MIN {
             return Region::Heap(vec![0; bytes]);
         }
-        let map = MmapMut::map_anon(bytes).expect("the system has no memory left for the log");
-        drop(map.advise(memmap2::Advice::HugePage));
-        Region::Mapped(map)
+        Region::Mapped(MmapMut::map_anon(bytes).expect("the system has no memory left for the log"))
     }
 
     /// Gives back what lies in `held` but not in `keep`, as far as pages and the heap allow.
