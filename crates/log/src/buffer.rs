@@ -100,7 +100,7 @@ impl Buffer {
     #[inline]
     fn push(&mut self, bytes: usize, clock: u64, fill: impl FnOnce(&mut [u8])) -> usize {
         let offset = self.held.end;
-        fill(&mut self.region[offset..offset + bytes]);
+        fill(self.region.fresh(offset..offset + bytes));
         let entry = self.entry(offset);
         let (seq, kind, expiry) = (entry.seq(), entry.kind(), entry.expires_at_ms());
         self.highest_seq = self.highest_seq.max(seq);

@@ -1,10 +1,11 @@
 //! The memory behind one buffer.
 
-use memmap2::{MmapMut, UncheckedAdvice};
+use memmap2::{Advice, MmapMut, UncheckedAdvice};
 use std::ops::{Deref, DerefMut, Range};
 
 /// Below this, system calls and rounding to pages cost more than the heap does.
 const MAPPED_BYTES_MIN: usize = 256 << 10;
+const POPULATE_BYTES: usize = 32 << 10;
 
 /// A large region is mapped by itself: its pages are taken when first touched, and really given back.
 pub enum Region {
@@ -18,6 +19,20 @@ impl Region {
             return Region::Heap(vec![0; bytes]);
         }
         Region::Mapped(MmapMut::map_anon(bytes).expect("the system has no memory left for the log"))
+    }
+
+    /// The bytes to write next. Their pages are taken several at a time, which costs less than a fault for each.
+    #[inline]
+    pub fn fresh(&mut self, range: Range<usize>) -> &mut [u8] {
+        let ahead = range.start.next_multiple_of(POPULATE_BYTES);
+        if let Region::Mapped(map) = self
+            && range.end > ahead
+        {
+            let end = range.end.next_multiple_of(POPULATE_BYTES).min(map.len());
+            // Where the system cannot do this, the pages come by faults.
+            drop(map.advise_range(Advice::PopulateWrite, ahead, end - ahead));
+        }
+        &mut self[range]
     }
 
     /// Gives back what lies in `held` but not in `keep`, as far as pages and the heap allow.

@@ -115,9 +115,11 @@ impl Table {
         (hash | u32::MAX >> self.depth).checked_add(1)
     }
 
-    /// A table two thirds full of the `count` occupied `cells`.
+    /// A table about two thirds full of the `count` occupied `cells`.
     fn rebuilt(&self, depth: u32, cells: &[u64], count: u32) -> Table {
-        let homes = count + count / 2 + 2;
+        // Tables fill at the same rate, so they differ in size by chance, or all would grow at once.
+        let chance = cells.iter().take(8).fold(0, |sum, cell| sum ^ (cell >> self.location_bits)) as u32 % 16;
+        let homes = count + count * (22 + chance) / 64 + 2;
         let mut table =
             Table { cells: vec![EMPTY; homes as usize + OVERFLOW_CELLS], homes, count, depth, ..*self };
         let mut next = 0;
