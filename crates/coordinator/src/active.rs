@@ -52,7 +52,9 @@ impl Active {
             }
             ToCoordinator::Pong { node, life, .. } => self.detector.ponged(node, life, turn),
             ToCoordinator::Suspect { log } => self.detector.suspect(log, state, turn),
-            ToCoordinator::RaiseFloor { log, floor } => self.raise_floor(from, log, floor, turn),
+            ToCoordinator::RaiseFloor { log, floor, read_only } => {
+                self.raise_floor(from, log, floor, read_only, turn)
+            }
             ToCoordinator::DropSources { log, tenure } => {
                 self.sources_to_drop.insert((log, tenure));
             }

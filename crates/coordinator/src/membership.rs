@@ -6,6 +6,7 @@ use crate::state::{Change, LogRecord};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::map::{MapChange, Member, Profile, Tenure};
 use scatterback_protocol::message::{ToMaster, ToNode};
+use scatterback_protocol::segment::ReadOnly;
 use scatterback_protocol::slot::SLOT_COUNT;
 use scatterback_protocol::{Addr, LogId, NodeId, SegmentId, Slot, SlotRange};
 
@@ -36,7 +37,10 @@ impl Active {
         tracing::info!(node = profile.name, %log, "joining");
         // Its earlier log dies with the entry that this one replaces.
         self.ledger.propose(Change::Map(MapChange::Member(Member { id, profile, nonce, log, up: true })));
-        self.ledger.propose(Change::Log(log, LogRecord { node: id, floor: SegmentId(0), end: None }));
+        self.ledger.propose(Change::Log(
+            log,
+            LogRecord { node: id, floor: SegmentId(0), read_only: None, end: None },
+        ));
         self.assigner.note_join(turn);
         if !self.ledger.draft.map.is_formed()
             && self.ledger.draft.map.up().count() >= turn.config.initial_nodes
@@ -54,7 +58,14 @@ impl Active {
     }
 
     /// A dead log's floor never moves (rule 2): its end may have been chosen already.
-    pub fn raise_floor(&mut self, master: Addr, log: LogId, floor: SegmentId, turn: &mut Turn) {
+    pub fn raise_floor(
+        &mut self,
+        master: Addr,
+        log: LogId,
+        floor: SegmentId,
+        read_only: Option<ReadOnly>,
+        turn: &mut Turn,
+    ) {
         let (committed, draft) = (&self.ledger.committed, &self.ledger.draft);
         match (committed.logs.get(&log), draft.live_log(log)) {
             (Some(record), _)
@@ -64,7 +75,7 @@ impl Active {
                 turn.out.send(master, ToMaster::FloorRaised { log, floor, counter: committed.counter });
             }
             (_, Some(record)) if record.floor < floor => {
-                let change = Change::Log(log, LogRecord { floor, ..record.clone() });
+                let change = Change::Log(log, LogRecord { floor, read_only, ..record.clone() });
                 if Mutant::ActBeforeRecording.is_on() {
                     turn.out.send(master, ToMaster::FloorRaised { log, floor, counter: committed.counter });
                 }

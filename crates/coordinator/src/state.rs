@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use scatterback_protocol::map::{ClusterMap, MapChange};
 use scatterback_protocol::message::{decode, encode};
-use scatterback_protocol::segment::SegmentInfo;
+use scatterback_protocol::segment::{ReadOnly, SegmentInfo};
 use scatterback_protocol::{ClusterId, LogId, NodeId, SegmentId, TenureId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -27,6 +27,7 @@ pub struct LogRecord {
     pub node: NodeId,
     /// No earlier segment may be taken for the end. While it is 0, nothing was ever saved or served.
     pub floor: SegmentId,
+    pub read_only: Option<ReadOnly>,
     /// Only a dead log has one.
     pub end: Option<End>,
 }

@@ -15,9 +15,9 @@ use crate::{Master, Turn};
 use scatterback_log::Appended;
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::message::{ToBackup, ToCoordinator, encode};
-use scatterback_protocol::segment::SegmentInfo;
+use scatterback_protocol::segment::{ReadOnly, SegmentInfo};
 use scatterback_protocol::time::drift;
-use scatterback_protocol::{Addr, SegmentId, Seq, Time};
+use scatterback_protocol::{Addr, COPIES, SegmentId, Seq, Time};
 use std::collections::VecDeque;
 
 /// Backups confirm whole appends, so this is how finely a slow one shows progress.
@@ -38,6 +38,9 @@ pub struct Chain {
     floor: SegmentId,
     /// Nothing waits for this floor but the freeing of replicas, so it is asked for at leisure.
     floor_wanted: SegmentId,
+    /// The last head that counted and took writes. While a read-only one stands in for it, recovery
+    /// may fall back on it, so nothing that it needs is freed and no revision is published.
+    last_writable: Option<SegmentInfo>,
     lazy_floor_at: Time,
     /// Earlier heads, to be closed once the present one is open.
     ended: VecDeque<(SegmentInfo, Vec<BackupId>)>,
@@ -75,6 +78,7 @@ impl Chain {
             lease_until: now,
             floor: SegmentId(0),
             floor_wanted: SegmentId(0),
+            last_writable: None,
             lazy_floor_at: now,
             ended: VecDeque::new(),
             unsent: VecDeque::new(),
@@ -89,7 +93,8 @@ impl Chain {
     /// Whether the floor has reached `wanted`. If not, it will be asked for.
     pub fn floor_reaches(&mut self, wanted: SegmentId) -> bool {
         self.floor_wanted = self.floor_wanted.max(wanted);
-        self.floor >= wanted || Mutant::FreeAboveFloor.is_on()
+        self.last_writable.is_some_and(|head| self.floor.min(head.id) >= wanted)
+            || Mutant::FreeAboveFloor.is_on()
     }
 
     fn head_if(&mut self, id: SegmentId) -> Option<&mut Head> {
@@ -108,13 +113,14 @@ impl Master {
     ) {
         let Some(head) = self.chain.head_if(segment) else { return };
         head.acked(from, ticket, held, turn.now);
+        let takes_writes = head.takes_writes();
         if head.is_open()
             && let Stage::Opening { follows, after_trouble } = &mut self.chain.stage
         {
+            follows.take_if(|_| !takes_writes);
             let closes_will_do = follows.is_some() && !*after_trouble;
             let floor_at = if closes_will_do { turn.now + self.timing.renewal() } else { turn.now };
             self.chain.stage = Stage::Fencing { unclosed: follows.take(), floor_at };
-            self.close_ended_heads(segment, turn);
         }
     }
 
@@ -164,15 +170,18 @@ impl Master {
             let hasty = Mutant::HeadCountsAtOnce.is_on() && chain.floor > SegmentId(0);
             if all_closed || chain.floor >= head.id() || hasty {
                 (chain.stage, chain.changes) = (Stage::Counts, 0);
-                for revision in self.segments.take_published() {
-                    self.log.revision_done(revision);
-                    self.slots.revision_done(revision);
-                }
             }
         }
         if matches!(chain.stage, Stage::Counts) {
             if head.confirm() {
                 self.log.mark_saved(head.saved.highest_seq);
+            }
+            if head.takes_writes() {
+                chain.last_writable = Some(head.saved);
+                for revision in self.segments.take_published() {
+                    self.log.revision_done(revision);
+                    self.slots.revision_done(revision);
+                }
             }
             let lease = self.timing.lease();
             chain.lease_until = chain.lease_until.max(head.granted() + (lease - drift(lease)));
@@ -195,6 +204,12 @@ impl Master {
     }
 
     pub(crate) fn drive_head(&mut self, turn: &mut Turn) -> Time {
+        // Earlier heads are closed only when recovery can do without them.
+        let may_close =
+            |head: &&Head| head.is_open() && (head.takes_writes() || head.id() <= self.chain.floor);
+        if let Some(successor) = self.chain.head.as_ref().filter(may_close).map(Head::id) {
+            self.close_ended_heads(successor, turn);
+        }
         let may_change =
             self.chain.changes < QUICK_CHANGES_MAX || turn.now >= self.chain.changed + self.timing.renewal();
         let is_in_trouble = may_change && self.shun_troublemakers(turn.now);
@@ -265,8 +280,11 @@ impl Master {
             || self.placement.for_head(turn.map, turn.now).len() > head.backups().count();
         is_full
             || has_rested
-                && (self.segments.has_ready_revision(&self.log)
-                    || !head.takes_writes() && could_be_stronger())
+                && if head.takes_writes() {
+                    self.segments.has_ready_revision(&self.log)
+                } else {
+                    could_be_stronger()
+                }
     }
 
     fn change_head(&mut self, after_trouble: bool, turn: &mut Turn) {
@@ -290,7 +308,9 @@ impl Master {
         }
         self.chain.changes += 1;
         let id = self.segments.new_id();
-        self.publish_revisions(id);
+        if backups.len() == COPIES {
+            self.publish_revisions(id);
+        }
         let digest = encode(&self.segments.digest(self.log.slot_sizes()));
         let head = Head::open(self.me.log, id, &backups, digest, self.timing, turn);
         if !head.takes_writes() {
@@ -351,7 +371,16 @@ impl Master {
         };
         if turn.now >= *due {
             *due = turn.now + pause;
-            turn.tell_coordinator(ToCoordinator::RaiseFloor { log: self.me.log, floor: head.id() });
+            let read_only = (!head.takes_writes()).then(|| ReadOnly {
+                backups: head.backups().map(|backup| backup.node).collect(),
+                lease: self.timing.lease(),
+                last_writable: chain.last_writable,
+            });
+            turn.tell_coordinator(ToCoordinator::RaiseFloor {
+                log: self.me.log,
+                floor: head.id(),
+                read_only,
+            });
         }
         *due
     }

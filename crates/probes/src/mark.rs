@@ -49,6 +49,7 @@ listed_enum! {
         SegmentLostInReplay,
         LogIncomplete,
         EndProvenAfterRestart,
+        EndBeforeReadOnlyHead,
         OldStoreRefused,
     }
 }

@@ -4,7 +4,7 @@
 
 use crate::admin::{AdminReply, AdminRequest, Health};
 use crate::map::{MapChange, Profile, Source};
-use crate::segment::{Inventory, SEGMENT_BYTES_MAX, SegmentInfo};
+use crate::segment::{Inventory, ReadOnly, SEGMENT_BYTES_MAX, SegmentInfo};
 use crate::{Addr, LogId, NodeId, SegmentId, Seq, SlotRange, TenureId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -190,6 +190,7 @@ pub enum ToCoordinator {
     RaiseFloor {
         log: LogId,
         floor: SegmentId,
+        read_only: Option<ReadOnly>,
     },
     Inventory(Inventory),
     /// None if it could not be read.

@@ -29,6 +29,17 @@ pub struct Size {
     pub entries: u64,
 }
 
+/// Recorded with a floor whose head takes no writes. Its few backups could all be lost within our
+/// promises, so the log must be able to end without it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadOnly {
+    /// They grant the master's lease.
+    pub backups: Vec<NodeId>,
+    pub lease: Duration,
+    /// The last head that counted and took writes, as far as it was saved.
+    pub last_writable: Option<SegmentInfo>,
+}
+
 /// What one backup holds of one log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Inventory {

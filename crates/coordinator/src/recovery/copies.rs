@@ -50,29 +50,29 @@ impl Copies {
         }
     }
 
-    /// Returns whether the end is on three machines, or on as many as there are.
+    /// Returns whether the end is on three machines, or on two if no other can take it.
     pub fn replicate_end(
         &mut self,
-        end: &super::proof::Proven,
-        digest: Bytes,
+        (head, digest): (SegmentInfo, Bytes),
+        backups: &[NodeId],
         declared: Time,
         census: &Census,
         view: View,
         turn: &mut Turn,
     ) -> bool {
-        let wanted = Wanted { segment: end.head, digest, purpose: Purpose::End };
-        self.transfers.retain(|transfer| transfer.order.segment == end.head);
+        let wanted = Wanted { segment: head, digest, purpose: Purpose::End };
+        self.transfers.retain(|transfer| transfer.order.segment == head);
         let held_on = wanted.machines(census, view);
         let others =
             || view.state.map.up().filter(|member| !held_on.contains(member.profile.machine.as_str()));
-        let others_are_full =
-            held_on.len() == COPIES - 1 && others().all(|member| self.cannot_store.contains(&member.id));
-        if held_on.len() >= COPIES || others().next().is_none() || others_are_full {
+        // Never one: the loss of a single disk must cost nothing.
+        let no_more_can_be_had = others().all(|member| self.cannot_store.contains(&member.id));
+        if held_on.len() >= COPIES || held_on.len() == COPIES - 1 && no_more_can_be_had {
             return true;
         }
         // The head's own backups very likely have it, and are about to say so.
         let is_expected = |&node: &NodeId| !census.has_answered(node) && !view.detector.is_in_doubt(node);
-        if turn.now >= declared + turn.config.timing.renewal() || !end.backups.iter().any(is_expected) {
+        if turn.now >= declared + turn.config.timing.renewal() || !backups.iter().any(is_expected) {
             Mark::EndCopied.hit();
             self.start(&wanted, census, view, turn);
             self.send_orders(census, turn);

@@ -191,7 +191,7 @@ impl Recovery {
             }
             (None, None) => Vec::new(),
         };
-        let end_proven = record.end.is_some() || proof::prove(&self.census, record.floor).is_some();
+        let end_proven = record.end.is_some() || proof::prove(&self.census, record, turn.now).is_some();
         let is_needed = self.heirs.values().any(|&heir| heir != Heir::Replayed) || self.heirs.is_empty();
         if end_proven && missing.is_empty()
             || !is_needed
@@ -241,7 +241,7 @@ impl Recovery {
     fn find_end(&mut self, record: &LogRecord, view: View, turn: &mut Turn) -> Option<End> {
         self.reading = None;
         let lease = turn.config.timing.lease();
-        let proven = match proof::prove(&self.census, record.floor) {
+        let proven = match proof::prove(&self.census, record, turn.now) {
             None if self.accepts_loss => proof::best_guess(&self.census, turn.now, lease),
             proven => proven,
         };
@@ -249,14 +249,19 @@ impl Recovery {
             self.fence = self.accepts_loss.then_some(turn.now + lease);
             return self.accepts_loss.then_some(End { head: None, lease, given_up: Vec::new() });
         };
-        let digest = self.digest_of(proven.head.id, turn)?.bytes.clone();
-        let is_safe = self.copies.replicate_end(&proven, digest, self.declared, &self.census, view, turn);
         self.fence = Some(proven.fence);
-        (is_safe || Mutant::RecordEndUncopied.is_on()).then_some(End {
-            head: Some(proven.head),
-            lease: proven.lease,
-            given_up: Vec::new(),
-        })
+        let end = End { head: proven.head, lease: proven.lease, given_up: Vec::new() };
+        let Some(head) = proven.head else { return Some(end) };
+        let digest = self.digest_of(head.id, turn)?.bytes.clone();
+        let is_safe = self.copies.replicate_end(
+            (head, digest),
+            &proven.backups,
+            self.declared,
+            &self.census,
+            view,
+            turn,
+        );
+        (is_safe || Mutant::RecordEndUncopied.is_on()).then_some(end)
     }
 
     fn use_end(&mut self, end: &End, view: View, turn: &mut Turn) -> Option<Option<End>> {

@@ -5,21 +5,37 @@
 //! is in that head or in its digest. What remains is whether the backup can be believed.
 
 use super::census::{Answer, Census};
+use crate::state::LogRecord;
 use scatterback_probes::{Mark, Mutant};
-use scatterback_protocol::segment::{Custody, OpenHead, ReplicaState, SegmentInfo};
+use scatterback_protocol::segment::{Custody, OpenHead, ReadOnly, ReplicaState, SegmentInfo};
 use scatterback_protocol::{COPIES, NodeId, SegmentId, Time};
 use std::time::Duration;
 
 /// An end that holds every saved write. There may be several: they differ only in unsaved ones.
 pub struct Proven {
-    pub head: SegmentInfo,
+    /// None if the log is empty.
+    pub head: Option<SegmentInfo>,
     pub backups: Vec<NodeId>,
     pub lease: Duration,
     /// When the master's last lease runs out.
     pub fence: Time,
 }
 
-pub fn prove(census: &Census, floor: SegmentId) -> Option<Proven> {
+pub fn prove(census: &Census, record: &LogRecord, now: Time) -> Option<Proven> {
+    by_open_head(census, record.floor).or_else(|| by_record(census, record.read_only.as_ref()?, now))
+}
+
+/// Only the floor ever passes a head that takes no writes, so nothing was saved after the one before it.
+fn by_record(census: &Census, read_only: &ReadOnly, now: Time) -> Option<Proven> {
+    let ReadOnly { backups, lease, last_writable } = read_only;
+    let is_fenced = backups.iter().any(|&node| census.has_answered(node));
+    (is_fenced && last_writable.is_none_or(|head| census.has_digest(head.id))).then(|| {
+        Mark::EndBeforeReadOnlyHead.hit();
+        Proven { head: *last_writable, backups: Vec::new(), lease: *lease, fence: now + *lease }
+    })
+}
+
+fn by_open_head(census: &Census, floor: SegmentId) -> Option<Proven> {
     let floor = if Mutant::IgnoreFloor.is_on() { SegmentId(0) } else { floor };
     for (_, replica) in census.replicas().take_while(|(_, replica)| replica.segment.id >= floor) {
         match &replica.state {
@@ -45,7 +61,7 @@ pub fn best_guess(census: &Census, now: Time, lease: Duration) -> Option<Proven>
     let heads = census.replicas().filter(|(_, replica)| replica.has_digest);
     let head =
         heads.map(|(_, replica)| replica.segment).max_by_key(|segment| (segment.id, segment.length))?;
-    Some(Proven { head, backups: Vec::new(), lease, fence: now + lease })
+    Some(Proven { head: Some(head), backups: Vec::new(), lease, fence: now + lease })
 }
 
 /// A backup that has run without a break holds all that it ever confirmed, so each of them holds every
@@ -58,7 +74,7 @@ fn by_unbroken_replica(census: &Census, id: SegmentId, terms: &OpenHead) -> Opti
     let head = unbroken().map(|(_, segment, _)| segment).min_by_key(|segment| segment.length)?;
     // A lease needs all three backups, so it ends with the earliest of their last grants (rule 7).
     let fence = unbroken().map(|(answer, ..)| answer.lease_until).min()?;
-    Some(Proven { head, backups: terms.backups.clone(), lease: terms.lease, fence })
+    Some(Proven { head: Some(head), backups: terms.backups.clone(), lease: terms.lease, fence })
 }
 
 /// A restarted backup may have an old disk, and so may a second. The third would then show it.
@@ -83,7 +99,7 @@ fn by_all_backups(census: &Census, id: SegmentId, terms: &OpenHead) -> Option<Pr
     Mark::EndProvenAfterRestart.hit();
     let head = believed().map(|(_, segment, _)| segment).max_by_key(|segment| segment.length)?;
     let fence = answers.iter().map(|answer| answer.lease_until).max()?;
-    Some(Proven { head, backups: terms.backups.clone(), lease: terms.lease, fence })
+    Some(Proven { head: Some(head), backups: terms.backups.clone(), lease: terms.lease, fence })
 }
 
 fn open_replicas(census: &Census, id: SegmentId) -> impl Iterator<Item = (&Answer, SegmentInfo, Custody)> {
