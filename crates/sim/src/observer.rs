@@ -2,12 +2,12 @@
 
 use crate::world::Id;
 use crate::world::network::{Packet, id_of};
-use scatterback_protocol::admin::AdminReply;
+use scatterback_protocol::admin::{AdminReply, IncompleteLog};
 use scatterback_protocol::machine::Input;
 use scatterback_protocol::map::{ClusterMap, MapChange};
 use scatterback_protocol::message::{Message, Open, ToBackup, ToNode};
-use scatterback_protocol::{LogId, Slot, Time};
-use std::collections::BTreeMap;
+use scatterback_protocol::{COPIES, LogId, Slot, Time};
+use std::collections::{BTreeMap, BTreeSet};
 
 pub struct Observer {
     /// The newest that any coordinator has sent.
@@ -19,8 +19,12 @@ pub struct Observer {
     /// For each process, when it last ended, and when its disk last lost something.
     pub ended: Vec<Time>,
     pub damaged: Vec<Time>,
+    pub unwritable_until: Vec<Time>,
+    short_handed: BTreeMap<LogId, Time>,
     pub admin_replies: Vec<AdminReply>,
     pub losses_accepted: u64,
+    /// Those among them for which no more than two disks were harmed.
+    pub known_limits_met: u64,
 }
 
 pub struct Head {
@@ -36,8 +40,11 @@ impl Observer {
             heads: BTreeMap::new(),
             ended: vec![Time(0); processes],
             damaged: vec![Time(0); processes],
+            unwritable_until: vec![Time(0); processes],
+            short_handed: BTreeMap::new(),
             admin_replies: Vec::new(),
             losses_accepted: 0,
+            known_limits_met: 0,
         }
     }
 
@@ -67,14 +74,33 @@ impl Observer {
         members.map(|member| id_of(member.profile.peer_addr)).collect()
     }
 
-    /// Rule 4: one copy of a head proves nothing once its backup has restarted, so a log may stay
-    /// incomplete although only two disks were harmed.
-    pub fn end_may_be_unprovable(&self, log: LogId) -> bool {
-        self.heads.get(&log).into_iter().flatten().any(|head| {
+    /// The two cases in which the design lets a log stay incomplete although only two disks were harmed.
+    pub fn is_known_limit(&self, lost: &IncompleteLog) -> bool {
+        let heads = self.heads.get(&lost.log).into_iter().flatten();
+        let harmed_since = |then: Time| self.damaged.iter().filter(|&&at| at >= then).count();
+        if lost.end_proven {
+            // Rule 5: its end was recorded when only two machines could hold it.
+            let is_head = |id| heads.clone().any(|head| head.open.segment == id);
+            return matches!(lost.missing_segments[..], [id] if is_head(id))
+                && self.short_handed.get(&lost.log).is_some_and(|&since| harmed_since(since) >= 2);
+        }
+        // Rule 4: one copy of a head proves nothing once its backup has restarted.
+        heads.filter(|head| head.open.backups.len() == COPIES).any(|head| {
             let backups = self.backups(head);
             let damaged = backups.iter().filter(|&&id| self.damaged[id] >= head.opened_at).count();
             damaged >= 2 && backups.iter().all(|&id| self.damaged[id].max(self.ended[id]) >= head.opened_at)
         })
+    }
+
+    /// Notes the dead logs that are needed while fewer than three machines are up and can store them.
+    pub(crate) fn count_hands(&mut self, now: Time) {
+        let able =
+            self.map.up().filter(|member| self.unwritable_until[id_of(member.profile.peer_addr)] <= now);
+        if able.map(|member| &member.profile.machine).collect::<BTreeSet<_>>().len() < COPIES {
+            for &log in &self.deaths {
+                self.short_handed.entry(log).or_insert(now);
+            }
+        }
     }
 
     pub(crate) fn process_sends(&mut self, now: Time, packet: &Packet) {
@@ -84,6 +110,7 @@ impl Observer {
             {
                 changes.iter().for_each(|change| self.apply(change));
                 self.map.version = *version;
+                self.count_hands(now);
             }
             Message::Backup(ToBackup::Open(open)) => {
                 let heads = self.heads.entry(open.log).or_default();

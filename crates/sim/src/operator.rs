@@ -83,15 +83,14 @@ impl World {
             let Err(complaint) = self.check_health(status.as_ref()) else { return };
             tracing::info!("not healthy yet: {complaint}");
             let incomplete = status.map(|status| status.incomplete).unwrap_or_default();
-            let is_excused = |lost: &IncompleteLog| {
-                may_have_lost || !lost.end_proven && self.observer.end_may_be_unprovable(lost.log)
-            };
+            let is_excused = |lost: &IncompleteLog| may_have_lost || self.observer.is_known_limit(lost);
             if incomplete.is_empty() {
                 complete_at = self.now;
             } else if self.now - complete_at > self.timeout() * LOST_AFTER
                 && incomplete.iter().all(is_excused)
             {
                 self.accept_losses(&incomplete);
+                self.observer.known_limits_met += if may_have_lost { 0 } else { incomplete.len() as u64 };
                 (deadline, complete_at) = (self.now + self.patience(), self.now);
             }
             if self.now > deadline {
@@ -103,16 +102,12 @@ impl World {
     fn check_health(&self, status: Option<&Status>) -> Result<(), String> {
         let status = status.ok_or("no coordinator answers")?;
         if !status.incomplete.is_empty() {
-            let describe = |IncompleteLog { log, end_proven, missing_segments, .. }: &IncompleteLog| {
-                let excuse =
-                    if self.observer.end_may_be_unprovable(*log) { ", as rule 4 allows" } else { "" };
-                if *end_proven {
-                    format!("log {log} lacks {missing_segments:?}")
-                } else {
-                    format!("log {log} has no proven end{excuse}")
-                }
-            };
-            return Err(status.incomplete.iter().map(describe).collect::<Vec<_>>().join("; "));
+            let mut logs: Vec<_> = status.incomplete.iter().collect();
+            logs.sort_by_key(|lost| self.observer.is_known_limit(lost));
+            let IncompleteLog { log, end_proven, missing_segments, .. } = logs[0];
+            let what =
+                if *end_proven { format!("lacks {missing_segments:?}") } else { "has no proven end".into() };
+            return Err(format!("log {log} {what} ({} incomplete)", logs.len()));
         }
         if status.nodes.len() < self.setup.nodes || status.slots_served < SLOT_COUNT {
             return Err(format!("{} nodes serve {} slots", status.nodes.len(), status.slots_served));
@@ -136,9 +131,7 @@ impl World {
         let is_lost =
             |key: &Key| incomplete.iter().flat_map(|lost| &lost.slots).any(|slots| slots.contains(key.slot));
         self.read_keys(|key| !is_lost(key));
-        for key in self.keys(is_lost) {
-            self.workload.keys[key].forfeited = true;
-        }
+        self.keys(is_lost).into_iter().for_each(|key| self.forfeit(key));
         for lost in incomplete {
             tracing::info!("the operator accepts the loss of {lost:?}");
             self.observer.losses_accepted += 1;

@@ -17,6 +17,7 @@ pub struct Summary {
     pub deaths: u64,
     /// Logs that could not be completed, with good reason.
     pub losses_accepted: u64,
+    pub known_limits_met: u64,
     pub requests: Tally,
 }
 
@@ -37,6 +38,7 @@ pub fn run_script(setup: Setup, script: impl FnOnce(&mut World)) -> Result<Summa
         simulated: Duration::from_nanos(world.now.0),
         deaths: world.observer.deaths.len() as u64,
         losses_accepted: world.observer.losses_accepted,
+        known_limits_met: world.observer.known_limits_met,
         requests: world.workload.tally,
     })
 }
@@ -83,6 +85,7 @@ impl std::ops::AddAssign for Summary {
         self.simulated += other.simulated;
         self.deaths += other.deaths;
         self.losses_accepted += other.losses_accepted;
+        self.known_limits_met += other.known_limits_met;
         self.requests += other.requests;
     }
 }

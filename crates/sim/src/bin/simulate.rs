@@ -68,9 +68,13 @@ fn report(findings: &Findings) {
     println!("\nSeeds that reached each rare path:");
     findings.marks.iter().for_each(|(mark, seeds)| println!("{seeds:>9} {mark:?}"));
     findings.marks_missed().iter().for_each(|mark| println!("    NEVER {mark:?}"));
-    let Summary { events, simulated, deaths, losses_accepted, requests, .. } = findings.total;
+    let Summary { events, simulated, deaths, losses_accepted, known_limits_met, requests, .. } =
+        findings.total;
     println!("\n{events} events in {} simulated seconds", simulated.as_secs());
-    println!("{deaths} masters declared dead; {losses_accepted} logs lost to faults beyond the promises");
+    println!("{deaths} masters declared dead");
+    println!(
+        "{losses_accepted} logs incomplete for good, {known_limits_met} of them with only two disks harmed"
+    );
     println!("{requests:?}");
     println!("{} seeds passed, {} failed", findings.passed, findings.failures.len());
 }

@@ -143,6 +143,17 @@ impl World {
         self.last_reply(client).cloned()
     }
 
+    /// Stops checking this key, whose writes an operator has given up.
+    pub(crate) fn forfeit(&mut self, key: usize) {
+        for (index, client) in self.clients.iter().enumerate() {
+            let begun = client.in_flight.iter().chain(client.errands.iter().filter(|call| call.is_once()));
+            for call in begun.filter(|call| call.request.key == key) {
+                self.workload.record(index, call.request, call.sent, None);
+            }
+        }
+        self.workload.keys[key].forfeited = true;
+    }
+
     /// Hangs up on all clients, and checks all that they have seen.
     pub fn check_history(&mut self) {
         self.end_load();

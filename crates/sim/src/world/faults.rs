@@ -94,6 +94,10 @@ impl World {
     pub fn trouble_disk(&mut self, node: Id, trouble: DiskTrouble, duration: Duration) {
         tracing::info!("{}'s disk is {trouble:?} for {duration:?}", self.processes[node].name);
         self.processes[node].disk.trouble = Some((trouble, self.now + duration));
+        if !matches!(trouble, DiskTrouble::Slow(_) | DiskTrouble::FailingReads(_)) {
+            self.observer.unwritable_until[node] = self.now + duration;
+            self.observer.count_hands(self.now);
+        }
         if matches!(trouble, DiskTrouble::FailingReads(_) | DiskTrouble::FailingSyncs(_)) {
             self.observer.damaged[node] = self.now + duration;
         }
