@@ -3,10 +3,10 @@
 use super::players::Request;
 use super::report::Report;
 use bytesize::ByteSize;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 const WIDTH: f64 = 960.0;
-const HEIGHT: f64 = 500.0;
+const HEIGHT: f64 = 490.0;
 const LEFT: f64 = 168.0;
 const RIGHT: f64 = WIDTH - 32.0;
 
@@ -23,6 +23,9 @@ const COLUMNS: usize = 80;
 
 /// A chart ends at this multiple of the usual rate. The requests that waited are served in a far taller burst.
 const RATE_SHOWN_MAX: f64 = 1.4;
+
+/// Requests that waited longer are drawn paler.
+const PROMPT: Duration = Duration::from_millis(50);
 
 const INK: &str = "#1f2937";
 const FAINT: &str = "#6b7280";
@@ -47,7 +50,9 @@ pub fn draw(report: &Report, fault: Instant, requests: &[Request]) -> String {
     let served_ms = |doomed: bool| {
         let served = requests.iter().filter(move |request| request.answered && request.doomed == doomed);
         let from_fault = |at: Instant| (at - fault).as_secs_f64() - (fault - at).as_secs_f64();
-        served.map(|request| from_fault(request.ended) * 1e3).collect::<Vec<_>>()
+        served
+            .map(|request| (from_fault(request.ended) * 1e3, request.ended - request.due > PROMPT))
+            .collect::<Vec<_>>()
     };
     canvas.chart("Its keys", DOOMED_Y, 116.0, ORANGE, &served_ms(true));
     canvas.chart("All other keys", OTHERS_Y, 72.0, BLUE, &served_ms(false));
@@ -83,6 +88,8 @@ impl Canvas {
             report.three_copies_ms / 1e3
         );
         self.text(32.0, 66.0, 14, FAINT, "", &summary);
+        self.rect((RIGHT - 150.0, 32.0), (10.0, 10.0), ORANGE, "opacity='.3'");
+        self.text(RIGHT - 134.0, 41.0, 12, FAINT, "", &format!("had waited over {} ms", PROMPT.as_millis()));
     }
 
     fn axis(&mut self) {
@@ -96,24 +103,28 @@ impl Canvas {
         self.line((LEFT, AXIS_Y), (RIGHT, AXIS_Y), FAINT, "");
     }
 
-    /// `served_ms` has the time of each answer.
-    fn chart(&mut self, title: &str, top: f64, height: f64, colour: &str, served_ms: &[f64]) {
+    /// `served_ms` has the time of each answer, and whether it was late.
+    fn chart(&mut self, title: &str, top: f64, height: f64, colour: &str, served_ms: &[(f64, bool)]) {
         let column_ms = (self.to_ms - self.from_ms) / COLUMNS as f64;
-        let mut counts = [0.0; COLUMNS];
-        for at in served_ms.iter().filter(|at| (self.from_ms..self.to_ms).contains(at)) {
-            counts[(((at - self.from_ms) / column_ms) as usize).min(COLUMNS - 1)] += 1.0;
+        let mut counts = [[0.0; 2]; COLUMNS];
+        for &(at, late) in served_ms.iter().filter(|(at, _)| (self.from_ms..self.to_ms).contains(at)) {
+            counts[(((at - self.from_ms) / column_ms) as usize).min(COLUMNS - 1)][usize::from(late)] += 1.0;
         }
-        let last_second = served_ms.iter().filter(|at| (-1e3..0.0).contains(*at)).count().max(1) as f64;
+        let last_second = served_ms.iter().filter(|(at, _)| (-1e3..0.0).contains(at)).count().max(1) as f64;
         let bottom = top + height;
         let y = |rate: f64| bottom - height * rate.min(RATE_SHOWN_MAX) / RATE_SHOWN_MAX;
-        for (column, count) in counts.into_iter().enumerate() {
-            let (x, rate) =
-                (self.x(self.from_ms + column as f64 * column_ms), count * 1e3 / column_ms / last_second);
-            let width = (RIGHT - LEFT) / COLUMNS as f64 - 1.5;
-            self.rect((x + 0.75, y(rate)), (width, bottom - y(rate)), colour, "rx='1.5' opacity='.85'");
-            if rate > RATE_SHOWN_MAX {
-                let tip = format!("M{:.1} {:.1}h{width:.1}l{:.1} -6z", x + 0.75, top - 2.0, -width / 2.0);
-                self.svg += &format!("<path d='{tip}' fill='{colour}' opacity='.5'/>\n");
+        let width = (RIGHT - LEFT) / COLUMNS as f64 - 1.5;
+        for (column, counts) in counts.into_iter().enumerate() {
+            let x = self.x(self.from_ms + column as f64 * column_ms) + 0.75;
+            let [prompt, late] = counts.map(|count| count * 1e3 / column_ms / last_second);
+            for (from, to, shade) in [(0.0, prompt, ""), (prompt, prompt + late, "opacity='.3'")] {
+                if y(from) > y(to) {
+                    self.rect((x, y(to)), (width, y(from) - y(to)), colour, shade);
+                }
+            }
+            if prompt + late > 2.0 * RATE_SHOWN_MAX {
+                let tip = format!("M{x:.1} {:.1}h{width:.1}l{:.1} -6z", top - 2.0, -width / 2.0);
+                self.svg += &format!("<path d='{tip}' fill='{colour}' opacity='.3'/>\n");
             }
         }
         self.line((LEFT, bottom), (RIGHT, bottom), FAINT, "");
@@ -132,16 +143,18 @@ impl Canvas {
     fn phases(&mut self, report: &Report) {
         let phases = &report.phases;
         self.text(32.0, PHASES_Y + 17.0, 15, INK, "font-weight='600'", "Phases");
-        let mut from_ms = 0.0;
-        for (name, to_ms, fill, ink) in [
-            ("detect", phases.declared_ms, "#fecaca", INK),
-            ("find the log", phases.proven_ms, "#fde68a", INK),
-            ("replay, newest first", phases.replayed_ms, "#334155", "#fff"),
-            ("copy in the background", report.three_copies_ms, "#e2e8f0", INK),
-        ] {
-            self.bar(PHASES_Y, from_ms, to_ms, fill, ink, name);
-            from_ms = to_ms;
+        if !self.bar(PHASES_Y, 0.0, phases.declared_ms, "#fecaca", INK, "detect") {
+            self.text(self.x(0.0) - 6.0, PHASES_Y + 16.0, 12, INK, "text-anchor='end'", "detect");
         }
+        self.bar(
+            PHASES_Y,
+            phases.declared_ms,
+            phases.replayed_ms,
+            "#334155",
+            "#fff",
+            "seal, read and replay",
+        );
+        self.bar(PHASES_Y, phases.replayed_ms, report.three_copies_ms, "#e2e8f0", INK, "make three copies");
         self.text(32.0, FLOOR_Y + 17.0, 15, INK, "font-weight='600'", "Disk floor");
         let (disks, rate) = (report.nodes - 1, ByteSize(report.disk_rate).display().si());
         let label = format!("{:.0} ms on {disks} disks of {rate:.0}/s", report.floor_ms);
