@@ -53,12 +53,12 @@ impl Client {
 
     /// Runs a command at its key's owner, through redirections and failovers.
     pub async fn call(&self, command: Command) -> Result<Reply, Error> {
-        self.run(&[], command, true).await
+        self.run(self.request(&[], command)).await
     }
 
     /// Sends a command once, and hands back a redirection or any other refusal as [`Error::NoEffect`].
     pub async fn try_call(&self, command: Command) -> Result<Reply, Error> {
-        self.run(&[], command, false).await
+        self.run(Request { retries: false, ..self.request(&[], command) }).await
     }
 
     /// Runs commands on one slot, all or none, and returns the reply to each.
@@ -66,7 +66,7 @@ impl Client {
         let Some(first) = commands.first() else { return Ok(Vec::new()) };
         let mut exec = Command::keyless("EXEC");
         (exec.slot, exec.writes) = (first.slot, commands.iter().any(|command| command.writes));
-        match self.run(&[&[Command::keyless("MULTI")], commands].concat(), exec, true).await? {
+        match self.run(self.request(&[&[Command::keyless("MULTI")], commands].concat(), exec)).await? {
             Reply::Array(replies) => Ok(replies),
             other => Err(unexpected(other)),
         }
@@ -110,16 +110,12 @@ impl Client {
         self.map.owner(slot)
     }
 
-    /// `last` is the command that takes effect, and whose reply is wanted.
-    async fn run(&self, before: &[Command], mut last: Command, retries: bool) -> Result<Reply, Error> {
-        let (slot, writes) = (last.slot, last.writes);
-        let ticket = (writes && self.options.exactly_once).then(|| self.senders.ticket(slot));
-        if let Some(ticket) = &ticket {
-            last = ticket.wrap(&last);
-        }
-        let frames = Frames::new(before.iter().chain([&last]));
-        drop(last);
-        let request = Request { slot, writes, repeatable: !writes || ticket.is_some(), retries, frames };
+    fn request<'a>(&'a self, before: &'a [Command], command: Command) -> Request<'a> {
+        let ticket = (command.writes && self.options.exactly_once).then(|| self.senders.ticket(command.slot));
+        Request { before, command, ticket, in_doubt: false, retries: true }
+    }
+
+    async fn run(&self, request: Request<'_>) -> Result<Reply, Error> {
         request.run(&self.map, self.options.timeout).await
     }
 }

@@ -34,6 +34,9 @@
 //! to each node: one for reads and one for writes, so that a read never queues behind a write that is being
 //! saved. They may take effect in any order; await one request before making another that depends on it.
 //!
+//! `WATCH` needs a connection of its own, and is not offered. `SET ... IFEQ` and `DELIFEQ` are conditions that
+//! need none.
+//!
 //! Dropping a request's future gives the request up. A write may then still take effect.
 
 #![deny(missing_docs)]

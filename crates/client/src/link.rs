@@ -1,7 +1,7 @@
 //! One pipelined connection, and the task that runs it.
 
 use crate::{Command, Reply};
-use bytes::{Buf, Bytes, BytesMut};
+use bytes::{Buf, BytesMut};
 use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
@@ -30,9 +30,9 @@ pub struct Link {
 }
 
 /// Commands that are sent back to back.
-#[derive(Clone, Debug)]
+#[derive(Debug)]
 pub struct Frames {
-    wire: Bytes,
+    wire: Vec<u8>,
     count: usize,
 }
 
@@ -67,11 +67,11 @@ impl Frames {
     pub fn new<'a>(commands: impl IntoIterator<Item = &'a Command>) -> Frames {
         let mut wire = Vec::new();
         let count = commands.into_iter().map(|command| command.encode(&mut wire)).count();
-        Frames { wire: wire.into(), count }
+        Frames { wire, count }
     }
 
     pub fn after(&self, first: &Command) -> Frames {
-        Frames { wire: [&Frames::new([first]).wire[..], &self.wire].concat().into(), count: self.count + 1 }
+        Frames { wire: [&Frames::new([first]).wire[..], &self.wire].concat(), count: self.count + 1 }
     }
 }
 

@@ -22,6 +22,9 @@ pub struct Ticket<'a> {
     slot: Slot,
     sender: u32,
     seq: i64,
+    sent_ms: u128,
+    /// A tenure of the slot before which this write cannot have run. It spares the write the wait for its receipt.
+    pub untried_before: Option<u64>,
 }
 
 #[derive(Debug, Default)]
@@ -44,7 +47,8 @@ impl Senders {
         let sender = senders.idle.pop().unwrap_or(senders.count);
         senders.count = senders.count.max(sender + 1);
         senders.last_seq += 1;
-        Ticket { senders: self, slot, sender, seq: senders.last_seq }
+        let sent_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis();
+        Ticket { senders: self, slot, sender, seq: senders.last_seq, sent_ms, untried_before: None }
     }
 
     fn lock(&self) -> MutexGuard<'_, HashMap<Slot, SlotSenders>> {
@@ -53,14 +57,17 @@ impl Senders {
 }
 
 impl Ticket<'_> {
-    /// `ONCE sender seq acked sent-ms command...`. Acknowledging all before it also keeps a write that this
+    /// `ONCE sender seq acked sent-ms[@tenure] command...`. Acknowledging all before it also keeps a write that this
     /// sender gave up from taking effect after this one.
     pub fn wrap(&self, command: &Command) -> Command {
         let mut name = [0; 16];
         name[..12].copy_from_slice(&self.senders.identity);
         name[12..].copy_from_slice(&self.sender.to_le_bytes());
-        let wall_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as i64;
-        Command::keyless("ONCE").arg(name).number(self.seq).number(self.seq - 1).number(wall_ms).then(command)
+        let once = Command::keyless("ONCE").arg(name).number(self.seq).number(self.seq - 1);
+        match self.untried_before {
+            Some(tenure) => once.arg(format!("{}@{tenure}", self.sent_ms)).then(command),
+            None => once.number(self.sent_ms as i64).then(command),
+        }
     }
 }
 

@@ -2,7 +2,8 @@
 
 use crate::link::{Frames, Outcome};
 use crate::map::{Lane, Map, Worry, address};
-use crate::{Command, Error, Reply, Slot};
+use crate::once::Ticket;
+use crate::{Command, Error, Reply};
 use std::net::SocketAddr;
 use std::time::Duration;
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
@@ -20,63 +21,78 @@ const REFUSALS: [&str; 7] = ["MOVED", "ASK", "TRYAGAIN", "LOADING", "CLUSTERDOWN
 /// Refusals that say something is wrong for longer than a caller would want to wait unawares.
 const LASTING_REFUSALS: [&str; 2] = ["OOM", "UNAVAILABLE"];
 
-pub struct Request {
-    pub slot: Slot,
-    pub writes: bool,
-    /// It may be sent again although an earlier sending may have taken effect.
-    pub repeatable: bool,
+pub struct Request<'a> {
+    /// What is sent ahead of the command, to no effect of its own.
+    pub before: &'a [Command],
+    pub command: Command,
+    /// With one, a write may be sent again although an earlier sending may have taken effect.
+    pub ticket: Option<Ticket<'a>>,
+    /// An earlier sending may have taken effect.
+    pub in_doubt: bool,
     pub retries: bool,
-    pub frames: Frames,
 }
 
-impl Request {
-    pub async fn run(self, map: &Map, patience: Duration) -> Result<Reply, Error> {
+impl Request<'_> {
+    pub async fn run(mut self, map: &Map, patience: Duration) -> Result<Reply, Error> {
+        let (slot, writes) = (self.command.slot, self.command.writes);
         let began = Instant::now();
         let deadline = began + patience;
         let mut worry = None;
-        let mut in_doubt = false;
         let mut asked_node = None;
         let mut may_hurry = true;
         loop {
-            let owner = map.owner(self.slot);
+            let owner = map.owner(slot);
             let (node, frames) = match asked_node.take() {
-                Some(node) => (node, self.frames.after(&Command::keyless("ASKING"))),
-                None => (owner, self.frames.clone()),
+                Some(node) => (node, self.frames().after(&Command::keyless("ASKING"))),
+                None => (owner, self.frames()),
             };
-            let answer = map.send(node, Lane::of(self.writes), frames);
+            let answer = map.send(node, Lane::of(writes), frames);
             let outcome = self.await_answer(answer, map, owner, deadline, &mut worry).await;
-            let (why, may_retry) = match result_of(outcome, self.writes) {
+            let (why, may_retry) = match result_of(outcome, writes) {
                 Err(Error::NoEffect(why)) => {
+                    self.note_tenure(&why);
                     let lasting = LASTING_REFUSALS.contains(&code(&why));
-                    (why, in_doubt || !lasting)
+                    (why, self.in_doubt || !lasting)
                 }
                 Err(Error::Unknown(why)) => {
-                    in_doubt = true;
+                    self.in_doubt = true;
                     let forgotten = code(&why) == "FORGOTTEN";
-                    (why, self.repeatable && !forgotten)
+                    (why, self.ticket.is_some() && !forgotten)
                 }
                 settled => return settled,
             };
             worry.get_or_insert_with(|| map.worry());
             let now = Instant::now();
             if !(may_retry && self.retries && now < deadline) {
-                return Err(if in_doubt { Error::Unknown(why) } else { Error::NoEffect(why) });
+                return Err(if self.in_doubt { Error::Unknown(why) } else { Error::NoEffect(why) });
             }
             let pause_end = deadline.min(now + ((now - began) / 8).clamp(PAUSE_MIN, PAUSE_MAX));
             let Some(target) = redirection(&why, node) else {
-                let _ = timeout_at(pause_end, map.moved_from(self.slot, owner)).await;
+                let _ = timeout_at(pause_end, map.moved_from(slot, owner)).await;
                 continue;
             };
             if code(&why) == "ASK" {
                 asked_node = Some(target);
             } else {
-                map.redirect(self.slot, target);
+                map.redirect(slot, target);
             }
             // Two nodes whose maps differ point at each other, so only every other redirection is prompt.
             if !may_hurry {
                 sleep_until(pause_end).await;
             }
             may_hurry = !may_hurry;
+        }
+    }
+
+    fn frames(&self) -> Frames {
+        let wrapped = self.ticket.as_ref().map(|ticket| ticket.wrap(&self.command));
+        Frames::new(self.before.iter().chain([wrapped.as_ref().unwrap_or(&self.command)]))
+    }
+
+    /// A slot that is being replayed refuses with `TRYAGAIN ... @tenure`.
+    fn note_tenure(&mut self, refusal: &str) {
+        if let Some(ticket) = self.ticket.as_mut().filter(|_| !self.in_doubt && code(refusal) == "TRYAGAIN") {
+            ticket.untried_before = refusal.rsplit_once(" @").and_then(|(_, tenure)| tenure.parse().ok());
         }
     }
 
@@ -97,7 +113,7 @@ impl Request {
         tokio::select! {
             biased;
             outcome = answer => outcome,
-            () = map.moved_from(self.slot, owner) => Outcome::Lost(format!("{owner} lost the slot and did not answer")),
+            () = map.moved_from(self.command.slot, owner) => Outcome::Lost(format!("{owner} lost the slot and did not answer")),
             () = sleep_until(deadline) => Outcome::Lost(format!("{owner} did not answer")),
         }
     }

@@ -45,6 +45,13 @@ async fn a_refusal_does_not_settle_an_earlier_sending() {
     }
 }
 
+#[tokio::test]
+async fn a_write_vouches_for_a_tenure_only_if_it_cannot_have_run_before() {
+    let (_, seen) = increment(true, &["-TRYAGAIN soon @7", HANG_UP, "-TRYAGAIN soon @8", ":1"]).await;
+    let tenures: Vec<_> = seen.iter().map(|words| words[4].split(|&byte| byte == b'@').nth(1)).collect();
+    assert_eq!(tenures, [None, Some(&b"7"[..]), Some(b"7"), Some(b"7")]);
+}
+
 /// The node gives the script's answers in turn, and the last for ever. Also returns the writes that it got.
 async fn increment(exactly_once: bool, script: &[&'static str]) -> (Result<i64, Error>, Vec<Words>) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();

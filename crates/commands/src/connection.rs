@@ -2,7 +2,7 @@
 
 use crate::clients::Shared;
 use crate::families::transactions::{self, Transaction};
-use crate::host::{Conditions, Host};
+use crate::host::{Access, Conditions, Host};
 use crate::input::Input;
 use crate::outcome::{Cause, Outcome, Stop, refused};
 use crate::output::Output;
@@ -107,7 +107,7 @@ impl Connection {
                     return Step::Held(Hold { slot, conditions, until, work });
                 }
                 None if cause != Cause::NotReady => self.refuse("TRYAGAIN writes are backed up", context),
-                None => self.refuse(&format!("TRYAGAIN slot {slot} is not ready yet"), context),
+                None => self.refuse(&not_ready(slot, context.host), context),
             },
         }
         if self.aborted {
@@ -191,5 +191,13 @@ impl Connection {
         }
         let retry = if cause == Cause::Cleaner { now + RETRY_FOR_CLEANER } else { until };
         (!self.shedding).then_some(retry)
+    }
+}
+
+/// The tenure is named only once no earlier one can take a write. `receipts` says what it is for.
+fn not_ready(slot: Slot, host: &mut dyn Host) -> String {
+    match (host.log().tenure(slot), host.access(slot)) {
+        (Some(tenure), Access::Thawing { .. }) => format!("TRYAGAIN slot {slot} is not ready yet @{tenure}"),
+        _ => format!("TRYAGAIN slot {slot} is not ready yet"),
     }
 }

@@ -9,8 +9,12 @@
 //! Receipts lie in their slot, so they follow it through recovery like any key. Those of a quiet client
 //! are dropped in the record that raises the horizon, and a request without a receipt runs only if it
 //! was sent after the horizon. So clocks decide when to forget, but never whether a request runs twice.
+//!
+//! During a recovery, an old or absent receipt is certain only once the whole slot is replayed, and would hold
+//! up a write to a key that is long back. So a refusal then names the slot's tenure. A client that has had
+//! nothing but refusals for its newest request may quote it, and in that tenure needs no earlier receipts.
 
-use crate::outcome::{CORRUPT, Outcome, refused};
+use crate::outcome::{CORRUPT, Outcome, Stop, refused};
 use crate::request::Call;
 use crate::view::View;
 use scatterback_log::Kind;
@@ -30,9 +34,11 @@ pub struct RequestId<'a> {
     pub acked: u64,
     /// By the client's clock, of the first attempt.
     pub sent_ms: u64,
+    /// The client vouches that neither this request nor a later one of its own ran before this tenure.
+    pub untried_before: Option<u64>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 struct Receipts<'v> {
     /// The slot's, from when these were begun: earlier receipts of this client may have been dropped.
     horizon_ms: u64,
@@ -51,11 +57,14 @@ pub fn run_once<'a, 'log>(
 ) -> Outcome {
     let Some(id) = id else { return body(call) };
     let key = call.keys.join(&[&call.keys.hidden_prefix(b'r'), id.client]);
-    let mut receipts = match call.keys.get(key)? {
-        Some(value) => Receipts::decode(value.bytes)?,
-        None => {
-            Receipts { horizon_ms: horizon_ms(&mut call.keys)?, last_sent_ms: 0, acked: 0, replies: vec![] }
-        }
+    let needs_no_sources = |keys: &View| {
+        id.acked + 1 == id.seq && keys.tenure().is_some_and(|it| Some(it.0.into()) == id.untried_before)
+    };
+    let mut receipts = match call.keys.get(key) {
+        Ok(Some(value)) => Receipts::decode(value.bytes)?,
+        Ok(None) => Receipts { horizon_ms: horizon_ms(&mut call.keys)?, ..Receipts::default() },
+        Err(Stop::Held(..)) if needs_no_sources(&call.keys) => Receipts::default(),
+        Err(stop) => return Err(stop),
     };
     let place = match receipts.replies.binary_search_by_key(&id.seq, |&(seq, _)| seq) {
         Ok(place) if !Mutant::DuplicateRunsAgain.is_on() => {

@@ -8,7 +8,7 @@ use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
 use scatterback_log::{Kind, Log, Write};
 use scatterback_probes::{Mark, Mutant};
-use scatterback_protocol::{Seq, Slot};
+use scatterback_protocol::{Seq, Slot, TenureId};
 use std::collections::BTreeMap;
 
 /// Work is counted in bytes copied. Finding an entry takes about as long as copying this many.
@@ -150,6 +150,10 @@ impl<'a, 'log> View<'a, 'log> {
             return Ok(());
         }
         Err(Stop::Refused(format!("ERR string exceeds maximum allowed size ({most} bytes)").into()))
+    }
+
+    pub fn tenure(&self) -> Option<TenureId> {
+        self.log.tenure(self.slot)
     }
 
     pub fn value_bytes_max(&self) -> usize {

@@ -26,11 +26,18 @@ pub fn once(request: &mut Request) -> Outcome {
 }
 
 fn parse_id<'a>(request: &Request<'a>) -> Outcome<RequestId<'a>> {
-    let number = |position: usize| {
-        let number = parse_integer(request.args[position]).and_then(|number| u64::try_from(number).ok());
-        number.ok_or(refused("ERR seq, acked and sent-ms must be whole numbers"))
+    let number = |digits: &[u8]| {
+        let number = parse_integer(digits).and_then(|number| u64::try_from(number).ok());
+        number.ok_or(refused("ERR seq, acked, sent-ms and tenure must be whole numbers"))
     };
-    let id = RequestId { client: request.args[1], seq: number(2)?, acked: number(3)?, sent_ms: number(4)? };
+    let mut sent = request.args[4].splitn(2, |&byte| byte == b'@');
+    let id = RequestId {
+        client: request.args[1],
+        seq: number(request.args[2])?,
+        acked: number(request.args[3])?,
+        sent_ms: number(sent.next().unwrap_or_default())?,
+        untried_before: sent.next().map(number).transpose()?,
+    };
     if !(1..=CLIENT_BYTES_MAX).contains(&id.client.len()) {
         return Err(refused("ERR a client's id must have 1 to 64 bytes"));
     }
