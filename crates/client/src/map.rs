@@ -43,6 +43,7 @@ pub struct Worry<'a>(&'a Map);
 #[derive(Debug, PartialEq)]
 struct Owners {
     by_slot: Vec<SocketAddr>,
+    /// Sorted.
     nodes: Vec<SocketAddr>,
 }
 
@@ -84,6 +85,15 @@ impl Map {
     /// Returns when the slot belongs to another node.
     pub async fn moved_from(&self, slot: Slot, node: SocketAddr) {
         let _ = self.owners.subscribe().wait_for(|owners| owners.by_slot[slot.index()] != node).await;
+    }
+
+    /// Returns when the slot belongs to another node, and this one has left the map. A redirection is not enough:
+    /// a master that is briefly without a lease sends new requests away, and still answers those it has taken.
+    pub async fn outlived(&self, slot: Slot, node: SocketAddr) {
+        let is_gone = |owners: &Owners| {
+            owners.by_slot[slot.index()] != node && owners.nodes.binary_search(&node).is_err()
+        };
+        let _ = self.owners.subscribe().wait_for(is_gone).await;
     }
 
     pub fn worry(&self) -> Worry<'_> {

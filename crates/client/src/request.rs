@@ -96,7 +96,7 @@ impl Request<'_> {
         }
     }
 
-    /// Gives up on a node that is silent and no longer the owner.
+    /// Gives up on a node that is silent and has been replaced.
     async fn await_answer<'a>(
         &self,
         answer: impl Future<Output = Outcome>,
@@ -113,7 +113,7 @@ impl Request<'_> {
         tokio::select! {
             biased;
             outcome = answer => outcome,
-            () = map.moved_from(self.command.slot, owner) => Outcome::Lost(format!("{owner} lost the slot and did not answer")),
+            () = map.outlived(self.command.slot, owner) => Outcome::Lost(format!("{owner} left the cluster without answering")),
             () = sleep_until(deadline) => Outcome::Lost(format!("{owner} did not answer")),
         }
     }
