@@ -31,6 +31,7 @@ pub struct Replay {
     fence: Time,
     is_out_of_memory: bool,
     stage: Stage,
+    is_served: bool,
     report_at: Time,
 }
 
@@ -62,6 +63,7 @@ impl Replay {
             fence: Time(0),
             is_out_of_memory: false,
             stage: Stage::Replaying,
+            is_served: false,
             report_at,
         }
     }
@@ -184,11 +186,15 @@ impl Master {
                 replay.stage = Stage::Copying(self.log.finish_replay());
                 replay.report(turn, true);
             }
-            let is_copied = matches!(&replay.stage, Stage::Copying(revisions) if revisions.is_empty() || Mutant::DropSourcesEarly.is_on());
-            if is_copied && turn.now >= replay.fence {
-                (replay.stage, replay.report_at) = (Stage::DroppingSources, turn.now);
+            // The sources still have their three replicas, so serving need not wait for new ones.
+            if !replay.is_served && !matches!(replay.stage, Stage::Replaying) && turn.now >= replay.fence {
+                replay.is_served = true;
                 self.log.set_state(replay.slots, SlotState::Borrowed);
                 finished.push(replay.slots);
+            }
+            let is_copied = matches!(&replay.stage, Stage::Copying(revisions) if revisions.is_empty() || Mutant::DropSourcesEarly.is_on());
+            if is_copied && replay.is_served {
+                (replay.stage, replay.report_at) = (Stage::DroppingSources, turn.now);
             }
             if turn.now >= replay.report_at {
                 replay.report_at = turn.now + self.timing.retry();
