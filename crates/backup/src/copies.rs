@@ -238,7 +238,7 @@ impl Backup {
             if ahead >= RUNNING_MAX && job.order.purpose != Purpose::End {
                 break;
             }
-            let header = Header::new(self.identity.cluster, key, &job.order.digest, job.order.primary, None);
+            let header = Header::new(self.identity.cluster, key, &job.order.digest, None);
             self.shelf.insert(key, Stored::being_written(header, self.inventories.stamp));
             job.stage = Stage::Fetching { again_at: now, tries: 0 };
         }

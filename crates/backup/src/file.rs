@@ -25,7 +25,7 @@ use std::time::Duration;
 
 pub const BLOCKS_BYTES: usize = 256;
 pub const IDENTITY_FILE: &str = "identity";
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 
 /// Names a file. No file is ever replaced by one of another kind: a head may be evidence of where its
 /// log ends, and another coordinator may be counting on a copy of another length.
@@ -56,7 +56,6 @@ pub struct Header {
     pub segment: SegmentId,
     pub digest_length: u32,
     pub digest_checksum: u32,
-    pub primary: bool,
     /// None in a copy.
     pub head: Option<HeadHeader>,
 }
@@ -164,13 +163,7 @@ impl Key {
 }
 
 impl Header {
-    pub fn new(
-        cluster: ClusterId,
-        key: Key,
-        digest: &[u8],
-        primary: bool,
-        head: Option<HeadHeader>,
-    ) -> Header {
+    pub fn new(cluster: ClusterId, key: Key, digest: &[u8], head: Option<HeadHeader>) -> Header {
         Header {
             entry_format: scatterback_log::FORMAT_VERSION,
             cluster,
@@ -178,7 +171,6 @@ impl Header {
             segment: key.segment,
             digest_length: digest.len() as u32,
             digest_checksum: checksum(digest),
-            primary,
             head,
         }
     }
@@ -212,7 +204,7 @@ mod tests {
     fn the_largest_header_fits_and_any_flipped_bit_is_noticed() {
         let head = HeadHeader { backups: vec![NodeId(!0); 3], lease: Duration::MAX, boot_id: Some(!0) };
         let key = Key::head(LogId(!0), SegmentId(!0));
-        let header = Header::new(ClusterId(!0), key, b"digest", true, Some(head));
+        let header = Header::new(ClusterId(!0), key, b"digest", Some(head));
         let bytes = written(&header);
         assert!(Header::read_from(&bytes).is_ok_and(|read| read == header));
         for bit in 0..bytes.len() * 8 {

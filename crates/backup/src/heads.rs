@@ -113,7 +113,7 @@ impl Backup {
         }
         let boot_id = (self.config.durability == Durability::Memory).then_some(self.config.boot_id);
         let head_header = HeadHeader { backups: open.backups.clone(), lease: open.lease, boot_id };
-        let header = Header::new(self.identity.cluster, key, &open.digest, open.primary, Some(head_header));
+        let header = Header::new(self.identity.cluster, key, &open.digest, Some(head_header));
         let mut head = Head::new(master, key, &header, open.backups, open.lease);
         head.unwritten.extend(header.create(&head.file).map(|op| Step { op, achieves: None }));
         head.queue(BLOCKS_BYTES as u64, open.digest, head.received);

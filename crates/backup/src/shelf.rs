@@ -33,14 +33,13 @@ impl Stored {
     pub fn advance(&mut self, segment: SegmentInfo, state: ReplicaState) {
         let header = self.header.as_ref().expect("only a file with a header has records");
         self.file_bytes = self.file_bytes.max(header.records_start() + segment.length as usize);
-        let (has_digest, primary) = (header.digest_length > 0, header.primary);
-        self.replica = Some(Replica { segment, state, has_digest, primary });
+        let has_digest = header.digest_length > 0;
+        self.replica = Some(Replica { segment, state, has_digest });
     }
 
     pub fn mark_damaged(&mut self, id: SegmentId) {
         let segment = SegmentInfo { id, ..SegmentInfo::default() };
-        self.replica =
-            Some(Replica { segment, state: ReplicaState::Damaged, has_digest: false, primary: false });
+        self.replica = Some(Replica { segment, state: ReplicaState::Damaged, has_digest: false });
     }
 
     pub fn is_damaged(&self) -> bool {

@@ -217,16 +217,11 @@ impl Master {
                     None
                 }
             };
-            let backup =
-                self.placement.another(turn.map, turn.now, &segment.backups(), segment.primary.is_none());
+            let backup = self.placement.another(turn.map, turn.now, &segment.backups());
             let Some((origin, backup)) = origin.zip(backup) else {
                 queue.paused_until = turn.now + self.timing.renewal();
                 break;
             };
-            if segment.primary.is_none() {
-                segment.primary = Some(backup.node);
-                self.placement.count_primary(backup.node, 1);
-            }
             segment.transfers.push(Transfer::new(backup, origin, turn.now));
         }
         if segment.transfers.is_empty() {
@@ -235,13 +230,11 @@ impl Master {
         }
         for transfer in segment.transfers.iter_mut().filter(|transfer| turn.now >= transfer.repeat_at) {
             transfer.repeat_at = turn.now + self.timing.silence();
-            let primary = segment.primary == Some(transfer.backup.node);
             let order = CopyOrder {
                 log: self.me.log,
                 segment: segment.info,
                 from: transfer.origin,
                 purpose,
-                primary,
                 digest: Bytes::new(),
             };
             turn.out.send(transfer.backup.addr, ToBackup::Copy(order));

@@ -182,7 +182,7 @@ impl Head {
     fn send_renewal(&mut self, turn: &mut Turn) {
         self.renewed = turn.now;
         let (log, ticket) = (self.log, turn.now.0);
-        for (place, link) in self.links.iter().enumerate() {
+        for link in &self.links {
             // A backup that has yet to answer may have missed the open, for not having joined yet.
             let message = if link.held.is_none() && link.granted == Time(0) {
                 ToBackup::Open(Open {
@@ -190,7 +190,6 @@ impl Head {
                     segment: self.id(),
                     life: link.backup.life,
                     backups: self.backups().map(|backup| backup.node).collect(),
-                    primary: place == 0,
                     lease: self.timing.lease(),
                     ticket,
                     digest: self.digest.clone(),

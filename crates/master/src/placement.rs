@@ -4,10 +4,6 @@ use scatterback_protocol::map::{ClusterMap, Member};
 use scatterback_protocol::{Addr, COPIES, LogId, NodeId, Time, Timing};
 use std::collections::BTreeMap;
 
-/// A primary goes to the least used of this many. The fullest disk sets the time of a recovery, and
-/// blind choice would leave some far fuller than the rest.
-const PRIMARY_CHOICES: usize = 5;
-
 /// One life of a backup. What it held in an earlier one has to be checked again (rule 15).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct BackupId {
@@ -23,7 +19,6 @@ pub struct Placement {
     /// The nodes that are up on other machines.
     candidates: Vec<NodeId>,
     shunned: BTreeMap<LogId, Shun>,
-    primaries: BTreeMap<NodeId, u32>,
 }
 
 #[derive(Default)]
@@ -45,14 +40,7 @@ impl BackupId {
 impl Placement {
     pub fn new(me: &Member, timing: Timing, rng: fastrand::Rng) -> Placement {
         let machine = me.profile.machine.clone();
-        Placement {
-            machine,
-            timing,
-            rng,
-            candidates: Vec::new(),
-            shunned: BTreeMap::new(),
-            primaries: BTreeMap::new(),
-        }
+        Placement { machine, timing, rng, candidates: Vec::new(), shunned: BTreeMap::new() }
     }
 
     pub fn follow_map(&mut self, map: &ClusterMap) {
@@ -69,7 +57,7 @@ impl Placement {
         *shun = Shun { until: now + self.timing.heartbeat() * 2, strikes: shun.strikes + 1 };
     }
 
-    /// Three backups if at all possible, the primary first.
+    /// Three backups if at all possible.
     pub fn for_head(&mut self, map: &ClusterMap, now: Time) -> Vec<BackupId> {
         // In a small cluster a backup gets a second chance. After that two that work are better than
         // three that do not, since they keep reads going. One alone would put the log's end at risk.
@@ -83,14 +71,8 @@ impl Placement {
     }
 
     /// One more backup for a segment that has these.
-    pub fn another(
-        &mut self,
-        map: &ClusterMap,
-        now: Time,
-        others: &[BackupId],
-        primary: bool,
-    ) -> Option<BackupId> {
-        self.choose(map, now, others, primary, 0)
+    pub fn another(&mut self, map: &ClusterMap, now: Time, others: &[BackupId]) -> Option<BackupId> {
+        self.choose(map, now, others, 0)
     }
 
     pub fn may_join(&self, map: &ClusterMap, member: &Member, others: &[BackupId]) -> bool {
@@ -101,15 +83,10 @@ impl Placement {
         *machine != self.machine && !others.iter().any(shares_machine)
     }
 
-    pub fn count_primary(&mut self, node: NodeId, change: i32) {
-        let count = self.primaries.entry(node).or_default();
-        *count = count.saturating_add_signed(change);
-    }
-
     fn choose_all(&mut self, map: &ClusterMap, now: Time, strikes_max: u32) -> Vec<BackupId> {
         let mut chosen = Vec::new();
         while chosen.len() < COPIES
-            && let Some(backup) = self.choose(map, now, &chosen, chosen.is_empty(), strikes_max)
+            && let Some(backup) = self.choose(map, now, &chosen, strikes_max)
         {
             chosen.push(backup);
         }
@@ -121,11 +98,9 @@ impl Placement {
         map: &ClusterMap,
         now: Time,
         others: &[BackupId],
-        primary: bool,
         strikes_max: u32,
     ) -> Option<BackupId> {
-        let mut found = Vec::new();
-        // A shuffle that stops as soon as it has dealt enough.
+        // A shuffle that stops at the first that will do.
         for dealt in 0..self.candidates.len() {
             let pick = self.rng.usize(dealt..self.candidates.len());
             self.candidates.swap(dealt, pick);
@@ -133,12 +108,9 @@ impl Placement {
             let strikes =
                 self.shunned.get(&member.log).filter(|shun| now < shun.until).map_or(0, |shun| shun.strikes);
             if strikes <= strikes_max && self.may_join(map, member, others) {
-                found.push(BackupId::of(member));
-                if !primary || found.len() == PRIMARY_CHOICES {
-                    break;
-                }
+                return Some(BackupId::of(member));
             }
         }
-        found.into_iter().min_by_key(|backup| self.primaries.get(&backup.node).copied().unwrap_or(0))
+        None
     }
 }

@@ -11,7 +11,7 @@ use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::map::ClusterMap;
 use scatterback_protocol::message::ToBackup;
 use scatterback_protocol::segment::{Digest, SegmentInfo, Size};
-use scatterback_protocol::{COPIES, NodeId, SegmentId, Seq, Slot};
+use scatterback_protocol::{COPIES, SegmentId, Seq, Slot};
 use std::collections::{BTreeMap, VecDeque};
 
 #[derive(Default)]
@@ -32,7 +32,6 @@ pub struct Segment {
     pub kind: Kind,
     pub holders: Vec<Holder>,
     pub transfers: Vec<Transfer>,
-    pub primary: Option<NodeId>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -104,10 +103,7 @@ impl Master {
         map: &ClusterMap,
     ) {
         let holders = backups.iter().map(|&backup| Holder { backup, since_stamp: 0 }).collect();
-        let primary = backups.first().map(|backup| backup.node);
-        primary.into_iter().for_each(|node| self.placement.count_primary(node, 1));
-        let segment =
-            Segment { info, buffer, start, kind: Kind::EndedHead, holders, transfers: Vec::new(), primary };
+        let segment = Segment { info, buffer, start, kind: Kind::EndedHead, holders, transfers: Vec::new() };
         self.segments.all.insert(info.id, segment);
         self.lose_holders(info.id, |holder| !holder.backup.is_alive(map));
     }
@@ -124,15 +120,8 @@ impl Master {
                     highest_seq: side.highest_seq,
                 };
                 let (holders, transfers) = (Vec::new(), Vec::new());
-                let segment = Segment {
-                    info,
-                    buffer: side.buffer,
-                    start: 0,
-                    kind: Kind::Staged,
-                    holders,
-                    transfers,
-                    primary: None,
-                };
+                let segment =
+                    Segment { info, buffer: side.buffer, start: 0, kind: Kind::Staged, holders, transfers };
                 self.copying.enqueue(&segment);
                 self.segments.all.insert(id, segment);
                 added.push(id);
@@ -159,7 +148,6 @@ impl Master {
                 self.segments.all.extract_if(.., |_, segment| staged.removed.contains(&segment.buffer));
             for (id, segment) in removed.collect::<Vec<_>>() {
                 self.copying.forget(id);
-                segment.primary.into_iter().for_each(|node| self.placement.count_primary(node, -1));
                 self.segments.retire(id, segment.backups(), head);
             }
             self.segments.published.push(staged.revision);

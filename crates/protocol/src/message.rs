@@ -232,7 +232,6 @@ pub struct Open {
     /// The life of the backup that this is meant for.
     pub life: LogId,
     pub backups: Vec<NodeId>,
-    pub primary: bool,
     pub lease: Duration,
     pub ticket: u64,
     /// An encoded [`Digest`](crate::segment::Digest).
@@ -256,7 +255,6 @@ pub struct CopyOrder {
     pub segment: SegmentInfo,
     pub from: Origin,
     pub purpose: Purpose,
-    pub primary: bool,
     /// To be stored with it, if it is the end of a dead log.
     pub digest: Bytes,
 }

@@ -60,8 +60,6 @@ pub struct Replica {
     pub segment: SegmentInfo,
     pub state: ReplicaState,
     pub has_digest: bool,
-    /// Recovery reads this replica rather than the other two.
-    pub primary: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

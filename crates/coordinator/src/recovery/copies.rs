@@ -116,12 +116,7 @@ impl Copies {
                 census.add(
                     report.backup,
                     report.stamp,
-                    Replica {
-                        segment: report.segment,
-                        state: ReplicaState::Copy,
-                        has_digest,
-                        primary: false,
-                    },
+                    Replica { segment: report.segment, state: ReplicaState::Copy, has_digest },
                 );
             }
             _ => drop(self.resting.insert(report.backup, turn.now + turn.config.timing.retry())),
@@ -168,7 +163,6 @@ impl Copies {
                 segment,
                 from: Origin::Backup(origin.addr),
                 purpose,
-                primary: false,
                 digest: wanted.digest.clone(),
             };
             self.transfers.push(Transfer {

@@ -1,15 +1,18 @@
-//! Having a dead log's segments read: each by the backup with its primary replica, newest first.
+//! Having a dead log's segments read, by any of their replicas.
+//!
+//! Each backup reads one segment at a time: the newest that it holds and nobody else is reading. So all
+//! disks stay busy to the end, however the replicas happen to be spread. A read that is overdue is
+//! repeated elsewhere, so a slow disk does not set the time.
 
 use super::View;
 use super::census::Census;
 use crate::Turn;
+use scatterback_probes::Mark;
 use scatterback_protocol::message::{Partition, ToBackup};
 use scatterback_protocol::segment::SegmentInfo;
 use scatterback_protocol::{Addr, LogId, SegmentId, Seq, TenureId, Time};
 use std::collections::{BTreeMap, BTreeSet};
-
-/// A backup has its next order in hand while it reads, so that its disk does not wait for the network.
-const ORDERS_PER_BACKUP: usize = 2;
+use std::time::Duration;
 
 pub struct Reading {
     log: LogId,
@@ -25,14 +28,16 @@ pub struct Reading {
     /// Those that are about to. Reading waits a moment for them, so that one read serves all.
     expected: BTreeMap<TenureId, Time>,
     have_read: BTreeSet<Addr>,
+    /// The bytes of the reads that have finished, and their times added up.
+    finished: (u64, Duration),
 }
 
 struct Segment {
     info: SegmentInfo,
-    /// The primary first.
+
     holders: Vec<Addr>,
     wanted_by: BTreeSet<TenureId>,
-    is_ordered: bool,
+
     /// Its pieces may still be on their way until then, whatever their masters say.
     quiet_until: Time,
     /// Holders that could not read it, and until when they are passed over.
@@ -43,12 +48,15 @@ struct Segment {
 struct Reader {
     /// The newest first.
     holds: Vec<(Seq, SegmentId)>,
-    orders: Vec<Order>,
+    order: Option<Order>,
+    /// Another has finished a read that this one began first.
+    is_slow: bool,
 }
 
 struct Order {
     segment: SegmentId,
     partitions: Vec<Partition>,
+    given: Time,
     repeat_at: Time,
 }
 
@@ -58,7 +66,7 @@ impl Reading {
             info,
             holders: Vec::new(),
             wanted_by: BTreeSet::new(),
-            is_ordered: false,
+
             quiet_until: Time(0),
             failures: Vec::new(),
         };
@@ -72,6 +80,7 @@ impl Reading {
             answered: BTreeSet::new(),
             expected: BTreeMap::new(),
             have_read: BTreeSet::new(),
+            finished: (0, Duration::ZERO),
         };
         reading.follow_map(view);
         reading
@@ -118,23 +127,16 @@ impl Reading {
         }
         self.readers.values_mut().for_each(|reader| reader.holds.clear());
         for (&id, segment) in &mut self.segments {
-            let mut holders: Vec<_> = census.holders(segment.info).collect();
-            holders.sort_by_key(|(_, replica)| !replica.primary);
-            segment.holders = holders.iter().map(|(answer, _)| answer.addr).collect();
+            segment.holders = census.holders(segment.info).map(|(answer, _)| answer.addr).collect();
             segment.holders.dedup();
-            segment.is_ordered = false;
             for &holder in &segment.holders {
                 self.readers.entry(holder).or_default().holds.push((segment.info.highest_seq, id));
             }
         }
         for (addr, reader) in &mut self.readers {
             reader.holds.sort_by(|one, other| other.cmp(one));
-            reader.orders.retain(|order| match self.segments.get_mut(&order.segment) {
-                Some(segment) if segment.holders.contains(addr) => {
-                    segment.is_ordered = true;
-                    true
-                }
-                _ => false,
+            reader.order.take_if(|order| {
+                self.segments.get(&order.segment).is_none_or(|segment| !segment.holders.contains(addr))
             });
         }
         self.ready.extend(self.readers.keys());
@@ -166,24 +168,35 @@ impl Reading {
         knows_all
     }
 
-    pub fn split_done(&mut self, backup: Addr, id: SegmentId, sent: bool, turn: &Turn) {
+    pub fn split_done(&mut self, backup: Addr, id: SegmentId, sent: bool, turn: &mut Turn) {
         let (Some(reader), Some(segment)) = (self.readers.get_mut(&backup), self.segments.get_mut(&id))
         else {
             return;
         };
-        let Some(order) = reader.orders.extract_if(.., |order| order.segment == id).next() else { return };
-        segment.is_ordered = false;
+        let Some(order) = reader.order.take_if(|order| order.segment == id) else { return };
         self.ready.insert(backup);
-        if sent {
-            self.have_read.insert(backup);
-            segment
-                .wanted_by
-                .retain(|&tenure| order.partitions.iter().all(|partition| partition.tenure != tenure));
-            segment.quiet_until = turn.now + turn.config.timing.failure_timeout;
-        } else {
+        if !sent {
             segment.failures.retain(|&(other, _)| other != backup);
             segment.failures.push((backup, turn.now + turn.config.timing.failure_timeout));
-            self.ready.extend(&segment.holders);
+            return self.ready.extend(&segment.holders);
+        }
+        reader.is_slow = false;
+        self.have_read.insert(backup);
+        self.finished =
+            (self.finished.0 + u64::from(segment.info.length), self.finished.1 + (turn.now - order.given));
+        segment
+            .wanted_by
+            .retain(|&tenure| order.partitions.iter().all(|partition| partition.tenure != tenure));
+        segment.quiet_until = turn.now + turn.config.timing.failure_timeout;
+        for &holder in &segment.holders {
+            let rival = self.readers.entry(holder).or_default();
+            if let Some(lost) =
+                rival.order.take_if(|other| other.segment == id && segment.wanted_by.is_empty())
+            {
+                rival.is_slow |= lost.given < order.given;
+                self.ready.insert(holder);
+                turn.out.send(holder, ToBackup::CancelSplit { log: self.log, segment: id });
+            }
         }
     }
 
@@ -195,13 +208,12 @@ impl Reading {
             self.ready.extend(self.readers.keys());
         }
         for addr in std::mem::take(&mut self.ready) {
-            while self.readers[&addr].orders.len() < ORDERS_PER_BACKUP
-                && let Some(order) = self.next_order(addr, turn.now)
-            {
-                self.readers.entry(addr).or_default().orders.push(order);
+            if self.readers[&addr].order.is_none() {
+                let order = self.choose(addr, turn).and_then(|id| self.order(id, turn.now));
+                self.readers.entry(addr).or_default().order = order;
             }
-            let orders = self.readers.entry(addr).or_default().orders.iter_mut();
-            for order in orders.filter(|order| turn.now >= order.repeat_at) {
+            let order = self.readers.entry(addr).or_default().order.as_mut();
+            if let Some(order) = order.filter(|order| turn.now >= order.repeat_at) {
                 order.repeat_at = turn.now + turn.config.timing.failure_timeout;
                 let (segment, partitions) = (self.segments[&order.segment].info, order.partitions.clone());
                 turn.out.send(addr, ToBackup::Split { log: self.log, segment, partitions });
@@ -209,31 +221,57 @@ impl Reading {
         }
     }
 
-    fn next_order(&mut self, reader: Addr, now: Time) -> Option<Order> {
-        for (_, id) in &self.readers[&reader].holds {
-            let segment = self.segments.get_mut(id).expect("readers hold only segments of the log");
-            let has_failed = |holder: &&Addr| {
-                segment.failures.iter().any(|(other, until)| other == *holder && now < *until)
-            };
-            if segment.is_ordered
-                || segment.wanted_by.is_empty()
-                || segment.holders.iter().find(|holder| !has_failed(holder)) != Some(&reader)
-            {
-                continue;
-            }
-            let partitions: Vec<Partition> = self
-                .partitions
-                .iter()
-                .filter(|partition| segment.wanted_by.contains(&partition.tenure))
-                .copied()
-                .collect();
-            if partitions.is_empty() {
-                segment.wanted_by.clear();
-            } else {
-                segment.is_ordered = true;
-                return Some(Order { segment: *id, partitions, repeat_at: now });
-            }
+    fn choose(&self, addr: Addr, turn: &Turn) -> Option<SegmentId> {
+        let reader = &self.readers[&addr];
+        let mut open = reader.holds.iter().map(|(_, id)| &self.segments[id]).filter(|segment| {
+            let has_failed =
+                || segment.failures.iter().any(|&(holder, until)| holder == addr && turn.now < until);
+            !segment.wanted_by.is_empty()
+                && !has_failed()
+                && self.orders_for(segment).all(|order| self.is_overdue(order, turn))
+        });
+        // A slow backup keeps out of the way of the newest keys, and starts on what no fast one holds.
+        let is_only_on_slow =
+            |segment: &&Segment| segment.holders.iter().all(|holder| self.readers[holder].is_slow);
+        let is_unread = |segment: &&Segment| self.orders_for(segment).next().is_none();
+        let chosen = if reader.is_slow {
+            open.clone().find(is_only_on_slow).or_else(|| open.clone().rfind(is_unread))
+        } else {
+            None
+        };
+        let chosen = chosen.or_else(|| open.next())?;
+        if !is_unread(&chosen) {
+            Mark::ReadRepeatedElsewhere.hit();
         }
-        None
+        Some(chosen.info.id)
+    }
+
+    fn orders_for(&self, segment: &Segment) -> impl Iterator<Item = &Order> {
+        let orders = segment.holders.iter().filter_map(|holder| self.readers[holder].order.as_ref());
+        orders.filter(|order| order.segment == segment.info.id)
+    }
+
+    /// It has taken twice as long as such a read usually does.
+    fn is_overdue(&self, order: &Order, turn: &Turn) -> bool {
+        let (length, (bytes, time)) = (self.segments[&order.segment].info.length, self.finished);
+        let usual = if bytes > u64::from(length) {
+            time.mul_f64(f64::from(length) / bytes as f64)
+        } else {
+            turn.config.timing.stall()
+        };
+        turn.now >= order.given + usual * 2 + turn.config.tick()
+    }
+
+    fn order(&mut self, id: SegmentId, now: Time) -> Option<Order> {
+        let wanted_by = &mut self.segments.get_mut(&id)?.wanted_by;
+        let partitions: Vec<Partition> = self
+            .partitions
+            .iter()
+            .filter(|partition| wanted_by.contains(&partition.tenure))
+            .copied()
+            .collect();
+        // The others have died since they asked.
+        *wanted_by = partitions.iter().map(|partition| partition.tenure).collect();
+        (!partitions.is_empty()).then_some(Order { segment: id, partitions, given: now, repeat_at: now })
     }
 }
