@@ -68,9 +68,16 @@ impl Replay {
         }
     }
 
-    pub fn service(&self, _now: Time) -> Service<'_> {
+    /// Rule 13. Segments are read newest first, so the keys in use thaw long before the rest.
+    pub fn service(&self, now: Time) -> Service<'_> {
         let blocked = self.sources.values().find_map(|source| source.blocked.as_deref());
-        blocked.or(self.is_out_of_memory.then_some(NO_MEMORY)).map_or(Service::Frozen, Service::Unavailable)
+        let blocked = blocked.or(self.is_out_of_memory.then_some(NO_MEMORY));
+        if !self.has_all_manifests() || now < self.fence {
+            return blocked.map_or(Service::Frozen, Service::Unavailable);
+        }
+        // With nothing left, the slots are about to be opened.
+        let final_above = self.unreplayed.last_key_value().map_or(Seq(0), |((seq, ..), _)| *seq);
+        Service::Thawing { final_above, blocked }
     }
 
     pub fn revision_done(&mut self, done: RevisionId) {
