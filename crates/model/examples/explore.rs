@@ -2,7 +2,7 @@
 //!
 //! `cargo run --release -p scatterback-model --example explore -- 012,123,023 1 lease 3`
 //!
-//! The arguments are each head's backups, the number of writes, `lease` or `no-lease`, and how many
+//! The arguments are the backups (0 to 5) of up to three heads, the number of writes, `lease` or `no-lease`, and how many
 //! backups may restart. `THREADS` in the environment limits the cores used.
 
 use scatterback_model::fencing::Fencing;
@@ -15,7 +15,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         return Err("expected arguments like: 012,123,023 1 lease 3".into());
     };
     let model = Fencing {
-        heads: heads.split(',').map(parse_backups).collect::<Result<Vec<_>, _>>()?.leak(),
+        heads: heads.split(',').map(parse_backups).collect::<Vec<_>>().leak(),
         writes: writes.parse()?,
         watch_lease: lease == "lease",
         restarting: restarting.parse()?,
@@ -31,7 +31,11 @@ fn main() -> Result<(), Box<dyn Error>> {
     Ok(())
 }
 
-fn parse_backups(digits: &str) -> Result<[usize; 3], Box<dyn Error>> {
-    let digits: [u8; 3] = digits.as_bytes().try_into()?;
-    Ok(digits.map(|digit| usize::from(digit.wrapping_sub(b'0'))))
+fn parse_backups(digits: &str) -> &'static [usize] {
+    digits
+        .chars()
+        .filter_map(|digit| digit.to_digit(10))
+        .map(|digit| digit as usize)
+        .collect::<Vec<_>>()
+        .leak()
 }

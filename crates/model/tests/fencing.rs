@@ -4,17 +4,21 @@
 use scatterback_model::fencing::{Fencing, Flaw, ONE_OWNER, PROVABLE, WRITES_SURVIVE};
 use stateright::{Checker, HasDiscoveries, Model};
 
-const ONE_HEAD: &[[usize; 3]] = &[[0, 1, 2]];
-const SAME_BACKUPS: &[[usize; 3]] = &[[0, 1, 2], [0, 1, 2]];
-const ONE_REPLACED: &[[usize; 3]] = &[[0, 1, 2], [1, 2, 3]];
-const ALL_REPLACED: &[[usize; 3]] = &[[0, 1, 2], [3, 4, 5]];
-const THREE_HEADS: &[[usize; 3]] = &[[0, 1, 2], [0, 1, 2], [0, 1, 2]];
+type Heads = &'static [&'static [usize]];
 
-fn writing(heads: &'static [[usize; 3]], restarting: usize) -> Fencing {
+const ONE_HEAD: Heads = &[&[0, 1, 2]];
+const SAME_BACKUPS: Heads = &[&[0, 1, 2], &[0, 1, 2]];
+const ONE_REPLACED: Heads = &[&[0, 1, 2], &[1, 2, 3]];
+const ALL_REPLACED: Heads = &[&[0, 1, 2], &[3, 4, 5]];
+const THREE_HEADS: Heads = &[&[0, 1, 2], &[0, 1, 2], &[0, 1, 2]];
+const FROM_READ_ONLY: Heads = &[&[0, 1], &[0, 1, 2]];
+const TO_READ_ONLY: Heads = &[&[0, 1, 2], &[0, 1]];
+
+fn writing(heads: Heads, restarting: usize) -> Fencing {
     Fencing { heads, writes: 1, watch_lease: false, restarting, flaw: None }
 }
 
-fn reading(heads: &'static [[usize; 3]], restarting: usize) -> Fencing {
+fn reading(heads: Heads, restarting: usize) -> Fencing {
     Fencing { heads, writes: 0, watch_lease: true, restarting, flaw: None }
 }
 
@@ -26,7 +30,7 @@ fn holds(model: Fencing) {
 
 fn breaks(flaw: Flaw, property: &'static str, model: Fencing) {
     let model = Fencing { flaw: Some(flaw), ..model };
-    let search = model.checker().finish_when(HasDiscoveries::AnyOf([property].into())).spawn_bfs().join();
+    let search = model.checker().finish_when(HasDiscoveries::AnyOf([property].into())).spawn_dfs().join();
     let Some(path) = search.discovery(property) else { panic!("with {flaw:?}, still {property}") };
     println!("{flaw:?} ({} states): {:?}", search.unique_state_count(), path.into_actions());
 }
@@ -62,6 +66,22 @@ fn the_wait_may_start_at_the_last_grant_across_changes_of_head() {
 #[test]
 fn the_wait_may_start_at_the_last_grant_across_restarts() {
     holds(reading(SAME_BACKUPS, 3));
+}
+
+#[test]
+fn a_head_without_writes_is_safe_and_provable() {
+    for heads in [FROM_READ_ONLY, TO_READ_ONLY] {
+        holds(writing(heads, 3));
+        holds(reading(heads, 3));
+    }
+    breaks(Flaw::CountAfterClosingReadOnlyHead, WRITES_SURVIVE, writing(FROM_READ_ONLY, 2));
+    breaks(Flaw::ReadOnlyHeadNeedsBoth, PROVABLE, writing(TO_READ_ONLY, 3));
+}
+
+/// The backup answers that it has nothing, restarts, and only then becomes the head's one sound disk.
+#[test]
+fn an_answer_from_before_a_head_began_must_not_count_for_it() {
+    breaks(Flaw::NameLifeFromAfterDeath, WRITES_SURVIVE, writing(ONE_REPLACED, 3));
 }
 
 #[test]
@@ -101,7 +121,7 @@ fn a_flawed_coordinator_loses_writes() {
         (Flaw::TwoAnswersSuffice, writing(ONE_HEAD, 2)),
         (Flaw::OneOpenSuffices, writing(ONE_HEAD, 3)),
         (Flaw::ShortestOfRestarted, writing(ONE_HEAD, 1)),
-        (Flaw::IgnoreClosed, writing(ALL_REPLACED, 2)),
+        (Flaw::IgnoreClosed, writing(SAME_BACKUPS, 3)),
     ] {
         breaks(flaw, WRITES_SURVIVE, model);
     }

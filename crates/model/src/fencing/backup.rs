@@ -4,7 +4,6 @@
 //! after the seal: what was received and not synced either vanishes, as if it had never come, or turns
 //! up on the disk, as if its confirmation had been lost.
 
-use super::master::Master;
 use super::{Fencing, Flaw, HEADS_MAX, HeadId, State};
 
 type Replicas = [Option<Replica>; HEADS_MAX];
@@ -93,8 +92,8 @@ impl Fencing {
         }
     }
 
-    pub(super) fn backup_takes(&self, backup: &mut Backup, master: &Master, step: BackupStep) {
-        let now = master.watched.is_some() && backup.answer.is_none();
+    pub(super) fn backup_takes(&self, backup: &mut Backup, state: &State, step: BackupStep) {
+        let now = state.master.watched.is_some() && backup.answer.is_none();
         match step {
             BackupStep::Open(head) => {
                 backup.confirmed[usize::from(head)].get_or_insert_default();
@@ -115,7 +114,10 @@ impl Fencing {
                 backup.has_restarted = true;
                 backup.sealed = false;
                 backup.unbroken = [false; HEADS_MAX];
-                backup.first_head_of_life = master.current + 1;
+                // Maps come in order, so a master that hears of a later life has heard of its own death.
+                let may_be_named = state.death.is_none() || self.has(Flaw::NameLifeFromAfterDeath);
+                backup.first_head_of_life =
+                    if may_be_named { state.master.current + 1 } else { self.heads.len() as HeadId };
                 // It cannot know what it granted before, so it counts its start as a grant.
                 backup.granted_since_watched = now && !self.has(Flaw::StartIsNoGrant);
             }
@@ -129,12 +131,13 @@ impl Fencing {
     }
 
     /// Once a backup has answered, all that a restart does is lift the seal. That is worth exploring only
-    /// if it would then accept something, or a head is still to come.
+    /// if it would then accept something, or a head still to come may name it.
     fn restart_matters(&self, state: &State, backup: &Backup) -> bool {
-        let mut matters = backup.answer.is_none();
-        matters |= backup.named_in[usize::from(state.master.current) + 1..].contains(&true);
         let mut restarted = *backup;
-        self.backup_takes(&mut restarted, &state.master, BackupStep::Restart);
+        self.backup_takes(&mut restarted, state, BackupStep::Restart);
+        let may_be_named =
+            backup.named_in.iter().skip(restarted.first_head_of_life.into()).any(|&named| named);
+        let mut matters = backup.answer.is_none() || may_be_named;
         self.request_steps(state, &restarted, &mut |_| matters = true);
         matters
     }

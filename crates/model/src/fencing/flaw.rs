@@ -21,6 +21,10 @@ pub enum Flaw {
     CountPastAbandonedHead,
     /// Closing the previous head is enough, although that one never counted.
     CountAfterUncountedHead,
+    /// Closing the previous head is enough, although it had only two backups.
+    CountAfterClosingReadOnlyHead,
+    /// A head names a life of a backup that began after the master was declared dead.
+    NameLifeFromAfterDeath,
     /// The first head counts as soon as it is open.
     FirstHeadNeedsNoFloor,
     /// Two backups' answers make a lease.
@@ -61,6 +65,8 @@ pub enum Flaw {
     TwoAnswersSuffice,
     /// One restarted replica proves the end if the other two backups have nothing.
     OneOpenSuffices,
+    /// A head with two backups is proven only if both hold it open.
+    ReadOnlyHeadNeedsBoth,
     /// Two open replicas outvote a closed one.
     IgnoreClosed,
     /// Data in a later head is no objection.

@@ -108,13 +108,14 @@ impl Fencing {
     pub(super) fn has_watched_lease(&self, state: &State) -> bool {
         state.master.watched.is_some_and(|head| {
             let counts = state.master.phase(head) == Phase::Counting || self.has(Flaw::LeaseBeforeCounting);
-            counts && self.all_three(state, head, Flaw::LeaseFromTwo, |backup| backup.answered_watched)
+            counts && self.all_backups(state, head, Flaw::LeaseFromTwo, |backup| backup.answered_watched)
         })
     }
 
     /// The writes that the digest does not cover go to this head, even if an earlier one has some too.
     pub(super) fn sent_record(&self, state: &State, head: HeadId, length: u8) -> bool {
-        (state.master.phase(head) != Phase::Opening || self.has(Flaw::DataBeforeOpen))
+        self.takes_writes(head)
+            && (state.master.phase(head) != Phase::Opening || self.has(Flaw::DataBeforeOpen))
             && state.master.digest(head) + length <= self.writes
     }
 
@@ -134,9 +135,13 @@ impl Fencing {
             return true;
         }
         let Some(previous) = head.checked_sub(1) else { return self.has(Flaw::FirstHeadNeedsNoFloor) };
+        // Two closes are too few: both could be undone by old disks.
+        if !self.takes_writes(previous) && !self.has(Flaw::CountAfterClosingReadOnlyHead) {
+            return false;
+        }
         let counted = |head| state.master.phase(head) == Phase::Counting;
         let closed = |head| {
-            self.all_three(state, head, Flaw::CountAfterTwoCloses, |backup| {
+            self.all_backups(state, head, Flaw::CountAfterTwoCloses, |backup| {
                 backup.confirmed(head).is_some_and(|replica| replica.closed)
             })
         };
@@ -151,12 +156,13 @@ impl Fencing {
     fn may_say_ok(&self, state: &State, head: HeadId) -> bool {
         let master = &state.master;
         master.phase(head) == Phase::Counting
-            && self.all_three(state, head, Flaw::OkAfterTwo, |backup| {
+            && self.all_backups(state, head, Flaw::OkAfterTwo, |backup| {
                 backup.confirmed(head).is_some_and(|it| master.digest(head) + it.length > master.saved)
             })
     }
 
-    fn all_three(&self, state: &State, head: HeadId, two: Flaw, said: impl Fn(&Backup) -> bool) -> bool {
-        state.backups_of(head).filter(|backup| said(backup)).count() >= if self.has(two) { 2 } else { 3 }
+    fn all_backups(&self, state: &State, head: HeadId, two: Flaw, said: impl Fn(&Backup) -> bool) -> bool {
+        state.backups_of(head).filter(|backup| said(backup)).count() + usize::from(self.has(two))
+            >= self.heads[usize::from(head)].len()
     }
 }

@@ -34,8 +34,8 @@ type HeadId = u8;
 /// The bounds of one search.
 #[derive(Clone, Copy, Debug)]
 pub struct Fencing {
-    /// The backups of each head that the master may open.
-    pub heads: &'static [[usize; 3]],
+    /// The backups of each head that the master may open. One with only two takes no writes (rule 9).
+    pub heads: &'static [&'static [usize]],
     pub writes: u8,
     pub watch_lease: bool,
     /// How many of the backups may restart, each as often as it likes.
@@ -72,7 +72,7 @@ impl Model for Fencing {
     fn init_states(&self) -> Vec<State> {
         let mut state = State::default();
         for (head, backups) in self.heads.iter().enumerate() {
-            for &backup in backups {
+            for &backup in *backups {
                 state.backups[backup].named_in[head] = true;
             }
         }
@@ -98,7 +98,7 @@ impl Model for Fencing {
         let mut state = *before;
         match step {
             Step::Master(step) => self.master_takes(&mut state, step),
-            Step::Backup(index, step) => self.backup_takes(&mut state.backups[index], &before.master, step),
+            Step::Backup(index, step) => self.backup_takes(&mut state.backups[index], before, step),
             Step::RecordFloor(head) => state.floor = Some(head),
             Step::DeclareDead => state.death = Some(Death { floor: state.floor }),
         }
@@ -130,6 +130,10 @@ impl Fencing {
     fn has(&self, flaw: Flaw) -> bool {
         self.flaw == Some(flaw)
     }
+
+    fn takes_writes(&self, head: HeadId) -> bool {
+        self.heads[usize::from(head)].len() == 3
+    }
 }
 
 impl State {
@@ -140,7 +144,8 @@ impl State {
     /// The known limit: two old disks, and no sound one to contradict them, look like a shorter log.
     fn is_past_saving(&self, head: HeadId) -> bool {
         let disks = self.backups_of(head).map(Backup::disk);
-        disks.clone().all(|disk| disk != Disk::Intact) && disks.filter(|&disk| disk == Disk::Old).count() >= 2
+        disks.clone().filter(|&disk| disk != Disk::Intact).count() == 3
+            && disks.filter(|&disk| disk == Disk::Old).count() >= 2
     }
 
     /// Either all backups but one ran without a break and have answered, or all have answered, after

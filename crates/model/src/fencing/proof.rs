@@ -41,6 +41,9 @@ impl Fencing {
     /// Any of the disks may be old, so all three are heard, in case just one is sound.
     fn restarted_proof(&self, state: &State, head: HeadId) -> Option<End> {
         let (answers_min, open_min) = match self.flaw {
+            Some(Flaw::ReadOnlyHeadNeedsBoth) if !self.takes_writes(head) => (2, 2),
+            // It is empty, and only the floor lets a later head count, so no disk can be too old.
+            _ if !self.takes_writes(head) => (1, 1),
             Some(Flaw::RestartedProvesAlone) => (1, 1),
             Some(Flaw::TwoAnswersSuffice) => (2, 2),
             Some(Flaw::OneOpenSuffices) => (3, 1),
