@@ -146,6 +146,15 @@ impl Detector {
             }
         }
         to_ping.into_iter().for_each(|node| self.ping(node, state, turn));
+        // The dead may live on under a deposed coordinator, each keeping the other in ignorance.
+        let is_due = |node: NodeId| (turn.ticks + u64::from(node.0)).is_multiple_of(heartbeat);
+        for dead in state.map.members.values().filter(|member| !member.up && is_due(member.id)) {
+            let (counter, map_version) = (state.counter, state.map.version);
+            turn.out.send(
+                dead.profile.peer_addr,
+                ToNode::Ping { node: dead.id, counter, map_version, growth_limit: None },
+            );
+        }
         for suspect in to_check.iter().map(|node| &state.map.members[node]) {
             for helper in self.sample(suspect, SECOND_OPINIONS, state, turn) {
                 let check = ToNode::Check { log: suspect.log, addr: suspect.profile.peer_addr };

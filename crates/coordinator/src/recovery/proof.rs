@@ -29,7 +29,8 @@ pub fn prove(census: &Census, record: &LogRecord, now: Time) -> Option<Proven> {
 fn by_record(census: &Census, read_only: &ReadOnly, now: Time) -> Option<Proven> {
     let ReadOnly { backups, lease, last_writable } = read_only;
     let is_fenced = backups.iter().any(|&node| census.has_answered(node));
-    (is_fenced && last_writable.is_none_or(|head| census.has_digest(head.id))).then(|| {
+    let is_held = |head| census.holders(head).any(|(_, replica)| replica.has_digest);
+    (is_fenced && last_writable.is_none_or(is_held)).then(|| {
         Mark::EndBeforeReadOnlyHead.hit();
         Proven { head: *last_writable, backups: Vec::new(), lease: *lease, fence: now + *lease }
     })
