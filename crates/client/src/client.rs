@@ -41,7 +41,7 @@ impl Client {
     /// Reads the cluster's map from any of these nodes.
     pub async fn connect(seeds: &[SocketAddr], options: Options) -> Result<Client, Error> {
         let first = seeds.first().ok_or_else(|| Error::NoEffect("no address to connect to".into()))?;
-        let map = Arc::new(Map::new(seeds));
+        let map = Arc::new(Map::new(seeds, options.timeout));
         let mut map_reader = JoinSet::new();
         map_reader.spawn(map.clone().keep_fresh());
         timeout(options.timeout, map.first_read())
@@ -53,12 +53,12 @@ impl Client {
 
     /// Runs a command at its key's owner, through redirections and failovers.
     pub async fn call(&self, command: Command) -> Result<Reply, Error> {
-        self.run(self.request(&[], command)).await
+        self.request(&[], command).run(&self.map).await
     }
 
     /// Sends a command once, and hands back a redirection or any other refusal as [`Error::NoEffect`].
     pub async fn try_call(&self, command: Command) -> Result<Reply, Error> {
-        self.run(Request { retries: false, ..self.request(&[], command) }).await
+        Request { retries: false, ..self.request(&[], command) }.run(&self.map).await
     }
 
     /// Runs commands on one slot, all or none, and returns the reply to each.
@@ -66,7 +66,7 @@ impl Client {
         let Some(first) = commands.first() else { return Ok(Vec::new()) };
         let mut exec = Command::keyless("EXEC");
         (exec.slot, exec.writes) = (first.slot, commands.iter().any(|command| command.writes));
-        match self.run(self.request(&[&[Command::keyless("MULTI")], commands].concat(), exec)).await? {
+        match self.request(&[&[Command::keyless("MULTI")], commands].concat(), exec).run(&self.map).await? {
             Reply::Array(replies) => Ok(replies),
             other => Err(unexpected(other)),
         }
@@ -113,10 +113,6 @@ impl Client {
     fn request<'a>(&'a self, before: &'a [Command], command: Command) -> Request<'a> {
         let ticket = (command.writes && self.options.exactly_once).then(|| self.senders.ticket(command.slot));
         Request { before, command, ticket, in_doubt: false, retries: true }
-    }
-
-    async fn run(&self, request: Request<'_>) -> Result<Reply, Error> {
-        request.run(&self.map, self.options.timeout).await
     }
 }
 

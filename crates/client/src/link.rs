@@ -13,10 +13,6 @@ use tokio::time::{MissedTickBehavior, interval, timeout};
 
 const CONNECT_PATIENCE: Duration = Duration::from_secs(1);
 
-/// A connection that owes answers and says nothing for this long is closed: its machine may have rebooted.
-/// Failover does not wait for this.
-const SILENT_SECONDS_MAX: u32 = 3;
-
 /// Further requests stay in the queue while this much is unsent. There they can still be given up.
 const UNSENT_BYTES_MAX: usize = 256 << 10;
 
@@ -76,9 +72,11 @@ impl Frames {
 }
 
 impl Link {
-    pub fn open(addr: SocketAddr) -> Link {
+    /// If it owes answers and says nothing for `patience`, it closes: its machine may have rebooted. Failover
+    /// does not wait for that.
+    pub fn open(addr: SocketAddr, patience: Duration) -> Link {
         let (queue, jobs) = mpsc::unbounded_channel();
-        tokio::spawn(run(addr, jobs));
+        tokio::spawn(run(addr, patience, jobs));
         Link { queue }
     }
 
@@ -99,9 +97,9 @@ impl Link {
     }
 }
 
-async fn run(addr: SocketAddr, mut jobs: mpsc::UnboundedReceiver<Job>) {
+async fn run(addr: SocketAddr, patience: Duration, mut jobs: mpsc::UnboundedReceiver<Job>) {
     let mut pipeline = Pipeline::default();
-    let Err(error) = pipeline.serve(addr, &mut jobs).await else { return };
+    let Err(error) = pipeline.serve(addr, patience, &mut jobs).await else { return };
     let why = format!("{addr}: {error}");
     jobs.close();
     for owed in pipeline.owed {
@@ -113,7 +111,12 @@ async fn run(addr: SocketAddr, mut jobs: mpsc::UnboundedReceiver<Job>) {
 }
 
 impl Pipeline {
-    async fn serve(&mut self, addr: SocketAddr, jobs: &mut mpsc::UnboundedReceiver<Job>) -> io::Result<()> {
+    async fn serve(
+        &mut self,
+        addr: SocketAddr,
+        patience: Duration,
+        jobs: &mut mpsc::UnboundedReceiver<Job>,
+    ) -> io::Result<()> {
         let mut stream = timeout(CONNECT_PATIENCE, TcpStream::connect(addr)).await??;
         stream.set_nodelay(true)?;
         let (mut reader, mut writer) = stream.split();
@@ -140,7 +143,7 @@ impl Pipeline {
                 },
                 _ = seconds.tick(), if !self.owed.is_empty() => {
                     silent_seconds += 1;
-                    if silent_seconds > SILENT_SECONDS_MAX {
+                    if silent_seconds > patience.as_secs() + 1 {
                         return Err(io::Error::other("it is silent"));
                     }
                 }

@@ -23,6 +23,8 @@ const POLLS_PER_NODE: usize = 16;
 
 #[derive(Debug)]
 pub struct Map {
+    /// How long a request is tried.
+    pub patience: Duration,
     owners: watch::Sender<Owners>,
     /// How many requests are in trouble.
     worries: watch::Sender<usize>,
@@ -55,8 +57,9 @@ impl Lane {
 
 impl Map {
     /// `seeds` must not be empty. Until a map has been read, the first stands for the owner of every slot.
-    pub fn new(seeds: &[SocketAddr]) -> Map {
+    pub fn new(seeds: &[SocketAddr], patience: Duration) -> Map {
         Map {
+            patience,
             owners: watch::Sender::new(Owners { by_slot: vec![seeds[0]; SLOT_COUNT], nodes: Vec::new() }),
             worries: watch::Sender::new(0),
             links: Mutex::default(),
@@ -96,6 +99,10 @@ impl Map {
         let _ = self.owners.subscribe().wait_for(is_gone).await;
     }
 
+    pub fn worries(&self) -> usize {
+        *self.worries.borrow()
+    }
+
     pub fn worry(&self) -> Worry<'_> {
         self.worries.send_modify(|count| *count += 1);
         Worry(self)
@@ -108,9 +115,9 @@ impl Map {
         frames: Frames,
     ) -> impl Future<Output = Outcome> + use<> {
         let mut links = self.links.lock().expect("nothing panics under this lock");
-        let link = links.entry((node, lane)).or_insert_with(|| Link::open(node));
+        let link = links.entry((node, lane)).or_insert_with(|| Link::open(node, self.patience));
         if link.is_closed() {
-            *link = Link::open(node);
+            *link = Link::open(node, self.patience);
         }
         link.send(frames)
     }

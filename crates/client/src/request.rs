@@ -15,6 +15,9 @@ const OVERDUE: Duration = Duration::from_millis(20);
 const PAUSE_MIN: Duration = Duration::from_millis(2);
 const PAUSE_MAX: Duration = Duration::from_millis(25);
 
+/// With thousands waiting the upper bound rises, or their retries would take the CPU from healthy requests.
+const PAUSE_MAX_PER_WAITER: Duration = Duration::from_micros(50);
+
 /// The errors after which a command has had no effect, and never will have.
 const REFUSALS: [&str; 7] = ["MOVED", "ASK", "TRYAGAIN", "LOADING", "CLUSTERDOWN", "OOM", "UNAVAILABLE"];
 
@@ -33,10 +36,10 @@ pub struct Request<'a> {
 }
 
 impl Request<'_> {
-    pub async fn run(mut self, map: &Map, patience: Duration) -> Result<Reply, Error> {
+    pub async fn run(mut self, map: &Map) -> Result<Reply, Error> {
         let (slot, writes) = (self.command.slot, self.command.writes);
         let began = Instant::now();
-        let deadline = began + patience;
+        let deadline = began + map.patience;
         let mut worry = None;
         let mut asked_node = None;
         let mut may_hurry = true;
@@ -66,7 +69,8 @@ impl Request<'_> {
             if !(may_retry && self.retries && now < deadline) {
                 return Err(if self.in_doubt { Error::Unknown(why) } else { Error::NoEffect(why) });
             }
-            let pause_end = deadline.min(now + ((now - began) / 8).clamp(PAUSE_MIN, PAUSE_MAX));
+            let pause_max = PAUSE_MAX.max(PAUSE_MAX_PER_WAITER * map.worries() as u32);
+            let pause_end = deadline.min(now + ((now - began) / 8).clamp(PAUSE_MIN, pause_max));
             let Some(target) = redirection(&why, node) else {
                 let _ = timeout_at(pause_end, map.moved_from(slot, owner)).await;
                 continue;
