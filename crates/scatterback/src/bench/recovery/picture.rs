@@ -146,14 +146,7 @@ impl Canvas {
         if !self.bar(PHASES_Y, 0.0, phases.declared_ms, "#fecaca", INK, "detect") {
             self.text(self.x(0.0) - 6.0, PHASES_Y + 16.0, 12, INK, "text-anchor='end'", "detect");
         }
-        self.bar(
-            PHASES_Y,
-            phases.declared_ms,
-            phases.replayed_ms,
-            "#334155",
-            "#fff",
-            "seal, read and replay",
-        );
+        self.bar(PHASES_Y, phases.declared_ms, phases.replayed_ms, "#334155", "#fff", "replay");
         self.bar(PHASES_Y, phases.replayed_ms, report.three_copies_ms, "#e2e8f0", INK, "make three copies");
         self.text(32.0, FLOOR_Y + 17.0, 15, INK, "font-weight='600'", "Disk floor");
         let (disks, rate) = (report.nodes - 1, ByteSize(report.disk_rate).display().si());

@@ -1,0 +1,52 @@
+//! Each benchmark, at a small size. They check every answer themselves, and fail on a wrong one.
+
+use crate::harness::PROGRAM;
+use serde_json::Value;
+use std::process::{Command, Stdio};
+use std::sync::Mutex;
+use tempfile::TempDir;
+
+#[test]
+fn recovery_reports_a_freeze_and_draws_it() {
+    for fault in ["kill", "freeze"] {
+        let flags =
+            format!("recovery --nodes 6 --size 10MB --segment-size 256KiB --rate 2000 --fault {fault}");
+        let (report, folder) = bench(&format!("{flags} --overwrite --recent-seconds 1"));
+        let figure = |name: &str| report.pointer(name).and_then(Value::as_f64).unwrap();
+        assert!(figure("/recent_keys") > 0.0 && figure("/log_bytes") > figure("/dead_bytes"), "{report}");
+        assert!(figure("/phases/declared_ms") < figure("/recent_back_ms"), "{report}");
+        assert!(figure("/recent_back_ms") <= figure("/all_back_ms"), "{report}");
+        assert_eq!(report["requests_unanswered"], 0);
+        assert!(std::fs::read_to_string(folder.path().join("recovery.svg")).unwrap().starts_with("<svg"));
+    }
+}
+
+#[test]
+fn traffic_reports_reads_and_writes() {
+    let (report, _) = bench("traffic --mix ycsb-a --nodes 4 --keys 1000 --rate 1000 --seconds 1");
+    assert!(report["reads"]["count"].as_u64() > Some(0) && report["writes"]["count"].as_u64() > Some(0));
+    assert_eq!((&report["failed"], &report["exactly_once"]), (&0.into(), &true.into()));
+}
+
+#[test]
+fn chaos_finds_nothing_wrong() {
+    let (report, _) = bench("chaos --seed 1 --seconds 15 --rate 1000");
+    assert!(["writes_saved", "increments", "transfers"].iter().all(|name| report[name].as_u64() > Some(0)));
+    assert!(!report["faults"].as_object().unwrap().is_empty());
+}
+
+/// Returns the report, and the folder that it ran in.
+fn bench(arguments: &str) -> (Value, TempDir) {
+    static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
+    let (_turn, folder) = (ONE_AT_A_TIME.lock(), TempDir::new().unwrap());
+    let mut command = Command::new(PROGRAM);
+    command
+        .arg("bench")
+        .args(arguments.split(' '))
+        .arg("--json")
+        .current_dir(&folder)
+        .stderr(Stdio::inherit());
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "bench {arguments} failed");
+    (serde_json::from_slice(&output.stdout).unwrap(), folder)
+}

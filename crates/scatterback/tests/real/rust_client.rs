@@ -1,0 +1,112 @@
+//! The Rust client's promises, against real processes.
+
+use crate::harness::{PROGRAM, Ports};
+use futures_util::future::{join_all, try_join_all};
+use scatterback::local::{Cluster, Settings};
+use scatterback_client::{Client, Command, Options, Slot};
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+use tempfile::TempDir;
+
+const VICTIM: &str = "node-0";
+
+/// A server holds a request for a key that is not back for 100 ms, and with it all behind it.
+const HOLD: Duration = Duration::from_millis(100);
+
+struct Setup {
+    cluster: Cluster,
+    client: Client,
+    victim: SocketAddr,
+    _claims: (Ports, TempDir),
+}
+
+#[tokio::test]
+async fn writes_sent_to_a_silent_master_follow_the_new_map_and_happen_once() {
+    let Setup { cluster, client, victim, _claims } = Setup::new().await;
+    let counters = keys_of(&client, |owner| owner == victim, 20);
+    let count_up = async |key: &String| {
+        let mut slowest = (Duration::ZERO, Instant::now());
+        for expected in 1..=200 {
+            let began = Instant::now();
+            assert_eq!(client.incr_by(key, 1).await, Ok(expected));
+            slowest = slowest.max((began.elapsed(), Instant::now()));
+        }
+        slowest.1
+    };
+    // A client with no memory of the old master shows when a key could first be had.
+    let watch = async {
+        while client.call(Command::read("GET", &counters[0])).await.unwrap().as_integer() < Some(10) {}
+        cluster.pause(VICTIM).unwrap();
+        let others = &cluster.client_addrs()[1..];
+        loop {
+            let read = |&node| client.call_node(node, Command::read("GET", &counters[0]));
+            if join_all(others.iter().map(read)).await.iter().any(Result::is_ok) {
+                break Instant::now();
+            }
+        }
+    };
+    let (thawed, available) = tokio::join!(join_all(counters.iter().map(count_up)), watch);
+    // It is about 20 ms. Without following the map, the client would need a minute to give the connection up.
+    let lag = thawed[0] - available;
+    println!("the client followed {lag:?} after the key was back");
+    assert!(lag < Duration::from_secs(2));
+}
+
+#[tokio::test]
+async fn a_recovering_slot_does_not_delay_its_new_owners_other_slots() {
+    let Setup { mut cluster, client, victim, _claims } = Setup::new().await;
+    let (doomed, healthy) =
+        (keys_of(&client, |it| it == victim, 200), keys_of(&client, |it| it != victim, 50));
+    try_join_all(doomed.iter().map(|key| client.set(key, [7; 50_000]))).await.unwrap();
+    let limit_disks = async |nodes: &[SocketAddr], rate: &str| {
+        let command = Command::keyless("CONFIG").arg("SET").arg("disk-rate").arg(rate);
+        try_join_all(nodes.iter().map(|&node| client.call_node(node, command.clone()))).await.unwrap();
+    };
+    let survivors = cluster.client_addrs()[1..].to_vec();
+    limit_disks(&survivors, "100kB").await;
+    cluster.kill(&[VICTIM]).unwrap();
+    let read_doomed =
+        async { (try_join_all(doomed.iter().map(|key| client.get(key))).await.unwrap(), Instant::now()) };
+    let read_healthy = async {
+        while client.nodes().contains(&victim) {
+            tokio::time::sleep(HOLD).await;
+        }
+        let mut waits = Vec::new();
+        for key in &healthy {
+            let began = Instant::now();
+            assert_eq!(client.get(key).await, Ok(None));
+            waits.push(began.elapsed());
+        }
+        let ended = Instant::now();
+        limit_disks(&survivors, "0").await;
+        waits.sort();
+        (waits[waits.len() * 3 / 4], ended)
+    };
+    let ((values, recovered), (wait, healthy_ended)) = tokio::join!(read_doomed, read_healthy);
+    assert!(values.iter().all(|value| value.as_deref() == Some(&[7; 50_000])));
+    assert!(healthy_ended < recovered, "the recovery was meant to be under way");
+    assert!(wait < HOLD / 4, "reads of healthy keys waited {wait:?}");
+}
+
+impl Setup {
+    async fn new() -> Setup {
+        let (ports, folder) = (Ports::claim(), TempDir::new().unwrap());
+        let base_port = ports.first;
+        let settings =
+            Settings { base_port, segment_bytes: 256 << 10, rebalance: false, ..Settings::default() };
+        let cluster = Cluster::start(PROGRAM.as_ref(), folder.path(), &settings).unwrap();
+        let seeds = cluster.client_addrs();
+        let options = Options { timeout: Duration::from_secs(60), ..Options::default() };
+        Setup {
+            client: Client::connect(&seeds, options).await.unwrap(),
+            victim: seeds[0],
+            cluster,
+            _claims: (ports, folder),
+        }
+    }
+}
+
+fn keys_of(client: &Client, wanted: impl Fn(SocketAddr) -> bool, count: usize) -> Vec<String> {
+    let keys = (0..).map(|number| format!("key:{number}"));
+    keys.filter(|key| wanted(client.owner(Slot::of(key.as_bytes())))).take(count).collect()
+}
