@@ -49,6 +49,8 @@ impl Output {
     pub fn discard_gated(&mut self) {
         self.reply.bytes.truncate(self.released_end());
         self.gates.clear();
+        // All that is left may have been sent already, and an empty buffer must start at 0.
+        self.advance(0);
     }
 
     pub fn released(&self) -> &[u8] {
@@ -89,5 +91,22 @@ impl Output {
 
     fn released_end(&self) -> usize {
         self.gates.front().map_or(self.reply.bytes.len(), |gate| gate.offset - self.offset)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn discarding_all_that_is_unsent_leaves_a_buffer_that_can_be_trimmed() {
+        let mut output = Output::default();
+        output.reply.error("sent");
+        output.gates.push_back(Gate { offset: output.len(), seq: Seq(1), since: Time(0) });
+        output.reply.error("longer, and never saved");
+        output.advance(output.released().len());
+        output.discard_gated();
+        output.trim(0);
+        assert_eq!(output.released(), b"");
     }
 }
