@@ -1,9 +1,11 @@
 //! A blocking client with which an operator's tools reach the active coordinator.
 
 use crate::peers::wire::{self, Decoder, Item};
+use crate::tls::PeerTls;
 use scatterback_protocol::admin::{AdminReply, AdminRequest, Status};
 use scatterback_protocol::message::{Lane, Message, ToCoordinator};
 use scatterback_protocol::{Addr, ClusterId};
+use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::TcpStream;
 use std::time::{Duration, Instant};
@@ -15,7 +17,19 @@ const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(25);
 pub struct Admin {
     /// The one most likely to be active comes first.
     coordinators: Vec<Addr>,
+    tls: Option<PeerTls>,
 }
+
+/// A blocking connection to a peer port.
+pub struct Call {
+    stream: Box<dyn Duplex>,
+    unsent: Vec<u8>,
+    decoder: Decoder,
+    items: VecDeque<Item>,
+}
+
+trait Duplex: Read + Write {}
+impl<T: Read + Write> Duplex for T {}
 
 #[derive(Debug, thiserror::Error)]
 #[error("no active coordinator answers ({0})")]
@@ -23,7 +37,11 @@ pub struct NoCoordinator(String);
 
 impl Admin {
     pub fn new(coordinators: Vec<Addr>) -> Admin {
-        Admin { coordinators }
+        Admin { coordinators, tls: None }
+    }
+
+    pub fn with_tls(self, tls: Option<PeerTls>) -> Admin {
+        Admin { tls, ..self }
     }
 
     pub fn status(&mut self, patience: Duration) -> Result<Status, NoCoordinator> {
@@ -39,7 +57,7 @@ impl Admin {
         loop {
             let mut problems = Vec::new();
             for addr in self.coordinators.clone() {
-                match ask_one(addr, request, timeout) {
+                match self.ask_one(addr, request, timeout) {
                     Ok(AdminReply::NotActive(active)) => {
                         problems.push(format!("{addr}: a standby"));
                         active.into_iter().for_each(|active| self.prefer(active));
@@ -62,32 +80,57 @@ impl Admin {
         }
     }
 
+    fn ask_one(&self, addr: Addr, request: &AdminRequest, timeout: Duration) -> io::Result<AdminReply> {
+        let mut call = Call::open(addr, None, self.tls.as_ref(), timeout)?;
+        call.send(ClusterId::UNKNOWN, ToCoordinator::Admin(request.clone()).into())?;
+        loop {
+            if let (_, Message::Operator(reply)) = call.receive()? {
+                return Ok(reply);
+            }
+        }
+    }
+
     fn prefer(&mut self, addr: Addr) {
         self.coordinators.retain(|&other| other != addr);
         self.coordinators.insert(0, addr);
     }
 }
 
-fn ask_one(addr: Addr, request: &AdminRequest, timeout: Duration) -> io::Result<AdminReply> {
-    let mut stream = TcpStream::connect_timeout(&addr, timeout)?;
-    stream.set_read_timeout(Some(timeout))?;
-    let mut bytes = Vec::new();
-    wire::write_hello(Lane::Urgent, stream.local_addr()?, &mut bytes);
-    let payload =
-        wire::write_frame(ClusterId::UNKNOWN, ToCoordinator::Admin(request.clone()).into(), &mut bytes);
-    stream.write_all(&[&bytes[..], &payload].concat())?;
+impl Call {
+    /// `from` is the address to answer to, if not that of this connection.
+    pub fn open(to: Addr, from: Option<Addr>, tls: Option<&PeerTls>, timeout: Duration) -> io::Result<Call> {
+        let socket = TcpStream::connect_timeout(&to, timeout)?;
+        socket.set_read_timeout(Some(timeout))?;
+        socket.set_nodelay(true)?;
+        let mut unsent = Vec::new();
+        wire::write_hello(Lane::Urgent, from.unwrap_or(socket.local_addr()?), &mut unsent);
+        let stream: Box<dyn Duplex> = match tls {
+            Some(tls) => Box::new(rustls::StreamOwned::new(tls.dial(to)?, socket)),
+            None => Box::new(socket),
+        };
+        Ok(Call { stream, unsent, decoder: Decoder::default(), items: VecDeque::new() })
+    }
 
-    let (mut decoder, mut items, mut buffer) = (Decoder::default(), Vec::new(), [0; 16 << 10]);
-    loop {
-        let length = stream.read(&mut buffer)?;
-        if length == 0 {
-            return Err(io::Error::other("it closed the connection"));
-        }
-        decoder.feed(&buffer[..length], &mut items).map_err(io::Error::other)?;
-        for item in items.drain(..) {
-            if let Item::Message(_, Message::Operator(reply)) = item {
-                return Ok(reply);
+    pub fn send(&mut self, cluster: ClusterId, message: Message) -> io::Result<()> {
+        let payload = wire::write_frame(cluster, message, &mut self.unsent);
+        self.stream.write_all(&[&std::mem::take(&mut self.unsent)[..], &payload].concat())?;
+        self.stream.flush()
+    }
+
+    pub fn receive(&mut self) -> io::Result<(ClusterId, Message)> {
+        let (mut items, mut buffer) = (Vec::new(), [0; 16 << 10]);
+        loop {
+            while let Some(item) = self.items.pop_front() {
+                if let Item::Message(cluster, message) = item {
+                    return Ok((cluster, message));
+                }
             }
+            let length = self.stream.read(&mut buffer)?;
+            if length == 0 {
+                return Err(io::Error::other("it closed the connection"));
+            }
+            self.decoder.feed(&buffer[..length], &mut items).map_err(io::Error::other)?;
+            self.items.extend(items.drain(..));
         }
     }
 }

@@ -3,6 +3,8 @@
 use crate::driver::Source;
 use crate::listener::Listener;
 use crate::readiness::Readiness;
+use crate::stream::Stream;
+use crate::tls::Acceptor;
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Interest, Registry};
@@ -24,6 +26,7 @@ const FILES_RESERVED: usize = 4096;
 
 pub struct Clients {
     pub listener: Listener,
+    pub tls: Option<Acceptor>,
     registry: Registry,
     sockets: Slab<Socket>,
     sockets_max: usize,
@@ -32,7 +35,7 @@ pub struct Clients {
 }
 
 struct Socket {
-    stream: TcpStream,
+    stream: Stream,
     readiness: Readiness,
     broken: bool,
     in_to_read: bool,
@@ -43,6 +46,7 @@ impl Clients {
     pub fn new(listener: Listener, registry: Registry, files_max: usize) -> Clients {
         Clients {
             listener,
+            tls: None,
             registry,
             sockets: Slab::new(),
             sockets_max: files_max - FILES_RESERVED.min(files_max / 2),
@@ -95,12 +99,13 @@ impl Clients {
             drop(stream.write(b"-ERR max number of clients reached\r\n"));
             return;
         }
+        let Ok(session) = self.tls.as_ref().map(Acceptor::accept).transpose() else { return };
         let key = self.sockets.vacant_key();
         let interest = Interest::READABLE | Interest::WRITABLE;
         if self.registry.register(&mut stream, Source::Client(key).into(), interest).is_ok() {
             let readiness = Readiness::default();
             self.sockets.insert(Socket {
-                stream,
+                stream: Stream::new(stream, session.map(Into::into)),
                 readiness,
                 broken: false,
                 in_to_read: false,
@@ -118,7 +123,7 @@ impl Clients {
         }
         match socket.stream.read(buffer) {
             Ok(length @ 1..) if !socket.broken => {
-                socket.readiness.after_read(length == buffer.len());
+                socket.readiness.after_read(length == buffer.len() || socket.stream.stopped_early());
                 port.receive(ClientId(key), &buffer[..length]);
                 self.plan_read(key);
                 return length;

@@ -5,6 +5,7 @@ use crate::disk::{DataDir, Disk};
 use crate::listener::Listener;
 use crate::peers::Peers;
 use crate::store::Store;
+use crate::tls::{Acceptor, PeerTls};
 use crate::worker::{Results, Worker};
 use crate::{Error, clock, sys};
 use mio::{Events, Interest, Poll, Token, Waker};
@@ -87,6 +88,15 @@ impl<M: Machine> Driver<M> {
         let listener = Listener::bind(listen, &registry, Source::ClientListener.into())?;
         self.clients = Some((Clients::new(listener, registry, sys::raise_file_limit()), port));
         Ok(self)
+    }
+
+    /// With None, a port stays plain. This comes after [`with_clients`](Self::with_clients).
+    pub fn with_tls(mut self, for_peers: Option<PeerTls>, for_clients: Option<Acceptor>) -> Self {
+        self.peers.tls = for_peers;
+        if let Some((clients, _)) = &mut self.clients {
+            clients.tls = for_clients;
+        }
+        self
     }
 
     pub fn with_disk(mut self, folder: DataDir) -> Self {

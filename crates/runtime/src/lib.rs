@@ -12,7 +12,9 @@ mod listener;
 mod peers;
 mod readiness;
 pub mod store;
+mod stream;
 mod sys;
+pub mod tls;
 mod worker;
 
 pub use disk::DataDir;
@@ -32,6 +34,8 @@ pub enum Error {
     Folder(PathBuf, io::Error),
     #[error("another process is using the folder {0}")]
     FolderInUse(PathBuf),
+    #[error("cannot use {0}: {1}")]
+    Credential(PathBuf, String),
     #[error("{0}")]
     Machine(String),
     #[error(transparent)]

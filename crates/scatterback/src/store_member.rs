@@ -32,7 +32,8 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
     let (mut mine, others): (Vec<_>, _) = members.into_iter().partition(|member| member.name == name);
     let myself =
         mine.pop().filter(|_| mine.is_empty()).with_context(|| format!("one --member must be {name}"))?;
-    let Err(error) = Launcher { myself, others, data_dir, election_timeout, extra_flags: etcd_flags }.run();
+    let Err(error) =
+        Launcher { myself, others, data_dir, election_timeout, tls: None, extra_flags: etcd_flags }.run();
     Err(error.into())
 }
 

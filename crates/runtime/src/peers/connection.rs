@@ -3,6 +3,7 @@
 use super::queue::SendQueue;
 use super::wire::{Decoder, Item, WireError};
 use crate::readiness::Readiness;
+use crate::stream::Stream;
 use crate::sys;
 use mio::net::TcpStream;
 use rustix::buffer::spare_capacity;
@@ -17,10 +18,13 @@ const DIRECT_READ_BYTES_MIN: usize = 16 << 10;
 const WRITE_BYTES_MAX: usize = 512 << 10;
 
 pub struct Connection {
-    pub stream: TcpStream,
+    pub stream: Stream,
     /// None until a caller has said hello.
     pub peer: Option<Addr>,
     pub lane: Lane,
+    /// It has shown only an operator's certificate.
+    pub is_operator: bool,
+    pub opened: Time,
     pub last_used: Time,
     pub said_goodbye: bool,
     pub readiness: Readiness,
@@ -54,11 +58,13 @@ pub fn dial(own_ip: IpAddr, to: Addr) -> io::Result<TcpStream> {
 }
 
 impl Connection {
-    pub fn new(stream: TcpStream, now: Time) -> Connection {
+    pub fn new(stream: Stream, now: Time) -> Connection {
         Connection {
             stream,
             peer: None,
             lane: Lane::Urgent,
+            is_operator: false,
+            opened: now,
             last_used: now,
             said_goodbye: false,
             readiness: Readiness::default(),
@@ -70,17 +76,24 @@ impl Connection {
 
     /// Makes one read, and returns its length.
     pub fn read(&mut self, scratch: &mut [u8], items: &mut Vec<Item>) -> Result<usize, End> {
-        let (room, result, is_direct) = match self.decoder.large_frame(DIRECT_READ_BYTES_MIN) {
+        let (is_plain, was_handshaking) = (self.stream.session().is_none(), self.stream.is_handshaking());
+        let large_frame = self.decoder.large_frame(DIRECT_READ_BYTES_MIN).filter(|_| is_plain);
+        let (room, result, is_direct) = match large_frame {
             Some(frame) => {
                 let room = frame.capacity() - frame.len();
-                (room, rustix::io::read(&self.stream, spare_capacity(frame)).map_err(io::Error::from), true)
+                (
+                    room,
+                    rustix::io::read(&self.stream.socket, spare_capacity(frame)).map_err(io::Error::from),
+                    true,
+                )
             }
             None => (scratch.len(), self.stream.read(scratch), false),
         };
+        self.readiness.full &= !was_handshaking;
         match result {
             Ok(0) => Err(End::Closed),
             Ok(length) => {
-                self.readiness.after_read(length == room);
+                self.readiness.after_read(length == room || self.stream.stopped_early());
                 let copied = if is_direct { &[] } else { &scratch[..length] };
                 self.decoder.feed(copied, items).map_err(End::Garbled)?;
                 Ok(length)
@@ -109,7 +122,7 @@ impl From<io::Error> for End {
         match error.kind() {
             ErrorKind::ConnectionRefused => End::Refused,
             ErrorKind::ConnectionReset | ErrorKind::BrokenPipe => End::Closed,
-            _ => End::Dropped,
+            _ => error.downcast().map_or(End::Dropped, |error| End::Garbled(WireError::Tls(error))),
         }
     }
 }

@@ -10,12 +10,14 @@ pub(crate) mod wire;
 
 use crate::driver::Source;
 use crate::listener::Listener;
+use crate::stream::Stream;
+use crate::tls::{self, PeerTls};
 use connection::{Connection, End};
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Interest, Registry};
 use scatterback_protocol::machine::Input;
-use scatterback_protocol::message::{Lane, Message};
+use scatterback_protocol::message::{Lane, Message, ToCoordinator};
 use scatterback_protocol::{Addr, ClusterId, Time, Timing};
 use slab::Slab;
 use socket2::SockRef;
@@ -29,9 +31,14 @@ use wire::{Item, WireError};
 const IDLE_TIMEOUTS: u32 = 150;
 /// With the default timing, ten seconds. It is also the time allowed for a hello, or to answer a goodbye.
 const SWEEP_TIMEOUTS: u32 = 25;
+/// A caller has nothing in flight while it waits for the other half of a handshake, so TCP would never give up.
+const HANDSHAKE_TIMEOUTS: u32 = 3;
+/// What a step of a handshake counts as in a turn: about as many bytes as could be read in its time.
+const HANDSHAKE_STEP_BYTES: usize = 128 << 10;
 
 pub struct Peers {
     pub listener: Listener,
+    pub tls: Option<PeerTls>,
     registry: Registry,
     own_ip: IpAddr,
     addr: Addr,
@@ -53,6 +60,7 @@ impl Peers {
     pub fn new(listener: Listener, registry: Registry, own_ip: IpAddr, addr: Addr, timing: Timing) -> Peers {
         Peers {
             listener,
+            tls: None,
             registry,
             own_ip,
             addr,
@@ -92,21 +100,15 @@ impl Peers {
     /// Accepts connections, and gives up those whose time is over.
     pub fn maintain(&mut self, now: Time) {
         for stream in self.listener.accept(now) {
-            if let Ok(key) = self.adopt(stream, now) {
+            let session = self.tls.as_ref().map(|tls| tls.accept().map(Into::into)).transpose();
+            if let Ok(key) = session.and_then(|session| self.adopt(stream, session, now)) {
                 // Its first message has usually arrived already.
                 self.connections[key].readiness.readable = true;
                 self.to_read[Lane::Urgent as usize].push_back(key);
             }
         }
         while let Some((_, key, peer)) = self.dials.pop_front_if(|(deadline, ..)| *deadline <= now) {
-            // A readable one has its answer, which may be a refusal to report.
-            let is_unanswered = |connection: &Connection| {
-                let Connection { readiness, stream, .. } = connection;
-                connection.peer == Some(peer) && !readiness.readable && stream.peer_addr().is_err()
-            };
-            if self.connections.get(key).is_some_and(is_unanswered) {
-                self.remove(key);
-            }
+            self.check_dial(key, peer, now);
         }
         if self.next_sweep <= now {
             self.sweep(now);
@@ -121,13 +123,17 @@ impl Peers {
             let Some(key) = queue.pop_front_if(|_| bytes < bytes_per_turn_max(lane)) else { break };
             let Some(connection) = self.connections.get_mut(key) else { continue };
             connection.last_used = now;
+            let was_handshaking = connection.stream.is_handshaking();
             let result = connection.read(scratch, &mut self.items);
             match self.deliver(key, inputs).and(result) {
                 Ok(length) => {
-                    bytes += length;
+                    bytes += length + usize::from(was_handshaking) * HANDSHAKE_STEP_BYTES;
                     let connection = &self.connections[key];
                     if connection.readiness.readable {
                         self.to_read[connection.lane as usize].push_back(key);
+                    }
+                    if was_handshaking {
+                        self.plan_write(key);
                     }
                 }
                 Err(end) => self.close(key, end, inputs),
@@ -193,8 +199,21 @@ impl Peers {
         let mut items = std::mem::take(&mut self.items);
         for item in items.drain(..) {
             match (item, self.connections[key].peer) {
-                (Item::Hello { lane, addr }, None) => self.introduce(key, addr, lane)?,
+                (Item::Hello { lane, addr }, None) => {
+                    let connection = &mut self.connections[key];
+                    connection.is_operator =
+                        connection.stream.session().is_some_and(|it| !tls::is_member(it));
+                    // Under a member's address, it would be sent that member's messages.
+                    let addr =
+                        if connection.is_operator { connection.stream.socket.peer_addr()? } else { addr };
+                    self.introduce(key, addr, lane)?;
+                }
                 (Item::Message(cluster, message), Some(from)) => {
+                    if self.connections[key].is_operator
+                        && !matches!(message, Message::Coordinator(ToCoordinator::Admin(_)))
+                    {
+                        return Err(End::Garbled(WireError::NotAMember));
+                    }
                     inputs.push(Input::Message { from, cluster, message });
                 }
                 (Item::Goodbye, _) => return Err(End::Dropped),
@@ -207,23 +226,43 @@ impl Peers {
     }
 
     fn dial(&mut self, to: Addr, lane: Lane, now: Time) -> io::Result<usize> {
-        let key = self.adopt(connection::dial(self.own_ip, to)?, now)?;
+        let socket = connection::dial(self.own_ip, to)?;
+        let session = self.tls.as_ref().map(|tls| tls.dial(to).map(Into::into)).transpose()?;
+        let key = self.adopt(socket, session, now)?;
         self.dials.push_back((now + self.timing.failure_timeout / 2, key, to));
         self.introduce(key, to, lane).inspect_err(|_| drop(self.remove(key)))?;
         Ok(key)
     }
 
-    fn adopt(&mut self, mut stream: TcpStream, now: Time) -> io::Result<usize> {
+    fn check_dial(&mut self, key: usize, peer: Addr, now: Time) {
+        let Some(connection) = self.connections.get(key).filter(|it| it.peer == Some(peer)) else { return };
+        let Connection { readiness, stream, opened, .. } = connection;
+        let timeout = self.timing.failure_timeout;
+        let is_overdue = stream.is_handshaking() && now - *opened > timeout * HANDSHAKE_TIMEOUTS;
+        // A readable one has its answer, which may be a refusal to report.
+        if !readiness.readable && (is_overdue || stream.socket.peer_addr().is_err()) {
+            self.remove(key);
+        } else if stream.is_handshaking() {
+            self.dials.push_back((now + timeout / 2, key, peer));
+        }
+    }
+
+    fn adopt(
+        &mut self,
+        mut socket: TcpStream,
+        session: Option<rustls::Connection>,
+        now: Time,
+    ) -> io::Result<usize> {
         let token = Source::Peer(self.connections.vacant_key()).into();
-        self.registry.register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;
-        Ok(self.connections.insert(Connection::new(stream, now)))
+        self.registry.register(&mut socket, token, Interest::READABLE | Interest::WRITABLE)?;
+        Ok(self.connections.insert(Connection::new(Stream::new(socket, session), now)))
     }
 
     /// Makes this the connection for sending to the peer. Our hello goes out with the first message.
     fn introduce(&mut self, key: usize, peer: Addr, lane: Lane) -> io::Result<()> {
         let connection = &mut self.connections[key];
         let patience = unacknowledged_max(lane, self.timing);
-        SockRef::from(&connection.stream).set_tcp_user_timeout(Some(patience))?;
+        SockRef::from(&connection.stream.socket).set_tcp_user_timeout(Some(patience))?;
         (connection.peer, connection.lane) = (Some(peer), lane);
         wire::write_hello(lane, self.addr, &mut connection.queue.tail);
         self.routes.insert((peer, lane), key);
@@ -257,7 +296,7 @@ impl Peers {
         let End::Garbled(error) = end else { return };
         if self.next_complaint <= connection.last_used {
             self.next_complaint = connection.last_used + Duration::from_secs(5);
-            let peer = connection.peer.or(connection.stream.peer_addr().ok());
+            let peer = connection.peer.or(connection.stream.socket.peer_addr().ok());
             tracing::warn!(peer = peer.map(tracing::field::display), "refusing a peer: {error}");
         }
         if matches!(error, WireError::Version(_)) && connection.peer.is_none() {

@@ -34,6 +34,12 @@ pub enum Item {
 pub enum WireError {
     #[error("it does not speak Scatterback's peer protocol")]
     Stranger,
+    #[error("it speaks TLS, and this process was given no certificates")]
+    UnexpectedTls,
+    #[error("TLS failed: {0}")]
+    Tls(rustls::Error),
+    #[error("it has an operator's certificate, and sent what only a node or coordinator may")]
+    NotAMember,
     #[error("it speaks version {0} of the peer protocol, and this program version {WIRE_VERSION}")]
     Version(u16),
     #[error("it announced a message of {0} bytes")]
@@ -133,6 +139,10 @@ impl Decoder {
         }
         if start.len() < PREAMBLE_BYTES {
             return Ok(PREAMBLE_BYTES);
+        }
+        // A handshake or an alert, and the first byte of any version.
+        if matches!(start, [0x15 | 0x16, 3, ..]) {
+            return Err(WireError::UnexpectedTls);
         }
         match start.strip_prefix(MAGIC).ok_or(WireError::Stranger)?.get_u16_le() {
             WIRE_VERSION => Ok(HELLO_BYTES),

@@ -7,6 +7,7 @@
 
 use super::Store;
 use super::gateway::{self, Gateway, to_base64};
+use crate::tls::StoreTls;
 use bytes::Bytes;
 use scatterback_protocol::store::{StoreReply, StoreRequest};
 use scatterback_protocol::{Addr, Timing};
@@ -40,13 +41,13 @@ struct Answer {
 
 impl Etcd {
     /// Takes the members' client addresses. Nothing else may use this etcd, because its history is discarded.
-    pub fn new(members: Vec<Addr>, timing: Timing) -> Etcd {
+    pub fn new(members: Vec<Addr>, timing: Timing, tls: Option<&StoreTls>) -> Etcd {
         assert!(!members.is_empty());
         let patience = (timing.failure_timeout * 5).max(Duration::from_secs(2));
         Etcd {
             members,
             favourite: 0,
-            gateway: Gateway::new(patience),
+            gateway: Gateway::new(patience, tls),
             interval: timing.retry(),
             large_interval: timing.retry(),
             patience,

@@ -1,5 +1,6 @@
 //! Calls to etcd's JSON gateway, in which bytes are base64, numbers are strings and defaults are left out.
 
+use crate::tls::StoreTls;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use scatterback_protocol::Addr;
@@ -11,21 +12,29 @@ const REPLY_BYTES_MAX: u64 = 1 << 30;
 
 /// Clones share their connections.
 #[derive(Clone)]
-pub struct Gateway(Agent);
+pub struct Gateway {
+    agent: Agent,
+    is_tls: bool,
+}
 
 impl Gateway {
-    pub fn new(timeout: Duration) -> Gateway {
+    pub fn new(timeout: Duration, tls: Option<&StoreTls>) -> Gateway {
         let config = Agent::config_builder().timeout_global(Some(timeout)).http_status_as_error(false);
-        Gateway(config.proxy(None).build().into())
+        let config = config.tls_config(tls.map(|tls| tls.caller.clone()).unwrap_or_default());
+        Gateway { agent: config.proxy(None).build().into(), is_tls: tls.is_some() }
     }
 
     pub fn post(&self, member: Addr, path: &str, body: &Value) -> Result<Value, String> {
-        read(member, self.0.post(format!("http://{member}{path}")).send(body.to_string()))
+        read(member, self.agent.post(url(member, self.is_tls) + path).send(body.to_string()))
     }
 
     pub fn get(&self, member: Addr, path: &str) -> Result<Value, String> {
-        read(member, self.0.get(format!("http://{member}{path}")).call())
+        read(member, self.agent.get(url(member, self.is_tls) + path).call())
     }
+}
+
+pub fn url(addr: Addr, is_tls: bool) -> String {
+    format!("{}://{addr}", if is_tls { "https" } else { "http" })
 }
 
 pub fn to_base64(bytes: impl AsRef<[u8]>) -> String {

@@ -10,6 +10,7 @@
 
 use super::gateway::{self, Gateway, to_base64};
 use super::wal::LogEnd;
+use crate::tls::{Realm, StoreTls};
 use crate::{DataDir, Error};
 use scatterback_protocol::Addr;
 use serde_json::{Value, json};
@@ -36,6 +37,7 @@ pub struct Launcher {
     pub others: Vec<Member>,
     pub data_dir: PathBuf,
     pub election_timeout: Duration,
+    pub tls: Option<StoreTls>,
     /// Passed on to etcd, after ours.
     pub extra_flags: Vec<String>,
 }
@@ -70,13 +72,15 @@ impl Launcher {
         let addr = self.myself.client_addr;
         let listener = TcpListener::bind(addr).map_err(|error| Error::Listen(addr, error))?;
         // The thread and its socket end with the exec.
-        std::thread::spawn(move || listener.incoming().flatten().for_each(|caller| drop(tell(&caller, end))));
+        let tls = self.tls.clone();
+        let answer = move |caller| drop(answer(caller, tls.as_ref(), end));
+        std::thread::spawn(move || listener.incoming().flatten().for_each(answer));
         let error = self.await_turn(end)?.args(&self.extra_flags).exec();
         Err(io::Error::new(error.kind(), format!("cannot run etcd, which must be on PATH: {error}")).into())
     }
 
     fn await_turn(&self, end: LogEnd) -> Result<Command, Error> {
-        let gateway = Gateway::new(CALL_TIMEOUT);
+        let gateway = Gateway::new(CALL_TIMEOUT, self.tls.as_ref());
         let (mut last, mut since) = (Decision::Wait(""), Instant::now());
         loop {
             let seen: Vec<_> =
@@ -125,17 +129,17 @@ impl Launcher {
         let Some(listed) = read.and_then(|_| call("/v3/cluster/member/list", json!({}))) else {
             return Ok(None);
         };
-        if let Some(old) = find(&listed, &self.myself)
+        if let Some(old) = self.find(&listed, &self.myself)
             && call("/v3/cluster/member/remove", json!({ "ID": old["ID"] })).is_none()
         {
             return Ok(None);
         }
         // The removal is a commit made without us, so the others have all that we have.
         self.wipe()?;
-        let added = call("/v3/cluster/member/add", json!({ "peerURLs": [url(self.myself.peer_addr)] }));
+        let added = call("/v3/cluster/member/add", json!({ "peerURLs": [self.url(self.myself.peer_addr)] }));
         Ok(added.map(|added| {
             tracing::info!("joining as a new member");
-            self.etcd(self.everyone().filter(|member| find(&added, member).is_some()), "existing")
+            self.etcd(self.everyone().filter(|member| self.find(&added, member).is_some()), "existing")
         }))
     }
 
@@ -154,8 +158,8 @@ impl Launcher {
 
     fn etcd<'a>(&self, members: impl Iterator<Item = &'a Member>, state: &str) -> Command {
         let members: Vec<_> =
-            members.map(|member| format!("{}={}", member.name, url(member.peer_addr))).collect();
-        let (peer_url, client_url) = (url(self.myself.peer_addr), url(self.myself.client_addr));
+            members.map(|member| format!("{}={}", member.name, self.url(member.peer_addr))).collect();
+        let (peer_url, client_url) = (self.url(self.myself.peer_addr), self.url(self.myself.client_addr));
         let election_ms = self.election_timeout.as_millis();
         let mut command = Command::new("etcd");
         command.arg("--data-dir").arg(&self.data_dir).args([
@@ -176,7 +180,24 @@ impl Launcher {
             "--snapshot-count=2000",
             "--logger=zap",
         ]);
+        if let Some(StoreTls { dir, .. }) = &self.tls {
+            for side in ["--", "--peer-"] {
+                command.arg(format!("{side}client-cert-auth"));
+                command.arg(format!("{side}trusted-ca-file")).arg(Realm::Store.authority(dir));
+                command.arg(format!("{side}cert-file")).arg(Realm::Store.certificate(dir));
+                command.arg(format!("{side}key-file")).arg(Realm::Store.key(dir));
+            }
+        }
         command
+    }
+
+    fn find<'a>(&self, reply: &'a Value, member: &Member) -> Option<&'a Value> {
+        let url = self.url(member.peer_addr);
+        gateway::list(&reply["members"]).iter().find(|listed| listed["peerURLs"][0] == url)
+    }
+
+    fn url(&self, addr: Addr) -> String {
+        gateway::url(addr, self.tls.is_some())
     }
 }
 
@@ -213,10 +234,18 @@ fn look(gateway: &Gateway, member: &Member) -> Seen {
     end.map_or(Seen::Nothing, Seen::Waiting)
 }
 
-/// Tells another waiting member about our log, and sends coordinators away.
-fn tell(mut caller: &TcpStream, end: LogEnd) -> io::Result<()> {
+fn answer(caller: TcpStream, tls: Option<&StoreTls>, end: LogEnd) -> io::Result<()> {
     caller.set_read_timeout(Some(CALL_TIMEOUT / 4))?;
-    let lines = BufReader::new(caller.take(8192)).lines().map_while(Result::ok);
+    caller.set_nodelay(true)?;
+    match tls {
+        Some(tls) => tell(rustls::StreamOwned::new(tls.acceptor.accept()?, caller), end),
+        None => tell(caller, end),
+    }
+}
+
+/// Tells another waiting member about our log, and sends coordinators away.
+fn tell(mut caller: impl Read + Write, end: LogEnd) -> io::Result<()> {
+    let lines = BufReader::new((&mut caller).take(8192)).lines().map_while(Result::ok);
     let head: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
     let (status, body) = match head.first() {
         Some(line) if line.contains(WAITING_PATH) => ("200 OK", json!(end)),
@@ -225,15 +254,8 @@ fn tell(mut caller: &TcpStream, end: LogEnd) -> io::Result<()> {
     let body = body.to_string();
     let reply =
         format!("HTTP/1.1 {status}\r\nconnection: close\r\ncontent-length: {}\r\n\r\n{body}", body.len());
-    caller.write_all(reply.as_bytes())
-}
-
-fn find<'a>(reply: &'a Value, member: &Member) -> Option<&'a Value> {
-    gateway::list(&reply["members"]).iter().find(|listed| listed["peerURLs"][0] == url(member.peer_addr))
-}
-
-fn url(addr: Addr) -> String {
-    format!("http://{addr}")
+    caller.write_all(reply.as_bytes())?;
+    caller.flush()
 }
 
 #[cfg(test)]

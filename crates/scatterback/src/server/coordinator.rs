@@ -45,7 +45,7 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
             command.arg0("scatterback").arg("store-file").arg(path);
             Box::new(ChildStore::new(command))
         }
-        None => Box::new(Etcd::new(flags.etcd, timing)),
+        None => Box::new(Etcd::new(flags.etcd, timing, None)),
     };
     let coordinator = Coordinator::new(Config {
         name: name.clone(),

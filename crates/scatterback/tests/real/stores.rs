@@ -198,7 +198,11 @@ impl Members {
     }
 
     fn store(&self, members: &[usize]) -> Box<dyn Store> {
-        Box::new(Etcd::new(members.iter().map(|&member| self.addr(member)).collect(), Timing::default()))
+        Box::new(Etcd::new(
+            members.iter().map(|&member| self.addr(member)).collect(),
+            Timing::default(),
+            None,
+        ))
     }
 
     fn spawn(&mut self, members: &[usize]) {

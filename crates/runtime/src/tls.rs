@@ -1,0 +1,212 @@
+//! A process's certificates, and the TLS settings made of them.
+//!
+//! A cluster has an authority for each [`Realm`], so a key for one kind of port opens no other.
+
+use crate::Error;
+use rustls::client::{Resumption, verify_server_name};
+use rustls::crypto::{CryptoProvider, aws_lc_rs};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::{ClientConfig, ClientConnection, Connection, RootCertStore, ServerConfig, ServerConnection};
+use scatterback_protocol::Addr;
+use std::fmt::Display;
+use std::io;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+/// Every node's and coordinator's certificate is for all names in this domain, and no operator's is.
+pub const MEMBER_DOMAIN: &str = "member.scatterback.invalid";
+
+/// rustls keeps eight for each peer.
+const TICKETS_MAX: usize = 8 * 4096;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Realm {
+    /// Nodes, coordinators and operators' tools, on peer ports.
+    Peer,
+    /// etcd's members, and coordinators.
+    Store,
+    /// Nodes, as their clients see them.
+    Client,
+}
+
+/// Both ends of mutual TLS between peers.
+#[derive(Clone)]
+pub struct PeerTls {
+    acceptor: Acceptor,
+    dialer: Arc<ClientConfig>,
+}
+
+/// The listening end.
+#[derive(Clone)]
+pub struct Acceptor(Arc<ServerConfig>);
+
+/// Mutual TLS with etcd, which reads the files for itself.
+#[derive(Clone)]
+pub struct StoreTls {
+    pub(crate) dir: PathBuf,
+    pub(crate) acceptor: Acceptor,
+    pub(crate) caller: ureq::tls::TlsConfig,
+}
+
+impl Realm {
+    pub const ALL: [Realm; 3] = [Realm::Peer, Realm::Store, Realm::Client];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Realm::Peer => "peer",
+            Realm::Store => "store",
+            Realm::Client => "client",
+        }
+    }
+
+    /// It may hold several, while one replaces another.
+    pub fn authority(self, dir: &Path) -> PathBuf {
+        dir.join(format!("{}-ca.pem", self.name()))
+    }
+
+    pub fn certificate(self, dir: &Path) -> PathBuf {
+        dir.join(format!("{}.pem", self.name()))
+    }
+
+    pub fn key(self, dir: &Path) -> PathBuf {
+        dir.join(format!("{}.key", self.name()))
+    }
+}
+
+impl PeerTls {
+    pub fn load(dir: &Path) -> Result<PeerTls, Error> {
+        let realm = Realm::Peer;
+        let acceptor = Acceptor::mutual(dir, realm)?;
+        let (roots, (chain, key)) = (read_roots(dir, realm)?, read_identity(dir, realm)?);
+        let mut dialer = ClientConfig::builder_with_provider(provider())
+            .with_safe_default_protocol_versions()
+            .and_then(|builder| builder.with_root_certificates(roots).with_client_auth_cert(chain, key))
+            .map_err(unusable(&realm.key(dir)))?;
+        dialer.resumption = Resumption::in_memory_sessions(TICKETS_MAX);
+        Ok(PeerTls { acceptor, dialer: Arc::new(dialer) })
+    }
+
+    /// Sessions are resumed by name, so each peer is called by a name of its own.
+    pub fn dial(&self, to: Addr) -> io::Result<ClientConnection> {
+        let label = to.to_string().replace(|character: char| !character.is_ascii_alphanumeric(), "-");
+        ClientConnection::new(self.dialer.clone(), member_name(&label)?).map_err(io::Error::other)
+    }
+
+    pub fn accept(&self) -> io::Result<ServerConnection> {
+        self.acceptor.accept()
+    }
+}
+
+impl Acceptor {
+    /// Clients show no certificate. They have passwords.
+    pub fn for_clients(dir: &Path) -> Result<Acceptor, Error> {
+        Acceptor::new(dir, Realm::Client, WebPkiClientVerifier::no_client_auth())
+    }
+
+    pub(crate) fn accept(&self) -> io::Result<ServerConnection> {
+        ServerConnection::new(self.0.clone()).map_err(io::Error::other)
+    }
+
+    fn mutual(dir: &Path, realm: Realm) -> Result<Acceptor, Error> {
+        let verifier =
+            WebPkiClientVerifier::builder_with_provider(read_roots(dir, realm)?.into(), provider());
+        let verifier = verifier.build().map_err(unusable(&realm.authority(dir)))?;
+        // Better one clear error now than a refusal from every peer.
+        let chain = read_certificates(&realm.certificate(dir))?;
+        let verdict = verifier.verify_client_cert(&chain[0], &chain[1..], UnixTime::now());
+        verdict.map_err(unusable(&realm.certificate(dir)))?;
+        Acceptor::new(dir, realm, verifier)
+    }
+
+    fn new(
+        dir: &Path,
+        realm: Realm,
+        callers: Arc<dyn rustls::server::danger::ClientCertVerifier>,
+    ) -> Result<Acceptor, Error> {
+        let (chain, key) = read_identity(dir, realm)?;
+        let configure = || {
+            let builder =
+                ServerConfig::builder_with_provider(provider()).with_safe_default_protocol_versions()?;
+            let mut config = builder.with_client_cert_verifier(callers).with_single_cert(chain, key)?;
+            config.ticketer = aws_lc_rs::Ticketer::new()?;
+            config.ignore_client_order = true;
+            Ok::<_, rustls::Error>(Acceptor(Arc::new(config)))
+        };
+        configure().map_err(unusable(&realm.key(dir)))
+    }
+}
+
+impl StoreTls {
+    pub fn load(dir: &Path) -> Result<StoreTls, Error> {
+        use ureq::tls::{Certificate, ClientCert, PrivateKey, TlsConfig};
+        let realm = Realm::Store;
+        let acceptor = Acceptor::mutual(dir, realm)?;
+        let certificates = |path: PathBuf| -> Result<Vec<_>, Error> {
+            Ok(read_certificates(&path)?.iter().map(|der| Certificate::from_der(der).to_owned()).collect())
+        };
+        let key = PrivateKey::from_pem(&read_secret(&realm.key(dir))?).map_err(unusable(&realm.key(dir)))?;
+        let caller = TlsConfig::builder()
+            .unversioned_rustls_crypto_provider(provider())
+            .root_certs(certificates(realm.authority(dir))?.into())
+            .client_cert(Some(ClientCert::new_with_certs(&certificates(realm.certificate(dir))?, key)));
+        Ok(StoreTls { dir: dir.into(), acceptor, caller: caller.build() })
+    }
+}
+
+/// Reads a key or a password, unless everyone else on the machine could as well.
+pub fn read_secret(path: &Path) -> Result<Vec<u8>, Error> {
+    if path.metadata().map_err(unusable(path))?.permissions().mode() & 0o007 != 0 {
+        return Err(unusable(path)("it is a secret, but open to all users: run chmod 600 on it"));
+    }
+    std::fs::read(path).map_err(unusable(path))
+}
+
+/// Whether the other end has shown the certificate of a node or coordinator, and not just an operator's.
+pub(crate) fn is_member(session: &Connection) -> bool {
+    let certificate = session.peer_certificates().and_then(<[_]>::first);
+    let certificate = certificate.and_then(|der| ParsedCertificate::try_from(der).ok());
+    certificate.zip(member_name("any").ok()).is_some_and(|(it, name)| verify_server_name(&it, &name).is_ok())
+}
+
+fn member_name(label: &str) -> io::Result<ServerName<'static>> {
+    format!("at-{label}.{MEMBER_DOMAIN}").try_into().map_err(io::Error::other)
+}
+
+/// The cheapest cipher comes first.
+fn provider() -> Arc<CryptoProvider> {
+    let mut provider = aws_lc_rs::default_provider();
+    provider
+        .cipher_suites
+        .sort_by_key(|suite| suite.suite() != rustls::CipherSuite::TLS13_AES_128_GCM_SHA256);
+    Arc::new(provider)
+}
+
+fn read_identity(
+    dir: &Path,
+    realm: Realm,
+) -> Result<(Vec<CertificateDer<'static>>, PrivateKeyDer<'static>), Error> {
+    let path = realm.key(dir);
+    // The parser's own complaint may quote the file.
+    let key = PrivateKeyDer::from_pem_slice(&read_secret(&path)?).map_err(|_| "it holds no key in PEM");
+    Ok((read_certificates(&realm.certificate(dir))?, key.map_err(unusable(&path))?))
+}
+
+fn read_roots(dir: &Path, realm: Realm) -> Result<RootCertStore, Error> {
+    let (mut roots, path) = (RootCertStore::empty(), realm.authority(dir));
+    read_certificates(&path)?.into_iter().try_for_each(|der| roots.add(der)).map_err(unusable(&path))?;
+    Ok(roots)
+}
+
+/// Returns at least one.
+fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, Error> {
+    let text = std::fs::read(path).map_err(unusable(path))?;
+    let all = CertificateDer::pem_slice_iter(&text).collect::<Result<Vec<_>, _>>().ok();
+    all.filter(|all| !all.is_empty()).ok_or_else(|| unusable(path)("it holds no certificate in PEM"))
+}
+
+fn unusable<E: Display>(path: &Path) -> impl Fn(E) -> Error {
+    move |problem| Error::Credential(path.into(), problem.to_string())
+}
