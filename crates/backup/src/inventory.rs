@@ -7,7 +7,7 @@ use crate::file::Key;
 use crate::{Backup, Membership};
 use scatterback_probes::Mutant;
 use scatterback_protocol::machine::Outbox;
-use scatterback_protocol::map::ClusterMap;
+use scatterback_protocol::map::{ClusterMap, Duty};
 use scatterback_protocol::message::{ToCoordinator, ToMaster};
 use scatterback_protocol::segment::Inventory;
 use scatterback_protocol::{Addr, LogId, SegmentId, Time};
@@ -88,7 +88,9 @@ impl Backup {
         let heartbeat = self.config.timing.heartbeat();
         if now >= self.inventories.round_at {
             self.inventories.round_at = now + heartbeat;
-            if let Some(log) = self.shelf.log_after(self.inventories.last_in_round) {
+            if map.alive(me.node, me.life).is_some_and(|member| member.duty == Duty::Draining) {
+                self.announce_everything(now);
+            } else if let Some(log) = self.shelf.log_after(self.inventories.last_in_round) {
                 self.inventories.last_in_round = log;
                 self.inventories.announce(log, now);
             }
@@ -97,7 +99,7 @@ impl Backup {
             let Some(&(at, log)) = self.inventories.due.first().filter(|(at, _)| *at <= now) else { break };
             self.inventories.due.remove(&(at, log));
             let inventory = self.inventory(now, log, me);
-            if let Some(master) = map.up().find(|member| member.log == log && inventory.sealed.is_none()) {
+            if let Some(master) = map.master_of(log).filter(|_| inventory.sealed.is_none()) {
                 out.send(master.profile.peer_addr, ToMaster::Inventory(inventory));
             } else if Mutant::FreeWhenMapLacksLog.is_on() {
                 self.retire(log);

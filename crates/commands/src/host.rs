@@ -17,6 +17,12 @@ pub trait Host {
 
     fn writes(&self) -> Writes;
 
+    /// A request has been let through to this slot.
+    fn count_request(&mut self, _slot: Slot) {}
+
+    /// A request is held for this key of a thawing slot.
+    fn hurry(&mut self, _slot: Slot, _key: &[u8]) {}
+
     /// The lines of `INFO`'s "scatterback" section.
     fn info(&self) -> Vec<(&'static str, String)>;
 
@@ -33,6 +39,8 @@ pub enum Access<'a> {
     /// is a reason why replay is `blocked`.
     Thawing {
         final_above: Seq,
+        /// Changes when more entries may have become final although `final_above` is the same.
+        progress: u64,
         blocked: Option<&'a str>,
     },
     /// Hold the request.
@@ -62,8 +70,8 @@ impl Conditions {
     pub fn of(slot: Slot, host: &dyn Host) -> Conditions {
         let access = match host.access(slot) {
             Access::Open => Access::Open,
-            Access::Thawing { final_above, blocked } => {
-                Access::Thawing { final_above, blocked: blocked.map(|_| "") }
+            Access::Thawing { final_above, progress, blocked } => {
+                Access::Thawing { final_above, progress, blocked: blocked.map(|_| "") }
             }
             Access::Wait => Access::Wait,
             Access::Unavailable(_) => Access::Unavailable(""),

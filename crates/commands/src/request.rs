@@ -65,6 +65,7 @@ impl<'a> Request<'a> {
         body: impl FnOnce(&mut Call<'a, '_>) -> Outcome<T>,
     ) -> Outcome<T> {
         let final_above = slot.map_or(Ok(None), |slot| self.admit(slot))?;
+        slot.inspect(|&slot| self.host.count_request(slot));
         let slot = slot.unwrap_or_default();
         let seed = self.clock.now.0 ^ self.shared.requests.rotate_right(24);
         let keys = View::new(self.host.log(), slot, final_above, self.clock.wall_ms, seed, self.arena);
@@ -72,6 +73,7 @@ impl<'a> Request<'a> {
         let result = body(&mut call).and_then(|result| call.keys.charge(0).map(|()| result));
         let effects = call.keys.into_effects();
         self.tally.work += effects.work;
+        effects.awaited.inspect(|key| self.host.hurry(slot, key));
         let result = result.map_err(|stop| self.unless_blocked(stop))?;
         if self.reply.overflowed() {
             return Err(TOO_MUCH);

@@ -35,6 +35,8 @@ pub struct Effects<'a> {
     /// At most one for each key.
     pub writes: ArenaVec<'a, Write<'a>>,
     pub newest_seen: Seq,
+    /// The key that was not final.
+    pub awaited: Option<&'a [u8]>,
     pub work: usize,
 }
 
@@ -54,7 +56,8 @@ impl<'a, 'log> View<'a, 'log> {
         seed: u64,
         arena: &'a Bump,
     ) -> Self {
-        let effects = Effects { writes: ArenaVec::new_in(arena), newest_seen: Seq(0), work: 0 };
+        let effects =
+            Effects { writes: ArenaVec::new_in(arena), newest_seen: Seq(0), awaited: None, work: 0 };
         View { slot, wall_ms, seed, log, final_above, arena, effects, positions: BTreeMap::new() }
     }
 
@@ -164,12 +167,13 @@ impl<'a, 'log> View<'a, 'log> {
         self.effects
     }
 
-    fn look_up(&mut self, key: &[u8]) -> Outcome<Option<Value<'log>>> {
+    fn look_up(&mut self, key: &'a [u8]) -> Outcome<Option<Value<'log>>> {
         let entry = self.log.get(self.slot, key);
         let seq = entry.as_ref().map_or(Seq(0), |entry| entry.seq);
         match self.final_above {
             Some(final_above) if seq > final_above => Mark::ServedWhileThawing.hit(),
             Some(_) if !Mutant::ServeBeforeFinal.is_on() => {
+                self.effects.awaited = Some(key);
                 return Err(Stop::Held(self.slot, Cause::NotReady));
             }
             _ => {}

@@ -2,6 +2,7 @@
 
 use crate::Turn;
 use crate::assignment::Assigner;
+use crate::balance::Balancer;
 use crate::detector::Detector;
 use crate::ledger::Ledger;
 use crate::recovery::{Recovery, View};
@@ -19,6 +20,7 @@ pub struct Active {
     pub ledger: Ledger,
     pub detector: Detector,
     pub assigner: Assigner,
+    pub balancer: Balancer,
     /// One for each dead log that some slot needs.
     pub recoveries: BTreeMap<LogId, Recovery>,
     pub reports: VecDeque<RecoveryReport>,
@@ -33,6 +35,7 @@ impl Active {
             ledger,
             detector: Detector::new(turn.ticks),
             assigner: Assigner::default(),
+            balancer: Balancer::default(),
             recoveries: BTreeMap::new(),
             reports: VecDeque::new(),
             sources_to_drop: BTreeSet::new(),
@@ -51,6 +54,8 @@ impl Active {
                 turn.out.send(from, self.whole_map())
             }
             ToCoordinator::Pong { node, life, .. } => self.detector.ponged(node, life, turn),
+            ToCoordinator::Leave { log } => self.let_leave(log),
+            ToCoordinator::Loads { log, slots } => self.plan_moves(log, &slots, turn),
             ToCoordinator::Suspect { log } => self.detector.suspect(log, state, turn),
             ToCoordinator::RaiseFloor { log, floor, read_only } => {
                 self.raise_floor(from, log, floor, read_only, turn)
@@ -88,6 +93,7 @@ impl Active {
             self.detector.tick(&self.ledger.committed, turn);
             if turn.ticks.is_multiple_of(turn.config.ticks_in(Timing::retry)) {
                 self.drop_sources();
+                self.ask_donors(turn);
             }
         }
         for log in self.detector.verdicts(&self.ledger.committed, turn) {
@@ -139,6 +145,7 @@ impl Active {
         if !map_changes.is_empty() {
             self.publish(if was_formed { since } else { 0 }, map_changes, turn);
             self.detector.follow_map(&self.ledger.committed, turn);
+            self.ping_movers(turn);
             self.follow_dead_logs(turn);
         }
     }

@@ -5,7 +5,7 @@ use crate::active::Active;
 use crate::partition::{Candidate, divide};
 use crate::state::{Change, State};
 use scatterback_probes::{Mark, Mutant};
-use scatterback_protocol::map::{MapChange, Source, Tenure};
+use scatterback_protocol::map::{Duty, MapChange, Member, Source, Tenure};
 use scatterback_protocol::segment::Size;
 use scatterback_protocol::{LogId, NodeId, Slot, SlotRange, TenureId, Time};
 use std::collections::{BTreeMap, BTreeSet};
@@ -97,12 +97,17 @@ impl Active {
             .up()
             .filter(|member| is_fit(member.id, member.log) && (!is_outage || member.id == dead.id))
             .collect();
+        // A master that is lending these slots still has them under their old tenure.
+        let sources =
+            || draft.map.tenures().filter(|tenure| tenure.log == log).flat_map(|tenure| &tenure.sources);
+        let lenders: BTreeSet<LogId> = sources().map(|source| source.log).collect();
+        fit.retain(|member| !lenders.contains(&member.log));
         // The dead node's neighbours may be just as dead, and not be missed yet.
-        let is_neighbour = |member: &&scatterback_protocol::map::Member| {
-            member.profile.machine == dead.profile.machine && !dead.up
+        let is_doubtful = |member: &&Member| {
+            member.profile.machine == dead.profile.machine && !dead.up || member.duty != Duty::Full
         };
-        if !fit.iter().all(is_neighbour) {
-            fit.retain(|member| !is_neighbour(member));
+        if !fit.iter().all(is_doubtful) {
+            fit.retain(|member| !is_doubtful(member));
         }
         turn.rng.shuffle(&mut fit);
         let mut promised: BTreeMap<NodeId, u64> = BTreeMap::new();

@@ -214,7 +214,7 @@ impl Detector {
             .unwrap_or_else(|| turn.rng.choose_multiple(others(), count))
     }
 
-    fn ping(&mut self, node: NodeId, state: &State, turn: &mut Turn) {
+    pub fn ping(&mut self, node: NodeId, state: &State, turn: &mut Turn) {
         let Some(contact) = self.contacts.get_mut(&node) else { return };
         contact.asked.get_or_insert(turn.ticks);
         let growth_limit = contact

@@ -11,15 +11,18 @@
 //! | `detector` | finding out who is dead |
 //! | `assignment`, `partition` | new owners for a dead master's slots |
 //! | `recovery` | proving a dead log complete, and having it read |
+//! | `balance`, `selection` | moving slots between live masters |
 //! | `status` | what operators see |
 
 mod active;
 mod assignment;
+mod balance;
 mod detector;
 mod ledger;
 mod membership;
 mod partition;
 mod recovery;
+mod selection;
 mod standby;
 mod state;
 mod status;
@@ -41,6 +44,8 @@ pub struct Config {
     pub initial_nodes: usize,
     /// Data may grow only while the other nodes have room for this many of the largest (rule 18).
     pub absorb: usize,
+    /// Even out memory and requests. Otherwise slots move only off nodes that die or leave.
+    pub rebalance: bool,
     pub timing: Timing,
     /// Must be new for each process.
     pub seed: u64,

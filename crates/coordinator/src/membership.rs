@@ -4,11 +4,12 @@ use crate::Turn;
 use crate::active::Active;
 use crate::state::{Change, LogRecord};
 use scatterback_probes::{Mark, Mutant};
-use scatterback_protocol::map::{MapChange, Member, Profile, Tenure};
+use scatterback_protocol::map::{Duty, MapChange, Member, Profile, Tenure};
 use scatterback_protocol::message::{ToMaster, ToNode};
 use scatterback_protocol::segment::ReadOnly;
 use scatterback_protocol::slot::SLOT_COUNT;
-use scatterback_protocol::{Addr, LogId, NodeId, SegmentId, Slot, SlotRange};
+use scatterback_protocol::{Addr, COPIES, LogId, NodeId, SegmentId, Slot, SlotRange};
+use std::collections::BTreeSet;
 
 impl Active {
     pub fn join(
@@ -36,7 +37,14 @@ impl Active {
         let (id, log) = (known.map_or(last_id.next(), |member| member.id), draft.last_log.next());
         tracing::info!(node = profile.name, %log, "joining");
         // Its earlier log dies with the entry that this one replaces.
-        self.ledger.propose(Change::Map(MapChange::Member(Member { id, profile, nonce, log, up: true })));
+        self.ledger.propose(Change::Map(MapChange::Member(Member {
+            id,
+            profile,
+            nonce,
+            log,
+            up: true,
+            duty: Duty::Full,
+        })));
         self.ledger.propose(Change::Log(
             log,
             LogRecord { node: id, floor: SegmentId(0), read_only: None, end: None },
@@ -47,6 +55,34 @@ impl Active {
         {
             self.form_cluster();
         }
+    }
+
+    pub fn let_leave(&mut self, log: LogId) {
+        if let Some(member) = self.ledger.draft.map.master_of(log).filter(|member| member.duty == Duty::Full)
+        {
+            tracing::info!(node = member.profile.name, "leaving");
+            self.ledger
+                .propose(Change::Map(MapChange::Member(Member { duty: Duty::Leaving, ..member.clone() })));
+        }
+    }
+
+    pub fn drain(&mut self, name: &str, cancel: bool) -> Result<(), String> {
+        let map = &self.ledger.draft.map;
+        let member = map
+            .up()
+            .find(|member| member.profile.name == name)
+            .ok_or_else(|| format!("no node named {name} is up"))?;
+        let staying = map.up().filter(|other| other.duty == Duty::Full && other.id != member.id);
+        let machines = staying.map(|other| &other.profile.machine).collect::<BTreeSet<_>>().len();
+        if machines <= COPIES && !cancel {
+            return Err(format!("only {machines} machines would be left, and a write needs {}", COPIES + 1));
+        }
+        let duty = if cancel { Duty::Full } else { Duty::Draining };
+        if member.duty != duty {
+            tracing::info!(node = name, ?duty, "an operator changes its duty");
+            self.ledger.propose(Change::Map(MapChange::Member(Member { duty, ..member.clone() })));
+        }
+        Ok(())
     }
 
     pub fn declare_dead(&mut self, log: LogId) {
@@ -99,6 +135,9 @@ impl Active {
         };
         for tenure in draft.map.tenures().filter(may_drop).cloned().collect::<Vec<_>>() {
             self.assigner.release(tenure.id);
+            let draft = &self.ledger.draft;
+            let lenders = tenure.sources.iter().filter_map(|source| Some(draft.live_log(source.log)?.node));
+            self.balancer.move_ends(lenders.chain([tenure.node]), draft.counter + 1);
             self.ledger.propose(Change::Map(MapChange::Tenure(Tenure { sources: Vec::new(), ..tenure })));
         }
     }

@@ -12,6 +12,9 @@ impl Active {
         let view = View { state: &self.ledger.committed, detector: &self.detector };
         match request {
             AdminRequest::Status => AdminReply::Status(self.status(turn)),
+            AdminRequest::Drain { node, cancel } => {
+                self.drain(&node, cancel).map_or_else(AdminReply::Refused, |()| AdminReply::Done)
+            }
             AdminRequest::AcceptLoss(log) => match self.recoveries.get_mut(&log) {
                 Some(recovery) if recovery.incomplete(view, turn).is_some() => {
                     tracing::warn!(%log, "an operator accepts the loss of what is missing");

@@ -191,6 +191,10 @@ impl<'a> Encoded<'a> {
         }
     }
 
+    pub fn bytes(self) -> &'a [u8] {
+        self.bytes
+    }
+
     /// Fills `out` with a copy that is a record by itself, since its companions may be left behind.
     #[inline]
     pub fn copy_to(self, tenure: TenureId, out: &mut [u8]) {

@@ -15,6 +15,7 @@ mod census;
 mod cleaner;
 mod compaction;
 mod entry;
+mod export;
 mod index;
 mod log;
 mod memory;

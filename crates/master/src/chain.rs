@@ -276,12 +276,13 @@ impl Master {
             .is_some_and(|((buffer, _), next)| buffer != next.buffer);
         // A change holds up writes for two round trips, so those that can wait are spaced out.
         let has_rested = turn.now >= self.chain.changed + self.timing.retry();
+        let is_deserted = head.backups().any(|backup| !self.placement.is_staying(backup, turn.map));
         let mut could_be_stronger =
             || self.placement.for_head(turn.map, turn.now).len() > head.backups().count();
         is_full
             || has_rested
                 && if head.takes_writes() {
-                    self.segments.has_ready_revision(&self.log)
+                    self.segments.has_ready_revision(&self.log) || is_deserted
                 } else {
                     could_be_stronger()
                 }
@@ -372,7 +373,7 @@ impl Master {
         if turn.now >= *due {
             *due = turn.now + pause;
             let read_only = (!head.takes_writes()).then(|| ReadOnly {
-                backups: head.backups().map(|backup| backup.node).collect(),
+                backups: head.backups().map(|backup| (backup.node, backup.addr)).collect(),
                 lease: self.timing.lease(),
                 last_writable: chain.last_writable,
             });

@@ -73,7 +73,7 @@ impl Copying {
 
 impl Master {
     pub(crate) fn check_holders(&mut self, map: &ClusterMap) {
-        let is_gone = |holder: &Holder| !holder.backup.is_alive(map);
+        let is_gone = |holder: &Holder| !holder.backup.counts(map);
         let touched = self.segments.all.iter().filter(|(_, segment)| segment.holders.iter().any(is_gone));
         for id in touched.map(|(id, _)| *id).collect::<Vec<_>>() {
             self.lose_holders(id, is_gone);
@@ -201,7 +201,7 @@ impl Master {
     fn copy_segment(&mut self, id: SegmentId, purpose: Purpose, turn: &mut Turn) -> Time {
         let segment = self.segments.all.get_mut(&id).expect("a segment that leaves the log leaves the queue");
         let is_given_up = |transfer: &mut Transfer| {
-            !transfer.backup.is_alive(turn.map) || turn.now >= transfer.heard + self.timing.heartbeat()
+            !transfer.backup.counts(turn.map) || turn.now >= transfer.heard + self.timing.heartbeat()
         };
         for transfer in segment.transfers.extract_if(.., is_given_up) {
             self.placement.shun(transfer.backup, turn.now);

@@ -10,10 +10,13 @@
 //! | `placement` | choosing backups |
 //! | `slots` | which slots are served |
 //! | `replay` | rebuilding inherited slots from their sources |
+//! | `lending`, `loan` | the two sides of moving slots |
 
 mod chain;
 mod copying;
 mod head;
+mod lending;
+mod loan;
 mod placement;
 mod replay;
 mod segments;
@@ -45,6 +48,7 @@ pub struct Master {
     copying: copying::Copying,
     placement: placement::Placement,
     slots: slots::Slots,
+    lending: lending::Lending,
     unsaved_bytes_max: usize,
     is_sealed: bool,
 }
@@ -81,6 +85,7 @@ impl Master {
             copying: Default::default(),
             placement: placement::Placement::new(&me, config.timing, rng),
             slots: Default::default(),
+            lending: Default::default(),
             unsaved_bytes_max: (memory_bytes / 16).min(4 << 20),
             is_sealed: false,
             me,
@@ -126,12 +131,14 @@ impl Master {
     pub fn health(&self, now: Time) -> Health {
         let (usage, has_lease) = (self.log.usage(), self.has_lease(now));
         Health {
-            slots_served: if has_lease { self.slots.open_count() } else { 0 },
+            slots_served: if has_lease { self.slots.open.len() } else { 0 },
             slots_waiting: self.slots.waiting_count(),
+            slots_kept: self.slots_kept(),
             takes_writes: has_lease && self.takes_writes(),
             live_bytes: usage.live_bytes,
             capacity_bytes: usage.capacity_bytes,
             segments_short: self.copying.short_count() as u64,
+            ..Health::default()
         }
     }
 
@@ -140,7 +147,7 @@ impl Master {
         self.placement.follow_map(turn.map);
         self.check_head_backups(turn);
         self.check_holders(turn.map);
-        self.take_slots(turn);
+        self.follow_tenures(turn);
     }
 
     pub fn handle(&mut self, from: Addr, message: ToMaster, turn: &mut Turn) {
@@ -163,6 +170,8 @@ impl Master {
             ToMaster::Piece { source, segment, tenure, entries } => {
                 self.take_piece(tenure, source, segment, entries)
             }
+            ToMaster::Borrow(borrow) if is_mine(borrow.source) => self.queue_borrow(from, borrow, turn.now),
+            ToMaster::Lent(lent) => self.take_lent(lent),
             // Meant for an earlier life of this node.
             _ => {}
         }
@@ -171,6 +180,7 @@ impl Master {
     /// The first half of a turn, before commands run: take in what the backups have confirmed.
     pub fn prepare(&mut self, turn: &mut Turn) -> Time {
         self.count_confirmations();
+        self.lend(turn);
         self.replay(turn)
     }
 
@@ -181,7 +191,7 @@ impl Master {
         self.collect_appends();
         self.stage_revisions();
         self.free_retired(turn);
-        let deadline = self.copy_segments(turn).min(self.drive_head(turn));
+        let deadline = self.copy_segments(turn).min(self.drive_head(turn)).min(self.ask_for_sources(turn));
         if has_more { turn.now } else { deadline.min(turn.now + self.timing.retry()) }
     }
 }

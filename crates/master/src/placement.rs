@@ -1,8 +1,8 @@
 //! Choosing backups: at random, on different machines, and avoiding those that have just let us down.
 
-use scatterback_protocol::map::{ClusterMap, Member};
+use scatterback_protocol::map::{ClusterMap, Duty, Member};
 use scatterback_protocol::{Addr, COPIES, LogId, NodeId, Time, Timing};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// One life of a backup. What it held in an earlier one has to be checked again (rule 15).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -16,8 +16,9 @@ pub struct Placement {
     machine: String,
     timing: Timing,
     pub rng: fastrand::Rng,
-    /// The nodes that are up on other machines.
+    /// The nodes that are up on other machines, and have this duty or a fuller one.
     candidates: Vec<NodeId>,
+    duty: Duty,
     shunned: BTreeMap<LogId, Shun>,
 }
 
@@ -35,20 +36,33 @@ impl BackupId {
     pub fn is_alive(self, map: &ClusterMap) -> bool {
         map.alive(self.node, self.life).is_some()
     }
+
+    /// A draining backup's replicas are made again as if they were lost, and freed when that is done.
+    pub fn counts(self, map: &ClusterMap) -> bool {
+        map.alive(self.node, self.life).is_some_and(|member| member.duty != Duty::Draining)
+    }
 }
 
 impl Placement {
     pub fn new(me: &Member, timing: Timing, rng: fastrand::Rng) -> Placement {
         let machine = me.profile.machine.clone();
-        Placement { machine, timing, rng, candidates: Vec::new(), shunned: BTreeMap::new() }
+        Placement { machine, timing, rng, candidates: Vec::new(), duty: Duty::Full, shunned: BTreeMap::new() }
     }
 
     pub fn follow_map(&mut self, map: &ClusterMap) {
-        self.candidates = map
-            .up()
-            .filter(|member| member.profile.machine != self.machine)
-            .map(|member| member.id)
-            .collect();
+        let others = || map.up().filter(|member| member.profile.machine != self.machine);
+        let mut staying = BTreeSet::new();
+        let enough_stay = others()
+            .filter(|member| member.duty == Duty::Full)
+            .any(|member| staying.insert(&member.profile.machine) && staying.len() == COPIES);
+        self.duty = if enough_stay { Duty::Full } else { Duty::Leaving };
+        self.candidates =
+            others().filter(|member| member.duty <= self.duty).map(|member| member.id).collect();
+    }
+
+    /// Whether it would still be chosen.
+    pub fn is_staying(&self, backup: BackupId, map: &ClusterMap) -> bool {
+        map.members.get(&backup.node).is_some_and(|member| member.duty <= self.duty)
     }
 
     pub fn shun(&mut self, backup: BackupId, now: Time) {
@@ -80,7 +94,7 @@ impl Placement {
         let shares_machine = |other: &BackupId| {
             map.members.get(&other.node).is_some_and(|other| other.profile.machine == *machine)
         };
-        *machine != self.machine && !others.iter().any(shares_machine)
+        *machine != self.machine && member.duty <= self.duty && !others.iter().any(shares_machine)
     }
 
     fn choose_all(&mut self, map: &ClusterMap, now: Time, strikes_max: u32) -> Vec<BackupId> {

@@ -1,44 +1,63 @@
 //! Rebuilding a tenure's slots from its sources.
 //!
-//! The coordinator sends each source's *manifest*, and has backups send a *piece* for each segment in
-//! it. The master only says what it still lacks, again and again, so it does not matter which message
-//! was lost or which coordinator is listening.
+//! For a dead source the coordinator sends a *manifest*, and has backups send a *piece* for each segment
+//! in it. The master only says what it still lacks, again and again, so it does not matter which message
+//! was lost or which coordinator is listening. A live source is a [`Loan`].
+//!
+//! ```text
+//! frozen -> thawing, newest keys first -> served -> copied to this log's backups -> sources dropped
+//! ```
 
+use crate::loan::Loan;
 use crate::slots::Service;
 use crate::{Master, Turn};
 use bytes::{Buf, Bytes};
 use scatterback_log::{Log, ReplayError, RevisionId, SlotState};
 use scatterback_probes::{Mark, Mutant};
-use scatterback_protocol::map::Tenure;
-use scatterback_protocol::message::ToCoordinator;
+use scatterback_protocol::map::{ClusterMap, Tenure};
+use scatterback_protocol::message::{Lent, ToCoordinator};
 use scatterback_protocol::time::drift;
-use scatterback_protocol::{LogId, SegmentId, Seq, SlotRange, TenureId, Time};
+use scatterback_protocol::{LogId, SegmentId, Seq, Slot, SlotRange, TenureId, Time, Timing};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// About half a millisecond's work, after which the master's other keys get their turn.
 const TURN_BYTES: usize = 512 << 10;
+const LENT_PIECES_WAITING_MAX: usize = 2;
 const NO_MEMORY: &str = "its new master has no memory left for it";
 
 pub struct Replay {
     tenure: TenureId,
     pub slots: SlotRange,
     sources: BTreeMap<LogId, Source>,
-    /// Every segment that is not yet replayed, by its highest sequence number, and its piece if that is here.
-    unreplayed: BTreeMap<(Seq, LogId, SegmentId), Option<Bytes>>,
+    /// All that is known to be unreplayed, each with its piece if that has come.
+    unreplayed: BTreeMap<Part, Option<Bytes>>,
     pieces_waiting: usize,
+    pieces_lent: u64,
+    /// Counts the lent pieces that have been replayed.
+    progress: u64,
     /// Until then, a source's master may still be answering (rule 7).
     fence: Time,
     is_out_of_memory: bool,
     stage: Stage,
-    is_served: bool,
+    pub is_served: bool,
     report_at: Time,
+}
+
+/// A segment of a source, or one answer of a lender.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Part {
+    /// No entry above this can be replaced by one in this part. For a lender's, that is every entry.
+    highest_seq: Seq,
+    source: LogId,
+    segment: SegmentId,
 }
 
 #[derive(Default)]
 struct Source {
     /// The segments whose pieces have not come, once the manifest has.
     lacking: Option<BTreeMap<SegmentId, Seq>>,
+    loan: Option<Loan>,
     blocked: Option<String>,
 }
 
@@ -50,21 +69,27 @@ enum Stage {
 }
 
 impl Replay {
-    pub fn new(tenure: &Tenure, report_at: Time) -> Replay {
+    pub fn new(tenure: &Tenure, timing: Timing, turn: &Turn) -> Replay {
         if tenure.sources.len() > 1 {
             Mark::ChainOfSources.hit();
         }
+        let source = |log| Source {
+            loan: turn.map.master_of(log).map(|lender| Loan::new(lender.profile.peer_addr, tenure.slots)),
+            ..Source::default()
+        };
         Replay {
             tenure: tenure.id,
             slots: tenure.slots,
-            sources: tenure.sources.iter().map(|source| (source.log, Source::default())).collect(),
+            sources: tenure.sources.iter().map(|known| (known.log, source(known.log))).collect(),
             unreplayed: BTreeMap::new(),
             pieces_waiting: 0,
+            pieces_lent: 0,
+            progress: 0,
             fence: Time(0),
             is_out_of_memory: false,
             stage: Stage::Replaying,
             is_served: false,
-            report_at,
+            report_at: turn.now + timing.renewal(),
         }
     }
 
@@ -72,12 +97,22 @@ impl Replay {
     pub fn service(&self, now: Time) -> Service<'_> {
         let blocked = self.sources.values().find_map(|source| source.blocked.as_deref());
         let blocked = blocked.or(self.is_out_of_memory.then_some(NO_MEMORY));
-        if !self.has_all_manifests() || now < self.fence {
+        if !self.sources.values().all(Source::is_known) || now < self.fence {
             return blocked.map_or(Service::Frozen, Service::Unavailable);
         }
-        // With nothing left, the slots are about to be opened.
-        let final_above = self.unreplayed.last_key_value().map_or(Seq(0), |((seq, ..), _)| *seq);
-        Service::Thawing { final_above, blocked }
+        let final_above = self.unreplayed.last_key_value().map_or(Seq(0), |(part, _)| part.highest_seq);
+        Service::Thawing { final_above, progress: self.progress, blocked }
+    }
+
+    pub fn follow_map(&mut self, map: &ClusterMap) {
+        for (&log, source) in &mut self.sources {
+            if let Some(loan) =
+                source.loan.as_mut().filter(|loan| loan.lender.is_some() && map.master_of(log).is_none())
+            {
+                Mark::LenderDied.hit();
+                loan.lender = None;
+            }
+        }
     }
 
     pub fn revision_done(&mut self, done: RevisionId) {
@@ -86,8 +121,13 @@ impl Replay {
         }
     }
 
-    fn has_all_manifests(&self) -> bool {
-        self.sources.values().all(|source| source.lacking.is_some())
+    fn receive(&mut self, part: Part, entries: Bytes) {
+        if entries.is_empty() {
+            self.unreplayed.remove(&part);
+        } else {
+            self.unreplayed.insert(part, Some(entries));
+            self.pieces_waiting += 1;
+        }
     }
 
     /// Replays the newest pieces that are here, and takes their size from `budget`.
@@ -95,37 +135,110 @@ impl Replay {
         self.is_out_of_memory = false;
         while *budget > 0 && self.pieces_waiting > 0 {
             let newest =
-                self.unreplayed.iter_mut().rev().find_map(|(key, piece)| Some((*key, piece.as_mut()?)));
-            let (key @ (seq, source, segment), piece) = newest.expect("a piece is waiting");
+                self.unreplayed.iter_mut().rev().find_map(|(part, piece)| Some((*part, piece.as_mut()?)));
+            let (part, piece) = newest.expect("a piece is waiting");
             match log.replay(piece, *budget) {
-                Ok(consumed) => {
+                Ok(consumed) if consumed < piece.len() => {
                     piece.advance(consumed);
                     *budget = budget.saturating_sub(consumed);
-                    if piece.is_empty() {
-                        self.unreplayed.remove(&key);
-                        self.pieces_waiting -= 1;
-                    }
+                    continue;
                 }
+                Ok(consumed) => *budget = budget.saturating_sub(consumed),
                 Err(ReplayError::CleanerBehind) => return,
                 Err(ReplayError::OutOfMemory) => return self.is_out_of_memory = true,
                 Err(ReplayError::Corrupt) => {
-                    tracing::warn!(%source, %segment, "a piece was damaged on its way; asking for it again");
-                    self.unreplayed.insert(key, None);
                     self.pieces_waiting -= 1;
-                    self.sources
-                        .get_mut(&source)
-                        .and_then(|source| source.lacking.as_mut())
-                        .map(|lacking| lacking.insert(segment, seq));
+                    return self.ask_again(part);
                 }
             }
+            self.unreplayed.remove(&part);
+            self.pieces_waiting -= 1;
+            self.progress += u64::from(part.highest_seq == Seq(0));
         }
     }
 
-    fn report(&self, turn: &mut Turn, replayed: bool) {
-        for (&source, Source { lacking, .. }) in &self.sources {
-            let segments = lacking.as_ref().map(|lacking| lacking.keys().copied().collect());
-            turn.tell_coordinator(ToCoordinator::Lacking { source, tenure: self.tenure, segments, replayed });
+    fn ask_again(&mut self, part: Part) {
+        tracing::warn!(source = %part.source, "a piece was damaged on its way; asking for it again");
+        self.unreplayed.remove(&part);
+        let source = self.sources.get_mut(&part.source).expect("parts come from sources");
+        match (&mut source.loan, &mut source.lacking) {
+            (Some(loan), _) => loan.start_again(self.slots),
+            (None, Some(lacking)) if part.highest_seq > Seq(0) => {
+                lacking.insert(part.segment, part.highest_seq);
+                self.unreplayed.insert(part, None);
+            }
+            // It was lent, and the disks that have taken the lender's place will send all of it.
+            (None, _) => {}
         }
+    }
+
+    /// Moves on to the next stage when it can. Returns whether the slots are to be opened now.
+    fn advance(&mut self, log: &mut Log, turn: &mut Turn) -> bool {
+        if matches!(self.stage, Stage::Replaying)
+            && self.unreplayed.is_empty()
+            && self.sources.values().all(Source::has_sent_all)
+        {
+            self.stage = Stage::Copying(log.finish_replay());
+            self.report_lacking(turn, true);
+        }
+        // The sources still have their three replicas, so serving need not wait for new ones.
+        let opens = !self.is_served && !matches!(self.stage, Stage::Replaying) && turn.now >= self.fence;
+        if opens {
+            self.is_served = true;
+            log.set_state(self.slots, SlotState::Borrowed);
+        }
+        let is_copied = |revisions: &[RevisionId]| revisions.is_empty() || Mutant::DropSourcesEarly.is_on();
+        if self.is_served && matches!(&self.stage, Stage::Copying(revisions) if is_copied(revisions)) {
+            (self.stage, self.report_at) = (Stage::DroppingSources, turn.now);
+        }
+        opens
+    }
+
+    /// Says what it is waiting for, and returns when to do so again.
+    fn ask(&mut self, own_log: LogId, timing: Timing, turn: &mut Turn) -> Time {
+        if turn.now >= self.report_at {
+            self.report_at = turn.now + timing.retry();
+            match self.stage {
+                Stage::Replaying => self.report_lacking(turn, false),
+                Stage::Copying(_) => {}
+                Stage::DroppingSources => {
+                    turn.tell_coordinator(ToCoordinator::DropSources { log: own_log, tenure: self.tenure })
+                }
+            }
+        }
+        let has_room = self.pieces_waiting < LENT_PIECES_WAITING_MAX;
+        let loans = self.sources.iter_mut().filter_map(|(&log, source)| Some((log, source.loan.as_mut()?)));
+        let deadline = loans
+            .map(|(log, loan)| loan.ask(log, self.tenure, has_room, timing, turn))
+            .fold(self.report_at, Time::min);
+        if self.fence > turn.now { deadline.min(self.fence) } else { deadline }
+    }
+
+    fn report_lacking(&self, turn: &mut Turn, replayed: bool) {
+        for (&log, source) in &self.sources {
+            let segments = match &source.loan {
+                Some(loan) if loan.lender.is_some() => continue,
+                Some(loan) => loan.is_complete().then(Vec::new),
+                None => source.lacking.as_ref().map(|lacking| lacking.keys().copied().collect()),
+            };
+            turn.tell_coordinator(ToCoordinator::Lacking {
+                source: log,
+                tenure: self.tenure,
+                segments,
+                replayed,
+            });
+        }
+    }
+}
+
+impl Source {
+    /// Its highest sequence number is known, and when its master stops answering.
+    fn is_known(&self) -> bool {
+        self.lacking.is_some() || self.loan.as_ref().is_some_and(|loan| loan.has_answered)
+    }
+
+    fn has_sent_all(&self) -> bool {
+        self.loan.as_ref().map_or(self.lacking.as_ref().is_some_and(BTreeMap::is_empty), Loan::is_complete)
     }
 }
 
@@ -141,85 +254,86 @@ impl Master {
             let Some(source) = replay.sources.get_mut(&log) else { continue };
             source.blocked = None;
             let manifest: BTreeMap<SegmentId, Seq> = segments.iter().copied().collect();
+            let part = |(segment, highest_seq)| Part { highest_seq, source: log, segment };
             if let Some(lacking) = &mut source.lacking {
                 // A later manifest differs only if an operator has given up on some segments.
-                for (segment, seq) in lacking.extract_if(.., |segment, _| !manifest.contains_key(segment)) {
-                    replay.unreplayed.remove(&(seq, log, segment));
+                for given_up in lacking.extract_if(.., |segment, _| !manifest.contains_key(segment)) {
+                    replay.unreplayed.remove(&part(given_up));
                 }
-                continue;
+            } else if !source.has_sent_all() {
+                replay.unreplayed.extend(segments.iter().map(|&segment| (part(segment), None)));
+                if !Mutant::NoWaitForLease.is_on() {
+                    replay.fence = replay.fence.max(turn.now + fence.saturating_add(drift(fence)));
+                }
+                if !Mutant::ReuseSequenceNumbers.is_on() {
+                    self.log.skip_past(manifest.values().copied().max().unwrap_or_default());
+                }
+                (source.lacking, source.loan, replay.report_at) = (Some(manifest), None, turn.now);
             }
-            replay.unreplayed.extend(segments.iter().map(|&(segment, seq)| ((seq, log, segment), None)));
-            if !Mutant::NoWaitForLease.is_on() {
-                replay.fence = replay.fence.max(turn.now + fence.saturating_add(drift(fence)));
-            }
-            if !Mutant::ReuseSequenceNumbers.is_on() {
-                self.log.skip_past(manifest.values().copied().max().unwrap_or_default());
-            }
-            source.lacking = Some(manifest);
-            replay.report_at = turn.now;
         }
     }
 
     pub(crate) fn note_incomplete(&mut self, log: LogId, why: &str) {
-        for source in self.slots.replays.values_mut().filter_map(|replay| replay.sources.get_mut(&log)) {
-            source.blocked = Some(why.to_owned());
-        }
+        let sources = self.slots.replays.values_mut().filter_map(|replay| replay.sources.get_mut(&log));
+        sources
+            .filter(|source| !source.has_sent_all())
+            .for_each(|source| source.blocked = Some(why.to_owned()));
     }
 
     pub(crate) fn take_piece(&mut self, tenure: TenureId, log: LogId, segment: SegmentId, entries: Bytes) {
         let Some(replay) = self.slots.replays.get_mut(&tenure) else { return };
         let Some(source) = replay.sources.get_mut(&log) else { return };
-        let Some(lacking) = &mut source.lacking else { return };
-        let Some(seq) = lacking.remove(&segment) else { return };
-        if lacking.is_empty() {
+        let Some(highest_seq) = source.lacking.as_mut().and_then(|lacking| lacking.remove(&segment)) else {
+            return;
+        };
+        if source.has_sent_all() {
             source.blocked = None;
         }
-        if entries.is_empty() {
-            replay.unreplayed.remove(&(seq, log, segment));
-        } else {
-            replay.unreplayed.insert((seq, log, segment), Some(entries));
-            replay.pieces_waiting += 1;
+        replay.receive(Part { highest_seq, source: log, segment }, entries);
+    }
+
+    pub(crate) fn take_lent(&mut self, Lent { source, tenure, highest_seq, span, entries }: Lent) {
+        let Some(replay) = self.slots.replays.get_mut(&tenure) else { return };
+        let Some(loan) = replay.sources.get_mut(&source).and_then(|source| source.loan.as_mut()) else {
+            return;
+        };
+        self.log.skip_past(highest_seq);
+        if loan.answered(span) {
+            replay.pieces_lent += 1;
+            replay.receive(
+                Part { highest_seq: Seq(0), source, segment: SegmentId(replay.pieces_lent) },
+                entries,
+            );
+        }
+    }
+
+    /// A client is waiting for this key of a thawing slot.
+    pub fn hurry(&mut self, slot: Slot, key: &[u8]) {
+        let sources = self
+            .slots
+            .replays
+            .values_mut()
+            .filter(|replay| replay.slots.contains(slot))
+            .flat_map(|replay| replay.sources.values_mut());
+        if self.log.get(slot, key).is_none() {
+            sources.filter_map(|source| source.loan.as_mut()).for_each(|loan| loan.want(slot, key));
         }
     }
 
     pub(crate) fn replay(&mut self, turn: &mut Turn) -> Time {
-        let (mut deadline, mut budget, mut finished) = (Time::NEVER, TURN_BYTES, Vec::new());
+        let mut budget = TURN_BYTES;
         for replay in self.slots.replays.values_mut() {
             replay.replay_some(&mut self.log, &mut budget);
-            if matches!(replay.stage, Stage::Replaying)
-                && replay.has_all_manifests()
-                && replay.unreplayed.is_empty()
-            {
-                replay.stage = Stage::Copying(self.log.finish_replay());
-                replay.report(turn, true);
-            }
-            // The sources still have their three replicas, so serving need not wait for new ones.
-            if !replay.is_served && !matches!(replay.stage, Stage::Replaying) && turn.now >= replay.fence {
-                replay.is_served = true;
-                self.log.set_state(replay.slots, SlotState::Borrowed);
-                finished.push(replay.slots);
-            }
-            let is_copied = matches!(&replay.stage, Stage::Copying(revisions) if revisions.is_empty() || Mutant::DropSourcesEarly.is_on());
-            if is_copied && replay.is_served {
-                (replay.stage, replay.report_at) = (Stage::DroppingSources, turn.now);
-            }
-            if turn.now >= replay.report_at {
-                replay.report_at = turn.now + self.timing.retry();
-                match replay.stage {
-                    Stage::Replaying => replay.report(turn, false),
-                    Stage::Copying(_) => {}
-                    Stage::DroppingSources => turn.tell_coordinator(ToCoordinator::DropSources {
-                        log: self.me.log,
-                        tenure: replay.tenure,
-                    }),
-                }
-            }
-            deadline = deadline.min(replay.report_at);
-            if replay.fence > turn.now {
-                deadline = deadline.min(replay.fence);
-            }
+            self.slots.open.extend(replay.advance(&mut self.log, turn).then_some(replay.slots));
         }
-        finished.into_iter().for_each(|slots| self.slots.open(slots));
-        if budget == 0 { turn.now } else { deadline }
+        if budget == 0 { turn.now } else { Time::NEVER }
+    }
+
+    pub(crate) fn ask_for_sources(&mut self, turn: &mut Turn) -> Time {
+        self.slots
+            .replays
+            .values_mut()
+            .map(|replay| replay.ask(self.me.log, self.timing, turn))
+            .fold(Time::NEVER, Time::min)
     }
 }

@@ -105,7 +105,7 @@ impl Master {
         let holders = backups.iter().map(|&backup| Holder { backup, since_stamp: 0 }).collect();
         let segment = Segment { info, buffer, start, kind: Kind::EndedHead, holders, transfers: Vec::new() };
         self.segments.all.insert(info.id, segment);
-        self.lose_holders(info.id, |holder| !holder.backup.is_alive(map));
+        self.lose_holders(info.id, |holder| !holder.backup.counts(map));
     }
 
     pub(crate) fn stage_revisions(&mut self) {

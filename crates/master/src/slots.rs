@@ -3,6 +3,7 @@
 use crate::replay::Replay;
 use crate::{Master, Turn};
 use scatterback_log::{RevisionId, SlotState};
+use scatterback_probes::Mutant;
 use scatterback_protocol::slot::SLOT_COUNT;
 use scatterback_protocol::{Seq, Slot, SlotRange, TenureId, Time};
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,48 +12,36 @@ use std::collections::{BTreeMap, BTreeSet};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Service<'a> {
     Open,
-    /// Only entries newer than `final_above` are known to be the last word on their keys.
+    /// Only entries newer than `final_above` are known to be the last word on their keys. More of them
+    /// may have arrived whenever `progress` has changed.
     Thawing {
         final_above: Seq,
+        progress: u64,
         blocked: Option<&'a str>,
     },
     Frozen,
     Unavailable(&'a str),
 }
 
+#[derive(Default)]
 pub struct Slots {
     tenures: BTreeSet<TenureId>,
-    /// A bit for each slot that is wholly served. This is all that most requests look at.
-    open: Box<[u64; SLOT_COUNT / 64]>,
+    /// Those that are wholly served. This is all that most requests look at.
+    pub open: SlotSet,
+    /// Those that the log has entries for: its own, and the lent ones.
+    kept: SlotSet,
     /// The tenures that still have sources.
     pub replays: BTreeMap<TenureId, Replay>,
+    /// Other masters' tenures that have this log as a source.
+    pub lent: BTreeMap<TenureId, SlotRange>,
 }
 
-impl Default for Slots {
-    fn default() -> Slots {
-        Slots { tenures: BTreeSet::new(), open: Box::new([0; SLOT_COUNT / 64]), replays: BTreeMap::new() }
-    }
-}
+pub struct SlotSet(Box<[u64; SLOT_COUNT / 64]>);
 
 impl Slots {
-    pub fn open(&mut self, slots: SlotRange) {
-        slots.iter().for_each(|slot| self.open[slot.index() / 64] |= 1 << (slot.index() % 64));
-    }
-
-    pub fn open_count(&self) -> usize {
-        self.open.iter().map(|word| word.count_ones() as usize).sum()
-    }
-
     pub fn waiting_count(&self) -> usize {
-        self.replays
-            .values()
-            .filter(|replay| !self.is_open(replay.slots.first))
-            .map(|replay| replay.slots.count())
-            .sum()
-    }
-
-    fn is_open(&self, slot: Slot) -> bool {
-        self.open[slot.index() / 64] & 1 << (slot.index() % 64) != 0
+        let waiting = self.replays.values().filter(|replay| !self.open.contains(replay.slots.first));
+        waiting.map(|replay| replay.slots.count()).sum()
     }
 
     pub fn revision_done(&mut self, revision: RevisionId) {
@@ -63,7 +52,7 @@ impl Slots {
 impl Master {
     /// None if the slot is not this master's.
     pub fn service(&self, slot: Slot, now: Time) -> Option<Service<'_>> {
-        if self.slots.is_open(slot) {
+        if self.slots.open.contains(slot) {
             return Some(Service::Open);
         }
         self.slots
@@ -73,15 +62,87 @@ impl Master {
             .map(|replay| replay.service(now))
     }
 
-    pub(crate) fn take_slots(&mut self, turn: &mut Turn) {
-        for tenure in turn.map.tenures().filter(|tenure| tenure.log == self.me.log) {
-            if self.slots.tenures.insert(tenure.id) {
-                self.log.adopt(tenure.slots, tenure.id, SlotState::Replaying);
-                self.slots.replays.insert(tenure.id, Replay::new(tenure, turn.now + self.timing.renewal()));
+    /// The slots for which this master's death would start a recovery.
+    pub fn slots_kept(&self) -> usize {
+        self.slots.kept.len()
+    }
+
+    pub fn is_lending(&self) -> bool {
+        !self.slots.lent.is_empty()
+    }
+
+    /// The map may have skipped any number of versions, so this compares states and not changes.
+    pub(crate) fn follow_tenures(&mut self, turn: &mut Turn) {
+        let old = std::mem::take(&mut self.slots);
+        let (slots, mut old_replays) = (&mut self.slots, old.replays);
+        for tenure in turn.map.tenures() {
+            if tenure.log == self.me.log {
+                if !old.tenures.contains(&tenure.id) {
+                    self.log.adopt(tenure.slots, tenure.id, SlotState::Replaying);
+                    old_replays.insert(tenure.id, Replay::new(tenure, self.timing, turn));
+                }
+                match old_replays.remove(&tenure.id) {
+                    Some(mut replay) if !tenure.sources.is_empty() => {
+                        replay.follow_map(turn.map);
+                        slots.open.extend(replay.is_served.then_some(tenure.slots));
+                        slots.replays.insert(tenure.id, replay);
+                    }
+                    had_sources => {
+                        had_sources.inspect(|_| self.log.set_state(tenure.slots, SlotState::Owned));
+                        slots.open.extend(Some(tenure.slots));
+                    }
+                }
+                slots.tenures.insert(tenure.id);
+            } else if let Some(source) = tenure.sources.iter().find(|source| source.log == self.me.log) {
+                if !old.lent.contains_key(&tenure.id) {
+                    // Nothing may change in them any more, not even by expiry.
+                    self.log.adopt(tenure.slots, source.tenure, SlotState::Replaying);
+                    self.lending.last_write = self.log.last_seq();
+                }
+                slots.lent.insert(tenure.id, tenure.slots);
+                slots.open.extend(Mutant::ServeWhileLending.is_on().then_some(tenure.slots));
+            } else {
+                continue;
             }
-            if tenure.sources.is_empty() && self.slots.replays.remove(&tenure.id).is_some() {
-                self.log.set_state(tenure.slots, SlotState::Owned);
-                self.slots.open(tenure.slots);
+            slots.kept.extend(Some(tenure.slots));
+        }
+        for slot in old.kept.without(&slots.kept) {
+            self.log.drop_slots(SlotRange { first: slot, last: slot });
+        }
+    }
+}
+
+impl Default for SlotSet {
+    fn default() -> SlotSet {
+        SlotSet(Box::new([0; SLOT_COUNT / 64]))
+    }
+}
+
+impl SlotSet {
+    pub fn contains(&self, slot: Slot) -> bool {
+        self.0[slot.index() / 64] & 1 << (slot.index() % 64) != 0
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.iter().map(|word| word.count_ones() as usize).sum()
+    }
+
+    fn without(&self, other: &SlotSet) -> impl Iterator<Item = Slot> {
+        let words = self.0.iter().zip(other.0.iter()).map(|(mine, theirs)| mine & !theirs).enumerate();
+        let slots_in = |(index, word): (usize, u64)| {
+            (0..64).filter(move |bit| word >> bit & 1 == 1).map(move |bit| Slot::at(index * 64 + bit))
+        };
+        words.filter(|(_, word)| *word != 0).flat_map(slots_in)
+    }
+}
+
+impl Extend<SlotRange> for SlotSet {
+    fn extend<I: IntoIterator<Item = SlotRange>>(&mut self, ranges: I) {
+        for SlotRange { first, last } in ranges {
+            for word in first.index() / 64..=last.index() / 64 {
+                let (low, high) =
+                    (first.index().saturating_sub(word * 64), (last.index() - word * 64).min(63));
+                self.0[word] |= (!0 << low) & (!0 >> (63 - high));
             }
         }
     }

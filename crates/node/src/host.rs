@@ -1,6 +1,7 @@
 //! What commands see of the node, at one instant.
 
 use crate::Config;
+use crate::traffic::Traffic;
 use scatterback_backup::Backup;
 use scatterback_commands::{Access, Host, Writes};
 use scatterback_log::Log;
@@ -15,6 +16,7 @@ pub struct NodeHost<'a> {
     pub master: Option<&'a mut Master>,
     pub backup: &'a mut Backup,
     pub no_log: &'a mut Log,
+    pub traffic: &'a mut Traffic,
 }
 
 impl NodeHost<'_> {
@@ -52,7 +54,9 @@ impl Host for NodeHost<'_> {
             },
             Some(service) if master.has_lease(self.now) => match service {
                 Service::Open => Access::Open,
-                Service::Thawing { final_above, blocked } => Access::Thawing { final_above, blocked },
+                Service::Thawing { final_above, progress, blocked } => {
+                    Access::Thawing { final_above, progress, blocked }
+                }
                 Service::Frozen => Access::Wait,
                 Service::Unavailable(why) => Access::Unavailable(why),
             },
@@ -66,6 +70,16 @@ impl Host for NodeHost<'_> {
             Some(master) if master.takes_writes() && master.is_backlogged() => Writes::Backlogged,
             Some(master) if master.takes_writes() => Writes::Open,
             _ => Writes::Refused("a write needs backups on three other machines, and there are too few"),
+        }
+    }
+
+    fn count_request(&mut self, slot: Slot) {
+        self.traffic.count(slot);
+    }
+
+    fn hurry(&mut self, slot: Slot, key: &[u8]) {
+        if let Some(master) = &mut self.master {
+            master.hurry(slot, key);
         }
     }
 

@@ -4,8 +4,12 @@
 //! being declared dead; then its keys are dropped, and the node joins again with a new log.
 
 mod host;
+mod leaving;
 mod membership;
 mod second_opinion;
+mod traffic;
+
+use leaving::Leaving;
 
 use scatterback_backup::Backup;
 use scatterback_commands::Clients;
@@ -16,9 +20,6 @@ use scatterback_protocol::map::{ClusterMap, Profile};
 use scatterback_protocol::message::{Message, ToMaster, ToNode};
 use scatterback_protocol::{Addr, Clock, ClusterId, Time, Timing};
 use std::time::Duration;
-
-/// A disk that takes longer than this to sync is not waited for.
-const STOP_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -49,7 +50,8 @@ pub struct Node {
     /// Stands in for the master's log between lives, when no slot is served.
     no_log: scatterback_log::Log,
     checks: second_opinion::Checks,
-    stop_by: Option<Time>,
+    traffic: traffic::Traffic,
+    leaving: Leaving,
 }
 
 impl Node {
@@ -75,7 +77,8 @@ impl Node {
                 hash_seed: [0; 2],
             }),
             checks: Default::default(),
-            stop_by: None,
+            traffic: traffic::Traffic::new(),
+            leaving: Leaving::No,
             rng,
             config,
         }
@@ -86,7 +89,7 @@ impl Node {
     }
 
     fn receive(&mut self, now: Time, from: Addr, cluster: ClusterId, message: Message, out: &mut Outbox) {
-        if !self.backup.is_loaded() || self.stop_by.is_some() {
+        if !self.backup.is_loaded() || matches!(self.leaving, Leaving::Syncing { .. }) {
             return;
         }
         match message {
@@ -106,6 +109,7 @@ impl Node {
                 self.checks.start(log, addr, from, now + self.config.timing.silence(), out)
             }
             Message::Node(ToNode::KnockAnswered { log }) => self.checks.answered(log),
+            Message::Node(ToNode::WantLoads) => self.send_loads(from, out),
             Message::Node(ToNode::Knock) => {
                 if let Some(master) = &self.master {
                     out.send(from, ToNode::KnockAnswered { log: master.member().log });
@@ -134,6 +138,7 @@ impl Node {
             master: self.master.as_mut(),
             backup: &mut self.backup,
             no_log: &mut self.no_log,
+            traffic: &mut self.traffic,
         };
         let commands = self.clients.serve(clock, &mut host);
         let replication = self.master.as_mut().map_or(Time::NEVER, |master| master.finish(clock, turn));
@@ -156,11 +161,7 @@ impl Machine for Node {
             }
             Input::Disk(done) => self.backup.disk_done(now, done, out),
             Input::Store(_) => {}
-            Input::Stop => {
-                self.stop_by.get_or_insert(now + STOP_PATIENCE);
-                self.end_life();
-                self.backup.stop();
-            }
+            Input::Stop => self.stop(now),
         }
     }
 
@@ -169,15 +170,12 @@ impl Machine for Node {
             self.end_life();
         }
         let deadline = self.serve(clock, out).min(self.backup.poll(clock.now, &self.map, out));
-        let Some(stop_by) = self.stop_by else {
-            return deadline.min(self.stay_joined(clock.now, out)).min(self.checks.poll(clock.now, out));
+        self.traffic.poll(clock.now, self.config.timing.traffic_window());
+        let membership = match self.leaving {
+            Leaving::No => self.stay_joined(clock.now, out),
+            _ => self.leave(clock.now, out),
         };
-        if self.backup.is_settled() {
-            out.exit = Some(Ok(()));
-        } else if clock.now >= stop_by {
-            out.exit = Some(Err("stopped before the disk had synced everything".into()));
-        }
-        deadline.min(stop_by)
+        deadline.min(membership).min(self.checks.poll(clock.now, out))
     }
 
     fn cluster(&self) -> ClusterId {

@@ -1,12 +1,15 @@
 //! Joining the cluster, following its map, and joining again after being declared dead.
 
 use crate::Node;
+use crate::leaving::Leaving;
 use scatterback_master::{Master, Turn};
 use scatterback_probes::Mark;
+use scatterback_protocol::admin::Health;
 use scatterback_protocol::machine::{Machine, Outbox};
 use scatterback_protocol::map::{ClusterMap, MapChange, Member};
-use scatterback_protocol::message::ToCoordinator;
+use scatterback_protocol::message::{SlotLoad, ToCoordinator};
 use scatterback_protocol::{Addr, ClusterId, NodeId, Time};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 /// A refusal may be about an earlier process that is not yet known to be dead.
@@ -115,14 +118,31 @@ impl Node {
             out.send(coordinator, ToCoordinator::WantMap { have: self.map.version });
         }
         let counter = self.backup.identity().counter;
-        let life = self.master.as_ref().map(|master| (master.member().log, master.health(now)));
+        let health = |master: &Master| Health {
+            replicas: self.backup.disk_stats().replicas as u64,
+            requests_per_second: self.traffic.total_rate(),
+            map_version: self.map.version,
+            ..master.health(now)
+        };
+        let life = self.master.as_ref().map(|master| (master.member().log, health(master)));
         out.send(coordinator, ToCoordinator::Pong { node, counter, life });
+    }
+
+    pub(crate) fn send_loads(&mut self, coordinator: Addr, out: &mut Outbox) {
+        let Some(master) = &mut self.master else { return };
+        let rates: BTreeMap<_, _> = self.traffic.rates.iter().copied().collect();
+        let slots = master.log().slot_sizes().into_iter().map(|(slot, size)| SlotLoad {
+            slot,
+            bytes: size.bytes,
+            requests_per_second: rates.get(&slot).copied().unwrap_or(0),
+        });
+        out.send(coordinator, ToCoordinator::Loads { slots: slots.collect(), log: master.member().log });
     }
 
     /// Drops the keys. As a backup the node keeps its replicas, which may be the last there are.
     pub(crate) fn end_life(&mut self) {
         if let Some(master) = self.master.take() {
-            if self.stop_by.is_none() {
+            if matches!(self.leaving, Leaving::No) {
                 Mark::ZombieRejoined.hit();
                 tracing::warn!(log = %master.member().log, "declared dead; dropping all keys and joining again");
             }

@@ -25,6 +25,10 @@ listed_enum! {
         OkAfterTwoBackups,
         /// A master answers reads although its lease has run out.
         ReadWithoutLease,
+        /// A master goes on serving slots that it has lent.
+        ServeWhileLending,
+        /// A master lends slots before its last writes to them are saved.
+        LendBeforeSaved,
         /// Rule 1: a head ends with all that was sent to it, which then passes for saved.
         KeepUnsavedTail,
         /// Rule 2: a new head counts without waiting for closes or the floor.

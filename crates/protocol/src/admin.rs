@@ -10,6 +10,11 @@ pub enum AdminRequest {
     Status,
     /// Recover this incomplete log from whatever is left of it. Saved writes may be lost.
     AcceptLoss(LogId),
+    /// Move everything off the node of this name, or stop doing so.
+    Drain {
+        node: String,
+        cancel: bool,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,12 +52,19 @@ pub struct Health {
     pub slots_served: usize,
     /// Slots that it owns and has not replayed yet.
     pub slots_waiting: usize,
+    /// Slots that it owns, or has lent to a new owner that has yet to copy them.
+    pub slots_kept: usize,
     pub takes_writes: bool,
     /// Memory that live entries and the index need, and how much of that there is room for.
     pub live_bytes: u64,
     pub capacity_bytes: u64,
     /// Segments of its log that lack a copy.
     pub segments_short: u64,
+    /// The files that it has as a backup.
+    pub replicas: u64,
+    pub requests_per_second: u64,
+    /// The map that these figures go with.
+    pub map_version: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -30,7 +30,7 @@ pub struct Profile {
     pub peer_addr: Addr,
     pub client_addr: Addr,
     pub memory_bytes: u64,
-    /// It gets no slots when the cluster forms.
+    /// It gets no slots unless some master dies or leaves.
     pub starts_empty: bool,
 }
 
@@ -43,6 +43,17 @@ pub struct Member {
     pub log: LogId,
     /// Once false, `log` is dead for good.
     pub up: bool,
+    pub duty: Duty,
+}
+
+/// What a member is asked to do, for the rest of its present life.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Duty {
+    Full,
+    /// Its slots move away, and it gets new replicas only if no other node can take them.
+    Leaving,
+    /// Its slots and all its replicas move away.
+    Draining,
 }
 
 /// One assignment of slots to a log.
@@ -94,6 +105,10 @@ impl ClusterMap {
     /// The node, if it is still in the life in which it has this log.
     pub fn alive(&self, node: NodeId, log: LogId) -> Option<&Member> {
         self.members.get(&node).filter(|member| member.up && member.log == log)
+    }
+
+    pub fn master_of(&self, log: LogId) -> Option<&Member> {
+        self.up().find(|member| member.log == log)
     }
 
     pub fn up(&self) -> impl Iterator<Item = &Member> {

@@ -5,7 +5,7 @@
 use crate::admin::{AdminReply, AdminRequest, Health};
 use crate::map::{MapChange, Profile, Source};
 use crate::segment::{Inventory, ReadOnly, SEGMENT_BYTES_MAX, SegmentInfo};
-use crate::{Addr, LogId, NodeId, SegmentId, Seq, SlotRange, TenureId};
+use crate::{Addr, LogId, NodeId, SegmentId, Seq, Slot, SlotRange, TenureId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -57,6 +57,8 @@ pub enum ToNode {
         log: LogId,
     },
     JoinRefused(String),
+    /// The coordinator is thinking of moving some of this node's slots.
+    WantLoads,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -109,6 +111,8 @@ pub enum ToMaster {
         tenure: TenureId,
         entries: Bytes,
     },
+    Borrow(Borrow),
+    Lent(Lent),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -223,6 +227,14 @@ pub enum ToCoordinator {
         counter: u64,
     },
     Admin(AdminRequest),
+    /// The node wants to stop, and its slots to be moved first.
+    Leave {
+        log: LogId,
+    },
+    Loads {
+        log: LogId,
+        slots: Vec<SlotLoad>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -315,6 +327,45 @@ pub struct Partition {
     pub source: Source,
 }
 
+/// The owner of a tenure asks a source's master, which is alive, for some of its entries.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Borrow {
+    pub source: LogId,
+    pub tenure: TenureId,
+    pub part: LoanPart,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LoanPart {
+    From(Cursor),
+    Keys(Vec<(Slot, Bytes)>),
+}
+
+/// A place in a lender's index.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cursor {
+    pub slot: Slot,
+    pub position: u32,
+}
+
+/// The lender has stopped serving the tenure's slots, and all its writes to them are saved.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lent {
+    pub source: LogId,
+    pub tenure: TenureId,
+    pub highest_seq: Seq,
+    /// Unless keys were asked for: where the entries begin, and where the next do if there are more.
+    pub span: Option<(Cursor, Option<Cursor>)>,
+    pub entries: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SlotLoad {
+    pub slot: Slot,
+    pub bytes: u64,
+    pub requests_per_second: u32,
+}
+
 #[derive(Debug, thiserror::Error)]
 #[error("malformed bytes: {0}")]
 pub struct Malformed(#[from] postcard::Error);
@@ -345,7 +396,8 @@ impl Fetch {
 impl Message {
     pub fn lane(&self) -> Lane {
         match self {
-            Message::Master(ToMaster::Piece { .. }) | Message::Backup(ToBackup::Fetched { .. }) => Lane::Bulk,
+            Message::Master(ToMaster::Piece { .. } | ToMaster::Lent(Lent { span: Some(_), .. }))
+            | Message::Backup(ToBackup::Fetched { .. }) => Lane::Bulk,
             _ => Lane::Urgent,
         }
     }

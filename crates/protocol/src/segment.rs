@@ -1,6 +1,6 @@
 //! How segments are described to those who do not have their bytes.
 
-use crate::{LogId, NodeId, SegmentId, Seq, Slot};
+use crate::{Addr, LogId, NodeId, SegmentId, Seq, Slot};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -33,8 +33,8 @@ pub struct Size {
 /// promises, so the log must be able to end without it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadOnly {
-    /// They grant the master's lease.
-    pub backups: Vec<NodeId>,
+    /// They grant the master's lease. A namesake of one, at another address, cannot stop it from doing so.
+    pub backups: Vec<(NodeId, Addr)>,
     pub lease: Duration,
     /// The last head that counted and took writes, as far as it was saved.
     pub last_writable: Option<SegmentInfo>,

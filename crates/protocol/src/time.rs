@@ -85,6 +85,11 @@ impl Timing {
         self.failure_timeout / 4
     }
 
+    /// The time over which requests are counted.
+    pub fn traffic_window(self) -> Duration {
+        self.failure_timeout * 5
+    }
+
     /// Between the coordinator's pings to each node.
     pub fn heartbeat(self) -> Duration {
         self.failure_timeout * 2

@@ -1,6 +1,6 @@
 //! The command line.
 
-use crate::{accept_loss, bench, local, server, status, store_member};
+use crate::{accept_loss, bench, drain, local, server, status, store_member};
 use clap::error::ErrorKind;
 use clap::{Parser, Subcommand};
 use scatterback_runtime::store::{Sqlite, serve_parent};
@@ -31,6 +31,8 @@ enum Command {
     Coordinator(server::coordinator::Flags),
     /// Show whether every slot is served, and if not, why
     Status(status::Flags),
+    /// Move all slots and replicas off a node
+    Drain(drain::Flags),
     /// Bring back the keys of a log that cannot be completed, without what is missing
     AcceptLoss(accept_loss::Flags),
     /// Run a member of etcd, so that an old or empty disk cannot undo a commit
@@ -71,6 +73,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Node(flags) => server::node::run(flags)?,
         Command::Coordinator(flags) => server::coordinator::run(flags)?,
         Command::Status(flags) => return status::run(&flags),
+        Command::Drain(flags) => drain::run(&flags)?,
         Command::AcceptLoss(flags) => accept_loss::run(&flags)?,
         Command::StoreMember(flags) => store_member::run(flags)?,
         Command::Bench(bench) => bench.run()?,

@@ -3,6 +3,7 @@
 use crate::local;
 use anyhow::Context;
 use bytesize::ByteSize;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{Args, ValueEnum};
 use scatterback_protocol::Addr;
 use scatterback_protocol::segment::SEGMENT_BYTES_MAX;
@@ -47,6 +48,10 @@ impl Target {
 pub fn address(text: &str) -> Result<Addr, String> {
     let found = text.to_socket_addrs().map_err(|error| format!("expected HOST:PORT ({error})"))?;
     found.min_by_key(|addr| (addr.is_ipv6(), *addr)).ok_or_else(|| "that host has no address".into())
+}
+
+pub fn on_or_off() -> impl TypedValueParser<Value = bool> {
+    PossibleValuesParser::new(["on", "off"]).map(|word| word == "on")
 }
 
 pub fn size(text: &str) -> Result<u64, String> {

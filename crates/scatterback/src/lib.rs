@@ -5,6 +5,7 @@
 mod accept_loss;
 mod bench;
 pub mod cli;
+mod drain;
 mod flags;
 pub mod local;
 mod server;

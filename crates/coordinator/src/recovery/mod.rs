@@ -103,6 +103,11 @@ impl Recovery {
         }
     }
 
+    /// It is waiting for a backup to return, and is no reason to hold up other work.
+    pub fn is_stuck(&self) -> bool {
+        !self.heirs.is_empty() && self.heirs.values().all(|&heir| heir == Heir::ToldIncomplete)
+    }
+
     pub fn has_digest(&self) -> bool {
         self.digest.is_some()
     }

@@ -28,7 +28,8 @@ pub fn prove(census: &Census, record: &LogRecord, now: Time) -> Option<Proven> {
 /// Only the floor ever passes a head that takes no writes, so nothing was saved after the one before it.
 fn by_record(census: &Census, read_only: &ReadOnly, now: Time) -> Option<Proven> {
     let ReadOnly { backups, lease, last_writable } = read_only;
-    let is_fenced = backups.iter().any(|&node| census.has_answered(node));
+    let is_fenced =
+        backups.iter().any(|&(node, addr)| census.answer(node).is_some_and(|answer| answer.addr == addr));
     let is_held = |head| census.holders(head).any(|(_, replica)| replica.has_digest);
     (is_fenced && last_writable.is_none_or(is_held)).then(|| {
         Mark::EndBeforeReadOnlyHead.hit();

@@ -173,6 +173,7 @@ impl Decoder {
 fn payload_of(message: &mut Message) -> Option<&mut Bytes> {
     match message {
         Message::Master(ToMaster::Piece { entries, .. }) => Some(entries),
+        Message::Master(ToMaster::Lent(lent)) => Some(&mut lent.entries),
         Message::Backup(ToBackup::Append(append)) => Some(&mut append.records),
         Message::Backup(ToBackup::Fetched { bytes, .. }) => bytes.as_mut(),
         _ => None,

@@ -4,7 +4,7 @@ use super::cluster::saved_settings;
 use super::{Cluster, DEFAULT_DIR, Progress, Settings, StoreKind};
 use crate::flags::{self, Durability};
 use anyhow::ensure;
-use clap::builder::{PossibleValuesParser, TypedValueParser};
+
 use clap::{Args, Subcommand};
 use indicatif::{ProgressBar, ProgressStyle};
 use scatterback_protocol::COPIES;
@@ -63,7 +63,7 @@ pub struct Up {
     #[arg(long)]
     store: Option<StoreKind>,
     /// With off, slots move only by recovery or by an operator's command [default: on]
-    #[arg(long, value_parser = PossibleValuesParser::new(["on", "off"]).map(|word| word == "on"))]
+    #[arg(long, value_parser = flags::on_or_off())]
     rebalance: Option<bool>,
     /// Refuse growth once the others could not take over so many of the largest masters [default: 2]
     #[arg(long, value_name = "MASTERS")]

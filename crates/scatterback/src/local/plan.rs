@@ -66,6 +66,7 @@ impl Plan<'_> {
         }
         coordinator.flag("initial-nodes", settings.nodes);
         coordinator.flag("absorb", settings.absorb);
+        coordinator.flag("rebalance", if settings.rebalance { "on" } else { "off" });
         coordinator.flag("failure-timeout", humantime::format_duration(settings.failure_timeout));
         coordinator
     }

@@ -29,6 +29,9 @@ pub struct Flags {
     /// Refuse growth once the others could not take over so many of the largest masters
     #[arg(long, value_name = "MASTERS", default_value = "2")]
     absorb: usize,
+    /// With off, slots move only off nodes that die, stop or are drained
+    #[arg(long, default_value = "on", value_parser = flags::on_or_off(), action = clap::ArgAction::Set)]
+    rebalance: bool,
     /// A folder to lock against a second copy of this process. Nothing is kept there
     #[arg(long, value_name = "DIR")]
     data_dir: Option<PathBuf>,
@@ -52,6 +55,7 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
         addr,
         initial_nodes: flags.initial_nodes.get(),
         absorb: flags.absorb,
+        rebalance: flags.rebalance,
         timing,
         seed: random_seed(),
     });

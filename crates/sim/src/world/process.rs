@@ -113,7 +113,15 @@ impl World {
         let (name, timing) = (place.name.clone(), setup.timing);
         if id >= setup.nodes {
             let (addr, initial_nodes, absorb) = (peer_addr(id), setup.nodes, setup.absorb);
-            let config = scatterback_coordinator::Config { name, addr, initial_nodes, absorb, timing, seed };
+            let config = scatterback_coordinator::Config {
+                name,
+                addr,
+                initial_nodes,
+                absorb,
+                rebalance: setup.rebalance,
+                timing,
+                seed,
+            };
             return Program::Coordinator(Box::new(Coordinator::new(config)));
         }
         let receipts_kept =

@@ -1,0 +1,261 @@
+//! Deciding which slots should move: off nodes that are leaving, and from full or busy nodes to others.
+//!
+//! The coordinator knows only each node's totals. It picks a *donor* by those, asks it for the load of
+//! each slot, and decides when the answer comes. A node takes part in one move at a time, and a move
+//! lasts until its entries have three new copies, so the disks' lowest priority sets the pace.
+
+use crate::Turn;
+use crate::active::Active;
+use crate::selection::{Holdings, SLOT_WEIGHT};
+use crate::state::Change;
+use scatterback_probes::Mark;
+use scatterback_protocol::map::{Duty, MapChange, Source, Tenure};
+use scatterback_protocol::message::{SlotLoad, ToNode};
+use scatterback_protocol::{COPIES, LogId, NodeId, SlotRange, Time};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Memory is left alone while every node is this near its fair share.
+const MEMORY_TOLERANCE: f64 = 0.04;
+/// Requests are noisy, so a node must be this far above the mean, and by this many a second.
+const REQUEST_TOLERANCE: f64 = 0.25;
+const REQUEST_EXCESS_MIN: f64 = 200.0;
+/// Scans and large hashes wait for a whole move, so it is kept short unless one slot is larger.
+const MOVE_BYTES_MAX: u64 = 32 << 20;
+const MOVES_MAX: usize = 16;
+const MOVES_PER_LEAVER_MAX: usize = 8;
+
+#[derive(Default)]
+pub struct Balancer {
+    /// A node's figures count only once it has seen this version of the map, in which its last move ended.
+    stale_before: BTreeMap<NodeId, u64>,
+    /// A donor that was asked, or had nothing to give, is left alone until then.
+    resting: BTreeMap<NodeId, Time>,
+    /// Request rates need a while to show the effect of a move.
+    requests_at: Time,
+}
+
+/// One node, as the balancer sees it.
+#[derive(Clone, Copy)]
+struct Share {
+    node: NodeId,
+    weight: f64,
+    fair: f64,
+    requests: f64,
+    free_bytes: u64,
+    is_leaving: bool,
+    moves: usize,
+    can_take: bool,
+}
+
+struct Survey {
+    shares: Vec<Share>,
+    mean_requests: f64,
+    /// Balancing is on, and nothing more urgent or uncertain is going on.
+    is_calm: bool,
+}
+
+enum Reason {
+    Leaving,
+    Memory,
+    Requests,
+}
+
+impl Balancer {
+    pub fn move_ends(&mut self, nodes: impl Iterator<Item = NodeId>, map_version: u64) {
+        self.stale_before.extend(nodes.map(|node| (node, map_version)));
+    }
+}
+
+impl Active {
+    /// Their next move waits for fresh figures, which the heartbeat would be slow to bring.
+    pub fn ping_movers(&mut self, turn: &mut Turn) {
+        let state = &self.ledger.committed;
+        self.balancer.stale_before.retain(|&node, version| {
+            self.detector.health(node).is_some_and(|health| health.map_version < *version)
+        });
+        self.balancer.stale_before.keys().for_each(|&node| self.detector.ping(node, state, turn));
+    }
+    pub fn ask_donors(&mut self, turn: &mut Turn) {
+        let Some(survey) = self.survey(turn) else { return };
+        let is_rested =
+            |share: &&Share| self.balancer.resting.get(&share.node).is_none_or(|&until| turn.now >= until);
+        let mut donors: Vec<&Share> = survey
+            .shares
+            .iter()
+            .filter(is_rested)
+            .filter(|share| survey.reason(share, turn.now >= self.balancer.requests_at).is_some())
+            .collect();
+        donors.sort_by(|one, other| other.excess().total_cmp(&one.excess()));
+        let takers = survey.shares.iter().filter(|share| share.can_take && share.excess() < 0.0).count();
+        for donor in donors.into_iter().take(takers.clamp(1, MOVES_MAX)) {
+            self.balancer.resting.insert(donor.node, turn.now + turn.config.timing.heartbeat());
+            turn.out.send(self.ledger.draft.map.members[&donor.node].profile.peer_addr, ToNode::WantLoads);
+        }
+    }
+
+    pub fn plan_moves(&mut self, log: LogId, loads: &[SlotLoad], turn: &mut Turn) {
+        let Some(node) =
+            self.ledger.draft.live_log(log).filter(|record| record.floor.0 > 0).map(|record| record.node)
+        else {
+            return;
+        };
+        // The donor's figures are those of before these moves, so only a leaver can make several.
+        while let Some(survey) = self.survey(turn)
+            && let Some(donor) = survey.shares.iter().find(|share| share.node == node)
+            && let Some(reason) = survey.reason(donor, turn.now >= self.balancer.requests_at)
+        {
+            let takers = survey.shares.iter().filter(|share| share.can_take && share.node != node);
+            let taker = match reason {
+                Reason::Requests => takers.min_by(|one, other| one.requests.total_cmp(&other.requests)),
+                _ => takers.min_by(|one, other| one.excess().total_cmp(&other.excess())),
+            };
+            let Some(taker) = taker else { return };
+            let holdings = Holdings::new(&self.ledger.draft.map, log, loads, taker.node);
+            let (room, hot) = (
+                taker.free_bytes / 2,
+                (survey.mean_requests * REQUEST_TOLERANCE / 4.0).max(REQUEST_EXCESS_MIN / 4.0) as u32,
+            );
+            let ranges = match reason {
+                Reason::Leaving => {
+                    let wanted = (-taker.excess()).max(donor.weight / MOVES_PER_LEAVER_MAX as f64) as u64;
+                    holdings.edges(wanted.min(MOVE_BYTES_MAX), room, u32::MAX)
+                }
+                // More than the difference between the two would only turn it round.
+                Reason::Memory => {
+                    let (wanted, most) =
+                        (donor.excess().min(-taker.excess()) as u64, (donor.excess() - taker.excess()) * 0.9);
+                    holdings.edges(wanted.min(MOVE_BYTES_MAX), room.min(most as u64), hot)
+                }
+                Reason::Requests => holdings.hottest(
+                    ((donor.requests - taker.requests) / 2.0) as u32,
+                    hot / 2,
+                    room.min(MOVE_BYTES_MAX),
+                ),
+            };
+            if ranges.is_empty() {
+                return;
+            }
+            if matches!(reason, Reason::Requests) {
+                self.balancer.requests_at = turn.now + turn.config.timing.traffic_window() * 2;
+            }
+            self.balancer.resting.remove(&node);
+            self.start_move(log, &ranges, taker.node);
+        }
+    }
+
+    fn start_move(&mut self, from: LogId, ranges: &[SlotRange], node: NodeId) {
+        Mark::SlotsMoved.hit();
+        for range in ranges {
+            let map = &self.ledger.draft.map;
+            let overlapping = map
+                .tenures()
+                .filter(|tenure| tenure.slots.first <= range.last && range.first <= tenure.slots.last);
+            let parts: Vec<_> = overlapping
+                .map(|old| {
+                    (
+                        old.id,
+                        SlotRange {
+                            first: old.slots.first.max(range.first),
+                            last: old.slots.last.min(range.last),
+                        },
+                    )
+                })
+                .collect();
+            let log = map.members[&node].log;
+            for (old, slots) in parts {
+                tracing::debug!(%slots, %from, to = %log, "moving");
+                let (id, sources) =
+                    (self.ledger.draft.last_tenure.next(), vec![Source { log: from, tenure: old }]);
+                self.ledger.propose(Change::Map(MapChange::Tenure(Tenure { id, slots, node, log, sources })));
+            }
+        }
+    }
+
+    /// None while no move could be finished.
+    fn survey(&self, turn: &Turn) -> Option<Survey> {
+        let map = &self.ledger.draft.map;
+        if !turn.config.rebalance && map.up().all(|member| member.duty == Duty::Full) {
+            return None;
+        }
+        let (mut slots, mut moves) = (BTreeMap::<LogId, usize>::new(), BTreeSet::new());
+        for tenure in map.tenures() {
+            *slots.entry(tenure.log).or_default() += tenure.slots.count();
+            moves.extend(
+                tenure.sources.iter().flat_map(|source| [(tenure.log, source.log), (source.log, tenure.log)]),
+            );
+        }
+        let any_starts_full =
+            map.up().any(|member| member.duty == Duty::Full && !member.profile.starts_empty);
+        let (mut shares, mut is_calm) = (
+            Vec::new(),
+            turn.config.rebalance && self.recoveries.values().all(|recovery| recovery.is_stuck()),
+        );
+        for member in map.up() {
+            let is_responsive = self.detector.is_responsive(member.id)
+                && self.ledger.committed.live_log(member.log).is_some();
+            let Some(health) = self.detector.health(member.id).filter(|_| is_responsive) else {
+                is_calm = false;
+                continue;
+            };
+            let (slots, is_leaving) =
+                (slots.get(&member.log).copied().unwrap_or(0), member.duty != Duty::Full);
+            let wants_slots = !is_leaving && (slots > 0 || !member.profile.starts_empty || !any_starts_full);
+            let is_stale = self
+                .balancer
+                .stale_before
+                .get(&member.id)
+                .is_some_and(|&version| health.map_version < version);
+            let moves = moves.range((member.log, LogId(0))..=(member.log, LogId(u64::MAX))).count()
+                + usize::from(is_stale);
+            shares.push(Share {
+                node: member.id,
+                weight: if slots == 0 {
+                    0.0
+                } else {
+                    (health.live_bytes + slots as u64 * SLOT_WEIGHT) as f64
+                },
+                fair: if wants_slots { health.capacity_bytes as f64 } else { 0.0 },
+                requests: health.requests_per_second as f64,
+                free_bytes: health.free_bytes(),
+                is_leaving,
+                moves,
+                can_take: wants_slots && moves == 0 && health.takes_writes,
+            });
+        }
+        let sum = |of: fn(&Share) -> f64| shares.iter().map(of).sum::<f64>();
+        let (weight_per_capacity, masters) =
+            (sum(|share| share.weight) / sum(|share| share.fair), sum(|share| f64::from(share.fair > 0.0)));
+        let mean_requests = sum(|share| share.requests) / masters;
+        shares.iter_mut().for_each(|share| share.fair *= weight_per_capacity);
+        is_calm &= moves.len() / 2 < MOVES_MAX
+            && shares.iter().all(|share| !share.is_leaving || share.weight == 0.0);
+        (masters > 0.0 && shares.len() > COPIES).then_some(Survey { shares, mean_requests, is_calm })
+    }
+}
+
+impl Survey {
+    fn reason(&self, donor: &Share, may_follow_requests: bool) -> Option<Reason> {
+        if donor.is_leaving {
+            return (donor.weight > 0.0 && donor.moves < MOVES_PER_LEAVER_MAX).then_some(Reason::Leaving);
+        }
+        if !self.is_calm || donor.moves > 0 {
+            return None;
+        }
+        let is_uneven = |share: &Share| share.excess().abs() > share.fair * MEMORY_TOLERANCE;
+        let is_wanting =
+            |share: &Share| share.can_take && share.excess() < 0.0 && (is_uneven(share) || is_uneven(donor));
+        let too_many = (self.mean_requests * REQUEST_TOLERANCE).max(REQUEST_EXCESS_MIN);
+        if donor.excess() > 0.0 && self.shares.iter().any(is_wanting) {
+            Some(Reason::Memory)
+        } else {
+            (may_follow_requests && donor.requests > self.mean_requests + too_many)
+                .then_some(Reason::Requests)
+        }
+    }
+}
+
+impl Share {
+    fn excess(&self) -> f64 {
+        self.weight - self.fair
+    }
+}

@@ -1,0 +1,150 @@
+//! Choosing which of a donor's slots to move, so that the map keeps few ranges.
+
+use scatterback_protocol::map::ClusterMap;
+use scatterback_protocol::message::SlotLoad;
+use scatterback_protocol::{LogId, NodeId, Slot, SlotRange};
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+/// What an empty slot weighs, in bytes, so that an empty cluster evens out too.
+pub const SLOT_WEIGHT: u64 = 32;
+
+/// A donor's slots that are free to move.
+pub struct Holdings {
+    runs: Vec<Run>,
+    loads: BTreeMap<Slot, SlotLoad>,
+}
+
+struct Run {
+    slots: SlotRange,
+    /// Whether the taker owns the slot before it, and the one after it.
+    borders_taker: (bool, bool),
+}
+
+impl Holdings {
+    pub fn new(map: &ClusterMap, donor: LogId, loads: &[SlotLoad], taker: NodeId) -> Holdings {
+        let tenures: Vec<_> = map.tenures().collect();
+        let is_free = |place: &usize| tenures[*place].log == donor && tenures[*place].sources.is_empty();
+        let free: Vec<usize> = (0..tenures.len()).filter(is_free).collect();
+        let is_takers = |place: Option<usize>| {
+            place.and_then(|place| tenures.get(place)).is_some_and(|tenure| tenure.node == taker)
+        };
+        let runs = free.chunk_by(|one, next| one + 1 == *next).map(|run| {
+            let (first, last) = (run[0], run[run.len() - 1]);
+            let slots = SlotRange { first: tenures[first].slots.first, last: tenures[last].slots.last };
+            Run { slots, borders_taker: (is_takers(first.checked_sub(1)), is_takers(Some(last + 1))) }
+        });
+        Holdings { runs: runs.collect(), loads: loads.iter().map(|load| (load.slot, *load)).collect() }
+    }
+
+    /// About `wanted` bytes, and `most` at most, from the ends of runs: first those that border the
+    /// taker's, then the shortest. Slots with `hot` requests a second stay where they are.
+    pub fn edges(mut self, wanted: u64, most: u64, hot: u32) -> Vec<SlotRange> {
+        self.runs.sort_by_key(|run| {
+            (Reverse(u8::from(run.borders_taker.0) + u8::from(run.borders_taker.1)), run.slots.count())
+        });
+        let (mut taken, mut ranges) = (0, Vec::new());
+        for run in &self.runs {
+            let mut slots: Vec<Slot> = run.slots.iter().collect();
+            if run.borders_taker == (false, true) {
+                slots.reverse();
+            }
+            let may_move = |slot: &&Slot| self.requests(**slot) < hot && self.weight(**slot) <= most;
+            let fits = |slot: &&Slot| {
+                let weight = self.weight(**slot);
+                let fits = (taken == 0 || taken + weight / 2 <= wanted) && taken + weight <= most;
+                taken += if fits { weight } else { 0 };
+                fits
+            };
+            let chosen: Vec<Slot> = slots
+                .iter()
+                .skip_while(|slot| !may_move(slot))
+                .take_while(may_move)
+                .take_while(fits)
+                .copied()
+                .collect();
+            ranges.extend(
+                chosen.iter().min().zip(chosen.iter().max()).map(|(&first, &last)| SlotRange { first, last }),
+            );
+            // What is left is not worth another range.
+            if taken > 0 && taken >= wanted - wanted / 8 {
+                break;
+            }
+        }
+        ranges
+    }
+
+    /// The busiest slots that have `least` requests a second each, `most` together, and fit in `room` bytes.
+    pub fn hottest(&self, mut most: u32, least: u32, mut room: u64) -> Vec<SlotRange> {
+        let is_free = |load: &&SlotLoad| self.runs.iter().any(|run| run.slots.contains(load.slot));
+        let mut loads: Vec<_> =
+            self.loads.values().filter(|load| load.requests_per_second >= least).filter(is_free).collect();
+        loads.sort_by_key(|load| Reverse(load.requests_per_second));
+        let take = |load: &SlotLoad| {
+            (most, room) = most.checked_sub(load.requests_per_second).zip(room.checked_sub(load.bytes))?;
+            Some(SlotRange { first: load.slot, last: load.slot })
+        };
+        loads.into_iter().filter_map(take).collect()
+    }
+
+    fn weight(&self, slot: Slot) -> u64 {
+        self.loads.get(&slot).map_or(0, |load| load.bytes.min(u64::MAX >> 16)) + SLOT_WEIGHT
+    }
+
+    fn requests(&self, slot: Slot) -> u32 {
+        self.loads.get(&slot).map_or(0, |load| load.requests_per_second)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use scatterback_protocol::TenureId;
+    use scatterback_protocol::map::{MapChange, Tenure};
+
+    /// Node 1 has slots 0-99 and 200-209, node 2 has 100-199, and node 3 the rest. Slot 50 is busy.
+    fn holdings(taker: u32) -> Holdings {
+        let mut map = ClusterMap::default();
+        for (id, (node, first, last)) in
+            (1..).zip([(1, 0, 99), (2, 100, 199), (1, 200, 209), (3, 210, 16_383)])
+        {
+            let slots = SlotRange { first: Slot::at(first), last: Slot::at(last) };
+            let tenure = Tenure {
+                id: TenureId(id),
+                slots,
+                node: NodeId(node),
+                log: LogId(node.into()),
+                sources: vec![],
+            };
+            map.apply(MapChange::Tenure(tenure));
+        }
+        let load = |slot| SlotLoad {
+            slot: Slot::at(slot),
+            bytes: 1000 - SLOT_WEIGHT,
+            requests_per_second: if slot == 50 { 900 } else { 1 },
+        };
+        Holdings::new(&map, LogId(1), &(0..100).chain(200..210).map(load).collect::<Vec<_>>(), NodeId(taker))
+    }
+
+    fn text(ranges: Vec<SlotRange>) -> Vec<String> {
+        ranges.iter().map(SlotRange::to_string).collect()
+    }
+
+    #[test]
+    fn slots_next_to_the_takers_go_first_and_short_runs_go_whole() {
+        assert_eq!(text(holdings(2).edges(30_000, u64::MAX, 100)), ["200-209", "80-99"]);
+        assert_eq!(text(holdings(3).edges(4_000, u64::MAX, 100)), ["206-209"]);
+    }
+
+    #[test]
+    fn a_busy_slot_moves_only_for_its_requests() {
+        assert_eq!(text(holdings(2).edges(90_000, u64::MAX, 100)), ["200-209", "51-99"]);
+        assert_eq!(text(holdings(2).hottest(1000, 50, u64::MAX)), ["50-50"]);
+        assert!(holdings(2).hottest(800, 50, u64::MAX).is_empty());
+    }
+
+    #[test]
+    fn nothing_moves_that_does_not_fit() {
+        assert!(holdings(2).edges(30_000, 999, 100).is_empty());
+    }
+}

@@ -1,0 +1,87 @@
+//! A clean stop: hand the slots over, if there is anyone to take them, and then sync and exit.
+
+use crate::Node;
+use scatterback_protocol::Time;
+use scatterback_protocol::machine::Outbox;
+use scatterback_protocol::map::Duty;
+use scatterback_protocol::message::ToCoordinator;
+use std::time::Duration;
+
+/// How long to wait for the next slots to be asked for, and for lent ones to be copied.
+const HEARTBEATS_IDLE: u32 = 3;
+const HEARTBEATS_LENDING: u32 = 40;
+/// A disk that takes longer than this to sync is not waited for.
+const SYNC_PATIENCE: Duration = Duration::from_secs(10);
+
+pub enum Leaving {
+    No,
+    HandingOver { slots_kept: usize, progressed: Time, ask_at: Time },
+    Syncing { until: Time },
+}
+
+impl Node {
+    /// Asked a second time, it does not wait for the slots.
+    pub(crate) fn stop(&mut self, now: Time) {
+        match (&self.leaving, &self.master) {
+            (Leaving::No, Some(master)) => {
+                tracing::info!(slots = master.slots_kept(), "stopping; handing over the slots first");
+                self.leaving =
+                    Leaving::HandingOver { slots_kept: master.slots_kept(), progressed: now, ask_at: now };
+            }
+            (Leaving::Syncing { .. }, _) => {}
+            _ => self.stop_serving(now),
+        }
+    }
+
+    pub(crate) fn leave(&mut self, now: Time, out: &mut Outbox) -> Time {
+        let timing = self.config.timing;
+        match (&mut self.leaving, &self.master) {
+            (Leaving::No, _) => Time::NEVER,
+            (Leaving::HandingOver { slots_kept, progressed, ask_at }, Some(master)) => {
+                if std::mem::replace(slots_kept, master.slots_kept()) != master.slots_kept() {
+                    *progressed = now;
+                }
+                let is_heard =
+                    self.map.members.get(&master.member().id).is_some_and(|me| me.duty != Duty::Full);
+                let patience = match *slots_kept {
+                    _ if !is_heard => timing.failure_timeout,
+                    // Clients and heads need a moment to move on.
+                    0 => timing.silence(),
+                    _ => {
+                        timing.heartbeat()
+                            * if master.is_lending() { HEARTBEATS_LENDING } else { HEARTBEATS_IDLE }
+                    }
+                };
+                if now >= *progressed + patience {
+                    self.stop_serving(now);
+                    return now;
+                }
+                if let Some(coordinator) =
+                    self.map.coordinator.as_ref().filter(|_| !is_heard && now >= *ask_at)
+                {
+                    *ask_at = now + timing.retry();
+                    out.send(coordinator.addr, ToCoordinator::Leave { log: master.member().log });
+                }
+                *progressed + patience
+            }
+            (Leaving::HandingOver { .. }, None) => {
+                self.stop_serving(now);
+                now
+            }
+            (&mut Leaving::Syncing { until }, _) => {
+                if self.backup.is_settled() {
+                    out.exit = Some(Ok(()));
+                } else if now >= until {
+                    out.exit = Some(Err("stopped before the disk had synced everything".into()));
+                }
+                until
+            }
+        }
+    }
+
+    fn stop_serving(&mut self, now: Time) {
+        self.leaving = Leaving::Syncing { until: now + SYNC_PATIENCE };
+        self.end_life();
+        self.backup.stop();
+    }
+}

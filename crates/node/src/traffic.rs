@@ -1,0 +1,42 @@
+//! How many requests each slot gets, for balancing and for operators.
+
+use scatterback_protocol::slot::SLOT_COUNT;
+use scatterback_protocol::{Slot, SlotRange, Time};
+use std::time::Duration;
+
+pub struct Traffic {
+    counts: Box<[u32]>,
+    counted: u64,
+    since: Time,
+    /// Requests a second in the last whole window, for the slots that had any, in order.
+    pub rates: Vec<(Slot, u32)>,
+}
+
+impl Traffic {
+    pub fn new() -> Traffic {
+        Traffic { counts: vec![0; SLOT_COUNT].into(), counted: 0, since: Time(0), rates: Vec::new() }
+    }
+
+    pub fn count(&mut self, slot: Slot) {
+        self.counts[slot.index()] += 1;
+        self.counted += 1;
+    }
+
+    pub fn total_rate(&self) -> u64 {
+        self.rates.iter().map(|(_, rate)| u64::from(*rate)).sum()
+    }
+
+    pub fn poll(&mut self, now: Time, window: Duration) {
+        if now < self.since + window {
+            return;
+        }
+        let seconds = (now - std::mem::replace(&mut self.since, now)).as_secs_f64();
+        self.rates.clear();
+        if std::mem::take(&mut self.counted) > 0 {
+            let busy = SlotRange::ALL.iter().zip(&mut self.counts).filter(|(_, count)| **count > 0);
+            self.rates.extend(
+                busy.map(|(slot, count)| (slot, (f64::from(std::mem::take(count)) / seconds).round() as u32)),
+            );
+        }
+    }
+}

@@ -1,0 +1,64 @@
+//! `scatterback drain`: empties a node, as master and as backup, so that it can be taken away.
+
+use crate::flags::Target;
+use anyhow::{Context, bail, ensure};
+use clap::Args;
+use indicatif::{ProgressBar, ProgressStyle};
+use scatterback_protocol::admin::{AdminReply, AdminRequest};
+use scatterback_protocol::map::Duty;
+use std::time::Duration;
+
+const PATIENCE: Duration = Duration::from_secs(5);
+const POLL: Duration = Duration::from_millis(200);
+
+#[derive(Args)]
+pub struct Flags {
+    /// The node's name, as `scatterback status` shows it
+    node: String,
+    #[command(flatten)]
+    target: Target,
+    /// Put the node back to work instead. Restarting it does the same
+    #[arg(long)]
+    cancel: bool,
+}
+
+pub fn run(flags: &Flags) -> anyhow::Result<()> {
+    let (mut admin, name) = (flags.target.admin()?, &flags.node);
+    let wanted = if flags.cancel { Duty::Full } else { Duty::Draining };
+    let style = ProgressStyle::with_template("{bar:30} {msg}")?;
+    let bar = ProgressBar::new(0).with_style(style);
+    let mut life = None;
+    loop {
+        let status = admin.status(PATIENCE)?;
+        let node = status.nodes.iter().find(|node| node.member.profile.name == *name);
+        let node = node.with_context(|| format!("there is no node named {name}"))?;
+        ensure!(node.member.up, "{name} is down");
+        ensure!(
+            *life.get_or_insert(node.member.log) == node.member.log,
+            "{name} has restarted, which ends a drain"
+        );
+        if node.member.duty != wanted {
+            // Asked until it shows, since a coordinator may fail before it has recorded the request.
+            match admin.ask(&AdminRequest::Drain { node: name.clone(), cancel: flags.cancel }, PATIENCE)? {
+                AdminReply::Done => {}
+                AdminReply::Refused(why) => bail!("the coordinator refused: {why}"),
+                other => bail!("the coordinator gave an unexpected answer: {other:?}"),
+            }
+        } else if flags.cancel {
+            println!("{name} is back at work.");
+            return Ok(());
+        } else if let Some(health) = node.health {
+            let slots = node.slots.max(health.slots_kept);
+            let left = slots as u64 + health.replicas;
+            if left == 0 {
+                bar.finish_and_clear();
+                println!("{name} holds no slots and no replicas. It can be stopped.");
+                return Ok(());
+            }
+            bar.set_length(bar.length().unwrap_or(0).max(left));
+            bar.set_position(bar.length().unwrap_or(left) - left);
+            bar.set_message(format!("{slots} slots and {} replicas left on {name}", health.replicas));
+        }
+        std::thread::sleep(POLL);
+    }
+}
