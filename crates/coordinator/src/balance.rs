@@ -6,7 +6,7 @@
 
 use crate::Turn;
 use crate::active::Active;
-use crate::selection::{Holdings, SLOT_WEIGHT};
+use crate::selection::{Holdings, Quota, SLOT_WEIGHT};
 use crate::state::Change;
 use scatterback_probes::Mark;
 use scatterback_protocol::map::{Duty, MapChange, Source, Tenure};
@@ -118,13 +118,27 @@ impl Active {
             let ranges = match reason {
                 Reason::Leaving => {
                     let wanted = (-taker.excess()).max(donor.weight / MOVES_PER_LEAVER_MAX as f64) as u64;
-                    holdings.edges(wanted.min(MOVE_BYTES_MAX), room, u32::MAX)
+                    holdings.edges(Quota {
+                        least: 0,
+                        wanted: wanted.min(MOVE_BYTES_MAX),
+                        most: u64::MAX,
+                        room,
+                        hot: u32::MAX,
+                    })
                 }
-                // More than the difference between the two would only turn it round.
+                // Each move must be a real step, or nodes that cannot be evened out would trade crumbs
+                // for ever. And more than the difference between the two would only turn it round.
                 Reason::Memory => {
-                    let (wanted, most) =
-                        (donor.excess().min(-taker.excess()) as u64, (donor.excess() - taker.excess()) * 0.9);
-                    holdings.edges(wanted.min(MOVE_BYTES_MAX), room.min(most as u64), hot)
+                    let wanted = donor.excess().min(-taker.excess()).max(taker.fair * MEMORY_TOLERANCE / 2.0);
+                    let least = ((taker.fair * MEMORY_TOLERANCE / 8.0) as u64).min(MOVE_BYTES_MAX / 2);
+                    let most = ((donor.excess() - taker.excess()) * 0.75) as u64;
+                    holdings.edges(Quota {
+                        least,
+                        wanted: (wanted as u64).min(MOVE_BYTES_MAX),
+                        most,
+                        room,
+                        hot,
+                    })
                 }
                 Reason::Requests => holdings.hottest(
                     ((donor.requests - taker.requests) / 2.0) as u32,

@@ -15,6 +15,18 @@ pub struct Holdings {
     loads: BTreeMap<Slot, SlotLoad>,
 }
 
+/// How much to move. The first three are weights.
+#[derive(Clone, Copy)]
+pub struct Quota {
+    pub least: u64,
+    pub wanted: u64,
+    pub most: u64,
+    /// The bytes that the taker has room for.
+    pub room: u64,
+    /// Slots with this many requests a second stay where they are.
+    pub hot: u32,
+}
+
 struct Run {
     slots: SlotRange,
     /// Whether the taker owns the slot before it, and the one after it.
@@ -37,9 +49,8 @@ impl Holdings {
         Holdings { runs: runs.collect(), loads: loads.iter().map(|load| (load.slot, *load)).collect() }
     }
 
-    /// About `wanted` bytes, and `most` at most, from the ends of runs: first those that border the
-    /// taker's, then the shortest. Slots with `hot` requests a second stay where they are.
-    pub fn edges(mut self, wanted: u64, most: u64, hot: u32) -> Vec<SlotRange> {
+    /// Slots from the ends of runs: first from those that border the taker's, then from the shortest.
+    pub fn edges(mut self, Quota { least, wanted, most, mut room, hot }: Quota) -> Vec<SlotRange> {
         self.runs.sort_by_key(|run| {
             (Reverse(u8::from(run.borders_taker.0) + u8::from(run.borders_taker.1)), run.slots.count())
         });
@@ -49,20 +60,21 @@ impl Holdings {
             if run.borders_taker == (false, true) {
                 slots.reverse();
             }
-            let may_move = |slot: &&Slot| self.requests(**slot) < hot && self.weight(**slot) <= most;
-            let fits = |slot: &&Slot| {
-                let weight = self.weight(**slot);
-                let fits = (taken == 0 || taken + weight / 2 <= wanted) && taken + weight <= most;
-                taken += if fits { weight } else { 0 };
-                fits
-            };
-            let chosen: Vec<Slot> = slots
-                .iter()
-                .skip_while(|slot| !may_move(slot))
-                .take_while(may_move)
-                .take_while(fits)
-                .copied()
-                .collect();
+            let mut chosen = Vec::new();
+            for slot in slots {
+                let weight = self.weight(slot);
+                let is_enough = taken > 0 && taken + weight / 2 > wanted;
+                if !is_enough
+                    && self.requests(slot) < hot
+                    && taken + weight <= most
+                    && weight - SLOT_WEIGHT <= room
+                {
+                    (taken, room) = (taken + weight, room - (weight - SLOT_WEIGHT));
+                    chosen.push(slot);
+                } else if !chosen.is_empty() {
+                    break;
+                }
+            }
             ranges.extend(
                 chosen.iter().min().zip(chosen.iter().max()).map(|(&first, &last)| SlotRange { first, last }),
             );
@@ -71,7 +83,7 @@ impl Holdings {
                 break;
             }
         }
-        ranges
+        if taken >= least { ranges } else { Vec::new() }
     }
 
     /// The busiest slots that have `least` requests a second each, `most` together, and fit in `room` bytes.
@@ -126,25 +138,30 @@ mod tests {
         Holdings::new(&map, LogId(1), &(0..100).chain(200..210).map(load).collect::<Vec<_>>(), NodeId(taker))
     }
 
+    fn quota(wanted: u64) -> Quota {
+        Quota { least: 0, wanted, most: u64::MAX, room: u64::MAX, hot: 100 }
+    }
+
     fn text(ranges: Vec<SlotRange>) -> Vec<String> {
         ranges.iter().map(SlotRange::to_string).collect()
     }
 
     #[test]
     fn slots_next_to_the_takers_go_first_and_short_runs_go_whole() {
-        assert_eq!(text(holdings(2).edges(30_000, u64::MAX, 100)), ["200-209", "80-99"]);
-        assert_eq!(text(holdings(3).edges(4_000, u64::MAX, 100)), ["206-209"]);
+        assert_eq!(text(holdings(2).edges(quota(30_000))), ["200-209", "80-99"]);
+        assert_eq!(text(holdings(3).edges(quota(4_000))), ["206-209"]);
     }
 
     #[test]
     fn a_busy_slot_moves_only_for_its_requests() {
-        assert_eq!(text(holdings(2).edges(90_000, u64::MAX, 100)), ["200-209", "51-99"]);
+        assert_eq!(text(holdings(2).edges(quota(90_000))), ["200-209", "51-99"]);
         assert_eq!(text(holdings(2).hottest(1000, 50, u64::MAX)), ["50-50"]);
         assert!(holdings(2).hottest(800, 50, u64::MAX).is_empty());
     }
 
     #[test]
     fn nothing_moves_that_does_not_fit() {
-        assert!(holdings(2).edges(30_000, 999, 100).is_empty());
+        assert!(holdings(2).edges(Quota { room: 900, ..quota(30_000) }).is_empty());
+        assert!(holdings(2).edges(Quota { least: 5000, most: 4000, ..quota(30_000) }).is_empty());
     }
 }
