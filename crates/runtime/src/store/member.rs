@@ -9,7 +9,7 @@
 //!   The rest then join as new members.
 
 use super::gateway::{self, Gateway, to_base64};
-use super::wal::LogEnd;
+use super::wal::{LogEnd, Wal};
 use crate::tls::{Realm, StoreTls};
 use crate::{DataDir, Error};
 use scatterback_protocol::Addr;
@@ -66,8 +66,8 @@ impl Launcher {
     /// Becomes etcd, and so returns only on failure.
     pub fn run(&self) -> Result<std::convert::Infallible, Error> {
         let _lock = DataDir::lock(&self.data_dir)?;
-        let end =
-            LogEnd::read(&self.data_dir).map_err(|error| Error::Folder(self.data_dir.clone(), error))?;
+        let wal = Wal::read(&self.data_dir).map_err(|error| Error::Folder(self.data_dir.clone(), error))?;
+        let end = wal.end;
         tracing::info!(?end, "this member's log");
         let addr = self.myself.client_addr;
         let listener = TcpListener::bind(addr).map_err(|error| Error::Listen(addr, error))?;
@@ -75,11 +75,11 @@ impl Launcher {
         let tls = self.tls.clone();
         let answer = move |caller| drop(answer(caller, tls.as_ref(), end));
         std::thread::spawn(move || listener.incoming().flatten().for_each(answer));
-        let error = self.await_turn(end)?.args(&self.extra_flags).exec();
+        let error = self.await_turn(&wal)?.args(&self.extra_flags).exec();
         Err(io::Error::new(error.kind(), format!("cannot run etcd, which must be on PATH: {error}")).into())
     }
 
-    fn await_turn(&self, end: LogEnd) -> Result<Command, Error> {
+    fn await_turn(&self, wal: &Wal) -> Result<Command, Error> {
         let gateway = Gateway::new(CALL_TIMEOUT, self.tls.as_ref());
         let (mut last, mut since) = (Decision::Wait(""), Instant::now());
         loop {
@@ -93,7 +93,7 @@ impl Launcher {
                     return Ok(command);
                 }
             }
-            let decision = decide(&self.myself.name, end, &seen);
+            let decision = decide(&self.myself.name, wal.end, &seen);
             if decision != last {
                 tracing::info!(?seen, ?decision, "the other members have no quorum");
                 (last, since) = (decision, Instant::now());
@@ -102,13 +102,14 @@ impl Launcher {
             let is_settled = running.is_empty() || since.elapsed() > self.election_timeout * 3;
             match decision {
                 Decision::Start if is_settled => {
-                    if end.is_empty() {
+                    if wal.end.is_empty() {
                         self.wipe()?;
                     }
                     return Ok(self.etcd(self.everyone(), "new"));
                 }
                 Decision::StartAlone => {
-                    tracing::warn!("no other member has a log, so the last commits may be lost");
+                    tracing::warn!("no other member has a log, so commits that this one missed are lost");
+                    wal.commit_all()?;
                     let mut command = self.etcd([&self.myself].into_iter(), "new");
                     command.arg("--force-new-cluster");
                     return Ok(command);
@@ -215,7 +216,7 @@ fn decide(name: &str, end: LogEnd, others: &[(&str, Seen)]) -> Decision {
         Decision::Wait("members with better logs go first")
     } else if end.is_empty() && blank + founding < others.len() {
         Decision::Wait("this member has no log; if just one has, and is running, restart that one too")
-    } else if !end.is_empty() && blank == others.len() && blank > 0 {
+    } else if end.intact && blank == others.len() && blank > 0 {
         Decision::StartAlone
     } else {
         Decision::Start

@@ -6,11 +6,14 @@
 
 use scatterback_protocol::checksum::extend;
 use serde::{Deserialize, Serialize};
+use std::fs::File;
 use std::io::{self, ErrorKind};
-use std::path::Path;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
 
 // The kinds of record.
 const ENTRY: u64 = 2;
+const STATE: u64 = 3;
 const CHECKSUM_SO_FAR: u64 = 4;
 const SNAPSHOT: u64 = 5;
 
@@ -30,46 +33,82 @@ struct Fields<'a> {
     bytes: &'a [u8],
 }
 
+/// A member's log, read to its end.
+#[derive(Default)]
+pub struct Wal {
+    pub end: LogEnd,
+    /// The latest term that the member knows of, and whom it voted for then.
+    ballot: [u64; 2],
+    checksum: u32,
+    /// Where the next frame belongs.
+    path: PathBuf,
+    offset: u64,
+}
+
 impl LogEnd {
-    pub fn read(data_dir: &Path) -> io::Result<LogEnd> {
+    pub fn is_empty(self) -> bool {
+        self.index == 0
+    }
+}
+
+impl Wal {
+    pub fn read(data_dir: &Path) -> io::Result<Wal> {
         let mut paths = match std::fs::read_dir(data_dir.join("member/wal")) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(LogEnd::default()),
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Wal::default()),
             entries => entries?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?,
         };
         paths.retain(|path| path.extension().is_some_and(|extension| extension == "wal"));
         paths.sort();
-        let mut end = LogEnd { intact: true, term: 0, index: 0 };
+        let mut wal = Wal { end: LogEnd { intact: true, term: 0, index: 0 }, ..Wal::default() };
         for path in paths {
-            let file = std::fs::read(path)?;
-            let (mut rest, mut checksum) = (&file[..], 0);
-            while let Some(after) = end.follow(rest, &mut checksum) {
+            let file = std::fs::read(&path)?;
+            let mut rest = &file[..];
+            while let Some(after) = wal.follow(rest) {
                 rest = after;
             }
-            end.intact &= rest.iter().all(|&byte| byte == 0);
+            wal.end.intact &= rest.iter().all(|&byte| byte == 0);
+            (wal.path, wal.offset) = (path, (file.len() - rest.len()) as u64);
         }
-        Ok(if end.is_empty() { LogEnd::default() } else { end })
+        Ok(if wal.end.is_empty() { Wal::default() } else { wal })
     }
 
-    pub fn is_empty(self) -> bool {
-        self.index == 0
+    /// Records that every entry is committed, as the member would on being elected.
+    ///
+    /// etcd is slow to record commits, and `--force-new-cluster` drops the entries that lack the record. It
+    /// may have applied them already, and would then differ for good from members that copy its log.
+    pub fn commit_all(&self) -> io::Result<()> {
+        assert!(self.end.intact);
+        let state = numbered(&[self.ballot[0].max(self.end.term), self.ballot[1], self.end.index]);
+        let mut record = numbered(&[STATE, extend(self.checksum, &state).into()]);
+        record.extend([3 << 3 | 2, state.len() as u8].iter().chain(&state));
+        let padding = record.len().next_multiple_of(8) - record.len();
+        let mut word = (record.len() as u64).to_le_bytes();
+        word[7] = if padding > 0 { 0x80 | padding as u8 } else { 0 };
+        let file = File::options().write(true).open(&self.path)?;
+        file.write_all_at(&[&word, &record[..], &[0; 8][..padding]].concat(), self.offset)?;
+        file.sync_data()
     }
 
     /// Takes in one good frame, and returns what comes after it.
-    fn follow<'a>(&mut self, bytes: &'a [u8], checksum: &mut u32) -> Option<&'a [u8]> {
+    fn follow<'a>(&mut self, bytes: &'a [u8]) -> Option<&'a [u8]> {
         let (word, rest) = bytes.split_first_chunk().filter(|(word, _)| **word != [0; 8])?;
         let (length, padding) = (u64::from_le_bytes(*word) << 8 >> 8, word[7] & 7);
         let (record, rest) = rest.split_at_checked(length.try_into().ok()?)?;
         let Fields { numbers: [_, kind, recorded, ..], bytes: data } = Fields::parse(record)?;
-        *checksum = match kind {
+        self.checksum = match kind {
             CHECKSUM_SO_FAR => recorded as u32,
-            _ => Some(extend(*checksum, data)).filter(|&sum| u64::from(sum) == recorded)?,
+            _ => Some(extend(self.checksum, data)).filter(|&sum| u64::from(sum) == recorded)?,
         };
-        if kind == ENTRY {
+        let end = &mut self.end;
+        match kind {
             // An entry replaces all from its index on, so the last one written is the end.
-            [_, _, self.term, self.index, _] = Fields::parse(data)?.numbers;
-        } else if kind == SNAPSHOT {
-            let [_, index, term, ..] = Fields::parse(data)?.numbers;
-            (self.term, self.index) = (term, index).max((self.term, self.index));
+            ENTRY => [_, _, end.term, end.index, _] = Fields::parse(data)?.numbers,
+            STATE => [_, self.ballot[0], self.ballot[1], ..] = Fields::parse(data)?.numbers,
+            SNAPSHOT => {
+                let [_, index, term, ..] = Fields::parse(data)?.numbers;
+                (end.term, end.index) = (term, index).max((end.term, end.index));
+            }
+            _ => {}
         }
         rest.get(padding.into()..)
     }
@@ -93,4 +132,18 @@ impl Fields<'_> {
 fn varint(rest: &mut &[u8]) -> Option<u64> {
     let digits = rest.split_off(..=rest.iter().take(10).position(|&byte| byte < 0x80)?)?;
     Some(digits.iter().rev().fold(0, |number, byte| number << 7 | u64::from(byte & 0x7f)))
+}
+
+/// A protobuf message with these numbers in its fields 1, 2 and so on.
+fn numbered(numbers: &[u64]) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    for (field, mut number) in (1..).zip(numbers.iter().copied()) {
+        bytes.push(field << 3);
+        while number >= 0x80 {
+            bytes.push(number as u8 | 0x80);
+            number >>= 7;
+        }
+        bytes.push(number as u8);
+    }
+    bytes
 }
