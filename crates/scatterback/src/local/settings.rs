@@ -73,8 +73,11 @@ impl Settings {
 
     pub fn check(&self) -> anyhow::Result<()> {
         let nodes_max = SlotRange::ALL.count();
-        ensure!((1..=nodes_max).contains(&self.nodes), "--nodes must be from 1 to {nodes_max}");
-        ensure!(self.machine_count() > 0, "--machines must be at least 1");
+        ensure!(self.nodes <= nodes_max, "--nodes must be at most {nodes_max}");
+        ensure!(
+            self.machine_count() > 1,
+            "--nodes and --machines must be at least 2: a master needs a lease from another machine even to read"
+        );
         ensure!((1..=self.nodes).contains(&self.master_count()), "--masters must be from 1 to --nodes");
         ensure!(
             (1..=COORDINATORS_MAX).contains(&self.coordinators),

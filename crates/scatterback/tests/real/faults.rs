@@ -1,0 +1,177 @@
+//! Processes fail under load. Each test ends by checking the clients' history and all the earlier data.
+
+use crate::fixture::Fixture;
+use crate::harness::eventually;
+use redis::{Cmd, Value};
+use scatterback::local::{Role, Settings, StoreKind};
+use scatterback_protocol::admin::IncompleteLog;
+
+#[test]
+fn a_killed_master_is_recovered_and_rejoins() {
+    let mut fixture = Fixture::start(Settings::default());
+    let traffic = fixture.traffic();
+    fixture.cluster.kill(&["node-0"]).unwrap();
+    fixture.check_data();
+    fixture.restart(&["node-0"]);
+    fixture.wait_until_ready();
+    fixture.cluster.kill(&["node-1", "node-2"]).unwrap();
+    fixture.wait_until_ready();
+    traffic.check();
+    fixture.check_data();
+}
+
+#[test]
+fn a_paused_master_that_wakes_answers_nothing() {
+    let mut fixture = Fixture::start(Settings::default());
+    let traffic = fixture.traffic();
+    let (key, _) = fixture.key_on("node-0");
+    let key = format!("{{{key}}}:fresh");
+    fixture.ask::<()>("node-0", &Cmd::set(&key, "old")).unwrap();
+    let mut zombie = [(); 2].map(|()| fixture.connect("node-0").unwrap());
+    zombie.iter_mut().for_each(|connection| redis::cmd("PING").exec(connection).unwrap());
+
+    fixture.cluster.pause("node-0").unwrap();
+    let successor = eventually("the slot has a new owner", || {
+        Some(fixture.owner("node-1", &key)).filter(|owner| owner != "node-0").ok_or("not yet")
+    });
+    eventually("the new owner takes a write", || fixture.ask::<()>(&successor, &Cmd::set(&key, "new")));
+    // These are the first things that it sees on waking.
+    for (connection, command) in zombie.iter_mut().zip([Cmd::get(&key), Cmd::set(&key, "zombie")]) {
+        connection.send_packed_command(&command.get_packed_command()).unwrap();
+    }
+    fixture.cluster.resume("node-0").unwrap();
+    for connection in &mut zombie {
+        let reply = connection.recv_response();
+        assert!(matches!(reply, Err(_) | Ok(Value::ServerError(_))), "the zombie answered {reply:?}");
+    }
+    fixture.wait_until_ready();
+    let owner = fixture.owner("node-0", &key);
+    assert_eq!(eventually("the key answers", || fixture.ask::<String>(&owner, &Cmd::get(&key))), "new");
+    traffic.check();
+    fixture.check_data();
+}
+
+#[test]
+fn an_unreachable_tail_keeps_its_keys_unavailable_until_the_backups_return() {
+    let (mut fixture, backups, incomplete) = lose_a_tail();
+    let traffic = fixture.traffic();
+    let (code, report) = fixture.home.run("status", "");
+    assert_eq!(code, 3, "{report}");
+    let told = report.split_once(&format!("Log {} of node-0", incomplete.log)).unwrap().1;
+    let silent = told.lines().find(|line| line.contains("Silent backups")).unwrap();
+    assert!(backups.iter().all(|backup| silent.contains(backup)), "{report}");
+
+    fixture.restart(&backups);
+    fixture.wait_until_ready();
+    assert_eq!(fixture.home.run("status", "").0, 0);
+    traffic.check();
+    fixture.check_data();
+}
+
+#[test]
+fn a_loss_is_accepted_only_when_an_operator_confirms_it() {
+    let (mut fixture, _, IncompleteLog { log, .. }) = lose_a_tail();
+    assert_eq!(fixture.home.run("accept-loss 999999 --yes", "").0, 1);
+    let (code, warning) = fixture.home.run(&format!("accept-loss {log}"), "y\n");
+    assert!(code == 1 && warning.contains("node-0"), "{warning}");
+    assert!(fixture.cluster.status().unwrap().incomplete.iter().any(|incomplete| incomplete.log == log));
+
+    assert_eq!(fixture.home.run(&format!("accept-loss {log}"), &format!("{log}\n")).0, 0);
+    // The backups were masters too, and may have held each other's segments.
+    eventually("every slot is served", || {
+        for incomplete in fixture.cluster.status().unwrap().incomplete {
+            fixture.home.run(&format!("accept-loss {} --yes", incomplete.log), "");
+        }
+        Some(fixture.home.run("status", "")).filter(|(code, _)| *code == 0).ok_or("not yet")
+    });
+    fixture.check_data_with(|found, written| assert!(found.is_none_or(|found| found == written)));
+}
+
+#[test]
+fn everything_killed_at_once_comes_back() {
+    for store in [StoreKind::Embedded, StoreKind::Etcd] {
+        let mut fixture = Fixture::start(Settings { store, ..Settings::default() });
+        let traffic = fixture.traffic();
+        let everything =
+            [Role::Node, Role::Coordinator, Role::Store].map(|role| fixture.names(role)).concat();
+        fixture.cluster.kill(&everything).unwrap();
+        fixture.restart(&everything);
+        fixture.wait_until_ready();
+        traffic.check();
+        fixture.check_data();
+    }
+}
+
+#[test]
+fn masters_serve_without_any_coordinator() {
+    serve_without(Role::Coordinator, StoreKind::Embedded);
+}
+
+#[test]
+fn masters_serve_without_the_store() {
+    serve_without(Role::Store, StoreKind::Etcd);
+}
+
+#[test]
+fn a_standby_replaces_a_paused_coordinator_which_then_harms_nobody() {
+    let mut fixture = Fixture::start(Settings::default());
+    let traffic = fixture.traffic();
+    let before = fixture.cluster.status().unwrap();
+    fixture.cluster.pause(&before.coordinator).unwrap();
+    fixture.cluster.kill(&["node-0"]).unwrap();
+    fixture.check_data();
+    fixture.cluster.resume(&before.coordinator).unwrap();
+    traffic.check();
+
+    fixture.wait_until_ready();
+    let after = fixture.cluster.status().unwrap();
+    for node in before.nodes.iter().filter(|node| node.member.profile.name != "node-0") {
+        assert!(after.nodes.iter().any(|it| it.member == node.member), "{node:?} was declared dead");
+    }
+}
+
+fn serve_without(role: Role, store: StoreKind) {
+    let mut fixture = Fixture::start(Settings { store, ..Settings::default() });
+    let (traffic, names) = (fixture.traffic(), fixture.names(role));
+    fixture.cluster.kill(&names).unwrap();
+    // Outlast every lease and timeout, and then fill heads, so that masters must open new ones.
+    std::thread::sleep(fixture.settings.failure_timeout * 3);
+    for node in fixture.names(Role::Node) {
+        let key = format!("{{{}}}:filler", fixture.key_on(&node).0);
+        for _ in 0..20 {
+            eventually("a write is saved", || fixture.ask::<()>(&node, &Cmd::set(&key, &[0_u8; 10_000][..])));
+        }
+    }
+    traffic.await_writes();
+    fixture.check_data();
+
+    fixture.cluster.kill(&["node-0"]).unwrap();
+    fixture.restart(&names);
+    fixture.wait_until_ready();
+    traffic.check();
+    fixture.check_data();
+}
+
+/// Kills node-0 together with all the backups of its head, and sees its keys become unavailable.
+fn lose_a_tail() -> (Fixture, Vec<String>, IncompleteLog) {
+    let mut fixture = Fixture::start(Settings { nodes: 9, ..Settings::default() });
+    let (key, value) = fixture.key_on("node-0");
+    fixture.ask::<()>("node-0", &Cmd::set(&key, value)).unwrap();
+    let backups = fixture.head_backups("node-0");
+    fixture.cluster.kill(&[&backups[..], &["node-0".into()]].concat()).unwrap();
+
+    let survivors = fixture.names(Role::Node).into_iter().skip(1).filter(|node| !backups.contains(node));
+    let survivors: Vec<_> = survivors.collect();
+    eventually("the key is unavailable", || {
+        let replies = survivors.iter().map(|node| fixture.ask::<Value>(node, &Cmd::get(&key)));
+        let errors: Vec<_> =
+            replies.map(|reply| reply.expect_err("a key without its tail was served")).collect();
+        if errors.iter().any(|error| error.code() == Some("UNAVAILABLE")) { Ok(()) } else { Err(errors) }
+    });
+    let incomplete = eventually("the log is listed", || {
+        let status = fixture.cluster.status().unwrap();
+        status.incomplete.iter().find(|incomplete| incomplete.node == "node-0").cloned().ok_or(status)
+    });
+    assert!(!incomplete.end_proven);
+    (fixture, backups, incomplete)
+}
