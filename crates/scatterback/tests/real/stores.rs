@@ -75,7 +75,6 @@ fn etcd_comes_back_around_a_lone_survivor_and_from_a_lone_disk() {
     members.spawn(&[0, 1]);
     members.expect_everywhere(&written);
 
-    // Each later commit also records the one before, which a member that starts alone depends on.
     let kept = written.clone();
     write_more(&mut *members.store(&[2]), &mut written);
     members.kill(&ALL);
@@ -84,6 +83,19 @@ fn etcd_comes_back_around_a_lone_survivor_and_from_a_lone_disk() {
     let (_, found) = load(&mut *members.store(&ALL));
     assert!(found.starts_with(&kept) && written.starts_with(&found));
     members.expect_everywhere(&found);
+}
+
+#[test]
+fn a_lone_disk_keeps_a_commit_that_it_had_applied_but_not_recorded() {
+    let (mut members, mut written) = (Members::start(), Vec::new());
+    write_more(&mut *members.store(&ALL), &mut written);
+    members.expect_everywhere(&written);
+    // etcd saves what it has applied every 100 ms.
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    members.kill(&ALL);
+    [0, 1].into_iter().for_each(|member| fs::remove_dir_all(members.data_dir(member)).unwrap());
+    members.spawn(&ALL);
+    members.expect_everywhere(&written);
 }
 
 /// Members 0 and 1 commit without member 2. Then 1 forgets, and returns with 2 while 0 is still away.
