@@ -38,6 +38,8 @@ pub struct Answer {
     pub replicas: Replicas,
     pub unbroken: [bool; HEADS_MAX],
     pub granted_since_watched: bool,
+    /// Noted only where it is used: by the backups of a head that takes no writes.
+    pub came_after_watched: bool,
     /// Nobody in the protocol knows this.
     disk: Disk,
 }
@@ -123,7 +125,11 @@ impl Fencing {
             }
             BackupStep::Seal(replicas, disk) => {
                 let Backup { unbroken, granted_since_watched, .. } = *backup;
-                backup.answer = Some(Answer { replicas, unbroken, granted_since_watched, disk });
+                let is_read_only =
+                    |head: HeadId| backup.named_in[usize::from(head)] && !self.takes_writes(head);
+                let came_after_watched = now && state.floor.is_some_and(is_read_only);
+                backup.answer =
+                    Some(Answer { replicas, unbroken, granted_since_watched, came_after_watched, disk });
                 backup.sealed = true;
                 backup.granted_since_watched = false;
             }

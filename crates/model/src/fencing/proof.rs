@@ -17,7 +17,7 @@ impl Fencing {
         let empty = state.death.filter(|death| death.floor.is_none());
         let empty = empty.map(|_| End { writes: 0, outwaits_watched: false });
         let proven = |head| [Self::unbroken_proof(state, head), self.restarted_proof(state, head)];
-        state.master.head_ids().flat_map(proven).flatten().chain(empty)
+        state.master.head_ids().flat_map(proven).flatten().chain(empty).chain(self.recorded_proof(state))
     }
 
     /// Replicas below the floor are struck from each answer as it comes in.
@@ -36,6 +36,15 @@ impl Fencing {
             writes: state.master.digest(head) + witnesses.clone().map(|(_, length)| length).min()?,
             outwaits_watched: witnesses.into_iter().all(|(answer, _)| answer.granted_since_watched),
         })
+    }
+
+    /// With a floor at a head that takes no writes, the store also records how far the log was saved.
+    /// One seal stops that head's lease, whatever is on the disk, and then a whole lease is waited out.
+    fn recorded_proof(&self, state: &State) -> Option<End> {
+        let head = state.death?.floor.filter(|&head| !self.takes_writes(head))?;
+        let outwaits_watched = answers(state, head).map(|answer| answer.came_after_watched).min()?;
+        (!self.has(Flaw::ReadOnlyHeadNeedsBoth))
+            .then_some(End { writes: state.master.digest(head), outwaits_watched })
     }
 
     /// Any of the disks may be old, so all three are heard, in case just one is sound.
