@@ -277,6 +277,12 @@ fn find_out(key: Key, file: &[u8], whole: bool, cluster: ClusterId, boot_id: u64
         (Err(_), None) => Finding::Damaged,
         (Err(_), Some(_)) if !whole => Finding::ReadItAll,
         (Err(closing), Some(head)) => {
+            let watermark = Watermark::read_from(file).ok();
+            if watermark.is_some_and(|watermark| !has_its_records(&header, watermark.segment, file)) {
+                // Nothing says which records are right, but the digest is.
+                let no_records = SegmentInfo { id: key.segment, ..SegmentInfo::default() };
+                return Finding::Holds(header, no_records, ReplicaState::Copy);
+            }
             let (length, highest_seq) = scatterback_log::whole_records(records);
             let segment = SegmentInfo {
                 id: key.segment,
@@ -284,17 +290,15 @@ fn find_out(key: Key, file: &[u8], whole: bool, cluster: ClusterId, boot_id: u64
                 checksum: checksum(&records[..length]),
                 highest_seq,
             };
-            let watermark = Watermark::read_from(file).ok();
-            let is_short = watermark.is_some_and(|watermark| watermark.length > segment.length);
             let lost_unsynced = head.boot_id.is_some_and(|boot| boot != boot_id)
                 && !watermark.is_some_and(|watermark| watermark.is_final)
                 && !Mutant::TrustHeadAfterReboot.is_on();
             let custody = if lost_unsynced { Custody::Rebooted } else { Custody::Restarted };
             let state = match closing {
-                Unread::Blank if !is_short => {
+                Unread::Blank => {
                     ReplicaState::Open(OpenHead { backups: head.backups.clone(), lease: head.lease, custody })
                 }
-                // The records that are left are right, but they may not be all there were.
+                // It may have been closed, so it says nothing about the end.
                 _ => ReplicaState::Copy,
             };
             Finding::Holds(header, segment, state)

@@ -25,7 +25,7 @@ use std::time::Duration;
 
 pub const BLOCKS_BYTES: usize = 256;
 pub const IDENTITY_FILE: &str = "identity";
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 
 /// Names a file. No file is ever replaced by one of another kind: a head may be evidence of where its
 /// log ends, and another coordinator may be counting on a copy of another length.
@@ -72,10 +72,11 @@ pub struct HeadHeader {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Closing(pub SegmentInfo);
 
-/// A length that an open head has reached, which tells damage from a write that was cut short.
+/// How far an open head has been synced, which tells damage from a write that was cut short. Its checksum
+/// also catches sound entries in the wrong place, which their own checksums do not.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Watermark {
-    pub length: u32,
+    pub segment: SegmentInfo,
     /// Nothing beyond it was ever confirmed, so a head that has all of it lost nothing in a reboot.
     pub is_final: bool,
 }

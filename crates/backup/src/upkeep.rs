@@ -143,7 +143,7 @@ impl Backup {
         if let ReplicaState::Open(head) = &replica.state
             && head.custody != Custody::Rebooted
         {
-            let watermark = Watermark { length: replica.segment.length, is_final: !self.heads.is_open(key) };
+            let watermark = Watermark { segment: replica.segment, is_final: !self.heads.is_open(key) };
             ops.push(watermark.write_to(&file));
             ops.extend(watermark.is_final.then_some(DiskOp::Sync(file)));
         }

@@ -56,6 +56,18 @@ fn no_flipped_bit_and_no_cut_is_believed() {
     }
 }
 
+/// Each entry passes its own checksum wherever it stands.
+#[test]
+fn sound_entries_in_the_wrong_place_are_not_believed() {
+    let (name, sound) = &TRUTH.files[0];
+    let entry_bytes = TRUTH.prefixes[1].length as usize;
+    let entry = |index: usize| RECORDS_START + index * entry_bytes;
+    let mut misdirected = sound.clone();
+    misdirected.copy_within(entry(4)..entry(5), entry(0));
+    check_damaged(name, sound, &misdirected);
+    check_damaged(name, sound, &[&sound[..entry(1)], &sound[entry(6)..]].concat());
+}
+
 #[test]
 fn fuzz_damaged_files() {
     bolero::check!().with_type::<(u8, Vec<Mutation>)>().for_each(|(which, mutations)| {
@@ -107,6 +119,9 @@ fn check_damaged(name: &FileName, sound: &[u8], damaged: &[u8]) {
     assert!(seen.piece.is_none_or(|piece| piece == TRUTH.records));
     assert!(seen.digest.is_none_or(|digest| digest == DIGEST));
     assert!(!seen.is_held || holds(TRUTH.whole().length));
+    if has_only_entry_checksums(damaged) && has_moved_entries(sound, damaged) {
+        return;
+    }
     let believed = |replica: &Replica| replica.state != ReplicaState::Damaged;
     assert!(seen.scrubbed.filter(believed).is_none_or(|replica| holds(replica.segment.length)));
     let Some(replica) = seen.loaded.filter(believed) else { return };
@@ -118,6 +133,16 @@ fn check_damaged(name: &FileName, sound: &[u8], damaged: &[u8]) {
         let has_watermark = Watermark::read_from(sound).is_ok() && is_intact(Watermark::PLACE);
         assert!(!has_watermark || replica.segment == TRUTH.whole());
     }
+}
+
+/// The format's known limit: without either block, nothing says in which order a head's entries were.
+fn has_only_entry_checksums(file: &[u8]) -> bool {
+    Watermark::read_from(file).is_err() && Closing::read_from(file).is_err()
+}
+
+fn has_moved_entries(sound: &[u8], damaged: &[u8]) -> bool {
+    let records = damaged.get(RECORDS_START..).unwrap_or_default();
+    !sound[RECORDS_START..].starts_with(&records[..scatterback_log::whole_records(records).0])
 }
 
 fn mutate(sound: &[u8], mutations: &[Mutation]) -> Vec<u8> {
