@@ -10,11 +10,11 @@ use crate::compaction::Compaction;
 use crate::merge::Merge;
 use crate::table::Table;
 use crate::turn::Turn;
-use scatterback_probes::Mark;
+use scatterback_probes::{Mark, Stopwatch};
 use std::collections::BTreeSet;
 
 /// Merging starts when the garbage on disk is this share of the live entries. See `journal/cleaning.md`.
-const DISK_GARBAGE_PERCENT: usize = 25;
+const DISK_GARBAGE_PERCENT: usize = 20;
 /// More would only queue up behind each other on the backups' disks.
 const MERGES_PENDING_MAX: usize = 4;
 const SURVIVORS_MAX: usize = 4;
@@ -39,14 +39,16 @@ pub(crate) struct Cleaner {
 impl Log {
     /// Does one short turn of cleaning and expiry. Returns whether there is more to do at once.
     pub fn maintain(&mut self, wall_ms: u64, may_append: bool) -> bool {
-        if let Some(table) = self.cleaner.dropped.pop() {
-            self.bury_dropped(table);
-            return true;
-        }
-        let write_waits = std::mem::take(&mut self.cleaner.write_waits);
-        let compacted = self.compaction_turn(wall_ms, write_waits);
-        let merged = self.merge_turn(wall_ms, write_waits && !compacted);
-        self.sweep(wall_ms, may_append, write_waits) || compacted || merged
+        Stopwatch::CleanerTurn.time(|| {
+            if let Some(table) = self.cleaner.dropped.pop() {
+                self.bury_dropped(table);
+                return true;
+            }
+            let write_waits = std::mem::take(&mut self.cleaner.write_waits);
+            let compacted = self.compaction_turn(wall_ms, write_waits);
+            let merged = self.merge_turn(wall_ms, write_waits && !compacted);
+            self.sweep(wall_ms, may_append, write_waits) || compacted || merged
+        })
     }
 
     /// Asks for a buffer to be replaced on disk soon, because its replicas are lost.

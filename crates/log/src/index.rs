@@ -6,6 +6,7 @@
 use crate::buffer::Location;
 use crate::entry::{Encoded, Kind};
 use crate::table::Table;
+use scatterback_probes::Stopwatch;
 use scatterback_protocol::segment::Size;
 use scatterback_protocol::slot::SLOT_COUNT;
 use scatterback_protocol::{Slot, TenureId};
@@ -153,7 +154,7 @@ impl Index {
             let next = &mut shard.tables[count - (1 << count.ilog2())];
             if next.can_split() {
                 self.memory_bytes -= next.memory_bytes();
-                let upper = next.split();
+                let upper = Stopwatch::IndexGrowth.time(|| next.split());
                 self.memory_bytes += next.memory_bytes() + upper.memory_bytes();
                 shard.tables.push(upper);
             }

@@ -21,6 +21,8 @@ const CLEANER_HANDLES: usize = 64;
 pub struct Usage {
     /// The index, at its average size, and the entries that it refers to, tombstones among them.
     pub live_bytes: u64,
+    /// Those entries alone: the least that the disk could hold.
+    pub live_entry_bytes: u64,
     /// The most that may be live. The rest of the memory is the cleaner's room to work.
     pub capacity_bytes: u64,
     /// Memory in use, garbage included.
@@ -34,6 +36,7 @@ impl Log {
     pub fn usage(&self) -> Usage {
         Usage {
             live_bytes: self.live_bytes() as u64,
+            live_entry_bytes: self.index.total.bytes,
             capacity_bytes: self.capacity_bytes() as u64,
             used_bytes: self.used_bytes() as u64,
             disk_bytes: self.revisions.disk_bytes as u64,

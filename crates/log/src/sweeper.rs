@@ -76,8 +76,8 @@ impl Log {
         let Some(mut sweep) = self.sweeper.sweep.take().or_else(|| self.start_sweep(wall_ms)) else {
             return false;
         };
-        let turn =
-            &mut Turn::new(self.tombstone_bytes().saturating_sub(self.room_bytes() / 3), self.room_bytes());
+        let tolerated = self.tombstone_bytes_tolerated();
+        let turn = &mut Turn::new(self.tombstone_bytes().saturating_sub(tolerated), tolerated);
         if sweep.census.as_mut().is_none_or(|census| census.advance(&self.buffers, turn)) {
             while !turn.is_over() && self.sweeper.credit > 0 {
                 if let Some(visit) = sweep.visit.take() {
@@ -98,8 +98,14 @@ impl Log {
         turn.is_over() || write_waits
     }
 
+    /// Tombstones take room from the cleaner, and a recovery has to read them.
+    fn tombstone_bytes_tolerated(&self) -> usize {
+        (self.room_bytes() / 4).min(self.live_bytes() / 16 + self.config.segment_bytes)
+    }
+
     fn start_sweep(&mut self, wall_ms: u64) -> Option<Sweep> {
-        let piling_up = self.tombstone_bytes() > self.sweeper.tombstone_bytes + self.room_bytes() / 8;
+        let piling_up =
+            self.tombstone_bytes() > self.sweeper.tombstone_bytes + self.tombstone_bytes_tolerated() / 2;
         let wants_census = self.sweeper.has_news && self.index.total.tombstone_bytes > 0;
         if wall_ms.abs_diff(self.sweeper.started_at_ms) < SWEEP_INTERVAL_MS && !(piling_up && wants_census) {
             return None;

@@ -7,6 +7,7 @@
 
 use crate::buffer::Location;
 use crate::region::prefetch;
+use scatterback_probes::Stopwatch;
 
 /// Sorts last, so that one comparison ends a probe.
 const EMPTY: u64 = u64::MAX;
@@ -57,7 +58,7 @@ impl Table {
     #[inline]
     pub fn insert(&mut self, hash: u32, location: Location) {
         if self.count >= self.homes - self.homes / 8 {
-            *self = self.rebuilt(self.depth, &self.cells, self.count);
+            *self = Stopwatch::IndexGrowth.time(|| self.rebuilt(self.depth, &self.cells, self.count));
         }
         let tag = self.tag(hash);
         let mut carried = tag | location.0;

@@ -6,6 +6,7 @@ use scatterback_backup::Backup;
 use scatterback_commands::{Access, Host, Writes};
 use scatterback_log::Log;
 use scatterback_master::{Master, Service};
+use scatterback_probes::Stopwatch;
 use scatterback_protocol::map::{ClusterMap, Member};
 use scatterback_protocol::{Slot, Time};
 
@@ -101,6 +102,8 @@ impl Host for NodeHost<'_> {
             ("head_backups", backups.join(",")),
             ("segments_short", health.segments_short.to_string()),
             ("replicas_held", disk.replicas.to_string()),
+            ("cleaner_turns_us", Stopwatch::CleanerTurn.laps().to_string()),
+            ("index_growth_us", Stopwatch::IndexGrowth.laps().to_string()),
             ("disk_bytes_read", disk.bytes_read.to_string()),
             ("disk_bytes_written", disk.bytes_written.to_string()),
         ]

@@ -3,6 +3,8 @@
 //! A [`Mark`] names a rare path, so that a sweep which never reaches it can fail. A [`Mutant`] breaks
 //! one rule, so that a test can show that the simulator would notice. Both act on the current thread,
 //! and exist only with the `enabled` feature: a release build has no switches.
+//!
+//! A [`Stopwatch`] is the one hook for the real program instead.
 
 macro_rules! listed_enum {
     ($(#[$doc:meta])* $name:ident { $($(#[$variant_doc:meta])* $variant:ident,)* }) => {
@@ -18,6 +20,8 @@ macro_rules! listed_enum {
 
 mod mark;
 mod mutant;
+mod stopwatch;
 
 pub use mark::Mark;
 pub use mutant::Mutant;
+pub use stopwatch::{Laps, Stopwatch};

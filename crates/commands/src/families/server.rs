@@ -140,6 +140,8 @@ fn sections(request: &mut Request) -> Vec<Section> {
         ("used_memory", usage.used_bytes.to_string()),
         ("used_memory_dataset", usage.live_bytes.to_string()),
         ("maxmemory", usage.capacity_bytes.to_string()),
+        ("log_live_entry_bytes", usage.live_entry_bytes.to_string()),
+        ("log_disk_bytes", usage.disk_bytes.to_string()),
         ("mem_clients_normal", shared.buffer_bytes.to_string()),
     ];
     let stats = vec![

@@ -1,6 +1,7 @@
 //! `scatterback bench`: measurements and fault tests on real processes. All of them check every answer.
 
 mod chaos;
+mod churn;
 mod harness;
 mod recovery;
 mod traffic;
@@ -9,6 +10,7 @@ mod traffic;
 pub enum Bench {
     Recovery(recovery::Recovery),
     Traffic(traffic::Traffic),
+    Churn(churn::Churn),
     Chaos(chaos::Chaos),
 }
 
@@ -17,6 +19,7 @@ impl Bench {
         match self {
             Bench::Recovery(bench) => bench.run(),
             Bench::Traffic(bench) => bench.run(),
+            Bench::Churn(bench) => bench.run(),
             Bench::Chaos(bench) => bench.run(),
         }
     }

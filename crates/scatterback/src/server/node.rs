@@ -4,8 +4,11 @@ use super::{Common, hostname, random_seed};
 use crate::flags::{self, Durability};
 use clap::Args;
 use scatterback_node::{Config, Node};
+use scatterback_probes::Stopwatch;
+use scatterback_protocol::Time;
 use scatterback_protocol::map::Profile;
 use scatterback_protocol::{Addr, disk};
+use scatterback_runtime::clock;
 use scatterback_runtime::{DataDir, Driver};
 use std::path::PathBuf;
 use std::time::Duration;
@@ -85,6 +88,7 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
         driver.with_clients(flags.client_addr, |node| node.clients())?.with_disk(folder).with_signals()?;
     let Profile { name, machine, peer_addr, client_addr, .. } = profile;
     tracing::info!(name, machine, %peer_addr, %client_addr, "node started");
+    Stopwatch::lend_clock(|| clock::now() - Time(0));
     Ok(driver.run()?)
 }
 

@@ -8,6 +8,7 @@ use signal_hook::iterator::Signals;
 use std::collections::HashMap;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::PathBuf;
+use std::sync::Mutex;
 use std::time::Duration;
 use tempfile::TempDir;
 
@@ -72,13 +73,22 @@ fn free_ports(count: usize) -> Result<u16> {
     firsts.find(|&first| (first..).take(count).all(is_free)).context("there are too few free ports")
 }
 
-/// The processes are in groups of their own, so Ctrl-C does not reach them.
+/// The processes are in groups of their own, so Ctrl-C does not reach them. A run may start several clusters.
 fn clear_up_on_signal(folder: PathBuf) -> Result<()> {
+    static FOLDERS: Mutex<Vec<PathBuf>> = Mutex::new(Vec::new());
+    let folders = || FOLDERS.lock().expect("nothing panics under this lock");
+    folders().push(folder);
+    if folders().len() > 1 {
+        return Ok(());
+    }
     let mut signals = Signals::new([SIGINT, SIGTERM, SIGHUP])?;
     std::thread::spawn(move || {
         if let Some(signal) = signals.forever().next() {
-            if let Err(error) = local::stop_in(&folder).and_then(|_| Ok(std::fs::remove_dir_all(&folder)?)) {
-                eprintln!("error: {error:#}");
+            for folder in folders().iter().filter(|folder| folder.exists()) {
+                if let Err(error) = local::stop_in(folder).and_then(|_| Ok(std::fs::remove_dir_all(folder)?))
+                {
+                    eprintln!("error: {error:#}");
+                }
             }
             std::process::exit(128 + signal);
         }
