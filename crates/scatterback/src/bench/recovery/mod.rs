@@ -13,7 +13,7 @@ use bytesize::ByteSize;
 use players::Players;
 use probe::{Freeze, Probes};
 use report::Report;
-use scatterback_client::{Options, Slot};
+use scatterback_client::Slot;
 use scatterback_protocol::SlotRange;
 use scatterback_protocol::admin::RecoveryReport;
 use std::net::SocketAddr;
@@ -109,16 +109,16 @@ impl Recovery {
         let crew = Crew::new(cluster.client_addrs());
         let victim = cluster.nodes()[fastrand::usize(..crew.seeds.len())].clone();
         let data = self.load(&crew, victim.client_addr.expect("it is a node"))?;
-        let options = Options { exactly_once: !self.plain_writes, ..crew.options.clone() };
+        let mut senders = crew.clone();
+        senders.options.exactly_once = !self.plain_writes;
         let players = Players::new(&data, self.rate, self.overwrite);
         eprintln!(
             "{} s of traffic, and then one master with {} fails",
             self.recent_seconds,
             ByteSize(self.size).display().si()
         );
-        let (crash, requests) = players.during(&Crew { options, threads: 2, ..crew.clone() }, || {
-            self.crash(cluster, &victim.name, &crew, &data, &players)
-        })?;
+        let (crash, requests) =
+            players.during(&senders, || self.crash(cluster, &victim.name, &senders, &data, &players))?;
         crew.check(&data.doomed)?;
         crew.check(&data.others)?;
         let report = Report::new(self, &data, &crash, &requests, &cluster.status()?);

@@ -32,6 +32,7 @@ pub struct Request {
     /// Whether it was for one of the dead master's keys.
     pub doomed: bool,
     pub due: Instant,
+    pub began: Instant,
     pub ended: Instant,
     pub answered: bool,
 }
@@ -107,11 +108,12 @@ impl<'a> Players<'a> {
         writes: bool,
     ) -> Result<Request> {
         let keys = if doomed { &self.data.doomed } else { &self.data.others };
+        let began = Instant::now();
         let answered = keys.request(client, id, writes).await?;
         if answered && doomed && writes {
             self.written.lock().expect("nothing panics under this lock").push((Instant::now(), id));
         }
-        Ok(Request { doomed, due, ended: Instant::now(), answered })
+        Ok(Request { doomed, due, began, ended: Instant::now(), answered })
     }
 }
 

@@ -25,6 +25,8 @@ pub struct Report {
     pub all_back_ms: f64,
     /// Of requests that were due from the fault on, to the end of the copying.
     pub others_worst_wait_ms: f64,
+    /// How late any of them began, which is part of its wait. It shows a machine that is short of cores.
+    pub sender_worst_lag_ms: f64,
     pub three_copies_ms: f64,
     /// The time that the surviving disks need to read the dead master's keys and values.
     pub floor_ms: f64,
@@ -68,6 +70,7 @@ impl Report {
         let disks_rate = f64::from(flags.nodes - 1) * flags.disk_rate as f64;
         let floor = |bytes: u64| ms(Duration::from_secs_f64(bytes as f64 / disks_rate));
         let others = requests.iter().filter(|request| !request.doomed && request.ended >= crash.at);
+        let worst = |wait: fn(&Request) -> Duration| ms(others.clone().map(wait).max().unwrap_or_default());
         Report {
             nodes: flags.nodes,
             fault: flags.fault,
@@ -80,10 +83,8 @@ impl Report {
             recent_back_ms: ms(freeze.recent_back),
             recent_all_read_ms: ms(freeze.recent_read),
             all_back_ms: ms(freeze.all_back),
-            others_worst_wait_ms: ms(others
-                .map(|request| request.ended - request.due)
-                .max()
-                .unwrap_or_default()),
+            others_worst_wait_ms: worst(|request| request.ended - request.due),
+            sender_worst_lag_ms: worst(|request| request.began - request.due),
             three_copies_ms: ended(phases.copied).max(ms(crash.last_short)),
             floor_ms: floor(data.doomed.bytes()),
             log_floor_ms: floor(phases.log_bytes),
@@ -129,7 +130,8 @@ impl fmt::Display for Report {
         row(f, "recently written keys back", self.recent_back_ms, note)?;
         let note = format_args!("disk floor {:.0} ms, at {}/s a disk", self.floor_ms, size(self.disk_rate));
         row(f, "every key back", self.all_back_ms, note)?;
-        row(f, "worst wait of other keys", self.others_worst_wait_ms, format_args!(""))?;
+        let note = format_args!("the sender itself was up to {:.0} ms late", self.sender_worst_lag_ms);
+        row(f, "worst wait of other keys", self.others_worst_wait_ms, note)?;
         writeln!(f, "\nPhases, each until:")?;
         row(f, "death declared", self.phases.declared_ms, format_args!(""))?;
         let note = format_args!(
