@@ -22,7 +22,11 @@ const FILE_BYTES_MAX: usize = BLOCKS_BYTES + 2 * SEGMENT_BYTES_MAX;
 pub struct Examiner {
     stage: Stage,
     last_scrubbed: Option<Key>,
-    scrub_at: Time,
+    scrubbed_at: Time,
+    /// The least time after that, so that scrubbing keeps to its share of the disk.
+    rest: Duration,
+    /// Damage seldom comes alone, so after finding some, this many replicas are read with no more than that rest.
+    hurried: usize,
     /// Files that the disk could not read, and when to try each again.
     unreadable: VecDeque<(Time, Key)>,
 }
@@ -104,10 +108,10 @@ impl Backup {
         while let Some((_, key)) = self.examiner.unreadable.pop_front_if(|(at, _)| *at <= now) {
             self.read_whole(key, Urgency::Repair);
         }
-        if now >= self.examiner.scrub_at {
+        if now >= self.scrub_at() {
             self.scrub_one(now);
         }
-        self.examiner.unreadable.front().map_or(Time::NEVER, |(at, _)| *at).min(self.examiner.scrub_at)
+        self.examiner.unreadable.front().map_or(Time::NEVER, |(at, _)| *at).min(self.scrub_at())
     }
 
     /// Another backup has fetched this segment from here, and found it wrong.
@@ -150,6 +154,7 @@ impl Backup {
         if stored.verified {
             return;
         }
+        self.examiner.hurried = 2 * self.shelf.len(); // Its repairs will be among them.
         match read {
             Ok(_) => Mark::ScrubberFoundDamage.hit(),
             Err(ReadFailed) => self.read_later(now, key),
@@ -208,10 +213,18 @@ impl Backup {
         self.examiner.unreadable.push_back((now + self.config.timing.heartbeat(), key));
     }
 
+    /// Worked out each time: the pace of an empty shelf is far too slow for a full one.
+    fn scrub_at(&self) -> Time {
+        let pause = self.config.scrub_interval / self.shelf.len().max(1) as u32;
+        let Examiner { scrubbed_at, rest, hurried, .. } = self.examiner;
+        scrubbed_at + if hurried > 0 { rest } else { pause.max(rest) }
+    }
+
     fn scrub_one(&mut self, now: Time) {
-        let mut pause = self.config.scrub_interval / self.shelf.len().max(1) as u32;
+        let mut pause = self.config.timing.renewal();
         if let Some(key) = self.shelf.after(self.examiner.last_scrubbed).filter(|_| self.reads.is_idle()) {
             self.examiner.last_scrubbed = Some(key);
+            self.examiner.hurried = self.examiner.hurried.saturating_sub(1);
             self.scrub(key, Urgency::Scrub);
             let bytes = self.shelf.get(key).map_or(0, |stored| stored.file_bytes);
             if self.throttle.rate() != 0 {
@@ -219,7 +232,7 @@ impl Backup {
                     .max(Duration::from_secs_f64(bytes as f64 * SCRUB_SHARE / self.throttle.rate() as f64));
             }
         }
-        self.examiner.scrub_at = now + pause.max(self.config.timing.renewal());
+        (self.examiner.scrubbed_at, self.examiner.rest) = (now, pause);
     }
 
     fn read_whole(&mut self, key: Key, urgency: Urgency) {
