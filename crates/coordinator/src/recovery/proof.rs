@@ -22,7 +22,9 @@ pub struct Proven {
 }
 
 pub fn prove(census: &Census, record: &LogRecord, now: Time) -> Option<Proven> {
-    by_open_head(census, record.floor).or_else(|| by_record(census, record.read_only.as_ref()?, now))
+    // The record comes first: the head that it names has three replicas already.
+    let recorded = record.read_only.as_ref().and_then(|read_only| by_record(census, read_only, now));
+    recorded.or_else(|| by_open_head(census, record.floor))
 }
 
 /// Only the floor ever passes a head that takes no writes, so nothing was saved after the one before it.
