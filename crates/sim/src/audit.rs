@@ -4,8 +4,7 @@ use crate::world::network::id_of;
 use crate::world::{Id, World};
 use scatterback_backup::file::{Block, Header, Key, Watermark};
 use scatterback_protocol::checksum::checksum;
-use scatterback_protocol::message::decode;
-use scatterback_protocol::segment::{Digest, SegmentInfo};
+use scatterback_protocol::segment::SegmentInfo;
 use scatterback_protocol::{COPIES, LogId, SegmentId};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -21,8 +20,9 @@ impl World {
         let mut files = self.replica_files();
         for member in self.observer.map.up() {
             let (log, master) = (member.log, id_of(member.profile.peer_addr));
-            let Some(head) = self.observer.head(log) else { continue };
-            let digest: Digest = decode(&head.open.digest).expect("a master's own digest");
+            let Some((head, digest)) = self.observer.head(log).zip(self.observer.digest(log)) else {
+                continue;
+            };
             let closed = digest.segments.iter().map(|segment| (segment.id, Some(segment)));
             for (id, segment) in closed.chain([(head.open.segment, None)]) {
                 let replicas = files.remove(&(log, id)).unwrap_or_default();

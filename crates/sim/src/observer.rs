@@ -5,7 +5,8 @@ use crate::world::network::{Packet, id_of};
 use scatterback_protocol::admin::{AdminReply, IncompleteLog};
 use scatterback_protocol::machine::Input;
 use scatterback_protocol::map::{ClusterMap, MapChange};
-use scatterback_protocol::message::{Message, Open, ToBackup, ToNode};
+use scatterback_protocol::message::{Message, Open, ToBackup, ToNode, decode};
+use scatterback_protocol::segment::Digest;
 use scatterback_protocol::{COPIES, LogId, Slot, Time};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -20,7 +21,7 @@ pub struct Observer {
     pub ended: Vec<Time>,
     pub damaged: Vec<Time>,
     pub unwritable_until: Vec<Time>,
-    short_handed: BTreeMap<LogId, Time>,
+    short_handed: BTreeSet<LogId>,
     pub admin_replies: Vec<AdminReply>,
     pub losses_accepted: u64,
     /// Those among them for which no more than two disks were harmed.
@@ -41,7 +42,7 @@ impl Observer {
             ended: vec![Time(0); processes],
             damaged: vec![Time(0); processes],
             unwritable_until: vec![Time(0); processes],
-            short_handed: BTreeMap::new(),
+            short_handed: BTreeSet::new(),
             admin_replies: Vec::new(),
             losses_accepted: 0,
             known_limits_met: 0,
@@ -69,6 +70,10 @@ impl Observer {
         self.heads.get(&log)?.last()
     }
 
+    pub fn digest(&self, log: LogId) -> Option<Digest> {
+        Some(decode(&self.head(log)?.open.digest).expect("a master's own digest"))
+    }
+
     pub fn backups(&self, head: &Head) -> Vec<Id> {
         let members = head.open.backups.iter().filter_map(|backup| self.map.members.get(backup));
         members.map(|member| id_of(member.profile.peer_addr)).collect()
@@ -76,13 +81,14 @@ impl Observer {
 
     /// The two cases in which the design lets a log stay incomplete although only two disks were harmed.
     pub fn is_known_limit(&self, lost: &IncompleteLog) -> bool {
-        let heads = self.heads.get(&lost.log).into_iter().flatten();
-        let harmed_since = |then: Time| self.damaged.iter().filter(|&&at| at >= then).count();
+        let mut heads = self.heads.get(&lost.log).into_iter().flatten();
         if lost.end_proven {
             // Rule 5: its end was recorded when only two machines could hold it.
-            let is_head = |id| heads.clone().any(|head| head.open.segment == id);
-            return matches!(lost.missing_segments[..], [id] if is_head(id))
-                && self.short_handed.get(&lost.log).is_some_and(|&since| harmed_since(since) >= 2);
+            let harmed_since = |then: Time| self.damaged.iter().filter(|&&at| at >= then).count();
+            let is_lost = |head: &Head| {
+                lost.missing_segments == [head.open.segment] && harmed_since(head.opened_at) >= 2
+            };
+            return self.short_handed.contains(&lost.log) && heads.any(is_lost);
         }
         // Rule 4: one copy of a head proves nothing once its backup has restarted.
         heads.filter(|head| head.open.backups.len() == COPIES).any(|head| {
@@ -97,9 +103,7 @@ impl Observer {
         let able =
             self.map.up().filter(|member| self.unwritable_until[id_of(member.profile.peer_addr)] <= now);
         if able.map(|member| &member.profile.machine).collect::<BTreeSet<_>>().len() < COPIES {
-            for &log in &self.deaths {
-                self.short_handed.entry(log).or_insert(now);
-            }
+            self.short_handed.extend(&self.deaths);
         }
     }
 

@@ -4,6 +4,7 @@ use crate::clients::{Command, Key, KeyKind, Request};
 use crate::failure::Promise;
 use crate::world::World;
 use crate::world::network::{OPERATOR, Packet};
+use crate::world::store::Store;
 use scatterback_protocol::ClusterId;
 use scatterback_protocol::admin::{AdminReply, AdminRequest, IncompleteLog, Status};
 use scatterback_protocol::message::ToCoordinator;
@@ -72,6 +73,22 @@ impl World {
         (0..self.clients.len()).for_each(|client| drop(self.finish(client, self.patience())));
         self.write_keys(|key| !is_ballast(key));
         self.await_health(false);
+    }
+
+    /// Rule 11: restarted on a store that has lost writes, every coordinator must stop with an error.
+    /// The true store is put back afterwards.
+    pub fn demand_refusal_of(&mut self, old: Store) {
+        tracing::info!("the store goes back to counter {}", old.counter);
+        self.coordinators().for_each(|id| self.kill(id));
+        let present = std::mem::replace(&mut self.store, old);
+        self.exits.clear();
+        self.end_faults();
+        self.coordinators().for_each(|id| self.allow_exit(id));
+        let have_stopped = |world: &World| !world.coordinators().any(|id| world.is_running(id));
+        if !self.run_until(self.patience(), have_stopped) || self.exits.iter().any(|(_, exit)| exit.is_ok()) {
+            Promise::Stability.fail(format!("a coordinator accepts an old store; exits: {:?}", self.exits));
+        }
+        self.store = present;
     }
 
     fn await_health(&mut self, may_have_lost: bool) {

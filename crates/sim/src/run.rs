@@ -49,6 +49,7 @@ fn storms(world: &mut World) {
         world.await_service();
         world.write_keys(|key| key.kind == KeyKind::Cold);
     }
+    let old_store = world.store.clone();
     for storms_left in (0..world.rng.pick(&[1, 1, 1, 2])).rev() {
         nemesis.budget = Default::default();
         nemesis.budget.unlimited = storms_left == 0 && world.rng.one_in(8);
@@ -60,6 +61,11 @@ fn storms(world: &mut World) {
         world.run_for(aftermath);
         world.end_load();
         world.demand_recovery(nemesis.budget.is_exceeded());
+    }
+    // Nodes learn the store's counter from heartbeats.
+    if world.rng.one_in(16) && (1..world.store.counter).contains(&old_store.counter) {
+        world.run_for(world.setup.timing.heartbeat() * 2);
+        world.demand_refusal_of(old_store);
     }
 }
 

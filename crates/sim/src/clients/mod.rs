@@ -68,7 +68,7 @@ enum Ending {
 impl Client {
     fn note_answer(&mut self, Request { key, command }: Request, reply: &Reply) {
         self.setbacks = 0;
-        if command == Command::WatchAndGet {
+        if command == Command::WatchAndGet && self.is_inventive {
             let total = if let Reply::Bulk(digits) = reply {
                 String::from_utf8_lossy(digits).parse().ok()
             } else {
@@ -119,6 +119,12 @@ impl World {
         self.clients[client].pinned = Some(node);
         self.clients[client].habits.patience = Duration::from_secs(3600);
         client
+    }
+
+    /// Gives a client that is done another request, for the same connection.
+    pub fn go_on(&mut self, client: usize, request: Request) {
+        self.clients[client].errands.push_back(Call::new(request, true));
+        self.wake_client(client, Duration::ZERO);
     }
 
     pub fn is_done(&self, client: usize) -> bool {
@@ -191,6 +197,8 @@ impl World {
     }
 
     fn wake_client(&mut self, client: usize, delay: Duration) {
+        // Never at once: in a history, an answer and a request of the same instant are concurrent.
+        let delay = delay.max(Duration::from_nanos(1));
         self.clients[client].wakes_at = self.now + delay;
         self.schedule(delay, Event::Client(client));
     }
@@ -374,7 +382,7 @@ impl World {
             let target = text.split(' ').nth(1).and_then(|addr| addr.parse().ok()).expect("an address");
             let routes = client.routes.iter_mut().zip(keys).filter(|(_, other)| other.slot == keys[key].slot);
             routes.for_each(|(route, _)| *route = id_of(target));
-        } else if !client.habits.stubborn && self.rng.one_in(8) {
+        } else if client.is_inventive && !client.habits.stubborn && self.rng.one_in(8) {
             client.routes[key] = self.rng.usize(..self.setup.nodes);
         }
     }

@@ -100,7 +100,7 @@ impl World {
         std::mem::take(&mut self.network.held).into_iter().for_each(|packet| self.transmit(Box::new(packet)));
     }
 
-    pub(crate) fn transmit(&mut self, packet: Box<Packet>) {
+    pub fn transmit(&mut self, packet: Box<Packet>) {
         let latency = self.rng.up_to(self.setup.network_latency);
         let is_local = packet.from == packet.to || packet.from.max(packet.to) == OPERATOR;
         let mut obstacles = self.network.obstacles.iter().filter(|_| !is_local);

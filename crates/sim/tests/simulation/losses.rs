@@ -1,0 +1,107 @@
+//! Faults at and beyond the edge of the promises.
+
+use crate::stage::{FOREVER, SECOND, Stage, Subject, play, play_with};
+use scatterback_protocol::disk::Durability;
+use scatterback_sim::{Setup, World};
+
+fn in_memory(seed: u64) -> Setup {
+    Setup { durability: Durability::Memory, ..Setup::plain(seed, 6) }
+}
+
+fn stays_unavailable(world: &mut World, subject: Subject) {
+    world.run_for(SECOND * 10);
+    let slot = world.workload.keys[subject.key].slot;
+    let owner = world.observer.owner(slot).expect("the slot stays in the map");
+    let reply = world.try_get_at(owner, subject.key);
+    assert!(reply.as_ref().is_some_and(|reply| reply.is_error("UNAVAILABLE")), "{reply:?}");
+    let incomplete = world.status().expect("a coordinator answers").incomplete;
+    assert!(
+        incomplete
+            .iter()
+            .any(|lost| lost.log == subject.log && lost.slots.iter().any(|slots| slots.contains(slot)))
+    );
+    world.read_keys(|key| {
+        !incomplete.iter().flat_map(|lost| &lost.slots).any(|slots| slots.contains(key.slot))
+    });
+}
+
+#[test]
+fn an_unreachable_tail_makes_its_keys_unavailable_until_a_backup_returns() {
+    play(9, |world| {
+        let subject = world.subject();
+        world.isolate(&subject.backups, FOREVER);
+        world.kill(subject.master);
+        stays_unavailable(world, subject);
+    });
+}
+
+#[test]
+fn a_destroyed_tail_stays_unavailable_until_the_operator_accepts_the_loss() {
+    play(9, |world| {
+        let subject = world.subject();
+        world.kill(subject.master);
+        subject.backups.into_iter().for_each(|backup| world.wipe(backup));
+        world.end_faults();
+        stays_unavailable(world, subject);
+        world.demand_recovery(true);
+        assert!(world.observer.losses_accepted > 0);
+    });
+}
+
+#[test]
+fn all_comes_back_after_power_is_lost_everywhere() {
+    play(6, |world| {
+        world.add_traffic();
+        world.run_for(SECOND * 2);
+        world.cut_all_power();
+        world.end_faults();
+    });
+}
+
+#[test]
+fn a_tail_held_only_in_memory_is_unproven_after_power_is_lost_everywhere() {
+    play_with(in_memory, |world| {
+        let subject = world.subject();
+        world.cut_all_power();
+        world.end_faults();
+        stays_unavailable(world, subject);
+        world.demand_recovery(true);
+    });
+}
+
+#[test]
+fn a_cluster_that_was_stopped_cleanly_needs_no_power_even_with_memory_durability() {
+    play_with(in_memory, |world| {
+        world.add_traffic();
+        world.run_for(SECOND);
+        for group in [world.coordinators(), world.nodes()] {
+            group.clone().for_each(|id| world.stop(id));
+            assert!(world.run_until(SECOND, |world| !group.clone().any(|id| world.is_running(id))));
+        }
+        assert!(world.exits.iter().all(|(_, result)| result.is_ok()));
+        world.cut_all_power();
+        world.end_load();
+        world.end_faults();
+        world.demand_recovery(false);
+        assert_eq!(world.observer.losses_accepted, 0);
+    });
+}
+
+/// Rule 11. In every other world the nodes restart too, and have only their disks to go by.
+pub fn store_goes_back(world: &mut World) {
+    let old = world.store.clone();
+    let subject = world.subject();
+    world.kill(subject.master);
+    world.start(subject.master);
+    world.demand_recovery(false);
+    world.run_for(SECOND * 10);
+    if world.setup.seed.is_multiple_of(2) {
+        world.nodes().for_each(|id| world.kill(id));
+    }
+    world.demand_refusal_of(old);
+}
+
+#[test]
+fn coordinators_stop_with_an_error_when_the_store_has_gone_back() {
+    play(6, store_goes_back);
+}

@@ -1,0 +1,29 @@
+//! A fixed share of the random seeds, and scripts for what chance would seldom arrange or cannot judge.
+
+mod calm;
+mod losses;
+mod mutants;
+mod races;
+mod stage;
+
+use scatterback_probes::Mark;
+use scatterback_sim::Sweep;
+
+const SHARE: u64 = 2000;
+const SEEDS_MAX: u64 = 20_000;
+
+/// Runs the fixed share, and then more seeds for as long as some rare path has not been reached.
+#[test]
+fn random_seeds_keep_every_promise_and_reach_every_rare_path() {
+    let (mut seeds, mut missed) = (0..SHARE, Mark::ALL.to_vec());
+    while !missed.is_empty() {
+        assert!(seeds.start < SEEDS_MAX, "no seed reached {missed:?}");
+        let sweep = Sweep { seeds: seeds.clone(), threads: stage::threads(), mutant: None, failures_max: 1 };
+        let findings = sweep.run(|_, _| ());
+        if let Some((seed, failure)) = findings.failures.first_key_value() {
+            panic!("{failure}\nTo see it: cargo simulate --seed {seed} --trace");
+        }
+        missed.retain(|mark| !findings.marks.contains_key(mark));
+        seeds = seeds.end..seeds.end + SHARE / 4;
+    }
+}

@@ -1,0 +1,60 @@
+//! Each rule is broken on purpose, and the simulator must notice.
+
+use crate::races::{self, setup, setup_in_memory};
+use crate::stage::{threads, try_play};
+use scatterback_probes::Mutant;
+use scatterback_sim::{Failure, Promise, Setup, Sweep, World, run_seed};
+
+/// Random seeds catch the other mutants within a few hundred.
+const SEEDS_MAX: u64 = 10_000;
+
+type Script = (fn(u64) -> Setup, fn(&mut World));
+
+/// For the mutants that chance takes too long to expose. Each script is also a test by itself.
+fn script(mutant: Mutant) -> Option<Script> {
+    use Mutant::*;
+    let script = match mutant {
+        ReadWithoutLease | NoWaitForLease => races::master_wrongly_declared_dead_is_asked_at_once,
+        AppendAfterRestart => races::zombie_wakes_after_its_backups_restarted,
+        RaiseDeadFloor | HeadCountsAtOnce => races::zombie_opens_a_head_where_it_is_not_sealed,
+        OpenFromEarlierLife => races::open_is_repeated_to_a_wiped_backup,
+        RecordEndUncopied => races::only_backup_with_the_chosen_end_is_wiped,
+        FreeAboveFloor => races::two_old_disks_show_a_freed_head,
+        BelieveAnyReplica => races::two_replicas_of_the_head_are_rotten,
+        PublishBeforeSaved => races::cleaner_runs_while_nothing_can_be_saved,
+        TombstoneDroppedWhileBorrowed => {
+            races::recovery_master_deletes_a_key_and_dies_before_dropping_its_source
+        }
+        ExpiryWithoutWrite => races::key_expires_and_its_next_master_has_a_slower_clock,
+        WatchOutlivesTenure => races::watched_slot_leaves_and_returns,
+        ReplayOtherTenures => races::split_is_asked_for_another_tenure,
+        IgnoreOldStore => crate::losses::store_goes_back,
+        TrustHeadAfterReboot => return Some((setup_in_memory, races::power_is_lost_everywhere)),
+        _ => return None,
+    };
+    Some((setup, script))
+}
+
+fn hunt(mutant: Mutant) -> Option<(u64, Failure)> {
+    if let Some((setup, script)) = script(mutant) {
+        Mutant::activate(Some(mutant));
+        let caught = try_play(setup, script).err();
+        Mutant::activate(None);
+        return caught;
+    }
+    let sweep = Sweep { seeds: 0..SEEDS_MAX, threads: threads(), mutant: Some(mutant), failures_max: 1 };
+    sweep.run(|_, _| ()).failures.into_iter().find(|(seed, _)| run_seed(*seed).is_ok())
+}
+
+#[test]
+fn every_mutant_is_caught() {
+    let escapes = |&mutant: &Mutant| {
+        let caught = hunt(mutant);
+        let verdict =
+            caught.as_ref().map(|(seed, failure)| format!("seed {seed} breaks {:?}", failure.broken));
+        println!("{mutant:?}: {}", verdict.as_deref().unwrap_or("escaped"));
+        // A panic may be the script's own, and shows no harm to a client.
+        caught.is_none_or(|(_, failure)| failure.broken == Promise::NoPanic)
+    };
+    assert_eq!(Mutant::ALL.iter().copied().filter(escapes).collect::<Vec<_>>(), []);
+}

@@ -1,0 +1,336 @@
+//! Each script sets up the race that one rule is there to win. The world's checks judge the outcome.
+
+use crate::stage::{FOREVER, SECOND, Stage, Subject, play_with};
+use scatterback_protocol::disk::Durability;
+use scatterback_protocol::map::Source;
+use scatterback_protocol::message::Message::{Backup, Coordinator, Master};
+use scatterback_protocol::message::{Open, Partition, ToBackup, ToCoordinator, ToMaster};
+use scatterback_protocol::{LogId, TenureId};
+use scatterback_sim::clients::{Command, KeyKind, Reply, Request};
+use scatterback_sim::world::Id;
+use scatterback_sim::world::network::{Fate, Packet, peer_addr};
+use scatterback_sim::world::process::Step;
+use scatterback_sim::{Promise, Setup, World};
+
+/// One slot has all the keys, so that a script knows where each write goes.
+pub fn setup(seed: u64) -> Setup {
+    Setup { slots_used: 1, ..Setup::plain(seed, 9) }
+}
+
+pub fn setup_in_memory(seed: u64) -> Setup {
+    Setup { durability: Durability::Memory, ..setup(seed) }
+}
+
+macro_rules! tests {
+    ($($script:ident),*) => {
+        mod won {$(
+            #[test]
+            fn $script() {
+                super::play_with(super::setup, super::$script);
+            }
+        )*}
+    };
+}
+
+tests!(
+    master_wrongly_declared_dead_is_asked_at_once,
+    zombie_wakes_after_its_backups_restarted,
+    zombie_opens_a_head_where_it_is_not_sealed,
+    open_is_repeated_to_a_wiped_backup,
+    only_backup_with_the_chosen_end_is_wiped,
+    two_old_disks_show_a_freed_head,
+    two_replicas_of_the_head_are_rotten,
+    cleaner_runs_while_nothing_can_be_saved,
+    recovery_master_deletes_a_key_and_dies_before_dropping_its_source,
+    recovery_masters_die_one_after_another,
+    key_expires_and_its_next_master_has_a_slower_clock,
+    watched_slot_leaves_and_returns,
+    split_is_asked_for_another_tenure,
+    segment_becomes_unreadable_after_serving_began
+);
+
+#[test]
+fn power_is_lost_everywhere_before_a_sync() {
+    play_with(setup_in_memory, power_is_lost_everywhere);
+}
+
+fn is_data(packet: &Packet) -> bool {
+    matches!(&packet.message, Backup(ToBackup::Append(append)) if !append.records.is_empty())
+}
+
+/// Only these backups hear that the log is sealed.
+fn limit_seal(world: &mut World, dead: LogId, to: &[Id]) {
+    let to = to.to_vec();
+    world.obstruct(Fate::Lost, FOREVER, move |packet| {
+        packet.message == Backup(ToBackup::Seal { log: dead }) && !to.contains(&packet.to)
+    });
+}
+
+fn keep_sources(world: &mut World) {
+    world.obstruct(Fate::Lost, FOREVER, |packet| {
+        matches!(packet.message, Coordinator(ToCoordinator::DropSources { .. }))
+    });
+}
+
+fn frame(world: &mut World, subject: Subject) {
+    world.hint(world.active_coordinator(), subject.master, true);
+    world.await_death(subject.log);
+}
+
+pub fn master_wrongly_declared_dead_is_asked_at_once(world: &mut World) {
+    let subject = world.subject();
+    world.isolate(&[subject.master], FOREVER);
+    frame(world, subject);
+    world.await_heir(subject);
+    world.set(subject.key);
+    world.try_get_at(subject.master, subject.key);
+}
+
+pub fn zombie_wakes_after_its_backups_restarted(world: &mut World) {
+    let subject @ Subject { key, master, log, backups } = world.subject();
+    let coordinators = world.coordinators();
+    world.run_for(SECOND / 100);
+    world.pause(master, Step::Receive, FOREVER);
+    world.obstruct(Fate::Lost, FOREVER, move |packet| {
+        packet.message == Backup(ToBackup::Retired { log })
+            || packet.to == master && coordinators.contains(&packet.from)
+    });
+    world.await_heir(subject);
+    world.set(key);
+    world.run_for(SECOND);
+    for backup in backups {
+        world.cut_power(backup);
+        world.start(backup);
+    }
+    world.run_for(SECOND);
+    world.resume(master);
+    world.run_for(SECOND / 100);
+    world.try_get_at(master, key);
+}
+
+pub fn zombie_opens_a_head_where_it_is_not_sealed(world: &mut World) {
+    let subject @ Subject { key, master, log, backups } = world.subject();
+    limit_seal(world, log, &backups);
+    world.obstruct(Fate::Lost, FOREVER, move |packet| {
+        let is_about_heads = matches!(packet.message, Master(_));
+        packet.to == master && (backups.contains(&packet.from) || !is_about_heads)
+    });
+    frame(world, subject);
+    world.run_for(SECOND / 2);
+    let write = world.new_value(key);
+    world.try_at(master, write);
+}
+
+pub fn open_is_repeated_to_a_wiped_backup(world: &mut World) {
+    let Subject { master, log, backups: [wiped, second, third], .. } = world.subject();
+    let open = world.observer.head(log).expect("it has a head").open.clone();
+    let packet = world.await_sent(|packet| (packet.from, packet.to) == (master, wiped));
+    let life = world.observer.log_of(wiped).expect("it is a member");
+    limit_seal(world, log, &[]);
+    world.kill(master);
+    world.wipe(wiped);
+    world.start(wiped);
+    world.run_for(SECOND);
+    let message = ToBackup::Open(Open { life, ..open }).into();
+    world.transmit(Box::new(Packet { message, ..packet }));
+    world.run_for(SECOND / 10);
+    world.heal_network();
+    let others: Vec<Id> = world.nodes().filter(|node| ![second, third].contains(node)).collect();
+    limit_seal(world, log, &others);
+    world.run_for(SECOND);
+}
+
+pub fn only_backup_with_the_chosen_end_is_wiped(world: &mut World) {
+    let Subject { key, master, log, backups: [only, second, third] } = world.subject();
+    world.obstruct(Fate::Lost, FOREVER, move |packet| {
+        is_data(packet) && packet.from == master && packet.to != only
+    });
+    let write = world.new_value(key);
+    world.begin_at(master, write);
+    world.run_for(SECOND / 200);
+    let others: Vec<Id> = world.nodes().filter(|node| ![second, third].contains(node)).collect();
+    limit_seal(world, log, &others);
+    world.obstruct(Fate::Lost, FOREVER, |packet| matches!(packet.message, Backup(ToBackup::Split { .. })));
+    // The copies that were ordered before the end was recorded must be all that saves it.
+    world.obstruct(Fate::Delayed(SECOND / 2), FOREVER, |packet| {
+        matches!(packet.message, Backup(ToBackup::Fetch(_)))
+    });
+    world.kill(master);
+    let counter = world.store.counter;
+    world.await_sent(|packet| matches!(packet.message, Backup(ToBackup::Copy(_))));
+    world.run_for(SECOND / 20);
+    assert!(world.store.counter > counter);
+    world.wipe(only);
+}
+
+pub fn two_old_disks_show_a_freed_head(world: &mut World) {
+    let subject @ Subject { master, log, backups: [first, second, third], .. } = world.subject();
+    world.obstruct(Fate::Lost, FOREVER, |packet| {
+        matches!(packet.message, Coordinator(ToCoordinator::RaiseFloor { .. }))
+    });
+    let old_disks = [first, second].map(|backup| (backup, world.copy_disk(backup)));
+    let holds_a_head = |world: &World| {
+        world.processes[third]
+            .disk
+            .files()
+            .any(|(name, _)| name.starts_with(&format!("{log}-")) && name.ends_with("head"))
+    };
+    for _ in 0..60 {
+        if holds_a_head(world) {
+            world.fill_heads(subject, 1);
+        }
+    }
+    limit_seal(world, log, &[]);
+    world.kill(master);
+    for (backup, disk) in old_disks {
+        world.replace_disk(backup, disk);
+        world.start(backup);
+    }
+    world.run_for(SECOND);
+    world.heal_network();
+    limit_seal(world, log, &subject.backups);
+    world.run_for(SECOND);
+}
+
+pub fn two_replicas_of_the_head_are_rotten(world: &mut World) {
+    let Subject { master, log, backups, .. } = world.subject();
+    let name = format!("{log}-{}.head", world.observer.head(log).expect("it has a head").open.segment).into();
+    for &backup in &backups[..2] {
+        let (_, bytes) =
+            world.processes[backup].disk.files().find(|(other, _)| **other == name).expect("it is there");
+        // Within the last entry, and including its tenure: its own checksum would never be looked at.
+        (bytes.len() - 44..bytes.len()).for_each(|offset| world.flip_bit(backup, &name, offset));
+    }
+    world.kill(master);
+}
+
+pub fn cleaner_runs_while_nothing_can_be_saved(world: &mut World) {
+    let Subject { master, .. } = world.subject();
+    world.obstruct(Fate::Lost, FOREVER, is_data);
+    for key in world.keys(|key| key.kind == KeyKind::Cold || key.kind == KeyKind::String) {
+        let write = world.new_value(key);
+        world.begin_at(master, write);
+    }
+    world.run_for(SECOND * 2);
+    world.kill(master);
+}
+
+pub fn recovery_master_deletes_a_key_and_dies_before_dropping_its_source(world: &mut World) {
+    let subject = world.subject();
+    keep_sources(world);
+    world.kill(subject.master);
+    world.await_heir(subject);
+    let cold = world.keys(|key| key.kind == KeyKind::Cold);
+    cold.into_iter().for_each(|key| world.delete(key));
+    for _ in 0..8 {
+        let heir = world.subject_of(subject.key);
+        world.fill_heads(heir, 3);
+        world.run_for(SECOND / 4);
+    }
+    let heir = world.subject_of(subject.key);
+    world.kill(heir.master);
+}
+
+pub fn recovery_masters_die_one_after_another(world: &mut World) {
+    keep_sources(world);
+    world.add_traffic();
+    for _ in 0..4 {
+        let subject = world.subject();
+        world.kill(subject.master);
+        world.start_after(subject.master, SECOND / 2);
+        world.await_heir(subject);
+        world.run_for(SECOND / 2);
+        world.read_keys(|_| true);
+    }
+    assert!(world.observer.map.tenures().any(|tenure| tenure.sources.len() == 4));
+}
+
+pub fn key_expires_and_its_next_master_has_a_slower_clock(world: &mut World) {
+    let Subject { key, master, .. } = world.subject();
+    let command = Command::SetExpiring(world.workload.values.issue(0), 60_000);
+    world.try_at(master, Request { key, command });
+    world.obstruct(Fate::Lost, FOREVER, is_data);
+    // The log's own sweep must not come to the key first.
+    world.pause(master, Step::Receive, SECOND / 20);
+    world.hint(master, master, false);
+    world.run_for(SECOND / 100);
+    world.set_wall_clock(master, 120_000);
+    world.try_get_at(master, key);
+    world.kill(master);
+}
+
+pub fn watched_slot_leaves_and_returns(world: &mut World) {
+    let key = world.keys(|key| key.kind == KeyKind::Guarded)[0];
+    let first = world.subject_of(key);
+    let watcher = world.begin_at(first.master, Request { key, command: Command::WatchAndGet });
+    assert_eq!(world.finish(watcher, SECOND), Some(Reply::Bulk(b"1".to_vec())));
+    world.isolate(&[first.master], SECOND);
+    let mut owner = world.await_heir(first);
+    world.write_keys(|key| key.kind == KeyKind::Guarded);
+    while owner != first.master {
+        world.run_for(SECOND * 2);
+        let subject = world.subject_of(key);
+        world.kill(owner);
+        world.start_after(owner, SECOND / 2);
+        owner = world.await_heir(subject);
+    }
+    world.run_for(SECOND);
+    world.go_on(watcher, Request { key, command: Command::SetIfUntouched(2) });
+    world.finish(watcher, SECOND);
+}
+
+pub fn split_is_asked_for_another_tenure(world: &mut World) {
+    let subject = world.subject();
+    world.kill(subject.master);
+    let order = world.await_sent(|packet| matches!(packet.message, Backup(ToBackup::Split { .. })));
+    let Backup(ToBackup::Split { log, segment, partitions }) = order.message else { unreachable!() };
+    let (master, tenure) = (peer_addr(subject.master), TenureId(u32::MAX));
+    let forge = |partition| Partition { master, tenure, source: Source { log, tenure }, ..partition };
+    let message =
+        ToBackup::Split { log, segment, partitions: partitions.into_iter().map(forge).collect() }.into();
+    world.transmit(Box::new(Packet { message, ..order }));
+    let wrong_piece = world.run_until_sent(SECOND, |packet| {
+        matches!(&packet.message, Master(ToMaster::Piece { entries, .. }) if packet.to == subject.master && !entries.is_empty())
+    });
+    if wrong_piece.is_some() {
+        Promise::RightAnswers.fail("a tenure was sent another's entries");
+    }
+}
+
+pub fn segment_becomes_unreadable_after_serving_began(world: &mut World) {
+    let subject = world.subject();
+    world.fill_heads(subject, 1);
+    world.run_for(SECOND);
+    let subject @ Subject { key, log, .. } = world.subject();
+    let head = world.observer.head(log).expect("it has a head").open.segment;
+    world.obstruct(Fate::Lost, FOREVER, move |packet| {
+        matches!(&packet.message, Backup(ToBackup::Split { log: of, segment, .. }) if *of == log && segment.id != head)
+    });
+    world.kill(subject.master);
+    let heir = world.await_heir(subject);
+    world.set(key);
+    let segment = world.observer.digest(log).expect("it has a head").segments[0].id;
+    let holds_it = |node: &Id| {
+        world.processes[*node].disk.files().any(|(name, _)| {
+            name.starts_with(&format!("{log}-{segment}.")) || name.starts_with(&format!("{log}-{segment}-"))
+        })
+    };
+    let holders: Vec<Id> = world.nodes().filter(holds_it).collect();
+    if holders.contains(&heir) {
+        return;
+    }
+    holders.into_iter().for_each(|holder| world.kill(holder));
+    world.run_for(SECOND * 3);
+    world.set(key);
+    let cold = world.keys(|key| key.kind == KeyKind::Cold)[0];
+    assert!(world.try_get_at(heir, cold).is_some_and(|reply| reply.is_error("UNAVAILABLE")));
+}
+
+pub fn power_is_lost_everywhere(world: &mut World) {
+    world.run_for(SECOND * 2);
+    let key = world.subject().key;
+    (0..20).for_each(|_| world.set(key));
+    world.cut_all_power();
+    world.end_faults();
+    world.demand_recovery(true);
+}
