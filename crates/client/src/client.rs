@@ -4,7 +4,7 @@ use crate::link::{Frames, Outcome};
 use crate::map::{Lane, Map};
 use crate::once::Senders;
 use crate::request::{Request, result_of};
-use crate::{Command, Error, Reply, Slot};
+use crate::{Command, Error, Login, Reply, Slot, Tls};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,6 +20,10 @@ pub struct Options {
     /// each slot that this client writes to. Turn it off for Redis and Valkey, which lack the command; a write
     /// whose answer is lost then ends in [`Error::Unknown`].
     pub exactly_once: bool,
+    /// For a cluster that has users.
+    pub login: Option<Login>,
+    /// For a cluster whose client ports speak TLS.
+    pub tls: Option<Tls>,
 }
 
 /// A connection to a whole cluster. Its clones share their sockets, which close when the last is dropped.
@@ -33,20 +37,21 @@ pub struct Client {
 
 impl Default for Options {
     fn default() -> Options {
-        Options { timeout: Duration::from_secs(5), exactly_once: true }
+        Options { timeout: Duration::from_secs(5), exactly_once: true, login: None, tls: None }
     }
 }
 
 impl Client {
-    /// Reads the cluster's map from any of these nodes.
+    /// Reads the cluster's map from any of these nodes. A refused login or certificate is reported at once.
     pub async fn connect(seeds: &[SocketAddr], options: Options) -> Result<Client, Error> {
         let first = seeds.first().ok_or_else(|| Error::NoEffect("no address to connect to".into()))?;
-        let map = Arc::new(Map::new(seeds, options.timeout));
+        let map = Arc::new(Map::new(seeds, options.clone()));
         let mut map_reader = JoinSet::new();
         map_reader.spawn(map.clone().keep_fresh());
         timeout(options.timeout, map.first_read())
             .await
-            .map_err(|_| Error::NoEffect(format!("no cluster is serving at {first}")))?;
+            .map_err(|_| Error::NoEffect(format!("no cluster is serving at {first}")))?
+            .map_err(Error::NoEffect)?;
         let senders = Arc::new(Senders::new().map_err(|error| Error::NoEffect(error.to_string()))?);
         Ok(Client { map, senders, options, _map_reader: Arc::new(map_reader) })
     }

@@ -41,6 +41,7 @@
 
 #![deny(missing_docs)]
 
+mod access;
 mod client;
 mod command;
 mod link;
@@ -49,6 +50,7 @@ mod once;
 mod reply;
 mod request;
 
+pub use access::{Login, Tls};
 pub use client::{Client, Options};
 pub use command::Command;
 pub use reply::Reply;

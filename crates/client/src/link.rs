@@ -1,14 +1,16 @@
 //! One pipelined connection, and the task that runs it.
 
-use crate::{Command, Reply};
+use crate::access::{denied, is_denial};
+use crate::{Command, Login, Options, Reply};
 use bytes::{Buf, BytesMut};
 use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
 const CONNECT_PATIENCE: Duration = Duration::from_secs(1);
@@ -23,6 +25,14 @@ const READ_BYTES: usize = 16 << 10;
 pub struct Link {
     /// Bounded by the callers: each waits for its request, and the requests of those who left are skipped.
     queue: mpsc::UnboundedSender<Job>,
+}
+
+/// What all of a client's connections share.
+#[derive(Debug)]
+pub struct Dialer {
+    pub options: Options,
+    /// Why a node last turned us away.
+    pub denial: watch::Sender<Option<String>>,
 }
 
 /// Commands that are sent back to back.
@@ -55,6 +65,8 @@ struct Owed {
 #[derive(Default)]
 struct Pipeline {
     unsent: BytesMut,
+    /// TLS may hold bytes that have left `unsent`.
+    is_sending: bool,
     unparsed: BytesMut,
     owed: VecDeque<Owed>,
 }
@@ -72,11 +84,11 @@ impl Frames {
 }
 
 impl Link {
-    /// If it owes answers and says nothing for `patience`, it closes: its machine may have rebooted. Failover
+    /// If it owes answers and says nothing for a whole timeout, it closes: its machine may have rebooted. Failover
     /// does not wait for that.
-    pub fn open(addr: SocketAddr, patience: Duration) -> Link {
+    pub fn open(addr: SocketAddr, dialer: Arc<Dialer>) -> Link {
         let (queue, jobs) = mpsc::unbounded_channel();
-        tokio::spawn(run(addr, patience, jobs));
+        tokio::spawn(run(addr, dialer, jobs));
         Link { queue }
     }
 
@@ -97,10 +109,13 @@ impl Link {
     }
 }
 
-async fn run(addr: SocketAddr, patience: Duration, mut jobs: mpsc::UnboundedReceiver<Job>) {
+async fn run(addr: SocketAddr, dialer: Arc<Dialer>, mut jobs: mpsc::UnboundedReceiver<Job>) {
     let mut pipeline = Pipeline::default();
-    let Err(error) = pipeline.serve(addr, patience, &mut jobs).await else { return };
+    let Err(error) = pipeline.connect_and_serve(addr, &dialer.options, &mut jobs).await else { return };
     let why = format!("{addr}: {error}");
+    if is_denial(&error) {
+        dialer.denial.send_replace(Some(why.clone()));
+    }
     jobs.close();
     for owed in pipeline.owed {
         let _ = owed.answer.send(Outcome::Lost(why.clone()));
@@ -111,15 +126,32 @@ async fn run(addr: SocketAddr, patience: Duration, mut jobs: mpsc::UnboundedRece
 }
 
 impl Pipeline {
-    async fn serve(
+    async fn connect_and_serve(
         &mut self,
         addr: SocketAddr,
-        patience: Duration,
+        options: &Options,
         jobs: &mut mpsc::UnboundedReceiver<Job>,
     ) -> io::Result<()> {
         let mut stream = timeout(CONNECT_PATIENCE, TcpStream::connect(addr)).await??;
         stream.set_nodelay(true)?;
-        let (mut reader, mut writer) = stream.split();
+        match &options.tls {
+            None => self.serve(stream.split(), options, jobs).await,
+            Some(tls) => {
+                let stream = timeout(options.timeout, tls.connect(addr, stream)).await??;
+                self.serve(tokio::io::split(stream), options, jobs).await
+            }
+        }
+    }
+
+    async fn serve(
+        &mut self,
+        (mut reader, mut writer): (impl AsyncRead + Unpin, impl AsyncWrite + Unpin),
+        options: &Options,
+        jobs: &mut mpsc::UnboundedReceiver<Job>,
+    ) -> io::Result<()> {
+        if let Some(login) = &options.login {
+            timeout(options.timeout, log_in(&mut reader, &mut writer, login)).await??;
+        }
         // Nobody waits for this reply: Redis and Valkey refuse the command, and hold nothing anyway.
         self.push(Frames::new([&Command::keyless("CLIENT").arg("NO-HOLD").arg("ON")]), oneshot::channel().0);
         let mut seconds = interval(Duration::from_secs(1));
@@ -129,7 +161,7 @@ impl Pipeline {
             self.unparsed.reserve(READ_BYTES);
             tokio::select! {
                 biased;
-                written = writer.write_buf(&mut self.unsent), if !self.unsent.is_empty() => drop(written?),
+                sent = send(&mut writer, &mut self.unsent), if self.is_sending => self.is_sending = sent.map(|()| false)?,
                 read = reader.read_buf(&mut self.unparsed) => {
                     if read? == 0 {
                         return Err(io::Error::other("it closed the connection"));
@@ -143,7 +175,7 @@ impl Pipeline {
                 },
                 _ = seconds.tick(), if !self.owed.is_empty() => {
                     silent_seconds += 1;
-                    if silent_seconds > patience.as_secs() + 1 {
+                    if silent_seconds > options.timeout.as_secs() + 1 {
                         return Err(io::Error::other("it is silent"));
                     }
                 }
@@ -164,12 +196,16 @@ impl Pipeline {
 
     fn push(&mut self, frames: Frames, answer: oneshot::Sender<Outcome>) {
         self.unsent.extend_from_slice(&frames.wire);
+        self.is_sending = true;
         self.owed.push_back(Owed { replies: frames.count, first_error: None, answer });
     }
 
     fn hand_out_replies(&mut self) -> io::Result<()> {
         while let Some((reply, length)) = Reply::parse(&self.unparsed)? {
             self.unparsed.advance(length);
+            if matches!(&reply, Reply::Error(text) if text.starts_with("NOAUTH")) {
+                return Err(denied("NOAUTH it wants a user and a password"));
+            }
             let mut owed = self.owed.pop_front().ok_or_else(|| io::Error::other("it spoke unasked"))?;
             owed.replies -= 1;
             let reply = match reply {
@@ -183,5 +219,32 @@ impl Pipeline {
             }
         }
         Ok(())
+    }
+}
+
+/// It may be dropped and called again.
+async fn send(writer: &mut (impl AsyncWrite + Unpin), unsent: &mut BytesMut) -> io::Result<()> {
+    writer.write_all_buf(unsent).await?;
+    writer.flush().await
+}
+
+/// No request is sent before the answer, so a refusal leaves none in doubt.
+async fn log_in(
+    reader: &mut (impl AsyncRead + Unpin),
+    writer: &mut (impl AsyncWrite + Unpin),
+    login: &Login,
+) -> io::Result<()> {
+    let auth = Frames::new([&Command::keyless("AUTH").arg(&login.user).arg(&login.password)]);
+    let mut bytes = BytesMut::from(&auth.wire[..]);
+    send(writer, &mut bytes).await?;
+    loop {
+        match Reply::parse(&bytes)? {
+            Some((Reply::Error(text), _)) => return Err(denied(text)),
+            Some(_) => return Ok(()),
+            None if reader.read_buf(&mut bytes).await? == 0 => {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+            None => {}
+        }
     }
 }

@@ -1,7 +1,7 @@
 //! Who owns each slot, as far as this client knows, and the task that keeps that fresh.
 
-use crate::link::{Frames, Link, Outcome};
-use crate::{Command, Reply, Slot};
+use crate::link::{Dialer, Frames, Link, Outcome};
+use crate::{Command, Options, Reply, Slot};
 use scatterback_protocol::slot::SLOT_COUNT;
 use std::collections::{BTreeSet, HashMap};
 use std::net::SocketAddr;
@@ -23,8 +23,7 @@ const POLLS_PER_NODE: usize = 16;
 
 #[derive(Debug)]
 pub struct Map {
-    /// How long a request is tried.
-    pub patience: Duration,
+    pub dialer: Arc<Dialer>,
     owners: watch::Sender<Owners>,
     /// How many requests are in trouble.
     worries: watch::Sender<usize>,
@@ -57,9 +56,9 @@ impl Lane {
 
 impl Map {
     /// `seeds` must not be empty. Until a map has been read, the first stands for the owner of every slot.
-    pub fn new(seeds: &[SocketAddr], patience: Duration) -> Map {
+    pub fn new(seeds: &[SocketAddr], options: Options) -> Map {
         Map {
-            patience,
+            dialer: Arc::new(Dialer { options, denial: watch::Sender::new(None) }),
             owners: watch::Sender::new(Owners { by_slot: vec![seeds[0]; SLOT_COUNT], nodes: Vec::new() }),
             worries: watch::Sender::new(0),
             links: Mutex::default(),
@@ -80,9 +79,14 @@ impl Map {
         self.owners.send_if_modified(|owners| std::mem::replace(&mut owners.by_slot[slot.index()], to) != to);
     }
 
-    pub async fn first_read(&self) {
+    /// Fails if a node does not let us in.
+    pub async fn first_read(&self) -> Result<(), String> {
         let _worry = self.worry();
-        let _ = self.owners.subscribe().wait_for(|owners| !owners.nodes.is_empty()).await;
+        let (mut owners, mut denial) = (self.owners.subscribe(), self.dialer.denial.subscribe());
+        tokio::select! {
+            _ = owners.wait_for(|owners| !owners.nodes.is_empty()) => Ok(()),
+            Ok(why) = denial.wait_for(Option::is_some) => Err(why.clone().unwrap_or_default()),
+        }
     }
 
     /// Returns when the slot belongs to another node.
@@ -115,9 +119,9 @@ impl Map {
         frames: Frames,
     ) -> impl Future<Output = Outcome> + use<> {
         let mut links = self.links.lock().expect("nothing panics under this lock");
-        let link = links.entry((node, lane)).or_insert_with(|| Link::open(node, self.patience));
+        let link = links.entry((node, lane)).or_insert_with(|| Link::open(node, self.dialer.clone()));
         if link.is_closed() {
-            *link = Link::open(node, self.patience);
+            *link = Link::open(node, self.dialer.clone());
         }
         link.send(frames)
     }

@@ -39,7 +39,7 @@ impl Request<'_> {
     pub async fn run(mut self, map: &Map) -> Result<Reply, Error> {
         let (slot, writes) = (self.command.slot, self.command.writes);
         let began = Instant::now();
-        let deadline = began + map.patience;
+        let deadline = began + map.dialer.options.timeout;
         let mut worry = None;
         let mut asked_node = None;
         let mut may_hurry = true;

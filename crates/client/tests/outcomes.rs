@@ -63,7 +63,11 @@ async fn increment(exactly_once: bool, script: &[&'static str]) -> (Result<i64, 
             std::thread::spawn(move || serve(stream, &script, &writes));
         }
     });
-    let client = Client::connect(&[addr], Options { timeout: Duration::from_secs(2), exactly_once }).await;
+    let client = Client::connect(
+        &[addr],
+        Options { timeout: Duration::from_secs(2), exactly_once, ..Options::default() },
+    )
+    .await;
     let result = client.unwrap().incr_by("coins", 1).await;
     (result, seen.lock().unwrap().clone())
 }

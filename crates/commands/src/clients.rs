@@ -1,10 +1,11 @@
 //! All of a node's client connections, and whose turn it is.
 
-use crate::connection::{Connection, Context, Hold, Step};
+use crate::connection::{Connection, Context, Hold, Session, Step};
 use crate::families::cluster::MapReplies;
 use crate::host::{Conditions, Host};
 use crate::output::Output;
 use crate::sweeper::Sweeper;
+use crate::users::User;
 use crate::watches::Watches;
 use bumpalo::Bump;
 use scatterback_probes::Mark;
@@ -18,6 +19,8 @@ const TURN_WORK: usize = 128 << 10;
 const SERVE_WORK: usize = 1 << 20;
 /// A connection is closed when a reply has waited this long to be saved.
 const UNSAVED_MAX: Duration = Duration::from_secs(10);
+/// A connection that has not authenticated is closed after one to two of these.
+const STRANGER_PATIENCE: Duration = Duration::from_secs(10);
 /// What an empty buffer keeps for next time: much while memory is plentiful, and little otherwise.
 const SPARE_BYTES_PLENTY: usize = 256 << 10;
 const SPARE_BYTES_SCARCE: usize = 1 << 10;
@@ -31,6 +34,8 @@ pub struct Config {
     pub buffer_bytes_max: usize,
     /// How long after it was first sent a request in `ONCE` can be retried.
     pub receipts_kept: Duration,
+    /// Without any, every connection is an admin's.
+    pub users: Vec<User>,
 }
 
 pub struct Clients {
@@ -43,6 +48,7 @@ pub struct Clients {
     gated: BTreeSet<(Seq, ClientId)>,
     /// No reply will have been kept back for too long before this.
     overdue_at: Time,
+    strangers_due: Time,
     shared: Shared,
     sweeper: Sweeper,
     arena: Bump,
@@ -73,7 +79,12 @@ struct Seat {
 
 impl Default for Config {
     fn default() -> Config {
-        Config { allow_flush: false, buffer_bytes_max: 256 << 20, receipts_kept: Duration::from_secs(600) }
+        Config {
+            allow_flush: false,
+            buffer_bytes_max: 256 << 20,
+            receipts_kept: Duration::from_secs(600),
+            users: Vec::new(),
+        }
     }
 }
 
@@ -86,6 +97,7 @@ impl Clients {
             held: BTreeMap::new(),
             gated: BTreeSet::new(),
             overdue_at: Time::NEVER,
+            strangers_due: if config.users.is_empty() { Time::NEVER } else { Time(0) },
             shared: Shared { config, ..Shared::default() },
             sweeper: Sweeper::default(),
             arena: Bump::new(),
@@ -97,7 +109,10 @@ impl Clients {
     pub fn serve(&mut self, clock: Clock, host: &mut impl Host) -> Time {
         self.release_saved(host);
         self.close_overdue(clock.now);
-        let mut wake = self.retry_held(clock.now, host);
+        if self.strangers_due <= clock.now {
+            self.close_strangers(clock.now);
+        }
+        let mut wake = self.retry_held(clock.now, host).min(self.strangers_due);
         let mut work = 0;
         while work < SERVE_WORK
             && let Some(client) = self.runnable.pop_front()
@@ -145,6 +160,18 @@ impl Clients {
                 self.abort(client);
             } else {
                 self.overdue_at = self.overdue_at.min(overdue_at);
+            }
+        }
+    }
+
+    /// Otherwise they could take every seat, and keep it.
+    fn close_strangers(&mut self, now: Time) {
+        self.strangers_due = now + STRANGER_PATIENCE;
+        for client in (0..self.seats.len()).map(ClientId) {
+            let Some(seat) = self.seat_mut(client) else { continue };
+            let session = &mut seat.connection.session;
+            if session.role.is_none() && std::mem::replace(&mut session.was_seen_as_stranger, true) {
+                self.abort(client);
             }
         }
     }
@@ -274,7 +301,8 @@ impl ClientPort for Clients {
         }
         self.shared.connections += 1;
         self.shared.connections_ever += 1;
-        self.seats[client.0].insert(Box::default()).connection.session.id = self.shared.connections_ever;
+        let session = Session::new(self.shared.connections_ever, &self.shared.config);
+        self.seats[client.0].insert(Box::default()).connection.session = session;
     }
 
     fn receive(&mut self, client: ClientId, bytes: &[u8]) {

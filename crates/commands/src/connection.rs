@@ -1,6 +1,7 @@
 //! One client: runs its requests in order, and decides how long one of them may be held.
 
-use crate::clients::Shared;
+use crate::clients::{Config, Shared};
+use crate::families::auth::{STRANGER_BYTES_MAX, STRANGER_REQUESTS_MAX};
 use crate::families::transactions::{self, Transaction};
 use crate::host::{Access, Conditions, Host};
 use crate::input::Input;
@@ -8,6 +9,7 @@ use crate::outcome::{Cause, Outcome, Stop, refused};
 use crate::output::Output;
 use crate::parser::Parsed;
 use crate::request::{Request, Tally};
+use crate::users::Role;
 use crate::view::LOOKUP_WORK;
 use crate::watches::Watched;
 use bumpalo::Bump;
@@ -37,6 +39,10 @@ pub struct Connection {
 pub struct Session {
     pub id: u64,
     pub name: Vec<u8>,
+    /// None until it has authenticated. Until then it is a stranger.
+    pub role: Option<Role>,
+    pub requests_as_stranger: u8,
+    pub was_seen_as_stranger: bool,
     /// The client would rather retry than have a request held.
     pub no_hold: bool,
     pub transaction: Option<Transaction>,
@@ -72,13 +78,25 @@ pub struct Hold {
     pub work: usize,
 }
 
+impl Session {
+    pub fn new(id: u64, config: &Config) -> Session {
+        Session { id, role: config.users.is_empty().then_some(Role::Admin), ..Session::default() }
+    }
+}
+
 impl Connection {
     pub fn step(&mut self, context: &mut Context) -> Step {
         if self.session.quitting || !self.output.has_room() {
             return Step::Idle;
         }
         self.output.reply.begin();
-        let (outcome, tally) = match self.input.parse() {
+        let parsed = self.input.parse();
+        if self.session.role.is_none() && !self.bear_with_stranger(matches!(parsed, Ok(Parsed::Incomplete))) {
+            self.output.reply.error("NOAUTH too much was sent before authentication");
+            self.session.quitting = true;
+            return Step::Idle;
+        }
+        let (outcome, tally) = match parsed {
             Ok(Parsed::Incomplete) => return Step::Idle,
             Ok(Parsed::Request) => self.run(context),
             Ok(Parsed::Oversized) => {
@@ -149,6 +167,12 @@ impl Connection {
     pub fn footprint(&self) -> usize {
         let queued = self.session.transaction.as_ref().map_or(0, Transaction::footprint);
         self.input.footprint() + self.output.footprint() + queued + self.session.watched.footprint()
+    }
+
+    fn bear_with_stranger(&mut self, is_incomplete: bool) -> bool {
+        self.session.requests_as_stranger += u8::from(!is_incomplete);
+        self.session.requests_as_stranger <= STRANGER_REQUESTS_MAX
+            && !self.input.front_exceeds(STRANGER_BYTES_MAX)
     }
 
     fn run(&mut self, context: &mut Context) -> (Outcome, Tally) {

@@ -55,6 +55,11 @@ impl Input {
         arena.alloc_slice_fill_iter(self.parser.arguments().iter().map(|range| &request[range.clone()]))
     }
 
+    /// Whether the front request is known to be longer than this.
+    pub fn front_exceeds(&self, bytes: usize) -> bool {
+        self.parser.is_oversized() || self.parser.extent() > bytes
+    }
+
     /// Drops the front request, and returns its length.
     pub fn pop(&mut self) -> usize {
         let length = self.parser.finish();

@@ -27,9 +27,11 @@ mod reply;
 mod request;
 mod sweeper;
 mod table;
+mod users;
 mod view;
 mod watches;
 
 pub use clients::{Clients, Config};
 pub use host::{Access, Host, Writes};
 pub use table::reference;
+pub use users::{PasswordHash, Role, User};

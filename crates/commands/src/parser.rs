@@ -84,6 +84,10 @@ impl Parser {
         if self.oversized { &[] } else { &self.arguments }
     }
 
+    pub fn is_oversized(&self) -> bool {
+        self.oversized
+    }
+
     /// How far the request is known to reach.
     pub fn extent(&self) -> usize {
         match self.state {

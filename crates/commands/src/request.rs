@@ -3,11 +3,12 @@
 use crate::arguments::{Args, Keyword};
 use crate::clients::Shared;
 use crate::connection::Session;
-use crate::families::transactions;
+use crate::families::{auth, transactions};
 use crate::host::{Access, Host, Writes};
 use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, refused};
 use crate::reply::Reply;
 use crate::table::{Command, Run};
+use crate::users::Role;
 use crate::view::{LOOKUP_WORK, View};
 use bumpalo::Bump;
 use scatterback_log::{AppendError, Write};
@@ -46,6 +47,9 @@ impl<'a> Request<'a> {
             // A web page can make a browser post to this port. What follows must not be run.
             self.session.quitting |= matches!(Keyword::new(self.args[0]).as_str(), "post" | "host:");
         })?;
+        if self.session.role != Some(Role::Admin) {
+            auth::permit(self, command)?;
+        }
         match command.run {
             Run::Control(run) => run(self),
             _ if self.session.transaction.is_some() => transactions::queue(self, command),

@@ -2,10 +2,11 @@
 
 use crate::arguments::{Args, Keyword, excerpt, parse_integer};
 use crate::families::{
-    cluster, expiry, hashes, keys, lcs, once, scans, server, session, strings, transactions,
+    auth, cluster, expiry, hashes, keys, lcs, once, scans, server, session, strings, transactions,
 };
 use crate::outcome::{CROSS_SLOT, Outcome, error_from, wrong_arity};
 use crate::request::{Call, Request};
+use crate::users::Role;
 use Keys::{All, Counted, First, FirstTwo, Pairs};
 use scatterback_protocol::Slot;
 use std::fmt::Write;
@@ -19,6 +20,17 @@ pub struct Command {
     pub keys: Keys,
     pub writes: bool,
     pub run: Run,
+    needs: Needs,
+}
+
+/// Who may run a command.
+#[derive(Clone, Copy)]
+enum Needs {
+    Nothing,
+    /// Any user if it only reads, and otherwise one who may write.
+    User,
+    /// But any user for these subcommands.
+    Admin(&'static [&'static str]),
 }
 
 /// Which arguments are keys.
@@ -124,18 +136,19 @@ static FAMILIES: &[(&str, &[Command])] = &[
     ]),
     ("All keys of one node", &[
         server(1, scans::dbsize, "DBSIZE"),
-        server(-1, scans::flushall, "FLUSHALL [ASYNC | SYNC]").writing(),
-        server(-1, scans::flushall, "FLUSHDB [ASYNC | SYNC]").writing(),
+        server(-1, scans::flushall, "FLUSHALL [ASYNC | SYNC]").writing().for_admins(&[]),
+        server(-1, scans::flushall, "FLUSHDB [ASYNC | SYNC]").writing().for_admins(&[]),
         server(2, scans::keys, "KEYS pattern"),
         server(-2, scans::scan, "SCAN cursor [MATCH pattern] [COUNT count] [TYPE type]"),
     ]),
     ("The connection", &[
         read(1, Keys::None, session::accept, "ASKING"),
+        server(-2, auth::auth, "AUTH [user] password").for_strangers(),
         server(-2, session::client, "CLIENT ID | GETNAME | SETNAME name | SETINFO attribute value | NO-HOLD ON|OFF"),
         read(2, Keys::None, session::echo, "ECHO message"),
-        server(-1, session::hello, "HELLO [2 | 3 [SETNAME name]]"),
+        server(-1, session::hello, "HELLO [2 | 3 [AUTH user password] [SETNAME name]]").for_strangers(),
         read(-1, Keys::None, session::ping, "PING [message]"),
-        control(-1, Keys::None, session::quit, "QUIT"),
+        control(-1, Keys::None, session::quit, "QUIT").for_strangers(),
         read(1, Keys::None, session::accept, "READONLY"),
         read(1, Keys::None, session::accept, "READWRITE"),
         control(1, Keys::None, session::reset, "RESET"),
@@ -144,7 +157,7 @@ static FAMILIES: &[(&str, &[Command])] = &[
     ("The node and the cluster", &[
         server(-2, cluster::cluster, "CLUSTER INFO | KEYSLOT key | MYID | NODES | SHARDS | SLOTS"),
         server(-1, server::command, "COMMAND [COUNT | LIST | INFO [name ...] | GETKEYS command [argument ...]]"),
-        server(-2, server::config, "CONFIG GET pattern [pattern ...] | SET disk-rate size"),
+        server(-2, server::config, "CONFIG GET pattern [pattern ...] | SET disk-rate size").for_admins(&["get"]),
         server(-1, server::info, "INFO [section ...]"),
         read(1, Keys::None, server::time, "TIME"),
     ]),
@@ -215,6 +228,25 @@ impl Command {
         common_slot(self.keys_in(args).map(Slot::of))
     }
 
+    /// None if a connection need not authenticate first.
+    pub fn role_needed(&self, args: Args) -> Option<Role> {
+        let is_among =
+            |names: &[&str]| args.get(1).is_some_and(|it| names.contains(&Keyword::new(it).as_str()));
+        match self.needs {
+            Needs::Nothing => None,
+            Needs::Admin(except) if !is_among(except) => Some(Role::Admin),
+            _ => Some(if self.writes { Role::ReadWrite } else { Role::ReadOnly }),
+        }
+    }
+
+    const fn for_strangers(self) -> Command {
+        Command { needs: Needs::Nothing, ..self }
+    }
+
+    const fn for_admins(self, except: &'static [&'static str]) -> Command {
+        Command { needs: Needs::Admin(except), ..self }
+    }
+
     const fn writing(self) -> Command {
         Command { writes: true, ..self }
     }
@@ -240,7 +272,7 @@ pub fn common_slot(mut slots: impl Iterator<Item = Slot>) -> Outcome<Option<Slot
 }
 
 const fn read(arity: i8, keys: Keys, run: fn(&mut Call) -> Outcome, usage: &'static str) -> Command {
-    Command { usage, arity, keys, writes: false, run: Run::Keys(run) }
+    Command { usage, arity, keys, writes: false, run: Run::Keys(run), needs: Needs::User }
 }
 
 const fn write(arity: i8, keys: Keys, run: fn(&mut Call) -> Outcome, usage: &'static str) -> Command {
@@ -248,9 +280,9 @@ const fn write(arity: i8, keys: Keys, run: fn(&mut Call) -> Outcome, usage: &'st
 }
 
 const fn server(arity: i8, run: fn(&mut Request) -> Outcome, usage: &'static str) -> Command {
-    Command { usage, arity, keys: Keys::None, writes: false, run: Run::Server(run) }
+    Command { usage, arity, keys: Keys::None, writes: false, run: Run::Server(run), needs: Needs::User }
 }
 
 const fn control(arity: i8, keys: Keys, run: fn(&mut Request) -> Outcome, usage: &'static str) -> Command {
-    Command { usage, arity, keys, writes: false, run: Run::Control(run) }
+    Command { usage, arity, keys, writes: false, run: Run::Control(run), needs: Needs::User }
 }

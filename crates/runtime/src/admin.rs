@@ -81,7 +81,14 @@ impl Admin {
     }
 
     fn ask_one(&self, addr: Addr, request: &AdminRequest, timeout: Duration) -> io::Result<AdminReply> {
-        let mut call = Call::open(addr, None, self.tls.as_ref(), timeout)?;
+        let socket = TcpStream::connect_timeout(&addr, timeout)?;
+        socket.set_read_timeout(Some(timeout))?;
+        socket.set_nodelay(true)?;
+        let from = socket.local_addr()?;
+        let mut call = match &self.tls {
+            Some(tls) => Call::over(rustls::StreamOwned::new(tls.dial(addr)?, socket), Lane::Urgent, from),
+            None => Call::over(socket, Lane::Urgent, from),
+        };
         call.send(ClusterId::UNKNOWN, ToCoordinator::Admin(request.clone()).into())?;
         loop {
             if let (_, Message::Operator(reply)) = call.receive()? {
@@ -97,18 +104,11 @@ impl Admin {
 }
 
 impl Call {
-    /// `from` is the address to answer to, if not that of this connection.
-    pub fn open(to: Addr, from: Option<Addr>, tls: Option<&PeerTls>, timeout: Duration) -> io::Result<Call> {
-        let socket = TcpStream::connect_timeout(&to, timeout)?;
-        socket.set_read_timeout(Some(timeout))?;
-        socket.set_nodelay(true)?;
+    /// `from` is the address under which the other end is to know us.
+    pub fn over(stream: impl Read + Write + 'static, lane: Lane, from: Addr) -> Call {
         let mut unsent = Vec::new();
-        wire::write_hello(Lane::Urgent, from.unwrap_or(socket.local_addr()?), &mut unsent);
-        let stream: Box<dyn Duplex> = match tls {
-            Some(tls) => Box::new(rustls::StreamOwned::new(tls.dial(to)?, socket)),
-            None => Box::new(socket),
-        };
-        Ok(Call { stream, unsent, decoder: Decoder::default(), items: VecDeque::new() })
+        wire::write_hello(lane, from, &mut unsent);
+        Call { stream: Box::new(stream), unsent, decoder: Decoder::default(), items: VecDeque::new() }
     }
 
     pub fn send(&mut self, cluster: ClusterId, message: Message) -> io::Result<()> {

@@ -1,8 +1,8 @@
 //! The command line.
 
-use crate::{accept_loss, bench, drain, local, server, status, store_member};
+use crate::{accept_loss, bench, certs, config, drain, local, server, status, store_member, users};
 use clap::error::ErrorKind;
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use scatterback_runtime::store::{Sqlite, serve_parent};
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -37,6 +37,10 @@ enum Command {
     AcceptLoss(accept_loss::Flags),
     /// Run a member of etcd, so that an old or empty disk cannot undo a commit
     StoreMember(store_member::Flags),
+    /// Make a cluster's certificates, or more of them
+    Certs(certs::Flags),
+    /// Add a user with a new password to a users file
+    AddUser(users::Flags),
     /// Measure a recovery or steady traffic, or test with random faults
     #[command(subcommand)]
     Bench(bench::Bench),
@@ -46,7 +50,15 @@ enum Command {
 }
 
 pub fn main() -> ExitCode {
-    let cli = match Cli::try_parse() {
+    let program = config::extend(Cli::command());
+    let argv = match config::with_file(&program, std::env::args_os().collect()) {
+        Ok(argv) => argv,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            return ExitCode::from(2);
+        }
+    };
+    let cli = match program.clone().try_get_matches_from(argv).and_then(|it| Cli::from_arg_matches(&it)) {
         Ok(cli) => cli,
         Err(help) if !help.use_stderr() => help.exit(),
         Err(help) if help.kind() == ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand => help.exit(),
@@ -58,6 +70,9 @@ pub fn main() -> ExitCode {
     // A log on a full disk must not stop a server.
     let logger = tracing_subscriber::fmt().with_writer(std::io::stderr).log_internal_errors(false);
     logger.with_max_level(cli.log_level).init();
+    for name in config::unknown_variables(&program) {
+        tracing::warn!("the environment has {name}, which is not a setting");
+    }
     match run(cli.command) {
         Ok(code) => code,
         Err(error) => {
@@ -76,6 +91,8 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Drain(flags) => drain::run(&flags)?,
         Command::AcceptLoss(flags) => accept_loss::run(&flags)?,
         Command::StoreMember(flags) => store_member::run(flags)?,
+        Command::Certs(flags) => certs::run(&flags)?,
+        Command::AddUser(flags) => users::run(&flags)?,
         Command::Bench(bench) => bench.run()?,
         Command::StoreFile { path } => serve_parent(Sqlite::new(path))?,
     }

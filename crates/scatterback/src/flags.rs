@@ -1,13 +1,16 @@
 //! Values and flags that several commands share.
 
-use crate::local;
+use crate::config::PASSWORD_ENV;
+use crate::{local, users};
 use anyhow::Context;
 use bytesize::ByteSize;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{Args, ValueEnum};
+use scatterback_client::{Login, Options, Tls};
 use scatterback_protocol::Addr;
 use scatterback_protocol::segment::SEGMENT_BYTES_MAX;
 use scatterback_runtime::admin::Admin;
+use scatterback_runtime::tls::PeerTls;
 use serde::{Deserialize, Serialize};
 use std::net::ToSocketAddrs;
 use std::path::PathBuf;
@@ -27,21 +30,67 @@ pub enum Durability {
 pub struct Target {
     /// The coordinators of a real cluster
     #[arg(long, value_delimiter = ',', value_name = "HOST:PORT,...", value_parser = address)]
-    #[arg(env = "SCATTERBACK_COORDINATORS")]
     coordinators: Vec<Addr>,
+    /// An operator's folder from `scatterback certs`, if the cluster has TLS
+    #[arg(long, value_name = "DIR")]
+    tls_dir: Option<PathBuf>,
     /// The folder of a cluster that `local up` started [default: scatterback-data]
     #[arg(long)]
     dir: Option<PathBuf>,
 }
 
+/// How a benchmark gets into the client ports of a running cluster.
+#[derive(Args)]
+pub struct ClientAccess {
+    /// Use TLS with --cluster, and trust this authority, such as its client-ca.pem
+    #[arg(long, value_name = "FILE", requires = "cluster")]
+    ca_file: Option<PathBuf>,
+    /// Authenticate to --cluster as this user
+    #[arg(long, requires = "cluster")]
+    user: Option<String>,
+    /// Holds that user's password [default: the variable SCATTERBACK_PASSWORD]
+    #[arg(long, value_name = "FILE", requires = "user")]
+    password_file: Option<PathBuf>,
+}
+
+impl ClientAccess {
+    pub fn options(&self) -> anyhow::Result<Options> {
+        let mut options = Options::default();
+        if let Some(path) = &self.ca_file {
+            let pem = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+            options.tls = Some(Tls::trusting(&pem)?);
+        }
+        if let Some(user) = self.user.clone() {
+            let password = match &self.password_file {
+                Some(path) => users::read_password(path)?,
+                None => std::env::var_os(PASSWORD_ENV)
+                    .with_context(|| format!("give --password-file, or set {PASSWORD_ENV}"))?
+                    .into_encoded_bytes(),
+            };
+            options.login = Some(Login { user, password });
+        }
+        Ok(options)
+    }
+}
+
 impl Target {
     pub fn admin(&self) -> anyhow::Result<Admin> {
         if self.dir.is_none() && !self.coordinators.is_empty() {
-            return Ok(Admin::new(self.coordinators.clone()));
+            let tls = self.tls_dir.as_deref().map(PeerTls::load).transpose()?;
+            return Ok(Admin::new(self.coordinators.clone()).with_tls(tls));
         }
-        let processes = local::read_processes(self.dir.as_deref().unwrap_or(local::DEFAULT_DIR.as_ref()));
-        Ok(local::admin(&processes.context("name a cluster with --dir or --coordinators")?))
+        let dir = self.dir.as_deref().unwrap_or(local::DEFAULT_DIR.as_ref());
+        local::admin(dir, &local::read_processes(dir).context("name a cluster with --dir or --coordinators")?)
     }
+}
+
+/// Refuses an open port beyond loopback, unless that was asked for. `guard` is the flag that would close it.
+pub fn check_exposure(listen: Addr, is_allowed: bool, guard: &str) -> anyhow::Result<()> {
+    anyhow::ensure!(
+        is_allowed || listen.ip().is_loopback(),
+        "listening on {listen} lets in anyone on that network: give {guard}, or else --allow-unauthenticated"
+    );
+    Ok(())
 }
 
 /// A name is looked up once, here. IPv4 comes first, so that `localhost` means the same to everyone.

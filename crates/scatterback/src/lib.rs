@@ -4,10 +4,14 @@
 
 mod accept_loss;
 mod bench;
+mod certs;
 pub mod cli;
+mod config;
 mod drain;
 mod flags;
 pub mod local;
+mod private;
 mod server;
 mod status;
 mod store_member;
+mod users;

@@ -4,6 +4,7 @@ use crate::flags;
 use anyhow::{Context, ensure};
 use clap::Args;
 use scatterback_runtime::store::member::{Launcher, Member};
+use scatterback_runtime::tls::StoreTls;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -14,6 +15,7 @@ pub struct Flags {
     name: String,
     /// Once for each member, this one included, and the same on all: where it listens for members and clients
     #[arg(long = "member", required = true, value_name = "NAME=HOST:PORT,HOST:PORT", value_parser = member)]
+    #[arg(value_delimiter = ' ')]
     members: Vec<Member>,
     /// etcd's folder. It is emptied whenever the other members can fill it again
     #[arg(long, value_name = "DIR")]
@@ -21,19 +23,30 @@ pub struct Flags {
     /// How long the members do without a leader before they elect another
     #[arg(long, value_name = "TIME", default_value = "250ms", value_parser = flags::failure_timeout)]
     election_timeout: Duration,
+    /// Its folder from `scatterback certs`. With it, only members and coordinators can connect
+    #[arg(long, value_name = "DIR")]
+    tls_dir: Option<PathBuf>,
+    /// Listen beyond loopback, although anyone who can connect can rewrite the cluster's state
+    #[arg(long)]
+    allow_unauthenticated: bool,
     /// More flags for etcd
     #[arg(last = true)]
     etcd_flags: Vec<String>,
 }
 
 pub fn run(flags: Flags) -> anyhow::Result<()> {
-    let Flags { name, members, data_dir, election_timeout, etcd_flags } = flags;
+    let Flags { name, members, data_dir, election_timeout, tls_dir, allow_unauthenticated, etcd_flags } =
+        flags;
     ensure!(members.len() % 2 == 1, "give an odd number of --member flags, usually three");
     let (mut mine, others): (Vec<_>, _) = members.into_iter().partition(|member| member.name == name);
     let myself =
         mine.pop().filter(|_| mine.is_empty()).with_context(|| format!("one --member must be {name}"))?;
+    for listen in [myself.peer_addr, myself.client_addr] {
+        flags::check_exposure(listen, tls_dir.is_some() || allow_unauthenticated, "--tls-dir")?;
+    }
+    let tls = tls_dir.as_deref().map(StoreTls::load).transpose()?;
     let Err(error) =
-        Launcher { myself, others, data_dir, election_timeout, tls: None, extra_flags: etcd_flags }.run();
+        Launcher { myself, others, data_dir, election_timeout, tls, extra_flags: etcd_flags }.run();
     Err(error.into())
 }
 

@@ -1,5 +1,6 @@
 //! The commands themselves. Replies and errors are Valkey's, down to the order of the checks.
 
+pub mod auth;
 pub mod cluster;
 pub mod expiry;
 pub mod hashes;

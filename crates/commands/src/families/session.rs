@@ -1,7 +1,7 @@
 //! Commands about the connection.
 
 use super::server::REDIS_VERSION;
-use super::transactions;
+use super::{auth, transactions};
 use crate::arguments::{Keyword, excerpt, integer, parse_integer, unknown_subcommand};
 use crate::connection::Session;
 use crate::outcome::{Outcome, SYNTAX, error, error_from, wrong_arity};
@@ -44,7 +44,7 @@ pub fn quit(request: &mut Request) -> Outcome {
 
 pub fn reset(request: &mut Request) -> Outcome {
     transactions::end(request.session, request.shared);
-    *request.session = Session { id: request.session.id, ..Session::default() };
+    *request.session = Session::new(request.session.id, &request.shared.config);
     request.reply.resp3 = false;
     request.reply.status("RESET");
     Ok(())
@@ -58,11 +58,20 @@ pub fn hello(request: &mut Request) -> Outcome {
         Some(None) => return Err(error("ERR Protocol version is not an integer or out of range")),
     };
     let mut options = request.args.get(2..).unwrap_or_default();
+    let mut new_name = None;
     while let [option, rest @ ..] = options {
         match (Keyword::new(option).as_str(), rest) {
-            ("setname", [name, rest @ ..]) => (request.session.name, options) = (checked_name(name)?, rest),
+            ("setname", [name, rest @ ..]) => (new_name, options) = (Some(checked_name(name)?), rest),
+            ("auth", [user, password, rest @ ..]) => {
+                auth::log_in(request, user, password)?;
+                options = rest;
+            }
             _ => return Err(error_from(format!("ERR Syntax error in HELLO option '{}'", excerpt(option)))),
         }
+    }
+    request.session.role.ok_or(auth::NOT_AUTHENTICATED)?;
+    if let Some(name) = new_name {
+        request.session.name = name;
     }
     let reply = &mut *request.reply;
     reply.resp3 = resp3;

@@ -1,10 +1,12 @@
 //! A local cluster whose processes are our children.
 
 use super::plan::Plan;
-use super::process::{self, find_running, make_private_dir, write_json, write_processes};
-use super::{Process, Role, Settings};
+use super::process::{self, find_running, write_json, write_processes};
+use super::{Credentials, Process, Role, Settings};
+use crate::private::make_private_dir;
 use anyhow::{Context, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process};
+use scatterback_client::Options;
 use scatterback_protocol::admin::Status;
 use scatterback_protocol::slot::SLOT_COUNT;
 use scatterback_protocol::{Addr, COPIES, LogId};
@@ -67,7 +69,9 @@ impl Cluster {
                 dir.display()
             );
         }
-        let processes = Plan { program: &std::path::absolute(program)?, dir: &dir, settings }.processes();
+        let plan = Plan { program: &std::path::absolute(program)?, dir: &dir, settings };
+        let processes = plan.processes();
+        Credentials(&dir).make(settings, &plan.store_hosts())?;
         processes
             .iter()
             .flat_map(|it| it.client_addr.into_iter().chain([it.peer_addr]))
@@ -76,7 +80,7 @@ impl Cluster {
         // So that `local down` can find the processes even if we are killed while starting them.
         write_processes(&dir, &processes)?;
 
-        let admin = process::admin(&processes);
+        let admin = process::admin(&dir, &processes)?;
         let mut cluster =
             Cluster { dir, settings: settings.clone(), processes, children: BTreeMap::new(), admin };
         // The coordinators come last, so that a restarted cluster is recovered onto all its nodes.
@@ -127,6 +131,11 @@ impl Cluster {
 
     pub fn client_addrs(&self) -> Vec<Addr> {
         self.processes.iter().filter_map(|process| process.client_addr).collect()
+    }
+
+    /// With whatever it takes to get in.
+    pub fn client_options(&self) -> anyhow::Result<Options> {
+        Credentials(&self.dir).client_options(&self.settings)
     }
 
     pub fn dir(&self) -> &Path {

@@ -1,7 +1,7 @@
 //! `scatterback local up` and `scatterback local down`.
 
 use super::cluster::saved_settings;
-use super::{Cluster, DEFAULT_DIR, Progress, Settings, StoreKind};
+use super::{Cluster, Credentials, DEFAULT_DIR, Progress, Settings, StoreKind};
 use crate::flags::{self, Durability};
 use anyhow::ensure;
 
@@ -74,6 +74,12 @@ pub struct Up {
     /// Let clients use FLUSHALL and FLUSHDB, until the cluster next stops
     #[arg(long)]
     allow_flush: bool,
+    /// Make certificates, and use TLS on every port from now on
+    #[arg(long)]
+    tls: bool,
+    /// Make the users read-only, read-write and admin, and have clients authenticate from now on
+    #[arg(long)]
+    auth: bool,
     /// Return once every slot is served, and leave the cluster running
     #[arg(long)]
     detach: bool,
@@ -150,6 +156,8 @@ impl Up {
             rebalance: self.rebalance.unwrap_or(base.rebalance),
             absorb: self.absorb.unwrap_or(base.absorb),
             allow_flush: self.allow_flush,
+            tls: self.tls || base.tls,
+            auth: self.auth || base.auth,
             failure_timeout: self.failure_timeout.unwrap_or(base.failure_timeout),
         }
     }
@@ -158,7 +166,7 @@ impl Up {
         let (nodes, port, dir_flag) = (settings.nodes, settings.base_port, self.dir_flag());
         let ports = format!("{port}-{}", usize::from(port) + nodes - 1);
         println!("Ready after {:.1} s. Nodes: {nodes}, on 127.0.0.1:{ports}.\n", took.as_secs_f64());
-        println!("  Connect  redis-cli -c -p {port}");
+        println!("  Connect  {}", self.redis_cli(settings));
         println!("  Watch    scatterback status{dir_flag} --watch");
         println!("  Logs     {}", self.dir.join("logs").display());
         match self.detach {
@@ -170,6 +178,21 @@ impl Up {
                 "\nIt refuses writes: each needs a master and {COPIES} backups, all on different machines."
             );
         }
+    }
+
+    fn redis_cli(&self, settings: &Settings) -> String {
+        let credentials = Credentials(&self.dir);
+        let mut line = format!("redis-cli -c -p {}", settings.base_port);
+        if settings.tls {
+            line += &format!(" --tls --cacert {}", credentials.client_authority().display());
+        }
+        if settings.auth {
+            line = format!(
+                "REDISCLI_AUTH=$(cat {}) {line} --user admin",
+                credentials.password_file("admin").display()
+            );
+        }
+        line
     }
 
     fn dir_flag(&self) -> String {

@@ -3,11 +3,13 @@
 //! ```text
 //! DIR/settings.json   what it was started with      DIR/NAME/           a process's data
 //! DIR/cluster.json    its processes                 DIR/logs/NAME.log   its output
-//! DIR/store.db        the embedded store
+//! DIR/store.db        the embedded store            DIR/tls/            with --tls, as `certs` makes it
+//! DIR/users.toml      with --auth                   DIR/passwords/USER  each user's password
 //! ```
 
 mod cluster;
 mod command;
+mod credentials;
 mod plan;
 mod process;
 mod settings;
@@ -15,6 +17,7 @@ mod settings;
 pub use crate::flags::Durability;
 pub use cluster::{Cluster, Progress};
 pub use command::Command;
+pub use credentials::Credentials;
 pub use process::{Process, Role};
 pub use settings::{Settings, StoreKind};
 

@@ -3,7 +3,7 @@
 //! Each process has a loopback IP of its own, so that a firewall rule can cut it off, and so that all can
 //! use one port. That port follows from the first client port, which no two running clusters share.
 
-use super::{Process, Role, Settings, StoreKind};
+use super::{Credentials, Process, Role, Settings, StoreKind};
 use crate::flags::word;
 use scatterback_protocol::Addr;
 use std::fmt::Display;
@@ -32,6 +32,13 @@ impl Plan<'_> {
         nodes.chain(coordinators).chain((0..members).map(|index| self.store_member(index))).collect()
     }
 
+    /// The addresses at which each of the store's members listens, for other members and for clients.
+    pub fn store_hosts(&self) -> Vec<[String; 2]> {
+        let hosts =
+            |index| [STORE_PEER_NET, STORE_CLIENT_NET].map(|net| self.addr(net, index).ip().to_string());
+        (0..STORE_MEMBERS).map(hosts).collect()
+    }
+
     fn node(&self, index: usize) -> Process {
         let settings = self.settings;
         let client_addr = Addr::new(Ipv4Addr::LOCALHOST.into(), settings.base_port + index as u16);
@@ -46,6 +53,9 @@ impl Plan<'_> {
         node.flag("disk-rate", settings.disk_rate);
         node.flag("durability", word(&settings.durability));
         node.flag("failure-timeout", humantime::format_duration(settings.failure_timeout));
+        if settings.auth {
+            node.flag("users-file", Credentials(self.dir).users_file().display());
+        }
         if settings.allow_flush {
             node.argv.push("--allow-flush".into());
         }
@@ -94,6 +104,9 @@ impl Plan<'_> {
             Process { name, role, machine, pid: 0, client_addr: None, peer_addr, data_dir, argv };
         process.flag("name", process.name.clone());
         process.flag("data-dir", process.data_dir.clone().display());
+        if self.settings.tls {
+            process.flag("tls-dir", Credentials(self.dir).tls_dir(&process).display());
+        }
         if role != Role::Store {
             process.flag("peer-addr", peer_addr);
         }

@@ -1,14 +1,18 @@
 //! The processes in `cluster.json`: starting them, and finding and stopping whichever run now.
 
+use super::Credentials;
+use super::cluster::saved_settings;
+use crate::config::ENV_PREFIX;
+use crate::private::write_private;
 use anyhow::{Context, bail};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 use scatterback_protocol::Addr;
 use scatterback_runtime::admin::Admin;
 use serde::{Deserialize, Serialize};
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, File};
 use std::os::fd::OwnedFd;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::OpenOptionsExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -61,23 +65,14 @@ pub fn write_processes(dir: &Path, processes: &[Process]) -> anyhow::Result<()> 
     write_json(&dir.join("cluster.json"), &ClusterFile { processes: processes.to_vec() })
 }
 
-/// A reader finds the old file or the new one, whole.
 pub fn write_json(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
-    let draft = path.with_extension("new");
-    fs::write(&draft, serde_json::to_string_pretty(value)? + "\n")
-        .and_then(|()| File::open(&draft)?.sync_all())
-        .and_then(|()| fs::rename(&draft, path))
-        .with_context(|| format!("cannot write {}", path.display()))
+    write_private(path, serde_json::to_string_pretty(value)? + "\n")
 }
 
-pub fn make_private_dir(path: &Path) -> anyhow::Result<()> {
-    let made = DirBuilder::new().recursive(true).mode(0o700).create(path);
-    made.with_context(|| format!("cannot make the folder {}", path.display()))
-}
-
-pub fn admin(processes: &[Process]) -> Admin {
+pub fn admin(dir: &Path, processes: &[Process]) -> anyhow::Result<Admin> {
     let coordinators = processes.iter().filter(|process| process.role == Role::Coordinator);
-    Admin::new(coordinators.map(|process| process.peer_addr).collect())
+    let tls = Credentials(dir).operator(&saved_settings(dir)?.unwrap_or_default())?;
+    Ok(Admin::new(coordinators.map(|process| process.peer_addr).collect()).with_tls(tls))
 }
 
 /// Goes by command lines and not by recorded pids: anyone may have restarted a process from its argv.
@@ -149,6 +144,12 @@ impl Process {
         let log = File::options().create(true).append(true).mode(0o600).open(self.log_path())?;
         let mut command = Command::new(&self.argv[0]);
         command.args(&self.argv[1..]).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        // Settings meant for a real cluster must not reach this one. How to log may.
+        for (name, _) in std::env::vars_os() {
+            if name.to_string_lossy().strip_prefix(ENV_PREFIX).is_some_and(|rest| !rest.starts_with("LOG")) {
+                command.env_remove(name);
+            }
+        }
         // Ctrl-C must reach only us, so that the cluster stops in the right order.
         let child =
             command.process_group(0).spawn().with_context(|| format!("cannot start {}", self.name))?;

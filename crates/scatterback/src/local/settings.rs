@@ -29,6 +29,10 @@ pub struct Settings {
     pub rebalance: bool,
     pub absorb: usize,
     pub allow_flush: bool,
+    /// On every port.
+    pub tls: bool,
+    /// Clients must authenticate.
+    pub auth: bool,
     pub failure_timeout: Duration,
 }
 
@@ -57,6 +61,8 @@ impl Default for Settings {
             rebalance: true,
             absorb: 2,
             allow_flush: false,
+            tls: false,
+            auth: false,
             failure_timeout: Timing::default().failure_timeout,
         }
     }
@@ -98,6 +104,8 @@ impl Settings {
             ("--base-port", self.base_port == other.base_port),
             ("--segment-size", self.segment_bytes == other.segment_bytes),
             ("--store", self.store == other.store),
+            // etcd remembers its members by their URLs.
+            ("--tls", self.tls == other.tls || self.store != StoreKind::Etcd),
         ];
         fixed.into_iter().find(|(_, same)| !same).map(|(flag, _)| flag)
     }

@@ -6,6 +6,7 @@ use clap::{ArgGroup, Args};
 use scatterback_coordinator::{Config, Coordinator};
 use scatterback_protocol::Addr;
 use scatterback_runtime::store::{ChildStore, Etcd, Store};
+use scatterback_runtime::tls::StoreTls;
 use scatterback_runtime::{DataDir, Driver};
 use std::num::NonZeroUsize;
 use std::os::unix::process::CommandExt;
@@ -48,7 +49,10 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
             command.arg0("scatterback").arg("store-file").arg(path);
             Box::new(ChildStore::new(command))
         }
-        None => Box::new(Etcd::new(flags.etcd, timing, None)),
+        None => {
+            let tls = common.tls_dir.as_deref().map(StoreTls::load).transpose()?;
+            Box::new(Etcd::new(flags.etcd, timing, tls.as_ref()))
+        }
     };
     let coordinator = Coordinator::new(Config {
         name: name.clone(),
@@ -61,6 +65,7 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
     });
     let driver =
         Driver::new(coordinator, common.peer_addr, addr, timing)?.with_store(store)?.with_signals()?;
+    let driver = driver.with_tls(common.peer_tls()?, None);
     tracing::info!(name, peer_addr = %addr, "coordinator started");
     Ok(driver.run()?)
 }

@@ -7,7 +7,9 @@ use crate::flags;
 use anyhow::Context;
 use clap::Args;
 use scatterback_protocol::{Addr, Timing};
+use scatterback_runtime::tls::PeerTls;
 use std::hash::{BuildHasher, RandomState};
+use std::path::PathBuf;
 use std::time::Duration;
 
 /// What nodes and coordinators have in common.
@@ -25,6 +27,9 @@ struct Common {
     /// How long a node may be silent before it is declared dead; the same for the whole cluster
     #[arg(long, value_name = "TIME", default_value = "400ms", value_parser = flags::failure_timeout)]
     failure_timeout: Duration,
+    /// Its folder from `scatterback certs`. With it, every connection is TLS, and peers need certificates
+    #[arg(long, value_name = "DIR")]
+    tls_dir: Option<PathBuf>,
     /// Listen beyond loopback, although anyone who can connect can read and change everything
     #[arg(long)]
     allow_unauthenticated: bool,
@@ -40,21 +45,26 @@ impl Common {
     }
 
     fn public_peer_addr(&self) -> anyhow::Result<Addr> {
-        self.public_addr("peer-addr", self.peer_addr, self.advertise_peer_addr)
+        flags::check_exposure(
+            self.peer_addr,
+            self.tls_dir.is_some() || self.allow_unauthenticated,
+            "--tls-dir",
+        )?;
+        public_addr("peer-addr", self.peer_addr, self.advertise_peer_addr)
     }
 
-    /// The address that others are told.
-    fn public_addr(&self, flag: &str, listen: Addr, advertised: Option<Addr>) -> anyhow::Result<Addr> {
-        anyhow::ensure!(
-            listen.ip().is_loopback() || self.allow_unauthenticated,
-            "--{flag} {listen} lets in anyone on that network; if that is meant, add --allow-unauthenticated"
-        );
-        let is_reachable = |addr: &Addr| !addr.ip().is_unspecified() && addr.port() != 0;
-        let addr = advertised.unwrap_or(listen);
-        Some(addr)
-            .filter(is_reachable)
-            .with_context(|| format!("others cannot reach {addr}: give --advertise-{flag}"))
+    fn peer_tls(&self) -> anyhow::Result<Option<PeerTls>> {
+        Ok(self.tls_dir.as_deref().map(PeerTls::load).transpose()?)
     }
+}
+
+/// The address that others are told.
+fn public_addr(flag: &str, listen: Addr, advertised: Option<Addr>) -> anyhow::Result<Addr> {
+    let is_reachable = |addr: &Addr| !addr.ip().is_unspecified() && addr.port() != 0;
+    let addr = advertised.unwrap_or(listen);
+    Some(addr)
+        .filter(is_reachable)
+        .with_context(|| format!("others cannot reach {addr}: give --advertise-{flag}"))
 }
 
 fn hostname() -> String {

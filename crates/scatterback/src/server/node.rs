@@ -1,7 +1,8 @@
 //! `scatterback node`
 
-use super::{Common, hostname, random_seed};
+use super::{Common, hostname, public_addr, random_seed};
 use crate::flags::{self, Durability};
+use crate::users;
 use clap::Args;
 use scatterback_node::{Config, Node};
 use scatterback_probes::Stopwatch;
@@ -9,6 +10,7 @@ use scatterback_protocol::Time;
 use scatterback_protocol::map::Profile;
 use scatterback_protocol::{Addr, disk};
 use scatterback_runtime::clock;
+use scatterback_runtime::tls::Acceptor;
 use scatterback_runtime::{DataDir, Driver};
 use std::path::PathBuf;
 use std::time::Duration;
@@ -53,16 +55,27 @@ pub struct Flags {
     /// Let clients use FLUSHALL and FLUSHDB
     #[arg(long)]
     allow_flush: bool,
+    /// Clients must authenticate as one of these users. `scatterback add-user` writes the file
+    #[arg(long, value_name = "FILE")]
+    users_file: Option<PathBuf>,
+    /// Leave the client port without TLS in spite of --tls-dir, so that passwords and data can be overheard
+    #[arg(long)]
+    plain_clients: bool,
 }
 
 pub fn run(flags: Flags) -> anyhow::Result<()> {
     let common = &flags.common;
     flags::check_memory(flags.memory, flags.segment_size)?;
+    let has_users = flags.users_file.is_some();
+    flags::check_exposure(flags.client_addr, has_users || common.allow_unauthenticated, "--users-file")?;
+    let users = flags.users_file.as_deref().map(users::load).transpose()?.unwrap_or_default();
+    let client_tls = common.tls_dir.as_deref().filter(|_| !flags.plain_clients);
+    let (peer_tls, client_tls) = (common.peer_tls()?, client_tls.map(Acceptor::for_clients).transpose()?);
     let profile = Profile {
         name: common.name(),
         machine: flags.machine.unwrap_or_else(hostname),
         peer_addr: common.public_peer_addr()?,
-        client_addr: common.public_addr("client-addr", flags.client_addr, flags.advertise_client_addr)?,
+        client_addr: public_addr("client-addr", flags.client_addr, flags.advertise_client_addr)?,
         memory_bytes: flags.memory,
         starts_empty: flags.start_empty,
     };
@@ -81,11 +94,12 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
         timing: common.timing(),
         boot_id: boot_id().unwrap_or_else(random_seed),
         seed: random_seed(),
-        clients: scatterback_commands::Config { allow_flush: flags.allow_flush, ..Default::default() },
+        clients: scatterback_commands::Config { allow_flush: flags.allow_flush, users, ..Default::default() },
     });
     let driver = Driver::new(node, common.peer_addr, profile.peer_addr, common.timing())?;
     let driver =
         driver.with_clients(flags.client_addr, |node| node.clients())?.with_disk(folder).with_signals()?;
+    let driver = driver.with_tls(peer_tls, client_tls);
     let Profile { name, machine, peer_addr, client_addr, .. } = profile;
     tracing::info!(name, machine, %peer_addr, %client_addr, "node started");
     Stopwatch::lend_clock(|| clock::now() - Time(0));

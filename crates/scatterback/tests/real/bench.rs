@@ -35,6 +35,12 @@ fn chaos_finds_nothing_wrong() {
     assert!(!report["faults"].as_object().unwrap().is_empty());
 }
 
+#[test]
+fn chaos_finds_nothing_wrong_under_tls() {
+    let (report, _) = bench("chaos --seed 2 --seconds 10 --rate 1000 --tls");
+    assert!(report["writes_saved"].as_u64() > Some(0) && !report["faults"].as_object().unwrap().is_empty());
+}
+
 /// Returns the report, and the folder that it ran in.
 fn bench(arguments: &str) -> (Value, TempDir) {
     static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());

@@ -147,7 +147,7 @@ impl<'a> Havoc<'a> {
 
     fn set_disk_rate(&self, target: Target, rate: u64) -> Result<()> {
         let node = self.cluster.processes()[target].client_addr.context("only a node has a disk rate")?;
-        let crew = Crew::new(self.cluster.client_addrs());
+        let crew = Crew::of(self.cluster)?;
         block_on(async { set_disk_rate(&crew.connect().await?, node, rate).await })
     }
 

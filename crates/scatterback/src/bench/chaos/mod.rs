@@ -40,6 +40,9 @@ pub struct Chaos {
     /// Also cut the network, with nft. It changes the firewall, so best run it in a network namespace
     #[arg(long)]
     partitions: bool,
+    /// Use TLS on every port, and a password
+    #[arg(long)]
+    tls: bool,
     /// Print the report as JSON
     #[arg(long)]
     json: bool,
@@ -70,6 +73,8 @@ impl Chaos {
             segment_bytes: (64 << 10) << rng.u32(0..3),
             durability: if rng.u32(..4) == 0 { Durability::Memory } else { Durability::Disk },
             store: self.store,
+            tls: self.tls,
+            auth: self.tls,
             ..Settings::default()
         };
         let shape = format!(
@@ -86,7 +91,7 @@ impl Chaos {
     }
 
     fn torment(&self, cluster: &mut Cluster, shape: String, mut rng: fastrand::Rng) -> Result<Report> {
-        let crew = Crew::new(cluster.client_addrs());
+        let crew = Crew::of(cluster)?;
         let ballast = Keys::weighing("ballast", BALLAST_BYTES, Sizes(100, 4000), Vec::new());
         crew.load(&ballast)?;
         let (began, over) = (Instant::now(), AtomicBool::new(false));

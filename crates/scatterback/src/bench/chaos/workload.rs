@@ -45,7 +45,11 @@ impl Workload<'_> {
             let connect = |seconds, exactly_once| {
                 Client::connect(
                     &self.crew.seeds,
-                    Options { timeout: Duration::from_secs(seconds), exactly_once },
+                    Options {
+                        timeout: Duration::from_secs(seconds),
+                        exactly_once,
+                        ..self.crew.options.clone()
+                    },
                 )
             };
             let shared = Shared {

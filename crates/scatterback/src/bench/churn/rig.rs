@@ -59,7 +59,7 @@ impl Rig {
             durability: flags.durability,
             ..Settings::default()
         })?;
-        let crew = Crew::new(scratch.cluster.client_addrs());
+        let crew = Crew::of(&scratch.cluster)?;
         let result = Rig::new(crew, &scratch.cluster, memory_bytes).and_then(|rig| {
             let outcome = work(&rig)?;
             ensure!(scratch.cluster.status()?.recoveries.is_empty(), "a living node was declared dead");

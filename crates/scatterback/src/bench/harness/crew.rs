@@ -1,6 +1,7 @@
 //! Threads that send requests. Each has a client and an event loop of its own, so they share no locks.
 
 use super::Keys;
+use crate::local::Cluster;
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use indicatif::{ProgressBar, ProgressStyle};
@@ -33,9 +34,13 @@ pub fn block_on<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
 
 impl Crew {
     /// A few threads, whose writes are plain, so that the servers hold nothing but keys and values.
-    pub fn new(seeds: Vec<SocketAddr>) -> Crew {
+    pub fn new(seeds: Vec<SocketAddr>, access: Options) -> Crew {
         let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(2).min(4));
-        Crew { seeds, options: Options { timeout: PATIENCE, exactly_once: false }, threads }
+        Crew { seeds, options: Options { timeout: PATIENCE, exactly_once: false, ..access }, threads }
+    }
+
+    pub fn of(cluster: &Cluster) -> Result<Crew> {
+        Ok(Crew::new(cluster.client_addrs(), cluster.client_options()?))
     }
 
     pub async fn connect(&self) -> Result<Client> {

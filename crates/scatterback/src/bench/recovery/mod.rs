@@ -52,6 +52,9 @@ pub struct Recovery {
     /// Where to write a picture of the recovery
     #[arg(long, default_value = "recovery.svg")]
     svg: PathBuf,
+    /// Use TLS on every port, and a password
+    #[arg(long)]
+    tls: bool,
     /// Print the report as JSON
     #[arg(long)]
     json: bool,
@@ -94,6 +97,8 @@ impl Recovery {
             memory_bytes: self.memory_bytes(),
             segment_bytes: self.segment_size,
             disk_rate: 0,
+            tls: self.tls,
+            auth: self.tls,
             ..Settings::default()
         })?;
         let result = self.measure(&mut scratch.cluster);
@@ -106,7 +111,7 @@ impl Recovery {
 
     /// Returns the report and its picture.
     fn measure(&self, cluster: &mut Cluster) -> Result<(Report, String)> {
-        let crew = Crew::new(cluster.client_addrs());
+        let crew = Crew::of(cluster)?;
         let victim = cluster.nodes()[fastrand::usize(..crew.seeds.len())].clone();
         let data = self.load(&crew, victim.client_addr.expect("it is a node"))?;
         let mut senders = crew.clone();

@@ -9,6 +9,7 @@ mod report;
 use super::harness::{
     Crew, Keys, Pace, Scratch, Sizes, Waiting, Zipf, block_on, cpu_time, info, print_report,
 };
+use crate::flags::ClientAccess;
 use crate::local::{Cluster, Durability, Settings};
 use anyhow::Result;
 use fastrand::Rng;
@@ -37,8 +38,10 @@ pub struct Traffic {
     #[arg(long)]
     plain_writes: bool,
     /// Use this running Scatterback, Redis or Valkey cluster; its keys "bench:NUMBER" are overwritten
-    #[arg(long, value_name = "IP:PORT", conflicts_with_all = ["nodes", "durability", "overwrite"])]
+    #[arg(long, value_name = "IP:PORT", conflicts_with_all = ["nodes", "durability", "overwrite", "tls"])]
     cluster: Option<SocketAddr>,
+    #[command(flatten)]
+    access: ClientAccess,
     /// Nodes in the cluster that is started otherwise
     #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u16).range(4..))]
     nodes: u16,
@@ -47,6 +50,9 @@ pub struct Traffic {
     /// First overwrite keys until the nodes' memory is full, so that the cleaner runs
     #[arg(long)]
     overwrite: bool,
+    /// Start it with TLS on every port, and a password
+    #[arg(long)]
+    tls: bool,
     /// Print the report as JSON
     #[arg(long)]
     json: bool,
@@ -72,17 +78,21 @@ impl Traffic {
     pub fn run(self) -> Result<()> {
         let keys = Keys::new("bench", self.keys, self.mix.sizes(), Vec::new());
         let report = match self.cluster {
-            Some(seed) => self.load_and_measure(vec![seed], &keys, None)?,
+            Some(seed) => {
+                self.load_and_measure(Crew::new(vec![seed], self.access.options()?), &keys, None)?
+            }
             None => {
                 let mut scratch = Scratch::start(Settings {
                     nodes: self.nodes.into(),
                     memory_bytes: self.memory_bytes(&keys) / u64::from(self.nodes),
                     durability: self.durability,
                     disk_rate: 0,
+                    tls: self.tls,
+                    auth: self.tls,
                     ..Settings::default()
                 })?;
                 let result =
-                    self.load_and_measure(scratch.cluster.client_addrs(), &keys, Some(&mut scratch.cluster));
+                    self.load_and_measure(Crew::of(&scratch.cluster)?, &keys, Some(&mut scratch.cluster));
                 scratch.finish(result)?
             }
         };
@@ -94,13 +104,7 @@ impl Traffic {
         keys.bytes() * 2 + u64::from(self.nodes) * (128 << 20)
     }
 
-    fn load_and_measure(
-        &self,
-        seeds: Vec<SocketAddr>,
-        keys: &Keys,
-        own: Option<&mut Cluster>,
-    ) -> Result<Report> {
-        let loaders = Crew::new(seeds);
+    fn load_and_measure(&self, loaders: Crew, keys: &Keys, own: Option<&mut Cluster>) -> Result<Report> {
         loaders.load(keys)?;
         if self.overwrite {
             loaders.overwrite(keys, self.memory_bytes(keys))?;

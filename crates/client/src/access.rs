@@ -1,0 +1,75 @@
+//! What it takes to be let in: whom to trust, and who we are.
+
+use crate::Error;
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
+use tokio_rustls::rustls::client::Resumption;
+use tokio_rustls::rustls::crypto::aws_lc_rs;
+use tokio_rustls::rustls::pki_types::CertificateDer;
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::{self, ClientConfig, RootCertStore};
+
+/// rustls keeps eight for each node.
+const TICKETS_MAX: usize = 8 * 2048;
+
+/// A user and a password. Its `Debug` form leaves the password out.
+#[derive(Clone)]
+pub struct Login {
+    /// The name in the nodes' users file.
+    pub user: String,
+    /// Sent on each new connection, so it is safe only with [`Tls`] or on a network that is.
+    pub password: Vec<u8>,
+}
+
+/// TLS to every node. A node's certificate must name the IP address at which it is called.
+#[derive(Clone, Debug)]
+pub struct Tls(Arc<ClientConfig>);
+
+impl Tls {
+    /// Trusts the authorities in this PEM text, such as a cluster's `client-ca.pem`, and no others.
+    pub fn trusting(pem: &[u8]) -> Result<Tls, Error> {
+        let mut roots = RootCertStore::empty();
+        roots.add_parsable_certificates(CertificateDer::pem_slice_iter(pem).flatten());
+        if roots.is_empty() {
+            return Err(Error::NoEffect("there is no certificate to trust".into()));
+        }
+        let builder = ClientConfig::builder_with_provider(aws_lc_rs::default_provider().into())
+            .with_safe_default_protocol_versions()
+            .map_err(|error| Error::NoEffect(error.to_string()))?;
+        let mut config = builder.with_root_certificates(roots).with_no_client_auth();
+        config.resumption = Resumption::in_memory_sessions(TICKETS_MAX);
+        Ok(Tls(Arc::new(config)))
+    }
+
+    pub(crate) async fn connect(
+        &self,
+        node: SocketAddr,
+        socket: TcpStream,
+    ) -> io::Result<TlsStream<TcpStream>> {
+        let connected = TlsConnector::from(self.0.clone()).connect(node.ip().into(), socket).await;
+        connected.map_err(|error| error.downcast::<rustls::Error>().map_or_else(|other| other, denied))
+    }
+}
+
+impl std::fmt::Debug for Login {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Login").field("user", &self.user).finish_non_exhaustive()
+    }
+}
+
+/// An error that trying again will not cure.
+pub(crate) fn denied(why: impl ToString) -> io::Error {
+    io::Error::new(ErrorKind::PermissionDenied, Denied(why.to_string()))
+}
+
+pub(crate) fn is_denial(error: &io::Error) -> bool {
+    error.get_ref().is_some_and(|inner| inner.is::<Denied>())
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct Denied(String);

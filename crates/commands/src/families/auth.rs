@@ -1,0 +1,49 @@
+//! `AUTH`, and the check that every request passes.
+
+use super::transactions;
+use crate::outcome::{Outcome, SYNTAX, Stop, error, refused};
+use crate::request::Request;
+use crate::table::Command;
+use crate::users;
+
+/// Until it has authenticated, a connection is closed for a larger request, or for more requests than this.
+/// So a stranger can make a node hold next to nothing.
+pub const STRANGER_BYTES_MAX: usize = 4 << 10;
+pub const STRANGER_REQUESTS_MAX: u8 = 16;
+
+pub const NOT_AUTHENTICATED: Stop = refused("NOAUTH Authentication required.");
+
+pub fn auth(request: &mut Request) -> Outcome {
+    match request.args[1..] {
+        [password] => log_in(request, b"default", password)?,
+        [name, password] => log_in(request, name, password)?,
+        _ => return Err(SYNTAX),
+    }
+    request.reply.ok();
+    Ok(())
+}
+
+/// A failure leaves the connection as it was.
+pub fn log_in(request: &mut Request, name: &[u8], password: &[u8]) -> Outcome {
+    let users = &request.shared.config.users;
+    if users.is_empty() {
+        return Err(error("ERR AUTH called without any password configured: this node has no users"));
+    }
+    let role = users::role_of(users, name, password);
+    request.session.role = Some(role.ok_or(error("WRONGPASS invalid username-password pair"))?);
+    Ok(())
+}
+
+pub fn permit(request: &mut Request, command: &Command) -> Outcome {
+    match (request.session.role, command.role_needed(request.args)) {
+        (Some(role), Some(needed)) if role < needed => {
+            transactions::spoil(request.session);
+            let (role, name) = (role.name(), command.name());
+            let text =
+                format!("NOPERM a {role} user has no permissions to run this '{}' command", name.as_str());
+            Err(Stop::Refused(text.into()))
+        }
+        (None, Some(_)) => Err(NOT_AUTHENTICATED),
+        _ => Ok(()),
+    }
+}

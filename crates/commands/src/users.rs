@@ -1,0 +1,55 @@
+//! Who may connect, and what each may do.
+
+use sha2::{Digest, Sha256};
+use subtle::ConstantTimeEq;
+
+#[derive(Clone, Debug)]
+pub struct User {
+    pub name: String,
+    pub role: Role,
+    pub password: PasswordHash,
+}
+
+/// Each may do all that the one before it may.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Role {
+    ReadOnly,
+    ReadWrite,
+    Admin,
+}
+
+/// SHA-256. A slow hash would let strangers stall the serving thread, so passwords must be long and random.
+#[derive(Clone)]
+pub struct PasswordHash(pub [u8; 32]);
+
+impl Role {
+    pub const ALL: [Role; 3] = [Role::ReadOnly, Role::ReadWrite, Role::Admin];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Role::ReadOnly => "read-only",
+            Role::ReadWrite => "read-write",
+            Role::Admin => "admin",
+        }
+    }
+}
+
+impl PasswordHash {
+    pub fn of(password: &[u8]) -> PasswordHash {
+        PasswordHash(Sha256::digest(password).into())
+    }
+}
+
+impl std::fmt::Debug for PasswordHash {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("(hidden)")
+    }
+}
+
+/// Compares with every user, so that its time shows neither who exists nor how close a guess was.
+pub fn role_of(users: &[User], name: &[u8], password: &[u8]) -> Option<Role> {
+    let offered = PasswordHash::of(password);
+    let matches =
+        |user: &&User| (user.name.as_bytes().ct_eq(name) & user.password.0.ct_eq(&offered.0)).into();
+    users.iter().filter(matches).map(|user| user.role).max()
+}
