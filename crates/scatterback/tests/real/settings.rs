@@ -1,0 +1,157 @@
+//! Flags, variables and the TOML file, and the settings with which a server refuses to start.
+
+use crate::harness::{PROGRAM, Ports};
+use std::io::{BufRead, BufReader};
+use std::os::unix::fs::PermissionsExt;
+use std::process::{Command, Stdio};
+use tempfile::TempDir;
+
+/// A folder with a file that is enough for any server, on loopback.
+struct Machine {
+    dir: TempDir,
+    ports: Ports,
+}
+
+#[test]
+fn a_flag_beats_a_variable_which_beats_a_table_which_beats_the_top_of_the_file() {
+    let machine = Machine::new();
+    let top = "machine = 'top'";
+    let cases: [(_, &[_], _, _); 4] = [
+        ("", &[], "node", "top"),
+        ("machine = 'table'", &[], "node", "table"),
+        ("machine = 'table'", &[("SCATTERBACK_MACHINE", "variable")], "node", "variable"),
+        ("machine = 'table'", &[("SCATTERBACK_MACHINE", "variable")], "node --machine flag", "flag"),
+    ];
+    for (table, variables, line, winner) in cases {
+        machine.configure(top, table);
+        let said = machine.start(line, variables);
+        assert!(said.contains(&format!("machine=\"{winner}\"")), "{said}");
+    }
+}
+
+#[test]
+fn mistakes_in_the_file_are_named() {
+    let machine = Machine::new();
+    for (top, table, complaint) in [
+        ("memroy = '1GiB'", "", "unknown key memroy: is it memory?"),
+        ("", "initial-nodes = 3", "[node]: unknown key initial-nodes"),
+        ("[nodes]", "", "unknown table [nodes]"),
+        ("yes = true", "", "unknown key yes"),
+        ("", "allow-flush = 'yes'", "allow-flush must be true or false"),
+        ("", "memory = 'plenty'", "'plenty' for '--memory"),
+    ] {
+        machine.configure(top, table);
+        let said = machine.start("node", &[]);
+        assert!(said.starts_with("error: ") && said.contains(complaint), "{said}");
+    }
+}
+
+#[test]
+fn no_server_listens_beyond_loopback_without_authentication_unless_told_to() {
+    let machine = Machine::new();
+    machine.run("certs tls --nodes 127.0.0.1 --coordinators 127.0.0.1 --stores 127.0.0.1");
+    machine.run("add-user game --role read-write --users-file users.toml --password-file password");
+    let (port, other) = (machine.ports.first + 5, machine.ports.first + 6);
+    let open = |kind| format!("--{kind}-addr 0.0.0.0:{port} --advertise-{kind}-addr 127.0.0.1:{port}");
+    let (node_tls, users) = ("--tls-dir tls/node-127.0.0.1", "--users-file users.toml");
+    for (line, no_help, guard) in [
+        (format!("node {}", open("peer")), users, node_tls),
+        (format!("node {}", open("client")), node_tls, users),
+        (format!("coordinator {}", open("peer")), "", "--tls-dir tls/coordinator-127.0.0.1"),
+        (
+            format!("store-member --member a=127.0.0.1:{other},0.0.0.0:{port}"),
+            "",
+            "--tls-dir tls/store-127.0.0.1",
+        ),
+    ] {
+        let said = machine.start(&format!("{line} {no_help}"), &[]);
+        assert!(said.starts_with("error: listening on 0.0.0.0"), "{line}: {said}");
+        for enough in [guard, "--allow-unauthenticated"] {
+            let said = machine.start(&format!("{line} {enough}"), &[]);
+            assert!(said.contains("INFO"), "{line} {enough}: {said}");
+        }
+    }
+}
+
+#[test]
+fn bad_credentials_stop_a_server_at_once_and_are_not_quoted() {
+    let machine = Machine::new();
+    let path = |name: &str| machine.dir.path().join(name);
+    let write = |name: &str, text: &str, mode| {
+        std::fs::write(path(name), text).unwrap();
+        std::fs::set_permissions(path(name), PermissionsExt::from_mode(mode)).unwrap();
+    };
+    write("long", "hunter2-and-then-some\n", 0o600);
+    write("short", "hunter2\n", 0o600);
+    write("open", "hunter2-and-then-some\n", 0o644);
+    for (fields, expected) in [
+        ("password-file = 'long'", "node started"),
+        ("password-file = 'short'", "needs 16 characters"),
+        ("password-file = 'open'", "open to all users"),
+        ("password = 'hunter2'", "unknown key password"),
+        ("password = hunter2", "line 3"),
+        ("password-sha256 = 'hunter2'", "64 hex digits"),
+        ("", "give one of"),
+    ] {
+        write("users.toml", &format!("[game]\nrole = 'admin'\n{fields}"), 0o600);
+        let said = machine.start("node --users-file users.toml", &[]);
+        assert!(said.contains(expected) && !said.contains("hunter2"), "{said}");
+    }
+
+    machine.run("certs ours --nodes 127.0.0.1");
+    machine.run("certs theirs");
+    std::fs::copy(path("theirs/authority/peer-ca.pem"), path("ours/node-127.0.0.1/peer-ca.pem")).unwrap();
+    assert!(machine.start("node --tls-dir ours/node-127.0.0.1", &[]).contains("UnknownIssuer"));
+}
+
+#[test]
+fn later_certificates_come_from_the_same_authority() {
+    let machine = Machine::new();
+    let read = |name: &str| std::fs::read(machine.dir.path().join("tls").join(name)).unwrap();
+    machine.run("certs tls --nodes 127.0.0.1");
+    let first = [read("node-127.0.0.1/peer-ca.pem"), read("node-127.0.0.1/peer.key")];
+    machine.run("certs tls --nodes 127.0.0.1,127.0.0.2");
+    assert_eq!(first, [read("node-127.0.0.2/peer-ca.pem"), read("node-127.0.0.1/peer.key")]);
+    // It checks its certificate against that authority.
+    assert!(machine.start("node --tls-dir tls/node-127.0.0.2", &[]).contains("node started"));
+}
+
+impl Machine {
+    fn new() -> Machine {
+        let machine = Machine { dir: TempDir::new().unwrap(), ports: Ports::claim() };
+        machine.configure("", "");
+        machine
+    }
+
+    fn configure(&self, top: &str, node_table: &str) {
+        let [peer, client, coordinator] =
+            [0, 1, 2].map(|index| format!("'127.0.0.1:{}'", self.ports.first + index));
+        let text = format!(
+            "name = 'a'\ndata-dir = 'data'\npeer-addr = {peer}\ncoordinators = [{coordinator}]\n{top}\n\
+             [coordinator]\nstore-file = 'store.db'\ninitial-nodes = 4\n\
+             [node]\nclient-addr = {client}\n{node_table}"
+        );
+        std::fs::write(self.dir.path().join("settings.toml"), text).unwrap();
+    }
+
+    fn run(&self, line: &str) {
+        assert!(self.command(line).output().unwrap().status.success(), "{line}");
+    }
+
+    /// Returns the first line that the server says, and then kills it. It never finds an etcd to become.
+    fn start(&self, line: &str, variables: &[(&str, &str)]) -> String {
+        let mut command = self.command(line);
+        command.env_clear().envs(variables.iter().copied());
+        command.env("SCATTERBACK_CONFIG", "settings.toml").env("PATH", self.dir.path());
+        let mut child = command.stderr(Stdio::piped()).spawn().unwrap();
+        let said = BufReader::new(child.stderr.take().unwrap()).lines().next();
+        child.kill().and_then(|()| child.wait()).unwrap();
+        said.unwrap().unwrap()
+    }
+
+    fn command(&self, line: &str) -> Command {
+        let mut command = Command::new(PROGRAM);
+        command.args(line.split_whitespace()).current_dir(self.dir.path());
+        command
+    }
+}
