@@ -170,7 +170,7 @@ impl Head {
 
     /// Renews the lease unless appends are doing so, and returns when to look at this head again.
     pub fn renew(&mut self, turn: &mut Turn) -> Time {
-        let due = |head: &Head| head.granted().max(head.renewed) + head.timing.renewal();
+        let due = |head: &Head| on_the_beat(head.granted().max(head.renewed), head.timing.renewal());
         if turn.now >= due(self) {
             self.send_renewal(turn);
         }
@@ -203,4 +203,10 @@ impl Head {
             link.silent_since.get_or_insert(turn.now);
         }
     }
+}
+
+/// The next multiple of the interval, and so at most one interval later. Nodes that share a machine share
+/// its clock, so they renew together, and each wakes once for several messages.
+fn on_the_beat(last: Time, interval: Duration) -> Time {
+    Time(last.0 - last.0 % interval.as_nanos() as u64) + interval
 }
