@@ -62,7 +62,8 @@ pub fn connect(to: Addr, identity: &Identity, authority: &Path, name: &str) -> i
     socket.set_nodelay(true)?;
     let mut roots = RootCertStore::empty();
     roots.add(CertificateDer::from_pem_file(authority).unwrap()).unwrap();
-    let builder = ClientConfig::builder().with_root_certificates(roots);
+    let builder = ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into());
+    let builder = builder.with_safe_default_protocol_versions().unwrap().with_root_certificates(roots);
     let config = match identity {
         Identity::Plain => return Ok(Box::new(socket)),
         Identity::Anonymous => builder.with_no_client_auth(),
