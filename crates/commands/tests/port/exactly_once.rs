@@ -1,0 +1,92 @@
+use crate::rig::{Rig, START_MS, catching};
+use scatterback_log::Kind;
+use scatterback_probes::Mutant;
+
+fn once(client: &str, seq: u64, acked: u64, sent_ms: u64, command: &str) -> String {
+    format!("ONCE {client} {seq} {acked} {sent_ms} {command}")
+}
+
+#[test]
+fn a_duplicate_gets_the_first_reply_across_a_recovery() {
+    catching(&[Mutant::DuplicateRunsAgain], |mut rig| {
+        let [first, second] = [1, 2].map(|seq| once("c", seq, 0, START_MS, "INCRBY k 5"));
+        assert_eq!(rig.ask(&format!("{second}; {first}; {second}")), ":5 :10 :5");
+        rig.recover();
+        assert_eq!(rig.ask(&format!("{first}; {second}; GET k; DBSIZE; KEYS *")), ":10 :5 $2 10 :1 *1 $1 k");
+    });
+}
+
+#[test]
+fn a_write_and_its_receipt_are_saved_or_lost_together() {
+    let (mut rig, request) = (Rig::new(), once("c", 1, 0, START_MS, "INCR k"));
+    rig.send(1, &request);
+    rig.send(2, &request);
+    assert_eq!(rig.read(2), "");
+    rig.recover();
+    rig.send(3, &request);
+    assert!(rig.save_one_record() && !rig.save_one_record());
+    rig.recover();
+    assert_eq!([rig.read(3), rig.ask(&request), rig.ask("GET k")], [":1", ":1", "$1 1"]);
+}
+
+#[test]
+fn a_failure_is_a_result_too() {
+    let (mut rig, request) = (Rig::new(), once("c", 1, 0, START_MS, "INCR k"));
+    let failure = rig.ask(&format!("SET k text; {request}"));
+    assert_eq!(rig.ask(&format!("SET k 1; {request}")), failure);
+}
+
+#[test]
+fn a_repeated_transaction_gets_its_reply_whatever_became_of_the_watch() {
+    let (mut rig, exec) = (Rig::new(), once("c", 1, 0, START_MS, "EXEC"));
+    let trade = format!("MULTI; DECR {{t}}a; INCR {{t}}b; {exec}");
+    assert!(rig.ask(&trade).ends_with("*2 :-1 :1"));
+    assert!(rig.ask(&format!("WATCH {{t}}b; INCR {{t}}b; {trade}")).ends_with("*2 :-1 :1"));
+    assert_eq!(rig.ask("MGET {t}a {t}b"), "*2 $2 -1 $1 2");
+}
+
+#[test]
+fn receipts_stay_small_and_what_they_forget_never_runs_again() {
+    let mut rig = Rig::new();
+    for (client, lag, bytes_max) in [("prompt", 1, 150), ("never", u64::MAX, 8000)] {
+        let request =
+            |seq: u64| once(client, seq, seq.saturating_sub(lag), START_MS, &format!("INCR {client}"));
+        for seq in 1..=2000 {
+            rig.send(0, &request(seq));
+            assert!(rig.save() <= bytes_max);
+            assert_eq!(rig.read(0), format!(":{seq}"));
+        }
+        assert!(rig.ask(&request(1000)).starts_with("-FORGOTTEN"));
+        assert_eq!(rig.ask(&request(2000)), ":2000");
+    }
+}
+
+#[test]
+fn a_quiet_client_is_forgotten_for_good_whatever_the_next_clock_says() {
+    catching(&[Mutant::ForgetWithoutHorizon], |mut rig| {
+        let old = once("c0", 1, 0, START_MS, "INCR k");
+        for client in 0..1000 {
+            rig.ask(&once(&format!("c{client}"), 1, 0, START_MS, "INCR k"));
+        }
+        rig.recover();
+        rig.wait_ms(590_000);
+        assert_eq!(rig.ask(&old), ":1");
+        rig.wait_ms(20_000);
+        rig.save();
+        assert_eq!(rig.count(Kind::Receipts), 0);
+        rig.recover();
+        rig.clock.wall_ms = START_MS;
+        assert!(rig.ask(&old).starts_with("-FORGOTTEN"));
+        assert_eq!(rig.ask(&once("c0", 2, 0, START_MS + 1, "INCR k")), ":1001");
+        assert!(rig.ask(&old).starts_with("-FORGOTTEN"));
+    });
+}
+
+#[test]
+fn a_full_node_still_deletes() {
+    let mut rig = Rig::new();
+    rig.ask("SET k v");
+    rig.host.log.set_growth_limit(Some(0));
+    assert!(rig.ask(&once("c", 1, 0, START_MS, "SET other v")).starts_with("-OOM"));
+    assert_eq!(rig.ask(&once("c", 2, 0, START_MS, "DEL k")), ":1");
+}

@@ -1,0 +1,99 @@
+//! How hashes are stored. What their commands answer is compared with Valkey elsewhere.
+
+use crate::rig::Rig;
+use scatterback_commands::Access;
+use scatterback_log::Kind;
+use std::collections::BTreeSet;
+
+fn fill(rig: &mut Rig, key: &str, fields: usize) {
+    for field in 0..fields {
+        rig.ask(&format!("HSET {key} item:{field} {field:040}"));
+    }
+}
+
+fn sweep(rig: &mut Rig) -> [usize; 2] {
+    rig.wait_ms(3000);
+    rig.save();
+    [rig.count(Kind::Anchor), rig.count(Kind::Piece)]
+}
+
+#[test]
+fn no_change_to_one_field_appends_more_than_4_kb() {
+    for value_bytes in [1, 100, 1000] {
+        let (mut rig, value) = (Rig::new(), "v".repeat(value_bytes));
+        for command in
+            [format!("HSET h FIELD {value}"), format!("HSET h FIELD {value}w"), "HDEL h FIELD".into()]
+        {
+            for field in 0..10_000 {
+                rig.send(0, &command.replace("FIELD", &format!("item:{field}")));
+                assert!((1..=4000).contains(&rig.save()));
+                rig.discard_output(0);
+            }
+        }
+        assert_eq!((rig.ask("EXISTS h"), sweep(&mut rig)), (":0".into(), [0, 0]));
+    }
+}
+
+#[test]
+fn a_small_hash_is_as_lean_as_a_string() {
+    let mut rig = Rig::new();
+    let [string, hash] = ["SET a coins12sword1", "HSET b coins 12 sword 1"].map(|command| {
+        rig.send(0, command);
+        rig.save()
+    });
+    assert_eq!(hash, string + 2 * 2);
+}
+
+#[test]
+fn the_pieces_of_a_hash_go_when_it_does_and_not_before() {
+    for ending in ["DEL {t}h", "SET {t}h v", "PEXPIRE {t}h 1", "SET {t}s v; RENAME {t}s {t}h", "FLUSHALL"] {
+        let mut rig = Rig::new();
+        fill(&mut rig, "{t}first", 3000);
+        let stored = sweep(&mut rig);
+        rig.ask("RENAME {t}first {t}h");
+        assert_eq!(sweep(&mut rig), stored);
+        assert_eq!(rig.ask("HLEN {t}h; HSTRLEN {t}h item:2999; DBSIZE"), ":3000 :40 :1");
+        rig.ask(ending);
+        // The sweep is cut short by a crash, and the next owner has to finish it.
+        rig.wait_ms(1500);
+        (0..3).for_each(|_| assert!(rig.save_one_record()));
+        rig.recover();
+        assert_eq!(sweep(&mut rig), [0, 0], "{ending}");
+    }
+}
+
+#[test]
+fn a_hash_in_pieces_waits_for_the_end_of_replay() {
+    let mut rig = Rig::new();
+    fill(&mut rig, "h", 1000);
+    let final_above = rig.host.log.last_seq();
+    rig.ask("HSET h new 1");
+    rig.host.access = Access::Thawing { final_above, blocked: None };
+    assert_eq!(rig.ask("HLEN h; HEXISTS h item:1"), ":1001");
+    rig.host.access = Access::Open;
+    rig.serve();
+    assert_eq!(rig.read(0), ":1");
+}
+
+#[test]
+fn a_scan_meets_every_field_that_stays_while_pieces_split_and_merge() {
+    let mut rig = Rig::new();
+    fill(&mut rig, "h", 2000);
+    let (mut cursor, mut seen) = ("0".to_owned(), BTreeSet::new());
+    for step in 0.. {
+        let reply = rig.ask(&format!("HSCAN h {cursor} MATCH item:* NOVALUES"));
+        seen.extend(reply.split(' ').filter(|word| word.starts_with("item:")).map(str::to_owned));
+        cursor = reply.split(' ').nth(2).unwrap().to_owned();
+        if cursor == "0" {
+            break;
+        }
+        for extra in 0..200 {
+            rig.ask(&if step % 2 == 0 {
+                format!("HSET h {extra} {:0900}", 0)
+            } else {
+                format!("HDEL h {extra}")
+            });
+        }
+    }
+    assert_eq!(seen.len(), 2000);
+}

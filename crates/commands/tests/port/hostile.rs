@@ -1,0 +1,198 @@
+//! Clients that are broken, greedy or many.
+
+use crate::rig::{Rig, encode};
+use allocation_counter::measure;
+use scatterback_commands::Config;
+use scatterback_protocol::machine::{ClientId, ClientPort};
+
+const SYNTAX: &[&str] = &[
+    "*",
+    "$",
+    "\r\n",
+    "\n",
+    "\r",
+    " ",
+    "\"",
+    "'",
+    "\\",
+    "\\x4",
+    "-",
+    "0",
+    "1",
+    "2",
+    "3",
+    "*1\r\n",
+    "*2\r\n",
+    "$4\r\nPING\r\n",
+    "$1\r\n",
+    "ECHO ",
+    "8388000",
+    "131072",
+    "536870912",
+    "2147483647",
+    "9223372036854775807",
+];
+const WORDS: &[&str] = &[
+    "{t}a",
+    "{t}b",
+    "{t}a",
+    "f",
+    "",
+    "0",
+    "1",
+    "2",
+    "-1",
+    "1.5",
+    "1e4932",
+    "1e-4950",
+    "inf",
+    "1048575",
+    "1000000000",
+    "9223372036854775807",
+    "-9223372036854775807",
+    "-9223372036854775808",
+    "4611686018427387903",
+    "NX",
+    "XX",
+    "GET",
+    "EX",
+    "PXAT",
+    "IFEQ",
+    "KEEPTTL",
+    "COUNT",
+    "MATCH",
+    "[^*\\",
+    "FIELDS",
+    "IDX",
+    "WITHVALUES",
+    "INFO",
+    "GETKEYS",
+    "SET",
+    "MSETEX",
+    "EXEC",
+    "ONCE",
+    "SLOTS",
+];
+
+#[test]
+fn any_bytes_are_understood_the_same_however_they_are_split_and_take_little_memory() {
+    bolero::check!().with_iterations(3000).with_type::<Vec<(u8, u8)>>().for_each(|choices| {
+        let piece = |&(kind, which): &(u8, u8)| match kind {
+            0..16 => vec![which],
+            _ => SYNTAX[usize::from(which) % SYNTAX.len()].as_bytes().to_vec(),
+        };
+        let bytes: Vec<u8> = choices.iter().flat_map(piece).collect();
+        let mut rig = Rig::new();
+        let used = measure(|| rig.send_bytes(0, &bytes));
+        assert!(used.bytes_max < 32_768 + 64 * bytes.len() as u64);
+        bytes.iter().for_each(|&byte| rig.send_bytes(1, &[byte]));
+        assert_eq!(rig.read(0), rig.read(1));
+    });
+}
+
+#[test]
+fn no_arguments_make_a_command_panic() {
+    let list = Rig::new().ask("COMMAND LIST");
+    let names: Vec<_> = list.split(' ').skip(2).step_by(2).filter(|&name| name != "quit").collect();
+    bolero::check!().with_iterations(3000).with_type::<Vec<(u16, u8, [u8; 8])>>().for_each(|requests| {
+        let mut rig = Rig::new();
+        for (name, count, words) in requests {
+            let words = words[..usize::from(count % 5 + count / 52)].iter();
+            let mut args = vec![names[usize::from(*name) % names.len()]];
+            args.extend((name & 0x8000 == 0).then_some("{t}a"));
+            args.extend(words.map(|&word| WORDS[usize::from(word) % WORDS.len()]));
+            rig.send_bytes(0, &encode(&args));
+            rig.save();
+            assert!(!rig.clients.output(ClientId(0)).is_empty(), "{args:?}");
+            rig.discard_output(0);
+        }
+    });
+}
+
+#[test]
+fn typed_lines_may_have_quotes() {
+    assert_eq!(Rig::new().ask(r#"; ECHO "a \x41\"" ;  echo 'it\'s'"#), r#"$4 a A" $4 it's"#);
+}
+
+#[test]
+fn garbage_ends_only_its_own_connection_and_after_the_earlier_replies() {
+    let mut rig = Rig::new();
+    rig.send(1, "SET a 1;*1;:5;SET a 2");
+    rig.send(2, "POST / HTTP/1.1;SET a 3");
+    assert!(!rig.is_closed(1));
+    assert_eq!(rig.ask("GET a"), "$1 1");
+    assert_eq!(rig.read(1), "+OK -ERR Protocol error: expected '$', got ':'");
+    assert!(rig.is_closed(1));
+}
+
+#[test]
+fn an_oversized_request_is_skipped_without_being_stored() {
+    let mut rig = Rig::new();
+    for (length, answer) in
+        [(1 << 20, "+OK"), ((1 << 20) + 1, "-ERR key, value"), (50 << 20, "-ERR the request is")]
+    {
+        let request = encode(&["SET", "k", &"v".repeat(length)]);
+        let used = measure(|| request.chunks(65_536).for_each(|chunk| rig.send_bytes(0, chunk)));
+        let reply = rig.ask("STRLEN k");
+        assert!(
+            used.bytes_max < 4 << 20 && reply.starts_with(answer) && reply.ends_with(":1048576"),
+            "{reply}"
+        );
+    }
+    let copies = "{k}2 ".repeat(1000);
+    assert!(rig.ask(&format!("RENAME k {{k}}2; MGET {copies}")).contains("too much at once"));
+}
+
+#[test]
+fn a_client_that_never_reads_is_slowed_and_many_are_dropped() {
+    let mut rig = Rig::with(Config { buffer_bytes_max: 40 << 20, ..Config::default() });
+    rig.ask(&format!("SET k {}", "v".repeat(50_000)));
+    let used = measure(|| {
+        for client in 1..20 {
+            rig.clients.open(ClientId(client));
+            while rig.clients.wants_input(ClientId(client)) {
+                rig.send(client, &"GET k;".repeat(1000));
+            }
+            assert!(client > 1 || !rig.is_closed(client));
+        }
+    });
+    assert!(used.bytes_max < 64 << 20, "{used:?}");
+    assert_eq!(rig.ask("STRLEN k"), ":50000");
+}
+
+#[test]
+fn a_flood_does_not_keep_others_from_their_turn() {
+    let mut rig = Rig::new();
+    rig.clients.receive(ClientId(0), &b"PING\r\n".repeat(100_000));
+    rig.clients.receive(ClientId(1), b"PING\r\n");
+    assert_eq!(rig.clients.serve(rig.clock, &mut rig.host), rig.clock.now);
+    assert!(rig.read(1) == "+PONG" && rig.read(0).len() < 6 * 2000);
+}
+
+#[test]
+fn idle_connections_are_small() {
+    let mut rig = Rig::new();
+    rig.ask(&format!("SET k {}", "v".repeat(20_000)));
+    let used = measure(|| {
+        for client in 0..10_000 {
+            rig.clients.open(ClientId(client));
+            rig.send(client, "GET k");
+            rig.discard_output(client);
+        }
+    });
+    assert!(used.bytes_current < 10_000 * 2500, "{used:?}");
+}
+
+#[test]
+fn get_and_set_allocate_nothing() {
+    let mut rig = Rig::new();
+    rig.saved.reserve(1 << 20);
+    let requests = [encode(&["SET", "key", "value"]), encode(&["GET", "key"])].concat();
+    let mut round = || {
+        rig.send_bytes(0, &requests);
+        rig.save();
+        rig.discard_output(0);
+    };
+    (0..10).for_each(|_| round());
+    assert_eq!(measure(|| (0..100).for_each(|_| round())).count_total, 0);
+}

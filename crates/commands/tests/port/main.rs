@@ -1,0 +1,25 @@
+//! The client port against a scripted host, which decides when writes are saved and slots are served.
+
+mod exactly_once;
+mod hashes;
+mod holding;
+mod hostile;
+mod maps;
+mod rig;
+mod saving;
+mod transactions;
+
+/// `REWRITE=1` brings the file up to date.
+#[test]
+fn the_documentation_lists_the_commands_of_the_table() {
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/commands.md");
+    let text = std::fs::read_to_string(path).unwrap();
+    let (before, rest) = text.split_once("<!-- generated -->\n").unwrap();
+    let (_, after) = rest.split_once("<!-- end -->\n").unwrap();
+    let expected =
+        format!("{before}<!-- generated -->\n{}<!-- end -->\n{after}", scatterback_commands::reference());
+    if std::env::var_os("REWRITE").is_some() {
+        return std::fs::write(path, expected).unwrap();
+    }
+    assert_eq!(text, expected);
+}

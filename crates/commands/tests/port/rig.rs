@@ -1,0 +1,213 @@
+use scatterback_commands::{Access, Clients, Config, Host, Writes};
+use scatterback_log::{Kind, Log, SlotState};
+use scatterback_probes::Mutant;
+use scatterback_protocol::machine::{ClientId, ClientPort};
+use scatterback_protocol::map::{ClusterMap, MapChange, Member, Profile, Tenure};
+use scatterback_protocol::{Addr, Clock, LogId, NodeId, Slot, SlotRange, TenureId, Time};
+use std::time::Duration;
+
+pub const START_MS: u64 = 1_000_000_000;
+
+pub struct Rig {
+    pub clients: Clients,
+    pub host: Scripted,
+    pub clock: Clock,
+    /// The records that the backups hold.
+    pub saved: Vec<u8>,
+}
+
+pub struct Scripted {
+    pub log: Log,
+    pub map: Option<ClusterMap>,
+    pub access: Access<'static>,
+    pub writes: Writes,
+    myself: Member,
+    disk_rate: u64,
+}
+
+impl Rig {
+    /// Node 1, which owns every slot, with clients 0 to 3.
+    pub fn new() -> Rig {
+        Rig::with(Config { allow_flush: true, ..Config::default() })
+    }
+
+    pub fn with(config: Config) -> Rig {
+        let mut map = ClusterMap::default();
+        map.apply(MapChange::Member(member(1)));
+        map.apply(tenure(1, 0, 16_383));
+        let (log, map, myself) = (new_log(TenureId(1)), Some(map), member(1));
+        let host = Scripted { log, map, myself, access: Access::Open, writes: Writes::Open, disk_rate: 0 };
+        let mut clients = Clients::new(config);
+        (0..4).for_each(|client| clients.open(ClientId(client)));
+        Rig { clients, host, clock: Clock { now: Time(0), wall_ms: START_MS }, saved: Vec::new() }
+    }
+
+    /// Sends commands, separated by semicolons, and runs what can be run.
+    pub fn send(&mut self, client: usize, commands: &str) {
+        self.send_bytes(client, format!("{}\r\n", commands.replace(';', "\r\n")).as_bytes());
+    }
+
+    pub fn send_bytes(&mut self, client: usize, bytes: &[u8]) {
+        self.clients.receive(ClientId(client), bytes);
+        self.serve();
+    }
+
+    /// The released output, with a space for each line's end.
+    pub fn read(&mut self, client: usize) -> String {
+        let output = String::from_utf8_lossy(self.clients.output(ClientId(client))).replace("\r\n", " ");
+        self.discard_output(client);
+        output.trim_end().to_owned()
+    }
+
+    pub fn discard_output(&mut self, client: usize) {
+        self.clients.advance(ClientId(client), self.clients.output(ClientId(client)).len());
+    }
+
+    /// Client 0 sends, all is saved, and it reads.
+    pub fn ask(&mut self, commands: &str) -> String {
+        self.send(0, commands);
+        self.save();
+        self.read(0)
+    }
+
+    pub fn serve(&mut self) -> Time {
+        loop {
+            let wake = self.clients.serve(self.clock, &mut self.host);
+            if wake > self.clock.now {
+                return wake;
+            }
+        }
+    }
+
+    /// Returns how many bytes that took.
+    pub fn save(&mut self) -> usize {
+        let before = self.saved.len();
+        while self.save_one_record() {}
+        self.saved.len() - before
+    }
+
+    pub fn save_one_record(&mut self) -> bool {
+        let log = &mut self.host.log;
+        let Some(appended) = log.take_appended(1) else { return false };
+        self.saved.extend_from_slice(log.bytes(appended.buffer, appended.range).unwrap());
+        log.mark_saved(appended.last_seq);
+        self.serve();
+        true
+    }
+
+    /// Lets time pass, and serves only when the port asked for it.
+    pub fn wait_ms(&mut self, ms: u64) {
+        let end = self.clock.now + Duration::from_millis(ms);
+        let mut wake = self.serve();
+        while self.clock.now < end {
+            let next = wake.min(end);
+            self.clock.wall_ms += (next - self.clock.now).as_millis() as u64;
+            self.clock.now = next;
+            if wake <= next {
+                wake = self.serve();
+            }
+        }
+    }
+
+    /// The log dies, and a new one is made of what was saved.
+    pub fn recover(&mut self) {
+        self.clients.abandon_log();
+        self.host.log = new_log(self.host.log.tenure(Slot::at(0)).unwrap().next());
+        assert_eq!(self.host.log.replay(&self.saved, usize::MAX), Ok(self.saved.len()));
+    }
+
+    /// How many entries of a kind the log has in use.
+    pub fn count(&self, kind: Kind) -> usize {
+        let mut count = 0;
+        for slot in SlotRange::ALL.iter() {
+            self.host.log.scan(slot, 0, usize::MAX, |entry| count += usize::from(entry.kind == kind));
+        }
+        count
+    }
+
+    pub fn is_closed(&self, client: usize) -> bool {
+        self.clients.is_finished(ClientId(client))
+    }
+}
+
+/// Runs a test, and then shows that it would notice each of these bugs.
+pub fn catching(mutants: &[Mutant], test: fn(Rig)) {
+    test(Rig::new());
+    for &mutant in mutants {
+        Mutant::activate(Some(mutant));
+        assert!(std::panic::catch_unwind(|| test(Rig::new())).is_err(), "{mutant:?} went unnoticed");
+    }
+    Mutant::activate(None);
+}
+
+pub fn encode(args: &[impl AsRef<[u8]>]) -> Vec<u8> {
+    let mut bytes = format!("*{}\r\n", args.len()).into_bytes();
+    for arg in args.iter().map(AsRef::as_ref) {
+        bytes.extend([format!("${}\r\n", arg.len()).as_bytes(), arg, b"\r\n"].concat());
+    }
+    bytes
+}
+
+pub fn addr(node: u32) -> Addr {
+    Addr::from(([127, 0, 0, 1], 7000 + node as u16))
+}
+
+pub fn member(node: u32) -> Member {
+    let (name, machine) = (format!("node-{node}"), format!("m{node}"));
+    let (peer_addr, client_addr) = (addr(2000 + node), addr(node));
+    let profile = Profile { name, machine, peer_addr, client_addr, memory_bytes: 0, starts_empty: false };
+    Member { id: NodeId(node), profile, nonce: 0, log: LogId(node.into()), up: true }
+}
+
+pub fn tenure(node: u32, first: usize, last: usize) -> MapChange {
+    let slots = SlotRange { first: Slot::at(first), last: Slot::at(last) };
+    MapChange::Tenure(Tenure {
+        id: TenureId(1),
+        slots,
+        node: NodeId(node),
+        log: LogId(node.into()),
+        sources: vec![],
+    })
+}
+
+fn new_log(tenure: TenureId) -> Log {
+    let config =
+        scatterback_log::Config { memory_bytes: 256 << 20, segment_bytes: 8 << 20, hash_seed: [1, 2] };
+    let mut log = Log::new(config);
+    log.adopt(SlotRange::ALL, tenure, SlotState::Owned);
+    log
+}
+
+impl Host for Scripted {
+    fn log(&mut self) -> &mut Log {
+        &mut self.log
+    }
+
+    fn map(&self) -> Option<&ClusterMap> {
+        self.map.as_ref()
+    }
+
+    fn myself(&self) -> Option<&Member> {
+        Some(&self.myself)
+    }
+
+    fn access(&self, _: Slot) -> Access<'_> {
+        self.access
+    }
+
+    fn writes(&self) -> Writes {
+        self.writes
+    }
+
+    fn info(&self) -> Vec<(&'static str, String)> {
+        vec![("coordinator", "c0".to_owned())]
+    }
+
+    fn disk_rate(&self) -> u64 {
+        self.disk_rate
+    }
+
+    fn set_disk_rate(&mut self, bytes_per_second: u64) {
+        self.disk_rate = bytes_per_second;
+    }
+}

@@ -1,0 +1,117 @@
+//! No reply shows what is not saved, and none denies what was appended.
+
+use crate::rig::{Rig, addr, catching};
+use scatterback_commands::{Access, Writes};
+use scatterback_probes::Mutant;
+
+#[test]
+fn pipelined_writes_run_at_once_and_are_answered_as_they_are_saved() {
+    catching(&[Mutant::ReplyBeforeSaved], |mut rig| {
+        rig.send(0, "PING; SET a 1; PING; INCR a; GET b");
+        assert_eq!((rig.read(0), rig.host.log.last_seq().0), ("+PONG".into(), 2));
+        rig.save_one_record();
+        assert_eq!(rig.read(0), "+OK +PONG");
+        rig.save_one_record();
+        assert_eq!(rig.read(0), ":2 $-1");
+    });
+}
+
+#[test]
+fn whatever_depends_on_an_unsaved_write_waits_for_it() {
+    catching(&[Mutant::ReadShowsUnsaved], |mut rig| {
+        for (write, read, answer) in [
+            ("SET k v", "GET k", "$1 v"),
+            ("SET k w", "SET k x NX", "$-1"),
+            ("SET k y", "INCR k", "-ERR value is not an integer or out of range"),
+            ("DEL k", "EXISTS k", ":0"),
+            ("SET k v", "DBSIZE", ":1"),
+            ("DEL k", "SCAN 0", "*2 $1 0 *0"),
+        ] {
+            rig.send(0, write);
+            rig.send(1, read);
+            rig.send(2, "GET other");
+            assert_eq!([rig.read(1), rig.read(2)], ["", "$-1"], "{read}");
+            rig.save();
+            assert_eq!(rig.read(1), answer);
+        }
+    });
+}
+
+#[test]
+fn a_slower_clock_does_not_revive_a_key_that_was_seen_expired() {
+    catching(&[Mutant::ExpiryWithoutWrite], |mut rig| {
+        for (look, answer) in [("GET k", "$-1"), ("SCAN 0 COUNT 100", "*2 $1 0 *0")] {
+            rig.ask("SET k v PX 100");
+            rig.clock.wall_ms += 200;
+            assert_eq!(rig.ask(look), answer);
+            rig.recover();
+            rig.clock.wall_ms -= 200;
+            assert_eq!(rig.ask("GET k"), "$-1");
+        }
+    });
+}
+
+#[test]
+fn a_dead_log_closes_just_the_connections_that_wait_for_it() {
+    catching(&[Mutant::RefuseAfterAppend], |mut rig| {
+        rig.send(0, "PING; SET a 1; PING");
+        rig.send(1, "PING");
+        rig.recover();
+        rig.ask("PING");
+        assert_eq!([rig.is_closed(0), rig.is_closed(1)], [true, false]);
+        rig.send(1, "SET b 1");
+        rig.recover();
+        assert_eq!(rig.read(1), "+PONG");
+    });
+}
+
+#[test]
+fn an_appended_write_gets_its_result_although_the_slot_has_left() {
+    let mut rig = Rig::new();
+    rig.send(0, "SET a 1");
+    rig.host.access = Access::Moved(addr(2));
+    assert_eq!(rig.ask("SET a 2"), "+OK -MOVED 15495 127.0.0.1:7002");
+}
+
+#[test]
+fn a_connection_is_closed_when_a_reply_stays_unsaved_for_ten_seconds() {
+    let mut rig = Rig::new();
+    rig.send(0, "SET a 1");
+    rig.wait_ms(6000);
+    rig.send(1, "GET a");
+    rig.wait_ms(3999);
+    assert!(!rig.is_closed(0));
+    rig.wait_ms(1);
+    assert_eq!((rig.is_closed(0), rig.read(0), rig.is_closed(1)), (true, String::new(), false));
+    rig.save();
+    assert_eq!(rig.read(1), "$1 1");
+}
+
+#[test]
+fn a_refused_write_leaves_nothing_and_reads_go_on() {
+    let mut rig = Rig::new();
+    rig.ask("SET {a}1 old");
+    rig.host.writes = Writes::Refused("too few machines");
+    assert_eq!(rig.ask("GETSET {a}1 new; GET {a}1"), "-TRYAGAIN too few machines $3 old");
+    rig.host.writes = Writes::Open;
+    rig.host.log.set_growth_limit(Some(0));
+    assert!(rig.ask("MSET {a}1 new {a}2 new").starts_with("-OOM "));
+    assert_eq!(rig.ask("MGET {a}1 {a}2; DEL {a}1"), "*2 $3 old $-1 :1");
+}
+
+#[test]
+fn a_flush_that_has_begun_is_never_said_to_have_had_no_effect() {
+    use scatterback_protocol::machine::{ClientId, ClientPort};
+    let mut rig = Rig::new();
+    for key in 0..5000 {
+        rig.ask(&format!("SET {key} v"));
+    }
+    rig.clients.receive(ClientId(1), b"FLUSHALL\r\n");
+    rig.clients.serve(rig.clock, &mut rig.host);
+    rig.host.writes = Writes::Refused("too few machines");
+    rig.save();
+    assert_eq!((rig.read(1), rig.is_closed(1)), (String::new(), true));
+    rig.host.writes = Writes::Open;
+    assert_eq!(rig.ask("FLUSHALL; DBSIZE"), "+OK :0");
+    assert!(Rig::with(Default::default()).ask("FLUSHALL").contains("--allow-flush"));
+}
