@@ -42,11 +42,7 @@ pub struct Call<'a: 'log, 'log> {
 
 impl<'a> Request<'a> {
     pub fn run(&mut self) -> Outcome {
-        let command = Command::find(self.args).inspect_err(|_| {
-            transactions::spoil(self.session);
-            // A web page can make a browser post to this port. What follows must not be run.
-            self.session.quitting |= matches!(Keyword::new(self.args[0]).as_str(), "post" | "host:");
-        })?;
+        let command = Command::find(self.args).map_err(|error| self.reject(error))?;
         if self.session.role != Some(Role::Admin) {
             auth::permit(self, command)?;
         }
@@ -108,6 +104,22 @@ impl<'a> Request<'a> {
             Access::Unavailable(why) => Err(unavailable(why)),
             Access::Moved(to) => Err(Stop::Refused(format!("MOVED {slot} {}:{}", to.ip(), to.port()).into())),
         }
+    }
+
+    /// For a request that names no command, or has the wrong number of arguments.
+    fn reject(&mut self, error: Stop) -> Stop {
+        transactions::spoil(self.session);
+        match Keyword::new(self.args[0]).as_str() {
+            "exec" => {
+                return refused(
+                    "EXECABORT Transaction discarded because of: wrong number of arguments for 'exec' command",
+                );
+            }
+            // A web page can make a browser post to this port. What follows must not be run.
+            "post" | "host:" => self.session.quitting = true,
+            _ => {}
+        }
+        error
     }
 
     /// A request is not held for a replay that cannot go on.

@@ -57,7 +57,7 @@ fn a_dead_log_closes_just_the_connections_that_wait_for_it() {
         rig.send(0, "PING; SET a 1; PING");
         rig.send(1, "PING");
         rig.recover();
-        rig.ask("PING");
+        assert_eq!(rig.ask("PING"), "+PONG");
         assert_eq!([rig.is_closed(0), rig.is_closed(1)], [true, false]);
         rig.send(1, "SET b 1");
         rig.recover();

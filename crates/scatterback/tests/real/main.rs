@@ -1,6 +1,7 @@
 //! Tests that start the real program. They need no privileges, and may run beside each other.
 
 mod bench;
+mod differential;
 mod faults;
 mod fixture;
 mod harness;

@@ -1,0 +1,113 @@
+//! Sends the same commands to both servers, and compares the replies. They must be the same bytes,
+//! except for what is random, unordered, or depends on the instant.
+
+use super::script::{self, Command, YEAR_2100};
+use super::wire::{Frame, Wire};
+use fastrand::Rng;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+const EPISODES_PER_PIPELINE: usize = 20;
+/// How much later one server may run a command than the other.
+const SKEW_SECONDS: i64 = 120;
+
+pub struct Pair {
+    pub ours: Wire,
+    pub valkey: Wire,
+    pub random: Rng,
+    pub compared: u64,
+}
+
+impl Pair {
+    pub fn run(&mut self, episodes: usize) {
+        for _ in 0..episodes / EPISODES_PER_PIPELINE {
+            let commands = (0..EPISODES_PER_PIPELINE).flat_map(|_| script::episode(&mut self.random));
+            let commands: Vec<_> = commands.collect();
+            self.compare(&commands);
+            self.compare_repeated_once();
+        }
+    }
+
+    pub fn compare_all_data(&mut self) {
+        let reads =
+            |key: String| ["GET", "HGETALL", "PEXPIRETIME"].map(|read| vec![read.to_owned(), key.clone()]);
+        self.compare(&script::keys().flat_map(reads).chain([vec!["DBSIZE".into()]]).collect::<Vec<_>>());
+    }
+
+    pub fn compare(&mut self, commands: &[Command]) {
+        let (ours, valkey) = (self.ours.pipeline(commands).unwrap(), self.valkey.pipeline(commands).unwrap());
+        let mut queued = Vec::new();
+        for ((command, ours), valkey) in commands.iter().zip(ours).zip(valkey) {
+            let name = command[0].to_uppercase();
+            match (name.as_str(), valkey.text.as_str()) {
+                ("MULTI", "OK") => queued.clear(),
+                (_, "QUEUED") => queued.push(command.clone()),
+                _ => {}
+            }
+            self.check(command, &queued, &ours, &valkey);
+        }
+    }
+
+    /// Sending a command twice within `ONCE` is as sending it once to Valkey.
+    fn compare_repeated_once(&mut self) {
+        let command = script::on_keys(&mut self.random);
+        let now_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis();
+        let prefix = format!("ONCE test {} {} {now_ms}", self.compared + 1, self.compared);
+        let wrapped: Command = prefix.split(' ').map(str::to_owned).chain(command.clone()).collect();
+        let ours = self.ours.pipeline(&[wrapped.clone(), wrapped]).unwrap();
+        let valkey = self.valkey.pipeline(std::slice::from_ref(&command)).unwrap();
+        assert_eq!(ours[0], ours[1], "{command:?}");
+        self.check(&command, &[], &ours[0], &valkey[0]);
+    }
+
+    fn check(&mut self, command: &Command, queued: &[Command], ours: &Frame, valkey: &Frame) {
+        self.compared += 1;
+        let same = agree(command, queued, ours, valkey);
+        assert!(
+            same,
+            "reply {} to {command:?} ({queued:?}):\n{ours:?}\nbut Valkey:\n{valkey:?}",
+            self.compared
+        );
+    }
+}
+
+fn agree(command: &Command, queued: &[Command], ours: &Frame, valkey: &Frame) -> bool {
+    let close = |step: i64, exact_from: i64| match (ours.text.parse::<i64>(), valkey.text.parse::<i64>()) {
+        (Ok(ours @ 0..), Ok(valkey @ 0..)) if valkey / step < exact_from => {
+            (ours - valkey).abs() < SKEW_SECONDS * step
+        }
+        _ => ours == valkey,
+    };
+    if ours.kind != valkey.kind || ours.items.len() != valkey.items.len() {
+        return false;
+    }
+    let items = ours.items.iter().zip(&valkey.items);
+    match command[0].to_uppercase().as_str() {
+        "TTL" => close(1, i64::MAX),
+        "PTTL" => close(1000, i64::MAX),
+        "EXPIRETIME" => close(1, YEAR_2100),
+        "PEXPIRETIME" => close(1000, YEAR_2100),
+        _ if ours.items.is_empty() && ours.kind != '$' => ours == valkey,
+        "EXEC" => items.zip(queued).all(|((ours, valkey), command)| agree(command, &[], ours, valkey)),
+        "HRANDFIELD" => shape(ours) == shape(valkey),
+        "HKEYS" | "HVALS" | "KEYS" => sorted(ours, 1) == sorted(valkey, 1),
+        "HGETALL" => sorted(ours, 2) == sorted(valkey, 2),
+        name @ ("SCAN" | "HSCAN") => {
+            let width = if name == "SCAN" || command.contains(&"NOVALUES".into()) { 1 } else { 2 };
+            ours.items[0] == valkey.items[0]
+                && sorted(&ours.items[1], width) == sorted(&valkey.items[1], width)
+        }
+        _ => ours == valkey,
+    }
+}
+
+fn sorted(frame: &Frame, width: usize) -> Vec<&[Frame]> {
+    let mut items: Vec<_> = frame.items.chunks(width).collect();
+    items.sort();
+    items
+}
+
+/// Without the strings' contents.
+fn shape(frame: &Frame) -> Frame {
+    let text = if frame.text.starts_with('\'') { String::new() } else { frame.text.clone() };
+    Frame { kind: frame.kind, text, items: frame.items.iter().map(shape).collect() }
+}
