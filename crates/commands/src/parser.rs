@@ -156,21 +156,23 @@ impl Parser {
     }
 
     /// Reads a line such as `$12`.
+    #[inline]
     fn number(&mut self, input: &[u8], malformed: Malformed) -> Result<Option<i64>, Malformed> {
-        let rest = &input[self.position + 1..];
-        let Some(end) = rest.iter().take(HEADER_BYTES_MAX).position(|&byte| byte == b'\n') else {
-            return if rest.len() < HEADER_BYTES_MAX { Ok(None) } else { Err(malformed) };
-        };
-        self.position += end + 2;
-        let number = match rest[..end] {
-            [ones @ b'0'..=b'9', b'\r'] => Some(i64::from(ones - b'0')),
-            [tens @ b'1'..=b'9', ones @ b'0'..=b'9', b'\r'] => {
-                Some(i64::from((tens - b'0') * 10 + (ones - b'0')))
+        let (number, digits) = match &input[self.position + 1..] {
+            [ones @ b'0'..=b'9', b'\r', b'\n', ..] => ((ones - b'0').into(), 1),
+            [tens @ b'1'..=b'9', ones @ b'0'..=b'9', b'\r', b'\n', ..] => {
+                (((tens - b'0') * 10 + (ones - b'0')).into(), 2)
             }
-            [ref digits @ .., b'\r'] => parse_integer(digits),
-            _ => None,
+            rest => {
+                let Some(end) = rest.iter().take(HEADER_BYTES_MAX).position(|&byte| byte == b'\n') else {
+                    return if rest.len() < HEADER_BYTES_MAX { Ok(None) } else { Err(malformed) };
+                };
+                let number = rest[..end].strip_suffix(b"\r").and_then(parse_integer);
+                (number.filter(|&number| number <= i32::MAX.into()).ok_or(malformed)?, end - 1)
+            }
         };
-        number.filter(|&number| number <= i32::MAX.into()).map(Some).ok_or(malformed)
+        self.position += digits + 3;
+        Ok(Some(number))
     }
 
     fn line(&mut self, input: &mut [u8]) -> Result<Option<State>, Malformed> {

@@ -22,8 +22,7 @@ pub struct SlotRange {
 
 impl Slot {
     pub fn of(key: &[u8]) -> Slot {
-        let step = |crc: u16, byte: &u8| crc << 8 ^ CRC16[usize::from((crc >> 8) as u8 ^ byte)];
-        Slot(hash_tag(key).unwrap_or(key).iter().fold(0, step) % SLOT_COUNT as u16)
+        Slot(crc16(hash_tag(key).unwrap_or(key)) % SLOT_COUNT as u16)
     }
 
     /// Panics unless `index` is below [`SLOT_COUNT`].
@@ -86,20 +85,30 @@ fn hash_tag(key: &[u8]) -> Option<&[u8]> {
     (!tag.is_empty()).then_some(tag)
 }
 
-/// CRC-16/XMODEM, a byte at a time.
-const CRC16: [u16; 256] = {
-    let mut table = [0; 256];
+/// CRC-16/XMODEM. Four bytes a step, since every request needs it and each step waits for the last.
+fn crc16(bytes: &[u8]) -> u16 {
+    let (words, rest) = bytes.as_chunks();
+    let term = |zeros: usize, byte: u8| CRC16[zeros][usize::from(byte)];
+    let crc = words.iter().fold(0u16, |crc, &[first, second, third, fourth]| {
+        term(3, first ^ (crc >> 8) as u8) ^ term(2, second ^ crc as u8) ^ term(1, third) ^ term(0, fourth)
+    });
+    rest.iter().fold(crc, |crc, byte| crc << 8 ^ term(0, byte ^ (crc >> 8) as u8))
+}
+
+/// The checksum of each byte when so many zeros follow it.
+static CRC16: [[u16; 256]; 4] = {
+    let mut tables = [[0; 256]; 4];
     let mut byte = 0;
     while byte < 256 {
         let (mut crc, mut bit) = ((byte as u16) << 8, 0);
-        while bit < 8 {
+        while bit < 32 {
             crc = if crc & 0x8000 == 0 { crc << 1 } else { crc << 1 ^ 0x1021 };
+            tables[bit / 8][byte] = crc;
             bit += 1;
         }
-        table[byte] = crc;
         byte += 1;
     }
-    table
+    tables
 };
 
 #[cfg(test)]
