@@ -4,6 +4,7 @@ use crate::connection::{Connection, Context, Hold, Session, Step};
 use crate::families::cluster::MapReplies;
 use crate::host::{Conditions, Host};
 use crate::output::Output;
+use crate::parser::Parser;
 use crate::sweeper::Sweeper;
 use crate::users::User;
 use crate::watches::Watches;
@@ -60,6 +61,8 @@ pub struct Shared {
     pub config: Config,
     pub watches: Watches,
     pub map_replies: MapReplies,
+    /// For reading ahead in any connection.
+    pub scout: Parser,
     pub connections: usize,
     pub connections_ever: u64,
     pub connections_held: usize,

@@ -177,6 +177,7 @@ impl Connection {
 
     fn run(&mut self, context: &mut Context) -> (Outcome, Tally) {
         context.arena.reset();
+        context.host.log().prefetch(self.input.upcoming_keys(&mut context.shared.scout, context.arena));
         let mut request = Request {
             args: self.input.args(context.arena),
             clock: context.clock,

@@ -1,14 +1,17 @@
 //! What a client has sent and has not been run, and since when it waits.
 
 use crate::arguments::Args;
+use crate::families::once::PREFIX_ARGS;
 use crate::parser::{Malformed, Parsed, Parser};
 use bumpalo::Bump;
+use bumpalo::collections::Vec as ArenaVec;
 use scatterback_protocol::Time;
 use std::collections::VecDeque;
 use std::time::Duration;
 
 /// How much is read beyond the request at the front.
 const AHEAD_BYTES_MAX: usize = 64 << 10;
+const PREVIEW_REQUESTS: usize = 16;
 /// Arrivals closer together than this are noted as one.
 const ARRIVAL_GRAIN: Duration = Duration::from_millis(5);
 
@@ -20,6 +23,8 @@ pub struct Input {
     /// Where in the whole stream it starts.
     offset: usize,
     parser: Parser,
+    /// The keys of the requests before this offset have been given out by `upcoming_keys`.
+    previewed: usize,
     /// The stream had reached each offset by that time. Kept only from when a request is held.
     arrivals: VecDeque<(usize, Time)>,
 }
@@ -58,6 +63,33 @@ impl Input {
     /// Whether the front request is known to be longer than this.
     pub fn front_exceeds(&self, bytes: usize) -> bool {
         self.parser.is_oversized() || self.parser.extent() > bytes
+    }
+
+    /// What are probably the keys of the next few requests, if there are several and they were not
+    /// given out before. The front request must have been parsed.
+    pub fn upcoming_keys<'a>(&'a mut self, scout: &mut Parser, arena: &'a Bump) -> Args<'a> {
+        if self.offset < self.previewed || self.parser.extent() == self.len() {
+            return &[];
+        }
+        let mut keys = ArenaVec::with_capacity_in(PREVIEW_REQUESTS, arena);
+        let window = self.len().min(AHEAD_BYTES_MAX);
+        let mut rest = &mut self.bytes[self.start..][..window];
+        for _ in 0..PREVIEW_REQUESTS {
+            // Parsing a typed line would change it.
+            if !rest.starts_with(b"*") || !matches!(scout.parse(rest), Ok(Parsed::Request)) {
+                break;
+            }
+            let request;
+            (request, rest) = rest.split_at_mut(scout.extent());
+            let request = &*request;
+            let arg = |position: usize| Some(&request[scout.arguments().get(position)?.clone()]);
+            let is_wrapped = arg(0).is_some_and(|name| name.eq_ignore_ascii_case(b"once"));
+            keys.extend(arg(if is_wrapped { PREFIX_ARGS + 1 } else { 1 }));
+            scout.finish();
+        }
+        scout.finish();
+        self.previewed = self.offset + window - rest.len();
+        keys.into_bump_slice()
     }
 
     /// Drops the front request, and returns its length.

@@ -271,6 +271,12 @@ impl Buffers {
         self[handle].entry(offset)
     }
 
+    /// Enough for a small entry.
+    pub fn prefetch(&self, location: Location) {
+        let (handle, offset) = self.unpack(location);
+        self[handle].region[offset..].iter().step_by(64).take(3).for_each(crate::region::prefetch);
+    }
+
     pub fn location(&self, handle: Handle, offset: usize) -> Location {
         Location((handle.0 as u64) << self.offset_bits | offset as u64)
     }

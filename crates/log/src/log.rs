@@ -14,6 +14,8 @@ use scatterback_protocol::{Seq, Slot, SlotRange, TenureId};
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+const PREFETCH_KEYS: usize = 16;
+
 #[derive(Clone, Copy, Debug)]
 pub struct Config {
     /// The most that entries, garbage and index may take together.
@@ -94,10 +96,17 @@ impl Log {
         Some(self.buffers.entry(found.location).decode())
     }
 
-    /// Makes a [`Self::get`] or [`Self::append`] of this key faster, if other work comes between.
-    #[inline]
-    pub fn prefetch(&self, slot: Slot, key: &[u8]) {
-        self.index.prefetch(self.index.hash(slot, key));
+    /// Makes the next [`Self::get`] or [`Self::append`] of these keys faster. A lookup is a chain of
+    /// cache misses, and this takes each step for all the keys, so that their misses overlap.
+    pub fn prefetch(&self, keys: &[&[u8]]) {
+        for keys in keys.chunks(PREFETCH_KEYS) {
+            let hashes: [_; PREFETCH_KEYS] =
+                std::array::from_fn(|at| keys.get(at).map(|key| self.index.hash(Slot::of(key), key)));
+            hashes.iter().flatten().for_each(|&hash| self.index.prefetch(hash));
+            for found in hashes.iter().flatten().filter_map(|&hash| self.index.find(hash, |_| true)) {
+                self.buffers.prefetch(found.location);
+            }
+        }
     }
 
     /// Visits about `count` of the entries that [`Self::get`] would return, and says where to go on.
@@ -156,7 +165,8 @@ impl Log {
     #[inline]
     pub(crate) fn link(&mut self, hash: KeyHash, old: Option<Found>, location: Location) {
         let new = Tally::of(self.buffers.entry(location));
-        if self.buffers.entry(location).kind().is_on_roster() {
+        let is_on_roster = |location| self.buffers.entry(location).kind().is_on_roster();
+        if is_on_roster(location) && !old.is_some_and(|old| is_on_roster(old.location)) {
             self.roster.insert(RosterPlace { slot: hash.slot, hash: hash.hash });
         }
         let Some(old) = old else { return self.index.insert(hash, location, new) };
