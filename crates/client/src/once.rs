@@ -23,6 +23,9 @@ pub struct Ticket<'a> {
     sender: u32,
     seq: i64,
     sent_ms: u128,
+    /// False if the clock has gone back. This write's receipt must then not replace earlier ones unread, as
+    /// they would be forgotten with its time, and a late duplicate of theirs could run again.
+    is_latest: bool,
     /// A tenure of the slot before which this write cannot have run. It spares the write the wait for its receipt.
     pub untried_before: Option<u64>,
 }
@@ -32,6 +35,7 @@ struct SlotSenders {
     count: u32,
     idle: Vec<u32>,
     last_seq: i64,
+    latest_ms: u128,
 }
 
 impl Senders {
@@ -48,7 +52,17 @@ impl Senders {
         senders.count = senders.count.max(sender + 1);
         senders.last_seq += 1;
         let sent_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis();
-        Ticket { senders: self, slot, sender, seq: senders.last_seq, sent_ms, untried_before: None }
+        senders.latest_ms = senders.latest_ms.max(sent_ms);
+        let is_latest = sent_ms == senders.latest_ms;
+        Ticket {
+            senders: self,
+            slot,
+            sender,
+            seq: senders.last_seq,
+            sent_ms,
+            is_latest,
+            untried_before: None,
+        }
     }
 
     fn lock(&self) -> MutexGuard<'_, HashMap<Slot, SlotSenders>> {
@@ -64,7 +78,7 @@ impl Ticket<'_> {
         name[..12].copy_from_slice(&self.senders.identity);
         name[12..].copy_from_slice(&self.sender.to_le_bytes());
         let once = Command::keyless("ONCE").arg(name).number(self.seq).number(self.seq - 1);
-        match self.untried_before {
+        match self.untried_before.filter(|_| self.is_latest) {
             Some(tenure) => once.arg(format!("{}@{tenure}", self.sent_ms)).then(command),
             None => once.number(self.sent_ms as i64).then(command),
         }

@@ -34,7 +34,8 @@ pub struct RequestId<'a> {
     pub acked: u64,
     /// By the client's clock, of the first attempt.
     pub sent_ms: u64,
-    /// The client vouches that neither this request nor a later one of its own ran before this tenure.
+    /// The client vouches that neither this request nor a later one of its own ran before this tenure,
+    /// and that none of its earlier ones has a later `sent_ms`.
     pub untried_before: Option<u64>,
 }
 
