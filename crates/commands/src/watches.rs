@@ -77,9 +77,10 @@ impl Watched {
         self.keys.keys().map(|key| Slot::of(key))
     }
 
-    /// The log expires keys by itself, uncounted, so the caller must see that these still exist.
-    pub fn existing_keys(&self) -> impl Iterator<Item = &[u8]> {
-        self.keys.iter().filter(|(_, seen)| seen.existed).map(|(key, _)| key.as_slice())
+    /// Each key, and whether it existed. The log expires keys by itself, uncounted, so the caller must
+    /// see that this has not changed.
+    pub fn keys(&self) -> impl Iterator<Item = (&[u8], bool)> {
+        self.keys.iter().map(|(key, seen)| (key.as_slice(), seen.existed))
     }
 
     pub fn is_untouched(&self, all: &Watches, tenure: Option<TenureId>) -> bool {

@@ -9,7 +9,6 @@ use crate::parser::REQUEST_BYTES_MAX;
 use crate::receipts::{self, RequestId};
 use crate::request::{Call, Request};
 use crate::table::{Command, Run, common_slot};
-use bumpalo::Bump;
 use scatterback_probes::Mark;
 use scatterback_protocol::Slot;
 
@@ -139,12 +138,14 @@ impl Transaction {
         let slot = common_slot(self.queued.iter().filter_map(|queued| queued.slot).chain(watched.slots()))?;
         let tenure = slot.and_then(|slot| request.host.log().tenure(slot));
         let mut untouched = watched.is_untouched(&request.shared.watches, tenure);
-        let must_exist = copy_all(arena, watched.existing_keys().collect());
+        let keys: Vec<_> =
+            watched.keys().map(|(key, existed)| (&*arena.alloc_slice_copy(key), existed)).collect();
         request.tally.work += self.bytes;
         request.on_slot(slot, |call| {
             receipts::run_once(call, id.filter(|_| slot.is_some()), |call| {
-                for key in must_exist {
-                    untouched = untouched && call.keys.get(key)?.is_some();
+                // Looking at them also makes a failure wait until the write that caused it is saved.
+                for (key, existed) in keys {
+                    untouched &= call.keys.get(key)?.is_some() == existed;
                 }
                 if !untouched {
                     Mark::WatchFailed.hit();
@@ -153,7 +154,8 @@ impl Transaction {
                 }
                 call.reply.array(self.queued.len());
                 self.queued.iter().try_for_each(|queued| {
-                    call.run(queued.run, copy_all(arena, queued.args.iter().map(Vec::as_slice).collect()))
+                    let args = queued.args.iter().map(|arg| &*arena.alloc_slice_copy(arg));
+                    call.run(queued.run, arena.alloc_slice_fill_iter(args))
                 })
             })
         })
@@ -176,8 +178,4 @@ fn push(request: &mut Request, run: fn(&mut Call) -> Outcome, slot: Option<Slot>
     }
     request.reply.status("QUEUED");
     Ok(())
-}
-
-fn copy_all<'a>(arena: &'a Bump, strings: Vec<&[u8]>) -> Args<'a> {
-    arena.alloc_slice_fill_iter(strings.into_iter().map(|string| &*arena.alloc_slice_copy(string)))
 }

@@ -45,7 +45,8 @@ fn a_watch_notices_a_key_that_came_and_went() {
     let mut rig = Rig::new();
     rig.ask("WATCH k");
     rig.send(1, "SET k 1; DEL k");
-    assert_eq!(rig.ask(GUARDED), FAILED);
+    rig.send(0, GUARDED);
+    assert_eq!([rig.read(0), rig.ask("")], ["+OK +QUEUED", "*-1"]);
     assert_eq!(rig.ask(&format!("WATCH k; {GUARDED}")), "+OK +OK +QUEUED *1 +OK");
 }
 
