@@ -15,9 +15,9 @@ use scatterback_protocol::{Clock, Seq, Time};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-/// In bytes copied: about 128 small requests for a connection's turn, and 1,024 for one call to `serve`.
-const TURN_WORK: usize = 128 << 10;
-const SERVE_WORK: usize = 1 << 20;
+/// In bytes copied: about 70 small requests for a connection's turn, and 600 for one call to `serve`.
+const TURN_WORK: usize = 256 << 10;
+const SERVE_WORK: usize = 2 << 20;
 /// A connection is closed when a reply has waited this long to be saved.
 const UNSAVED_MAX: Duration = Duration::from_secs(10);
 /// A connection that has not authenticated is closed after one to two of these.

@@ -10,13 +10,14 @@ use crate::output::Output;
 use crate::parser::Parsed;
 use crate::request::{Request, Tally};
 use crate::users::Role;
-use crate::view::LOOKUP_WORK;
 use crate::watches::Watched;
 use bumpalo::Bump;
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::{Clock, Slot, Time};
 use std::time::Duration;
 
+/// What parsing and answering a request costs, in bytes copied.
+const REQUEST_WORK: usize = 1024;
 /// Most clients send all requests for a node over one connection, so a held request stalls healthy keys.
 const HOLD_AHEAD_OF_OTHERS: Duration = Duration::from_millis(100);
 const HOLD_ALONE: Duration = Duration::from_secs(2);
@@ -109,7 +110,7 @@ impl Connection {
                 return Step::Idle;
             }
         };
-        let work = LOOKUP_WORK / 2 + tally.work + self.output.reply.written().len();
+        let work = REQUEST_WORK + tally.work + self.output.reply.written().len();
         if outcome.is_err() {
             self.output.reply.rewind(0);
         }

@@ -2,11 +2,12 @@
 //! makes 0.1 + 0.2 come out as 0.3. Applications rely on that, so it is reproduced on every processor.
 
 use crate::outcome::{Outcome, error};
+use crate::view::View;
 use rustc_apfloat::ieee::X87DoubleExtended;
 use rustc_apfloat::{Float, Round, Status};
 
-/// The worst case, with an exponent in the thousands, in bytes copied.
-pub const WORK: usize = 16 << 10;
+/// What each digit costs, in bytes copied, whether it is written out or implied by an exponent.
+const DIGIT_WORK: usize = 512;
 const TEXT_BYTES_MAX: usize = 5 << 10;
 const DECIMALS: usize = 17;
 
@@ -14,10 +15,17 @@ const DECIMALS: usize = 17;
 pub struct Decimal(X87DoubleExtended);
 
 impl Decimal {
-    pub const ZERO: Decimal = Decimal(X87DoubleExtended::ZERO);
+    /// None if it is not a number. Huge and tiny ones take long, so the work is charged to the view.
+    pub fn read(keys: &mut View, text: &[u8]) -> Outcome<Option<Decimal>> {
+        let Some(Ok(text)) = (text.len() < TEXT_BYTES_MAX).then(|| str::from_utf8(text)) else {
+            return Ok(None);
+        };
+        let exponent = text.split_once(['e', 'E']).and_then(|(_, exponent)| exponent.parse::<i16>().ok());
+        keys.charge((text.len() + usize::from(exponent.unwrap_or(0).unsigned_abs())) * DIGIT_WORK)?;
+        Ok(Decimal::parse(text))
+    }
 
-    pub fn parse(text: &[u8]) -> Option<Decimal> {
-        let text = str::from_utf8(text).ok().filter(|text| text.len() < TEXT_BYTES_MAX)?;
+    fn parse(text: &str) -> Option<Decimal> {
         // The standard library judges the syntax.
         let rough: f64 = text.parse().ok().filter(|rough: &f64| !rough.is_nan())?;
         if rough.is_infinite() && !text.contains(|letter: char| letter.is_ascii_digit()) {

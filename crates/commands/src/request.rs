@@ -9,7 +9,7 @@ use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, refused};
 use crate::reply::Reply;
 use crate::table::{Command, Run};
 use crate::users::Role;
-use crate::view::{LOOKUP_WORK, View};
+use crate::view::{STEP_WORK, View};
 use bumpalo::Bump;
 use scatterback_log::{AppendError, Write};
 use scatterback_probes::Mark;
@@ -89,7 +89,7 @@ impl<'a> Request<'a> {
         if self.admit(slot)?.is_some() {
             return Err(self.unless_blocked(Stop::Held(slot, Cause::NotReady)));
         }
-        self.tally.work += LOOKUP_WORK / 8;
+        self.tally.work += STEP_WORK / 4;
         self.tally.shown = self.tally.shown.max(self.host.log().last_seq());
         Ok(())
     }
@@ -160,7 +160,7 @@ impl<'a> Call<'a, '_> {
     /// Runs one command, whose own error is a reply like any other. So a command must not write before
     /// it has checked all that can fail.
     pub fn run(&mut self, command: fn(&mut Call) -> Outcome, args: Args<'a>) -> Outcome {
-        self.keys.charge(LOOKUP_WORK)?;
+        self.keys.charge(STEP_WORK)?;
         self.args = args;
         let before = self.reply.written().len();
         match command(self) {

@@ -12,8 +12,8 @@ use scatterback_log::{Kind, RosterPlace};
 use scatterback_protocol::Time;
 use std::time::Duration;
 
-/// Together, about one percent of a core.
-const TURN_WORK: usize = 256 << 10;
+/// Together, some 25,000 entries a second for a few percent of a core.
+const TURN_WORK: usize = 512 << 10;
 const BETWEEN_TURNS: Duration = Duration::from_millis(5);
 const BETWEEN_ROUNDS: Duration = Duration::from_secs(1);
 

@@ -11,10 +11,12 @@ use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::{Seq, Slot, TenureId};
 use std::collections::BTreeMap;
 
-/// Work is counted in bytes copied. Finding an entry takes about as long as copying this many.
-pub const LOOKUP_WORK: usize = 512;
-/// One request may not keep the node from its lease, nor fill its memory.
-pub const REQUEST_WORK_MAX: usize = 128 << 20;
+/// Work is counted in bytes copied. Finding an entry that is in no cache is like copying this many.
+pub const LOOKUP_WORK: usize = 2048;
+/// For a small step, such as running a command or touching what it has just written.
+pub const STEP_WORK: usize = 256;
+/// Some tens of milliseconds: one request may not keep the node from its lease, nor fill its memory.
+pub const REQUEST_WORK_MAX: usize = 64 << 20;
 /// So many writes are searched one by one, which spares most requests an index.
 const UNINDEXED_WRITES: usize = 8;
 
@@ -62,7 +64,7 @@ impl<'a, 'log> View<'a, 'log> {
     }
 
     pub fn get(&mut self, key: &'a [u8]) -> Outcome<Option<Value<'log>>> {
-        self.charge(LOOKUP_WORK)?;
+        self.charge(STEP_WORK)?;
         let value = match self.position(key).map(|position| &self.effects.writes[position]) {
             Some(write) => {
                 Some(Value { kind: write.kind, expires_at_ms: write.expires_at_ms, bytes: write.value })
@@ -92,12 +94,12 @@ impl<'a, 'log> View<'a, 'log> {
         if self.is_past(expires_at_ms) {
             return self.delete(key);
         }
-        self.effects.work += LOOKUP_WORK;
         let write = Write { kind, expires_at_ms, key, value };
         if let Some(position) = self.position(key) {
             self.effects.writes[position] = write;
             return;
         }
+        self.effects.work += LOOKUP_WORK;
         if self.effects.writes.len() >= UNINDEXED_WRITES {
             self.positions.insert(key, self.effects.writes.len());
         }
@@ -168,6 +170,7 @@ impl<'a, 'log> View<'a, 'log> {
     }
 
     fn look_up(&mut self, key: &'a [u8]) -> Outcome<Option<Value<'log>>> {
+        self.effects.work += LOOKUP_WORK;
         let entry = self.log.get(self.slot, key);
         let seq = entry.as_ref().map_or(Seq(0), |entry| entry.seq);
         match self.final_above {

@@ -3,7 +3,7 @@
 use super::scans::{Scan, Subject};
 use super::strings::checked_sum;
 use crate::arguments::{Keyword, integer, pairs, parse_integer};
-use crate::decimal::{self, Decimal};
+use crate::decimal::Decimal;
 use crate::hash::{Field, Hash};
 use crate::outcome::{NOT_A_FLOAT, Outcome, SYNTAX, error, error_from};
 use crate::reply::Reply;
@@ -120,13 +120,13 @@ pub fn hincrby(call: &mut Call) -> Outcome {
 }
 
 pub fn hincrbyfloat(call: &mut Call) -> Outcome {
-    call.keys.charge(decimal::WORK)?;
-    let increment = Decimal::parse(call.args[3]).ok_or(NOT_A_FLOAT)?;
+    let increment = Decimal::read(&mut call.keys, call.args[3])?.ok_or(NOT_A_FLOAT)?;
     if !increment.is_finite() {
         return Err(error("ERR value is NaN or Infinity"));
     }
     let mut hash = open(call)?;
-    let old = hash.get(&mut call.keys, call.args[2])?.map_or(Some(Decimal::ZERO), Decimal::parse);
+    let old = hash.get(&mut call.keys, call.args[2])?.unwrap_or(b"0");
+    let old = Decimal::read(&mut call.keys, old)?;
     let sum = old.ok_or(error("ERR hash value is not a float"))?.add_and_print(increment)?;
     hash.set(&mut call.keys, call.args[2], sum.as_bytes())?;
     call.reply.bulk(sum);

@@ -13,7 +13,7 @@ use scatterback_protocol::Slot;
 /// `COUNT` is a hint, and no more than this is taken.
 const COUNT_MAX: usize = 10_000;
 /// On a node with more entries, `KEYS` is refused.
-const KEYS_ENTRIES_MAX: usize = 100_000;
+const KEYS_ENTRIES_MAX: usize = 30_000;
 const FLUSH_ENTRIES_PER_STEP: usize = 64;
 /// What comparing one byte with one item of a pattern costs, in bytes copied.
 const MATCH_WORK: usize = 4;

@@ -2,7 +2,7 @@
 
 use crate::arguments::{Args, Keyword, excerpt, unknown_subcommand};
 use crate::glob;
-use crate::outcome::{Outcome, error, error_from};
+use crate::outcome::{Outcome, TOO_MUCH, error, error_from};
 use crate::reply::Reply;
 use crate::request::{Call, Request};
 use crate::table::{Command, Keys};
@@ -10,6 +10,7 @@ use bytesize::ByteSize;
 
 /// Clients choose features by this. It is what Valkey says, too.
 pub const REDIS_VERSION: &str = "7.2.4";
+const PATTERN_BYTES_MAX: usize = 4096;
 
 type Section = (&'static str, Vec<(&'static str, String)>);
 
@@ -37,6 +38,7 @@ pub fn info(request: &mut Request) -> Outcome {
 
 pub fn config(request: &mut Request) -> Outcome {
     match (Keyword::new(request.args[1]).as_str(), &request.args[2..]) {
+        ("get", patterns) if patterns.concat().len() > PATTERN_BYTES_MAX => return Err(TOO_MUCH),
         ("get", patterns @ [_, ..]) => {
             let mut settings = vec![
                 ("disk-rate", request.host.disk_rate().to_string()),

@@ -2,7 +2,7 @@
 
 use super::expiry::Unit;
 use crate::arguments::{Args, Keyword, integer, pairs, parse_integer};
-use crate::decimal::{self, Decimal};
+use crate::decimal::Decimal;
 use crate::outcome::{NOT_A_FLOAT, Outcome, SYNTAX, error};
 use crate::request::Call;
 use crate::view::Value;
@@ -183,10 +183,9 @@ pub fn decrby(call: &mut Call) -> Outcome {
 }
 
 pub fn incrbyfloat(call: &mut Call) -> Outcome {
-    call.keys.charge(decimal::WORK)?;
     let old = call.keys.string(call.args[1])?;
-    let number = old.map_or(Some(Decimal::ZERO), |old| Decimal::parse(old.bytes)).ok_or(NOT_A_FLOAT)?;
-    let sum = number.add_and_print(Decimal::parse(call.args[2]).ok_or(NOT_A_FLOAT)?)?;
+    let number = Decimal::read(&mut call.keys, old.map_or(b"0", |old| old.bytes))?.ok_or(NOT_A_FLOAT)?;
+    let sum = number.add_and_print(Decimal::read(&mut call.keys, call.args[2])?.ok_or(NOT_A_FLOAT)?)?;
     let sum = call.keys.keep(sum.as_bytes());
     replace(call, old, sum);
     call.reply.bulk(sum);

@@ -144,6 +144,27 @@ fn an_oversized_request_is_skipped_without_being_stored() {
 }
 
 #[test]
+fn a_request_that_would_run_for_seconds_is_refused_without_effect() {
+    let mut rig = Rig::new();
+    let long = "a".repeat(30_000);
+    rig.ask(&format!("SET {{t}}long {long}; HSET {{t}}h {long} v"));
+    for request in [
+        format!("MULTI; {} EXEC", "INCRBYFLOAT {t}f 1e4900;".repeat(10_000)),
+        format!("MULTI; {} EXEC", "APPEND {t}long x;".repeat(10_000)),
+        format!("HSCAN {{t}}h 0 MATCH *{long}b"),
+        format!("CONFIG GET *[{long}]"),
+        "LCS {t}long {t}long".into(),
+        "HRANDFIELD {t}h -1000000000000".into(),
+    ] {
+        rig.send(0, &request);
+        assert!(rig.save() == 0 && rig.read(0).ends_with("too much at once"));
+    }
+    let fields: String = (0..10_000).map(|field| format!(" item:{field} {field:0100}")).collect();
+    rig.send_bytes(0, &encode(&format!("HSET h{fields}").split(' ').collect::<Vec<_>>()));
+    assert_eq!(rig.ask(""), ":10000");
+}
+
+#[test]
 fn a_client_that_never_reads_is_slowed_and_many_are_dropped() {
     let mut rig = Rig::with(Config { buffer_bytes_max: 40 << 20, ..Config::default() });
     rig.ask(&format!("SET k {}", "v".repeat(50_000)));
