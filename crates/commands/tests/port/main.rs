@@ -5,6 +5,7 @@ mod hashes;
 mod holding;
 mod hostile;
 mod maps;
+mod ordering;
 mod rig;
 mod saving;
 mod transactions;

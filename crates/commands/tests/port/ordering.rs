@@ -1,0 +1,80 @@
+//! Whatever the driver and the host do, and in whatever order, replies are whole, in order and true.
+
+use crate::rig::Rig;
+use scatterback_commands::{Access, Config, Writes};
+use scatterback_protocol::machine::{ClientId, ClientPort};
+
+/// Sends `ECHO` and `INCR` of its own counter by turns.
+#[derive(Default)]
+struct Client {
+    key: usize,
+    sent: usize,
+    answered: usize,
+    increments: u64,
+    received: Vec<u8>,
+}
+
+#[test]
+fn replies_keep_their_order_and_a_confirmed_write_is_never_lost() {
+    bolero::check!().with_iterations(2000).with_type::<[[(u8, u8); 30]; 10]>().for_each(|steps| {
+        // So little that buffers are trimmed and connections evicted.
+        let mut rig = Rig::with(Config { buffer_bytes_max: 30_000, ..Config::default() });
+        let mut clients = [0, 1, 2].map(|key| Client { key, ..Client::default() });
+        for (step, &(action, amount)) in steps.as_flattened().iter().enumerate() {
+            let (id, amount) = (usize::from(action) % 3, usize::from(amount));
+            match action / 3 % 16 {
+                0..4 => clients[id].send(&mut rig, id, amount % 8),
+                4..9 => clients[id].read(&mut rig, id, amount * amount / 16),
+                9..12 => (0..amount % 4).for_each(|_| _ = rig.save_one_record()),
+                12 => rig.host.access = if amount < 64 { Access::Wait } else { Access::Open },
+                13 => {
+                    rig.host.writes =
+                        [Writes::Open, Writes::Backlogged, Writes::Refused("no")][amount % 5 / 2]
+                }
+                14 => rig.wait_ms(1 << (amount % 15)),
+                _ => rig.recover(),
+            }
+            if rig.is_closed(id) {
+                clients[id].read(&mut rig, id, usize::MAX);
+                rig.clients.open(ClientId(id));
+                clients[id] = Client { key: 3 + step, ..Client::default() };
+            }
+        }
+        (rig.host.access, rig.host.writes) = (Access::Open, Writes::Open);
+        for (id, client) in clients.iter_mut().enumerate() {
+            rig.serve();
+            rig.save();
+            client.read(&mut rig, id, usize::MAX);
+            assert!(client.answered == client.sent || rig.is_closed(id));
+        }
+    });
+}
+
+impl Client {
+    fn send(&mut self, rig: &mut Rig, id: usize, pairs: usize) {
+        for _ in 0..pairs {
+            rig.send(id, &format!("ECHO {:0300}; INCR {}", self.sent, self.key));
+            self.sent += 2;
+        }
+    }
+
+    fn read(&mut self, rig: &mut Rig, id: usize, bytes_max: usize) {
+        let output = rig.clients.output(ClientId(id));
+        let taken = output.len().min(bytes_max);
+        self.received.extend(&output[..taken]);
+        rig.clients.advance(ClientId(id), taken);
+        while let Some(end) = self.received.iter().position(|&byte| byte == b'\n') {
+            let line = String::from_utf8(self.received.drain(..=end).collect()).unwrap();
+            match (self.answered % 2, line.trim_end()) {
+                (0, "$300") => continue,
+                (0, echo) => assert_eq!(echo.parse(), Ok(self.answered)),
+                (_, refusal) if refusal.starts_with("-TRYAGAIN") => {}
+                (_, count) => {
+                    self.increments += 1;
+                    assert_eq!(count, format!(":{}", self.increments));
+                }
+            }
+            self.answered += 1;
+        }
+    }
+}
