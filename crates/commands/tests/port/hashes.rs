@@ -68,7 +68,7 @@ fn a_hash_in_pieces_waits_for_the_end_of_replay() {
     fill(&mut rig, "h", 1000);
     let final_above = rig.host.log.last_seq();
     rig.ask("HSET h new 1");
-    rig.host.access = Access::Thawing { final_above, blocked: None };
+    rig.host.access = Access::Thawing { final_above, blocked: None, progress: 0 };
     assert_eq!(rig.ask("HLEN h; HEXISTS h item:1"), ":1001");
     rig.host.access = Access::Open;
     rig.serve();

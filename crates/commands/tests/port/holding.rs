@@ -9,7 +9,7 @@ const TRY_AGAIN: &str = "-TRYAGAIN slot 15495 is not ready yet";
 
 fn thaw(rig: &mut Rig, blocked: Option<&'static str>) {
     rig.ask("SET old 1");
-    rig.host.access = Access::Thawing { final_above: rig.host.log.last_seq(), blocked };
+    rig.host.access = Access::Thawing { final_above: rig.host.log.last_seq(), blocked, progress: 0 };
 }
 
 #[test]

@@ -2,7 +2,7 @@ use scatterback_commands::{Access, Clients, Config, Host, Writes};
 use scatterback_log::{Kind, Log, SlotState};
 use scatterback_probes::Mutant;
 use scatterback_protocol::machine::{ClientId, ClientPort};
-use scatterback_protocol::map::{ClusterMap, MapChange, Member, Profile, Tenure};
+use scatterback_protocol::map::{ClusterMap, Duty, MapChange, Member, Profile, Tenure};
 use scatterback_protocol::{Addr, Clock, LogId, NodeId, Slot, SlotRange, TenureId, Time};
 use std::time::Duration;
 
@@ -156,7 +156,7 @@ pub fn member(node: u32) -> Member {
     let (name, machine) = (format!("node-{node}"), format!("m{node}"));
     let (peer_addr, client_addr) = (addr(2000 + node), addr(node));
     let profile = Profile { name, machine, peer_addr, client_addr, memory_bytes: 0, starts_empty: false };
-    Member { id: NodeId(node), profile, nonce: 0, log: LogId(node.into()), up: true }
+    Member { id: NodeId(node), profile, nonce: 0, log: LogId(node.into()), up: true, duty: Duty::Full }
 }
 
 pub fn tenure(node: u32, first: usize, last: usize) -> MapChange {

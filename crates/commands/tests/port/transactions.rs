@@ -20,7 +20,7 @@ fn a_transaction_is_all_or_nothing_wherever_the_log_ends() {
 fn a_transaction_that_is_held_halfway_runs_once_and_whole() {
     let mut rig = Rig::new();
     rig.ask("SET {t}old 1");
-    rig.host.access = Access::Thawing { final_above: rig.host.log.last_seq(), blocked: None };
+    rig.host.access = Access::Thawing { final_above: rig.host.log.last_seq(), blocked: None, progress: 0 };
     rig.ask("SET {t}new 1");
     assert_eq!(rig.ask("MULTI; INCR {t}new; INCR {t}old; EXEC"), "+OK +QUEUED +QUEUED");
     rig.host.access = Access::Open;
