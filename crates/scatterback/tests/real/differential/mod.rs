@@ -24,10 +24,15 @@ const NOT_COMPARED: &[&str] =
 fn every_reply_is_valkeys_in_both_protocols_and_across_recoveries() {
     let (ports, dir) = (Ports::claim(), tempfile::tempdir().unwrap());
     let valkey = Valkey::start(dir.path(), ports.first + 17);
-    // A false alarm on a busy machine would show as a difference.
+    // Valkey's slot never moves, so a rightful MOVED, after rebalancing or a false alarm, would be a difference.
     let failure_timeout = Duration::from_secs(2);
-    let settings =
-        Settings { base_port: ports.first, allow_flush: true, failure_timeout, ..Settings::default() };
+    let settings = Settings {
+        base_port: ports.first,
+        allow_flush: true,
+        rebalance: false,
+        failure_timeout,
+        ..Settings::default()
+    };
     let mut cluster = Cluster::start(Path::new(PROGRAM), &dir.path().join("cluster"), &settings).unwrap();
     let seed = std::env::var("SEED").map_or(1, |seed| seed.parse().unwrap());
     let (ours, random) = (owner(&cluster).1, fastrand::Rng::with_seed(seed));
