@@ -1,7 +1,10 @@
 //! Does a backup's [`DiskJob`]s on real files, with a thread for each lane.
+//!
+//! Waking a thread and being woken by it costs far more than a small write to the page cache. So those,
+//! when clients are waiting for them, are done on the spot, for as long as the kernel takes them promptly.
 
 use crate::worker::{Results, Worker};
-use crate::{Error, sys};
+use crate::{Error, clock, sys};
 use bytes::Bytes;
 use rustix::buffer::spare_capacity;
 use scatterback_protocol::disk::{DiskDone, DiskJob, DiskLane, DiskOp, DiskResult, DiskValue, FileName};
@@ -12,12 +15,19 @@ use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 const OPEN_FILES_MAX: usize = 64;
 /// A process that was just killed holds its lock until the kernel has freed its memory.
 const LOCK_PATIENCE: Duration = Duration::from_secs(2);
+/// More than this would keep the serving thread from its readers for longer than a round trip.
+const ON_THE_SPOT_BYTES_MAX: usize = 32 << 10;
+/// A write that takes longer has waited for the disk. The serving thread then leaves all writes to the
+/// workers for a multiple of that time, so it can lose only a small share of its own to a slow disk.
+const PROMPT_WRITE: Duration = Duration::from_millis(2);
+const WARINESS: u32 = 100;
 
 /// A private folder, which no other process can have while this exists.
 pub struct DataDir {
@@ -25,6 +35,8 @@ pub struct DataDir {
     /// The lock is on the folder itself, so there is no lock file to be lost, damaged or listed.
     handle: File,
     cache: Mutex<OpenFiles>,
+    /// Until this [`Time`](scatterback_protocol::Time), a write is expected to block.
+    wary_until: AtomicU64,
 }
 
 #[derive(Default)]
@@ -47,7 +59,11 @@ impl Disk {
         Disk { folder: Arc::new(folder), results, workers: BTreeMap::new() }
     }
 
-    pub fn start(&mut self, DiskJob { lane, ops }: DiskJob) -> io::Result<()> {
+    /// Returns the job's result if it is done already.
+    pub fn start(&mut self, DiskJob { lane, ops }: DiskJob) -> io::Result<Option<DiskDone>> {
+        if lane == DiskLane::Head && self.folder.is_quick(&ops) {
+            return Ok(Some(DiskDone { lane, results: self.folder.run(&ops) }));
+        }
         let worker = match self.workers.entry(lane) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
@@ -57,7 +73,7 @@ impl Disk {
             }
         };
         worker.give(ops);
-        Ok(())
+        Ok(None)
     }
 }
 
@@ -73,12 +89,26 @@ impl DataDir {
         let began = Instant::now();
         loop {
             match handle.try_lock() {
-                Ok(()) => return Ok(DataDir { path: path.into(), handle, cache: Mutex::default() }),
+                Ok(()) => {
+                    let (cache, wary_until) = Default::default();
+                    return Ok(DataDir { path: path.into(), handle, cache, wary_until });
+                }
                 Err(TryLockError::Error(error)) => return Err(failed(error)),
                 Err(_) if began.elapsed() > LOCK_PATIENCE => return Err(Error::FolderInUse(path.into())),
                 Err(_) => std::thread::sleep(Duration::from_millis(10)),
             }
         }
+    }
+
+    /// Whether these are only a few writes, to files that are open, on a disk that is keeping up.
+    fn is_quick(&self, ops: &[DiskOp]) -> bool {
+        let cache = self.cache();
+        let bytes = ops.iter().try_fold(0, |sum, op| match op {
+            DiskOp::Write { file, bytes, .. } => cache.position(file).map(|_| sum + bytes.len()),
+            _ => None,
+        });
+        bytes.is_some_and(|bytes| bytes <= ON_THE_SPOT_BYTES_MAX)
+            && clock::now().0 >= self.wary_until.load(Relaxed)
     }
 
     fn run(&self, ops: &[DiskOp]) -> Vec<DiskResult> {
@@ -104,12 +134,25 @@ impl DataDir {
                 return read(&*self.open(file)?, *offset, *length).map(DiskValue::Bytes);
             }
             DiskOp::Create(name) => drop(self.open_anew(name, true)?),
-            DiskOp::Write { file, offset, bytes } => self.open(file)?.write_all_at(bytes, *offset)?,
+            DiskOp::Write { file, offset, bytes } => self.write(file, *offset, bytes)?,
             DiskOp::Sync(name) => self.open(name)?.sync_data()?,
             DiskOp::SyncFolder => self.handle.sync_all()?,
             DiskOp::Delete(name) => self.delete(name)?,
         }
         Ok(DiskValue::Done)
+    }
+
+    fn write(&self, name: &FileName, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let (file, began) = (self.open(name)?, clock::now());
+        let result = file.write_all_at(bytes, offset);
+        self.note_write(clock::now() - began);
+        result
+    }
+
+    fn note_write(&self, took: Duration) {
+        if took > PROMPT_WRITE {
+            self.wary_until.fetch_max((clock::now() + took * WARINESS).0, Relaxed);
+        }
     }
 
     fn list(&self) -> io::Result<Vec<(FileName, u64)>> {
@@ -167,8 +210,11 @@ impl DataDir {
 
 impl OpenFiles {
     fn take(&mut self, name: &FileName) -> Option<Arc<File>> {
-        let index = self.files.iter().position(|(open, _)| open == name)?;
-        self.files.remove(index).map(|(_, file)| file)
+        self.files.remove(self.position(name)?).map(|(_, file)| file)
+    }
+
+    fn position(&self, name: &FileName) -> Option<usize> {
+        self.files.iter().position(|(open, _)| open == name)
     }
 }
 
@@ -238,6 +284,20 @@ mod tests {
         );
         let found = ["0", "198", "199"].map(|name| contents(&folder, name));
         assert_eq!(found, [Ok("old".into()), Ok("".into()), Err(ErrorKind::NotFound)]);
+    }
+
+    #[test]
+    fn only_small_writes_to_open_files_on_a_prompt_disk_are_quick() {
+        let temp = tempfile::tempdir().unwrap();
+        let folder = DataDir::lock(temp.path()).unwrap();
+        let append = write("a", 0, b"x");
+        assert!(!folder.is_quick(std::slice::from_ref(&append)));
+        folder.run(&[DiskOp::Create("a".into())]);
+        assert!(folder.is_quick(&[append.clone(), append.clone()]));
+        assert!(!folder.is_quick(&[append.clone(), DiskOp::Sync("a".into())]));
+        assert!(!folder.is_quick(&[write("a", 0, &[0; ON_THE_SPOT_BYTES_MAX]), append.clone()]));
+        folder.note_write(Duration::from_secs(1));
+        assert!(!folder.is_quick(&[append]));
     }
 
     #[test]

@@ -151,15 +151,25 @@ impl<M: Machine> Driver<M> {
             clients.receive(now, &mut self.scratch, port(&mut self.machine));
         }
 
-        // Leases depend on this reading being later than the last receive.
-        let clock = clock::read();
-        let mut due = self.machine.poll(clock, &mut self.outbox);
-        self.carry_out(clock.now)?;
+        let mut due = self.poll_machine()?;
+        if !self.inputs.is_empty() {
+            // Mostly a write that was done on the spot, whose confirmation need not wait for another turn.
+            self.hand_over();
+            due = self.poll_machine()?;
+        }
         if let Some((clients, port)) = &mut self.clients {
             due = due.min(clients.send(port(&mut self.machine)));
         }
         self.peers.flush(Lane::Bulk, &mut self.inputs);
         Ok(if self.inputs.is_empty() { due.min(self.peers.due()) } else { Time(0) })
+    }
+
+    fn poll_machine(&mut self) -> io::Result<Time> {
+        // Leases depend on this reading being later than the last receive.
+        let clock = clock::read();
+        let due = self.machine.poll(clock, &mut self.outbox);
+        self.carry_out(clock.now)?;
+        Ok(due)
     }
 
     fn hand_over(&mut self) {
@@ -172,9 +182,6 @@ impl<M: Machine> Driver<M> {
     }
 
     fn carry_out(&mut self, now: Time) -> io::Result<()> {
-        for job in self.outbox.disk.drain(..) {
-            self.disk.as_mut().expect("a machine that uses a disk was given one").start(job)?;
-        }
         for request in self.outbox.store.drain(..) {
             self.store.as_ref().expect("a machine that uses a store was given one").give(request);
         }
@@ -187,6 +194,10 @@ impl<M: Machine> Driver<M> {
             }
         }
         self.peers.flush(Lane::Urgent, &mut self.inputs);
+        for job in self.outbox.disk.drain(..) {
+            let disk = self.disk.as_mut().expect("a machine that uses a disk was given one");
+            self.inputs.extend(disk.start(job)?.map(Input::Disk));
+        }
         Ok(())
     }
 
