@@ -53,6 +53,10 @@ enum Finding {
 }
 
 impl Examiner {
+    pub fn list_at(&mut self, at: Time) {
+        self.stage = Stage::Listing { at };
+    }
+
     pub fn wants_listing(&self, now: Time) -> bool {
         matches!(self.stage, Stage::Listing { at } if at <= now)
     }
@@ -64,11 +68,15 @@ impl Backup {
         self.examiner.stage == Stage::Loaded
     }
 
-    pub(crate) fn listed(&mut self, now: Time, files: Option<Vec<(FileName, u64)>>) {
+    pub(crate) fn listed(&mut self, now: Time, files: Option<Vec<(FileName, u64)>>, out: &mut Outbox) {
         let Some(files) = files else {
             tracing::warn!("cannot list the data folder; trying again");
-            return self.examiner.stage = Stage::Listing { at: now + self.config.timing.heartbeat() };
+            return self.examiner.list_at(now + self.config.timing.heartbeat());
         };
+        if !self.journal.is_started() {
+            self.examiner.list_at(Time::NEVER);
+            return self.start_journal(now, &files, out);
+        }
         self.examiner.stage = Stage::Loading;
         if files.iter().any(|(name, _)| **name == *IDENTITY_FILE) {
             self.reads.add(IDENTITY_FILE.into(), Identity::PLACE, Urgency::Proof, Goal::Identity);

@@ -3,6 +3,7 @@
 //! Only a head that this process opened is ever here. So a seal cannot be forgotten by restarting, and
 //! an old disk cannot confirm a write (rule 6).
 
+use crate::batch::{Achievement, Batch, Share};
 use crate::file::{BLOCKS_BYTES, Block, Closing, HeadHeader, Header, Key};
 use crate::shelf::Stored;
 use crate::throttle::Class;
@@ -50,27 +51,6 @@ struct Head {
 /// One operation, and what is achieved once it and all before it are held.
 struct Step {
     op: DiskOp,
-    achieves: Option<Achievement>,
-}
-
-#[derive(Clone, Copy)]
-enum Achievement {
-    Holds(SegmentInfo),
-    Closed(SegmentInfo),
-}
-
-/// The steps of several heads, written together and then synced together.
-#[derive(Default)]
-struct Batch {
-    shares: Vec<Share>,
-    folder_sync: Option<usize>,
-}
-
-/// One head's part of a batch, as indexes into the job.
-struct Share {
-    key: Key,
-    writes: Range<usize>,
-    sync: Option<usize>,
     achieves: Option<Achievement>,
 }
 
@@ -215,27 +195,19 @@ impl Backup {
         waiting.rotate_left(served);
 
         let (mut batch, mut ops, mut room) = (Batch::default(), Vec::new(), self.throttle.piece_bytes());
-        let mut files = Vec::new();
+
         for (&key, head) in waiting {
             let first = ops.len();
             let achieves = head.take_steps(&mut room, &mut ops);
-            batch.shares.push(Share { key, writes: first..ops.len(), sync: None, achieves });
-            files.push(head.file.clone());
+            batch.shares.push(Share { key, writes: first..ops.len(), syncs: 0..0, achieves });
+
             heads.last_served = Some(key);
             if room == 0 {
                 break;
             }
         }
         if self.config.durability == Durability::Disk && !Mutant::HeldBeforeSync.is_on() {
-            let creates = ops.iter().any(|op| matches!(op, DiskOp::Create(_)));
-            for (share, file) in batch.shares.iter_mut().zip(files) {
-                share.sync = Some(ops.len());
-                ops.push(DiskOp::Sync(file));
-            }
-            if creates {
-                batch.folder_sync = Some(ops.len());
-                ops.push(DiskOp::SyncFolder);
-            }
+            batch.add_syncs(&mut ops, &mut self.journal);
         }
         heads.writing = Some(batch);
         self.throttle.start(DiskLane::Head, ops, out);
@@ -244,10 +216,18 @@ impl Backup {
 
     pub(crate) fn heads_written(&mut self, results: &[DiskResult], out: &mut Outbox) {
         let batch = self.heads.writing.take().expect("the head lane had a job");
-        for Share { key, writes, sync, achieves } in batch.shares {
-            if sync.into_iter().chain(batch.folder_sync).any(|op| results[op].is_err()) {
+        let has_failed = |ops: Range<usize>| results[ops].iter().any(Result::is_err);
+        if let Some(record) = batch.journal_record.clone() {
+            self.journal.appended(!has_failed(record));
+        }
+        for Share { key, writes, syncs, achieves } in batch.shares {
+            let is_journalled = batch.journal_record.as_ref() == Some(&syncs);
+            if is_journalled || self.config.durability == Durability::Memory {
+                self.upkeep.settle(key);
+            }
+            if has_failed(syncs.clone()) && !is_journalled {
                 self.condemn(key, out);
-            } else if results[writes].iter().any(Result::is_err) {
+            } else if has_failed(writes) || has_failed(syncs) {
                 self.end_early(key, out);
             } else if let Some(achievement) = achieves {
                 self.confirm(key, achievement, out);
@@ -291,9 +271,6 @@ impl Backup {
                 stored.advance(segment, ReplicaState::Closed);
                 out.send(head.master, ToMaster::Closed { log: key.log, segment: key.segment });
                 self.heads.open.remove(&key);
-                if self.config.durability == Durability::Memory {
-                    self.upkeep.settle(key);
-                }
             }
         }
     }

@@ -6,6 +6,7 @@
 //! | `file` | what a replica looks like on disk |
 //! | `shelf` | which replicas there are |
 //! | `heads` | replicas that a master is still writing |
+//! | `batch`, `journal` | one sync for the small writes to all heads |
 //! | `copies` | replicas that are fetched whole |
 //! | `reads`, `split` | reading, for recovery and for other backups |
 //! | `examine` | start-up and scrubbing |
@@ -13,11 +14,13 @@
 //! | `upkeep` | deletions and late syncs |
 //! | `throttle` | the disk limit, and who goes first |
 
+mod batch;
 mod copies;
 mod examine;
 pub mod file;
 mod heads;
 mod inventory;
+mod journal;
 mod reads;
 mod shelf;
 mod split;
@@ -38,6 +41,10 @@ pub struct Config {
     /// Bytes a second, reads and writes together. 0 is no limit.
     pub disk_rate: u64,
     pub durability: Durability,
+    /// Of this node's own master. Other masters' segments may differ.
+    pub segment_bytes: usize,
+    /// Must be new for each process.
+    pub seed: u64,
     pub timing: Timing,
     /// Changes when the machine reboots.
     pub boot_id: u64,
@@ -70,6 +77,7 @@ pub struct Backup {
     /// Kept only in memory: a later process refuses every head of an earlier one anyway (rule 6).
     sealed: BTreeSet<LogId>,
     heads: heads::Heads,
+    journal: journal::Journal,
     copies: copies::Copies,
     reads: reads::Reads,
     examiner: examine::Examiner,
@@ -90,6 +98,7 @@ impl Backup {
     pub fn new(config: Config) -> Backup {
         Backup {
             throttle: throttle::Throttle::new(config.disk_rate),
+            journal: journal::Journal::new(config.segment_bytes, config.seed),
             config,
             identity: Identity::default(),
             membership: None,
@@ -142,6 +151,7 @@ impl Backup {
 
     pub fn disk_done(&mut self, now: Time, done: DiskDone, out: &mut Outbox) {
         match done.lane {
+            DiskLane::Head if !self.journal.is_started() => self.journal_started(now, &done.results, out),
             DiskLane::Head => self.heads_written(&done.results, out),
             DiskLane::Read => self.read_done(now, done.results, out),
             DiskLane::Background if self.upkeep.is_busy() => self.upkeep_done(now, &done.results, out),

@@ -51,6 +51,7 @@ pub struct Task {
 }
 
 pub enum Goal {
+    Journal,
     Identity,
     /// To check that a file still holds this.
     Scrub {
@@ -191,8 +192,8 @@ impl Backup {
 
     pub(crate) fn read_done(&mut self, now: Time, mut results: Vec<DiskResult>, out: &mut Outbox) {
         match (std::mem::take(&mut self.reads.lane), results.pop()) {
-            (Lane::Listing, Some(Ok(DiskValue::Files(files)))) => self.listed(now, Some(files)),
-            (Lane::Listing, _) => self.listed(now, None),
+            (Lane::Listing, Some(Ok(DiskValue::Files(files)))) => self.listed(now, Some(files), out),
+            (Lane::Listing, _) => self.listed(now, None, out),
             (Lane::Reading(mut task), Some(Ok(DiskValue::Bytes(piece)))) => {
                 task.unread.start += piece.len();
                 match &mut task.goal {
@@ -213,6 +214,7 @@ impl Backup {
     /// `read` is short if the file was.
     fn finish(&mut self, now: Time, goal: Goal, read: Result<Vec<u8>, ReadFailed>, out: &mut Outbox) {
         let (key, is_sound) = match goal {
+            Goal::Journal => return self.journal_read(now, read, out),
             Goal::Identity => return self.identity_read(read),
             Goal::Scrub { key, segment } => return self.scrubbed(now, key, segment, read, out),
             Goal::Examine { key, whole } => return self.examined(now, key, whole, read, out),

@@ -1,9 +1,10 @@
 //! Disk work that nobody waits for: deleting files, settling heads, and saving the node's identity.
 //!
 //! To *settle* a head is to write its watermark and sync it. Under `Durability::Memory` that is the
-//! sync which follows a confirmation.
+//! sync which follows a confirmation, and otherwise it makes room in the journal.
 
 use crate::file::{Block, IDENTITY_FILE, Key, Watermark};
+use crate::shelf::Stored;
 use crate::{Backup, Identity};
 use scatterback_protocol::Time;
 use scatterback_protocol::disk::{DiskLane, DiskOp, DiskResult};
@@ -35,6 +36,10 @@ pub struct Upkeep {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Chore {
     Settle(Key),
+    /// Done, however the others went: a head that could not be synced is given up.
+    ReleaseJournal {
+        records: u64,
+    },
     SaveIdentity,
     Delete(Key),
 }
@@ -81,7 +86,7 @@ impl Backup {
         }
         let heartbeat = self.config.timing.heartbeat();
         let (mut ops, mut chores) = (Vec::new(), Vec::new());
-        let urgent = self.upkeep.hurried || self.membership.is_none();
+        let urgent = self.upkeep.hurried || self.membership.is_none() || self.journal.wants_settling();
         if !self.upkeep.unsettled.is_empty() && (urgent || now >= self.upkeep.settle_at) {
             self.upkeep.settle_at = now + heartbeat;
             for key in std::mem::take(&mut self.upkeep.unsettled) {
@@ -91,6 +96,7 @@ impl Backup {
                 let syncs = (first..ops.len()).filter(|&op| matches!(ops[op], DiskOp::Sync(_)));
                 chores.extend(syncs.map(|op| (Chore::Settle(key), op..op + 1)));
             }
+            chores.push((Chore::ReleaseJournal { records: self.journal.records }, 0..0));
             ops.push(DiskOp::SyncFolder);
         }
         let identity_is_due = now >= self.upkeep.identity_at;
@@ -125,6 +131,7 @@ impl Backup {
     pub(crate) fn upkeep_done(&mut self, now: Time, results: &[DiskResult], out: &mut Outbox) {
         for (chore, ops) in self.upkeep.running.take().expect("upkeep had a job") {
             match chore {
+                Chore::ReleaseJournal { records } => self.journal.settled = records,
                 _ if results[ops].iter().all(Result::is_ok) => {}
                 Chore::Settle(key) => self.condemn(key, out),
                 Chore::SaveIdentity => self.upkeep.saved_identity = None,
@@ -136,11 +143,12 @@ impl Backup {
     }
 
     fn settle(&self, key: Key, ops: &mut Vec<DiskOp>) {
-        let Some(replica) = self.shelf.get(key).and_then(|stored| stored.replica.as_ref()) else { return };
+        let Some(Stored { replica, .. }) = self.shelf.get(key) else { return };
         let file = key.file_name();
         ops.push(DiskOp::Sync(file.clone()));
         // Only now: a watermark that reached the disk before its records would look like damage.
-        if let ReplicaState::Open(head) = &replica.state
+        if let Some(replica) = replica
+            && let ReplicaState::Open(head) = &replica.state
             && head.custody != Custody::Rebooted
         {
             let watermark = Watermark { segment: replica.segment, is_final: !self.heads.is_open(key) };

@@ -295,8 +295,15 @@ struct Rig {
 impl Rig {
     fn start(files: BTreeMap<FileName, Vec<u8>>) -> Rig {
         let (timing, scrub_interval) = (Timing::default(), Duration::from_secs(2));
-        let config =
-            Config { disk_rate: 0, durability: Durability::Disk, timing, boot_id: 1, scrub_interval };
+        let config = Config {
+            segment_bytes: 4096,
+            seed: 1,
+            disk_rate: 0,
+            durability: Durability::Disk,
+            timing,
+            boot_id: 1,
+            scrub_interval,
+        };
         let mut rig =
             Rig { backup: Backup::new(config), files, now: Time(0), out: Outbox::default(), exits: false };
         while !rig.backup.is_loaded() {

@@ -75,10 +75,13 @@ impl Master {
     pub(crate) fn follow_tenures(&mut self, turn: &mut Turn) {
         let old = std::mem::take(&mut self.slots);
         let (slots, mut old_replays) = (&mut self.slots, old.replays);
+        // A tenure that has had slots moved out of its middle is in the map more than once.
+        let mut unowned: BTreeSet<TenureId> = old_replays.keys().copied().collect();
         for tenure in turn.map.tenures() {
             if tenure.log == self.me.log {
                 if !old.tenures.contains(&tenure.id) {
                     self.log.adopt(tenure.slots, tenure.id, SlotState::Replaying);
+                    unowned.insert(tenure.id);
                     old_replays.insert(tenure.id, Replay::new(tenure, self.timing, turn));
                 }
                 match old_replays.remove(&tenure.id) {
@@ -87,8 +90,10 @@ impl Master {
                         slots.open.extend(replay.is_served.then_some(tenure.slots));
                         slots.replays.insert(tenure.id, replay);
                     }
-                    had_sources => {
-                        had_sources.inspect(|_| self.log.set_state(tenure.slots, SlotState::Owned));
+                    _ => {
+                        if unowned.contains(&tenure.id) {
+                            self.log.set_state(tenure.slots, SlotState::Owned);
+                        }
                         slots.open.extend(Some(tenure.slots));
                     }
                 }

@@ -64,6 +64,8 @@ impl Node {
             joining: membership::Joining::new(&mut rng),
             master: None,
             backup: Backup::new(scatterback_backup::Config {
+                segment_bytes,
+                seed: rng.u64(..),
                 disk_rate,
                 durability,
                 timing,

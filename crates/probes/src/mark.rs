@@ -21,6 +21,8 @@ listed_enum! {
         /// A replay ran out of memory, so its buffers went to disk before it ended, to be cleaned.
         ReplayOfferedEarly,
         HeadAbandoned,
+        JournalFull,
+        JournalReplayed,
         SlotsMoved,
         KeyLentOutOfTurn,
         LenderDied,

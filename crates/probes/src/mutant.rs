@@ -25,6 +25,8 @@ listed_enum! {
         OkAfterTwoBackups,
         /// A master answers reads although its lease has run out.
         ReadWithoutLease,
+        /// Half of the journal is overwritten before the files that it names are synced.
+        ReuseUnsettledJournal,
         /// A master goes on serving slots that it has lent.
         ServeWhileLending,
         /// A master lends slots before its last writes to them are saved.

@@ -1,0 +1,70 @@
+//! One job of the disk's head lane: what has come for several heads, written and then synced together.
+
+use crate::file::Key;
+use crate::journal::{self, Journal};
+use scatterback_protocol::disk::DiskOp;
+use scatterback_protocol::segment::SegmentInfo;
+use std::ops::Range;
+
+/// Its ranges are of the job's operations.
+#[derive(Default)]
+pub struct Batch {
+    pub shares: Vec<Share>,
+    pub journal_record: Option<Range<usize>>,
+}
+
+/// One head's part of a batch.
+pub struct Share {
+    pub key: Key,
+    pub writes: Range<usize>,
+    /// What makes them last.
+    pub syncs: Range<usize>,
+    pub achieves: Option<Achievement>,
+}
+
+#[derive(Clone, Copy)]
+pub enum Achievement {
+    Holds(SegmentInfo),
+    Closed(SegmentInfo),
+}
+
+impl Batch {
+    /// Small writes share one record of the journal. The others' files are synced themselves.
+    pub fn add_syncs(&mut self, ops: &mut Vec<DiskOp>, journal: &mut Journal) {
+        let (mut small, mut writes) = (Vec::new(), Vec::new());
+        for share in &mut self.shares {
+            if let Some(more) = share.for_journal(ops) {
+                writes.extend(more);
+                small.push(share);
+            }
+        }
+        if let Some(record) = journal.append(&writes) {
+            let range = ops.len()..ops.len() + record.len();
+            ops.extend(record);
+            small.into_iter().for_each(|share| share.syncs = range.clone());
+            self.journal_record = Some(range);
+        }
+        for share in self.shares.iter_mut().filter(|share| share.syncs.is_empty()) {
+            let (first, is_new) = (ops.len(), matches!(ops[share.writes.start], DiskOp::Create(_)));
+            ops.push(DiskOp::Sync(share.key.file_name()));
+            ops.extend(is_new.then_some(DiskOp::SyncFolder));
+            share.syncs = first..ops.len();
+        }
+    }
+}
+
+impl Share {
+    /// None if it is large, or makes its file.
+    fn for_journal(&self, ops: &[DiskOp]) -> Option<Vec<journal::Write>> {
+        let Key { log, segment, .. } = self.key;
+        let writes = ops[self.writes.clone()].iter().map(|op| match op {
+            DiskOp::Write { offset, bytes, .. } => {
+                Some(journal::Write { log, segment, offset: *offset as u32, bytes: bytes.clone() })
+            }
+            _ => None,
+        });
+        let writes: Vec<journal::Write> = writes.collect::<Option<_>>()?;
+        (writes.iter().map(|write| write.bytes.len()).sum::<usize>() <= journal::WRITE_BYTES_MAX)
+            .then_some(writes)
+    }
+}

@@ -1,0 +1,249 @@
+//! The journal, with which one sync covers the small writes to all heads.
+//!
+//! Syncing three growing files takes a disk about nine operations, one after another. So a batch goes
+//! to the heads' files unsynced, and also, as one record, to a file that never grows. Only that is
+//! synced. The journal has two halves, and one is reused only when all the files it names are settled.
+//!
+//! ```text
+//! record: | checksum of the rest: u32 | length of the writes: u32 | pass: u64 | encoded writes |
+//! ```
+//!
+//! Each byte of a head's file only ever gets one value, so doing a record's writes again is harmless,
+//! in any order and however old it is. Each *pass* over a half has a random number, which keeps what is
+//! left of the last one, clients' values included, from being taken for a record.
+
+use crate::Backup;
+use crate::file::Key;
+use crate::reads::{Goal, ReadFailed, Urgency};
+use bytes::{Buf, BufMut, Bytes};
+use scatterback_probes::{Mark, Mutant};
+use scatterback_protocol::checksum::checksum;
+use scatterback_protocol::disk::{DiskLane, DiskOp, DiskResult, Durability, FileName};
+use scatterback_protocol::machine::Outbox;
+use scatterback_protocol::message::{decode, encode_into};
+use scatterback_protocol::{LogId, SegmentId, Time};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+const FILE: &str = "journal";
+const HEADER_BYTES: usize = 16;
+const HALF_BYTES_MAX: usize = 1 << 20;
+/// A larger write is worth a sync of its own, rather than being written twice.
+pub const WRITE_BYTES_MAX: usize = 32 << 10;
+
+pub struct Journal {
+    file: FileName,
+    stage: Stage,
+    half_bytes: usize,
+    rng: fastrand::Rng,
+    half: usize,
+    pass: u64,
+    /// Within the half.
+    offset: usize,
+    /// The records that have been written.
+    pub records: u64,
+    /// The files of this many of them have been settled since.
+    pub settled: u64,
+    /// The last one in the other half.
+    last_in_other: u64,
+}
+
+/// The journal is dealt with before any other file is looked at.
+enum Stage {
+    Unread,
+    /// These heads have files.
+    Reading(BTreeSet<Key>),
+    Restoring,
+    Creating,
+    InUse,
+    Unused,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Write {
+    pub log: LogId,
+    pub segment: SegmentId,
+    pub offset: u32,
+    pub bytes: Bytes,
+}
+
+impl Journal {
+    pub fn new(segment_bytes: usize, seed: u64) -> Journal {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let (file, half_bytes, pass) = (FILE.into(), segment_bytes.min(HALF_BYTES_MAX), rng.u64(..));
+        Journal {
+            file,
+            stage: Stage::Unread,
+            half_bytes,
+            rng,
+            half: 0,
+            pass,
+            offset: 0,
+            records: 0,
+            settled: 0,
+            last_in_other: 0,
+        }
+    }
+
+    pub fn is_started(&self) -> bool {
+        matches!(self.stage, Stage::InUse | Stage::Unused)
+    }
+
+    /// The other half will be needed before long.
+    pub fn wants_settling(&self) -> bool {
+        self.settled < self.last_in_other
+    }
+
+    /// The operations that make these writes last, unless there is no room.
+    pub fn append(&mut self, writes: &[Write]) -> Option<[DiskOp; 2]> {
+        if !matches!(self.stage, Stage::InUse) || writes.is_empty() {
+            return None;
+        }
+        let mut record = vec![0; HEADER_BYTES];
+        encode_into(&writes, &mut record);
+        if self.offset + record.len() > self.half_bytes {
+            if record.len() > self.half_bytes
+                || self.wants_settling() && !Mutant::ReuseUnsettledJournal.is_on()
+            {
+                Mark::JournalFull.hit();
+                return None;
+            }
+            (self.half, self.offset, self.pass, self.last_in_other) =
+                (1 - self.half, 0, self.rng.u64(..), self.records);
+        }
+        let (length, mut header) = (record.len() - HEADER_BYTES, &mut record[4..HEADER_BYTES]);
+        header.put_u32_le(length as u32);
+        header.put_u64_le(self.pass);
+        let sum = checksum(&record[4..]);
+        record[..4].copy_from_slice(&sum.to_le_bytes());
+        let offset = (self.half * self.half_bytes + self.offset) as u64;
+        self.offset += record.len();
+        Some([
+            DiskOp::Write { file: self.file.clone(), offset, bytes: record.into() },
+            DiskOp::Sync(self.file.clone()),
+        ])
+    }
+
+    pub fn appended(&mut self, succeeded: bool) {
+        self.records += 1;
+        if !succeeded {
+            // Nothing after a broken record would be found.
+            self.offset = self.half_bytes;
+        }
+    }
+}
+
+impl Backup {
+    /// Restores what a loss of power has taken from these files, and then has them listed again.
+    pub(crate) fn start_journal(&mut self, now: Time, files: &[(FileName, u64)], out: &mut Outbox) {
+        match files.iter().find(|(name, _)| **name == *FILE) {
+            Some(&(_, length)) => {
+                self.journal.stage =
+                    Stage::Reading(files.iter().filter_map(|(name, _)| Key::from_file_name(name)).collect());
+                let length = length.min(2 * HALF_BYTES_MAX as u64) as usize;
+                self.reads.add(self.journal.file.clone(), 0..length, Urgency::Proof, Goal::Journal);
+            }
+            None => self.create_journal(now, out),
+        }
+    }
+
+    pub(crate) fn journal_read(&mut self, now: Time, read: Result<Vec<u8>, ReadFailed>, out: &mut Outbox) {
+        let (Stage::Reading(present), Ok(bytes)) = (&self.journal.stage, read) else {
+            return self.retry_journal(now);
+        };
+        let (first, second) = bytes.split_at(bytes.len() / 2);
+        let (mut ops, mut touched) = (Vec::new(), BTreeSet::new());
+        for Write { log, segment, offset, bytes } in records(first).chain(records(second)).flatten() {
+            let key = Key::head(log, segment);
+            if present.contains(&key) {
+                ops.push(DiskOp::Write { file: key.file_name(), offset: offset.into(), bytes });
+                touched.insert(key);
+            }
+        }
+        if touched.is_empty() {
+            return self.create_journal(now, out);
+        }
+        Mark::JournalReplayed.hit();
+        ops.extend(touched.iter().map(|key| DiskOp::Sync(key.file_name())));
+        self.journal.stage = Stage::Restoring;
+        self.throttle.start(DiskLane::Head, ops, out);
+    }
+
+    /// A job of its start has finished on the head lane.
+    pub(crate) fn journal_started(&mut self, now: Time, results: &[DiskResult], out: &mut Outbox) {
+        match (&self.journal.stage, results.iter().all(Result::is_ok)) {
+            (Stage::Restoring, true) => self.create_journal(now, out),
+            (Stage::Restoring, false) => self.retry_journal(now),
+            (_, succeeded) => {
+                self.journal.stage = if succeeded { Stage::InUse } else { Stage::Unused };
+                self.examiner.list_at(now);
+            }
+        }
+    }
+
+    /// Without what is in it, a head could pass for whole and be short.
+    fn retry_journal(&mut self, now: Time) {
+        tracing::warn!("cannot restore the journal's writes; trying again");
+        self.journal.stage = Stage::Unread;
+        self.examiner.list_at(now + self.config.timing.heartbeat());
+    }
+
+    fn create_journal(&mut self, now: Time, out: &mut Outbox) {
+        if self.config.durability == Durability::Memory {
+            self.journal.stage = Stage::Unused;
+            return self.examiner.list_at(now);
+        }
+        let (file, bytes) = (self.journal.file.clone(), vec![0; 2 * self.journal.half_bytes].into());
+        let fill = DiskOp::Write { file: file.clone(), offset: 0, bytes };
+        self.journal.stage = Stage::Creating;
+        self.throttle.start(
+            DiskLane::Head,
+            vec![DiskOp::Create(file.clone()), fill, DiskOp::Sync(file), DiskOp::SyncFolder],
+            out,
+        );
+    }
+}
+
+/// Those of the last pass over this half.
+fn records(mut half: &[u8]) -> impl Iterator<Item = Vec<Write>> {
+    let mut first_pass = None;
+    std::iter::from_fn(move || {
+        let mut header = half.get(..HEADER_BYTES)?;
+        let (sum, length, pass) = (header.get_u32_le(), header.get_u32_le(), header.get_u64_le());
+        let (record, rest) = half.split_at_checked(HEADER_BYTES + length as usize)?;
+        half = rest;
+        let is_sound = sum == checksum(&record[4..]) && pass == *first_pass.get_or_insert(pass);
+        is_sound.then(|| decode(&record[HEADER_BYTES..]).ok())?
+    })
+    .fuse()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Appends a record of one write, and returns whether there was room.
+    fn append(journal: &mut Journal, disk: &mut [u8], number: u32, bytes: &[u8]) -> bool {
+        let write =
+            Write { log: LogId(1), segment: SegmentId(1), offset: number, bytes: bytes.to_vec().into() };
+        let Some([DiskOp::Write { offset, bytes, .. }, _]) = journal.append(&[write]) else { return false };
+        disk[offset as usize..][..bytes.len()].copy_from_slice(&bytes);
+        journal.appended(true);
+        true
+    }
+
+    fn numbers(half: &[u8]) -> Vec<u32> {
+        records(half).flatten().map(|write| write.offset).collect()
+    }
+
+    #[test]
+    fn a_half_is_reused_only_when_settled_and_its_old_records_are_gone() {
+        let (mut journal, mut disk) = (Journal { stage: Stage::InUse, ..Journal::new(100, 1) }, [0; 200]);
+        let appended = (1..=5).map(|number| append(&mut journal, &mut disk, number, &[7; 29]));
+        assert_eq!(appended.collect::<Vec<_>>(), [true, true, true, true, false]);
+        assert_eq!((numbers(&disk[..100]), numbers(&disk[100..])), (vec![1, 2], vec![3, 4]));
+        journal.settled = 2;
+        assert!(append(&mut journal, &mut disk, 5, &[7; 29]));
+        assert_eq!(numbers(&disk[..100]), [5]);
+    }
+}
