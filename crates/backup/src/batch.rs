@@ -19,6 +19,8 @@ pub struct Share {
     pub writes: Range<usize>,
     /// What makes them last.
     pub syncs: Range<usize>,
+    /// It has part of a write that takes several batches. On a slow disk those parts are small.
+    pub is_large: bool,
     pub achieves: Option<Achievement>,
 }
 
@@ -64,7 +66,8 @@ impl Share {
             _ => None,
         });
         let writes: Vec<journal::Write> = writes.collect::<Option<_>>()?;
-        (writes.iter().map(|write| write.bytes.len()).sum::<usize>() <= journal::WRITE_BYTES_MAX)
+        (!self.is_large
+            && writes.iter().map(|write| write.bytes.len()).sum::<usize>() <= journal::WRITE_BYTES_MAX)
             .then_some(writes)
     }
 }

@@ -43,6 +43,8 @@ struct Head {
     held: Option<u32>,
     ticket: u64,
     unwritten: VecDeque<Step>,
+    /// The first of them is the rest of a write that did not fit one batch.
+    is_split: bool,
     closing: Option<SegmentInfo>,
     report_at: Time,
     reports: u32,
@@ -197,9 +199,10 @@ impl Backup {
         let (mut batch, mut ops, mut room) = (Batch::default(), Vec::new(), self.throttle.piece_bytes());
 
         for (&key, head) in waiting {
-            let first = ops.len();
+            let (first, was_split) = (ops.len(), head.is_split);
             let achieves = head.take_steps(&mut room, &mut ops);
-            batch.shares.push(Share { key, writes: first..ops.len(), syncs: 0..0, achieves });
+            let is_large = was_split || head.is_split;
+            batch.shares.push(Share { key, writes: first..ops.len(), syncs: 0..0, is_large, achieves });
 
             heads.last_served = Some(key);
             if room == 0 {
@@ -220,7 +223,7 @@ impl Backup {
         if let Some(record) = batch.journal_record.clone() {
             self.journal.appended(!has_failed(record));
         }
-        for Share { key, writes, syncs, achieves } in batch.shares {
+        for Share { key, writes, syncs, achieves, .. } in batch.shares {
             let is_journalled = batch.journal_record.as_ref() == Some(&syncs);
             if is_journalled || self.config.durability == Durability::Memory {
                 self.upkeep.settle(key);
@@ -318,6 +321,7 @@ impl Head {
             held: None,
             ticket: 0,
             unwritten: VecDeque::new(),
+            is_split: false,
             closing: None,
             report_at: Time::NEVER,
             reports: 0,
@@ -340,12 +344,13 @@ impl Head {
                     let part_offset = std::mem::replace(offset, *offset + part.len() as u64);
                     ops.push(DiskOp::Write { file: file.clone(), offset: part_offset, bytes: part });
                     self.unwritten.push_front(step);
-                    *room = 0;
+                    (*room, self.is_split) = (0, true);
                     break;
                 }
                 *room = room.saturating_sub(bytes.len());
             }
             ops.push(step.op);
+            self.is_split = false;
             achieved = step.achieves.or(achieved);
             if *room == 0 {
                 break;
