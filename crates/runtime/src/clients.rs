@@ -3,7 +3,7 @@
 use crate::driver::Source;
 use crate::listener::Listener;
 use crate::readiness::Readiness;
-use crate::stream::Stream;
+use crate::stream::{HANDSHAKE_STEP_BYTES, Stream};
 use crate::tls::Acceptor;
 use mio::event::Event;
 use mio::net::TcpStream;
@@ -121,17 +121,18 @@ impl Clients {
         if !socket.broken && !port.wants_input(ClientId(key)) {
             return 0;
         }
+        let handshake_cost = usize::from(socket.stream.is_handshaking()) * HANDSHAKE_STEP_BYTES;
         match socket.stream.read(buffer) {
             Ok(length @ 1..) if !socket.broken => {
                 socket.readiness.after_read(length == buffer.len() || socket.stream.stopped_early());
                 port.receive(ClientId(key), &buffer[..length]);
                 self.plan_read(key);
-                return length;
+                return length + handshake_cost;
             }
             Err(error) if error.kind() == ErrorKind::WouldBlock => socket.readiness.readable = false,
             _ => self.close(key, port),
         }
-        0
+        handshake_cost
     }
 
     fn write(&mut self, key: usize, port: &mut dyn ClientPort) -> usize {

@@ -4,6 +4,9 @@ use mio::net::TcpStream;
 use rustls::Connection;
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
 
+/// What a step of a handshake counts as in a turn: about as many bytes as could be read in its time.
+pub const HANDSHAKE_STEP_BYTES: usize = 128 << 10;
+
 /// The most plaintext that can come of ciphertext which an earlier read left incomplete.
 const RECORD_BYTES_MAX: usize = 17 << 10;
 

@@ -118,7 +118,7 @@ impl Authorities {
         ensure!(!is_used || authorities.home().exists(), "put {} back first", authorities.home().display());
         make_folder(&authorities.home(), |draft| {
             Realm::ALL.into_iter().try_for_each(|realm| {
-                let key = KeyPair::generate()?;
+                let key = new_key(realm)?;
                 write_private(&realm.authority(draft), authority(realm, &key)?.self_signed(&key)?.pem())?;
                 write_private(&realm.key(draft), key.serialize_pem())
             })
@@ -152,7 +152,7 @@ impl Authorities {
             _ if names.is_empty() => vec![ClientAuth],
             _ => vec![ServerAuth, ClientAuth],
         };
-        let (mut params, key) = (describe(title, names, self.life)?, KeyPair::generate()?);
+        let (mut params, key) = (describe(title, names, self.life)?, new_key(realm)?);
         (params.key_usages, params.extended_key_usages) = (vec![KeyUsagePurpose::DigitalSignature], uses);
         params.use_authority_key_identifier_extension = true;
         write_private(&realm.certificate(folder), params.signed_by(&key, &issuer)?.pem())?;
@@ -165,9 +165,15 @@ impl Authorities {
     }
 }
 
+/// Ed25519 makes a handshake between peers three times as cheap. Not every client library knows it.
+fn new_key(realm: Realm) -> Result<KeyPair> {
+    let kind = if realm == Realm::Peer { &rcgen::PKCS_ED25519 } else { &rcgen::PKCS_ECDSA_P256_SHA256 };
+    Ok(KeyPair::generate_for(kind)?)
+}
+
 /// Its name follows from its key, so that no two clusters' are alike and no certificate need be parsed.
 fn authority(realm: Realm, key: &KeyPair) -> Result<CertificateParams> {
-    let mark: String = hex::encode(key.public_key_raw()).chars().skip(2).take(12).collect();
+    let mark: String = hex::encode(key.public_key_raw()).chars().rev().take(12).collect();
     let mut params =
         describe(&format!("Scatterback {} authority {mark}", realm.name()), Vec::new(), AUTHORITY_LIFE)?;
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));

@@ -10,7 +10,7 @@ pub(crate) mod wire;
 
 use crate::driver::Source;
 use crate::listener::Listener;
-use crate::stream::Stream;
+use crate::stream::{HANDSHAKE_STEP_BYTES, Stream};
 use crate::tls::{self, PeerTls};
 use connection::{Connection, End};
 use mio::event::Event;
@@ -33,8 +33,6 @@ const IDLE_TIMEOUTS: u32 = 150;
 const SWEEP_TIMEOUTS: u32 = 25;
 /// A caller has nothing in flight while it waits for the other half of a handshake, so TCP would never give up.
 const HANDSHAKE_TIMEOUTS: u32 = 3;
-/// What a step of a handshake counts as in a turn: about as many bytes as could be read in its time.
-const HANDSHAKE_STEP_BYTES: usize = 128 << 10;
 
 pub struct Peers {
     pub listener: Listener,
