@@ -29,6 +29,8 @@ pub(crate) struct Cleaner {
     rewrites: BTreeSet<BufferId>,
     /// Whether a write has found no room since the last turn.
     pub write_waits: bool,
+    /// While merging is far behind for want of turns, writes wait rather than take the clock past this.
+    pub clock_max: Option<u64>,
     /// A tighter bound on the disk's garbage, while that keeps too many tombstones alive.
     disk_garbage_max: Option<usize>,
     /// A search for victims that finds none is not repeated in the same millisecond.
@@ -40,6 +42,7 @@ impl Log {
     /// Does one short turn of cleaning and expiry. Returns whether there is more to do at once.
     pub fn maintain(&mut self, wall_ms: u64, may_append: bool) -> bool {
         Stopwatch::CleanerTurn.time(|| {
+            self.cleaner.clock_max = None;
             if let Some(table) = self.cleaner.dropped.pop() {
                 self.bury_dropped(table);
                 return true;
@@ -117,8 +120,12 @@ impl Log {
         }
         let Some(job) = self.cleaner.merge.take() else { return freed_open };
         let grace = self.config.segment_bytes;
-        self.cleaner.merge =
-            self.merge(job, &mut Turn::new(behind.saturating_sub(grace), grace + allowed / 8));
+        let (behind, behind_max) = (behind.saturating_sub(grace), allowed / 8 + 1);
+        self.cleaner.merge = self.merge(job, &mut Turn::new(behind, behind_max));
+        if behind > behind_max {
+            let earned = self.cleaner.merge.as_ref().map(|job| self.earned_clock(job));
+            self.cleaner.clock_max = earned.or(Some(self.buffers.clock));
+        }
         true
     }
 

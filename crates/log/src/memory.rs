@@ -54,12 +54,14 @@ impl Log {
     pub(crate) fn claim(&mut self, bytes: usize, ceiling: usize) -> bool {
         // Backups too slow for the cleaner's copies must slow the writes, or the disk log would grow for ever.
         let disk_bytes_max = self.config.memory_bytes / 2 * 3 + 8 * self.config.segment_bytes;
-        let fits = self.used_bytes() + bytes <= ceiling
+        let has_memory = self.used_bytes() + bytes <= ceiling;
+        self.cleaner.write_waits |= !has_memory;
+        let fits = has_memory
             && self.buffers.spare_handles() > CLEANER_HANDLES
-            && self.revisions.disk_bytes <= disk_bytes_max;
+            && self.revisions.disk_bytes <= disk_bytes_max
+            && self.cleaner.clock_max.is_none_or(|clock_max| self.buffers.clock <= clock_max);
         if !fits {
             Mark::WriteHeldForCleaner.hit();
-            self.cleaner.write_waits = true;
         }
         fits
     }

@@ -5,7 +5,7 @@
 //! front as its entries leave, so this too needs next to no memory of its own.
 
 use crate::Log;
-use crate::buffer::{Handle, Stage};
+use crate::buffer::{Buffer, Handle, Stage};
 use crate::compaction::BATCH_BYTES;
 use crate::turn::{BATCH_ENTRIES, Probe, Turn};
 use scatterback_probes::Mark;
@@ -16,6 +16,10 @@ pub(crate) struct Merge {
     /// One for each victim that still has memory.
     cursors: Vec<Cursor>,
     survivors: Vec<Handle>,
+    /// The clock, and the victims' memory and garbage on disk, when it began.
+    began_at: u64,
+    held_bytes: usize,
+    gain_bytes: usize,
 }
 
 struct Cursor {
@@ -32,7 +36,24 @@ impl Log {
             (buffer.stage, buffer.matches_disk) = (Stage::Victim, false);
         }
         let cursors = victims.iter().map(|&victim| self.cursor(victim, 0)).collect();
-        Merge { victims, cursors, survivors: Vec::new() }
+        let buffers = || victims.iter().map(|&victim| &self.buffers[victim]);
+        let held_bytes = buffers().map(|buffer| buffer.held.len()).sum();
+        let gain_bytes = buffers().map(Buffer::disk_garbage).sum();
+        Merge {
+            victims,
+            cursors,
+            survivors: Vec::new(),
+            began_at: self.buffers.clock,
+            held_bytes,
+            gain_bytes,
+        }
+    }
+
+    /// How far the clock may have run if writes are not to make garbage faster than this job removes it.
+    pub(crate) fn earned_clock(&self, job: &Merge) -> u64 {
+        let left: usize = job.cursors.iter().map(|cursor| self.buffers[cursor.buffer].held.len()).sum();
+        let earned = job.gain_bytes * (job.held_bytes - left) / job.held_bytes.max(1);
+        job.began_at + (earned + self.release_bytes()) as u64
     }
 
     /// Returns the job if it is not finished.

@@ -162,3 +162,15 @@ fn a_buffer_whose_replicas_are_lost_is_written_again() {
     let revision = log.take_revision().unwrap();
     assert_eq!((revision.removed, revision.added[0].length), (vec![appended.buffer], appended.range.len()));
 }
+
+#[test]
+fn a_flood_of_writes_cannot_outrun_the_cleaning_of_the_disk() {
+    let (mut master, mut rng) = (Master::new((64 << 20, 256 << 10)), Rng::with_seed(3));
+    for number in 0..100_000 {
+        master.write(rng.u32(..10_000), Some(&[0; 1000]), None).unwrap();
+        if number % 200 == 0 {
+            master.poll();
+            assert!(master.log.usage().disk_bytes < 15 << 20);
+        }
+    }
+}

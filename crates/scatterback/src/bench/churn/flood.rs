@@ -21,6 +21,8 @@ struct Run {
     writes_per_second: f64,
     /// What the backups wrote, over three copies of what was appended.
     amplification: f64,
+    /// The log on disk over the live entries, at the end.
+    disk_ratio: f64,
     turns: Turns,
     peak_resident_bytes: Option<u64>,
 }
@@ -71,6 +73,7 @@ fn run(flags: &Churn, case: Case, live_percent: u8, rig: &Rig) -> Result<Run> {
         live_percent: 100.0 * reading.live,
         writes_per_second: writes as f64 / seconds,
         amplification: written / 3.0 / (bytes + if shifts { live_bytes } else { 0 }) as f64,
+        disk_ratio: reading.disk,
         turns: reading.turns,
         peak_resident_bytes: reading.resident_bytes,
     })
@@ -89,16 +92,15 @@ fn shift(rig: &Rig, small: &Keys, large: &Keys) -> Result<u64> {
 }
 
 impl Comparison {
-    pub const HEADING: &str =
-        "  case          live   writes/s   ratio   disk writes   turns under 1 ms   longest   peak memory";
+    pub const HEADING: &str = "  case          live   writes/s   ratio   disk writes   disk log   turns under 1 ms   longest   peak memory";
 }
 
 impl fmt::Display for Comparison {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         for (run, ratio) in [(&self.half_full, 1.0), (&self.full, self.throughput_ratio)] {
-            let Run { live_percent, writes_per_second, amplification, turns, .. } = run;
+            let Run { live_percent, writes_per_second, amplification, disk_ratio, turns, .. } = run;
             write!(f, "  {:<12}{live_percent:>5.1}%{writes_per_second:>11.0}{ratio:>8.2}", self.case)?;
-            write!(f, "{amplification:>13.2}x{:>18.3}%", turns.percent_under_1_ms)?;
+            write!(f, "{amplification:>13.2}x{disk_ratio:>10.2}x{:>18.3}%", turns.percent_under_1_ms)?;
             write!(f, "{:>7.1} ms", turns.longest_us as f64 / 1e3)?;
             run.peak_resident_bytes.iter().try_for_each(|bytes| write!(f, "{:>10} MiB", bytes >> 20))?;
             writeln!(f)?;
