@@ -10,8 +10,9 @@ use crate::state::Change;
 use scatterback_probes::Mutant;
 use scatterback_protocol::admin::RecoveryReport;
 use scatterback_protocol::map::MapChange;
-use scatterback_protocol::message::{ToBackup, ToCoordinator, ToMaster, ToNode};
+use scatterback_protocol::message::{ToBackup, ToCoordinator, ToMaster, ToNode, encode};
 use scatterback_protocol::{Addr, LogId, TenureId, Time, Timing};
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 const REPORTS_KEPT: usize = 32;
@@ -26,6 +27,8 @@ pub struct Active {
     pub reports: VecDeque<RecoveryReport>,
     /// Each change of the map goes to every node, so those that can wait are gathered.
     pub sources_to_drop: BTreeSet<(LogId, TenureId)>,
+    /// Encoding it for each of a thousand nodes takes so long that a standby would take over.
+    whole_map: OnceCell<ToNode>,
 }
 
 impl Active {
@@ -39,6 +42,7 @@ impl Active {
             recoveries: BTreeMap::new(),
             reports: VecDeque::new(),
             sources_to_drop: BTreeSet::new(),
+            whole_map: OnceCell::new(),
         };
         active.committed(turn);
         active
@@ -119,6 +123,7 @@ impl Active {
         let (since, was_formed) = (self.ledger.committed.map.version, self.ledger.committed.map.is_formed());
         let mut map_changes = Vec::new();
         let changes = self.ledger.commit();
+        self.whole_map.take();
         let state = &self.ledger.committed;
         for change in changes {
             match change {
@@ -152,7 +157,9 @@ impl Active {
 
     pub fn whole_map(&self) -> ToNode {
         let map = &self.ledger.committed.map;
-        ToNode::Map { since: 0, version: map.version, changes: map.to_changes() }
+        let encode_all =
+            || ToNode::Map { since: 0, version: map.version, changes: encode(&map.to_changes()) };
+        self.whole_map.get_or_init(encode_all).clone()
     }
 
     fn publish(&self, since: u64, changes: Vec<MapChange>, turn: &mut Turn) {
@@ -160,16 +167,16 @@ impl Active {
         if !map.is_formed() {
             return;
         }
-        let has_joined = |log| {
-            changes.iter().any(|change| matches!(change, MapChange::Member(member) if member.log == log))
-        };
+        let changed_logs = changes.iter().filter_map(|change| match change {
+            MapChange::Member(member) => Some(member.log),
+            _ => None,
+        });
+        let newcomers: BTreeSet<LogId> = changed_logs.collect();
+        let update = ToNode::Map { since, version: map.version, changes: encode(&changes) };
         for member in map.up() {
-            let update = if since == 0 || has_joined(member.log) {
-                self.whole_map()
-            } else {
-                ToNode::Map { since, version: map.version, changes: changes.clone() }
-            };
-            turn.out.send(member.profile.peer_addr, update);
+            let needs_all = since == 0 || newcomers.contains(&member.log);
+            turn.out
+                .send(member.profile.peer_addr, if needs_all { self.whole_map() } else { update.clone() });
         }
     }
 

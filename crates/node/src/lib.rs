@@ -97,7 +97,7 @@ impl Node {
         match message {
             Message::Node(ToNode::JoinRefused(why)) => self.join_refused(now, why, out),
             Message::Node(ToNode::Map { since, version, changes }) => {
-                self.update_map(now, (from, cluster), since..version, changes, out)
+                self.update_map(now, (from, cluster), since..version, &changes, out)
             }
             _ if cluster != self.cluster() || cluster == ClusterId::UNKNOWN => {}
             Message::Node(ToNode::Ping { node, counter, map_version, growth_limit }) => {

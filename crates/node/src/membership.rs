@@ -7,7 +7,7 @@ use scatterback_probes::Mark;
 use scatterback_protocol::admin::Health;
 use scatterback_protocol::machine::{Machine, Outbox};
 use scatterback_protocol::map::{ClusterMap, MapChange, Member};
-use scatterback_protocol::message::{SlotLoad, ToCoordinator};
+use scatterback_protocol::message::{SlotLoad, ToCoordinator, decode};
 use scatterback_protocol::{Addr, ClusterId, NodeId, Time};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -67,7 +67,7 @@ impl Node {
         now: Time,
         (from, cluster): (Addr, ClusterId),
         versions: Range<u64>,
-        changes: Vec<MapChange>,
+        changes: &[u8],
         out: &mut Outbox,
     ) {
         if ![cluster, ClusterId::UNKNOWN].contains(&self.cluster()) || cluster == ClusterId::UNKNOWN {
@@ -79,6 +79,7 @@ impl Node {
         if versions.end <= self.map.version {
             return;
         }
+        let Ok(changes) = decode::<Vec<MapChange>>(changes) else { return };
         if versions.start == 0 {
             self.map = ClusterMap::default();
         } else if versions.start != self.map.version {

@@ -3,7 +3,7 @@
 //! Any message may be lost, late or repeated. Whoever needs an answer asks again.
 
 use crate::admin::{AdminReply, AdminRequest, Health};
-use crate::map::{MapChange, Profile, Source};
+use crate::map::{Profile, Source};
 use crate::segment::{Inventory, ReadOnly, SEGMENT_BYTES_MAX, SegmentInfo};
 use crate::{Addr, LogId, NodeId, SegmentId, Seq, Slot, SlotRange, TenureId};
 use bytes::Bytes;
@@ -38,7 +38,8 @@ pub enum ToNode {
     Map {
         since: u64,
         version: u64,
-        changes: Vec<MapChange>,
+        /// An encoded list of [`MapChange`](crate::map::MapChange)s, which a thousand messages can share.
+        changes: Bytes,
     },
     /// From a coordinator. `counter` is the store's.
     Ping {

@@ -112,6 +112,7 @@ impl Observer {
             Message::Node(ToNode::Map { since, version, changes })
                 if (*since..*version).contains(&self.map.version) =>
             {
+                let changes: Vec<MapChange> = decode(changes).expect("a coordinator encoded them");
                 changes.iter().for_each(|change| self.apply(change));
                 self.map.version = *version;
                 self.count_hands(now);

@@ -9,7 +9,7 @@
 
 use bytes::{Buf, BufMut, Bytes};
 use scatterback_protocol::message::{self, Lane, MESSAGE_BYTES_MAX, Malformed, WIRE_VERSION};
-use scatterback_protocol::message::{Message, ToBackup, ToMaster};
+use scatterback_protocol::message::{Message, ToBackup, ToMaster, ToNode};
 use scatterback_protocol::{Addr, ClusterId};
 use std::net::Ipv6Addr;
 
@@ -172,6 +172,7 @@ impl Decoder {
 
 fn payload_of(message: &mut Message) -> Option<&mut Bytes> {
     match message {
+        Message::Node(ToNode::Map { changes, .. }) => Some(changes),
         Message::Master(ToMaster::Piece { entries, .. }) => Some(entries),
         Message::Master(ToMaster::Lent(lent)) => Some(&mut lent.entries),
         Message::Backup(ToBackup::Append(append)) => Some(&mut append.records),
