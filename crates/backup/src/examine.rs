@@ -233,7 +233,9 @@ impl Backup {
         if let Some(key) = self.shelf.after(self.examiner.last_scrubbed).filter(|_| self.reads.is_idle()) {
             self.examiner.last_scrubbed = Some(key);
             self.examiner.hurried = self.examiner.hurried.saturating_sub(1);
-            self.scrub(key, Urgency::Scrub);
+            if !Mutant::NoScrubbing.is_on() {
+                self.scrub(key, Urgency::Scrub);
+            }
             let bytes = self.shelf.get(key).map_or(0, |stored| stored.file_bytes);
             if self.throttle.rate() != 0 {
                 pause = pause

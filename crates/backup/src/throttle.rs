@@ -4,6 +4,7 @@
 //! bucket at that level, those below it wait and those above it find tokens ready, so the levels give
 //! priorities across lanes without ever leaving the disk idle.
 
+use scatterback_probes::Mutant;
 use scatterback_protocol::Time;
 use scatterback_protocol::disk::{DiskJob, DiskLane, DiskOp};
 use scatterback_protocol::machine::Outbox;
@@ -83,7 +84,7 @@ impl Throttle {
                 _ => {}
             }
         }
-        if self.rate != 0 {
+        if self.rate != 0 && !Mutant::IgnoreDiskLimit.is_on() {
             self.balance -= (self.bytes_read + self.bytes_written - before) as f64 / self.rate as f64;
         }
         out.disk.push(DiskJob { lane, ops });

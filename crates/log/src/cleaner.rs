@@ -10,7 +10,7 @@ use crate::compaction::Compaction;
 use crate::merge::Merge;
 use crate::table::Table;
 use crate::turn::Turn;
-use scatterback_probes::{Mark, Stopwatch};
+use scatterback_probes::{Mark, Mutant, Stopwatch};
 use std::collections::BTreeSet;
 
 /// Merging starts when the garbage on disk is this share of the live entries. See `journal/cleaning.md`.
@@ -156,6 +156,7 @@ impl Log {
     fn disk_garbage_allowed(&self) -> usize {
         let (garbage, segment) = (self.disk_garbage(), self.config.segment_bytes);
         let for_recovery = (self.index.total.bytes as usize / 100 * DISK_GARBAGE_PERCENT).max(2 * segment);
+        let for_recovery = if Mutant::NoDiskCleaning.is_on() { usize::MAX } else { for_recovery };
         let graves_are_heavy =
             self.buffers.grave_bytes > self.slack_bytes() / 3 && self.revisions.merges_pending() == 0;
         let for_graves = if graves_are_heavy { garbage - garbage / 8 } else { usize::MAX };

@@ -5,7 +5,7 @@ use crate::placement::BackupId;
 use crate::segments::{Kind, Segment};
 use crate::{Master, Turn};
 use bytes::Bytes;
-use scatterback_probes::Mark;
+use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::map::ClusterMap;
 use scatterback_protocol::message::{CopyOrder, CopyOutcome, CopyReport, Fetch, Origin, Purpose, ToBackup};
 use scatterback_protocol::segment::{Inventory, ReplicaState};
@@ -73,7 +73,7 @@ impl Copying {
 
 impl Master {
     pub(crate) fn check_holders(&mut self, map: &ClusterMap) {
-        let is_gone = |holder: &Holder| !holder.backup.counts(map);
+        let is_gone = |holder: &Holder| !holder.backup.counts(map) && !Mutant::TrustDeadHolders.is_on();
         let touched = self.segments.all.iter().filter(|(_, segment)| segment.holders.iter().any(is_gone));
         for id in touched.map(|(id, _)| *id).collect::<Vec<_>>() {
             self.lose_holders(id, is_gone);

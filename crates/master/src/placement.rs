@@ -1,5 +1,6 @@
 //! Choosing backups: at random, on different machines, and avoiding those that have just let us down.
 
+use scatterback_probes::Mutant;
 use scatterback_protocol::map::{ClusterMap, Duty, Member};
 use scatterback_protocol::{Addr, COPIES, LogId, NodeId, Time, Timing};
 use std::collections::{BTreeMap, BTreeSet};
@@ -93,6 +94,7 @@ impl Placement {
         let machine = &member.profile.machine;
         let shares_machine = |other: &BackupId| {
             map.members.get(&other.node).is_some_and(|other| other.profile.machine == *machine)
+                && (other.node == member.id || !Mutant::BackupsShareMachine.is_on())
         };
         *machine != self.machine && member.duty <= self.duty && !others.iter().any(shares_machine)
     }

@@ -14,6 +14,7 @@ use leaving::Leaving;
 use scatterback_backup::Backup;
 use scatterback_commands::Clients;
 use scatterback_master::{Master, Turn};
+use scatterback_probes::Mutant;
 use scatterback_protocol::disk::Durability;
 use scatterback_protocol::machine::{Input, Machine, Outbox};
 use scatterback_protocol::map::{ClusterMap, Profile};
@@ -104,7 +105,7 @@ impl Node {
                 self.backup.remember_counter(counter);
                 self.answer_ping(now, from, node, map_version, out);
                 if let Some((master, limit)) = self.master.as_mut().zip(growth_limit) {
-                    master.log().set_growth_limit(Some(limit));
+                    master.log().set_growth_limit(Some(limit).filter(|_| !Mutant::IgnoreGrowthLimit.is_on()));
                 }
             }
             Message::Node(ToNode::Check { log, addr }) => {

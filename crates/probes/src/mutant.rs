@@ -83,6 +83,20 @@ listed_enum! {
         FreeWhenMapLacksLog,
         /// Rule 14: a log is retired while it is still a source.
         RetireSources,
+        /// Rule 1: two backups of a segment may be on one machine.
+        BackupsShareMachine,
+        /// Rule 15: a master counts on replicas whose backup has died since.
+        TrustDeadHolders,
+        /// Rule 15: replicas are never read back until a recovery needs them.
+        NoScrubbing,
+        /// Rule 15: nobody replaces the lost replicas of a dead log.
+        NoSourceRepair,
+        /// Rule 16: the disk limit holds nothing back.
+        IgnoreDiskLimit,
+        /// Rule 17: garbage on disk is cleaned only when memory runs short.
+        NoDiskCleaning,
+        /// Rule 18: data grows until each master is full.
+        IgnoreGrowthLimit,
         /// Under `Durability::Disk`, a backup confirms a write before syncing it.
         HeldBeforeSync,
     }

@@ -18,6 +18,8 @@ pub enum Promise {
     Recovery,
     /// No process ends unasked, and none is declared dead without cause.
     Stability,
+    /// Disks are used no faster, and filled no further, than stated.
+    Limits,
     /// Nothing panics, the simulator included.
     NoPanic,
     /// A seed does the same each time.

@@ -5,11 +5,12 @@
 
 use crate::dice::Dice;
 use crate::world::disk::{Disk, DiskTrouble};
-use crate::world::network::{Fate, OPERATOR, Packet};
+use crate::world::network::{Fate, OPERATOR, Packet, peer_addr};
 use crate::world::process::Step;
 use crate::world::{Id, World};
 use fastrand::Rng;
 use scatterback_protocol::disk::Durability;
+use scatterback_protocol::map::{Duty, Member};
 use scatterback_protocol::message::Message;
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{Hash, Hasher};
@@ -45,6 +46,7 @@ enum Fault {
     KillSeveral,
     KillEveryone,
     Stop,
+    Drain,
     Pause,
     PauseEveryone,
     CutPower,
@@ -69,7 +71,8 @@ const FAULTS: &[(Fault, usize)] = &[
     (Fault::Kill, 8),
     (Fault::KillSeveral, 2),
     (Fault::KillEveryone, 1),
-    (Fault::Stop, 2),
+    (Fault::Stop, 3),
+    (Fault::Drain, 6),
     (Fault::Pause, 8),
     (Fault::PauseEveryone, 1),
     (Fault::CutPower, 3),
@@ -179,7 +182,15 @@ impl Nemesis {
             Fault::KillEveryone => world.everyone().for_each(|id| self.kill(world, id)),
             Fault::Stop => {
                 world.stop(victim);
-                world.start_after(victim, duration);
+                [duration, duration * 4].into_iter().for_each(|delay| world.start_after(victim, delay));
+            }
+            Fault::Drain => {
+                let node = self.node(world);
+                let is_draining = |member: &Member| {
+                    member.duty == Duty::Draining && member.profile.peer_addr == peer_addr(node)
+                };
+                let cancel = world.observer.map.up().any(is_draining);
+                world.drain(node, cancel);
             }
             Fault::Pause => self.pause(world, victim, duration),
             Fault::PauseEveryone => world.everyone().for_each(|id| self.pause(world, id, duration)),

@@ -2,11 +2,13 @@
 
 use crate::clients::{Command, Key, KeyKind, Request};
 use crate::failure::Promise;
-use crate::world::World;
-use crate::world::network::{OPERATOR, Packet};
+use crate::world::network::{OPERATOR, Packet, id_of};
+use crate::world::process::Place;
 use crate::world::store::Store;
+use crate::world::{Id, World};
 use scatterback_protocol::ClusterId;
 use scatterback_protocol::admin::{AdminReply, AdminRequest, IncompleteLog, Status};
+use scatterback_protocol::map::Duty;
 use scatterback_protocol::message::ToCoordinator;
 use scatterback_protocol::slot::SLOT_COUNT;
 use std::time::Duration;
@@ -20,12 +22,14 @@ impl World {
     /// The active coordinator's answer, if it gives one.
     pub fn ask(&mut self, request: &AdminRequest) -> Option<AdminReply> {
         self.observer.admin_replies.clear();
-        for to in self.coordinators() {
-            let message = ToCoordinator::Admin(request.clone()).into();
-            self.transmit(Box::new(Packet { from: OPERATOR, to, cluster: ClusterId::UNKNOWN, message }));
-        }
+        self.tell(request);
         self.run_for(self.timeout() / 4);
         self.observer.admin_replies.drain(..).find(|reply| !matches!(reply, AdminReply::NotActive(_)))
+    }
+
+    /// Does not wait for an answer.
+    pub fn drain(&mut self, node: Id, cancel: bool) {
+        self.tell(&AdminRequest::Drain { node: self.processes[node].name.clone(), cancel });
     }
 
     pub fn status(&mut self) -> Option<Status> {
@@ -96,6 +100,10 @@ impl World {
         loop {
             // One that was asked to stop may have taken its time.
             self.everyone().for_each(|id| self.start(id));
+            let draining = self.observer.map.up().filter(|member| member.duty == Duty::Draining);
+            for node in draining.map(|member| id_of(member.profile.peer_addr)).collect::<Vec<_>>() {
+                self.drain(node, true);
+            }
             let status = self.status();
             let Err(complaint) = self.check_health(status.as_ref()) else { return };
             tracing::info!("not healthy yet: {complaint}");
@@ -117,6 +125,10 @@ impl World {
     }
 
     fn check_health(&self, status: Option<&Status>) -> Result<(), String> {
+        let is_stopping = |place: &&Place| place.process.as_ref().is_none_or(|process| process.may_exit);
+        if let Some(place) = self.processes.iter().find(is_stopping) {
+            return Err(format!("{} has yet to stop and start again", place.name));
+        }
         let status = status.ok_or("no coordinator answers")?;
         if !status.incomplete.is_empty() {
             let mut logs: Vec<_> = status.incomplete.iter().collect();
@@ -131,7 +143,7 @@ impl World {
         }
         for node in &status.nodes {
             let is_well = node.health.is_some_and(|health| health.segments_short == 0);
-            if !node.member.up || !is_well {
+            if !node.member.up || node.member.duty != Duty::Full || !is_well {
                 return Err(format!(
                     "{} is unwell: up {}, {:?}",
                     node.member.profile.name, node.member.up, node.health
@@ -153,6 +165,13 @@ impl World {
             tracing::info!("the operator accepts the loss of {lost:?}");
             self.observer.losses_accepted += 1;
             self.ask(&AdminRequest::AcceptLoss(lost.log));
+        }
+    }
+
+    fn tell(&mut self, request: &AdminRequest) {
+        for to in self.coordinators() {
+            let message = ToCoordinator::Admin(request.clone()).into();
+            self.transmit(Box::new(Packet { from: OPERATOR, to, cluster: ClusterId::UNKNOWN, message }));
         }
     }
 

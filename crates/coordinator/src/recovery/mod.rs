@@ -291,7 +291,9 @@ impl Recovery {
             Mark::LossAccepted.hit();
             return Some(Some(End { given_up: [&end.given_up[..], &missing].concat(), ..end.clone() }));
         }
-        if turn.now >= self.declared + turn.config.timing.heartbeat() * HEARTBEATS_BEFORE_REPAIR {
+        if turn.now >= self.declared + turn.config.timing.heartbeat() * HEARTBEATS_BEFORE_REPAIR
+            && !Mutant::NoSourceRepair.is_on()
+        {
             let head = end.head.zip(self.digest.as_ref()).map(|(head, digest)| (head, digest.bytes.clone()));
             self.copies.repair(head, reading.segments(), &self.census, view, turn);
         }

@@ -15,6 +15,7 @@ pub struct Disk {
     /// Deleted or replaced since the folder was last synced.
     removed: BTreeMap<FileName, File>,
     pub trouble: Option<(DiskTrouble, Time)>,
+    pub bytes_moved: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,6 +68,7 @@ impl Disk {
                 return Ok(DiskValue::Files(lengths.collect()));
             }
             DiskOp::Read { file, offset, length } => {
+                self.bytes_moved += *length as u64;
                 let rest = self.file(file)?.cached.get(*offset as usize..).unwrap_or_default();
                 return Ok(DiskValue::Bytes(Bytes::copy_from_slice(&rest[..rest.len().min(*length)])));
             }
@@ -75,6 +77,7 @@ impl Disk {
                 self.files.insert(name.clone(), File::default());
             }
             DiskOp::Write { file, offset, bytes } => {
+                self.bytes_moved += bytes.len() as u64;
                 let file = self.file(file)?;
                 let range = file.write(*offset as usize, bytes);
                 witness(Reached::Cache, &file.cached, range);

@@ -153,3 +153,36 @@ fn the_scrubber_repairs_one_rotten_disk_after_another() {
         assert_eq!(world.observer.deaths, []);
     });
 }
+
+#[test]
+fn a_drained_node_keeps_neither_slots_nor_replicas() {
+    play(6, |world| {
+        world.add_traffic();
+        let node = world.subject().master;
+        world.drain(node, false);
+        world.run_for(SECOND * 20);
+        let log = world.observer.log_of(node).expect("it is a member");
+        assert!(world.observer.map.tenures().all(|tenure| tenure.log != log && tenure.sources.is_empty()));
+        assert_eq!(
+            world.processes[node].disk.files().map(|(name, _)| &**name).collect::<Vec<_>>(),
+            ["identity"]
+        );
+        assert_eq!(world.observer.deaths, []);
+    });
+}
+
+#[test]
+fn a_rolling_restart_needs_no_recovery() {
+    let setup = |seed| Setup { rebalance: true, ..Setup::plain(seed, 6) };
+    play_with(setup, |world| {
+        world.add_traffic();
+        for node in world.nodes() {
+            world.stop(node);
+            assert!(world.run_until(SECOND * 10, |world| !world.is_running(node)));
+            world.start(node);
+            world.run_for(SECOND * 2);
+        }
+        assert!(world.exits.iter().all(|(_, result)| result.is_ok()));
+        assert_eq!(world.status().expect("a coordinator answers").recoveries, []);
+    });
+}

@@ -1,5 +1,6 @@
 //! Each rule is broken on purpose, and the simulator must notice.
 
+use crate::limits;
 use crate::races::{self, setup, setup_in_memory};
 use crate::stage::{threads, try_play};
 use scatterback_probes::Mutant;
@@ -27,7 +28,15 @@ fn script(mutant: Mutant) -> Option<Script> {
         }
         ExpiryWithoutWrite => races::key_expires_and_its_next_master_has_a_slower_clock,
         WatchOutlivesTenure => races::watched_slot_leaves_and_returns,
-        ReplayOtherTenures => races::split_is_asked_for_another_tenure,
+        ReplayOtherTenures => {
+            return Some((races::setup_nearly_empty, races::slot_moves_away_loses_keys_and_returns));
+        }
+        NoSourceRepair => races::source_loses_one_disk_after_another,
+        IgnoreDiskLimit => return Some((limits::slow_disks, limits::recovery_on_slow_disks)),
+        NoDiskCleaning => limits::one_key_is_overwritten_for_long,
+        IgnoreGrowthLimit => {
+            return Some((limits::small_memories, limits::cluster_is_filled_and_loses_two_masters));
+        }
         IgnoreOldStore => crate::losses::store_goes_back,
         TrustHeadAfterReboot => return Some((setup_in_memory, races::power_is_lost_everywhere)),
         _ => return None,

@@ -1,16 +1,15 @@
 //! Each script sets up the race that one rule is there to win. The world's checks judge the outcome.
 
 use crate::stage::{FOREVER, SECOND, Stage, Subject, play_with};
+use scatterback_protocol::LogId;
 use scatterback_protocol::disk::Durability;
-use scatterback_protocol::map::Source;
 use scatterback_protocol::message::Message::{Backup, Coordinator, Master};
-use scatterback_protocol::message::{Open, Partition, ToBackup, ToCoordinator, ToMaster};
-use scatterback_protocol::{LogId, TenureId};
+use scatterback_protocol::message::{Open, ToBackup, ToCoordinator};
 use scatterback_sim::clients::{Command, KeyKind, Reply, Request};
 use scatterback_sim::world::Id;
-use scatterback_sim::world::network::{Fate, Packet, peer_addr};
+use scatterback_sim::world::network::{Fate, Packet};
 use scatterback_sim::world::process::Step;
-use scatterback_sim::{Promise, Setup, World};
+use scatterback_sim::{Setup, World};
 
 /// One slot has all the keys, so that a script knows where each write goes.
 pub fn setup(seed: u64) -> Setup {
@@ -19,6 +18,11 @@ pub fn setup(seed: u64) -> Setup {
 
 pub fn setup_in_memory(seed: u64) -> Setup {
     Setup { durability: Durability::Memory, ..setup(seed) }
+}
+
+/// So little data that a master which gives it away sees no need to clean.
+pub fn setup_nearly_empty(seed: u64) -> Setup {
+    Setup { hot_keys: 1, cold_keys: 4, value_bytes_max: 200, ..setup(seed) }
 }
 
 macro_rules! tests {
@@ -45,13 +49,18 @@ tests!(
     recovery_masters_die_one_after_another,
     key_expires_and_its_next_master_has_a_slower_clock,
     watched_slot_leaves_and_returns,
-    split_is_asked_for_another_tenure,
+    source_loses_one_disk_after_another,
     segment_becomes_unreadable_after_serving_began
 );
 
 #[test]
 fn power_is_lost_everywhere_before_a_sync() {
     play_with(setup_in_memory, power_is_lost_everywhere);
+}
+
+#[test]
+fn a_slot_that_returns_revives_no_deleted_keys() {
+    play_with(setup_nearly_empty, slot_moves_away_loses_keys_and_returns);
 }
 
 fn is_data(packet: &Packet) -> bool {
@@ -279,21 +288,39 @@ pub fn watched_slot_leaves_and_returns(world: &mut World) {
     world.finish(watcher, SECOND);
 }
 
-pub fn split_is_asked_for_another_tenure(world: &mut World) {
+/// The first master's log still has the deleted keys, as garbage of an earlier tenure.
+pub fn slot_moves_away_loses_keys_and_returns(world: &mut World) {
+    let first = world.subject();
+    world.drain(first.master, false);
+    let mut owner = world.await_heir(first);
+    world.keys(|key| key.kind == KeyKind::Cold).into_iter().for_each(|key| world.delete(key));
+    world.drain(first.master, true);
+    world.run_for(SECOND);
+    while owner != first.master {
+        let subject = world.subject();
+        world.fill_heads(subject, 8);
+        world.run_for(SECOND);
+        world.drain(owner, false);
+        let heir = world.await_heir(subject);
+        world.drain(owner, true);
+        owner = heir;
+    }
+    world.run_for(SECOND);
+    world.kill(owner);
+}
+
+pub fn source_loses_one_disk_after_another(world: &mut World) {
     let subject = world.subject();
+    world.obstruct(
+        Fate::Lost,
+        FOREVER,
+        move |packet| matches!(packet.message, Backup(ToBackup::Split { log, .. }) if log == subject.log),
+    );
     world.kill(subject.master);
-    let order = world.await_sent(|packet| matches!(packet.message, Backup(ToBackup::Split { .. })));
-    let Backup(ToBackup::Split { log, segment, partitions }) = order.message else { unreachable!() };
-    let (master, tenure) = (peer_addr(subject.master), TenureId(u32::MAX));
-    let forge = |partition| Partition { master, tenure, source: Source { log, tenure }, ..partition };
-    let message =
-        ToBackup::Split { log, segment, partitions: partitions.into_iter().map(forge).collect() }.into();
-    world.transmit(Box::new(Packet { message, ..order }));
-    let wrong_piece = world.run_until_sent(SECOND, |packet| {
-        matches!(&packet.message, Master(ToMaster::Piece { entries, .. }) if packet.to == subject.master && !entries.is_empty())
-    });
-    if wrong_piece.is_some() {
-        Promise::RightAnswers.fail("a tenure was sent another's entries");
+    for backup in subject.backups {
+        world.run_for(SECOND * 6);
+        world.wipe(backup);
+        world.start(backup);
     }
 }
 

@@ -1,0 +1,85 @@
+//! The rules about how much disk and memory may be used.
+
+use crate::races;
+use crate::stage::{SECOND, Stage, play_with};
+use scatterback_sim::clients::{Command, KeyKind, Reply, Request};
+use scatterback_sim::{Promise, Setup, World};
+
+#[test]
+fn backups_keep_to_the_disk_limit() {
+    play_with(slow_disks, recovery_on_slow_disks);
+}
+
+#[test]
+fn garbage_on_disk_stays_small() {
+    play_with(races::setup, one_key_is_overwritten_for_long);
+}
+
+#[test]
+fn a_full_cluster_has_room_for_two_dead_masters() {
+    play_with(small_memories, cluster_is_filled_and_loses_two_masters);
+}
+
+pub fn slow_disks(seed: u64) -> Setup {
+    Setup { disk_rate: 200_000, cold_keys: 200, ..races::setup(seed) }
+}
+
+pub fn small_memories(seed: u64) -> Setup {
+    Setup {
+        memory_bytes: 128 << 10,
+        cold_keys: 1200,
+        slots_used: 1000,
+        value_bytes_max: 8,
+        ..Setup::plain(seed, 6)
+    }
+}
+
+/// Rule 16.
+pub fn recovery_on_slow_disks(world: &mut World) {
+    let subject = world.subject();
+    world.kill(subject.master);
+    let moved =
+        |world: &World| world.nodes().map(|node| world.processes[node].disk.bytes_moved).collect::<Vec<_>>();
+    for _ in 0..20 {
+        let before = moved(world);
+        world.run_for(SECOND / 10);
+        let most = moved(world).iter().zip(before).map(|(after, before)| after - before).max();
+        // A tenth of a second's worth, a saved-up fiftieth, and on each lane one piece at either end.
+        if most > Some(world.setup.disk_rate * 12 / 100 + 6 * 4096) {
+            Promise::Limits.fail(format!("a disk moved {most:?} bytes in 100 ms"));
+        }
+    }
+}
+
+/// Rule 17: what a recovery has to read does not grow with the writes.
+pub fn one_key_is_overwritten_for_long(world: &mut World) {
+    let subject = world.subject();
+    let on_disk = |world: &World| {
+        let segments = world.observer.digest(subject.log).expect("it has a head").segments;
+        segments.iter().map(|segment| segment.length as usize).sum::<usize>()
+    };
+    let at_first = on_disk(world) + world.setup.segment_bytes;
+    world.fill_heads(subject, 40);
+    world.run_for(SECOND);
+    if on_disk(world) > at_first + at_first / 4 + 3 * world.setup.segment_bytes {
+        Promise::Limits.fail(format!("the log has grown from {at_first} to {} bytes", on_disk(world)));
+    }
+}
+
+/// Rule 18.
+pub fn cluster_is_filled_and_loses_two_masters(world: &mut World) {
+    let cold = world.keys(|key| key.kind == KeyKind::Cold);
+    let mut refused = 0;
+    for &key in &cold {
+        let master = world.observer.owner(world.workload.keys[key].slot).expect("it has a master");
+        let command = Command::Set(world.workload.values.issue(800));
+        refused += usize::from(
+            world.try_at(master, Request { key, command }).as_ref().is_some_and(Reply::is_refusal),
+        );
+        world.run_for(SECOND / 50);
+    }
+    assert!(refused > 0);
+    (0..2).for_each(|node| world.kill(node));
+    world.read_keys(|_| true);
+    cold.into_iter().for_each(|key| world.delete(key));
+}
