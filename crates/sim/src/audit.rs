@@ -15,7 +15,7 @@ struct ReplicaFile<'a> {
 }
 
 impl World {
-    /// Each segment of each living log must be intact on three other machines, and no other file left.
+    /// Each segment of each living log must be intact on three other machines, and no other replica file left.
     pub fn audit_replicas(&self) -> Result<(), String> {
         let mut files = self.replica_files();
         for member in self.observer.map.up() {
@@ -30,8 +30,9 @@ impl World {
                 let mut machines: BTreeSet<_> =
                     intact.map(|replica| self.processes[replica.node].machine).collect();
                 machines.remove(&self.processes[master].machine);
-                if machines.len() < COPIES {
-                    let nodes: Vec<_> = replicas.iter().map(|replica| replica.node).collect();
+                // A node may have both a head and a copy of it. They are freed together.
+                let nodes: BTreeSet<_> = replicas.iter().map(|replica| replica.node).collect();
+                if machines.len() < COPIES || nodes.len() > COPIES {
                     return Err(format!(
                         "segment {log}-{id} is on nodes {nodes:?}, intact on machines {machines:?}"
                     ));

@@ -50,6 +50,7 @@ tests!(
     key_expires_and_its_next_master_has_a_slower_clock,
     watched_slot_leaves_and_returns,
     source_loses_one_disk_after_another,
+    slot_is_lent_with_an_unsaved_write_and_both_sides_die,
     segment_becomes_unreadable_after_serving_began
 );
 
@@ -307,6 +308,23 @@ pub fn slot_moves_away_loses_keys_and_returns(world: &mut World) {
     }
     world.run_for(SECOND);
     world.kill(owner);
+}
+
+pub fn slot_is_lent_with_an_unsaved_write_and_both_sides_die(world: &mut World) {
+    let Subject { key, master, .. } = world.subject();
+    world.obstruct(Fate::Lost, FOREVER, |packet| {
+        is_data(packet) || matches!(packet.message, Backup(ToBackup::Copy(_)))
+    });
+    let write = world.new_value(key);
+    world.begin_at(master, write);
+    world.run_for(SECOND / 100);
+    world.drain(master, false);
+    let slot = world.workload.keys[key].slot;
+    world.run_until(SECOND * 2, |world| world.observer.owner(slot) != Some(master));
+    world.run_for(SECOND / 10);
+    let heir = world.observer.owner(slot).expect("nobody has died");
+    world.try_get_at(heir, key);
+    [master, heir].into_iter().for_each(|node| world.kill(node));
 }
 
 pub fn source_loses_one_disk_after_another(world: &mut World) {
