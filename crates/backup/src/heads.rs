@@ -7,7 +7,7 @@ use crate::batch::{Achievement, Batch, Share};
 use crate::file::{BLOCKS_BYTES, Block, Closing, HeadHeader, Header, Key};
 use crate::shelf::Stored;
 use crate::throttle::Class;
-use crate::{Backup, Membership};
+use crate::{Backup, Membership, Syncs};
 use bytes::Bytes;
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::disk::{DiskLane, DiskOp, DiskResult, Durability, FileName};
@@ -32,6 +32,7 @@ pub struct Heads {
     last_served: Option<Key>,
     /// For each log, the highest head that this process has opened.
     highest: BTreeMap<LogId, SegmentId>,
+    pub syncs: Syncs,
 }
 
 struct Head {
@@ -213,11 +214,13 @@ impl Backup {
             batch.add_syncs(&mut ops, &mut self.journal);
         }
         heads.writing = Some(batch);
+        heads.syncs.begin(now);
         self.throttle.start(DiskLane::Head, ops, out);
         Time::NEVER
     }
 
-    pub(crate) fn heads_written(&mut self, results: &[DiskResult], out: &mut Outbox) {
+    pub(crate) fn heads_written(&mut self, now: Time, results: &[DiskResult], out: &mut Outbox) {
+        self.heads.syncs.end(now);
         let batch = self.heads.writing.take().expect("the head lane had a job");
         let has_failed = |ops: Range<usize>| results[ops].iter().any(Result::is_err);
         if let Some(record) = batch.journal_record.clone() {

@@ -12,6 +12,7 @@
 //! | `examine` | start-up and scrubbing |
 //! | `inventory` | telling others what is here, and freeing it |
 //! | `upkeep` | deletions and late syncs |
+//! | `syncs` | how slow the disk is |
 //! | `throttle` | the disk limit, and who goes first |
 
 mod batch;
@@ -24,8 +25,11 @@ mod journal;
 mod reads;
 mod shelf;
 mod split;
+mod syncs;
 mod throttle;
 mod upkeep;
+
+pub use syncs::Syncs;
 
 use scatterback_protocol::disk::{DiskDone, DiskLane, Durability};
 use scatterback_protocol::machine::Outbox;
@@ -66,6 +70,7 @@ pub struct DiskStats {
     pub bytes_read: u64,
     pub bytes_written: u64,
     pub replicas: usize,
+    pub syncs: Syncs,
 }
 
 pub struct Backup {
@@ -152,7 +157,7 @@ impl Backup {
     pub fn disk_done(&mut self, now: Time, done: DiskDone, out: &mut Outbox) {
         match done.lane {
             DiskLane::Head if !self.journal.is_started() => self.journal_started(now, &done.results, out),
-            DiskLane::Head => self.heads_written(&done.results, out),
+            DiskLane::Head => self.heads_written(now, &done.results, out),
             DiskLane::Read => self.read_done(now, done.results, out),
             DiskLane::Background if self.upkeep.is_busy() => self.upkeep_done(now, &done.results, out),
             DiskLane::Background => self.copy_written(&done.results, out),
@@ -191,6 +196,7 @@ impl Backup {
             bytes_read: self.throttle.bytes_read,
             bytes_written: self.throttle.bytes_written,
             replicas: self.shelf.len(),
+            syncs: self.heads.syncs,
         }
     }
 }

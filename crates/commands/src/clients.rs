@@ -70,6 +70,14 @@ pub struct Shared {
     pub buffer_bytes: usize,
 }
 
+#[derive(Clone, Copy, Debug)]
+pub struct ClientStats {
+    pub connections: usize,
+    pub connections_held: usize,
+    pub requests: u64,
+    pub buffer_bytes: usize,
+}
+
 /// A connection, and how it is entered in the books of [`Clients`].
 #[derive(Default)]
 struct Seat {
@@ -129,6 +137,11 @@ impl Clients {
             self.arena = Bump::new();
         }
         if self.runnable.is_empty() { wake.min(self.overdue_at) } else { clock.now }
+    }
+
+    pub fn stats(&self) -> ClientStats {
+        let Shared { connections, connections_held, requests, buffer_bytes, .. } = self.shared;
+        ClientStats { connections, connections_held, requests, buffer_bytes }
     }
 
     /// The log is dead and about to be replaced, so what it has not saved will never be known.

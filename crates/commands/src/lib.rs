@@ -31,7 +31,7 @@ mod users;
 mod view;
 mod watches;
 
-pub use clients::{Clients, Config};
+pub use clients::{ClientStats, Clients, Config};
 pub use host::{Access, Host, Writes};
 pub use table::reference;
 pub use users::{PasswordHash, Role, User};

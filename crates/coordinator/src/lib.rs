@@ -29,6 +29,7 @@ mod status;
 
 use active::Active;
 use scatterback_probes::{Mark, Mutant};
+use scatterback_protocol::admin::Status;
 use scatterback_protocol::machine::{Input, Machine, Outbox};
 use scatterback_protocol::message::{Message, ToCoordinator, ToNode};
 use scatterback_protocol::store::StoreReply;
@@ -106,6 +107,14 @@ impl Coordinator {
             tick_at: Time(0),
             deposed: (0, 0),
             config,
+        }
+    }
+
+    /// None while it is a standby.
+    pub fn status(&mut self) -> Option<Status> {
+        match self.split(&mut Outbox::default()) {
+            (Role::Active(active), turn) => Some(active.status(&turn)),
+            (Role::Standby(_), _) => None,
         }
     }
 

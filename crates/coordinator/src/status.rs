@@ -5,6 +5,7 @@ use crate::active::Active;
 use crate::recovery::View;
 use scatterback_protocol::NodeId;
 use scatterback_protocol::admin::{AdminReply, AdminRequest, NodeStatus, Status};
+use scatterback_protocol::map::Source;
 use std::collections::BTreeMap;
 
 impl Active {
@@ -26,7 +27,7 @@ impl Active {
         }
     }
 
-    fn status(&self, turn: &Turn) -> Status {
+    pub fn status(&self, turn: &Turn) -> Status {
         let view = View { state: &self.ledger.committed, detector: &self.detector };
         let map = &view.state.map;
         let mut slots: BTreeMap<NodeId, usize> = BTreeMap::new();
@@ -40,7 +41,15 @@ impl Active {
         });
         let nodes: Vec<NodeStatus> = nodes.collect();
         let responsive = nodes.iter().filter(|node| self.detector.is_responsive(node.member.id));
+        let tenures: Vec<_> = map.tenures().collect();
+        let is_moving = |sources: &[Source]| sources.iter().any(|it| view.state.live_log(it.log).is_some());
+        let moving = tenures.iter().filter(|tenure| is_moving(&tenure.sources));
         Status {
+            slots_moving: moving.map(|tenure| tenure.slots.count()).sum(),
+            ranges: tenures.chunk_by(|one, next| one.log == next.log).count(),
+            tenures: tenures.len(),
+            absorb: turn.config.absorb,
+            failure_timeout: turn.config.timing.failure_timeout,
             coordinator: turn.config.name.clone(),
             slots_served: responsive.filter_map(|node| Some(node.health?.slots_served.min(node.slots))).sum(),
             incomplete: self

@@ -53,6 +53,7 @@ pub struct Chain {
     /// In stalls. It grows while every disk seems slow, since a new head then only adds to their work.
     disk_patience: u32,
     last_slow_disk: Option<Time>,
+    pub heads_abandoned: u64,
 }
 
 enum Stage {
@@ -87,6 +88,7 @@ impl Chain {
             changes: 0,
             disk_patience: 2,
             last_slow_disk: None,
+            heads_abandoned: 0,
         }
     }
 
@@ -261,6 +263,7 @@ impl Master {
         {
             chain.disk_patience = (chain.disk_patience * 2).min(DISK_PATIENCE_MAX);
         }
+        chain.heads_abandoned += u64::from(troubles.iter().any(|trouble| *trouble != Trouble::Broken));
         !troubles.is_empty()
     }
 

@@ -137,6 +137,9 @@ impl Master {
             takes_writes: has_lease && self.takes_writes(),
             live_bytes: usage.live_bytes,
             capacity_bytes: usage.capacity_bytes,
+            log_bytes: usage.disk_bytes,
+            segments: (self.segments.all.len() + self.chain.head.iter().len()) as u64,
+            heads_abandoned: self.chain.heads_abandoned,
             segments_short: self.copying.short_count() as u64,
             ..Health::default()
         }

@@ -6,11 +6,13 @@
 mod host;
 mod leaving;
 mod membership;
+mod report;
 mod second_opinion;
 mod traffic;
 
-use leaving::Leaving;
+pub use report::Report;
 
+use leaving::Leaving;
 use scatterback_backup::Backup;
 use scatterback_commands::Clients;
 use scatterback_master::{Master, Turn};

@@ -4,7 +4,6 @@ use crate::Node;
 use crate::leaving::Leaving;
 use scatterback_master::{Master, Turn};
 use scatterback_probes::Mark;
-use scatterback_protocol::admin::Health;
 use scatterback_protocol::machine::{Machine, Outbox};
 use scatterback_protocol::map::{ClusterMap, MapChange, Member};
 use scatterback_protocol::message::{SlotLoad, ToCoordinator, decode};
@@ -119,13 +118,7 @@ impl Node {
             out.send(coordinator, ToCoordinator::WantMap { have: self.map.version });
         }
         let counter = self.backup.identity().counter;
-        let health = |master: &Master| Health {
-            replicas: self.backup.disk_stats().replicas as u64,
-            requests_per_second: self.traffic.total_rate(),
-            map_version: self.map.version,
-            ..master.health(now)
-        };
-        let life = self.master.as_ref().map(|master| (master.member().log, health(master)));
+        let life = self.master.as_ref().map(|master| (master.member().log, self.health(master, now)));
         out.send(coordinator, ToCoordinator::Pong { node, counter, life });
     }
 

@@ -1,7 +1,7 @@
 //! What an operator's tools ask the coordinators, over the peer port.
 
 use crate::map::Member;
-use crate::{Addr, LogId, SegmentId, SlotRange};
+use crate::{Addr, LogId, SegmentId, Slot, SlotRange};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -26,11 +26,19 @@ pub enum AdminReply {
     Refused(String),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
     pub coordinator: String,
     /// Slots whose owner, when last heard, had all their keys and a lease.
     pub slots_served: usize,
+    /// Slots that are going from one live master to another.
+    pub slots_moving: usize,
+    /// Runs of slots with one owner, as clients see them, and the tenures that make them up.
+    pub ranges: usize,
+    pub tenures: usize,
+    /// How many masters' data the free memory is meant to have room for (rule 18).
+    pub absorb: usize,
+    pub failure_timeout: Duration,
     pub nodes: Vec<NodeStatus>,
     /// Dead logs that cannot be completed.
     pub incomplete: Vec<IncompleteLog>,
@@ -58,11 +66,22 @@ pub struct Health {
     /// Memory that live entries and the index need, and how much of that there is room for.
     pub live_bytes: u64,
     pub capacity_bytes: u64,
+    /// Its log on disk, which is what a recovery reads.
+    pub log_bytes: u64,
+    pub segments: u64,
     /// Segments of its log that lack a copy.
     pub segments_short: u64,
+    /// Heads that it has left in this life because a backup was silent or slow.
+    pub heads_abandoned: u64,
     /// The files that it has as a backup.
     pub replicas: u64,
+    /// Its limit, in bytes a second. 0 is none.
+    pub disk_rate: u64,
+    /// How long its disk has lately taken to hold a write: what that adds to other masters' writes.
+    pub sync_us: u64,
     pub requests_per_second: u64,
+    /// Its busiest slot, and that slot's requests a second.
+    pub hottest: Option<(Slot, u32)>,
     /// The map that these figures go with.
     pub map_version: u64,
 }

@@ -6,6 +6,7 @@ use clap::Args;
 use indicatif::{ProgressBar, ProgressStyle};
 use scatterback_protocol::admin::{AdminReply, AdminRequest};
 use scatterback_protocol::map::Duty;
+use scatterback_runtime::admin::Admin;
 use std::time::Duration;
 
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -23,8 +24,18 @@ pub struct Flags {
 }
 
 pub fn run(flags: &Flags) -> anyhow::Result<()> {
-    let (mut admin, name) = (flags.target.admin()?, &flags.node);
-    let wanted = if flags.cancel { Duty::Full } else { Duty::Draining };
+    let name = &flags.node;
+    drain(&mut flags.target.admin()?, name, flags.cancel)?;
+    match flags.cancel {
+        true => println!("{name} is back at work."),
+        false => println!("{name} holds no slots and no replicas. It can be stopped."),
+    }
+    Ok(())
+}
+
+/// Returns when the node is empty, or back at work.
+pub fn drain(admin: &mut Admin, name: &str, cancel: bool) -> anyhow::Result<()> {
+    let wanted = if cancel { Duty::Full } else { Duty::Draining };
     let style = ProgressStyle::with_template("{bar:30} {msg}")?;
     let bar = ProgressBar::new(0).with_style(style);
     let mut life = None;
@@ -39,20 +50,18 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
         );
         if node.member.duty != wanted {
             // Asked until it shows, since a coordinator may fail before it has recorded the request.
-            match admin.ask(&AdminRequest::Drain { node: name.clone(), cancel: flags.cancel }, PATIENCE)? {
+            match admin.ask(&AdminRequest::Drain { node: name.into(), cancel }, PATIENCE)? {
                 AdminReply::Done => {}
                 AdminReply::Refused(why) => bail!("the coordinator refused: {why}"),
                 other => bail!("the coordinator gave an unexpected answer: {other:?}"),
             }
-        } else if flags.cancel {
-            println!("{name} is back at work.");
+        } else if cancel {
             return Ok(());
         } else if let Some(health) = node.health {
             let slots = node.slots.max(health.slots_kept);
             let left = slots as u64 + health.replicas;
             if left == 0 {
                 bar.finish_and_clear();
-                println!("{name} holds no slots and no replicas. It can be stopped.");
                 return Ok(());
             }
             bar.set_length(bar.length().unwrap_or(0).max(left));

@@ -3,6 +3,7 @@
 mod chaos;
 mod churn;
 mod harness;
+mod operations;
 mod recovery;
 mod traffic;
 
@@ -12,6 +13,7 @@ pub enum Bench {
     Traffic(traffic::Traffic),
     Churn(churn::Churn),
     Chaos(chaos::Chaos),
+    Operations(operations::Operations),
 }
 
 impl Bench {
@@ -21,6 +23,7 @@ impl Bench {
             Bench::Traffic(bench) => bench.run(),
             Bench::Churn(bench) => bench.run(),
             Bench::Chaos(bench) => bench.run(),
+            Bench::Operations(bench) => bench.run(),
         }
     }
 }

@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
-use std::process::Child;
+use std::process::{Child, ExitStatus};
 use std::time::{Duration, Instant};
 
 /// How long a start may go without any progress.
@@ -72,10 +72,7 @@ impl Cluster {
         let plan = Plan { program: &std::path::absolute(program)?, dir: &dir, settings };
         let processes = plan.processes();
         Credentials(&dir).make(settings, &plan.store_hosts())?;
-        processes
-            .iter()
-            .flat_map(|it| it.client_addr.into_iter().chain([it.peer_addr]))
-            .try_for_each(check_free)?;
+        check_ports(&processes)?;
         write_json(&dir.join("settings.json"), settings)?;
         // So that `local down` can find the processes even if we are killed while starting them.
         write_processes(&dir, &processes)?;
@@ -92,6 +89,46 @@ impl Cluster {
         }
         write_processes(&cluster.dir, &cluster.processes)?;
         Ok(cluster)
+    }
+
+    /// A handle on the running cluster in `dir`, whose processes are not our children.
+    pub fn attach(dir: &Path) -> anyhow::Result<Cluster> {
+        let processes = process::read_processes(dir)?;
+        ensure!(!find_running(&processes)?.is_empty(), "the cluster in {} is not running", dir.display());
+        let settings = saved_settings(dir)?.context("the cluster's settings.json is missing")?;
+        let admin = process::admin(dir, &processes)?;
+        Ok(Cluster { dir: dir.canonicalize()?, settings, processes, children: BTreeMap::new(), admin })
+    }
+
+    /// Starts more nodes, waits until they have joined, and returns them. They belong to the cluster for good.
+    pub fn add_nodes(&mut self, program: &Path, count: usize) -> anyhow::Result<&[Process]> {
+        let added = self.settings.nodes..self.settings.nodes.saturating_add(count);
+        let settings = Settings { nodes: added.end, ..self.settings.clone() };
+        settings.check()?;
+        let plan = Plan { program: &std::path::absolute(program)?, dir: &self.dir, settings: &settings };
+        let nodes: Vec<Process> = plan.processes().drain(added.clone()).collect();
+        check_ports(&nodes)?;
+        write_json(&self.dir.join("settings.json"), &settings)?;
+        self.settings = settings;
+        self.processes.splice(added.start..added.start, nodes);
+        for node in self.processes[added.clone()].to_vec() {
+            make_private_dir(&node.data_dir)?;
+            self.restart(&node.name)?;
+        }
+        let began = Instant::now();
+        loop {
+            let status = self.status()?;
+            let joined = status.nodes.iter().filter(|node| node.health.is_some());
+            let joined: BTreeSet<_> = joined.map(|node| &node.member.profile.name).collect();
+            if self.processes[added.clone()].iter().all(|node| joined.contains(&node.name)) {
+                return Ok(&self.processes[added]);
+            } else if let Some(death) = self.unasked_death() {
+                bail!(death);
+            }
+            let logs = self.dir.join("logs");
+            ensure!(began.elapsed() < START_PATIENCE, "the new nodes do not join: see {}", logs.display());
+            std::thread::sleep(POLL_INTERVAL);
+        }
     }
 
     /// Waits until every slot is served and, given enough machines, every node takes writes.
@@ -142,6 +179,10 @@ impl Cluster {
         &self.dir
     }
 
+    pub fn admin(&mut self) -> &mut Admin {
+        &mut self.admin
+    }
+
     /// Waits some seconds for an active coordinator, if need be.
     pub fn status(&mut self) -> anyhow::Result<Status> {
         Ok(self.admin.status(Duration::from_secs(10))?)
@@ -156,6 +197,12 @@ impl Cluster {
             child.wait()?;
         }
         Ok(())
+    }
+
+    /// Sends it SIGTERM, and waits until it has stopped.
+    pub fn terminate(&mut self, name: &str) -> anyhow::Result<ExitStatus> {
+        self.signal(name, Signal::TERM)?;
+        Ok(self.children.remove(name).context("a process that took a signal is running")?.wait()?)
     }
 
     pub fn pause(&self, name: &str) -> anyhow::Result<()> {
@@ -197,7 +244,9 @@ impl Cluster {
 
     /// Stops it cleanly. [`start`](Self::start) brings it back with its data.
     pub fn stop(self) -> anyhow::Result<()> {
-        process::stop(&find_running(&self.processes)?)
+        // Another process may have added nodes, and the folder may be gone.
+        let processes = process::read_processes(&self.dir).unwrap_or_else(|_| self.processes.clone());
+        process::stop(&find_running(&processes)?)
     }
 
     /// Leaves it running.
@@ -255,6 +304,10 @@ pub fn saved_settings(dir: &Path) -> anyhow::Result<Option<Settings>> {
         text => text.with_context(|| format!("cannot read {}", path.display()))?,
     };
     serde_json::from_slice(&text).with_context(|| format!("{} is damaged", path.display()))
+}
+
+fn check_ports(processes: &[Process]) -> anyhow::Result<()> {
+    processes.iter().flat_map(|it| it.client_addr.into_iter().chain([it.peer_addr])).try_for_each(check_free)
 }
 
 fn check_free(addr: Addr) -> anyhow::Result<()> {

@@ -1,4 +1,4 @@
-//! `scatterback local up` and `scatterback local down`.
+//! `scatterback local up`, `add` and `down`.
 
 use super::cluster::saved_settings;
 use super::{Cluster, Credentials, DEFAULT_DIR, Progress, Settings, StoreKind};
@@ -9,6 +9,7 @@ use clap::{Args, Subcommand};
 use indicatif::{ProgressBar, ProgressStyle};
 use scatterback_protocol::COPIES;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -18,6 +19,15 @@ use std::time::{Duration, Instant};
 pub enum Command {
     /// Start a cluster, or bring back a stopped one with its data and its settings
     Up(Up),
+    /// Add nodes to a running cluster. Slots then move to them by themselves
+    Add {
+        /// The cluster's folder
+        #[arg(long, default_value = DEFAULT_DIR)]
+        dir: PathBuf,
+        /// How many more
+        #[arg(long, default_value = "1")]
+        nodes: NonZeroUsize,
+    },
     /// Stop a cluster, and keep its data
     Down {
         /// The cluster's folder
@@ -90,6 +100,7 @@ impl Command {
         scatterback_runtime::raise_file_limit();
         match self {
             Command::Up(up) => up.run(),
+            Command::Add { dir, nodes } => add(&dir, nodes.get()),
             Command::Down { dir } => down(&dir),
         }
     }
@@ -215,6 +226,15 @@ fn attend(mut cluster: Cluster, is_interrupted: impl Fn() -> bool) -> anyhow::Re
     let dir = cluster.dir().to_owned();
     cluster.stop()?;
     println!("Stopped. The data stays in {}.", dir.display());
+    Ok(())
+}
+
+fn add(dir: &Path, count: usize) -> anyhow::Result<()> {
+    let mut cluster = Cluster::attach(dir)?;
+    for node in cluster.add_nodes(&std::env::current_exe()?, count)? {
+        node.client_addr.inspect(|addr| println!("{} has joined, on {addr}.", node.name));
+    }
+    cluster.detach();
     Ok(())
 }
 

@@ -8,7 +8,7 @@ mod firewall;
 mod havoc;
 mod plan;
 mod registers;
-mod workload;
+pub mod workload;
 
 use super::harness::{Crew, Keys, Scratch, Sizes, print_report};
 use crate::flags::word;

@@ -21,11 +21,16 @@ pub struct Scratch {
 impl Scratch {
     /// It takes ports of its own, and never moves slots by itself.
     pub fn start(settings: Settings) -> Result<Scratch> {
+        Scratch::start_with_room(Settings { rebalance: false, ..settings }, 0)
+    }
+
+    /// The same with just these settings, and with ports for so many more nodes.
+    pub fn start_with_room(settings: Settings, more_nodes: usize) -> Result<Scratch> {
         // /tmp is often memory, where a sync costs nothing.
         let parent = std::env::var_os("TMPDIR").map_or_else(|| "/var/tmp".into(), PathBuf::from);
         let folder = TempDir::with_prefix_in("scatterback-bench-", parent)?;
         clear_up_on_signal(folder.path().into())?;
-        let settings = Settings { base_port: free_ports(settings.nodes)?, rebalance: false, ..settings };
+        let settings = Settings { base_port: free_ports(settings.nodes + more_nodes)?, ..settings };
         let cluster = Cluster::start(&std::env::current_exe()?, folder.path(), &settings)?;
         Ok(Scratch { cluster, folder })
     }

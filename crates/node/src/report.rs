@@ -1,0 +1,44 @@
+//! How the node is doing, for the coordinator and for monitoring.
+
+use crate::Node;
+use crate::leaving::Leaving;
+use scatterback_backup::DiskStats;
+use scatterback_commands::ClientStats;
+use scatterback_log::Usage;
+use scatterback_master::Master;
+use scatterback_protocol::Time;
+use scatterback_protocol::admin::Health;
+
+pub struct Report {
+    /// Both are None between lives.
+    pub health: Option<Health>,
+    pub usage: Option<Usage>,
+    pub is_stopping: bool,
+    pub disk: DiskStats,
+    pub clients: ClientStats,
+}
+
+impl Node {
+    pub fn report(&mut self, now: Time) -> Report {
+        Report {
+            health: self.master.as_ref().map(|master| self.health(master, now)),
+            usage: self.master.as_mut().map(|master| master.log().usage()),
+            is_stopping: !matches!(self.leaving, Leaving::No),
+            disk: self.backup.disk_stats(),
+            clients: self.clients.stats(),
+        }
+    }
+
+    pub(crate) fn health(&self, master: &Master, now: Time) -> Health {
+        let disk = self.backup.disk_stats();
+        Health {
+            replicas: disk.replicas as u64,
+            disk_rate: disk.rate,
+            sync_us: disk.syncs.recent(now).as_micros() as u64,
+            requests_per_second: self.traffic.total_rate(),
+            hottest: self.traffic.rates.iter().copied().max_by_key(|&(_, rate)| rate),
+            map_version: self.map.version,
+            ..master.health(now)
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! Waiting until the cluster is whole, even or tidy.
+
+use crate::local::{Cluster, Process};
+use anyhow::{Result, bail, ensure};
+use scatterback_backup::file::IDENTITY_FILE;
+use scatterback_protocol::COPIES;
+use scatterback_protocol::admin::{Health, Status};
+use scatterback_protocol::slot::SLOT_COUNT;
+use std::time::{Duration, Instant};
+
+const PATIENCE: Duration = Duration::from_secs(120);
+const UNEVEN_PERCENT_MAX: f64 = 10.0;
+/// Longer than the balancer ever pauses between two moves for memory.
+const REST: Duration = Duration::from_secs(2);
+
+#[derive(serde::Serialize)]
+pub struct Shape {
+    pub nodes: usize,
+    pub uneven_percent: f64,
+    pub ranges: usize,
+    pub tenures: usize,
+}
+
+/// Waits until `check` has passed for so long without a break.
+pub fn until<T>(
+    cluster: &mut Cluster,
+    steady: Duration,
+    mut check: impl FnMut(&Cluster, &Status) -> Result<T>,
+) -> Result<T> {
+    let (began, mut since) = (Instant::now(), None);
+    loop {
+        if let Some(death) = cluster.unasked_death() {
+            bail!(death);
+        }
+        match cluster.status().and_then(|status| check(cluster, &status)) {
+            Ok(found) if since.get_or_insert_with(Instant::now).elapsed() >= steady => return Ok(found),
+            Ok(_) => {}
+            Err(error) if began.elapsed() > PATIENCE => return Err(error.context("gave up waiting")),
+            Err(_) => since = None,
+        }
+        std::thread::sleep(Duration::from_millis(25));
+    }
+}
+
+pub fn is_served(status: &Status) -> Result<()> {
+    ensure!(status.slots_served == SLOT_COUNT, "only {} slots are served", status.slots_served);
+    ensure!(status.recoveries.iter().all(|recovery| recovery.copied.is_some()), "a recovery goes on");
+    Ok(())
+}
+
+/// Every node is up, every slot is served, and every segment has its copies.
+pub fn is_whole(cluster: &Cluster, status: &Status) -> Result<()> {
+    is_served(status)?;
+    let sound = healths(status).filter(|health| health.takes_writes && health.segments_short == 0).count();
+    ensure!(sound == cluster.nodes().len(), "only {sound} nodes take writes and have all their copies");
+    Ok(())
+}
+
+pub fn await_even(cluster: &mut Cluster) -> Result<Shape> {
+    let mut slots_before = Vec::new();
+    until(cluster, REST, |cluster, status| {
+        let slots: Vec<usize> = status.nodes.iter().map(|node| node.slots).collect();
+        let has_rested = std::mem::replace(&mut slots_before, slots) == slots_before;
+        let shape = shape(status);
+        ensure!(shape.uneven_percent <= UNEVEN_PERCENT_MAX, "a node is {}% from even", shape.uneven_percent);
+        ensure!(has_rested && status.slots_moving == 0, "slots keep moving");
+        is_whole(cluster, status).map(|()| shape)
+    })
+}
+
+/// Counts the files themselves, and not what the backups say of them. Returns the segments and the files.
+pub fn await_no_leaks(cluster: &mut Cluster) -> Result<(u64, u64)> {
+    until(cluster, Duration::ZERO, |cluster, status| {
+        let segments: u64 = healths(status).map(|health| health.segments).sum();
+        let files = cluster.nodes().iter().map(replica_files).sum::<Result<u64>>()?;
+        ensure!(files == segments * COPIES as u64, "the disks hold {files} files for {segments} segments");
+        Ok((segments, files))
+    })
+}
+
+pub fn replica_files(node: &Process) -> Result<u64> {
+    let entries = std::fs::read_dir(&node.data_dir)?;
+    entries.map(|entry| Ok(u64::from(entry?.file_name() != IDENTITY_FILE))).sum()
+}
+
+pub fn shape(status: &Status) -> Shape {
+    let bytes = over_mean(status, |health| health.live_bytes);
+    let uneven = bytes.iter().map(|share| (share - 1.0).abs()).fold(0.0, f64::max);
+    let uneven_percent = (uneven * 1000.0).round() / 10.0;
+    Shape { nodes: bytes.len(), uneven_percent, ranges: status.ranges, tenures: status.tenures }
+}
+
+/// The busiest node's requests, as a multiple of the mean.
+pub fn busiest(status: &Status) -> f64 {
+    over_mean(status, |health| health.requests_per_second).into_iter().fold(0.0, f64::max)
+}
+
+fn over_mean(status: &Status, figure: fn(Health) -> u64) -> Vec<f64> {
+    let figures: Vec<f64> = healths(status).map(|health| figure(health) as f64).collect();
+    let mean = figures.iter().sum::<f64>() / figures.len() as f64;
+    figures.iter().map(|figure| figure / mean).collect()
+}
+
+fn healths(status: &Status) -> impl Iterator<Item = Health> {
+    status.nodes.iter().filter_map(|node| node.health)
+}
