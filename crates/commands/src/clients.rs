@@ -2,6 +2,7 @@
 
 use crate::connection::{Connection, Context, Hold, Session, Step};
 use crate::families::cluster::MapReplies;
+use crate::families::slowlog::Slowlog;
 use crate::host::{Conditions, Host};
 use crate::output::Output;
 use crate::parser::Parser;
@@ -63,6 +64,7 @@ pub struct Shared {
     pub map_replies: MapReplies,
     /// For reading ahead in any connection.
     pub scout: Parser,
+    pub slowlog: Slowlog,
     pub connections: usize,
     pub connections_ever: u64,
     pub connections_held: usize,
@@ -75,6 +77,7 @@ pub struct ClientStats {
     pub connections: usize,
     pub connections_held: usize,
     pub requests: u64,
+    pub slow_requests: u64,
     pub buffer_bytes: usize,
 }
 
@@ -141,7 +144,8 @@ impl Clients {
 
     pub fn stats(&self) -> ClientStats {
         let Shared { connections, connections_held, requests, buffer_bytes, .. } = self.shared;
-        ClientStats { connections, connections_held, requests, buffer_bytes }
+        let slow_requests = self.shared.slowlog.count;
+        ClientStats { connections, connections_held, requests, slow_requests, buffer_bytes }
     }
 
     /// The log is dead and about to be replaced, so what it has not saved will never be known.

@@ -2,6 +2,7 @@
 
 use crate::clients::{Config, Shared};
 use crate::families::auth::{STRANGER_BYTES_MAX, STRANGER_REQUESTS_MAX};
+use crate::families::slowlog;
 use crate::families::transactions::{self, Transaction};
 use crate::host::{Access, Conditions, Host};
 use crate::input::Input;
@@ -32,6 +33,8 @@ pub struct Connection {
     pub session: Session,
     /// Requests have waited too long, so those that came with them are not held at all.
     shedding: bool,
+    /// When the front request was first run, if that was in an earlier turn.
+    began: Option<Time>,
     aborted: bool,
 }
 
@@ -118,10 +121,14 @@ impl Connection {
             Ok(()) => {}
             Err(Stop::Error(text)) => self.output.reply.error(&text),
             Err(Stop::Refused(text)) => self.refuse(&text, context),
-            Err(Stop::Unfinished) => return Step::Worked(work),
+            Err(Stop::Unfinished) => {
+                self.began.get_or_insert(context.clock.now);
+                return Step::Worked(work);
+            }
             Err(Stop::Held(slot, cause)) => match self.patience(cause, context.clock.now) {
                 Some(until) => {
                     Mark::RequestHeld.hit();
+                    self.began.get_or_insert(context.clock.now);
                     let conditions = Conditions::of(slot, context.host);
                     return Step::Held(Hold { slot, conditions, until, work });
                 }
@@ -134,6 +141,10 @@ impl Connection {
         }
         if !context.host.log().is_saved(tally.shown) && !Mutant::ReplyBeforeSaved.is_on() {
             self.output.gate(tally.shown, context.clock.now);
+        }
+        if work >= slowlog::WORK_TIMED_MIN || self.began.is_some() {
+            let args = self.input.args(context.arena);
+            context.shared.slowlog.consider(args, &self.session, self.began.take(), context.clock);
         }
         context.shared.requests += 1;
         Step::Worked(work + self.input.pop())

@@ -2,7 +2,7 @@
 
 use crate::arguments::{Args, Keyword, excerpt, parse_integer};
 use crate::families::{
-    auth, cluster, expiry, hashes, keys, lcs, once, scans, server, session, strings, transactions,
+    auth, cluster, expiry, hashes, keys, lcs, once, scans, server, session, slowlog, strings, transactions,
 };
 use crate::outcome::{CROSS_SLOT, Outcome, error_from, wrong_arity};
 use crate::request::{Call, Request};
@@ -157,8 +157,9 @@ static FAMILIES: &[(&str, &[Command])] = &[
     ("The node and the cluster", &[
         server(-2, cluster::cluster, "CLUSTER INFO | KEYSLOT key | MYID | NODES | SHARDS | SLOTS"),
         server(-1, server::command, "COMMAND [COUNT | LIST | INFO [name ...] | GETKEYS command [argument ...]]"),
-        server(-2, server::config, "CONFIG GET pattern [pattern ...] | SET disk-rate size").for_admins(&["get"]),
+        server(-2, server::config, "CONFIG GET pattern [pattern ...] | SET name value").for_admins(&["get"]),
         server(-1, server::info, "INFO [section ...]"),
+        server(-2, slowlog::slowlog, "SLOWLOG GET [count] | LEN | RESET").for_admins(&["get", "len"]),
         read(1, Keys::None, server::time, "TIME"),
     ]),
 ];

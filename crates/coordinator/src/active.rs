@@ -25,6 +25,7 @@ pub struct Active {
     /// One for each dead log that some slot needs.
     pub recoveries: BTreeMap<LogId, Recovery>,
     pub reports: VecDeque<RecoveryReport>,
+    pub recoveries_ended: u64,
     /// Each change of the map goes to every node, so those that can wait are gathered.
     pub sources_to_drop: BTreeSet<(LogId, TenureId)>,
     /// Encoding it for each of a thousand nodes takes so long that a standby would take over.
@@ -41,6 +42,7 @@ impl Active {
             balancer: Balancer::default(),
             recoveries: BTreeMap::new(),
             reports: VecDeque::new(),
+            recoveries_ended: 0,
             sources_to_drop: BTreeSet::new(),
             whole_map: OnceCell::new(),
         };
@@ -140,6 +142,7 @@ impl Active {
                         turn.out.send(member.profile.peer_addr, ToBackup::Retired { log })
                     });
                     if let Some(recovery) = self.recoveries.remove(&log) {
+                        self.recoveries_ended += 1;
                         self.reports.push_back(recovery.conclude(turn.now));
                         self.reports.drain(..self.reports.len().saturating_sub(REPORTS_KEPT));
                     }

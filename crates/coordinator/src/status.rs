@@ -63,6 +63,7 @@ impl Active {
                 .cloned()
                 .chain(self.recoveries.values().map(|recovery| recovery.report()))
                 .collect(),
+            recoveries_ended: self.recoveries_ended,
             nodes,
         }
     }

@@ -1,7 +1,7 @@
 //! Times work that keeps the serving thread from its requests.
 //!
 //! State machines have no clock, so a stopwatch does nothing until the program lends it one. Its readings
-//! go to `INFO`, and never into a decision.
+//! go to `INFO` and `SLOWLOG`, and never into a decision.
 
 use std::cell::{Cell, RefCell};
 use std::fmt;
@@ -32,6 +32,11 @@ impl Stopwatch {
     /// Starts the stopwatches of this thread.
     pub fn lend_clock(clock: fn() -> Duration) {
         CLOCK.set(Some(clock));
+    }
+
+    /// The lent clock's reading, which has the same origin as a machine's time.
+    pub fn now() -> Option<Duration> {
+        CLOCK.get().map(|clock| clock())
     }
 
     pub fn time<T>(self, work: impl FnOnce() -> T) -> T {

@@ -44,6 +44,7 @@ pub struct Status {
     pub incomplete: Vec<IncompleteLog>,
     /// The latest recoveries that this coordinator has run, oldest first.
     pub recoveries: Vec<RecoveryReport>,
+    pub recoveries_ended: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -2,6 +2,7 @@
 
 use crate::clients::Clients;
 use crate::disk::{DataDir, Disk};
+use crate::inspector::{Inspector, Question};
 use crate::listener::Listener;
 use crate::peers::Peers;
 use crate::store::Store;
@@ -36,6 +37,7 @@ pub struct Driver<M> {
     disk: Option<Disk>,
     store: Option<Worker<StoreRequest>>,
     signals: Option<mio::net::UnixStream>,
+    questions: Option<Receiver<Question<M>>>,
     results: Results,
     finished: Receiver<Input>,
     inputs: Vec<Input>,
@@ -76,6 +78,7 @@ impl<M: Machine> Driver<M> {
             disk: None,
             store: None,
             signals: None,
+            questions: None,
             results: Results { sender, waker },
             finished,
             inputs: Vec::new(),
@@ -121,6 +124,12 @@ impl<M: Machine> Driver<M> {
         }
         self.signals = Some(reader);
         Ok(self)
+    }
+
+    pub fn inspector(&mut self) -> Inspector<M> {
+        let (inspector, questions) = Inspector::new(self.results.waker.clone());
+        self.questions = Some(questions);
+        inspector
     }
 
     /// Returns when the machine asks to exit.
@@ -225,7 +234,11 @@ impl<M: Machine> Driver<M> {
                 (Source::Peer(key), _) => self.peers.notice(key, event),
                 (Source::ClientListener, Some((clients, _))) => clients.listener.notice(),
                 (Source::Client(key), Some((clients, _))) => clients.notice(key, event),
-                (Source::Worker | Source::ClientListener | Source::Client(_), _) => {}
+                (Source::Worker, _) => {
+                    let questions = self.questions.iter().flat_map(Receiver::try_iter);
+                    questions.take(1).for_each(|question| question(&mut self.machine));
+                }
+                (Source::ClientListener | Source::Client(_), _) => {}
             }
         }
         self.events.iter().count()

@@ -8,6 +8,7 @@ mod clients;
 pub mod clock;
 mod disk;
 mod driver;
+mod inspector;
 mod listener;
 mod peers;
 mod readiness;
@@ -19,6 +20,7 @@ mod worker;
 
 pub use disk::DataDir;
 pub use driver::Driver;
+pub use inspector::Inspector;
 pub use sys::raise_file_limit;
 
 use scatterback_protocol::Addr;

@@ -2,7 +2,7 @@
 
 use crate::{accept_loss, bench, certs, config, drain, local, server, status, store_member, users};
 use clap::error::ErrorKind;
-use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand, ValueEnum};
 use scatterback_runtime::store::{Sqlite, serve_parent};
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -18,11 +18,20 @@ struct Cli {
     #[arg(long, global = true, env = "SCATTERBACK_LOG", default_value = "info", value_name = "LEVEL")]
     #[arg(display_order = 100)]
     log_level: Level,
+    /// With json, each line of the log is one object
+    #[arg(long, global = true, default_value = "text", value_name = "FORMAT", display_order = 100)]
+    log_format: LogFormat,
+}
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+enum LogFormat {
+    Text,
+    Json,
 }
 
 #[derive(Subcommand)]
 enum Command {
-    /// Start or stop a whole cluster on this machine
+    /// Start, grow or stop a whole cluster on this machine
     #[command(subcommand)]
     Local(local::Command),
     /// Run a node: a master for some slots, and a backup for other masters
@@ -41,7 +50,7 @@ enum Command {
     Certs(certs::Flags),
     /// Add a user with a new password to a users file
     AddUser(users::Flags),
-    /// Measure a recovery or steady traffic, or test with random faults
+    /// Measure a recovery, steady traffic or operations, or test with random faults
     #[command(subcommand)]
     Bench(bench::Bench),
     /// A coordinator starts this to use the embedded store for it
@@ -69,14 +78,21 @@ pub fn main() -> ExitCode {
     };
     // A log on a full disk must not stop a server.
     let logger = tracing_subscriber::fmt().with_writer(std::io::stderr).log_internal_errors(false);
-    logger.with_max_level(cli.log_level).init();
+    let logger = logger.with_max_level(cli.log_level);
+    match cli.log_format {
+        LogFormat::Text => logger.init(),
+        LogFormat::Json => logger.json().flatten_event(true).init(),
+    }
     for name in config::unknown_variables(&program) {
         tracing::warn!("the environment has {name}, which is not a setting");
     }
     match run(cli.command) {
         Ok(code) => code,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            match cli.log_format {
+                LogFormat::Text => eprintln!("error: {error:#}"),
+                LogFormat::Json => tracing::error!("{error:#}"),
+            }
             ExitCode::FAILURE
         }
     }

@@ -10,5 +10,6 @@ pub mod once;
 pub mod scans;
 pub mod server;
 pub mod session;
+pub mod slowlog;
 pub mod strings;
 pub mod transactions;

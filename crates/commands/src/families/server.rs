@@ -1,6 +1,6 @@
 //! Commands about the node.
 
-use crate::arguments::{Args, Keyword, excerpt, unknown_subcommand};
+use crate::arguments::{Args, Keyword, excerpt, integer, unknown_subcommand};
 use crate::glob;
 use crate::outcome::{Outcome, TOO_MUCH, error, error_from};
 use crate::reply::Reply;
@@ -44,6 +44,7 @@ pub fn config(request: &mut Request) -> Outcome {
                 ("disk-rate", request.host.disk_rate().to_string()),
                 ("maxmemory", request.host.log().usage().capacity_bytes.to_string()),
                 ("maxmemory-policy", "noeviction".to_owned()),
+                ("slowlog-log-slower-than", request.shared.slowlog.threshold_us.to_string()),
                 // Tools ask for these two before they start.
                 ("appendonly", "no".to_owned()),
                 ("save", String::new()),
@@ -59,6 +60,10 @@ pub fn config(request: &mut Request) -> Outcome {
             let size =
                 size.ok_or(error("ERR disk-rate must be a size such as 5MB or 64MiB, or 0 for no limit"))?;
             request.host.set_disk_rate(size.as_u64());
+            request.reply.ok();
+        }
+        ("set", [name, us]) if name.eq_ignore_ascii_case(b"slowlog-log-slower-than") => {
+            request.shared.slowlog.threshold_us = integer(us)?;
             request.reply.ok();
         }
         ("set", [name, _, ..]) => {

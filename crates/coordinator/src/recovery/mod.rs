@@ -26,6 +26,7 @@ use scatterback_protocol::message::{ToBackup, ToCoordinator, ToMaster, decode};
 use scatterback_protocol::segment::{Digest, SegmentInfo, Size};
 use scatterback_protocol::{Addr, LogId, SegmentId, Slot, TenureId, Time};
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 /// A source is usually dropped within seconds, and repairing it meanwhile would only slow that down.
 const HEARTBEATS_BEFORE_REPAIR: u32 = 4;
@@ -226,19 +227,20 @@ impl Recovery {
     /// The log has been retired.
     pub fn conclude(self, now: Time) -> RecoveryReport {
         let report = RecoveryReport { copied: Some(now - self.declared), ..self.report() };
-        let RecoveryReport {
-            log,
-            proven,
-            fenced,
-            replayed,
-            copied,
-            log_bytes,
-            segments,
-            backups_read,
-            recovery_masters,
-            ..
-        } = report;
-        tracing::info!(node = report.node, %log, ?proven, ?fenced, ?replayed, ?copied, log_bytes, segments, backups_read, recovery_masters, "recovered");
+        let ms = |phase: Option<Duration>| phase.map(|time| time.as_millis() as u64);
+        tracing::info!(
+            node = report.node,
+            log = report.log.0,
+            proven_ms = ms(report.proven),
+            fenced_ms = ms(report.fenced),
+            replayed_ms = ms(report.replayed),
+            copied_ms = ms(report.copied),
+            log_bytes = report.log_bytes,
+            segments = report.segments,
+            backups_read = report.backups_read,
+            recovery_masters = report.recovery_masters,
+            "recovered"
+        );
         report
     }
 

@@ -65,7 +65,8 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
     });
     let driver =
         Driver::new(coordinator, common.peer_addr, addr, timing)?.with_store(store)?.with_signals()?;
-    let driver = driver.with_tls(common.peer_tls()?, None);
+    let mut driver = driver.with_tls(common.peer_tls()?, None);
+    common.monitor.start(&mut driver, Coordinator::status)?;
     tracing::info!(name, peer_addr = %addr, "coordinator started");
     Ok(driver.run()?)
 }

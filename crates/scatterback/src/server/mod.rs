@@ -1,6 +1,7 @@
 //! The two servers: each is a state machine, handed to the real driver.
 
 pub mod coordinator;
+mod monitor;
 pub mod node;
 
 use crate::flags;
@@ -33,6 +34,8 @@ struct Common {
     /// Listen beyond loopback, although anyone who can connect can read and change everything
     #[arg(long)]
     allow_unauthenticated: bool,
+    #[command(flatten)]
+    monitor: monitor::Options,
 }
 
 impl Common {

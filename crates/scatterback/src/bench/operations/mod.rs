@@ -127,8 +127,14 @@ impl fmt::Display for Report {
             writeln!(f, "{:8.1}  {remark}", waits.sender_late_ms)?;
         }
         let Totals { writes_saved, writes_unknown, reads, .. } = self.totals;
-        writeln!(f, "\nUneven: the farthest that a node's memory is from the mean. Late: the sender's own worst delay.")?;
-        writeln!(f, "History: {writes_saved} writes saved, {writes_unknown} unknown, {reads} reads: linearizable.")?;
+        writeln!(
+            f,
+            "\nUneven: the farthest that a node's memory is from the mean. Late: the sender's own worst delay."
+        )?;
+        writeln!(
+            f,
+            "History: {writes_saved} writes saved, {writes_unknown} unknown, {reads} reads: linearizable."
+        )?;
         writeln!(f, "Disks: {} files for {} segments, so none has leaked.", self.replica_files, self.segments)
     }
 }

@@ -59,7 +59,10 @@ impl Operator<'_> {
                 Step::Crash => self.crash()?,
                 // Nothing can even out a slot as large as all the rest.
                 Step::BigSlot => {
-                    return Ok((self.drain(self.owner(Slot::at(0))?)?, survey::shape(&self.cluster.status()?)));
+                    return Ok((
+                        self.drain(self.owner(Slot::at(0))?)?,
+                        survey::shape(&self.cluster.status()?),
+                    ));
                 }
             };
             Ok((remark, await_even(self.cluster)?))

@@ -16,7 +16,12 @@ pub struct Waits {
 }
 
 /// Half of the requests are exactly-once writes, and one in twenty reads a key that is not there.
-pub fn during<T>(crew: &Crew, keys: &Keys, rate: u32, work: impl FnOnce() -> Result<T>) -> Result<(T, Waits)> {
+pub fn during<T>(
+    crew: &Crew,
+    keys: &Keys,
+    rate: u32,
+    work: impl FnOnce() -> Result<T>,
+) -> Result<(T, Waits)> {
     let over = AtomicBool::new(false);
     std::thread::scope(|scope| {
         let sender = scope.spawn(|| block_on(send(crew, keys, rate, &over)));
@@ -28,7 +33,8 @@ pub fn during<T>(crew: &Crew, keys: &Keys, rate: u32, work: impl FnOnce() -> Res
 }
 
 async fn send(crew: &Crew, keys: &Keys, rate: u32, over: &AtomicBool) -> Result<Waits> {
-    let client = &Client::connect(&crew.seeds, Options { exactly_once: true, ..crew.options.clone() }).await?;
+    let client =
+        &Client::connect(&crew.seeds, Options { exactly_once: true, ..crew.options.clone() }).await?;
     let (mut waits, mut late) = (Latencies::default(), Duration::ZERO);
     let begin = |due: Instant, rng: &mut Rng| {
         late = late.max(due.elapsed());

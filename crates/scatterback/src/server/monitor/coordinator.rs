@@ -1,0 +1,52 @@
+//! A coordinator's metrics. Those of the whole cluster come only from the active one.
+
+use super::{Page, Snapshot};
+use crate::status::Summary;
+use scatterback_protocol::admin::Status;
+use scatterback_protocol::map::Duty;
+use std::time::Duration;
+
+impl Snapshot for Option<Status> {
+    #[rustfmt::skip]
+    fn write_metrics(&self, page: &mut Page) {
+        page.gauge("coordinator_active", self.is_some(), "Whether it is the active one");
+        let Some(status) = self else { return };
+        let summary = Summary::of(status);
+        page.gauge("slots_served", status.slots_served, "Slots that are served in full, of 16384");
+        page.gauge("slots_recovering", summary.slots_recovering, "Slots that will be served again by themselves");
+        page.gauge("slots_unavailable", summary.slots_unavailable, "Slots whose logs are incomplete");
+        page.gauge("slots_moving", status.slots_moving, "Slots on their way between live masters");
+        page.gauge("slot_ranges", status.ranges, "Runs of slots with one owner");
+
+        let (up, down): (Vec<_>, Vec<_>) = status.nodes.iter().partition(|node| node.member.up);
+        let failed = down.iter().filter(|node| node.member.duty != Duty::Draining).count();
+        let read_only = up.iter().filter(|node| node.health.is_some_and(|it| !it.takes_writes)).count();
+        page.gauge("nodes_up", up.len(), "Nodes that are members now");
+        page.gauge("nodes_down", failed, "Nodes that are down and were not drained first");
+        page.gauge("nodes_read_only", read_only, "Nodes that are up and take no writes");
+        page.gauge("nodes_hot", summary.hot_nodes.len(), "Nodes with far more requests than the mean");
+
+        page.gauge("segments", summary.segments, "Segments of live masters");
+        page.gauge("segments_short", summary.segments_short, "Those of them that lack a copy");
+        page.gauge("live_bytes", summary.live_bytes, "Memory that live entries and indexes need");
+        page.gauge("capacity_bytes", summary.capacity_bytes, "The most memory that may be live");
+        page.gauge("failures_absorbed", summary.failures_absorbed, "Fullest nodes that the others have room for");
+        page.gauge("failures_to_absorb", status.absorb, "The coordinator's --absorb");
+
+        page.counter("recoveries", status.recoveries_ended, "Recoveries that it has ended since it became active");
+        let running = status.recoveries.iter().filter(|report| report.copied.is_none()).count();
+        page.gauge("recoveries_running", running, "Recoveries that have not ended");
+        if let Some(last) = status.recoveries.iter().rev().find_map(|it| it.replayed.map(|at| at.max(it.fenced.unwrap_or(at)))) {
+            page.gauge("last_recovery_seconds", last, "From the declaration of a death until the keys were back");
+        }
+        if let Some(forecast) = summary.next_recovery {
+            let time = Duration::from_secs_f64(forecast.seconds);
+            page.gauge("next_recovery_seconds", time, "The forecast for the node with the largest log");
+        }
+    }
+
+    /// Standing by is a standby's whole job.
+    fn readiness(&self) -> Result<(), &'static str> {
+        Ok(())
+    }
+}

@@ -1,0 +1,67 @@
+//! `scatterback status`: one screen, whatever the cluster's size.
+
+mod render;
+mod summary;
+
+pub use render::describe_incomplete;
+pub use summary::Summary;
+
+use crate::flags::Target;
+use clap::Args;
+use render::render;
+use scatterback_protocol::admin::Status;
+use scatterback_protocol::slot::SLOT_COUNT;
+use std::io::{IsTerminal, Write, stdout};
+use std::process::ExitCode;
+use std::time::Duration;
+
+const PATIENCE: Duration = Duration::from_secs(2);
+
+/// Exits with 0 if every slot is served, 3 if not, and 1 if no coordinator answers.
+#[derive(Args)]
+pub struct Flags {
+    #[command(flatten)]
+    target: Target,
+    /// Print everything, as one line of JSON
+    #[arg(long)]
+    json: bool,
+    /// Ask again every second
+    #[arg(long)]
+    watch: bool,
+    /// List every node and every incomplete log, not only the first few
+    #[arg(long)]
+    all: bool,
+}
+
+#[derive(serde::Serialize)]
+struct Json<'a> {
+    summary: Summary<'a>,
+    #[serde(flatten)]
+    status: &'a Status,
+}
+
+pub fn run(flags: &Flags) -> anyhow::Result<ExitCode> {
+    let mut admin = flags.target.admin()?;
+    let show = |status: &Status| match flags.json {
+        true => serde_json::to_string(&Json { summary: Summary::of(status), status }),
+        false => Ok(render(status, flags.all)),
+    };
+    if !flags.watch {
+        let status = admin.status(PATIENCE)?;
+        // A reader such as `head` may have seen enough.
+        writeln!(stdout(), "{}", show(&status)?).ok();
+        return Ok(if status.slots_served == SLOT_COUNT { ExitCode::SUCCESS } else { ExitCode::from(3) });
+    }
+    let clear_screen = if stdout().is_terminal() && !flags.json { "\x1b[H\x1b[2J" } else { "" };
+    loop {
+        let text = match admin.status(PATIENCE) {
+            Ok(status) => show(&status)?,
+            Err(error) if flags.json => serde_json::json!({ "error": error.to_string() }).to_string(),
+            Err(error) => error.to_string(),
+        };
+        if writeln!(stdout(), "{clear_screen}{text}").is_err() {
+            return Ok(ExitCode::SUCCESS);
+        }
+        std::thread::sleep(Duration::from_secs(1));
+    }
+}

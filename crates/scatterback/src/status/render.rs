@@ -1,0 +1,289 @@
+//! A status as text.
+
+use super::summary::{Forecast, Outlier, Summary};
+use bytesize::ByteSize;
+use scatterback_protocol::admin::{Health, IncompleteLog, NodeStatus, RecoveryReport, Status};
+use scatterback_protocol::map::Duty;
+use scatterback_protocol::slot::SLOT_COUNT;
+use std::cmp::Reverse;
+use std::fmt::{self, Display};
+use std::time::{Duration, SystemTime};
+
+const NODES_SHOWN_MAX: usize = 16;
+const LOGS_SHOWN_MAX: usize = 3;
+const RECOVERIES_SHOWN_MAX: usize = 5;
+const NAMES_SHOWN_MAX: usize = 6;
+const RANKS_SHOWN_MAX: usize = 3;
+
+/// In the order in which they deserve a row.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum State {
+    Silent,
+    Serves(usize),
+    ReadOnly,
+    Draining,
+    Stopping,
+    Slow,
+    Hot,
+    /// These are named above the table, and may be down for good.
+    Down,
+    Copying(Reverse<u64>),
+    Ok,
+}
+
+/// What is missing of a log, and so what accepting its loss would give up.
+pub fn describe_incomplete(log: &IncompleteLog) -> Vec<String> {
+    let count: usize = log.slots.iter().map(|slots| slots.count()).sum();
+    let mut lines = vec![format!("Log {} of {} is incomplete.", log.log, log.node)];
+    lines.push(format!("  Unavailable slots  {count}: {}", some_of(&log.slots)));
+    if !log.end_proven {
+        lines.push("  Its end            not proven: the newest writes may be missing".into());
+    }
+    if !log.missing_segments.is_empty() {
+        let (segments, size) = (some_of(&log.missing_segments), ByteSize(log.missing_bytes));
+        lines.push(format!("  Missing segments   {segments} ({size})"));
+    }
+    if !log.silent_backups.is_empty() {
+        lines.push(format!("  Silent backups     {}", some_of(&log.silent_backups)));
+    }
+    lines
+}
+
+pub fn render(status: &Status, all: bool) -> String {
+    let summary = Summary::of(status);
+    let mut sections = vec![headlines(status, &summary)];
+    let logs_max = if all { usize::MAX } else { LOGS_SHOWN_MAX };
+    sections.extend(status.incomplete.iter().take(logs_max).map(describe_incomplete));
+    if !status.incomplete.is_empty() {
+        let logs: Vec<_> = status.incomplete.iter().map(|incomplete| incomplete.log).collect();
+        sections.push(vec![
+            format!("Incomplete logs: {}. Each recovers by itself when its backups return.", some_of(&logs)),
+            "If they never will, `scatterback accept-loss LOG` does without them.".into(),
+        ]);
+    }
+    if !status.nodes.is_empty() {
+        sections.push(node_table(&status.nodes, &summary, if all { usize::MAX } else { NODES_SHOWN_MAX }));
+    }
+    if !status.recoveries.is_empty() {
+        let header = "RECOVERY OF,LOG,DECLARED,SIZE,BACKUPS,MASTERS,PROVEN,FENCED,REPLAYED,COPIED";
+        sections
+            .push(table(header, status.recoveries.iter().rev().take(RECOVERIES_SHOWN_MAX).map(recovery_row)));
+    }
+    sections.iter().map(|lines| lines.join("\n")).collect::<Vec<_>>().join("\n\n")
+}
+
+fn headlines(status: &Status, summary: &Summary) -> Vec<String> {
+    let copies = match summary.segments_short {
+        0 => format!("all {} segments of live masters have three", summary.segments),
+        short => format!("{short} of {} segments lack one, and are being copied", summary.segments),
+    };
+    let (live, capacity) = (ByteSize(summary.live_bytes), ByteSize(summary.capacity_bytes));
+    let warning = match summary.failures_absorbed < status.absorb {
+        true => format!(", FEWER THAN {}", status.absorb),
+        false => String::new(),
+    };
+    let memory =
+        format!("{live} of {capacity}, with room for {} nodes to fail{warning}", summary.failures_absorbed);
+    let forecast = summary.next_recovery.as_ref().map(|Forecast { node, log_bytes, seconds }| {
+        format!("should take {seconds:.1} s at most, for {node} and its {} of log", ByteSize(*log_bytes))
+    });
+    let (requests, sync) = (summary.requests_per_second, millis(summary.median_sync_us));
+    let abandoned = summary.heads_abandoned;
+    let traffic =
+        format!("{requests} requests/s; disks sync in {sync}; {abandoned} heads left for a stalled backup");
+    let lines = [
+        ("Slots", Some(slots_line(status, summary))),
+        ("Nodes", Some(nodes_line(status))),
+        ("Copies", Some(copies)),
+        ("Memory", Some(memory)),
+        ("Recovery", forecast),
+        ("Traffic", Some(traffic)),
+        ("Hot nodes", ranking(&summary.hot_nodes, |it| format!("{} ({}/s)", it.node, it.figure))),
+        (
+            "Hot slots",
+            ranking(&summary.hot_slots, |it| {
+                format!("{} on {} ({}/s)", it.slot, it.node, it.requests_per_second)
+            }),
+        ),
+        ("Slow disks", ranking(&summary.slow_disks, |it| format!("{} ({})", it.node, millis(it.figure)))),
+        ("Coordinator", Some(status.coordinator.clone())),
+    ];
+    lines.into_iter().filter_map(|(title, text)| Some(format!("{title:13}{}", text?))).collect()
+}
+
+fn slots_line(status: &Status, summary: &Summary) -> String {
+    let (unavailable, recovering) = (summary.slots_unavailable, summary.slots_recovering);
+    let line = match status.slots_served {
+        SLOT_COUNT => format!("all {SLOT_COUNT} served, in {} ranges", status.ranges),
+        _ if status.tenures == 0 => "NOT SERVED: the cluster forms once --initial-nodes have joined".into(),
+        _ => format!(
+            "{} of {SLOT_COUNT} NOT SERVED: {unavailable} unavailable, {recovering} recovering or changing hands",
+            unavailable + recovering
+        ),
+    };
+    if status.slots_moving > 0 { format!("{line}; {} moving", status.slots_moving) } else { line }
+}
+
+fn nodes_line(status: &Status) -> String {
+    let (up, down): (Vec<_>, Vec<_>) = status.nodes.iter().partition(|node| node.member.up);
+    let writing = up.iter().filter(|node| node.health.is_some_and(|health| health.takes_writes)).count();
+    let line = format!("{} up, {writing} taking writes", up.len());
+    let names: Vec<_> = down.iter().map(|node| &node.member.profile.name).collect();
+    if down.is_empty() { line } else { format!("{line}, {} DOWN: {}", down.len(), some_of(&names)) }
+}
+
+fn ranking<T>(items: &[T], describe: impl Fn(&T) -> String) -> Option<String> {
+    (!items.is_empty()).then(|| first_of(&items.iter().map(describe).collect::<Vec<_>>(), RANKS_SHOWN_MAX))
+}
+
+fn millis(us: u64) -> String {
+    format!("{:.1} ms", us as f64 / 1000.0)
+}
+
+/// If not all fit, those in the worst trouble come first, and then the fullest.
+fn node_table(nodes: &[NodeStatus], summary: &Summary, rows_max: usize) -> Vec<String> {
+    let mut nodes: Vec<_> = nodes.iter().map(|node| (node, State::of(node, summary))).collect();
+    nodes.sort_by_key(|(node, _)| (node.member.profile.name.len(), &node.member.profile.name));
+    if nodes.len() > rows_max {
+        nodes.sort_by_key(|&(node, state)| (state, Reverse(node.health.map(|it| it.live_bytes))));
+    }
+    let rows = nodes.iter().take(rows_max).map(|(node, state)| {
+        let profile = &node.member.profile;
+        let figure = |show: fn(Health) -> String| node.health.map_or("-".into(), show);
+        vec![
+            profile.name.clone(),
+            profile.machine.clone(),
+            profile.client_addr.to_string(),
+            node.slots.to_string(),
+            figure(|it| {
+                format!("{} ({}%)", ByteSize(it.live_bytes), it.live_bytes * 100 / it.capacity_bytes.max(1))
+            }),
+            figure(|it| it.requests_per_second.to_string()),
+            figure(|it| millis(it.sync_us)),
+            state.to_string(),
+        ]
+    });
+    let mut lines = table("NODE,MACHINE,ADDRESS,SLOTS,MEMORY,REQ/S,SYNC,STATE", rows);
+    if nodes.len() > rows_max {
+        lines.push(format!("and {} more, which --all lists", nodes.len() - rows_max));
+    }
+    lines
+}
+
+impl State {
+    fn of(node: &NodeStatus, summary: &Summary) -> State {
+        let is_among = |outliers: &[Outlier]| outliers.iter().any(|it| it.node == node.member.profile.name);
+        match node.health {
+            _ if !node.member.up => State::Down,
+            None => State::Silent,
+            Some(health) if health.slots_served < node.slots => State::Serves(health.slots_served),
+            Some(health) if !health.takes_writes => State::ReadOnly,
+            _ if node.member.duty == Duty::Draining => State::Draining,
+            _ if node.member.duty == Duty::Leaving => State::Stopping,
+            _ if is_among(&summary.slow_disks) => State::Slow,
+            _ if is_among(&summary.hot_nodes) => State::Hot,
+            Some(health) if health.segments_short > 0 => State::Copying(Reverse(health.segments_short)),
+            Some(_) => State::Ok,
+        }
+    }
+}
+
+impl Display for State {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            State::Down => write!(f, "down"),
+            State::Silent => write!(f, "not heard from yet"),
+            State::Serves(slots) => write!(f, "serves {slots} of its slots"),
+            State::ReadOnly => write!(f, "takes no writes"),
+            State::Draining => write!(f, "draining"),
+            State::Stopping => write!(f, "stopping"),
+            State::Slow => write!(f, "slow disk"),
+            State::Hot => write!(f, "hot"),
+            State::Copying(Reverse(segments)) => write!(f, "copying {segments} segments"),
+            State::Ok => write!(f, "ok"),
+        }
+    }
+}
+
+fn recovery_row(report: &RecoveryReport) -> Vec<String> {
+    let declared = SystemTime::UNIX_EPOCH + Duration::from_millis(report.declared_wall_ms);
+    let ago = Duration::from_secs(declared.elapsed().unwrap_or_default().as_secs());
+    let mut row = vec![
+        report.node.clone(),
+        report.log.to_string(),
+        format!("{} ago", humantime::format_duration(ago)),
+        ByteSize(report.log_bytes).to_string(),
+        report.backups_read.to_string(),
+        report.recovery_masters.to_string(),
+    ];
+    let phases = [report.proven, report.fenced, report.replayed, report.copied];
+    row.extend(phases.map(|phase| phase.map_or("-".into(), |time| format!("{} ms", time.as_millis()))));
+    row
+}
+
+fn table(header: &str, rows: impl Iterator<Item = Vec<String>>) -> Vec<String> {
+    let rows: Vec<Vec<String>> =
+        [header.split(',').map(String::from).collect()].into_iter().chain(rows).collect();
+    let width = |column: usize| rows.iter().map(|row| row[column].len()).max().unwrap_or(0);
+    let widths: Vec<_> = (0..rows[0].len()).map(width).collect();
+    let line = |row: &Vec<String>| {
+        let cells = row.iter().zip(&widths).map(|(cell, width)| format!("{cell:width$}  "));
+        cells.collect::<String>().trim_end().into()
+    };
+    rows.iter().map(line).collect()
+}
+
+fn some_of(items: &[impl Display]) -> String {
+    first_of(items, NAMES_SHOWN_MAX)
+}
+
+fn first_of(items: &[impl Display], count: usize) -> String {
+    let shown = items.iter().take(count).map(ToString::to_string).collect::<Vec<_>>().join(", ");
+    match items.len().saturating_sub(count) {
+        0 => shown,
+        more => format!("{shown} and {more} more"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::status::summary::tests::{health, made_up};
+    use scatterback_protocol::{LogId, SegmentId, Slot, SlotRange};
+
+    #[test]
+    fn trouble_among_a_thousand_nodes_fits_on_one_screen() {
+        let mut status = made_up(1000);
+        (status.nodes[17].member.up, status.nodes[17].health) = (false, None);
+        health(&mut status, 400).sync_us = 180_000;
+        health(&mut status, 999).requests_per_second = 90_000;
+        health(&mut status, 999).hottest = Some((Slot::at(16_380), 70_000));
+        (0..300).for_each(|node| health(&mut status, 500 + node).segments_short = 2);
+        status.slots_served -= 16;
+        status.incomplete.push(IncompleteLog {
+            log: LogId(18),
+            node: "node-17".into(),
+            slots: vec![SlotRange { first: Slot::at(272), last: Slot::at(281) }],
+            end_proven: true,
+            missing_segments: (1..40).map(SegmentId).collect(),
+            missing_bytes: 300 << 20,
+            silent_backups: vec!["node-3".into()],
+        });
+        let text = render(&status, false);
+        println!("{text}");
+        assert!(text.lines().count() <= 40 && text.lines().all(|line| line.len() <= 100));
+        for expected in [
+            "16 of 16384 NOT SERVED: 10 unavailable, 6 recovering",
+            "1 DOWN: node-17",
+            "600 of 999000 segments lack one",
+            "Hot nodes    node-999 (90000/s)\n",
+            "Hot slots    16380 on node-999 (70000/s)\n",
+            "Slow disks   node-400 (180.0 ms)\n",
+            "Silent backups     node-3",
+            "slow disk\n",
+        ] {
+            assert!(text.contains(expected), "no {expected:?}");
+        }
+        assert!(render(&status, true).lines().count() > 1000);
+    }
+}

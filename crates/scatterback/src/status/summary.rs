@@ -1,0 +1,212 @@
+//! What a status comes to: the answers that `status` prints, and that coordinators export as metrics.
+
+use scatterback_protocol::Slot;
+use scatterback_protocol::admin::{Health, NodeStatus, Status};
+use scatterback_protocol::map::Duty;
+use scatterback_protocol::slot::SLOT_COUNT;
+use serde::Serialize;
+use std::cmp::Reverse;
+
+/// For the forecast: what a disk without a limit is taken to read in a second, and a master to replay.
+const DISK_RATE_ASSUMED: f64 = 500e6;
+const REPLAY_RATE: f64 = 500e6;
+/// Fewer requests a second than this trouble nobody.
+const HOT_MIN: u64 = 1000;
+/// A disk is slow beyond the first if it stands out, and beyond the second even if all do as badly.
+const SLOW_US: (u64, u64) = (20_000, 100_000);
+
+#[derive(Serialize)]
+pub struct Summary<'a> {
+    /// Their logs are incomplete.
+    pub slots_unavailable: usize,
+    /// The others that are not served.
+    pub slots_recovering: usize,
+    pub segments: u64,
+    pub segments_short: u64,
+    pub live_bytes: u64,
+    pub capacity_bytes: u64,
+    /// How many of the fullest nodes the others have room for.
+    pub failures_absorbed: usize,
+    pub next_recovery: Option<Forecast<'a>>,
+    pub requests_per_second: u64,
+    pub median_sync_us: u64,
+    pub heads_abandoned: u64,
+    /// These three have the worst first.
+    pub hot_nodes: Vec<Outlier<'a>>,
+    pub hot_slots: Vec<HotSlot<'a>>,
+    pub slow_disks: Vec<Outlier<'a>>,
+}
+
+/// For the node that would take longest: from its falling silent until all its keys are back.
+#[derive(Serialize)]
+pub struct Forecast<'a> {
+    pub node: &'a str,
+    pub log_bytes: u64,
+    pub seconds: f64,
+}
+
+#[derive(Serialize)]
+pub struct Outlier<'a> {
+    pub node: &'a str,
+    /// Requests a second, or microseconds a sync.
+    pub figure: u64,
+}
+
+#[derive(Serialize)]
+pub struct HotSlot<'a> {
+    pub slot: Slot,
+    pub node: &'a str,
+    pub requests_per_second: u64,
+}
+
+type Heard<'a> = (&'a NodeStatus, Health);
+
+impl Summary<'_> {
+    pub fn of(status: &Status) -> Summary<'_> {
+        let heard: Vec<Heard> = status.nodes.iter().filter_map(|node| Some((node, node.health?))).collect();
+        let sum = |figure: fn(&Health) -> u64| heard.iter().map(|(_, health)| figure(health)).sum::<u64>();
+        let unserved = SLOT_COUNT.saturating_sub(status.slots_served);
+        let lost = status.incomplete.iter().flat_map(|log| &log.slots).map(|slots| slots.count());
+        let slots_unavailable = lost.sum::<usize>().min(unserved);
+        let requests_per_second = sum(|it| it.requests_per_second);
+        let mean_requests = requests_per_second / heard.len().max(1) as u64;
+        let mut syncs: Vec<u64> = heard.iter().map(|(_, it)| it.sync_us).filter(|&us| us > 0).collect();
+        syncs.sort();
+        let median_sync_us = syncs.get(syncs.len().saturating_sub(1) / 2).copied().unwrap_or(0);
+        Summary {
+            slots_unavailable,
+            slots_recovering: unserved - slots_unavailable,
+            segments: sum(|it| it.segments),
+            segments_short: sum(|it| it.segments_short),
+            live_bytes: sum(|it| it.live_bytes),
+            capacity_bytes: sum(|it| it.capacity_bytes),
+            failures_absorbed: failures_absorbed(heard.clone()),
+            next_recovery: forecast(&heard, status),
+            requests_per_second,
+            median_sync_us,
+            heads_abandoned: sum(|it| it.heads_abandoned),
+            hot_nodes: outliers(&heard, HOT_MIN.max(mean_requests * 3 / 2), |it| it.requests_per_second),
+            hot_slots: hot_slots(&heard, HOT_MIN.max(mean_requests / 2)),
+            slow_disks: outliers(&heard, (median_sync_us * 4).clamp(SLOW_US.0, SLOW_US.1), |it| it.sync_us),
+        }
+    }
+}
+
+fn failures_absorbed(mut nodes: Vec<Heard>) -> usize {
+    let room = |(node, health): &Heard| if node.member.duty == Duty::Full { health.free_bytes() } else { 0 };
+    nodes.sort_by_key(|(_, health)| Reverse(health.live_bytes));
+    let (mut free, mut needed) = (nodes.iter().map(room).sum::<u64>(), 0);
+    let fits = |node: &&Heard| {
+        (free, needed) = (free - room(node), needed + node.1.live_bytes);
+        needed < free
+    };
+    nodes.iter().take_while(fits).count()
+}
+
+/// Every other node reads its share of the segments, and replays its share of them meanwhile.
+fn forecast<'a>(nodes: &[Heard<'a>], status: &Status) -> Option<Forecast<'a>> {
+    let &(node, Health { log_bytes, segments, .. }) = nodes.iter().max_by_key(|(_, it)| it.log_bytes)?;
+    let others = Some(nodes.len() as u64 - 1).filter(|&others| others > 0)?;
+    let rate = |(_, it): &Heard| if it.disk_rate == 0 { DISK_RATE_ASSUMED } else { it.disk_rate as f64 };
+    let disk_rate = nodes.iter().map(rate).sum::<f64>() / nodes.len() as f64;
+    let share_bytes = log_bytes as f64 / segments.max(1) as f64 * segments.div_ceil(others) as f64;
+    let seconds = status.failure_timeout.as_secs_f64() + share_bytes / disk_rate.min(REPLAY_RATE);
+    Some(Forecast { node: &node.member.profile.name, log_bytes, seconds })
+}
+
+fn outliers<'a>(nodes: &[Heard<'a>], limit: u64, figure: fn(&Health) -> u64) -> Vec<Outlier<'a>> {
+    let all = nodes.iter().map(|(node, it)| Outlier { node: &node.member.profile.name, figure: figure(it) });
+    let mut outliers: Vec<_> = all.filter(|outlier| outlier.figure > limit).collect();
+    outliers.sort_by_key(|outlier| Reverse(outlier.figure));
+    outliers
+}
+
+/// Only each node's busiest slot is known.
+fn hot_slots<'a>(nodes: &[Heard<'a>], limit: u64) -> Vec<HotSlot<'a>> {
+    let all = nodes.iter().filter_map(|(node, health)| {
+        let (slot, rate) = health.hottest?;
+        Some(HotSlot { slot, node: &node.member.profile.name, requests_per_second: rate.into() })
+    });
+    let mut hot: Vec<_> = all.filter(|slot| slot.requests_per_second > limit).collect();
+    hot.sort_by_key(|slot| Reverse(slot.requests_per_second));
+    hot
+}
+
+#[cfg(test)]
+pub mod tests {
+    use super::*;
+    use scatterback_protocol::map::{Member, Profile};
+    use scatterback_protocol::{Addr, LogId, NodeId, Timing};
+
+    const GB: u64 = 1_000_000_000;
+
+    /// A sound cluster, whose nodes each have 6 of 10 GB live.
+    pub fn made_up(nodes: u32) -> Status {
+        let slots = SLOT_COUNT / nodes as usize;
+        let health = Health {
+            slots_served: slots,
+            takes_writes: true,
+            live_bytes: 6 * GB,
+            capacity_bytes: 10 * GB,
+            log_bytes: 8 * GB,
+            segments: 1000,
+            disk_rate: 100_000_000,
+            sync_us: 900,
+            requests_per_second: 20_000,
+            hottest: Some((Slot::at(1), 1500)),
+            ..Health::default()
+        };
+        let node = |index: u32| {
+            let addr = Addr::new(std::net::Ipv4Addr::from_bits(0x0a00_0000 + index).into(), 7000);
+            let profile = Profile {
+                name: format!("node-{index}"),
+                machine: format!("m{index}"),
+                peer_addr: addr,
+                client_addr: addr,
+                memory_bytes: 10 * GB,
+                starts_empty: false,
+            };
+            let (id, log) = (NodeId(index + 1), LogId(u64::from(index) + 1));
+            let member = Member { id, profile, nonce: 0, log, up: true, duty: Duty::Full };
+            NodeStatus { member, slots, health: Some(health) }
+        };
+        Status {
+            coordinator: "coordinator-0".into(),
+            slots_served: SLOT_COUNT,
+            ranges: nodes as usize,
+            tenures: nodes as usize,
+            absorb: 2,
+            failure_timeout: Timing::default().failure_timeout,
+            nodes: (0..nodes).map(node).collect(),
+            ..Status::default()
+        }
+    }
+
+    pub fn health(status: &mut Status, node: usize) -> &mut Health {
+        status.nodes[node].health.as_mut().unwrap()
+    }
+
+    #[test]
+    fn a_sound_cluster_has_no_outliers() {
+        let status = made_up(6);
+        let summary = Summary::of(&status);
+        assert!(
+            summary.hot_nodes.is_empty() && summary.hot_slots.is_empty() && summary.slow_disks.is_empty()
+        );
+        assert!(Summary::of(&Status::default()).next_recovery.is_none());
+    }
+
+    #[test]
+    fn the_dead_and_the_draining_absorb_nothing() {
+        let mut status = made_up(6);
+        assert_eq!(Summary::of(&status).failures_absorbed, 2, "16 GB are free for 12, but not 12 for 18");
+        (4..6).for_each(|node| status.nodes[node].member.duty = Duty::Draining);
+        assert_eq!(Summary::of(&status).failures_absorbed, 1);
+    }
+
+    #[test]
+    fn more_disks_shorten_a_recovery_until_each_reads_one_segment() {
+        let ms = |nodes| (Summary::of(&made_up(nodes)).next_recovery.unwrap().seconds * 1e3).round();
+        assert_eq!([ms(11), ms(101), ms(1001), ms(2001)], [8400.0, 1200.0, 480.0, 480.0]);
+    }
+}
