@@ -2,7 +2,7 @@
 
 use crate::local::{Cluster, Process};
 use anyhow::{Result, bail, ensure};
-use scatterback_backup::file::IDENTITY_FILE;
+use scatterback_backup::file::Key;
 use scatterback_protocol::COPIES;
 use scatterback_protocol::admin::{Health, Status};
 use scatterback_protocol::slot::SLOT_COUNT;
@@ -80,7 +80,9 @@ pub fn await_no_leaks(cluster: &mut Cluster) -> Result<(u64, u64)> {
 
 pub fn replica_files(node: &Process) -> Result<u64> {
     let entries = std::fs::read_dir(&node.data_dir)?;
-    entries.map(|entry| Ok(u64::from(entry?.file_name() != IDENTITY_FILE))).sum()
+    entries
+        .map(|entry| Ok(u64::from(entry?.file_name().to_str().and_then(Key::from_file_name).is_some())))
+        .sum()
 }
 
 pub fn shape(status: &Status) -> Shape {
