@@ -205,6 +205,11 @@ impl Cluster {
         Ok(self.children.remove(name).context("a process that took a signal is running")?.wait()?)
     }
 
+    /// Sends it SIGTERM, and does not wait. [`kill`](Self::kill) must follow, whether or not it has stopped.
+    pub fn ask_to_stop(&self, name: &str) -> anyhow::Result<()> {
+        self.signal(name, Signal::TERM)
+    }
+
     pub fn pause(&self, name: &str) -> anyhow::Result<()> {
         self.signal(name, Signal::STOP)
     }

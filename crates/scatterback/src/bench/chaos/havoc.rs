@@ -7,7 +7,8 @@ use crate::bench::harness::{Crew, block_on, set_disk_rate};
 use crate::local::{Cluster, Role, Settings};
 use anyhow::{Context, Result, bail, ensure};
 use fastrand::Rng;
-use scatterback_protocol::admin::Status;
+use scatterback_protocol::admin::{AdminReply, AdminRequest, Status};
+use scatterback_protocol::map::Duty;
 use scatterback_protocol::slot::SLOT_COUNT;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -67,6 +68,11 @@ impl<'a> Havoc<'a> {
                 self.cluster.kill(&self.everyone().map(|target| self.name(target)).collect::<Vec<_>>())
             }
             Fault::Pause(target) => self.cluster.pause(&self.name(target)),
+            Fault::Stop(target) => self.cluster.ask_to_stop(&self.name(target)),
+            Fault::Drain(target) => {
+                self.drain(self.name(target), false);
+                Ok(())
+            }
             Fault::SlowDisk(target) => self.set_disk_rate(target, SLOW_DISK_RATE),
             Fault::Cut { .. } => Ok(()),
         }
@@ -88,6 +94,14 @@ impl<'a> Havoc<'a> {
                 self.everyone().try_for_each(|target| self.undo(&Fault::Kill(target, Damage::None)))
             }
             Fault::Pause(target) => self.cluster.resume(&self.name(target)),
+            Fault::Stop(target) => {
+                self.cluster.kill(&[self.name(target)])?;
+                self.cluster.restart(&self.name(target))
+            }
+            Fault::Drain(target) => {
+                self.drain(self.name(target), true);
+                Ok(())
+            }
             Fault::SlowDisk(target) => self.set_disk_rate(target, Settings::default().disk_rate),
             Fault::Cut { .. } => Ok(()),
         }
@@ -115,7 +129,12 @@ impl<'a> Havoc<'a> {
         Ok(())
     }
 
-    fn is_whole(&self, status: &Status) -> Result<()> {
+    fn is_whole(&mut self, status: &Status) -> Result<()> {
+        if let Some(node) = status.nodes.iter().find(|node| node.member.up && node.member.duty != Duty::Full)
+        {
+            self.drain(node.member.profile.name.clone(), true);
+            bail!("{} is {:?}", node.member.profile.name, node.member.duty);
+        }
         ensure!(status.incomplete.is_empty(), "logs are incomplete: {:?}", status.incomplete);
         for process in self.cluster.processes().iter().filter(|process| process.role == Role::Node) {
             let node =
@@ -145,6 +164,14 @@ impl<'a> Havoc<'a> {
         self.cluster.processes()[target].data_dir.with_extension("old")
     }
 
+    /// With the coordinators in trouble the request may come to nothing, or be heard late.
+    fn drain(&mut self, node: String, cancel: bool) {
+        let answer = self.cluster.admin().ask(&AdminRequest::Drain { node, cancel }, Duration::ZERO);
+        if !matches!(answer, Ok(AdminReply::Done)) {
+            eprintln!("  not done: {answer:?}");
+        }
+    }
+
     fn set_disk_rate(&self, target: Target, rate: u64) -> Result<()> {
         let node = self.cluster.processes()[target].client_addr.context("only a node has a disk rate")?;
         let crew = Crew::of(self.cluster)?;
@@ -170,6 +197,8 @@ impl<'a> Havoc<'a> {
             Fault::Kill(target, Damage::Flipped) => ("flipped bits", self.name(*target)),
             Fault::KillEverything => ("kill of everything", String::new()),
             Fault::Pause(target) => ("pause", self.name(*target)),
+            Fault::Stop(target) => ("clean stop", self.name(*target)),
+            Fault::Drain(target) => ("drain", self.name(*target)),
             Fault::SlowDisk(target) => ("slow disk", self.name(*target)),
             Fault::Cut { from, to, both_ways } => {
                 ("cut", format!("{} {} {}", names(from), if *both_ways { "<->" } else { "->" }, names(to)))

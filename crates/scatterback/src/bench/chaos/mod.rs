@@ -73,19 +73,21 @@ impl Chaos {
             segment_bytes: (64 << 10) << rng.u32(0..3),
             durability: if rng.u32(..4) == 0 { Durability::Memory } else { Durability::Disk },
             store: self.store,
+            rebalance: rng.u32(..4) > 0,
             tls: self.tls,
             auth: self.tls,
             ..Settings::default()
         };
         let shape = format!(
-            "--nodes {} --segment-size {}KiB --durability {} --store {}",
+            "--nodes {} --segment-size {}KiB --durability {} --store {} --rebalance {}",
             settings.nodes,
             settings.segment_bytes >> 10,
             word(&settings.durability),
-            word(&settings.store)
+            word(&settings.store),
+            if settings.rebalance { "on" } else { "off" }
         );
         eprintln!("Seed {}: {shape}", self.seed);
-        let mut scratch = Scratch::start(settings)?;
+        let mut scratch = Scratch::start_with_room(settings, 0)?;
         let result = self.torment(&mut scratch.cluster, shape, rng);
         print_report(&scratch.finish(result)?, self.json)
     }

@@ -17,6 +17,10 @@ pub enum Fault {
     /// All at the same instant.
     KillEverything,
     Pause(Target),
+    /// SIGTERM, on which a node hands its slots over. It is killed if it has not ended when the fault does.
+    Stop(Target),
+    /// An operator begins to empty the node, and thinks better of it.
+    Drain(Target),
     SlowDisk(Target),
     /// Drops packets from any of the first to any of the second, and if `both_ways` the reverse too.
     Cut {
@@ -130,10 +134,12 @@ impl Planner {
                 [Damage::Wiped, Damage::Old, Damage::Flipped][self.rng.usize(..kinds)],
             );
         }
-        match self.rng.u32(..10) {
+        match self.rng.u32(..14) {
             0 if self.nodes.contains(&target) => Fault::SlowDisk(target),
             1..=3 if self.partitions && !self.stores.contains(&target) => self.cut(target),
             4..=6 => Fault::Pause(target),
+            7..=8 => Fault::Stop(target),
+            9..=10 if self.nodes.contains(&target) => Fault::Drain(target),
             _ => Fault::Kill(target, Damage::None),
         }
     }

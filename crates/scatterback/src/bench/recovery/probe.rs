@@ -19,6 +19,8 @@ use std::collections::HashSet;
 use std::time::{Duration, Instant};
 
 const UNDER_WAY: usize = 256;
+/// The reading of all recent keys begins when they are thought to be back, so few of its requests are retried.
+const READ_ALL_UNDER_WAY: usize = 4096;
 const SAMPLE: u32 = 1000;
 
 /// A signal takes a moment to arrive, and an answer from the dying master would stop the clock.
@@ -116,7 +118,7 @@ impl<'a> Probes<'a> {
             }
             result => result,
         };
-        stream::iter(ids).map(Ok).try_for_each_concurrent(UNDER_WAY, read).await?;
+        stream::iter(ids).map(Ok).try_for_each_concurrent(READ_ALL_UNDER_WAY, read).await?;
         Ok(last_refused.get())
     }
 }
