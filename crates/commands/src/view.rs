@@ -161,6 +161,10 @@ impl<'a, 'log> View<'a, 'log> {
         self.log.tenure(self.slot)
     }
 
+    pub fn is_past(&self, expires_at_ms: Option<u64>) -> bool {
+        expires_at_ms.is_some_and(|at| at <= self.wall_ms)
+    }
+
     pub fn value_bytes_max(&self) -> usize {
         self.log.value_bytes_max()
     }
@@ -194,9 +198,5 @@ impl<'a, 'log> View<'a, 'log> {
     fn position(&self, key: &[u8]) -> Option<usize> {
         let unindexed = self.effects.writes.iter().take(UNINDEXED_WRITES).position(|write| write.key == key);
         unindexed.or_else(|| self.positions.get(key).copied())
-    }
-
-    fn is_past(&self, expires_at_ms: Option<u64>) -> bool {
-        expires_at_ms.is_some_and(|at| at <= self.wall_ms)
     }
 }

@@ -258,14 +258,15 @@ impl<'a> Options<'a> {
 /// the options need it, so that a plain `SET` goes ahead while its slot is still being replayed.
 fn store<'a>(call: &mut Call<'a, '_>, value: &'a [u8], options: Options) -> Outcome<bool> {
     let (key, expires_at_ms) = (call.args[1], options.expires_at_ms(call)?);
+    let only_deletes = call.keys.is_past(expires_at_ms);
     let old = match options.condition {
         _ if options.get => reply_with_string(call)?,
         Some(Condition::Equals(_)) => call.keys.string(key)?,
-        None if !options.keeps_expiry() => None,
+        None if !options.keeps_expiry() && !only_deletes => None,
         _ => call.keys.get(key)?,
     };
     let met = options.is_met_by(old);
-    if met {
+    if met && (old.is_some() || !only_deletes) {
         let kept = old.filter(|_| options.keeps_expiry()).and_then(|old| old.expires_at_ms);
         call.keys.put(key, Kind::String, expires_at_ms.or(kept), value);
     }

@@ -51,6 +51,11 @@ fn a_watch_notices_a_key_that_came_and_went() {
 }
 
 #[test]
+fn a_watch_passes_a_write_that_expired_before_it_began() {
+    assert!(Rig::new().ask(&format!("WATCH k; SET k v PXAT 1; {GUARDED}")).ends_with("*1 +OK"));
+}
+
+#[test]
 fn a_watch_notices_a_key_that_the_log_expired() {
     let mut rig = Rig::new();
     rig.ask("SET k 1 PX 10; WATCH k");

@@ -36,14 +36,14 @@ impl Pair {
     pub fn compare(&mut self, commands: &[Command]) {
         let (ours, valkey) = (self.ours.pipeline(commands).unwrap(), self.valkey.pipeline(commands).unwrap());
         let mut queued = Vec::new();
-        for ((command, ours), valkey) in commands.iter().zip(ours).zip(valkey) {
+        for (position, ((command, ours), valkey)) in commands.iter().zip(ours).zip(valkey).enumerate() {
             let name = command[0].to_uppercase();
             match (name.as_str(), valkey.text.as_str()) {
                 ("MULTI", "OK") => queued.clear(),
                 (_, "QUEUED") => queued.push(command.clone()),
                 _ => {}
             }
-            self.check(command, &queued, &ours, &valkey);
+            self.check(&commands[..=position], &queued, &ours, &valkey);
         }
     }
 
@@ -56,17 +56,15 @@ impl Pair {
         let ours = self.ours.pipeline(&[wrapped.clone(), wrapped]).unwrap();
         let valkey = self.valkey.pipeline(std::slice::from_ref(&command)).unwrap();
         assert_eq!(ours[0], ours[1], "{command:?}");
-        self.check(&command, &[], &ours[0], &valkey[0]);
+        self.check(&[command], &[], &ours[0], &valkey[0]);
     }
 
-    fn check(&mut self, command: &Command, queued: &[Command], ours: &Frame, valkey: &Frame) {
+    /// The replies are to the last command that was `sent`.
+    fn check(&mut self, sent: &[Command], queued: &[Command], ours: &Frame, valkey: &Frame) {
         self.compared += 1;
-        let same = agree(command, queued, ours, valkey);
-        assert!(
-            same,
-            "reply {} to {command:?} ({queued:?}):\n{ours:?}\nbut Valkey:\n{valkey:?}",
-            self.compared
-        );
+        let (number, recent) = (self.compared, &sent[sent.len().saturating_sub(12)..]);
+        let same = agree(&sent[sent.len() - 1], queued, ours, valkey);
+        assert!(same, "reply {number}, after {recent:?}:\n{ours:?}\nbut Valkey:\n{valkey:?}");
     }
 }
 
