@@ -5,6 +5,7 @@ use crate::disk::{DataDir, Disk};
 use crate::inspector::{Inspector, Question};
 use crate::listener::Listener;
 use crate::peers::Peers;
+use crate::spin::Spin;
 use crate::store::Store;
 use crate::tls::{Acceptor, PeerTls};
 use crate::worker::{Results, Worker};
@@ -31,6 +32,7 @@ pub struct Driver<M> {
     addr: Addr,
     poll: Poll,
     events: Events,
+    spin: Option<Spin>,
     scratch: Box<[u8]>,
     peers: Peers,
     clients: Option<(Clients, PortOf<M>)>,
@@ -72,6 +74,7 @@ impl<M: Machine> Driver<M> {
             addr,
             poll,
             events: Events::with_capacity(EVENTS_MAX),
+            spin: None,
             scratch: vec![0; SCRATCH_BYTES].into(),
             peers,
             clients: None,
@@ -99,6 +102,12 @@ impl<M: Machine> Driver<M> {
         if let Some((clients, _)) = &mut self.clients {
             clients.tls = for_clients;
         }
+        self
+    }
+
+    /// Lets the thread wait awake while it is busy and the computer has cores to spare.
+    pub fn with_spinning(mut self, is_allowed: bool) -> Self {
+        self.spin = is_allowed.then(Spin::new);
         self
     }
 
@@ -210,15 +219,42 @@ impl<M: Machine> Driver<M> {
         Ok(())
     }
 
-    /// Collects every event there is, so that no timeout is judged while its answer lies unseen.
     fn wait_until(&mut self, due: Time) -> io::Result<()> {
-        let mut timeout = due - clock::now();
+        let began = clock::now();
+        if due <= began {
+            return self.collect_events(Duration::ZERO).map(drop);
+        }
+        let awake_until = self.spin.as_mut().map_or(began, |spin| spin.until(began));
+        let mut now = began;
+        loop {
+            let timeout = if now < awake_until { Duration::ZERO } else { due - now };
+            let has_news = self.collect_events(timeout)?;
+            // A turn that is due must have seen all that arrived before.
+            let was_due = now >= due || !timeout.is_zero();
+            now = clock::now();
+            if has_news || was_due {
+                self.spin.iter_mut().for_each(|spin| spin.waited(now - began));
+                return Ok(());
+            }
+        }
+    }
+
+    /// Collects every event there is, so that no timeout is judged while its answer lies unseen.
+    fn collect_events(&mut self, mut timeout: Duration) -> io::Result<bool> {
+        let mut count = 0;
         loop {
             match self.poll.poll(&mut self.events, Some(timeout)) {
-                Ok(()) if self.notice_events() < EVENTS_MAX => return Ok(()),
+                Ok(()) => {
+                    let more = self.notice_events();
+                    count += more;
+                    if more < EVENTS_MAX {
+                        return Ok(count > 0);
+                    }
+                }
                 Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
-                _ => timeout = Duration::ZERO,
+                Err(_) => {}
             }
+            timeout = Duration::ZERO;
         }
     }
 
