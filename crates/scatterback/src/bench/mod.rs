@@ -3,6 +3,7 @@
 mod chaos;
 mod churn;
 mod harness;
+mod limits;
 mod operations;
 mod recovery;
 mod traffic;
@@ -11,6 +12,7 @@ mod traffic;
 pub enum Bench {
     Recovery(recovery::Recovery),
     Traffic(traffic::Traffic),
+    Limits(limits::Limits),
     Churn(churn::Churn),
     Chaos(chaos::Chaos),
     Operations(operations::Operations),
@@ -21,6 +23,7 @@ impl Bench {
         match self {
             Bench::Recovery(bench) => bench.run(),
             Bench::Traffic(bench) => bench.run(),
+            Bench::Limits(bench) => bench.run(),
             Bench::Churn(bench) => bench.run(),
             Bench::Chaos(bench) => bench.run(),
             Bench::Operations(bench) => bench.run(),

@@ -29,6 +29,13 @@ fn traffic_reports_reads_and_writes() {
 }
 
 #[test]
+fn limits_measures_every_case() {
+    let (report, _) = bench("limits --nodes 4 --keys 1000 --connections 100 --seconds 0.3");
+    assert!(report["waits"].as_array().unwrap().iter().all(|row| row[1]["count"].as_u64() > Some(0)));
+    assert!(report["rates"].as_array().unwrap().iter().all(|row| row[1].as_u64() > Some(0)));
+}
+
+#[test]
 fn chaos_finds_nothing_wrong() {
     let (report, _) = bench("chaos --seed 1 --seconds 15 --rate 1000");
     assert!(["writes_saved", "increments", "transfers"].iter().all(|name| report[name].as_u64() > Some(0)));

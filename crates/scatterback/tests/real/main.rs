@@ -6,6 +6,7 @@ mod faults;
 mod fixture;
 mod harness;
 mod intruders;
+mod overload;
 mod program;
 mod rust_client;
 mod secure;

@@ -35,6 +35,10 @@ impl Scratch {
         Ok(Scratch { cluster, folder })
     }
 
+    pub fn folder(&self) -> &std::path::Path {
+        self.folder.path()
+    }
+
     /// If the run failed, the folder stays and the error says where.
     pub fn finish<T>(mut self, result: Result<T>) -> Result<T> {
         self.folder.disable_cleanup(result.is_err());

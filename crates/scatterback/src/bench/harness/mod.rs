@@ -2,6 +2,7 @@
 
 mod cluster;
 mod crew;
+pub mod echo;
 mod keys;
 mod latency;
 mod pace;

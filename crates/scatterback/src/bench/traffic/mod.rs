@@ -3,11 +3,10 @@
 //! A wait counts from when the request was due, so a stall shows in every request that it holds up. The threads
 //! that send spin, since a sleeping one wakes later than a read takes.
 
-mod echo;
 mod report;
 
 use super::harness::{
-    Crew, Keys, Pace, Scratch, Sizes, Waiting, Zipf, block_on, cpu_time, info, print_report,
+    Crew, Keys, Pace, Scratch, Sizes, Waiting, Zipf, block_on, cpu_time, echo, info, print_report,
 };
 use crate::flags::ClientAccess;
 use crate::local::{Cluster, Durability, Settings};
