@@ -9,11 +9,12 @@ and none has been made on a quiet one.
 | 9f350cc | 91 | 10.1 s |
 | 500e6d8 | 128 | 44 s |
 | 1c987cf | 193 | 130 s |
+| 32e17cc | no core idle | 15.5 s, with 8 takeovers; 4 healthy nodes were declared dead |
 
 250 nodes took 1.6 s at a load of 90, and 0.8 s to come back after a clean stop.
 
 **What goes wrong.** The coordinator falls behind, a standby takes over, masters lose their leases and ask
-for the map again, and the new coordinator falls behind too. The slow starts had 7 and 8 takeovers.
+for the map again, and the new coordinator falls behind too. The slow starts had at least 7 takeovers each.
 
 A profile of a restart showed the coordinator mostly cloning and encoding the whole map, once for each
 node that asked. It is now encoded once, and its bytes are shared (1c987cf). That removed the encoding from

@@ -111,7 +111,8 @@ impl Cluster {
         write_json(&self.dir.join("settings.json"), &settings)?;
         self.settings = settings;
         self.processes.splice(added.start..added.start, nodes);
-        for node in self.processes[added.clone()].to_vec() {
+        for index in added.clone() {
+            let node = self.processes[index].clone();
             make_private_dir(&node.data_dir)?;
             self.restart(&node.name)?;
         }

@@ -170,7 +170,12 @@ fn lose_a_tail() -> (Fixture, Vec<String>, IncompleteLog) {
     });
     let incomplete = eventually("the log is listed", || {
         let status = fixture.cluster.status().unwrap();
-        status.incomplete.iter().find(|incomplete| incomplete.node == "node-0").cloned().ok_or(status)
+        status
+            .incomplete
+            .iter()
+            .find(|incomplete| incomplete.node == "node-0")
+            .cloned()
+            .ok_or(status.incomplete)
     });
     assert!(!incomplete.end_proven);
     (fixture, backups, incomplete)
