@@ -18,7 +18,7 @@ const EPISODES: usize = 10_000;
 
 /// These speak of the server itself, so the two are meant to differ.
 const NOT_COMPARED: &[&str] =
-    &["auth", "client", "cluster", "command", "config", "hello", "info", "quit", "reset", "time"];
+    &["auth", "client", "cluster", "command", "config", "hello", "info", "quit", "reset", "slowlog", "time"];
 
 #[test]
 fn every_reply_is_valkeys_in_both_protocols_and_across_recoveries() {
