@@ -17,6 +17,7 @@ pub mod store;
 mod stream;
 mod sys;
 pub mod tls;
+pub mod undertaker;
 mod worker;
 
 pub use disk::DataDir;

@@ -79,6 +79,10 @@ pub fn admin(dir: &Path, processes: &[Process]) -> anyhow::Result<Admin> {
 pub fn find_running(processes: &[Process]) -> anyhow::Result<Vec<Running>> {
     let role_of = |pid: Pid| {
         let text = fs::read_to_string(format!("/proc/{}/cmdline", pid.as_raw_nonzero())).ok()?;
+        // A node's undertaker has the same command line, and ends with it.
+        fs::read_to_string(format!("/proc/{}/comm", pid.as_raw_nonzero()))
+            .ok()
+            .filter(|name| name != "undertaker\n")?;
         let argv: Vec<&str> = text.split_terminator('\0').collect();
         processes.iter().find(|process| process.runs_as(&argv)).map(|process| process.role)
     };

@@ -82,6 +82,9 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
         memory_bytes: flags.memory,
         starts_empty: flags.start_empty,
     };
+    if let Err(error) = scatterback_runtime::undertaker::hire() {
+        tracing::warn!(%error, "a crash of this node will be noticed later than it could be");
+    }
     // First, since it waits for a predecessor that is still dying and has our ports.
     let folder = DataDir::lock(&flags.data_dir)?;
     let node = Node::new(Config {
