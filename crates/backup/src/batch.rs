@@ -19,6 +19,8 @@ pub struct Share {
     pub writes: Range<usize>,
     /// What makes them last.
     pub syncs: Range<usize>,
+    /// It makes its file.
+    pub is_new: bool,
     /// It has part of a write that takes several batches. On a slow disk those parts are small.
     pub is_large: bool,
     pub achieves: Option<Achievement>,
@@ -47,9 +49,9 @@ impl Batch {
             self.journal_record = Some(range);
         }
         for share in self.shares.iter_mut().filter(|share| share.syncs.is_empty()) {
-            let (first, is_new) = (ops.len(), matches!(ops[share.writes.start], DiskOp::Create(_)));
+            let first = ops.len();
             ops.push(DiskOp::Sync(share.key.file_name()));
-            ops.extend(is_new.then_some(DiskOp::SyncFolder));
+            ops.extend(share.is_new.then_some(DiskOp::SyncFolder));
             share.syncs = first..ops.len();
         }
     }

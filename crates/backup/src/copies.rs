@@ -92,6 +92,7 @@ impl Backup {
                 self.scrub(found, Urgency::Repair);
                 // An earlier process may have left it in the page cache.
                 self.upkeep.settle(found);
+                self.upkeep.hurry_settling();
                 CopyOutcome::Working
             }
             (None, Some(job)) => {

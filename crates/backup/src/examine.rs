@@ -78,6 +78,7 @@ impl Backup {
             return self.start_journal(now, &files, out);
         }
         self.examiner.stage = Stage::Loading;
+        self.upkeep.has_new_files = true;
         if files.iter().any(|(name, _)| **name == *IDENTITY_FILE) {
             self.reads.add(IDENTITY_FILE.into(), Identity::PLACE, Urgency::Proof, Goal::Identity);
         }

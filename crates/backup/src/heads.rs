@@ -202,8 +202,15 @@ impl Backup {
         for (&key, head) in waiting {
             let (first, was_split) = (ops.len(), head.is_split);
             let achieves = head.take_steps(&mut room, &mut ops);
-            let is_large = was_split || head.is_split;
-            batch.shares.push(Share { key, writes: first..ops.len(), syncs: 0..0, is_large, achieves });
+            let (is_new, is_large) = (matches!(ops[first], DiskOp::Create(_)), was_split || head.is_split);
+            batch.shares.push(Share {
+                key,
+                writes: first..ops.len(),
+                syncs: 0..0,
+                is_new,
+                is_large,
+                achieves,
+            });
 
             heads.last_served = Some(key);
             if room == 0 {
@@ -226,8 +233,9 @@ impl Backup {
         if let Some(record) = batch.journal_record.clone() {
             self.journal.appended(!has_failed(record));
         }
-        for Share { key, writes, syncs, achieves, .. } in batch.shares {
+        for Share { key, writes, syncs, achieves, is_new, .. } in batch.shares {
             let is_journalled = batch.journal_record.as_ref() == Some(&syncs);
+            self.upkeep.has_new_files |= is_new && self.config.durability == Durability::Memory;
             if is_journalled || self.config.durability == Durability::Memory {
                 self.upkeep.settle(key);
             }

@@ -23,7 +23,10 @@ pub struct Splitter {
 impl Splitter {
     pub fn new(log: LogId, expected: SegmentInfo, mut partitions: Vec<Partition>) -> Splitter {
         partitions.sort_by_key(|partition| partition.slots);
-        let pieces = vec![Vec::new(); partitions.len()];
+        // Partitions are about even, and growing a piece would copy it.
+        let usual =
+            (expected.length as usize / partitions.len().max(1) * 9 / 8).min(expected.length as usize);
+        let pieces = partitions.iter().map(|_| Vec::with_capacity(usual)).collect();
         Splitter { log, expected, partitions, pieces, length: 0, checksum: 0, unsplit: Vec::new() }
     }
 

@@ -15,6 +15,8 @@ use std::ops::Range;
 
 /// Deleting a large file is not free, and copies share this lane.
 const DELETIONS_PER_JOB: usize = 16;
+/// Under `Durability::Memory`, this bounds how long a saved write stays unsynced.
+const HEARTBEATS_PER_SETTLING: u32 = 3;
 /// The counter moves all the time, and a slightly old one still exposes a store that was rolled back.
 const HEARTBEATS_PER_IDENTITY: u32 = 8;
 
@@ -27,6 +29,8 @@ pub struct Upkeep {
     pub saved_identity: Option<Identity>,
     identity_at: Time,
     hurried: bool,
+    /// Some file's name may not be on the disk yet.
+    pub has_new_files: bool,
     /// Deletions that failed, and when to try each again.
     undeleted: VecDeque<(Time, Key)>,
     /// The running job's chores, each with its operations.
@@ -47,6 +51,10 @@ enum Chore {
 impl Upkeep {
     pub fn settle(&mut self, key: Key) {
         self.unsettled.insert(key);
+    }
+
+    pub fn hurry_settling(&mut self) {
+        self.settle_at = Time(0);
     }
 
     pub fn hurry(&mut self) {
@@ -88,7 +96,7 @@ impl Backup {
         let (mut ops, mut chores) = (Vec::new(), Vec::new());
         let urgent = self.upkeep.hurried || self.membership.is_none() || self.journal.wants_settling();
         if !self.upkeep.unsettled.is_empty() && (urgent || now >= self.upkeep.settle_at) {
-            self.upkeep.settle_at = now + heartbeat;
+            self.upkeep.settle_at = now + heartbeat * HEARTBEATS_PER_SETTLING;
             for key in std::mem::take(&mut self.upkeep.unsettled) {
                 let first = ops.len();
                 self.settle(key, &mut ops);
@@ -97,7 +105,7 @@ impl Backup {
                 chores.extend(syncs.map(|op| (Chore::Settle(key), op..op + 1)));
             }
             chores.push((Chore::ReleaseJournal { records: self.journal.records }, 0..0));
-            ops.push(DiskOp::SyncFolder);
+            ops.extend(std::mem::take(&mut self.upkeep.has_new_files).then_some(DiskOp::SyncFolder));
         }
         let identity_is_due = now >= self.upkeep.identity_at;
         if identity_is_due

@@ -63,6 +63,10 @@ struct Source {
 
 enum Stage {
     Replaying,
+    /// Other masters are still replaying, and clients catching up. Copying would only slow them down.
+    Resting {
+        until: Time,
+    },
     /// The replayed entries join the master's own log with these.
     Copying(Vec<RevisionId>),
     DroppingSources,
@@ -173,13 +177,18 @@ impl Replay {
     }
 
     /// Moves on to the next stage when it can. Returns whether the slots are to be opened now.
-    fn advance(&mut self, log: &mut Log, turn: &mut Turn) -> bool {
+    fn advance(&mut self, log: &mut Log, timing: Timing, turn: &mut Turn) -> bool {
         if matches!(self.stage, Stage::Replaying)
             && self.unreplayed.is_empty()
             && self.sources.values().all(Source::has_sent_all)
         {
-            self.stage = Stage::Copying(log.finish_replay());
+            let is_move = self.sources.values().all(|source| source.loan.is_some());
+            self.stage =
+                Stage::Resting { until: if is_move { turn.now } else { turn.now + timing.failure_timeout } };
             self.report_lacking(turn, true);
+        }
+        if matches!(self.stage, Stage::Resting { until } if turn.now >= until) {
+            self.stage = Stage::Copying(log.finish_replay());
         }
         // The sources still have their three replicas, so serving need not wait for new ones.
         let opens = !self.is_served && !matches!(self.stage, Stage::Replaying) && turn.now >= self.fence;
@@ -200,7 +209,7 @@ impl Replay {
             self.report_at = turn.now + timing.retry();
             match self.stage {
                 Stage::Replaying => self.report_lacking(turn, false),
-                Stage::Copying(_) => {}
+                Stage::Resting { .. } | Stage::Copying(_) => {}
                 Stage::DroppingSources => {
                     turn.tell_coordinator(ToCoordinator::DropSources { log: own_log, tenure: self.tenure })
                 }
@@ -324,7 +333,7 @@ impl Master {
         let mut budget = TURN_BYTES;
         for replay in self.slots.replays.values_mut() {
             replay.replay_some(&mut self.log, &mut budget);
-            self.slots.open.extend(replay.advance(&mut self.log, turn).then_some(replay.slots));
+            self.slots.open.extend(replay.advance(&mut self.log, self.timing, turn).then_some(replay.slots));
         }
         if budget == 0 { turn.now } else { Time::NEVER }
     }
