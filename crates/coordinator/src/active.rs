@@ -16,6 +16,9 @@ use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 const REPORTS_KEPT: usize = 32;
+/// A recovery asks every backup. When a whole cluster restarts, that is a million questions, which are
+/// put this many at a time so that the coordinator stays responsive.
+const SEALS_AWAITED_MAX: usize = 16_384;
 
 pub struct Active {
     pub ledger: Ledger,
@@ -24,6 +27,8 @@ pub struct Active {
     pub balancer: Balancer,
     /// One for each dead log that some slot needs.
     pub recoveries: BTreeMap<LogId, Recovery>,
+    /// Such logs whose recoveries have not begun.
+    queued: VecDeque<LogId>,
     pub reports: VecDeque<RecoveryReport>,
     pub recoveries_ended: u64,
     /// Each change of the map goes to every node, so those that can wait are gathered.
@@ -41,6 +46,7 @@ impl Active {
             assigner: Assigner::default(),
             balancer: Balancer::default(),
             recoveries: BTreeMap::new(),
+            queued: VecDeque::new(),
             reports: VecDeque::new(),
             recoveries_ended: 0,
             sources_to_drop: BTreeSet::new(),
@@ -97,6 +103,7 @@ impl Active {
     pub fn poll(&mut self, is_tick: bool, turn: &mut Turn) -> Time {
         if is_tick {
             self.detector.tick(&self.ledger.committed, turn);
+            self.start_recoveries(turn);
             if turn.ticks.is_multiple_of(turn.config.ticks_in(Timing::retry)) {
                 self.drop_sources();
                 self.ask_donors(turn);
@@ -138,9 +145,11 @@ impl Active {
                     }
                 }
                 Change::Retire(log) => {
-                    state.map.up().for_each(|member| {
-                        turn.out.send(member.profile.peer_addr, ToBackup::Retired { log })
-                    });
+                    let backups: Vec<Addr> = match self.recoveries.get(&log) {
+                        Some(recovery) => recovery.holders().collect(),
+                        None => state.map.up().map(|member| member.profile.peer_addr).collect(),
+                    };
+                    backups.into_iter().for_each(|backup| turn.out.send(backup, ToBackup::Retired { log }));
                     if let Some(recovery) = self.recoveries.remove(&log) {
                         self.recoveries_ended += 1;
                         self.reports.push_back(recovery.conclude(turn.now));
@@ -194,18 +203,36 @@ impl Active {
             );
         }
         let mut unneeded = Vec::new();
+        self.queued.clear();
         for (log, record) in state.dead_logs() {
             let view = View { state, detector: &self.detector };
             if !needed.contains(&log) {
                 unneeded.extend(self.ledger.draft.logs.contains_key(&log).then_some(log));
+            } else if let Some(recovery) = self.recoveries.get_mut(&log) {
+                recovery.follow_map(view, turn);
             } else if record.floor.0 > 0 {
-                self.recoveries
-                    .entry(log)
-                    .or_insert_with(|| Recovery::new(log, view, turn))
-                    .follow_map(view, turn);
+                self.queued.push_back(log);
             }
         }
         unneeded.into_iter().for_each(|log| self.ledger.propose(Change::Retire(log)));
         self.assigner.follow_map(&self.ledger.draft, turn);
+        self.start_recoveries(turn);
+    }
+
+    fn start_recoveries(&mut self, turn: &mut Turn) {
+        let view = View { state: &self.ledger.committed, detector: &self.detector };
+        let backups = view.state.map.members.len();
+        let is_many = self.queued.len() * backups > SEALS_AWAITED_MAX;
+        if self.queued.is_empty() || is_many && self.assigner.nodes_are_returning(turn) {
+            return;
+        }
+        let mut awaited: usize = self.recoveries.values().map(|recovery| recovery.seals_awaited(turn)).sum();
+        while let Some(log) = self.queued.pop_front_if(|_| awaited < SEALS_AWAITED_MAX) {
+            self.recoveries
+                .entry(log)
+                .or_insert_with(|| Recovery::new(log, view, turn))
+                .follow_map(view, turn);
+            awaited += backups;
+        }
     }
 }

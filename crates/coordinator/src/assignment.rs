@@ -12,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// In an outage, how long after the last node returned the others are still waited for.
 const HEARTBEATS_OF_OUTAGE: u32 = 6;
+const ORPHANED_LOGS_PER_TURN_MAX: usize = 16;
 
 #[derive(Default)]
 pub struct Assigner {
@@ -20,6 +21,7 @@ pub struct Assigner {
     /// Most of the cluster went down together, and is probably starting again. Its slots must not all
     /// land on the first few nodes to return, so each node waits for its own.
     outage_until: Option<Time>,
+    last_join: Time,
     /// Memory that recovery masters have been asked for, and may not have counted yet.
     promised: BTreeMap<TenureId, (NodeId, u64)>,
 }
@@ -39,7 +41,13 @@ impl Assigner {
         }
     }
 
+    pub fn nodes_are_returning(&self, turn: &Turn) -> bool {
+        self.outage_until.is_some_and(|until| turn.now < until)
+            && turn.now < self.last_join + turn.config.timing.heartbeat()
+    }
+
     pub fn note_join(&mut self, turn: &Turn) {
+        self.last_join = turn.now;
         if let Some(until) = self.outage_until.as_mut().filter(|until| turn.now < **until) {
             *until = turn.now + turn.config.timing.heartbeat() * HEARTBEATS_OF_OUTAGE;
         }
@@ -55,12 +63,19 @@ impl Active {
         if self.assigner.orphaned.is_empty() {
             return;
         }
+        // With many orphans this is too much work for every turn.
+        if self.assigner.orphaned.len() > ORPHANED_LOGS_PER_TURN_MAX && !is_tick {
+            return;
+        }
         let is_outage = self.is_outage(turn);
         for (log, since) in self.assigner.orphaned.clone() {
             // The sizes come with the log's end. Without it the slots still need an owner, to say why they are unavailable.
             let knows_sizes = self.recoveries.get(&log).is_none_or(|recovery| recovery.has_digest());
             let is_ready = knows_sizes || is_tick && turn.now >= since + turn.config.timing.probe();
             if !is_ready || self.ledger.committed.live_log(log).is_some() {
+                continue;
+            }
+            if is_outage && !self.detector.is_responsive(self.ledger.draft.logs[&log].node) {
                 continue;
             }
             let candidates = self.candidates(log, is_outage, turn);

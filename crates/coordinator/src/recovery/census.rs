@@ -16,6 +16,7 @@ pub struct Census {
     unanswered: BTreeMap<LogId, (Addr, Time)>,
     /// Changes whenever the answers do.
     pub revision: u64,
+    began: Time,
 }
 
 /// What one backup said after it had sealed the log.
@@ -29,14 +30,21 @@ pub struct Answer {
     replicas: Vec<Replica>,
 }
 
+impl Answer {
+    pub fn holds_any(&self) -> bool {
+        !self.replicas.is_empty()
+    }
+}
+
 impl Census {
-    pub fn new(log: LogId) -> Census {
+    pub fn new(log: LogId, began: Time) -> Census {
         Census {
             log,
             answers: BTreeMap::new(),
             index: BTreeMap::new(),
             unanswered: BTreeMap::new(),
             revision: 0,
+            began,
         }
     }
 
@@ -46,6 +54,10 @@ impl Census {
 
     pub fn answer(&self, node: NodeId) -> Option<&Answer> {
         self.answers.get(&node)
+    }
+
+    pub fn unanswered_count(&self) -> usize {
+        self.unanswered.len()
     }
 
     pub fn has_answered(&self, node: NodeId) -> bool {
@@ -95,9 +107,12 @@ impl Census {
         self.ask_again(turn);
     }
 
+    /// The longer the silence, the less often.
     pub fn ask_again(&mut self, turn: &mut Turn) {
+        let timing = turn.config.timing;
+        let pause = (turn.now - self.began).clamp(timing.retry(), timing.heartbeat());
         for (addr, at) in self.unanswered.values_mut().filter(|(_, at)| turn.now >= *at) {
-            *at = turn.now + turn.config.timing.retry();
+            *at = turn.now + pause;
             turn.out.send(*addr, ToBackup::Seal { log: self.log });
         }
     }

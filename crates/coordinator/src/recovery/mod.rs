@@ -79,7 +79,7 @@ impl Recovery {
         Recovery {
             log,
             declared: turn.now,
-            census: Census::new(log),
+            census: Census::new(log, turn.now),
             has_news: true,
             digest: None,
             digest_asked: None,
@@ -107,6 +107,19 @@ impl Recovery {
     /// It is waiting for a backup to return, and is no reason to hold up other work.
     pub fn is_stuck(&self) -> bool {
         !self.heirs.is_empty() && self.heirs.values().all(|&heir| heir == Heir::ToldIncomplete)
+    }
+
+    /// A backup that has not answered within a heartbeat is probably not about to.
+    pub fn seals_awaited(&self, turn: &Turn) -> usize {
+        if turn.now < self.declared + turn.config.timing.heartbeat() {
+            self.census.unanswered_count()
+        } else {
+            0
+        }
+    }
+
+    pub fn holders(&self) -> impl Iterator<Item = Addr> {
+        self.census.answers().filter(|answer| answer.holds_any()).map(|answer| answer.addr)
     }
 
     pub fn has_digest(&self) -> bool {
