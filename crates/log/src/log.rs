@@ -171,7 +171,8 @@ impl Log {
         }
         let Some(old) = old else { return self.index.insert(hash, location, new) };
         self.index.replace(hash, old, Tally::of(self.buffers.entry(old.location)), location, new);
-        self.buffers.kill(old.location, Some(hash.fingerprint()));
+        self.buffers.note_killer(old.location, self.buffers.entry(location).seq());
+        self.buffers.kill(old.location, None);
     }
 
     fn drop_slot(&mut self, slot: Slot) {
