@@ -43,8 +43,6 @@ pub struct Buffer {
     pub live_bytes: usize,
     pub live_tombstones: usize,
     pub highest_seq: Seq,
-    /// The lowest number of any entry that replaced one of its values.
-    pub first_killer: Seq,
     /// Nothing here expires before this.
     pub first_expiry_ms: u64,
     /// The fingerprints of the keys whose dead values its replicas hold.
@@ -181,7 +179,6 @@ impl Buffers {
             live_bytes: 0,
             live_tombstones: 0,
             highest_seq: Seq(0),
-            first_killer: Seq(u64::MAX),
             first_expiry_ms: u64::MAX,
             graves: Vec::new(),
             written_at: self.clock,
@@ -248,11 +245,6 @@ impl Buffers {
             buffer.graves.push(grave);
             self.grave_bytes += (buffer.graves.capacity() - before) * size_of::<u32>();
         }
-    }
-
-    pub fn note_killer(&mut self, location: Location, seq: Seq) {
-        let (handle, _) = self.unpack(location);
-        self[handle].first_killer = self[handle].first_killer.min(seq);
     }
 
     /// Gives back all of a buffer's memory outside `keep`.

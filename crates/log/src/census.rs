@@ -18,7 +18,6 @@ const WORDS_PER_STEP: usize = 1024;
 pub(crate) struct Census {
     /// Later tombstones may have dug graves that were not counted.
     pub last_seq: Seq,
-    pub first_killer: Seq,
     filter: Vec<u64>,
     words: usize,
     salt: u64,
@@ -31,16 +30,7 @@ impl Census {
     pub fn new(buffers: &Buffers, last_seq: Seq, salt: u64) -> Census {
         let words = buffers.grave_bytes / size_of::<u32>() / GRAVES_PER_WORD + 1;
         let unvisited = BufferId(0)..buffers.next_id();
-        let first_killer = buffers.iter().map(|(_, buffer)| buffer.first_killer).min().unwrap_or_default();
-        Census {
-            first_killer,
-            last_seq,
-            filter: Vec::with_capacity(words),
-            words,
-            salt,
-            unvisited,
-            counted: 0,
-        }
+        Census { last_seq, filter: Vec::with_capacity(words), words, salt, unvisited, counted: 0 }
     }
 
     /// Goes on counting, and returns whether the census is complete.

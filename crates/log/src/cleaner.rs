@@ -215,11 +215,6 @@ impl Log {
         if !too_much_garbage {
             return Vec::new();
         }
-        if self.cleaner.disk_garbage_max.is_some_and(|max| max < self.disk_garbage()) {
-            return self.best(survivor_bytes, |buffer| {
-                (buffer.disk_garbage() > 0).then_some(-(buffer.first_killer.0 as f64))
-            });
-        }
         let share = if last_resort {
             0.0
         } else {

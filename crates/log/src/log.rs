@@ -171,8 +171,7 @@ impl Log {
         }
         let Some(old) = old else { return self.index.insert(hash, location, new) };
         self.index.replace(hash, old, Tally::of(self.buffers.entry(old.location)), location, new);
-        self.buffers.note_killer(old.location, self.buffers.entry(location).seq());
-        self.buffers.kill(old.location, None);
+        self.buffers.kill(old.location, Some(hash.fingerprint()));
     }
 
     fn drop_slot(&mut self, slot: Slot) {

@@ -203,9 +203,7 @@ impl Log {
         let entry = self.buffers.entry(probe.location);
         if entry.seq() > census.last_seq || !self.is_saved(entry.seq()) {
             self.sweeper.has_news = true;
-        } else if (entry.seq() >= census.first_killer || census.may_hold(probe.hash.fingerprint()))
-            && !Mutant::TombstoneDroppedEarly.is_on()
-        {
+        } else if census.may_hold(probe.hash.fingerprint()) && !Mutant::TombstoneDroppedEarly.is_on() {
             sweep.needed_bytes += Tally::of(entry).tombstone_memory_bytes();
         } else {
             Mark::TombstoneDropped.hit();
