@@ -67,13 +67,14 @@ impl Planner {
     }
 
     pub fn next_round(&mut self) -> Vec<Strike> {
-        match self.rng.u32(..20) {
+        match self.rng.u32(..23) {
             0 => vec![self.strike(Fault::KillEverything, Duration::ZERO)],
             1 => self.without_coordinators(),
             2 => self.rolling(),
             3 => self.flapping(),
             4..=6 => self.together(self.bad_disks[..2].to_vec()),
-            7..=10 => {
+            7..=9 => self.zombie(),
+            10..=13 => {
                 let target = self.anyone();
                 self.together(vec![target])
             }
@@ -99,6 +100,15 @@ impl Planner {
     fn without_coordinators(&mut self) -> Vec<Strike> {
         let node = self.pick_node();
         self.together([&self.coordinators[..], &[node]].concat())
+    }
+
+    /// A master lives on while another is given its keys.
+    fn zombie(&mut self) -> Vec<Strike> {
+        let node = self.pick_node();
+        let others = self.nodes.iter().chain(&self.coordinators).copied().filter(|&other| other != node);
+        let cut = Fault::Cut { from: vec![node], to: others.collect(), both_ways: true };
+        let fault = if self.partitions && self.rng.u32(..3) > 0 { cut } else { Fault::Pause(node) };
+        vec![Strike { fault, from: Duration::ZERO, until: self.between(700, 2500) }]
     }
 
     /// Nodes are killed in turn, each restarted as the next dies, with no time for their recoveries to end.

@@ -71,6 +71,10 @@ impl Register {
         }
     }
 
+    fn slot(self) -> Slot {
+        Slot::of(self.key().as_bytes())
+    }
+
     /// What its values are made from.
     fn identity(self) -> String {
         format!("{self:?}")
@@ -144,7 +148,11 @@ impl<'a> Registers<'a> {
         self.with(register, |record| record.under_way += u32::from(counted));
         let result = self.send(register, action, sender).await;
         self.with(register, |record| record.under_way -= u32::from(counted));
-        result.map(drop)
+        // Chance seldom does this: hot keys hang at a cut-off master, and cold ones are not written in time.
+        if result?.is_some() && action != Action::Get && self.stale_master(register) != self.owner(register) {
+            self.send(register, Action::Get, Sender::Stale).await?;
+        }
+        Ok(())
     }
 
     /// Reads every register once more, and checks each one's history.
@@ -204,13 +212,20 @@ impl<'a> Registers<'a> {
     }
 
     async fn send_stale(&self, register: Register, command: Command) -> Result<Reply, Error> {
-        let owner = self.shared.patient.owner(Slot::of(register.key().as_bytes()));
-        let master = self.with(register, |record| *record.stale_master.get_or_insert(owner));
-        let result = self.shared.hasty.call_node(master, command).await;
+        let client = &self.shared.stale[register.slot().index() % self.shared.stale.len()];
+        let result = client.call_node(self.stale_master(register), command).await;
         if matches!(&result, Err(Error::NoEffect(why)) if why.starts_with("MOVED")) {
             self.with(register, |record| record.stale_master = None);
         }
         result
+    }
+
+    fn owner(&self, register: Register) -> SocketAddr {
+        self.shared.patient.owner(register.slot())
+    }
+
+    fn stale_master(&self, register: Register) -> SocketAddr {
+        self.with(register, |record| *record.stale_master.get_or_insert_with(|| self.owner(register)))
     }
 
     fn with<T>(&self, register: Register, visit: impl FnOnce(&mut Record) -> T) -> T {

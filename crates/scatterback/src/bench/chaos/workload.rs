@@ -5,10 +5,13 @@ use super::registers::{Register, Registers, Sender};
 use crate::bench::harness::{Crew, Keys, Pace, Waiting, block_on};
 use anyhow::{Result, bail};
 use fastrand::Rng;
+use futures_util::future::try_join_all;
 use scatterback_client::{Client, Options};
 use std::cell::RefCell;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
+
+const STALE_CLIENTS: usize = 32;
 
 pub struct Workload<'a> {
     pub crew: &'a Crew,
@@ -35,6 +38,9 @@ pub struct Shared {
     pub patient: Client,
     /// Sends a write once, and soon gives up on it, like a stock client with its retries off.
     pub hasty: Client,
+    /// Hasty too. A read at a cut-off master hangs if its key has an unsaved write, and on one connection it
+    /// would keep all later reads from tempting that master. So each of these serves a few slots.
+    pub stale: Vec<Client>,
     pub totals: RefCell<Totals>,
 }
 
@@ -55,6 +61,7 @@ impl Workload<'_> {
             let shared = Shared {
                 patient: connect(60, true).await?,
                 hasty: connect(2, false).await?,
+                stale: try_join_all((0..STALE_CLIENTS).map(|_| connect(2, false))).await?,
                 totals: RefCell::default(),
             };
             let (registers, bank) = (Registers::new(&shared, self.began), Bank::new(&shared));
