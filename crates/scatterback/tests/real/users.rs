@@ -25,6 +25,8 @@ fn each_role_may_do_only_its_share() {
         ("GETEX {k}absent PERSIST", 1),
         (&once, 1),
         ("config SeT disk-rate 50MB", 2),
+        ("SLOWLOG LEN", 0),
+        ("SLOWLOG RESET", 2),
         ("FLUSHDB", 2),
         ("FLUSHALL", 2),
     ];
