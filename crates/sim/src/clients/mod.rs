@@ -14,7 +14,7 @@ use crate::world::network::id_of;
 use crate::world::{Event, Id, WALL_ORIGIN_MS, World};
 use scatterback_protocol::{Time, checksum::checksum};
 use socket::SocketEvent;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 /// How a client that makes up its own requests behaves.
@@ -40,6 +40,8 @@ pub(crate) struct Client {
     sockets: Vec<Option<usize>>,
     node: Id,
     received: Vec<u8>,
+    /// By key, the last total that a counter has shown in this pipeline.
+    totals: BTreeMap<usize, i64>,
     increments: u64,
     /// What to send next on this socket, which is watching the key.
     follow_up: Option<(usize, Request)>,
@@ -66,14 +68,12 @@ enum Ending {
 }
 
 impl Client {
-    fn note_answer(&mut self, Request { key, command }: Request, reply: &Reply) {
+    fn note_answer(&mut self, Request { key, command }: Request, total: Option<i64>) {
         self.setbacks = 0;
+        if total.is_some_and(|total| self.totals.insert(key, total) > Some(total)) {
+            Promise::RightAnswers.fail(format!("key {key} went back to {total:?} within a pipeline"));
+        }
         if command == Command::WatchAndGet && self.is_inventive {
-            let total = if let Reply::Bulk(digits) = reply {
-                String::from_utf8_lossy(digits).parse().ok()
-            } else {
-                None
-            };
             let command = Command::SetIfUntouched(total.unwrap_or(0) + 1);
             self.follow_up = self.sockets[self.node].map(|socket| (socket, Request { key, command }));
         }
@@ -186,6 +186,7 @@ impl World {
             sockets: vec![None; self.setup.nodes],
             node: 0,
             received: Vec::new(),
+            totals: BTreeMap::new(),
             increments: 0,
             follow_up: None,
             setbacks: 0,
@@ -221,6 +222,7 @@ impl World {
             call.replies_left = self.workload.encode(call.request, &mut bytes);
         }
         (client.in_flight, client.node) = (calls, node);
+        client.totals.clear();
         let patience = client.habits.patience;
         let socket = client.sockets[node].unwrap_or_else(|| self.connect(index, node));
         self.clients[index].sockets[node] = Some(socket);
@@ -336,7 +338,7 @@ impl World {
                     self.workload.values.check_saved(value, self.processes[node].machine);
                 }
                 self.workload.record(index, request, call.sent, Some((self.now, reply)));
-                self.clients[index].note_answer(request, reply);
+                self.clients[index].note_answer(request, self.workload.total(request, reply));
             }
             (Ending::Unknown, None) if call.is_once() => self.workload.tally.increments_retried += 1,
             (Ending::Refused, _) => self.workload.tally.refused += 1,

@@ -228,6 +228,14 @@ impl Workload {
         }
     }
 
+    /// What a counter stood at. The reply to a repeated request is an old one, and does not tell.
+    pub fn total(&self, request: Request, reply: &Reply) -> Option<i64> {
+        let Key { kind, forfeited, .. } = self.keys[request.key];
+        let tells = matches!(kind, KeyKind::Counter | KeyKind::Account | KeyKind::Guarded) && !forfeited;
+        let Outcome::Value(total) = tells.then(|| self.outcomes(request, reply))?[0] else { return None };
+        Some(total.unwrap_or(0))
+    }
+
     pub fn check_history(&self) {
         if let Err((&(key, field), violation)) = self.history.check() {
             let Key { name, slot, kind, .. } = &self.keys[key];

@@ -1,0 +1,82 @@
+# The simulator
+
+Most bugs in a replicated store need three or four faults in one order. Real clusters meet such an order too
+seldom, and never twice. So `crates/sim` runs the real nodes and coordinators in a world drawn from one seed.
+
+```
+cargo simulate --seeds 100000            # a sweep; fails if a seed fails or a marked path is never reached
+cargo simulate --seed 7 --trace          # one seed, event by event (--trace info: only faults and warnings)
+cargo simulate --mutant IgnoreFloor      # break a rule, and watch the checks notice
+cargo test -p scatterback-sim            # 2,000 seeds, the scripts, and a catch for every mutant
+```
+A seed replays only at the commit that ran it: any change to the protocol or the world shifts the dice.
+
+## A seed
+It draws a cluster (4 to 10 nodes, segments of 4 to 16 KiB, memory for 32 to 64 of them, either durability) and
+then one or two *storms* of faults under load. After each storm the faults end, and recovery is demanded.
+
+- **Only some kinds of fault in each seed**, so that those kinds meet each other often.
+- **Faults are aimed.** Most strike just as a message leaves, before its sender does anything else, and hit the
+  sender, the receiver or their head backups. The rarer a kind of message has been, the likelier it is chosen.
+  That finds head changes, seals and copies without a list of them, and new messages too.
+- **A process can pause between any two steps of a turn**, also between reading its clock and using it.
+- **Disks keep only what they promised.** A power cut keeps any subset of unsynced sectors, creations and
+  deletions. After a failed sync the data is in the cache, and never reaches the disk.
+
+## The checks
+| check | how |
+|---|---|
+| linearizable | every answer, by key (`crates/history`); transfers keep their sum; retried increments count once |
+| pipelines keep their order | a counter never goes back within one |
+| OK means three copies | each value carries a label, and the disks note it when it is synced (or cached, for memory durability) |
+| no panic, no unasked exit | assertions and overflow checks are on |
+| recovery | within 100 failure timeouts: no sources, every key read and written, and on the disks themselves each segment intact on exactly three other machines and no other replica |
+| replay | one seed in 50 runs twice |
+
+Crashes, pauses and partitions are unlimited. Harm to disks (wiped, rolled back, rotten, failing reads or syncs,
+a power cut under memory durability) is limited to two machines until the cluster has healed. One seed in eight
+goes beyond that: keys may then be unavailable but never wrong, and accepting the loss must bring the slots back.
+
+**Two cases are excused although only two disks were harmed**, and sweeps count them. In both the keys are
+unavailable, never wrong, and the master has died as well:
+- Rule 4: two of a head's backups were harmed, and the third has restarted.
+- Rule 5: a log's end was recorded when only two machines could hold it, and both were harmed.
+
+Not checked here: that a key does not expire *early*, and the real driver (sockets, threads, etcd), which has
+tests on real processes.
+
+## Bugs it found
+The first 200 seeds had 24 failures. None so far was a wrong answer.
+
+| what happened | cause | commit |
+|---|---|---|
+| Full disks lost saved writes | any failed write, even of a watermark, condemned the whole replica | 39053f5 |
+| One wiped disk left a log unprovable for good | the floor had moved to a read-only head with a single backup; the floor now records the last writable head too | 780a75f, 18aacf4, 25cf422 |
+| The same, after the death | with one machine up, the end was recorded with one copy | 780a75f |
+| Two coordinators stayed active after the network healed | each had declared the other's nodes dead, and nobody spoke to the dead | 18aacf4 |
+| Thousands of heads a second, each a file | in a small cluster, a refused connection led straight to another head on the same backup | 22757ef |
+| Replica files stayed until a restart | a failed deletion was not repeated; a deletion overtook its file's creation on another lane | 19d5d95, 39053f5 |
+| Rot was found a whole scrub interval late | the pace was set while the shelf was still empty, and repairs were scrubbed at the same pace | ada1bae |
+
+For the read-only head, storing its digest with the floor would have been simpler. But a digest grows with the
+log, and a bad network can give every master such a head at once, which no etcd record would hold.
+
+## Where the simulator itself was wrong
+- It tore a failed write in mid-sector, which a disk does not do.
+- A request sent in the same nanosecond as an earlier answer counted as concurrent with it. That hid the stale
+  reads of two mutants.
+- It forgot a retried increment when its key's loss was accepted, and then could not explain the total.
+- It called the cluster healthy while two nodes were still stopping, and never started them again.
+- A script's client picked a node at random after a timeout, at times the dead one, and so overstated the freeze.
+- A script killed four masters for good in two seconds, and expected their logs to be complete.
+
+## The history checker
+A plain search doubles with each write of unknown outcome, and a storm leaves hundreds. With unique values, such a
+write either was seen, and so happened before that read ended, or is like every other unseen one, so that only
+their number matters. With that, two histories of 200,000 operations and 2,000 unknowns each are decided, sound
+and then corrupted, in under a second in all. A test compares 60,000 verdicts with trying every order. We did not
+measure porcupine-rs against it.
+
+## Speed
+The first sweep took 490 ms of CPU a seed, over half of it in the storm of heads above. After that fix: 60 ms,
+for about 50,000 events and 12 simulated seconds. The profile is now flat; the event queue is its largest part, 12%.
