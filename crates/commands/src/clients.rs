@@ -10,6 +10,7 @@ use crate::sweeper::Sweeper;
 use crate::users::User;
 use crate::watches::Watches;
 use bumpalo::Bump;
+use bumpalo::collections::Vec as ArenaVec;
 use scatterback_probes::Mark;
 use scatterback_protocol::machine::{ClientId, ClientPort};
 use scatterback_protocol::{Clock, Seq, Time};
@@ -19,6 +20,9 @@ use std::time::Duration;
 /// In bytes copied: about 70 small requests for a connection's turn, and 600 for one call to `serve`.
 const TURN_WORK: usize = 256 << 10;
 const SERVE_WORK: usize = 2 << 20;
+/// A connection that has had the node to itself for this long may have several turns in one call.
+const SOLITUDE: Duration = Duration::from_millis(20);
+const PREVIEW_CONNECTIONS: usize = 16;
 /// A connection is closed when a reply has waited this long to be saved.
 const UNSAVED_MAX: Duration = Duration::from_secs(10);
 /// A connection that has not authenticated is closed after one to two of these.
@@ -51,6 +55,8 @@ pub struct Clients {
     /// No reply will have been kept back for too long before this.
     overdue_at: Time,
     strangers_due: Time,
+    /// Who had the last turn, and since when nobody else has had one.
+    last_served: (ClientId, Time),
     shared: Shared,
     sweeper: Sweeper,
     arena: Bump,
@@ -112,6 +118,7 @@ impl Clients {
             gated: BTreeSet::new(),
             overdue_at: Time::NEVER,
             strangers_due: if config.users.is_empty() { Time::NEVER } else { Time(0) },
+            last_served: (ClientId(0), Time(0)),
             shared: Shared { config, ..Shared::default() },
             sweeper: Sweeper::default(),
             arena: Bump::new(),
@@ -127,13 +134,7 @@ impl Clients {
             self.close_strangers(clock.now);
         }
         let mut wake = self.retry_held(clock.now, host).min(self.strangers_due);
-        let mut work = 0;
-        while work < SERVE_WORK
-            && let Some(client) = self.runnable.pop_front()
-        {
-            work += self.take_turn(client, clock, host);
-            wake = self.held.get(&client).map_or(wake, |hold| wake.min(hold.until));
-        }
+        wake = wake.min(self.take_turns(clock, host));
         let mut context = Context { clock, host, shared: &mut self.shared, arena: &mut self.arena };
         wake = wake.min(self.sweeper.sweep(&mut context));
         if self.arena.allocated_bytes() > ARENA_SPARE_BYTES {
@@ -210,6 +211,39 @@ impl Clients {
         due.into_iter().for_each(|client| self.schedule(client));
         self.shared.connections_held = self.held.len();
         wake
+    }
+
+    /// Nobody hears an answer until this returns, so a flood gets only one turn while there are others.
+    /// Returns when the first request that was held is to be run again.
+    fn take_turns(&mut self, clock: Clock, host: &mut dyn Host) -> Time {
+        let (waiting, mut work, mut wake) = (self.runnable.len(), 0, Time::NEVER);
+        for turn in 0.. {
+            if work >= SERVE_WORK || turn >= waiting && clock.now < self.last_served.1 + SOLITUDE {
+                break;
+            }
+            if turn % PREVIEW_CONNECTIONS == 0 && self.runnable.len() > 1 {
+                self.prefetch_first_keys(host);
+            }
+            let Some(client) = self.runnable.pop_front() else { break };
+            if client != self.last_served.0 {
+                self.last_served = (client, clock.now);
+            }
+            work += self.take_turn(client, clock, host);
+            wake = self.held.get(&client).map_or(wake, |hold| wake.min(hold.until));
+        }
+        wake
+    }
+
+    /// Lone requests on many connections miss the cache just as a pipeline does.
+    fn prefetch_first_keys(&mut self, host: &mut dyn Host) {
+        self.arena.reset();
+        let mut keys = ArenaVec::with_capacity_in(PREVIEW_CONNECTIONS, &self.arena);
+        for client in self.runnable.iter().take(PREVIEW_CONNECTIONS) {
+            let Some(Some(seat)) = self.seats.get_mut(client.0) else { continue };
+            let key = seat.connection.input.lone_key(&mut self.shared.scout);
+            keys.extend(key.map(|key| &*self.arena.alloc_slice_copy(key)));
+        }
+        host.log().prefetch(&keys);
     }
 
     fn take_turn(&mut self, client: ClientId, clock: Clock, host: &mut dyn Host) -> usize {

@@ -7,11 +7,13 @@ use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
 use scatterback_protocol::Time;
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 /// How much is read beyond the request at the front.
 const AHEAD_BYTES_MAX: usize = 64 << 10;
 const PREVIEW_REQUESTS: usize = 16;
+const LONE_BYTES_MAX: usize = 4 << 10;
 /// Arrivals closer together than this are noted as one.
 const ARRIVAL_GRAIN: Duration = Duration::from_millis(5);
 
@@ -75,21 +77,21 @@ impl Input {
         let window = self.len().min(AHEAD_BYTES_MAX);
         let mut rest = &mut self.bytes[self.start..][..window];
         for _ in 0..PREVIEW_REQUESTS {
-            // Parsing a typed line would change it.
-            if !rest.starts_with(b"*") || !matches!(scout.parse(rest), Ok(Parsed::Request)) {
-                break;
-            }
+            let Some((length, key)) = scout_request(rest, scout) else { break };
             let request;
-            (request, rest) = rest.split_at_mut(scout.extent());
+            (request, rest) = rest.split_at_mut(length);
             let request = &*request;
-            let arg = |position: usize| Some(&request[scout.arguments().get(position)?.clone()]);
-            let is_wrapped = arg(0).is_some_and(|name| name.eq_ignore_ascii_case(b"once"));
-            keys.extend(arg(if is_wrapped { PREFIX_ARGS + 1 } else { 1 }));
-            scout.finish();
+            keys.extend(key.map(|key| &request[key]));
         }
-        scout.finish();
         self.previewed = self.offset + window - rest.len();
         keys.into_bump_slice()
+    }
+
+    /// What is probably the key, if there is just one small request.
+    pub fn lone_key(&mut self, scout: &mut Parser) -> Option<&[u8]> {
+        let bytes = Some(&mut self.bytes[self.start..]).filter(|bytes| bytes.len() <= LONE_BYTES_MAX)?;
+        let (_, key) = scout_request(bytes, scout).filter(|(length, _)| *length == bytes.len())?;
+        Some(&bytes[key?])
     }
 
     /// Drops the front request, and returns its length.
@@ -129,4 +131,15 @@ impl Input {
         self.offset += length;
         while self.arrivals.pop_front_if(|(end, _)| *end <= self.offset).is_some() {}
     }
+}
+
+/// The length of the first request, if it is whole, and where its key probably is.
+fn scout_request(bytes: &mut [u8], scout: &mut Parser) -> Option<(usize, Option<Range<usize>>)> {
+    // Parsing a typed line would change it.
+    let is_whole = bytes.starts_with(b"*") && matches!(scout.parse(bytes), Ok(Parsed::Request));
+    let arguments = scout.arguments();
+    let is_wrapped = arguments.first().is_some_and(|name| bytes[name.clone()].eq_ignore_ascii_case(b"once"));
+    let key = arguments.get(if is_wrapped { PREFIX_ARGS + 1 } else { 1 }).cloned();
+    let length = scout.finish();
+    is_whole.then_some((length, key))
 }

@@ -19,7 +19,8 @@ const READS_PER_TURN_MAX: usize = 256;
 const WRITES_PER_TURN_MAX: usize = 512;
 const BYTES_PER_TURN_MAX: usize = 2 << 20;
 const READ_BYTES_MAX: usize = 64 << 10;
-const WRITE_BYTES_MAX: usize = 256 << 10;
+/// Other clients' requests and replies get their turn between the parts of a large value.
+const WRITE_BYTES_MAX: usize = 64 << 10;
 
 /// Clients may not use up the files that peers and the disk need.
 const FILES_RESERVED: usize = 4096;
