@@ -99,9 +99,11 @@ impl Backup {
         }
     }
 
-    pub(crate) fn identity_read(&mut self, read: Result<Vec<u8>, ReadFailed>) {
-        if let Some(identity) = read.ok().and_then(|bytes| Identity::read_from(&bytes).ok()) {
-            (self.identity, self.upkeep.saved_identity) = (identity, Some(identity));
+    pub(crate) fn identity_read(&mut self, read: Result<Vec<u8>, ReadFailed>, out: &mut Outbox) {
+        match read.map(|bytes| Identity::read_from(&bytes)) {
+            Ok(Ok(identity)) => (self.identity, self.upkeep.saved_identity) = (identity, Some(identity)),
+            Ok(Err(Unread::OtherVersion(version))) => refuse_format(IDENTITY_FILE, version, out),
+            _ => {}
         }
     }
 
@@ -201,11 +203,7 @@ impl Backup {
             }
             Finding::ReadItAll => self.read_whole(key, Urgency::Proof),
             Finding::Damaged => self.mark_damaged(key),
-            Finding::OtherVersion(version) => {
-                let name = key.file_name();
-                out.exit =
-                    Some(Err(format!("{name} is in format {version}, which this version cannot read")));
-            }
+            Finding::OtherVersion(version) => refuse_format(&key.file_name(), version, out),
         }
     }
 
@@ -267,6 +265,10 @@ fn still_holds(header: &Header, segment: SegmentInfo, file: &[u8]) -> bool {
 fn has_its_records(header: &Header, segment: SegmentInfo, file: &[u8]) -> bool {
     let records = file.get(header.records_start()..header.records_start() + segment.length as usize);
     records.is_some_and(|records| checksum(records) == segment.checksum)
+}
+
+fn refuse_format(file: &str, version: u8, out: &mut Outbox) {
+    out.exit = Some(Err(format!("the file {file} is in format {version}, which this version cannot read")));
 }
 
 fn has_its_digest(header: &Header, file: &[u8]) -> bool {

@@ -215,7 +215,7 @@ impl Backup {
     fn finish(&mut self, now: Time, goal: Goal, read: Result<Vec<u8>, ReadFailed>, out: &mut Outbox) {
         let (key, is_sound) = match goal {
             Goal::Journal => return self.journal_read(now, read, out),
-            Goal::Identity => return self.identity_read(read),
+            Goal::Identity => return self.identity_read(read, out),
             Goal::Scrub { key, segment } => return self.scrubbed(now, key, segment, read, out),
             Goal::Examine { key, whole } => return self.examined(now, key, whole, read, out),
             Goal::Digest { key, coordinator, checksum: expected } => {

@@ -151,6 +151,7 @@ impl Active {
         orphans.iter().for_each(|tenure| self.assigner.release(tenure.id));
 
         for (run, node) in divide(&sizes, candidates) {
+            let batch = self.ledger.draft.last_tenure.next();
             let mut sizes = sizes[run.clone()].iter();
             for stretch in slots[run].chunk_by(|(one, _), (other, _)| one.slots == other.slots) {
                 let ((old, first), (_, last)) = (stretch[0], stretch[stretch.len() - 1]);
@@ -158,9 +159,10 @@ impl Active {
                 let id = self.ledger.draft.last_tenure.next();
                 let inherited = old.sources.iter().copied().filter(|_| !Mutant::ForgetEarlierSources.is_on());
                 let sources =
-                    inherited.chain(has_entries.then_some(Source { log, tenure: old.id })).collect();
+                    inherited.chain(has_entries.then_some(Source { log, tenure: old.batch })).collect();
                 let tenure = Tenure {
                     id,
+                    batch,
                     slots: SlotRange { first, last },
                     node,
                     log: self.ledger.draft.map.members[&node].log,

@@ -1,7 +1,7 @@
 //! Deciding which slots should move: off nodes that are leaving, and from full or busy nodes to others.
 //!
 //! The coordinator knows only each node's totals. It picks a *donor* by those, asks it for the load of
-//! each slot, and decides when the answer comes. A node takes part in one move at a time, and a move
+//! each slot, and decides when the answer comes. A node takes one move at a time, and a move
 //! lasts until its entries have three new copies, so the disks' lowest priority sets the pace.
 
 use crate::Turn;
@@ -31,7 +31,7 @@ pub struct Balancer {
     /// A donor that was asked, or had nothing to give, is left alone until then.
     resting: BTreeMap<NodeId, Time>,
     /// Request rates need a while to show the effect of a move.
-    requests_at: Time,
+    requests_stale_until: BTreeMap<NodeId, Time>,
 }
 
 /// One node, as the balancer sees it.
@@ -41,6 +41,7 @@ struct Share {
     weight: f64,
     fair: f64,
     requests: f64,
+    knows_requests: bool,
     free_bytes: u64,
     is_leaving: bool,
     moves: usize,
@@ -79,12 +80,8 @@ impl Active {
         let Some(survey) = self.survey(turn) else { return };
         let is_rested =
             |share: &&Share| self.balancer.resting.get(&share.node).is_none_or(|&until| turn.now >= until);
-        let mut donors: Vec<&Share> = survey
-            .shares
-            .iter()
-            .filter(is_rested)
-            .filter(|share| survey.reason(share, turn.now >= self.balancer.requests_at).is_some())
-            .collect();
+        let mut donors: Vec<&Share> =
+            survey.shares.iter().filter(is_rested).filter(|share| survey.reason(share).is_some()).collect();
         donors.sort_by(|one, other| other.excess().total_cmp(&one.excess()));
         let takers = survey.shares.iter().filter(|share| share.can_take && share.excess() < 0.0).count();
         for donor in donors.into_iter().take(takers.clamp(1, MOVES_MAX)) {
@@ -99,75 +96,76 @@ impl Active {
         else {
             return;
         };
-        // The donor's figures are those of before these moves, so only a leaver can make several.
+        // The donor's figures are those of before these moves, so only a leaver can go round again.
         while let Some(survey) = self.survey(turn)
             && let Some(donor) = survey.shares.iter().find(|share| share.node == node)
-            && let Some(reason) = survey.reason(donor, turn.now >= self.balancer.requests_at)
+            && let Some(reason) = survey.reason(donor)
         {
+            if matches!(reason, Reason::Requests) {
+                return self.spread_requests(donor, log, loads, &survey, turn);
+            }
             let takers = survey.shares.iter().filter(|share| share.can_take && share.node != node);
-            let taker = match reason {
-                Reason::Requests => takers.min_by(|one, other| one.requests.total_cmp(&other.requests)),
-                _ => takers.min_by(|one, other| one.excess().total_cmp(&other.excess())),
+            let Some(taker) = takers.min_by(|one, other| one.excess().total_cmp(&other.excess())) else {
+                return;
             };
-            let Some(taker) = taker else { return };
             let holdings = Holdings::new(&self.ledger.draft.map, log, loads, taker.node);
-            let (room, hot) = (
-                taker.free_bytes / 2,
-                (survey.mean_requests * REQUEST_TOLERANCE / 4.0).max(REQUEST_EXCESS_MIN / 4.0) as u32,
-            );
-            let ranges = match reason {
-                Reason::Leaving => {
-                    let wanted = (-taker.excess()).max(donor.weight / MOVES_PER_LEAVER_MAX as f64) as u64;
-                    holdings.edges(Quota {
-                        least: 0,
-                        wanted: wanted.min(MOVE_BYTES_MAX),
-                        most: u64::MAX,
-                        room,
-                        hot: u32::MAX,
-                    })
-                }
-                // Each move must be a real step, or nodes that cannot be evened out would trade crumbs
-                // for ever. And more than the difference between the two would only turn it round.
-                Reason::Memory => {
-                    let wanted = donor.excess().min(-taker.excess()).max(taker.fair * MEMORY_TOLERANCE / 2.0);
-                    let least = ((taker.fair * MEMORY_TOLERANCE / 8.0) as u64).min(MOVE_BYTES_MAX / 2);
-                    let most = ((donor.excess() - taker.excess()) * 0.75) as u64;
-                    holdings.edges(Quota {
-                        least,
-                        wanted: (wanted as u64).min(MOVE_BYTES_MAX),
-                        most,
-                        room,
-                        hot,
-                    })
-                }
-                Reason::Requests => holdings.hottest(
-                    ((donor.requests - taker.requests) / 2.0) as u32,
-                    hot / 2,
-                    room.min(MOVE_BYTES_MAX),
-                ),
-            };
+            let ranges = holdings.edges(survey.quota(donor, taker));
             if ranges.is_empty() {
                 return;
-            }
-            if matches!(reason, Reason::Requests) {
-                self.balancer.requests_at = turn.now + turn.config.timing.traffic_window() * 2;
             }
             self.balancer.resting.remove(&node);
             self.start_move(log, &ranges, taker.node);
         }
     }
 
+    /// Rates are slow to show the effect of a move, so a hot node gives to all the coolest at once.
+    fn spread_requests(
+        &mut self,
+        donor: &Share,
+        log: LogId,
+        loads: &[SlotLoad],
+        survey: &Survey,
+        turn: &Turn,
+    ) {
+        let mut takers: Vec<_> =
+            survey.shares.iter().filter(|share| share.can_take && share.knows_requests).collect();
+        takers.sort_by(|one, other| one.requests.total_cmp(&other.requests));
+        let (mut left, hot) = (donor.requests, survey.hot_slot());
+        for taker in takers.into_iter().take(MOVES_MAX) {
+            if left <= survey.mean_requests + f64::from(hot) {
+                return;
+            }
+            let holdings = Holdings::new(&self.ledger.draft.map, log, loads, taker.node);
+            let hottest =
+                |most: f64| holdings.hottest(most as u32, hot / 2, taker.room().min(MOVE_BYTES_MAX));
+            // Up to the mean. Failing that, one slot that is hotter still, if that brings the two closer.
+            let half_way = (left - taker.requests) / 2.0;
+            let mut slots = hottest(half_way.min(survey.mean_requests + f64::from(hot) - taker.requests));
+            if slots.is_empty() {
+                slots.extend(hottest(half_way).into_iter().take(1));
+            }
+            if !slots.is_empty() {
+                left -= slots.iter().map(|load| f64::from(load.requests_per_second)).sum::<f64>();
+                let until =
+                    turn.now + turn.config.timing.traffic_window() * 2 + turn.config.timing.heartbeat();
+                self.balancer.requests_stale_until.extend([(donor.node, until), (taker.node, until)]);
+                let ranges: Vec<_> =
+                    slots.iter().map(|it| SlotRange { first: it.slot, last: it.slot }).collect();
+                self.start_move(log, &ranges, taker.node);
+            }
+        }
+    }
+
     fn start_move(&mut self, from: LogId, ranges: &[SlotRange], node: NodeId) {
         Mark::SlotsMoved.hit();
+        let batch = self.ledger.draft.last_tenure.next();
         for range in ranges {
             let map = &self.ledger.draft.map;
-            let overlapping = map
-                .tenures()
-                .filter(|tenure| tenure.slots.first <= range.last && range.first <= tenure.slots.last);
+            let overlapping = map.tenures().filter(|tenure| tenure.slots.overlaps(*range));
             let parts: Vec<_> = overlapping
                 .map(|old| {
                     (
-                        old.id,
+                        old.batch,
                         SlotRange {
                             first: old.slots.first.max(range.first),
                             last: old.slots.last.min(range.last),
@@ -180,7 +178,14 @@ impl Active {
                 tracing::debug!(%slots, %from, to = %log, "moving");
                 let (id, sources) =
                     (self.ledger.draft.last_tenure.next(), vec![Source { log: from, tenure: old }]);
-                self.ledger.propose(Change::Map(MapChange::Tenure(Tenure { id, slots, node, log, sources })));
+                self.ledger.propose(Change::Map(MapChange::Tenure(Tenure {
+                    id,
+                    batch,
+                    slots,
+                    node,
+                    log,
+                    sources,
+                })));
             }
         }
     }
@@ -230,6 +235,11 @@ impl Active {
                 },
                 fair: if wants_slots { health.capacity_bytes as f64 } else { 0.0 },
                 requests: health.requests_per_second as f64,
+                knows_requests: self
+                    .balancer
+                    .requests_stale_until
+                    .get(&member.id)
+                    .is_none_or(|&until| turn.now >= until),
                 free_bytes: health.free_bytes(),
                 is_leaving,
                 moves,
@@ -248,7 +258,7 @@ impl Active {
 }
 
 impl Survey {
-    fn reason(&self, donor: &Share, may_follow_requests: bool) -> Option<Reason> {
+    fn reason(&self, donor: &Share) -> Option<Reason> {
         if donor.is_leaving {
             return (donor.weight > 0.0 && donor.moves < MOVES_PER_LEAVER_MAX).then_some(Reason::Leaving);
         }
@@ -262,13 +272,42 @@ impl Survey {
         if donor.excess() > 0.0 && self.shares.iter().any(is_wanting) {
             Some(Reason::Memory)
         } else {
-            (may_follow_requests && donor.requests > self.mean_requests + too_many)
+            (donor.knows_requests && donor.requests > self.mean_requests + too_many)
                 .then_some(Reason::Requests)
         }
+    }
+
+    fn quota(&self, donor: &Share, taker: &Share) -> Quota {
+        let room = taker.room();
+        if donor.is_leaving {
+            let wanted = (-taker.excess()).max(donor.weight / MOVES_PER_LEAVER_MAX as f64) as u64;
+            return Quota {
+                least: 0,
+                wanted: wanted.min(MOVE_BYTES_MAX),
+                most: u64::MAX,
+                room,
+                hot: u32::MAX,
+            };
+        }
+        // Each move must be a real step, or nodes that cannot be evened out would trade crumbs
+        // for ever. And more than the difference between the two would only turn it round.
+        let wanted = donor.excess().min(-taker.excess()).max(taker.fair * MEMORY_TOLERANCE / 2.0);
+        let least = ((taker.fair * MEMORY_TOLERANCE / 8.0) as u64).min(MOVE_BYTES_MAX / 2);
+        let most = ((donor.excess() - taker.excess()) * 0.75) as u64;
+        Quota { least, wanted: (wanted as u64).min(MOVE_BYTES_MAX), most, room, hot: self.hot_slot() }
+    }
+
+    /// A slot with this many requests a second is not moved for the sake of memory.
+    fn hot_slot(&self) -> u32 {
+        ((self.mean_requests * REQUEST_TOLERANCE).max(REQUEST_EXCESS_MIN) / 4.0) as u32
     }
 }
 
 impl Share {
+    fn room(&self) -> u64 {
+        self.free_bytes / 2
+    }
+
     fn excess(&self) -> f64 {
         self.weight - self.fair
     }

@@ -152,7 +152,8 @@ impl Active {
             let slots =
                 SlotRange { first: Slot::at(boundary(place)), last: Slot::at(boundary(place + 1) - 1) };
             let id = self.ledger.draft.last_tenure.next();
-            let tenure = Tenure { id, slots, node: master.id, log: master.log, sources: Vec::new() };
+            let tenure =
+                Tenure { id, batch: id, slots, node: master.id, log: master.log, sources: Vec::new() };
             self.ledger.propose(Change::Map(MapChange::Tenure(tenure)));
         }
     }

@@ -87,14 +87,14 @@ impl Holdings {
     }
 
     /// The busiest slots that have `least` requests a second each, `most` together, and fit in `room` bytes.
-    pub fn hottest(&self, mut most: u32, least: u32, mut room: u64) -> Vec<SlotRange> {
+    pub fn hottest(&self, mut most: u32, least: u32, mut room: u64) -> Vec<SlotLoad> {
         let is_free = |load: &&SlotLoad| self.runs.iter().any(|run| run.slots.contains(load.slot));
         let mut loads: Vec<_> =
             self.loads.values().filter(|load| load.requests_per_second >= least).filter(is_free).collect();
         loads.sort_by_key(|load| Reverse(load.requests_per_second));
         let take = |load: &SlotLoad| {
             (most, room) = most.checked_sub(load.requests_per_second).zip(room.checked_sub(load.bytes))?;
-            Some(SlotRange { first: load.slot, last: load.slot })
+            Some(*load)
         };
         loads.into_iter().filter_map(take).collect()
     }
@@ -123,6 +123,7 @@ mod tests {
             let slots = SlotRange { first: Slot::at(first), last: Slot::at(last) };
             let tenure = Tenure {
                 id: TenureId(id),
+                batch: TenureId(id),
                 slots,
                 node: NodeId(node),
                 log: LogId(node.into()),
@@ -155,7 +156,7 @@ mod tests {
     #[test]
     fn a_busy_slot_moves_only_for_its_requests() {
         assert_eq!(text(holdings(2).edges(quota(90_000))), ["200-209", "51-99"]);
-        assert_eq!(text(holdings(2).hottest(1000, 50, u64::MAX)), ["50-50"]);
+        assert!(matches!(holdings(2).hottest(1000, 50, u64::MAX)[..], [load] if load.slot == Slot::at(50)));
         assert!(holdings(2).hottest(800, 50, u64::MAX).is_empty());
     }
 

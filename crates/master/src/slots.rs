@@ -75,13 +75,13 @@ impl Master {
     pub(crate) fn follow_tenures(&mut self, turn: &mut Turn) {
         let old = std::mem::take(&mut self.slots);
         let (slots, mut old_replays) = (&mut self.slots, old.replays);
-        // A tenure that has had slots moved out of its middle is in the map more than once.
-        let mut unowned: BTreeSet<TenureId> = old_replays.keys().copied().collect();
+        // By slots and not by id: tenures are cut when slots move, and fused when sources are dropped.
+        let mut unowned: Vec<SlotRange> = old_replays.values().map(|replay| replay.slots).collect();
         for tenure in turn.map.tenures() {
             if tenure.log == self.me.log {
                 if !old.tenures.contains(&tenure.id) {
-                    self.log.adopt(tenure.slots, tenure.id, SlotState::Replaying);
-                    unowned.insert(tenure.id);
+                    self.log.adopt(tenure.slots, tenure.batch, SlotState::Replaying);
+                    unowned.push(tenure.slots);
                     old_replays.insert(tenure.id, Replay::new(tenure, self.timing, turn));
                 }
                 match old_replays.remove(&tenure.id) {
@@ -91,7 +91,7 @@ impl Master {
                         slots.replays.insert(tenure.id, replay);
                     }
                     _ => {
-                        if unowned.contains(&tenure.id) {
+                        if unowned.iter().any(|slots| slots.overlaps(tenure.slots)) {
                             self.log.set_state(tenure.slots, SlotState::Owned);
                         }
                         slots.open.extend(Some(tenure.slots));

@@ -60,6 +60,10 @@ pub enum Duty {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tenure {
     pub id: TenureId,
+    /// The first of the tenures that were given to `log` together, and differ only in their sources.
+    /// Their entries all carry this, so they become one when the sources are dropped. Otherwise every
+    /// move and every recovery would cut the map into smaller pieces for good.
+    pub batch: TenureId,
     pub slots: SlotRange,
     pub node: NodeId,
     pub log: LogId,
@@ -71,6 +75,7 @@ pub struct Tenure {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Source {
     pub log: LogId,
+    /// That tenure's `batch`.
     pub tenure: TenureId,
 }
 
@@ -144,6 +149,23 @@ impl ClusterMap {
         }
         self.tenures.extract_if(first..=last, |_, _| true).for_each(drop);
         self.tenures.insert(first, tenure);
+        if last < SlotRange::ALL.last {
+            self.fuse_with_previous(Slot::at(last.index() + 1));
+        }
+        self.fuse_with_previous(first);
+    }
+
+    fn fuse_with_previous(&mut self, first: Slot) {
+        let mut pair = self.tenures.range_mut(..=first).rev().map(|(_, tenure)| tenure);
+        if let (Some(next), Some(previous)) = (pair.next(), pair.next())
+            && previous.slots.last.index() + 1 == first.index()
+            && (previous.log, previous.batch) == (next.log, next.batch)
+            && previous.sources.is_empty()
+            && next.sources.is_empty()
+        {
+            previous.slots.last = next.slots.last;
+            self.tenures.remove(&first);
+        }
     }
 }
 
@@ -151,15 +173,37 @@ impl ClusterMap {
 mod tests {
     use super::*;
 
+    fn assign(
+        map: &mut ClusterMap,
+        (id, batch): (TenureId, TenureId),
+        slots: [usize; 2],
+        has_source: bool,
+    ) -> String {
+        let slots = SlotRange { first: Slot::at(slots[0]), last: Slot::at(slots[1]) };
+        let sources = Vec::from_iter(has_source.then_some(Source { log: LogId(9), tenure: TenureId(1) }));
+        map.apply(MapChange::Tenure(Tenure { id, batch, slots, node: NodeId(1), log: LogId(1), sources }));
+        map.tenures().map(|tenure| format!("{}:{} ", tenure.id, tenure.slots)).collect()
+    }
+
     #[test]
     fn a_new_tenure_cuts_its_slots_out_of_older_ones() {
         let mut map = ClusterMap::default();
-        for (id, first, last) in [(1, 0, 16_383), (2, 100, 199), (3, 150, 300), (4, 0, 149)] {
-            let slots = SlotRange { first: Slot::at(first), last: Slot::at(last) };
-            let tenure = Tenure { id: TenureId(id), slots, node: NodeId(1), log: LogId(1), sources: vec![] };
-            map.apply(MapChange::Tenure(tenure));
+        let tenures = [(1, [0, 16_383]), (2, [100, 199]), (3, [150, 300]), (4, [0, 149])];
+        let maps = tenures.map(|(id, slots)| assign(&mut map, (TenureId(id), TenureId(id)), slots, false));
+        assert_eq!(maps[3], "4:0-149 3:150-300 1:301-16383 ");
+    }
+
+    #[test]
+    fn a_batch_becomes_one_tenure_when_its_sources_are_dropped() {
+        let mut map = ClusterMap::default();
+        assign(&mut map, (TenureId(1), TenureId(1)), [0, 16_383], false);
+        let mut assign =
+            |id, slots, has_source| assign(&mut map, (TenureId(id), TenureId(2)), slots, has_source);
+        for (id, slots) in [(2, [10, 19]), (3, [20, 29]), (4, [30, 39])] {
+            assign(id, slots, true);
         }
-        let found: Vec<_> = map.tenures().map(|tenure| format!("{}:{}", tenure.id, tenure.slots)).collect();
-        assert_eq!(found, ["4:0-149", "3:150-300", "1:301-16383"]);
+        assign(2, [10, 19], false);
+        assert_eq!(assign(4, [30, 39], false), "1:0-9 2:10-19 3:20-29 4:30-39 1:40-16383 ");
+        assert_eq!(assign(3, [20, 29], false), "1:0-9 2:10-39 1:40-16383 ");
     }
 }

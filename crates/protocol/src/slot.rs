@@ -39,6 +39,10 @@ impl Slot {
 impl SlotRange {
     pub const ALL: SlotRange = SlotRange { first: Slot::at(0), last: Slot::at(SLOT_COUNT - 1) };
 
+    pub fn overlaps(self, other: SlotRange) -> bool {
+        self.first <= other.last && other.first <= self.last
+    }
+
     pub fn contains(self, slot: Slot) -> bool {
         self.first <= slot && slot <= self.last
     }

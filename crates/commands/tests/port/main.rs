@@ -8,6 +8,7 @@ mod maps;
 mod ordering;
 mod rig;
 mod saving;
+mod slowlog;
 mod transactions;
 
 /// `REWRITE=1` brings the file up to date.

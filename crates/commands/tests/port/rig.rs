@@ -163,6 +163,7 @@ pub fn tenure(node: u32, first: usize, last: usize) -> MapChange {
     let slots = SlotRange { first: Slot::at(first), last: Slot::at(last) };
     MapChange::Tenure(Tenure {
         id: TenureId(1),
+        batch: TenureId(1),
         slots,
         node: NodeId(node),
         log: LogId(node.into()),

@@ -48,6 +48,16 @@ fn chaos_finds_nothing_wrong_under_tls() {
     assert!(report["writes_saved"].as_u64() > Some(0) && !report["faults"].as_object().unwrap().is_empty());
 }
 
+#[test]
+fn operations_leave_the_cluster_even_and_lose_nothing() {
+    let steps = "grow,heat,drain,crash,big-slot";
+    let flags = "--nodes 5 --size 4MB --segment-size 64KiB --rate 400 --crashes 5";
+    let (report, _) = bench(&format!("operations --steps {steps} {flags}"));
+    let crashes = &report["steps"][3];
+    assert!(crashes["nodes"] == 10 && crashes["uneven_percent"].as_f64() <= Some(10.0), "{report}");
+    assert!(crashes["ranges"].as_u64() < Some(200) && report["writes_saved"].as_u64() > Some(0), "{report}");
+}
+
 /// Returns the report, and the folder that it ran in.
 fn bench(arguments: &str) -> (Value, TempDir) {
     static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());

@@ -7,6 +7,8 @@ mod fixture;
 mod harness;
 mod intruders;
 mod overload;
+mod monitoring;
+mod operations;
 mod program;
 mod rust_client;
 mod secure;

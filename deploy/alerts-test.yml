@@ -1,0 +1,169 @@
+# Run by `promtool test rules`. In each case an hour of health is followed by an hour of trouble.
+rule_files: [alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'scatterback_slots_unavailable{job="scatterback",instance="a"}', values: 0x60 10x60}
+    alert_rule_test:
+      - {eval_time: 60m, alertname: KeysUnavailable}
+      - eval_time: 110m
+        alertname: KeysUnavailable
+        exp_alerts:
+          - exp_labels: {severity: page, job: scatterback, instance: a}
+            exp_annotations: {summary: "10 slots are unavailable, because a log is incomplete"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'scatterback_slots_recovering{job="scatterback",instance="a"}', values: 40x60 41x60}
+      - {series: 'scatterback_slots_moving{job="scatterback",instance="a"}', values: 40x60 40x60}
+    alert_rule_test:
+      - {eval_time: 60m, alertname: SlotsNotServed}
+      - eval_time: 110m
+        alertname: SlotsNotServed
+        exp_alerts:
+          - exp_labels: {severity: page, job: scatterback, instance: a}
+            exp_annotations: {summary: "41 slots are still recovering"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'scatterback_nodes_read_only{job="scatterback",instance="a"}', values: 0x60 3x60}
+    alert_rule_test:
+      - {eval_time: 60m, alertname: WritesRefused}
+      - eval_time: 110m
+        alertname: WritesRefused
+        exp_alerts:
+          - exp_labels: {severity: page, job: scatterback, instance: a}
+            exp_annotations: {summary: "3 nodes take no writes"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'scatterback_coordinator_active{job="scatterback",instance="a"}', values: 1x60 0x60}
+    alert_rule_test:
+      - {eval_time: 60m, alertname: NoActiveCoordinator}
+      - eval_time: 110m
+        alertname: NoActiveCoordinator
+        exp_alerts:
+          - exp_labels: {severity: page, job: scatterback}
+            exp_annotations: {summary: "No coordinator is active, so no crash would be recovered"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'scatterback_failures_absorbed{job="scatterback",instance="a"}', values: 2x60 1x60}
+      - {series: 'scatterback_failures_to_absorb{job="scatterback",instance="a"}', values: 2x60 2x60}
+    alert_rule_test:
+      - {eval_time: 60m, alertname: MemoryReserveLow}
+      - eval_time: 110m
+        alertname: MemoryReserveLow
+        exp_alerts:
+          - exp_labels: {severity: page, job: scatterback, instance: a}
+            exp_annotations: {summary: "The free memory can absorb only 1 failures"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'scatterback_live_bytes{job="scatterback",instance="a"}', values: 80x60 91x60}
+      - {series: 'scatterback_capacity_bytes{job="scatterback",instance="a"}', values: 100x60 100x60}
+    alert_rule_test:
+      - {eval_time: 60m, alertname: MemoryFilling}
+      - eval_time: 110m
+        alertname: MemoryFilling
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: scatterback, instance: a}
+            exp_annotations: {summary: "The cluster will soon refuse to grow"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'scatterback_segments_short{job="scatterback",instance="a"}', values: 5x60 50x60}
+      - {series: 'scatterback_segments{job="scatterback",instance="a"}', values: 1000x60 1000x60}
+    alert_rule_test:
+      - {eval_time: 60m, alertname: SegmentsLackCopies}
+      - eval_time: 110m
+        alertname: SegmentsLackCopies
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: scatterback, instance: a}
+            exp_annotations: {summary: "50 segments lack a copy"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'scatterback_nodes_down{job="scatterback",instance="a"}', values: 0x60 2x60}
+    alert_rule_test:
+      - {eval_time: 60m, alertname: NodeDown}
+      - eval_time: 110m
+        alertname: NodeDown
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: scatterback, instance: a}
+            exp_annotations: {summary: "2 nodes are down"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="scatterback",instance="a"}', values: 1x60 0x60}
+    alert_rule_test:
+      - {eval_time: 60m, alertname: ProcessDown}
+      - eval_time: 110m
+        alertname: ProcessDown
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: scatterback, instance: a}
+            exp_annotations: {summary: "a does not answer"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'scatterback_recoveries_total{job="scatterback",instance="a"}', values: 7x60 8+1x60}
+    alert_rule_test:
+      - {eval_time: 60m, alertname: FrequentRecoveries}
+      - eval_time: 110m
+        alertname: FrequentRecoveries
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: scatterback, instance: a}
+            exp_annotations: {summary: "Nodes keep being declared dead"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'scatterback_next_recovery_seconds{job="scatterback",instance="a"}', values: 2x60 9x60}
+    alert_rule_test:
+      - {eval_time: 60m, alertname: RecoveryWouldBeSlow}
+      - eval_time: 110m
+        alertname: RecoveryWouldBeSlow
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: scatterback, instance: a}
+            exp_annotations: {summary: "The next recovery may take 9 s"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'scatterback_node_sync_seconds_total{job="scatterback",instance="a"}', values: 0+1x60 61+100x60}
+      - {series: 'scatterback_node_syncs_total{job="scatterback",instance="a"}', values: 0+1000x60 61000+1000x60}
+    alert_rule_test:
+      - {eval_time: 60m, alertname: SlowDisk}
+      - eval_time: 110m
+        alertname: SlowDisk
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: scatterback, instance: a}
+            exp_annotations: {summary: "The disk of a holds up other nodes' writes"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'scatterback_node_heads_abandoned_total{job="scatterback",instance="a"}', values: 0+1x60 61+60x60}
+    alert_rule_test:
+      - {eval_time: 60m, alertname: HeadsAbandoned}
+      - eval_time: 110m
+        alertname: HeadsAbandoned
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: scatterback}
+            exp_annotations: {summary: "Masters keep leaving backups that stall"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'scatterback_nodes_hot{job="scatterback",instance="a"}', values: 0x60 1x60}
+    alert_rule_test:
+      - {eval_time: 60m, alertname: HotNode}
+      - eval_time: 110m
+        alertname: HotNode
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: scatterback, instance: a}
+            exp_annotations: {summary: "1 nodes get far more requests than the others"}
+
+  # Every coordinator is gone.
+  - alert_rule_test:
+      - eval_time: 5m
+        alertname: NoActiveCoordinator
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "No coordinator is active, so no crash would be recovered"}

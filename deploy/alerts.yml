@@ -1,0 +1,87 @@
+# Prometheus alerts for one cluster. docs/operations.md says what to do about each.
+# They expect a job named "scatterback" that scrapes --metrics-addr of every node and coordinator.
+groups:
+  - name: scatterback
+    rules:
+      - alert: KeysUnavailable
+        expr: scatterback_slots_unavailable > 0
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "{{ $value }} slots are unavailable, because a log is incomplete"}
+
+      - alert: SlotsNotServed
+        expr: scatterback_slots_recovering > scatterback_slots_moving
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ $value }} slots are still recovering"}
+
+      - alert: WritesRefused
+        expr: scatterback_nodes_read_only > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ $value }} nodes take no writes"}
+
+      - alert: NoActiveCoordinator
+        expr: max by (job) (scatterback_coordinator_active) == 0 or absent(scatterback_coordinator_active)
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "No coordinator is active, so no crash would be recovered"}
+
+      - alert: MemoryReserveLow
+        expr: scatterback_failures_absorbed < scatterback_failures_to_absorb
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "The free memory can absorb only {{ $value }} failures"}
+
+      - alert: MemoryFilling
+        expr: scatterback_live_bytes / scatterback_capacity_bytes > 0.9 or scatterback_failures_absorbed == scatterback_failures_to_absorb
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "The cluster will soon refuse to grow"}
+
+      - alert: SegmentsLackCopies
+        expr: scatterback_segments_short > scatterback_segments / 100
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value }} segments lack a copy"}
+
+      - alert: NodeDown
+        expr: scatterback_nodes_down > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value }} nodes are down"}
+
+      - alert: ProcessDown
+        expr: up{job="scatterback"} == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} does not answer"}
+
+      - alert: FrequentRecoveries
+        expr: increase(scatterback_recoveries_total[15m]) > 3
+        labels: {severity: ticket}
+        annotations: {summary: "Nodes keep being declared dead"}
+
+      - alert: RecoveryWouldBeSlow
+        expr: scatterback_next_recovery_seconds > 5
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "The next recovery may take {{ $value }} s"}
+
+      - alert: SlowDisk
+        expr: rate(scatterback_node_sync_seconds_total[5m]) / rate(scatterback_node_syncs_total[5m]) > 0.05
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "The disk of {{ $labels.instance }} holds up other nodes' writes"}
+
+      - alert: HeadsAbandoned
+        expr: sum by (job) (rate(scatterback_node_heads_abandoned_total[10m])) > 0.1
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "Masters keep leaving backups that stall"}
+
+      - alert: HotNode
+        expr: scatterback_nodes_hot > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value }} nodes get far more requests than the others"}
