@@ -72,8 +72,7 @@ tests:
 
   - interval: 1m
     input_series:
-      - {series: 'scatterback_segments_short{job="scatterback",instance="a"}', values: 5x60 50x60}
-      - {series: 'scatterback_segments{job="scatterback",instance="a"}', values: 1000x60 1000x60}
+      - {series: 'scatterback_segments_short{job="scatterback",instance="a"}', values: 0x60 50x60}
     alert_rule_test:
       - {eval_time: 60m, alertname: SegmentsLackCopies}
       - eval_time: 110m

@@ -40,7 +40,7 @@ groups:
         annotations: {summary: "The cluster will soon refuse to grow"}
 
       - alert: SegmentsLackCopies
-        expr: scatterback_segments_short > scatterback_segments / 100
+        expr: scatterback_segments_short > 0
         for: 15m
         labels: {severity: ticket}
         annotations: {summary: "{{ $value }} segments lack a copy"}

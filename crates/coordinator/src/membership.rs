@@ -66,15 +66,14 @@ impl Active {
         }
     }
 
+    /// For a node that is down, this only records that it is not expected back.
     pub fn drain(&mut self, name: &str, cancel: bool) -> Result<(), String> {
         let map = &self.ledger.draft.map;
-        let member = map
-            .up()
-            .find(|member| member.profile.name == name)
-            .ok_or_else(|| format!("no node named {name} is up"))?;
+        let member = map.members.values().find(|member| member.profile.name == name);
+        let member = member.ok_or_else(|| format!("there is no node named {name}"))?;
         let staying = map.up().filter(|other| other.duty == Duty::Full && other.id != member.id);
         let machines = staying.map(|other| &other.profile.machine).collect::<BTreeSet<_>>().len();
-        if machines <= COPIES && !cancel {
+        if machines <= COPIES && member.up && !cancel {
             return Err(format!("only {machines} machines would be left, and a write needs {}", COPIES + 1));
         }
         let duty = if cancel { Duty::Full } else { Duty::Draining };

@@ -45,8 +45,9 @@ pub struct Transfer {
 }
 
 impl Copying {
-    pub fn short_count(&self) -> usize {
-        [&self.repairs, &self.new].iter().map(|queue| queue.waiting.len() + queue.running.len()).sum()
+    pub fn count(&self, purpose: Purpose) -> u64 {
+        let queue = if purpose == Purpose::New { &self.new } else { &self.repairs };
+        (queue.waiting.len() + queue.running.len()) as u64
     }
 
     pub fn enqueue(&mut self, segment: &Segment) {

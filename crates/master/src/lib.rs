@@ -29,7 +29,7 @@ use scatterback_probes::Mutant;
 use scatterback_protocol::admin::Health;
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::{ClusterMap, Member};
-use scatterback_protocol::message::{ToCoordinator, ToMaster};
+use scatterback_protocol::message::{Purpose, ToCoordinator, ToMaster};
 use scatterback_protocol::{Addr, Clock, LogId, NodeId, Time, Timing};
 
 #[derive(Clone, Copy, Debug)]
@@ -140,7 +140,8 @@ impl Master {
             log_bytes: usage.disk_bytes,
             segments: (self.segments.all.len() + self.chain.head.iter().len()) as u64,
             heads_abandoned: self.chain.heads_abandoned,
-            segments_short: self.copying.short_count() as u64,
+            segments_short: self.copying.count(Purpose::Repair),
+            segments_staged: self.copying.count(Purpose::New),
             ..Health::default()
         }
     }

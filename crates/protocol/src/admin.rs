@@ -1,6 +1,6 @@
 //! What an operator's tools ask the coordinators, over the peer port.
 
-use crate::map::Member;
+use crate::map::{Duty, Member};
 use crate::{Addr, LogId, SegmentId, Slot, SlotRange};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -72,6 +72,8 @@ pub struct Health {
     pub segments: u64,
     /// Segments of its log that lack a copy.
     pub segments_short: u64,
+    /// New side segments, which join its log once they have their copies. Nothing depends on them yet.
+    pub segments_staged: u64,
     /// Heads that it has left in this life because a backup was silent or slow.
     pub heads_abandoned: u64,
     /// The files that it has as a backup.
@@ -121,7 +123,18 @@ pub struct RecoveryReport {
     pub recovery_masters: usize,
 }
 
+impl NodeStatus {
+    /// It is down, and no operator has taken it away.
+    pub fn is_missing(&self) -> bool {
+        !self.member.up && self.member.duty != Duty::Draining
+    }
+}
+
 impl Health {
+    pub fn is_copying(&self) -> bool {
+        self.segments_short + self.segments_staged > 0
+    }
+
     pub fn free_bytes(&self) -> u64 {
         self.capacity_bytes.saturating_sub(self.live_bytes)
     }

@@ -24,17 +24,12 @@ pub struct Flags {
 }
 
 pub fn run(flags: &Flags) -> anyhow::Result<()> {
-    let name = &flags.node;
-    drain(&mut flags.target.admin()?, name, flags.cancel)?;
-    match flags.cancel {
-        true => println!("{name} is back at work."),
-        false => println!("{name} holds no slots and no replicas. It can be stopped."),
-    }
+    println!("{} {}.", flags.node, drain(&mut flags.target.admin()?, &flags.node, flags.cancel)?);
     Ok(())
 }
 
-/// Returns when the node is empty, or back at work.
-pub fn drain(admin: &mut Admin, name: &str, cancel: bool) -> anyhow::Result<()> {
+/// Waits until the node is empty, or back at work, and says what has become of it.
+pub fn drain(admin: &mut Admin, name: &str, cancel: bool) -> anyhow::Result<&'static str> {
     let wanted = if cancel { Duty::Full } else { Duty::Draining };
     let style = ProgressStyle::with_template("{bar:30} {msg}")?;
     let bar = ProgressBar::new(0).with_style(style);
@@ -43,11 +38,8 @@ pub fn drain(admin: &mut Admin, name: &str, cancel: bool) -> anyhow::Result<()> 
         let status = admin.status(PATIENCE)?;
         let node = status.nodes.iter().find(|node| node.member.profile.name == *name);
         let node = node.with_context(|| format!("there is no node named {name}"))?;
-        ensure!(node.member.up, "{name} is down");
-        ensure!(
-            *life.get_or_insert(node.member.log) == node.member.log,
-            "{name} has restarted, which ends a drain"
-        );
+        let now = (node.member.log, node.member.up);
+        ensure!(*life.get_or_insert(now) == now, "{name} has stopped or restarted, which ends a drain");
         if node.member.duty != wanted {
             // Asked until it shows, since a coordinator may fail before it has recorded the request.
             match admin.ask(&AdminRequest::Drain { node: name.into(), cancel }, PATIENCE)? {
@@ -55,14 +47,20 @@ pub fn drain(admin: &mut Admin, name: &str, cancel: bool) -> anyhow::Result<()> 
                 AdminReply::Refused(why) => bail!("the coordinator refused: {why}"),
                 other => bail!("the coordinator gave an unexpected answer: {other:?}"),
             }
+        } else if !node.member.up {
+            return Ok(if cancel {
+                "is down, and expected back"
+            } else {
+                "is down, and no longer expected back"
+            });
         } else if cancel {
-            return Ok(());
+            return Ok("is back at work");
         } else if let Some(health) = node.health {
             let slots = node.slots.max(health.slots_kept);
             let left = slots as u64 + health.replicas;
             if left == 0 {
                 bar.finish_and_clear();
-                return Ok(());
+                return Ok("holds no slots and no replicas. It can be stopped");
             }
             bar.set_length(bar.length().unwrap_or(0).max(left));
             bar.set_position(bar.length().unwrap_or(left) - left);

@@ -142,7 +142,7 @@ impl World {
             return Err(format!("{} nodes serve {} slots", status.nodes.len(), status.slots_served));
         }
         for node in &status.nodes {
-            let is_well = node.health.is_some_and(|health| health.segments_short == 0);
+            let is_well = node.health.is_some_and(|health| !health.is_copying());
             if !node.member.up || node.member.duty != Duty::Full || !is_well {
                 return Err(format!(
                     "{} is unwell: up {}, {:?}",

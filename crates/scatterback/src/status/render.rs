@@ -29,6 +29,7 @@ enum State {
     Down,
     Copying(Reverse<u64>),
     Ok,
+    Retired,
 }
 
 /// What is missing of a log, and so what accepting its loss would give up.
@@ -74,8 +75,8 @@ pub fn render(status: &Status, all: bool) -> String {
 
 fn headlines(status: &Status, summary: &Summary) -> Vec<String> {
     let copies = match summary.segments_short {
-        0 => format!("all {} segments of live masters have three", summary.segments),
-        short => format!("{short} of {} segments lack one, and are being copied", summary.segments),
+        0 => format!("none of {} segments lacks one", summary.segments),
+        short => format!("{short} of {} segments lack one", summary.segments),
     };
     let (live, capacity) = (ByteSize(summary.live_bytes), ByteSize(summary.capacity_bytes));
     let warning = match summary.failures_absorbed < status.absorb {
@@ -125,11 +126,12 @@ fn slots_line(status: &Status, summary: &Summary) -> String {
 }
 
 fn nodes_line(status: &Status) -> String {
-    let (up, down): (Vec<_>, Vec<_>) = status.nodes.iter().partition(|node| node.member.up);
+    let up: Vec<_> = status.nodes.iter().filter(|node| node.member.up).collect();
     let writing = up.iter().filter(|node| node.health.is_some_and(|health| health.takes_writes)).count();
     let line = format!("{} up, {writing} taking writes", up.len());
-    let names: Vec<_> = down.iter().map(|node| &node.member.profile.name).collect();
-    if down.is_empty() { line } else { format!("{line}, {} DOWN: {}", down.len(), some_of(&names)) }
+    let down: Vec<_> =
+        status.nodes.iter().filter(|node| node.is_missing()).map(|node| &node.member.profile.name).collect();
+    if down.is_empty() { line } else { format!("{line}, {} DOWN: {}", down.len(), some_of(&down)) }
 }
 
 fn ranking<T>(items: &[T], describe: impl Fn(&T) -> String) -> Option<String> {
@@ -174,7 +176,8 @@ impl State {
     fn of(node: &NodeStatus, summary: &Summary) -> State {
         let is_among = |outliers: &[Outlier]| outliers.iter().any(|it| it.node == node.member.profile.name);
         match node.health {
-            _ if !node.member.up => State::Down,
+            _ if node.is_missing() => State::Down,
+            _ if !node.member.up => State::Retired,
             None => State::Silent,
             Some(health) if health.slots_served < node.slots => State::Serves(health.slots_served),
             Some(health) if !health.takes_writes => State::ReadOnly,
@@ -201,6 +204,7 @@ impl Display for State {
             State::Hot => write!(f, "hot"),
             State::Copying(Reverse(segments)) => write!(f, "copying {segments} segments"),
             State::Ok => write!(f, "ok"),
+            State::Retired => write!(f, "drained and gone"),
         }
     }
 }

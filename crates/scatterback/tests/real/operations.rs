@@ -38,7 +38,7 @@ fn neither_a_rolling_restart_nor_a_drain_needs_a_recovery() {
     fixture.cluster.kill(&["node-1"]).unwrap();
     let status = eventually("it is missed", || {
         let status = fixture.cluster.status().unwrap();
-        if status.nodes.iter().any(|node| !node.member.up) { Ok(status) } else { Err(status) }
+        if status.nodes.iter().any(|node| !node.member.up) { Ok(status) } else { Err(status.nodes) }
     });
     assert_eq!(status.recoveries, []);
     fixture.check_data();
@@ -47,6 +47,17 @@ fn neither_a_rolling_restart_nor_a_drain_needs_a_recovery() {
     assert_eq!(fixture.home.run("drain node-2", "").0, 0);
     let (code, text) = fixture.home.run("drain node-3", "");
     assert!(code != 0 && text.contains("only 3 machines would be left"), "{text}");
+}
+
+#[test]
+fn a_dead_node_is_missed_until_it_is_drained() {
+    let mut fixture = Fixture::start(Settings::default());
+    fixture.cluster.kill(&["node-1"]).unwrap();
+    let is_missed = || fixture.home.run("status", "").1.contains("1 DOWN: node-1");
+    eventually("it is missed", || is_missed().then_some(()).ok_or(()));
+    assert_eq!(fixture.home.run("drain node-1", "").0, 0);
+    assert!(!is_missed());
+    fixture.check_data();
 }
 
 #[test]

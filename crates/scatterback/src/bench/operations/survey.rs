@@ -51,7 +51,7 @@ pub fn is_served(status: &Status) -> Result<()> {
 /// Every node is up, every slot is served, and every segment has its copies.
 pub fn is_whole(cluster: &Cluster, status: &Status) -> Result<()> {
     is_served(status)?;
-    let sound = healths(status).filter(|health| health.takes_writes && health.segments_short == 0).count();
+    let sound = healths(status).filter(|health| health.takes_writes && !health.is_copying()).count();
     ensure!(sound == cluster.nodes().len(), "only {sound} nodes take writes and have all their copies");
     Ok(())
 }

@@ -3,7 +3,6 @@
 use super::{Page, Snapshot};
 use crate::status::Summary;
 use scatterback_protocol::admin::Status;
-use scatterback_protocol::map::Duty;
 use std::time::Duration;
 
 impl Snapshot for Option<Status> {
@@ -18,11 +17,11 @@ impl Snapshot for Option<Status> {
         page.gauge("slots_moving", status.slots_moving, "Slots on their way between live masters");
         page.gauge("slot_ranges", status.ranges, "Runs of slots with one owner");
 
-        let (up, down): (Vec<_>, Vec<_>) = status.nodes.iter().partition(|node| node.member.up);
-        let failed = down.iter().filter(|node| node.member.duty != Duty::Draining).count();
+        let up: Vec<_> = status.nodes.iter().filter(|node| node.member.up).collect();
+        let missing = status.nodes.iter().filter(|node| node.is_missing()).count();
         let read_only = up.iter().filter(|node| node.health.is_some_and(|it| !it.takes_writes)).count();
         page.gauge("nodes_up", up.len(), "Nodes that are members now");
-        page.gauge("nodes_down", failed, "Nodes that are down and were not drained first");
+        page.gauge("nodes_down", missing, "Nodes that are down and have not been drained");
         page.gauge("nodes_read_only", read_only, "Nodes that are up and take no writes");
         page.gauge("nodes_hot", summary.hot_nodes.len(), "Nodes with far more requests than the mean");
 
@@ -36,7 +35,7 @@ impl Snapshot for Option<Status> {
         page.counter("recoveries", status.recoveries_ended, "Recoveries that it has ended since it became active");
         let running = status.recoveries.iter().filter(|report| report.copied.is_none()).count();
         page.gauge("recoveries_running", running, "Recoveries that have not ended");
-        if let Some(last) = status.recoveries.iter().rev().find_map(|it| it.replayed.map(|at| at.max(it.fenced.unwrap_or(at)))) {
+        if let Some(last) = status.recoveries.iter().rev().find_map(|it| Some(it.replayed?.max(it.fenced?))) {
             page.gauge("last_recovery_seconds", last, "From the declaration of a death until the keys were back");
         }
         if let Some(forecast) = summary.next_recovery {
