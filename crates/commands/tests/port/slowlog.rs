@@ -22,7 +22,8 @@ fn a_held_request_is_logged_with_its_wait_and_without_its_value() {
 #[test]
 fn only_heavy_requests_are_timed_and_no_password_is_kept() {
     let (mut rig, long) = (Rig::new(), "secret".repeat(20_000));
-    rig.ask(&format!("SET big {long}; CONFIG SET slowlog-log-slower-than 0; SET small 1; GET small"));
+    assert_eq!(rig.ask(&format!("SET big {long}")), "+OK");
+    assert_eq!(rig.ask("CONFIG SET slowlog-log-slower-than 0; SET small 1; GET small"), "+OK +OK $1 1");
     assert_eq!(rig.ask("SLOWLOG LEN"), ":0");
     for _ in 0..130 {
         rig.ask(&format!("AUTH {long}; HELLO 2 AUTH me {long}; GET big"));

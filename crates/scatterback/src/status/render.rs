@@ -86,7 +86,7 @@ fn headlines(status: &Status, summary: &Summary) -> Vec<String> {
     let memory =
         format!("{live} of {capacity}, with room for {} nodes to fail{warning}", summary.failures_absorbed);
     let forecast = summary.next_recovery.as_ref().map(|Forecast { node, log_bytes, seconds }| {
-        format!("should take {seconds:.1} s at most, for {node} and its {} of log", ByteSize(*log_bytes))
+        format!("about {seconds:.1} s if {node} dies, which has the largest log ({})", ByteSize(*log_bytes))
     });
     let (requests, sync) = (summary.requests_per_second, millis(summary.median_sync_us));
     let abandoned = summary.heads_abandoned;

@@ -14,6 +14,8 @@ use std::time::{Duration, Instant};
 const HOT_SLOTS_PER_NODE: usize = 4;
 /// The hot slots get this many times the usual rate.
 const HEAT: u32 = 4;
+/// And at least this many requests a second for each node, or the balancer would rightly ignore them.
+const HEAT_PER_NODE_MIN: u32 = 800;
 const BUSIEST_MAX: f64 = 1.4;
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -42,7 +44,10 @@ pub struct Operator<'a> {
 impl Operator<'_> {
     pub(super) fn take(&mut self, step: Step) -> Result<Outcome> {
         let (own_keys, rate) = match step {
-            Step::Heat => (Some(self.hot_keys()?), self.flags.rate.saturating_mul(HEAT)),
+            Step::Heat => {
+                let least = HEAT_PER_NODE_MIN * self.cluster.nodes().len() as u32;
+                (Some(self.hot_keys()?), self.flags.rate.saturating_mul(HEAT).max(least))
+            }
             Step::BigSlot => {
                 (Some(Keys::weighing("big", self.flags.size, SIZES, vec![Slot::at(0)])), self.flags.rate)
             }
