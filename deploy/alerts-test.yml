@@ -14,8 +14,7 @@ tests:
 
   - interval: 1m
     input_series:
-      - {series: 'scatterback_slots_recovering{job="scatterback",instance="a"}', values: 40x60 41x60}
-      - {series: 'scatterback_slots_moving{job="scatterback",instance="a"}', values: 40x60 40x60}
+      - {series: 'scatterback_slots_recovering{job="scatterback",instance="a"}', values: 0x60 41x60}
     alert_rule_test:
       - {eval_time: 60m, alertname: SlotsNotServed}
       - eval_time: 110m

@@ -10,7 +10,7 @@ groups:
         annotations: {summary: "{{ $value }} slots are unavailable, because a log is incomplete"}
 
       - alert: SlotsNotServed
-        expr: scatterback_slots_recovering > scatterback_slots_moving
+        expr: scatterback_slots_recovering > 0
         for: 1m
         labels: {severity: page}
         annotations: {summary: "{{ $value }} slots are still recovering"}

@@ -4,7 +4,7 @@ use crate::Turn;
 use crate::active::Active;
 use crate::recovery::View;
 use scatterback_protocol::NodeId;
-use scatterback_protocol::admin::{AdminReply, AdminRequest, NodeStatus, Status};
+use scatterback_protocol::admin::{AdminReply, AdminRequest, Health, NodeStatus, Status};
 use scatterback_protocol::map::Source;
 use std::collections::BTreeMap;
 
@@ -30,17 +30,23 @@ impl Active {
     pub fn status(&self, turn: &Turn) -> Status {
         let view = View { state: &self.ledger.committed, detector: &self.detector };
         let map = &view.state.map;
-        let mut slots: BTreeMap<NodeId, usize> = BTreeMap::new();
+        // Each node's slots, and those of them that have a dead source.
+        let mut slots: BTreeMap<NodeId, (usize, usize)> = BTreeMap::new();
         for tenure in map.tenures().filter(|tenure| map.owner(tenure).is_some()) {
-            *slots.entry(tenure.node).or_default() += tenure.slots.count();
+            let (all, inherited) = slots.entry(tenure.node).or_default();
+            *all += tenure.slots.count();
+            if tenure.sources.iter().any(|source| view.state.live_log(source.log).is_none()) {
+                *inherited += tenure.slots.count();
+            }
         }
-        let nodes = map.members.values().map(|member| NodeStatus {
-            member: member.clone(),
-            slots: slots.get(&member.id).copied().unwrap_or(0),
-            health: self.detector.health(member.id),
+        let nodes = map.members.values().map(|member| {
+            let (slots, inherited) = slots.get(&member.id).copied().unwrap_or_default();
+            let health = self.detector.health(member.id);
+            let trusted = health.filter(|_| self.detector.is_responsive(member.id));
+            let slots_served = trusted.map_or(0, |health| slots_served(health, slots, inherited));
+            NodeStatus { member: member.clone(), slots, slots_served, health }
         });
         let nodes: Vec<NodeStatus> = nodes.collect();
-        let responsive = nodes.iter().filter(|node| self.detector.is_responsive(node.member.id));
         let tenures: Vec<_> = map.tenures().collect();
         let is_moving = |sources: &[Source]| sources.iter().any(|it| view.state.live_log(it.log).is_some());
         let moving = tenures.iter().filter(|tenure| is_moving(&tenure.sources));
@@ -51,7 +57,7 @@ impl Active {
             absorb: turn.config.absorb,
             failure_timeout: turn.config.timing.failure_timeout,
             coordinator: turn.config.name.clone(),
-            slots_served: responsive.filter_map(|node| Some(node.health?.slots_served.min(node.slots))).sum(),
+            slots_served: nodes.iter().map(|node| node.slots_served).sum(),
             incomplete: self
                 .recoveries
                 .values()
@@ -67,4 +73,10 @@ impl Active {
             nodes,
         }
     }
+}
+
+/// Slots that have moved to a sound node since it was last heard are taken to be served.
+fn slots_served(health: Health, slots: usize, inherited: usize) -> usize {
+    let moved_in = slots.saturating_sub(health.slots_served + health.slots_waiting + inherited);
+    slots.min(health.slots_served + if health.takes_writes { moved_in } else { 0 })
 }

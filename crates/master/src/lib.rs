@@ -131,7 +131,7 @@ impl Master {
     pub fn health(&self, now: Time) -> Health {
         let (usage, has_lease) = (self.log.usage(), self.has_lease(now));
         Health {
-            slots_served: if has_lease { self.slots.open.len() } else { 0 },
+            slots_served: if has_lease { self.slots.served_count() } else { 0 },
             slots_waiting: self.slots.waiting_count(),
             slots_kept: self.slots_kept(),
             takes_writes: has_lease && self.takes_writes(),

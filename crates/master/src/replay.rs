@@ -108,6 +108,14 @@ impl Replay {
         Service::Thawing { final_above, progress: self.progress, blocked }
     }
 
+    /// It is a move under way, in which any key can be had within a round trip.
+    pub fn is_on_loan(&self) -> bool {
+        let answers = |loan: &Loan| loan.lender.is_some() && loan.has_answered;
+        !self.is_served
+            && !self.is_out_of_memory
+            && self.sources.values().all(|source| source.loan.as_ref().is_some_and(answers))
+    }
+
     pub fn follow_map(&mut self, map: &ClusterMap) {
         for (&log, source) in &mut self.sources {
             if let Some(loan) =

@@ -39,6 +39,11 @@ pub struct Slots {
 pub struct SlotSet(Box<[u64; SLOT_COUNT / 64]>);
 
 impl Slots {
+    pub fn served_count(&self) -> usize {
+        let moving = self.replays.values().filter(|replay| replay.is_on_loan());
+        self.open.len() + moving.map(|replay| replay.slots.count()).sum::<usize>()
+    }
+
     pub fn waiting_count(&self) -> usize {
         let waiting = self.replays.values().filter(|replay| !self.open.contains(replay.slots.first));
         waiting.map(|replay| replay.slots.count()).sum()

@@ -29,7 +29,7 @@ pub enum AdminReply {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
     pub coordinator: String,
-    /// Slots whose owner, when last heard, had all their keys and a lease.
+    /// Slots whose owner, when last heard, had a lease and all their keys, or a live lender of them.
     pub slots_served: usize,
     /// Slots that are going from one live master to another.
     pub slots_moving: usize,
@@ -51,6 +51,7 @@ pub struct Status {
 pub struct NodeStatus {
     pub member: Member,
     pub slots: usize,
+    pub slots_served: usize,
     /// From its last answer in this life.
     pub health: Option<Health>,
 }

@@ -1,6 +1,6 @@
 //! `SLOWLOG`.
 
-use crate::rig::Rig;
+use crate::rig::{Rig, encode};
 use scatterback_commands::Access;
 
 #[test]
@@ -22,11 +22,12 @@ fn a_held_request_is_logged_with_its_wait_and_without_its_value() {
 #[test]
 fn only_heavy_requests_are_timed_and_no_password_is_kept() {
     let (mut rig, long) = (Rig::new(), "secret".repeat(20_000));
-    assert_eq!(rig.ask(&format!("SET big {long}")), "+OK");
-    assert_eq!(rig.ask("CONFIG SET slowlog-log-slower-than 0; SET small 1; GET small"), "+OK +OK $1 1");
+    rig.send_bytes(0, &encode(&["SET", "big", &long]));
+    assert_eq!(rig.ask("CONFIG SET slowlog-log-slower-than 0; SET small 1; GET small"), "+OK +OK +OK $1 1");
     assert_eq!(rig.ask("SLOWLOG LEN"), ":0");
     for _ in 0..130 {
-        rig.ask(&format!("AUTH {long}; HELLO 2 AUTH me {long}; GET big"));
+        rig.send_bytes(0, &[encode(&["AUTH", &long]), encode(&["HELLO", "2", "AUTH", "me", &long])].concat());
+        rig.ask("GET big");
     }
     let entries = rig.ask("SLOWLOG GET 1000");
     assert!(entries.starts_with("*128 ") && entries.contains("$3 GET $3 big") && !entries.contains("secret"));

@@ -118,7 +118,7 @@ fn slots_line(status: &Status, summary: &Summary) -> String {
         SLOT_COUNT => format!("all {SLOT_COUNT} served, in {} ranges", status.ranges),
         _ if status.tenures == 0 => "NOT SERVED: the cluster forms once --initial-nodes have joined".into(),
         _ => format!(
-            "{} of {SLOT_COUNT} NOT SERVED: {unavailable} unavailable, {recovering} recovering or changing hands",
+            "{} of {SLOT_COUNT} NOT SERVED: {unavailable} unavailable, {recovering} recovering",
             unavailable + recovering
         ),
     };
@@ -179,7 +179,7 @@ impl State {
             _ if node.is_missing() => State::Down,
             _ if !node.member.up => State::Retired,
             None => State::Silent,
-            Some(health) if health.slots_served < node.slots => State::Serves(health.slots_served),
+            _ if node.slots_served < node.slots => State::Serves(node.slots_served),
             Some(health) if !health.takes_writes => State::ReadOnly,
             _ if node.member.duty == Duty::Draining => State::Draining,
             _ if node.member.duty == Duty::Leaving => State::Stopping,

@@ -168,7 +168,7 @@ pub mod tests {
             };
             let (id, log) = (NodeId(index + 1), LogId(u64::from(index) + 1));
             let member = Member { id, profile, nonce: 0, log, up: true, duty: Duty::Full };
-            NodeStatus { member, slots, health: Some(health) }
+            NodeStatus { member, slots, slots_served: slots, health: Some(health) }
         };
         Status {
             coordinator: "coordinator-0".into(),

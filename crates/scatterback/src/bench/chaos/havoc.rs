@@ -141,7 +141,11 @@ impl<'a> Havoc<'a> {
                 status.nodes.iter().find(|node| node.member.profile.name == process.name && node.member.up);
             let health =
                 node.and_then(|node| node.health).with_context(|| format!("{} is not up", process.name))?;
-            ensure!(health.takes_writes && !health.is_copying(), "{} has {health:?}", process.name);
+            ensure!(
+                health.takes_writes && !health.is_copying() && health.slots_waiting == 0,
+                "{} has {health:?}",
+                process.name
+            );
         }
         ensure!(status.slots_served == SLOT_COUNT, "only {} slots are served", status.slots_served);
         if let Some(recovery) = status.recoveries.iter().find(|recovery| recovery.copied.is_none()) {

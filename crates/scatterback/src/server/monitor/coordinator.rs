@@ -11,7 +11,7 @@ impl Snapshot for Option<Status> {
         page.gauge("coordinator_active", self.is_some(), "Whether it is the active one");
         let Some(status) = self else { return };
         let summary = Summary::of(status);
-        page.gauge("slots_served", status.slots_served, "Slots that are served in full, of 16384");
+        page.gauge("slots_served", status.slots_served, "Slots that are served, of 16384");
         page.gauge("slots_recovering", summary.slots_recovering, "Slots that will be served again by themselves");
         page.gauge("slots_unavailable", summary.slots_unavailable, "Slots whose logs are incomplete");
         page.gauge("slots_moving", status.slots_moving, "Slots on their way between live masters");

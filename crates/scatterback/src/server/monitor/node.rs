@@ -21,7 +21,7 @@ impl Snapshot for Report {
 
         let (Some(health), Some(usage)) = (self.health, self.usage) else { return };
         page.gauge("node_recent_sync_seconds", Duration::from_micros(health.sync_us), "How long a batch takes now");
-        page.gauge("node_slots_served", health.slots_served, "Slots that it serves in full");
+        page.gauge("node_slots_served", health.slots_served, "Slots that it serves");
         page.gauge("node_slots_waiting", health.slots_waiting, "Slots that it owns and has not replayed yet");
         page.gauge("node_takes_writes", health.takes_writes, "Whether it has a lease and three backups");
         page.gauge("node_keys", usage.keys, "Keys that it holds");
