@@ -28,14 +28,13 @@ pub struct Home {
 
 impl Fixture {
     pub fn start(settings: Settings) -> Fixture {
+        // The tests may share two cores with others, and still count on who is alive.
+        Fixture::start_keeping_timeout(Settings { failure_timeout: Duration::from_secs(1), ..settings })
+    }
+
+    pub fn start_keeping_timeout(settings: Settings) -> Fixture {
         let home = Home::new();
-        let settings = Settings {
-            base_port: home.ports.first,
-            segment_bytes: 64 << 10,
-            // The tests may share two cores with others, and still count on who is alive.
-            failure_timeout: Duration::from_secs(1),
-            ..settings
-        };
+        let settings = Settings { base_port: home.ports.first, segment_bytes: 64 << 10, ..settings };
         let cluster = Cluster::start(PROGRAM.as_ref(), home.dir.path(), &settings).unwrap();
         let fixture = Fixture { cluster, settings, home };
         let mut client = fixture.stock_client();
@@ -116,7 +115,7 @@ impl Fixture {
         self.cluster.nodes().iter().find(|it| it.client_addr == addr.parse().ok()).unwrap().name.clone()
     }
 
-    fn stock_client(&self) -> ClusterConnection {
+    pub fn stock_client(&self) -> ClusterConnection {
         let seeds: Vec<_> =
             self.cluster.client_addrs().iter().map(|addr| format!("redis://{addr}")).collect();
         let client = ClusterClient::builder(seeds).response_timeout(Duration::from_secs(2)).build().unwrap();

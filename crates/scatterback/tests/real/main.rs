@@ -2,6 +2,7 @@
 
 mod bench;
 mod differential;
+mod examples;
 mod faults;
 mod fixture;
 mod harness;

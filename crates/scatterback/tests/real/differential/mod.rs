@@ -96,7 +96,7 @@ impl Valkey {
             .current_dir(dir)
             .stdout(Stdio::null())
             .spawn()
-            .expect("scripts/test installs Valkey, or VALKEY_SERVER names it");
+            .expect("scripts/install installs Valkey, or VALKEY_SERVER names it");
         let valkey = Valkey { process, addr: ([127, 0, 0, 1], port).into() };
         let mut wire = eventually("Valkey listens", || Wire::connect(valkey.addr));
         assert!(wire.call("INFO server").unwrap().text.contains("valkey_version:9."));
