@@ -9,7 +9,7 @@ use crate::world::network::{Fate, OPERATOR, Packet, peer_addr};
 use crate::world::process::Step;
 use crate::world::{Id, World};
 use fastrand::Rng;
-use scatterback_protocol::disk::Durability;
+use scatterback_protocol::disk::{DiskLane, Durability};
 use scatterback_protocol::map::{Duty, Member};
 use scatterback_protocol::message::Message;
 use std::collections::{BTreeMap, BTreeSet};
@@ -294,8 +294,15 @@ impl Nemesis {
             }
             Fault::TroubleDisk => {
                 let slow = Slow(self.rng.pick(&[10, 100, 1000]));
-                let trouble =
-                    self.rng.pick(&[slow, Full, FailingWrites(odds), FailingReads(odds), FailingSyncs(odds)]);
+                let stuck = Stuck(self.rng.pick(&[DiskLane::Head, DiskLane::Read, DiskLane::Background]));
+                let trouble = self.rng.pick(&[
+                    slow,
+                    stuck,
+                    Full,
+                    FailingWrites(odds),
+                    FailingReads(odds),
+                    FailingSyncs(odds),
+                ]);
                 if !matches!(trouble, FailingReads(_) | FailingSyncs(_)) || self.budget.spend(machine, false)
                 {
                     world.trouble_disk(node, trouble, duration);

@@ -4,7 +4,7 @@ use crate::dice::Dice;
 use bytes::Bytes;
 use fastrand::Rng;
 use scatterback_protocol::Time;
-use scatterback_protocol::disk::{DiskOp, DiskResult, DiskValue, FileName};
+use scatterback_protocol::disk::{DiskLane, DiskOp, DiskResult, DiskValue, FileName};
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::ops::Range;
@@ -22,6 +22,8 @@ pub struct Disk {
 pub enum DiskTrouble {
     /// Jobs take this many times longer.
     Slow(u32),
+    /// Jobs on this lane finish only when the trouble ends.
+    Stuck(DiskLane),
     Full,
     /// One operation in so many fails.
     FailingWrites(u32),

@@ -94,7 +94,8 @@ impl World {
     pub fn trouble_disk(&mut self, node: Id, trouble: DiskTrouble, duration: Duration) {
         tracing::info!("{}'s disk is {trouble:?} for {duration:?}", self.processes[node].name);
         self.processes[node].disk.trouble = Some((trouble, self.now + duration));
-        if !matches!(trouble, DiskTrouble::Slow(_) | DiskTrouble::FailingReads(_)) {
+        if matches!(trouble, DiskTrouble::Full | DiskTrouble::FailingWrites(_) | DiskTrouble::FailingSyncs(_))
+        {
             self.observer.unwritable_until[node] = self.now + duration;
             self.observer.count_hands(self.now);
         }

@@ -264,8 +264,10 @@ impl World {
     fn start_job(&mut self, life: Life, job: DiskJob) {
         let place = &mut self.processes[life.id];
         let mut latency = self.rng.up_to(self.setup.disk_latency);
-        if let Some((DiskTrouble::Slow(factor), until)) = place.disk.trouble {
-            latency += (latency * factor).min(until - self.now);
+        match place.disk.trouble {
+            Some((DiskTrouble::Slow(factor), until)) => latency += (latency * factor).min(until - self.now),
+            Some((DiskTrouble::Stuck(lane), until)) if lane == job.lane => latency += until - self.now,
+            _ => {}
         }
         let (jobs, lane) = (&mut place.process.as_mut().expect("it has just been polled").jobs, job.lane);
         assert!(jobs.iter().all(|other| other.lane != lane), "two jobs at once on the {lane:?} lane");

@@ -165,7 +165,7 @@ fn a_drained_node_keeps_neither_slots_nor_replicas() {
         assert!(world.observer.map.tenures().all(|tenure| tenure.log != log && tenure.sources.is_empty()));
         assert_eq!(
             world.processes[node].disk.files().map(|(name, _)| &**name).collect::<Vec<_>>(),
-            ["identity"]
+            ["identity", "journal"]
         );
         assert_eq!(world.observer.deaths, []);
     });

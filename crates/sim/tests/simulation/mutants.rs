@@ -32,6 +32,7 @@ fn script(mutant: Mutant) -> Option<Script> {
             return Some((races::setup_nearly_empty, races::slot_moves_away_loses_keys_and_returns));
         }
         LendBeforeSaved => races::slot_is_lent_with_an_unsaved_write_and_both_sides_die,
+        ReuseUnsettledJournal => races::power_is_lost_while_only_the_journal_is_synced,
         NoSourceRepair => races::source_loses_one_disk_after_another,
         IgnoreDiskLimit => return Some((limits::slow_disks, limits::recovery_on_slow_disks)),
         NoDiskCleaning => limits::one_key_is_overwritten_for_long,

@@ -2,11 +2,12 @@
 
 use crate::stage::{FOREVER, SECOND, Stage, Subject, play_with};
 use scatterback_protocol::LogId;
-use scatterback_protocol::disk::Durability;
+use scatterback_protocol::disk::{DiskLane, Durability};
 use scatterback_protocol::message::Message::{Backup, Coordinator, Master};
 use scatterback_protocol::message::{Open, ToBackup, ToCoordinator};
 use scatterback_sim::clients::{Command, KeyKind, Reply, Request};
 use scatterback_sim::world::Id;
+use scatterback_sim::world::disk::DiskTrouble;
 use scatterback_sim::world::network::{Fate, Packet};
 use scatterback_sim::world::process::Step;
 use scatterback_sim::{Setup, World};
@@ -50,6 +51,7 @@ tests!(
     key_expires_and_its_next_master_has_a_slower_clock,
     watched_slot_leaves_and_returns,
     source_loses_one_disk_after_another,
+    power_is_lost_while_only_the_journal_is_synced,
     slot_is_lent_with_an_unsaved_write_and_both_sides_die,
     segment_becomes_unreadable_after_serving_began
 );
@@ -325,6 +327,14 @@ pub fn slot_is_lent_with_an_unsaved_write_and_both_sides_die(world: &mut World) 
     let heir = world.observer.owner(slot).expect("nobody has died");
     world.try_get_at(heir, key);
     [master, heir].into_iter().for_each(|node| world.kill(node));
+}
+
+pub fn power_is_lost_while_only_the_journal_is_synced(world: &mut World) {
+    for node in world.nodes() {
+        world.trouble_disk(node, DiskTrouble::Stuck(DiskLane::Background), SECOND * 5);
+    }
+    (0..4).for_each(|_| world.write_keys(|key| key.kind == KeyKind::Cold));
+    world.cut_all_power();
 }
 
 pub fn source_loses_one_disk_after_another(world: &mut World) {
