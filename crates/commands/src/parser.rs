@@ -8,6 +8,7 @@ use std::ops::Range;
 
 pub const REQUEST_BYTES_MAX: usize = 8 << 20;
 const ARGUMENTS_MAX: usize = 1 << 17;
+const COMMON_ARGUMENTS_MAX: usize = 16;
 const INLINE_BYTES_MAX: usize = 64 << 10;
 const HEADER_BYTES_MAX: usize = 24;
 /// A longer string is taken for garbage, not for a request that is too large.
@@ -66,6 +67,12 @@ enum State {
 impl Parser {
     /// `input` begins with the request, and only grows between calls. A typed line is unquoted in place.
     pub fn parse(&mut self, input: &mut [u8]) -> Result<Parsed, Malformed> {
+        if matches!(self.state, State::Start) {
+            if self.common_request(input).is_some() {
+                return Ok(Parsed::Request);
+            }
+            self.arguments.clear();
+        }
         loop {
             let next = match self.state {
                 State::Start => self.start(input)?,
@@ -104,9 +111,25 @@ impl Parser {
     /// Moves on to the next request, and says how many bytes the caller must drop.
     pub fn finish(&mut self) -> usize {
         self.arguments.clear();
-        self.arguments.shrink_to(16);
+        self.arguments.shrink_to(COMMON_ARGUMENTS_MAX);
         (self.state, self.oversized) = (State::Start, false);
         std::mem::take(&mut self.position)
+    }
+
+    /// A shortcut for a request that has arrived whole, with a few short strings, as nearly all do.
+    #[inline]
+    fn common_request(&mut self, input: &[u8]) -> Option<()> {
+        let (count, mut position) =
+            short_header(input, b'*').filter(|(count, _)| *count <= COMMON_ARGUMENTS_MAX)?;
+        for _ in 0..count {
+            let (length, header) = short_header(&input[position..], b'$')?;
+            let string = position + header..position + header + length;
+            position = string.end + 2;
+            input.get(string.end..position).filter(|end| end == b"\r\n")?;
+            self.arguments.push(string);
+        }
+        (self.state, self.position) = (State::Done, position);
+        Some(())
     }
 
     fn start(&mut self, input: &[u8]) -> Result<Option<State>, Malformed> {
@@ -158,20 +181,13 @@ impl Parser {
     /// Reads a line such as `$12`.
     #[inline]
     fn number(&mut self, input: &[u8], malformed: Malformed) -> Result<Option<i64>, Malformed> {
-        let (number, digits) = match &input[self.position + 1..] {
-            [ones @ b'0'..=b'9', b'\r', b'\n', ..] => ((ones - b'0').into(), 1),
-            [tens @ b'1'..=b'9', ones @ b'0'..=b'9', b'\r', b'\n', ..] => {
-                (((tens - b'0') * 10 + (ones - b'0')).into(), 2)
-            }
-            rest => {
-                let Some(end) = rest.iter().take(HEADER_BYTES_MAX).position(|&byte| byte == b'\n') else {
-                    return if rest.len() < HEADER_BYTES_MAX { Ok(None) } else { Err(malformed) };
-                };
-                let number = rest[..end].strip_suffix(b"\r").and_then(parse_integer);
-                (number.filter(|&number| number <= i32::MAX.into()).ok_or(malformed)?, end - 1)
-            }
+        let rest = &input[self.position + 1..];
+        let Some(end) = rest.iter().take(HEADER_BYTES_MAX).position(|&byte| byte == b'\n') else {
+            return if rest.len() < HEADER_BYTES_MAX { Ok(None) } else { Err(malformed) };
         };
-        self.position += digits + 3;
+        let number = rest[..end].strip_suffix(b"\r").and_then(parse_integer);
+        let number = number.filter(|&number| number <= i32::MAX.into()).ok_or(malformed)?;
+        self.position += end + 2;
         Ok(Some(number))
     }
 
@@ -192,6 +208,21 @@ impl Parser {
         }
         Ok(Some(State::Done))
     }
+}
+
+/// The number, from 1 to 9,999, in a line such as `$12`, and the line's length.
+#[inline]
+fn short_header(input: &[u8], marker: u8) -> Option<(usize, usize)> {
+    let [first, digit @ b'1'..=b'9', ..] = *input else { return None };
+    let mut number = usize::from(digit - b'0');
+    for at in 2..6 {
+        match *input.get(at..at + 2).filter(|_| first == marker)? {
+            [b'\r', b'\n'] => return Some((number, at + 2)),
+            [digit @ b'0'..=b'9', _] => number = number * 10 + usize::from(digit - b'0'),
+            _ => break,
+        }
+    }
+    None
 }
 
 /// Rewrites the first word without its quotes and escapes. Returns its lengths before and after.
