@@ -24,7 +24,7 @@ const OPEN_FILES_MAX: usize = 64;
 const LOCK_PATIENCE: Duration = Duration::from_secs(2);
 /// More than this would keep the serving thread from its readers for longer than a round trip.
 const ON_THE_SPOT_BYTES_MAX: usize = 32 << 10;
-/// A write that takes longer has waited for the disk. The serving thread then leaves all writes to the
+/// A write of that size which takes longer has waited for the disk. The serving thread then leaves all writes to the
 /// workers for a multiple of that time, so it can lose only a small share of its own to a slow disk.
 const PROMPT_WRITE: Duration = Duration::from_millis(2);
 const WARINESS: u32 = 100;
@@ -145,12 +145,12 @@ impl DataDir {
     fn write(&self, name: &FileName, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let (file, began) = (self.open(name)?, clock::now());
         let result = file.write_all_at(bytes, offset);
-        self.note_write(clock::now() - began);
+        self.note_write(bytes.len(), clock::now() - began);
         result
     }
 
-    fn note_write(&self, took: Duration) {
-        if took > PROMPT_WRITE {
+    fn note_write(&self, bytes: usize, took: Duration) {
+        if took > PROMPT_WRITE * bytes.div_ceil(ON_THE_SPOT_BYTES_MAX) as u32 {
             self.wary_until.fetch_max((clock::now() + took * WARINESS).0, Relaxed);
         }
     }
@@ -296,7 +296,7 @@ mod tests {
         assert!(folder.is_quick(&[append.clone(), append.clone()]));
         assert!(!folder.is_quick(&[append.clone(), DiskOp::Sync("a".into())]));
         assert!(!folder.is_quick(&[write("a", 0, &[0; ON_THE_SPOT_BYTES_MAX]), append.clone()]));
-        folder.note_write(Duration::from_secs(1));
+        folder.note_write(1, Duration::from_secs(1));
         assert!(!folder.is_quick(&[append]));
     }
 

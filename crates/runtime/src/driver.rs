@@ -236,6 +236,8 @@ impl<M: Machine> Driver<M> {
                 self.spin.iter_mut().for_each(|spin| spin.waited(now - began));
                 return Ok(());
             }
+            // The kernel may have queued a thread behind this one, although other cores are idle.
+            std::thread::yield_now();
         }
     }
 
