@@ -14,6 +14,8 @@ const SHORT_WAIT: Duration = Duration::from_micros(250);
 const SPIN_MAX: Duration = Duration::from_micros(1000);
 /// Each wait counts for one part in so many of the average.
 const WAITS_AVERAGED: u32 = 16;
+/// Enough that an idle node's bursts of renewals do not pass for traffic.
+const WAIT_COUNTED_MAX: Duration = Duration::from_millis(16);
 const CENSUS_INTERVAL: Duration = Duration::from_millis(5);
 const CENSUSES_AVERAGED: f32 = 4.0;
 /// The rest are left free, so that a thread which wakes finds a core at once.
@@ -41,7 +43,7 @@ impl Spin {
 
     pub fn waited(&mut self, wait: Duration) {
         self.average_wait =
-            (self.average_wait * (WAITS_AVERAGED - 1) + wait.min(SPIN_MAX * 4)) / WAITS_AVERAGED;
+            (self.average_wait * (WAITS_AVERAGED - 1) + wait.min(WAIT_COUNTED_MAX)) / WAITS_AVERAGED;
     }
 
     fn with(cores: usize, loadavg: Option<File>) -> Spin {
