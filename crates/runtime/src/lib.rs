@@ -12,6 +12,7 @@ mod inspector;
 mod listener;
 mod peers;
 mod readiness;
+mod ring;
 mod spin;
 pub mod store;
 mod stream;
