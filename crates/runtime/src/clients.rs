@@ -3,7 +3,6 @@
 use crate::driver::Source;
 use crate::listener::Listener;
 use crate::readiness::Readiness;
-use crate::ring::Ring;
 use crate::stream::{HANDSHAKE_STEP_BYTES, Stream};
 use crate::tls::Acceptor;
 use mio::event::Event;
@@ -14,8 +13,6 @@ use scatterback_protocol::machine::{ClientId, ClientPort};
 use slab::Slab;
 use std::collections::VecDeque;
 use std::io::{ErrorKind, Read, Write};
-use std::os::fd::AsRawFd;
-use std::time::Duration;
 
 // A turn must stay far shorter than a lease, however many clients there are. The rest wait for the next.
 const READS_PER_TURN_MAX: usize = 256;
@@ -31,8 +28,6 @@ const FILES_RESERVED: usize = 4096;
 pub struct Clients {
     pub listener: Listener,
     pub tls: Option<Acceptor>,
-    pub ring: Option<Ring>,
-    admitted: u64,
     registry: Registry,
     sockets: Slab<Socket>,
     sockets_max: usize,
@@ -46,10 +41,6 @@ struct Socket {
     broken: bool,
     in_to_read: bool,
     in_to_write: bool,
-    /// What the ring knows it by, has received for it, and whether it still does.
-    tag: u64,
-    inbox: Vec<u8>,
-    is_receiving: bool,
 }
 
 impl Clients {
@@ -57,8 +48,6 @@ impl Clients {
         Clients {
             listener,
             tls: None,
-            ring: None,
-            admitted: 0,
             registry,
             sockets: Slab::new(),
             sockets_max: files_max - FILES_RESERVED.min(files_max / 2),
@@ -78,28 +67,6 @@ impl Clients {
         self.plan_read(key);
     }
 
-    /// Returns whether anything has come for a client, and whether epoll has events.
-    pub fn wait_in_ring(&mut self, timeout: Duration) -> Option<(bool, bool)> {
-        let (mut has_news, mut flooding) = (false, Vec::new());
-        let ring = self.ring.as_mut()?;
-        let has_events = ring.wait(timeout, |tag, result, more| {
-            let key = tag as u32 as usize;
-            let Some(socket) = self.sockets.get_mut(key).filter(|socket| socket.tag == tag) else { return };
-            match result {
-                Ok(bytes) => socket.inbox.extend_from_slice(bytes),
-                Err(error) => socket.broken |= error != libc::ENOBUFS && error != libc::ECANCELED,
-            }
-            flooding.extend((more && socket.inbox.len() > READ_BYTES_MAX).then_some(tag));
-            (has_news, socket.is_receiving, socket.readiness.readable) = (true, more, true);
-            if !std::mem::replace(&mut socket.in_to_read, true) {
-                self.to_read.push_back(key);
-            }
-        });
-        flooding.dedup();
-        flooding.into_iter().for_each(|tag| ring.stop_receiving(tag));
-        Some((has_news, has_events))
-    }
-
     pub fn receive(&mut self, now: Time, scratch: &mut [u8], port: &mut dyn ClientPort) {
         for stream in self.listener.accept(now) {
             self.admit(stream, port);
@@ -117,39 +84,15 @@ impl Clients {
             self.plan_write(key);
         }
         let (mut bytes, mut poll_again) = (0, false);
-        let mut sent_by_ring = self.write_through_ring(port).into_iter();
         for _ in 0..self.to_write.len().min(WRITES_PER_TURN_MAX) {
-            let has_room = bytes < BYTES_PER_TURN_MAX || self.ring.is_some();
-            let Some(key) = self.to_write.pop_front_if(|_| has_room) else { break };
-            let sent = sent_by_ring.next().unwrap_or_else(|| self.write(key, port));
+            let Some(key) = self.to_write.pop_front_if(|_| bytes < BYTES_PER_TURN_MAX) else { break };
+            let sent = self.write(key, port);
             bytes += sent;
             poll_again |= sent > 0 && port.advance(ClientId(key), sent);
             self.plan_next(key, port);
         }
         let is_idle = !poll_again && self.to_read.is_empty() && self.to_write.is_empty();
         if is_idle { self.listener.due() } else { Time(0) }
-    }
-
-    /// Returns what was sent for each at the front of `to_write`.
-    fn write_through_ring(&mut self, port: &dyn ClientPort) -> Vec<usize> {
-        let Some(ring) = &mut self.ring else { return Vec::new() };
-        let keys = self.to_write.iter().copied().take(WRITES_PER_TURN_MAX);
-        let output = |key| port.output(ClientId(key)).chunks(WRITE_BYTES_MAX).next().unwrap_or_default();
-        let can_send = |socket: &Socket, key| !socket.readiness.full && !output(key).is_empty();
-        let sends = keys.clone().filter_map(|key| {
-            let socket = self.sockets.get(key).filter(|socket| can_send(socket, key))?;
-            Some((socket.stream.socket.as_raw_fd(), output(key)))
-        });
-        let mut results = ring.send_all(sends).into_iter();
-        let sent = |key| {
-            let socket = self.sockets.get_mut(key)?;
-            socket.in_to_write = false;
-            let result = can_send(socket, key).then(|| results.next())??;
-            socket.broken |= result < 0 && result != -libc::EAGAIN;
-            socket.readiness.full = result < output(key).len() as i32;
-            usize::try_from(result).ok()
-        };
-        keys.map(sent).map(Option::unwrap_or_default).collect()
     }
 
     fn admit(&mut self, mut stream: TcpStream, port: &mut dyn ClientPort) {
@@ -159,12 +102,7 @@ impl Clients {
         }
         let Ok(session) = self.tls.as_ref().map(Acceptor::accept).transpose() else { return };
         let key = self.sockets.vacant_key();
-        self.admitted += 1;
-        let (tag, mut interest) = (self.admitted << 32 | key as u64, Interest::WRITABLE);
-        match &mut self.ring {
-            Some(ring) => ring.start_receiving(stream.as_raw_fd(), tag),
-            None => interest |= Interest::READABLE,
-        }
+        let interest = Interest::READABLE | Interest::WRITABLE;
         if self.registry.register(&mut stream, Source::Client(key).into(), interest).is_ok() {
             let readiness = Readiness::default();
             self.sockets.insert(Socket {
@@ -173,9 +111,6 @@ impl Clients {
                 broken: false,
                 in_to_read: false,
                 in_to_write: false,
-                tag,
-                inbox: Vec::new(),
-                is_receiving: true,
             });
             port.open(ClientId(key));
         }
@@ -188,14 +123,6 @@ impl Clients {
             return 0;
         }
         let handshake_cost = usize::from(socket.stream.is_handshaking()) * HANDSHAKE_STEP_BYTES;
-        if let Some(ring) = self.ring.as_mut().filter(|_| !socket.broken) {
-            if !std::mem::replace(&mut socket.is_receiving, true) {
-                ring.start_receiving(socket.stream.socket.as_raw_fd(), socket.tag);
-            }
-            port.receive(ClientId(key), &socket.inbox);
-            socket.readiness.readable = false;
-            return socket.inbox.drain(..).len();
-        }
         match socket.stream.read(buffer) {
             Ok(length @ 1..) if !socket.broken => {
                 socket.readiness.after_read(length == buffer.len() || socket.stream.stopped_early());
@@ -203,9 +130,7 @@ impl Clients {
                 self.plan_read(key);
                 return length + handshake_cost;
             }
-            Err(error) if error.kind() == ErrorKind::WouldBlock && !socket.broken => {
-                socket.readiness.readable = false
-            }
+            Err(error) if error.kind() == ErrorKind::WouldBlock => socket.readiness.readable = false,
             _ => self.close(key, port),
         }
         handshake_cost
@@ -259,8 +184,7 @@ impl Clients {
     }
 
     fn close(&mut self, key: usize, port: &mut dyn ClientPort) {
-        let socket = self.sockets.remove(key);
-        self.ring.iter_mut().for_each(|ring| ring.stop_receiving(socket.tag));
+        self.sockets.remove(key);
         port.close(ClientId(key));
     }
 }

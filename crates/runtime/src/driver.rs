@@ -5,7 +5,6 @@ use crate::disk::{DataDir, Disk};
 use crate::inspector::{Inspector, Question};
 use crate::listener::Listener;
 use crate::peers::Peers;
-use crate::ring::Ring;
 use crate::spin::Spin;
 use crate::store::Store;
 use crate::tls::{Acceptor, PeerTls};
@@ -18,7 +17,6 @@ use scatterback_protocol::store::StoreRequest;
 use scatterback_protocol::{Addr, Time, Timing};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use std::io::{self, ErrorKind, Read};
-use std::os::fd::AsRawFd;
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, channel};
@@ -111,14 +109,6 @@ impl<M: Machine> Driver<M> {
     pub fn with_spinning(mut self, is_allowed: bool) -> Self {
         self.spin = is_allowed.then(Spin::new);
         self
-    }
-
-    /// Serves clients through io_uring, unless they speak TLS.
-    pub fn with_ring(mut self, is_wanted: bool) -> Result<Self, Error> {
-        if let Some((clients, _)) = self.clients.as_mut().filter(|(it, _)| is_wanted && it.tls.is_none()) {
-            clients.ring = Some(Ring::new(self.poll.as_raw_fd())?);
-        }
-        Ok(self)
     }
 
     pub fn with_disk(mut self, folder: DataDir) -> Self {
@@ -254,11 +244,6 @@ impl<M: Machine> Driver<M> {
     /// Collects every event there is, so that no timeout is judged while its answer lies unseen.
     fn collect_events(&mut self, mut timeout: Duration) -> io::Result<bool> {
         let mut count = 0;
-        match self.clients.as_mut().and_then(|(clients, _)| clients.wait_in_ring(timeout)) {
-            Some((has_news, false)) => return Ok(has_news),
-            Some((has_news, true)) => (count, timeout) = (has_news.into(), Duration::ZERO),
-            None => {}
-        }
         loop {
             match self.poll.poll(&mut self.events, Some(timeout)) {
                 Ok(()) => {

@@ -12,7 +12,6 @@ mod inspector;
 mod listener;
 mod peers;
 mod readiness;
-mod ring;
 mod spin;
 pub mod store;
 mod stream;

@@ -58,9 +58,6 @@ pub struct Flags {
     /// Always sleep between requests: reads take longer, but a busy node no longer keeps a spare core awake
     #[arg(long)]
     no_spin: bool,
-    /// Serve clients through io_uring instead of epoll
-    #[arg(long)]
-    io_uring: bool,
     /// Clients must authenticate as one of these users. `scatterback add-user` writes the file
     #[arg(long, value_name = "FILE")]
     users_file: Option<PathBuf>,
@@ -108,8 +105,7 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
     let driver = Driver::new(node, common.peer_addr, profile.peer_addr, common.timing())?;
     let driver =
         driver.with_clients(flags.client_addr, |node| node.clients())?.with_disk(folder).with_signals()?;
-    let mut driver =
-        driver.with_tls(peer_tls, client_tls).with_spinning(!flags.no_spin).with_ring(flags.io_uring)?;
+    let mut driver = driver.with_tls(peer_tls, client_tls).with_spinning(!flags.no_spin);
     common.monitor.start(&mut driver, |node| node.report(clock::now()))?;
     let Profile { name, machine, peer_addr, client_addr, .. } = profile;
     tracing::info!(name, machine, %peer_addr, %client_addr, "node started");
