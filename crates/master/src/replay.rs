@@ -38,6 +38,8 @@ pub struct Replay {
     progress: u64,
     /// Until then, a source's master may still be answering (rule 7).
     fence: Time,
+    /// It needs most of the free memory, which writes to thawed keys could take from it for good.
+    is_tight: bool,
     is_out_of_memory: bool,
     stage: Stage,
     pub is_served: bool,
@@ -90,6 +92,7 @@ impl Replay {
             pieces_lent: 0,
             progress: 0,
             fence: Time(0),
+            is_tight: false,
             is_out_of_memory: false,
             stage: Stage::Replaying,
             is_served: false,
@@ -101,7 +104,9 @@ impl Replay {
     pub fn service(&self, now: Time) -> Service<'_> {
         let blocked = self.sources.values().find_map(|source| source.blocked.as_deref());
         let blocked = blocked.or(self.is_out_of_memory.then_some(NO_MEMORY));
-        if !self.sources.values().all(Source::is_known) || now < self.fence {
+        // Once memory has run out nothing can grow, and deleting what has thawed is the way out.
+        let must_wait = self.is_tight && !self.is_out_of_memory;
+        if !self.sources.values().all(Source::is_known) || now < self.fence || must_wait {
             return blocked.map_or(Service::Frozen, Service::Unavailable);
         }
         let final_above = self.unreplayed.last_key_value().map_or(Seq(0), |(part, _)| part.highest_seq);
@@ -265,8 +270,11 @@ impl Master {
         log: LogId,
         segments: &[(SegmentId, Seq)],
         fence: Duration,
+        bytes: u64,
         turn: &mut Turn,
     ) {
+        let usage = self.log.usage();
+        let is_tight = bytes > usage.capacity_bytes.saturating_sub(usage.live_bytes) / 4 * 3;
         for replay in self.slots.replays.values_mut() {
             let Some(source) = replay.sources.get_mut(&log) else { continue };
             source.blocked = None;
@@ -278,6 +286,7 @@ impl Master {
                     replay.unreplayed.remove(&part(given_up));
                 }
             } else if !source.has_sent_all() {
+                replay.is_tight |= is_tight;
                 replay.unreplayed.extend(segments.iter().map(|&segment| (part(segment), None)));
                 if !Mutant::NoWaitForLease.is_on() {
                     replay.fence = replay.fence.max(turn.now + fence.saturating_add(drift(fence)));

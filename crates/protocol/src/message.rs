@@ -99,6 +99,8 @@ pub enum ToMaster {
         source: LogId,
         segments: Vec<(SegmentId, Seq)>,
         fence: Duration,
+        /// About how much live data it has for this master.
+        bytes: u64,
     },
     /// A dead log cannot be completed yet, for this reason.
     Incomplete {

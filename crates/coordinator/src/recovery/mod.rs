@@ -24,7 +24,7 @@ use scatterback_protocol::admin::{IncompleteLog, RecoveryReport};
 use scatterback_protocol::map::Tenure;
 use scatterback_protocol::message::{ToBackup, ToCoordinator, ToMaster, decode};
 use scatterback_protocol::segment::{Digest, SegmentInfo, Size};
-use scatterback_protocol::{Addr, LogId, SegmentId, Slot, TenureId, Time};
+use scatterback_protocol::{Addr, LogId, SegmentId, Slot, SlotRange, TenureId, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -389,7 +389,11 @@ impl Recovery {
             .filter(|segment| !is_left_out(segment.id))
             .map(|segment| (segment.id, segment.highest_seq))
             .collect();
-        turn.out.send(owner, ToMaster::Manifest { source: self.log, segments, fence: fence - turn.now });
+        let slots: Vec<Slot> = reading.slots_for(owner).flat_map(SlotRange::iter).collect();
+        let sizes = slots.into_iter().filter_map(|slot| self.size_of(slot));
+        let bytes = sizes.fold(0, |sum: u64, size| sum.saturating_add(size.bytes));
+        turn.out
+            .send(owner, ToMaster::Manifest { source: self.log, segments, fence: fence - turn.now, bytes });
         self.heirs.insert(tenure, Heir::Told);
         self.report.fenced = Some(fence - self.declared);
     }

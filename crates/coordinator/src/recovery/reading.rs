@@ -10,7 +10,7 @@ use crate::Turn;
 use scatterback_probes::Mark;
 use scatterback_protocol::message::{Partition, ToBackup};
 use scatterback_protocol::segment::SegmentInfo;
-use scatterback_protocol::{Addr, LogId, SegmentId, Seq, TenureId, Time};
+use scatterback_protocol::{Addr, LogId, SegmentId, Seq, SlotRange, TenureId, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -92,6 +92,13 @@ impl Reading {
 
     pub fn missing(&self) -> impl Iterator<Item = SegmentInfo> {
         self.segments.values().filter(|segment| segment.holders.is_empty()).map(|segment| segment.info)
+    }
+
+    pub fn slots_for(&self, master: Addr) -> impl Iterator<Item = SlotRange> {
+        self.partitions
+            .iter()
+            .filter(move |partition| partition.master == master)
+            .map(|partition| partition.slots)
     }
 
     pub fn backups_read(&self) -> usize {

@@ -1,8 +1,10 @@
 //! The rules about how much disk and memory may be used.
 
 use crate::races;
-use crate::stage::{SECOND, Stage, play_with};
+use crate::stage::{FOREVER, SECOND, Stage, play_with};
+use scatterback_protocol::message::{Message, ToBackup};
 use scatterback_sim::clients::{Command, KeyKind, Reply, Request};
+use scatterback_sim::world::network::Fate;
 use scatterback_sim::{Promise, Setup, World};
 
 #[test]
@@ -18,6 +20,40 @@ fn garbage_on_disk_stays_small() {
 #[test]
 fn a_full_cluster_has_room_for_two_dead_masters() {
     play_with(small_memories, cluster_is_filled_and_loses_two_masters);
+}
+
+#[test]
+fn writes_to_thawed_keys_leave_room_for_the_rest_of_a_full_master() {
+    let setup = |seed| Setup {
+        memory_bytes: 128 << 10,
+        cold_keys: 200,
+        crowded: true,
+        absorb: 0,
+        ..races::setup(seed)
+    };
+    play_with(setup, |world| {
+        let hot = world.keys(|key| key.kind == KeyKind::String);
+        hot.iter().for_each(|&key| world.set(key));
+        let subject = world.subject();
+        let grow = |world: &mut World, master, key| {
+            let command = Command::Set(world.workload.values.issue(800));
+            world.try_at(master, Request { key, command });
+        };
+        world
+            .keys(|key| key.kind == KeyKind::Cold)
+            .into_iter()
+            .for_each(|key| grow(world, subject.master, key));
+        hot.iter().for_each(|&key| world.set(key));
+
+        let segments = world.observer.digest(subject.log).expect("it has a head").segments;
+        let old = segments.iter().map(|segment| segment.highest_seq).max().expect("the log is long").0 - 50;
+        world.obstruct(Fate::Lost, FOREVER, move |packet| {
+            matches!(packet.message, Message::Backup(ToBackup::Split { segment, .. }) if segment.highest_seq.0 < old)
+        });
+        world.kill(subject.master);
+        let heir = world.await_heir(subject);
+        hot.iter().for_each(|&key| grow(world, heir, key));
+    });
 }
 
 pub fn slow_disks(seed: u64) -> Setup {
