@@ -87,12 +87,12 @@ impl World {
         let present = std::mem::replace(&mut self.store, old);
         self.exits.clear();
         self.end_faults();
-        self.coordinators().for_each(|id| self.allow_exit(id));
+        self.store_has_gone_back = true;
         let have_stopped = |world: &World| !world.coordinators().any(|id| world.is_running(id));
         if !self.run_until(self.patience(), have_stopped) || self.exits.iter().any(|(_, exit)| exit.is_ok()) {
             Promise::Stability.fail(format!("a coordinator accepts an old store; exits: {:?}", self.exits));
         }
-        self.store = present;
+        (self.store, self.store_has_gone_back) = (present, false);
     }
 
     fn await_health(&mut self, may_have_lost: bool) {

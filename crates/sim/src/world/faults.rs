@@ -27,12 +27,8 @@ impl World {
 
     pub fn stop(&mut self, id: Id) {
         tracing::info!("{} is asked to stop", self.processes[id].name);
-        self.allow_exit(id);
-        self.deliver(self.life(id), Input::Stop);
-    }
-
-    pub fn allow_exit(&mut self, id: Id) {
         self.processes[id].process.iter_mut().for_each(|process| process.may_exit = true);
+        self.deliver(self.life(id), Input::Stop);
     }
 
     /// Does nothing if it is running by then.

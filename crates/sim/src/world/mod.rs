@@ -33,6 +33,7 @@ pub struct World {
     pub rng: Rng,
     pub processes: Vec<Place>,
     pub store: Store,
+    pub(crate) store_has_gone_back: bool,
     pub observer: Observer,
     pub workload: Workload,
     /// The processes that ended because they were asked or allowed to.
@@ -106,6 +107,7 @@ impl World {
         let mut world = World {
             now: Time(0),
             store: Store::default(),
+            store_has_gone_back: false,
             observer: Observer::new(processes.len()),
             workload: Workload::new(&setup, &mut rng),
             exits: Vec::new(),

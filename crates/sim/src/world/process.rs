@@ -253,7 +253,8 @@ impl World {
         requests.into_iter().for_each(|request| self.ask_store(life, request));
         self.write_sockets(id);
         if let Some(result) = exit {
-            if !may_exit {
+            let has_cause = self.store_has_gone_back && self.coordinators().contains(&id);
+            if !may_exit && !has_cause {
                 Promise::Stability.fail(format!("{} exited unasked: {result:?}", self.processes[id].name));
             }
             self.exits.push((id, result));
