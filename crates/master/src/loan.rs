@@ -9,7 +9,7 @@ use scatterback_protocol::message::{Borrow, Cursor, LoanPart, ToMaster};
 use scatterback_protocol::{Addr, LogId, Slot, SlotRange, TenureId, Time, Timing};
 use std::collections::BTreeSet;
 
-const KEYS_PER_REQUEST_MAX: usize = 0;
+const KEYS_PER_REQUEST_MAX: usize = 64;
 
 pub struct Loan {
     /// None once it is dead. What is still lacking must then come from its disks.
