@@ -141,7 +141,9 @@ impl Recovery {
         self.heirs = heirs
             .map(|tenure| (tenure.id, self.heirs.get(&tenure.id).copied().unwrap_or(Heir::Untold)))
             .collect();
-        self.report.recovery_masters = self.report.recovery_masters.max(self.heirs.len());
+        let owners = self.dependents(view).filter_map(|tenure| Some(view.state.map.owner(tenure)?.id));
+        let owners = owners.collect::<BTreeSet<_>>().len();
+        self.report.recovery_masters = self.report.recovery_masters.max(owners);
         if let Some(reading) = &mut self.reading {
             reading.follow_map(view);
         }
