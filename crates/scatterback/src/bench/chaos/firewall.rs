@@ -4,8 +4,12 @@ use super::plan::{Fault, Target};
 use crate::local::Process;
 use anyhow::{Context, Result, ensure};
 use std::process::Command;
+use std::time::{Duration, UNIX_EPOCH};
 
 const TABLE: &str = "ip scatterback_chaos";
+
+/// Rules lapse by themselves, so that a run which is interrupted leaves no cut behind.
+const RULE_LIFE: Duration = Duration::from_secs(60);
 
 /// Its rules go when it is dropped.
 pub struct Firewall(());
@@ -27,9 +31,10 @@ impl Firewall {
                 .collect::<Vec<_>>()
                 .join(",")
         };
-        let rule = |from, to| {
-            format!("; add rule {TABLE} cuts ip saddr {{ {} }} ip daddr {{ {} }} drop", ips(from), ips(to))
-        };
+        let rule_start =
+            format!("add rule {TABLE} cuts meta time < {}", (UNIX_EPOCH.elapsed()? + RULE_LIFE).as_secs());
+        let rule =
+            |from, to| format!("; {rule_start} ip saddr {{ {} }} ip daddr {{ {} }} drop", ips(from), ips(to));
         let mut script = format!("flush chain {TABLE} cuts");
         for fault in faults {
             match fault {

@@ -37,7 +37,7 @@ pub struct Chaos {
     /// Where the coordinators keep their state; etcd's members get faults too
     #[arg(long, value_enum, default_value_t = StoreKind::Embedded)]
     store: StoreKind,
-    /// Also cut the network, with nft. It changes the firewall, so best run it in a network namespace
+    /// Also cut the network, with nft. Its rules would cut other local clusters too, so best use a network namespace
     #[arg(long)]
     partitions: bool,
     /// Use TLS on every port, and a password
