@@ -11,7 +11,7 @@ use crate::local::{Cluster, Settings};
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use players::Players;
-use probe::{Freeze, Probes};
+use probe::{Freeze, Probes, warm_client};
 use report::Report;
 use scatterback_client::Slot;
 use scatterback_protocol::SlotRange;
@@ -173,11 +173,7 @@ impl Recovery {
         let window = Duration::from_secs(self.recent_seconds);
         let (go, told_to_go) = std::sync::mpsc::channel();
         let probe = async move || {
-            // The probes' connections are open beforehand, as a running service's would be.
-            let client = crew.connect().await?;
-            for id in (0..data.others.count().min(16_384)).step_by(8) {
-                data.others.read(&client, id).await?;
-            }
+            let client = warm_client(crew, data).await?;
             tokio::time::sleep_until((players.began + window).into()).await;
             let probes = Probes::new(data, &players.written_since(Instant::now() - window));
             let (at, wall) = (Instant::now(), SystemTime::now());
@@ -196,7 +192,7 @@ impl Recovery {
             prober.join().expect("a thread panicked")
         })?;
         let (phases, last_short) = await_copies(cluster, victim, at)?;
-        freeze.probe_cost = block_on(async { probes.cost(&crew.connect().await?).await })?;
+        freeze.probe_cost = block_on(async { probes.cost(&warm_client(crew, data).await?).await })?;
         Ok(Crash { at, wall, freeze, phases, last_short })
     }
 }

@@ -7,20 +7,21 @@
 //! - For *every key*: in each slot, the first key that was loaded and a key that never existed, which cannot be
 //!   denied until the whole slot is back; and a sample from all along the log.
 //!
-//! Each slot must also save a write. Few probes are under way at once, so their retries cost the servers little.
+//! Each slot must also save a write. Retries must not load the servers, so the recent probes go out, all at once,
+//! only when the newest key has answered, and the others go a few at a time.
 
 use super::Data;
-use crate::bench::harness::{Failure, Keys};
+use crate::bench::harness::{Crew, Failure, Keys};
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use scatterback_client::{Client, Error};
+use scatterback_protocol::slot::SLOT_COUNT;
 use std::cell::Cell;
 use std::collections::HashSet;
 use std::time::{Duration, Instant};
 
-const UNDER_WAY: usize = 256;
-/// The reading of all recent keys begins when they are thought to be back, so few of its requests are retried.
-const READ_ALL_UNDER_WAY: usize = 4096;
+const COLD_UNDER_WAY: usize = 256;
+const RECENT_UNDER_WAY: usize = 4096;
 const SAMPLE: u32 = 1000;
 
 /// A signal takes a moment to arrive, and an answer from the dying master would stop the clock.
@@ -50,6 +51,15 @@ enum Probe {
     AbsentBeside(u32),
 }
 
+/// A client whose connections to the other masters are open already, as a running service's would be.
+pub async fn warm_client(crew: &Crew, data: &Data) -> Result<Client> {
+    let client = crew.connect().await?;
+    let touch = async |id| data.others.request(&client, id, id % 8 == 0).await.map(drop);
+    let in_every_fourth_slot = (0..data.others.count().min(SLOT_COUNT as u32)).step_by(4);
+    stream::iter(in_every_fourth_slot).map(Ok).try_for_each_concurrent(COLD_UNDER_WAY, touch).await?;
+    Ok(client)
+}
+
 impl<'a> Probes<'a> {
     /// `recent` has the recently written keys, oldest first.
     pub fn new(data: &'a Data, recent: &[u32]) -> Probes<'a> {
@@ -75,11 +85,15 @@ impl<'a> Probes<'a> {
         tokio::time::sleep(SIGNAL_DELAY).await;
         let recent = recent();
         let live = async {
-            let probed = self.send(client, &self.recent).await?;
+            if let Some(&newest) = recent.last() {
+                self.keys.read(client, newest).await?;
+            }
+            let probed = self.send(client, &self.recent, RECENT_UNDER_WAY).await?;
             let last_refused = self.read_all(client, &recent).await?;
             Ok((last_refused.unwrap_or(probed), Instant::now()))
         };
-        let ((recent_back, recent_read), cold_back) = tokio::try_join!(live, self.send(client, &self.cold))?;
+        let ((recent_back, recent_read), cold_back) =
+            tokio::try_join!(live, self.send(client, &self.cold, COLD_UNDER_WAY))?;
         Ok(Freeze {
             recent_back: recent_back - fault,
             recent_read: recent_read - fault,
@@ -91,12 +105,12 @@ impl<'a> Probes<'a> {
 
     pub async fn cost(&self, client: &Client) -> Result<[Duration; 2]> {
         let began = Instant::now();
-        let recent = self.send(client, &self.recent).await?;
-        Ok([recent - began, self.send(client, &self.cold).await? - recent])
+        let recent = self.send(client, &self.recent, RECENT_UNDER_WAY).await?;
+        Ok([recent - began, self.send(client, &self.cold, COLD_UNDER_WAY).await? - recent])
     }
 
     /// Returns when the last was answered.
-    async fn send(&self, client: &Client, probes: &[Probe]) -> Result<Instant> {
+    async fn send(&self, client: &Client, probes: &[Probe], under_way: usize) -> Result<Instant> {
         let send = async |probe: &Probe| match *probe {
             Probe::Read(id) => self.keys.read(client, id).await,
             Probe::AbsentBeside(id) => self.keys.read_absent(client, id).await,
@@ -105,7 +119,7 @@ impl<'a> Probes<'a> {
                 Ok(self.keys.write(client, id).await?)
             }
         };
-        stream::iter(probes).map(Ok).try_for_each_concurrent(UNDER_WAY, send).await?;
+        stream::iter(probes).map(Ok).try_for_each_concurrent(under_way, send).await?;
         Ok(Instant::now())
     }
 
@@ -118,7 +132,7 @@ impl<'a> Probes<'a> {
             }
             result => result,
         };
-        stream::iter(ids).map(Ok).try_for_each_concurrent(READ_ALL_UNDER_WAY, read).await?;
+        stream::iter(ids).map(Ok).try_for_each_concurrent(RECENT_UNDER_WAY, read).await?;
         Ok(last_refused.get())
     }
 }
