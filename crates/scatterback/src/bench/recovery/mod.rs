@@ -11,13 +11,14 @@ use crate::local::{Cluster, Settings};
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use players::Players;
-use probe::{Freeze, Probes, warm_client};
+use probe::{Probes, Recent, warm_client};
 use report::Report;
 use scatterback_client::Slot;
 use scatterback_protocol::SlotRange;
 use scatterback_protocol::admin::RecoveryReport;
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::OnceLock;
 use std::time::{Duration, Instant, SystemTime};
 
 /// Start a cluster, kill a master under load, and time how soon its keys are back
@@ -80,13 +81,20 @@ struct Data {
 struct Crash {
     at: Instant,
     wall: SystemTime,
-    freeze: Freeze,
+    recent: Recent,
+    all_back: Duration,
+    /// What the recent probes and the cold ones take when nothing is wrong.
+    probe_cost: [Duration; 2],
     phases: RecoveryReport,
     /// When the masters that had kept replicas on the dead node were last seen to lack some.
     last_short: Duration,
 }
 
 const VALUE_SIZES: Sizes = Sizes(100, 1000);
+
+/// A signal takes a moment to arrive, and an answer from the dying master would stop the clock.
+const SIGNAL_DELAY: Duration = Duration::from_millis(10);
+
 const COPY_PATIENCE: Duration = Duration::from_secs(300);
 
 impl Recovery {
@@ -171,29 +179,47 @@ impl Recovery {
         players: &Players,
     ) -> Result<Crash> {
         let window = Duration::from_secs(self.recent_seconds);
-        let (go, told_to_go) = std::sync::mpsc::channel();
-        let probe = async move || {
-            let client = warm_client(crew, data).await?;
-            tokio::time::sleep_until((players.began + window).into()).await;
+        let (warming, warm) = std::sync::mpsc::channel::<()>();
+        let go = OnceLock::new();
+        // Each kind of probe has a thread and a client of its own, so that neither waits for the other.
+        let await_fault = async |warming| {
+            let client = warm_client(crew, data).await;
+            drop(warming);
+            let (at, probes): &(Instant, Probes) = go.wait();
+            tokio::time::sleep(SIGNAL_DELAY).await;
+            anyhow::Ok((client?, *at, probes))
+        };
+        let recent = async |warming| {
+            let (client, at, probes) = await_fault(warming).await?;
+            probes.time_recent(&client, at, &players.written_since(at - window)).await
+        };
+        let cold = async |warming| {
+            let (client, at, probes) = await_fault(warming).await?;
+            Ok(probes.time_cold(&client).await? - at)
+        };
+        let (wall, recent, cold_back) = std::thread::scope(|scope| {
+            let also_warming = warming.clone();
+            let recent = scope.spawn(|| block_on(recent(warming)));
+            let cold = scope.spawn(|| block_on(cold(also_warming)));
+            let _all_dropped = warm.recv();
+            std::thread::sleep(players.began + window - Instant::now());
             let probes = Probes::new(data, &players.written_since(Instant::now() - window));
             let (at, wall) = (Instant::now(), SystemTime::now());
-            go.send(())?;
-            let freeze = probes.time_freeze(&client, at, || players.written_since(at - window)).await?;
-            Ok((at, wall, probes, freeze))
-        };
-        // A kill returns only when the process is gone, and freeing gigabytes takes a while.
-        let mut strike = || match self.fault {
-            Fault::Kill => cluster.kill(&[victim]),
-            Fault::Freeze => cluster.pause(victim),
-        };
-        let (at, wall, probes, mut freeze) = std::thread::scope(|scope| {
-            let prober = scope.spawn(move || block_on(probe()));
-            told_to_go.recv().map_or(Ok(()), |()| strike())?;
-            prober.join().expect("a thread panicked")
+            go.get_or_init(|| (at, probes));
+            match self.fault {
+                Fault::Kill => cluster.kill(&[victim])?,
+                Fault::Freeze => cluster.pause(victim)?,
+            }
+            anyhow::Ok((
+                wall,
+                recent.join().expect("a thread panicked")?,
+                cold.join().expect("a thread panicked")?,
+            ))
         })?;
+        let &(at, ref probes) = go.wait();
         let (phases, last_short) = await_copies(cluster, victim, at)?;
-        freeze.probe_cost = block_on(async { probes.cost(&warm_client(crew, data).await?).await })?;
-        Ok(Crash { at, wall, freeze, phases, last_short })
+        let probe_cost = block_on(async { probes.cost(&warm_client(crew, data).await?).await })?;
+        Ok(Crash { at, wall, all_back: cold_back.max(recent.back), recent, probe_cost, phases, last_short })
     }
 }
 

@@ -24,24 +24,18 @@ const COLD_UNDER_WAY: usize = 256;
 const RECENT_UNDER_WAY: usize = 4096;
 const SAMPLE: u32 = 1000;
 
-/// A signal takes a moment to arrive, and an answer from the dying master would stop the clock.
-const SIGNAL_DELAY: Duration = Duration::from_millis(10);
-
 pub struct Probes<'a> {
     keys: &'a Keys,
     recent: Vec<Probe>,
     cold: Vec<Probe>,
 }
 
-/// Times from the fault.
-pub struct Freeze {
-    pub recent_back: Duration,
-    /// When the last of all the recently written keys had been read.
-    pub recent_read: Duration,
-    pub recent_keys: usize,
-    pub all_back: Duration,
-    /// What the probes for `recent_back` and for `all_back` take when nothing is wrong.
-    pub probe_cost: [Duration; 2],
+/// How the recently written keys fared. Times are from the fault.
+pub struct Recent {
+    pub keys: usize,
+    pub back: Duration,
+    /// When the last of them all had been read.
+    pub all_read: Duration,
 }
 
 #[derive(Clone, Copy)]
@@ -76,37 +70,28 @@ impl<'a> Probes<'a> {
     }
 
     /// `recent` lists all the recently written keys, up to the fault.
-    pub async fn time_freeze(
-        &self,
-        client: &Client,
-        fault: Instant,
-        recent: impl FnOnce() -> Vec<u32>,
-    ) -> Result<Freeze> {
-        tokio::time::sleep(SIGNAL_DELAY).await;
-        let recent = recent();
-        let live = async {
-            if let Some(&newest) = recent.last() {
-                self.keys.read(client, newest).await?;
-            }
-            let probed = self.send(client, &self.recent, RECENT_UNDER_WAY).await?;
-            let last_refused = self.read_all(client, &recent).await?;
-            Ok((last_refused.unwrap_or(probed), Instant::now()))
-        };
-        let ((recent_back, recent_read), cold_back) =
-            tokio::try_join!(live, self.send(client, &self.cold, COLD_UNDER_WAY))?;
-        Ok(Freeze {
-            recent_back: recent_back - fault,
-            recent_read: recent_read - fault,
-            recent_keys: recent.len(),
-            all_back: cold_back.max(recent_back) - fault,
-            probe_cost: Default::default(),
+    pub async fn time_recent(&self, client: &Client, fault: Instant, recent: &[u32]) -> Result<Recent> {
+        if let Some(&newest) = recent.last() {
+            self.keys.read(client, newest).await?;
+        }
+        let probed = self.send(client, &self.recent, RECENT_UNDER_WAY).await?;
+        let last_refused = self.read_all(client, recent).await?;
+        Ok(Recent {
+            keys: recent.len(),
+            back: last_refused.unwrap_or(probed) - fault,
+            all_read: fault.elapsed(),
         })
+    }
+
+    /// Returns when the last was answered.
+    pub async fn time_cold(&self, client: &Client) -> Result<Instant> {
+        self.send(client, &self.cold, COLD_UNDER_WAY).await
     }
 
     pub async fn cost(&self, client: &Client) -> Result<[Duration; 2]> {
         let began = Instant::now();
         let recent = self.send(client, &self.recent, RECENT_UNDER_WAY).await?;
-        Ok([recent - began, self.send(client, &self.cold, COLD_UNDER_WAY).await? - recent])
+        Ok([recent - began, self.time_cold(client).await? - recent])
     }
 
     /// Returns when the last was answered.

@@ -63,7 +63,7 @@ impl Report {
         requests: &[Request],
         status: &Status,
     ) -> Report {
-        let Crash { freeze, phases, .. } = crash;
+        let Crash { recent, phases, .. } = crash;
         let declared = UNIX_EPOCH + Duration::from_millis(phases.declared_wall_ms);
         let declared = declared.duration_since(crash.wall).unwrap_or_default();
         let ended = |phase: Option<Duration>| ms(declared + phase.unwrap_or_default());
@@ -79,17 +79,17 @@ impl Report {
             dead_bytes: data.doomed.bytes(),
             disk_rate: flags.disk_rate,
             recent_seconds: flags.recent_seconds,
-            recent_keys: freeze.recent_keys,
-            recent_back_ms: ms(freeze.recent_back),
-            recent_all_read_ms: ms(freeze.recent_read),
-            all_back_ms: ms(freeze.all_back),
+            recent_keys: recent.keys,
+            recent_back_ms: ms(recent.back),
+            recent_all_read_ms: ms(recent.all_read),
+            all_back_ms: ms(crash.all_back),
             others_worst_wait_ms: worst(|request| request.ended - request.due),
             sender_worst_lag_ms: worst(|request| request.began - request.due),
             three_copies_ms: ended(phases.copied).max(ms(crash.last_short)),
             floor_ms: floor(data.doomed.bytes()),
             log_floor_ms: floor(phases.log_bytes),
-            recent_probe_cost_ms: ms(freeze.probe_cost[0]),
-            all_probe_cost_ms: ms(freeze.probe_cost[1]),
+            recent_probe_cost_ms: ms(crash.probe_cost[0]),
+            all_probe_cost_ms: ms(crash.probe_cost[1]),
             phases: Phases {
                 declared_ms: ms(declared),
                 proven_ms: ended(phases.proven),
