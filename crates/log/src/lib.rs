@@ -11,7 +11,6 @@
 
 mod append;
 mod buffer;
-mod census;
 mod cleaner;
 mod compaction;
 mod entry;
@@ -24,6 +23,7 @@ mod region;
 mod replay;
 mod revision;
 mod roster;
+mod survey;
 mod sweeper;
 mod table;
 mod turn;

@@ -8,7 +8,7 @@
 //! ```
 //!
 //! Values and index may grow up to the capacity. Only tombstones may use the reserve. Beyond the memory
-//! there can be a merge's lead over its victims, half a segment at most, a census of one byte for each dead
+//! there can be a merge's lead over its victims, half a segment at most, a survey of one byte for each dead
 //! value on disk, and the unused end of each buffer's last pages, 32 KiB at most.
 
 use crate::Log;

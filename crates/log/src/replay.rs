@@ -112,7 +112,7 @@ impl Log {
         self.skip_past(entry.seq());
         self.revisions.planned_disk_bytes += entry.len();
         if entry.kind() == Kind::Tombstone {
-            self.sweeper.discard_census();
+            self.sweeper.discard_survey();
         }
         Ok(())
     }

@@ -4,9 +4,9 @@
 
 use crate::Log;
 use crate::buffer::{Buffer, BufferId, Handle, Stage};
-use crate::census::Census;
 use crate::entry::{Kind, Write};
 use crate::index::{SlotState, Tally};
+use crate::survey::Survey;
 use crate::turn::{BATCH_ENTRIES, Probe, Turn};
 use scatterback_probes::{Mark, Mutant};
 use std::ops::Range;
@@ -25,15 +25,15 @@ pub(crate) struct Sweeper {
     credit: usize,
     credited_at_ms: u64,
     started_at_ms: u64,
-    /// Whether a tombstone may have come free since the last census began.
+    /// Whether a tombstone may have come free since the last survey began.
     pub has_news: bool,
-    /// What the last sweep with a census left.
+    /// What the last sweep with a survey left.
     tombstone_bytes: usize,
 }
 
 /// One walk through all buffers.
 struct Sweep {
-    census: Option<Census>,
+    survey: Option<Survey>,
     unvisited: Range<BufferId>,
     visit: Option<Visit>,
     /// Tombstones that only the cleaner can set free.
@@ -56,11 +56,11 @@ impl Sweeper {
         Some(self.sweep.as_ref()?.visit.as_ref()?.buffer)
     }
 
-    /// A replayed tombstone has an old number and new graves, so the census would wrongly clear it.
-    pub fn discard_census(&mut self) {
+    /// A replayed tombstone has an old number and new graves, so the survey would wrongly clear it.
+    pub fn discard_survey(&mut self) {
         self.has_news = true;
         if let Some(sweep) = &mut self.sweep {
-            sweep.census = None;
+            sweep.survey = None;
         }
     }
 }
@@ -78,7 +78,7 @@ impl Log {
         };
         let tolerated = self.tombstone_bytes_tolerated();
         let turn = &mut Turn::new(self.tombstone_bytes().saturating_sub(tolerated), tolerated);
-        if sweep.census.as_mut().is_none_or(|census| census.advance(&self.buffers, turn)) {
+        if sweep.survey.as_mut().is_none_or(|survey| survey.advance(&self.buffers, turn)) {
             while !turn.is_over() && self.sweeper.credit > 0 {
                 if let Some(visit) = sweep.visit.take() {
                     sweep.visit = self.visit(visit, &mut sweep, wall_ms, may_append, turn);
@@ -86,7 +86,7 @@ impl Log {
                     sweep.visit = self.start_visit(handle, &mut sweep, wall_ms);
                     turn.spend(100);
                 } else {
-                    if sweep.census.is_some() {
+                    if sweep.survey.is_some() {
                         self.sweeper.tombstone_bytes = self.tombstone_bytes();
                         self.free_tombstones(sweep.needed_bytes);
                     }
@@ -106,8 +106,8 @@ impl Log {
     fn start_sweep(&mut self, wall_ms: u64) -> Option<Sweep> {
         let piling_up =
             self.tombstone_bytes() > self.sweeper.tombstone_bytes + self.tombstone_bytes_tolerated() / 2;
-        let wants_census = self.sweeper.has_news && self.index.total.tombstone_bytes > 0;
-        if wall_ms.abs_diff(self.sweeper.started_at_ms) < SWEEP_INTERVAL_MS && !(piling_up && wants_census) {
+        let wants_survey = self.sweeper.has_news && self.index.total.tombstone_bytes > 0;
+        if wall_ms.abs_diff(self.sweeper.started_at_ms) < SWEEP_INTERVAL_MS && !(piling_up && wants_survey) {
             return None;
         }
         self.sweeper.started_at_ms = wall_ms;
@@ -115,19 +115,19 @@ impl Log {
             self.sweeper.tombstone_bytes = 0;
             self.free_tombstones(0);
         }
-        if !wants_census && self.buffers.iter().all(|(_, buffer)| buffer.first_expiry_ms >= wall_ms) {
+        if !wants_survey && self.buffers.iter().all(|(_, buffer)| buffer.first_expiry_ms >= wall_ms) {
             return None;
         }
         self.sweeper.has_news = false;
         self.sweeper.sweeps += 1;
-        let census = wants_census.then(|| Census::new(&self.buffers, self.last_seq, self.sweeper.sweeps));
-        Some(Sweep { census, unvisited: BufferId(0)..self.buffers.next_id(), visit: None, needed_bytes: 0 })
+        let survey = wants_survey.then(|| Survey::new(&self.buffers, self.last_seq, self.sweeper.sweeps));
+        Some(Sweep { survey, unvisited: BufferId(0)..self.buffers.next_id(), visit: None, needed_bytes: 0 })
     }
 
     fn start_visit(&mut self, handle: Handle, sweep: &mut Sweep, wall_ms: u64) -> Option<Visit> {
         let Buffer { id, stage, live_tombstones, first_expiry_ms, .. } = self.buffers[handle];
         sweep.unvisited.start = BufferId(id.0 + 1);
-        let has_tombstones = live_tombstones > 0 && sweep.census.is_some();
+        let has_tombstones = live_tombstones > 0 && sweep.survey.is_some();
         if matches!(stage, Stage::Compacting | Stage::Victim) {
             self.sweeper.has_news |= has_tombstones;
             return None;
@@ -153,7 +153,7 @@ impl Log {
             if expiry_ms >= wall_ms {
                 visit.first_expiry_ms = visit.first_expiry_ms.min(expiry_ms);
             }
-            if expiry_ms < wall_ms || (entry.kind() == Kind::Tombstone && sweep.census.is_some()) {
+            if expiry_ms < wall_ms || (entry.kind() == Kind::Tombstone && sweep.survey.is_some()) {
                 suspects.push(self.probe(self.buffers.location(visit.buffer, visit.offset)));
             }
             visit.offset += entry.len();
@@ -192,7 +192,7 @@ impl Log {
     }
 
     fn drop_tombstone(&mut self, probe: Probe, sweep: &mut Sweep) {
-        let (Some(census), Some(found)) = (&sweep.census, self.find_live(probe)) else { return };
+        let (Some(survey), Some(found)) = (&sweep.survey, self.find_live(probe)) else { return };
         // The graves speak only for this log, and a recovery would read the slot's sources too.
         let state = self.index.state(probe.hash.slot);
         let mutated = state == Some(SlotState::Borrowed) && Mutant::TombstoneDroppedWhileBorrowed.is_on();
@@ -201,9 +201,9 @@ impl Log {
             return;
         }
         let entry = self.buffers.entry(probe.location);
-        if entry.seq() > census.last_seq || !self.is_saved(entry.seq()) {
+        if entry.seq() > survey.last_seq || !self.is_saved(entry.seq()) {
             self.sweeper.has_news = true;
-        } else if census.may_hold(probe.hash.fingerprint()) && !Mutant::TombstoneDroppedEarly.is_on() {
+        } else if survey.may_hold(probe.hash.fingerprint()) && !Mutant::TombstoneDroppedEarly.is_on() {
             sweep.needed_bytes += Tally::of(entry).tombstone_memory_bytes();
         } else {
             Mark::TombstoneDropped.hit();

@@ -36,6 +36,20 @@ fn limits_measures_every_case() {
 }
 
 #[test]
+fn churn_overwrites_a_full_master_without_an_error() {
+    let (report, _) = bench("churn --cases shift-even,steady --memory 16MiB --segment-size 256KiB --times 4");
+    let figure = |name: &str| report.pointer(name).and_then(Value::as_f64).unwrap();
+    assert!(
+        figure("/floods/0/full/live_percent") >= 90.0 && figure("/steady/live_percent") >= 90.0,
+        "{report}"
+    );
+    assert!(
+        figure("/floods/0/full/amplification") > 1.0 && figure("/steady/turns/cleaning") > 0.0,
+        "{report}"
+    );
+}
+
+#[test]
 fn chaos_finds_nothing_wrong() {
     let (report, _) = bench("chaos --seed 1 --seconds 15 --rate 1000");
     assert!(["writes_saved", "increments", "transfers"].iter().all(|name| report[name].as_u64() > Some(0)));

@@ -1,9 +1,9 @@
 //! Finds out which tombstones are still needed.
 //!
 //! A tombstone is needed while the log on disk holds an older value of its key. Each value that dies
-//! leaves a *grave*, a fingerprint of its key, with its buffer until that buffer is off the disk. A census
+//! leaves a *grave*, a fingerprint of its key, with its buffer until that buffer is off the disk. A survey
 //! gathers all graves into a Bloom filter. It errs only by keeping a tombstone, and is salted so that the
-//! next census errs elsewhere.
+//! next survey errs elsewhere.
 
 use crate::buffer::{BufferId, Buffers};
 use crate::turn::Turn;
@@ -15,7 +15,7 @@ const GRAVES_PER_WORD: usize = 8;
 const GRAVES_PER_STEP: usize = 1024;
 const WORDS_PER_STEP: usize = 1024;
 
-pub(crate) struct Census {
+pub(crate) struct Survey {
     /// Later tombstones may have dug graves that were not counted.
     pub last_seq: Seq,
     filter: Vec<u64>,
@@ -26,14 +26,14 @@ pub(crate) struct Census {
     counted: usize,
 }
 
-impl Census {
-    pub fn new(buffers: &Buffers, last_seq: Seq, salt: u64) -> Census {
+impl Survey {
+    pub fn new(buffers: &Buffers, last_seq: Seq, salt: u64) -> Survey {
         let words = buffers.grave_bytes / size_of::<u32>() / GRAVES_PER_WORD + 1;
         let unvisited = BufferId(0)..buffers.next_id();
-        Census { last_seq, filter: Vec::with_capacity(words), words, salt, unvisited, counted: 0 }
+        Survey { last_seq, filter: Vec::with_capacity(words), words, salt, unvisited, counted: 0 }
     }
 
-    /// Goes on counting, and returns whether the census is complete.
+    /// Goes on counting, and returns whether the survey is complete.
     pub fn advance(&mut self, buffers: &Buffers, turn: &mut Turn) -> bool {
         while let Some(handle) = buffers.first_of(self.unvisited.clone()) {
             if turn.is_over() {
