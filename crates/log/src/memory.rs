@@ -9,7 +9,8 @@
 //!
 //! Values and index may grow up to the capacity. Only tombstones may use the reserve. Beyond the memory
 //! there can be a merge's lead over its victims, half a segment at most, a survey of one byte for each dead
-//! value on disk, and the unused end of each buffer's last pages, 32 KiB at most.
+//! value on disk, and the unused end of each buffer's last pages, 32 KiB at most. The index is on the
+//! heap, which may keep what the index gave up when the keys became fewer.
 
 use crate::Log;
 use scatterback_probes::Mark;

@@ -23,7 +23,7 @@ pub struct Probe {
 impl Turn {
     /// Short enough to hide in a read's round trip.
     const SHORTEST_NS: usize = 10_000;
-    /// Two jobs may each take this, and the costs below are five times higher when memory is contended.
+    /// Two jobs may each take this, and the costs below are several times higher when memory is contended.
     const LONGEST_NS: usize = 60_000;
 
     /// The further the work is `behind`, up to `behind_max`, the longer the turn.
