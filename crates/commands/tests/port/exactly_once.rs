@@ -1,4 +1,5 @@
 use crate::rig::{Rig, START_MS, catching};
+use scatterback_commands::Access;
 use scatterback_log::Kind;
 use scatterback_probes::Mutant;
 
@@ -89,4 +90,25 @@ fn a_full_node_still_deletes() {
     rig.host.log.set_growth_limit(Some(0));
     assert!(rig.ask(&once("c", 1, 0, START_MS, "SET other v")).starts_with("-OOM"));
     assert_eq!(rig.ask(&once("c", 2, 0, START_MS, "DEL k")), ":1");
+}
+
+#[test]
+fn a_request_that_is_new_in_this_tenure_does_not_wait_for_older_receipts() {
+    let mut rig = Rig::new();
+    let thaw = |rig: &mut Rig| {
+        rig.host.access =
+            Access::Thawing { final_above: rig.host.log.last_seq(), blocked: None, progress: 0 };
+        rig.ask("CLIENT NO-HOLD ON; SET k 0");
+    };
+    let request = |seq, acked, tenure: &str| format!("ONCE c {seq} {acked} {START_MS}{tenure} INCR k");
+    rig.ask(&request(1, 0, ""));
+    thaw(&mut rig);
+    let refusal = rig.ask(&request(2, 1, ""));
+    let tenure = &refusal[refusal.find('@').unwrap()..];
+    assert!(rig.ask(&request(2, 0, tenure)).starts_with("-TRYAGAIN"), "the first reply may still be wanted");
+    assert_eq!([2, 2].map(|seq| rig.ask(&request(seq, 1, tenure))), [":1", ":1"]);
+    assert!(rig.ask(&request(1, 0, "")).starts_with("-FORGOTTEN"));
+    rig.recover();
+    thaw(&mut rig);
+    assert!(rig.ask(&request(2, 1, tenure)).starts_with("-TRYAGAIN"), "it may have run in the last tenure");
 }
