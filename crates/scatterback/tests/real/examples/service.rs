@@ -86,7 +86,10 @@ impl Example {
             Example::RedisPyWithoutOnce => ("redis-py", tool("python/bin/python"), vec!["-c", WITHOUT_ONCE]),
             Example::GoRedis => ("go-redis", tool("go-redis"), vec![]),
             Example::Ioredis => ("ioredis", tool("node"), vec!["service.js"]),
-            Example::Lettuce => ("lettuce", "java".into(), vec!["-cp", &classes, "Service"]),
+            // When its file of counters is taken, Java says so among the answers.
+            Example::Lettuce => {
+                ("lettuce", "java".into(), vec!["-XX:-UsePerfData", "-cp", &classes, "Service"])
+            }
         };
         let mut command = Command::new(program);
         command.args(arguments).current_dir(format!("{ROOT}/examples/{folder}"));
