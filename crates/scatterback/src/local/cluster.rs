@@ -13,10 +13,10 @@ use scatterback_protocol::{Addr, COPIES, LogId};
 use scatterback_runtime::admin::Admin;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
-use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::{Child, ExitStatus};
 use std::time::{Duration, Instant};
+use tokio::net::TcpSocket;
 
 /// How long a start may go without any progress.
 const START_PATIENCE: Duration = Duration::from_secs(60);
@@ -312,15 +312,23 @@ pub fn saved_settings(dir: &Path) -> anyhow::Result<Option<Settings>> {
     serde_json::from_slice(&text).with_context(|| format!("{} is damaged", path.display()))
 }
 
+/// Whether a server could listen there. It does not listen itself: a child that another thread is starting
+/// has a copy of every socket for a moment, and would keep the port taken.
+pub fn try_port(addr: Addr) -> std::io::Result<()> {
+    let socket = if addr.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(addr)
+}
+
 fn check_ports(processes: &[Process]) -> anyhow::Result<()> {
     processes.iter().flat_map(|it| it.client_addr.into_iter().chain([it.peer_addr])).try_for_each(check_free)
 }
 
 fn check_free(addr: Addr) -> anyhow::Result<()> {
-    match TcpListener::bind(addr) {
+    match try_port(addr) {
         Err(error) if error.kind() == ErrorKind::AddrInUse => {
             bail!("port {} is taken: stop what uses it, or choose other ports with --base-port", addr.port())
         }
-        bound => bound.map(drop).with_context(|| format!("cannot listen on {addr}")),
+        bound => bound.with_context(|| format!("cannot listen on {addr}")),
     }
 }

@@ -15,7 +15,7 @@ mod process;
 mod settings;
 
 pub use crate::flags::Durability;
-pub use cluster::{Cluster, Progress};
+pub use cluster::{Cluster, Progress, try_port};
 pub use command::Command;
 pub use credentials::Credentials;
 pub use process::{Process, Role};

@@ -1,5 +1,6 @@
 //! Ports, patience and the program.
 
+use scatterback::local::try_port;
 use std::fmt::Debug;
 use std::net::TcpListener;
 use std::time::{Duration, Instant};
@@ -17,10 +18,10 @@ pub struct Ports {
 
 impl Ports {
     pub fn claim() -> Ports {
-        let bind = |port| TcpListener::bind(("127.0.0.1", port)).ok();
+        let addr = |port| ([127, 0, 0, 1], port).into();
         let claim = |first| {
-            let ports = Ports { first, _claim: bind(first + 19)? };
-            (first..first + 19).all(|port| bind(port).is_some()).then_some(ports)
+            let ports = Ports { first, _claim: TcpListener::bind(addr(first + 19)).ok()? };
+            (first..first + 19).all(|port| try_port(addr(port)).is_ok()).then_some(ports)
         };
         (20_000..28_000).step_by(20).find_map(claim).expect("some ports are free")
     }
