@@ -191,6 +191,9 @@ impl Backup {
                 Purpose::Repair => Class::Repair,
                 Purpose::New => Class::Other,
             };
+            if class != Class::Recovery && now < self.courtesy.copy_at {
+                return deadline.min(self.courtesy.copy_at);
+            }
             match self.throttle.admit(now, class) {
                 Ok(()) => {
                     let header = self.shelf.get(key).and_then(|stored| stored.header.as_ref());

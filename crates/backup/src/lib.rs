@@ -13,10 +13,11 @@
 //! | `inventory` | telling others what is here, and freeing it |
 //! | `upkeep` | deletions and late syncs |
 //! | `syncs` | how slow the disk is |
-//! | `throttle` | the disk limit, and who goes first |
+//! | `throttle`, `courtesy` | the disk limit, and who goes first |
 
 mod batch;
 mod copies;
+mod courtesy;
 mod examine;
 pub mod file;
 mod heads;
@@ -89,6 +90,7 @@ pub struct Backup {
     inventories: inventory::Inventories,
     upkeep: upkeep::Upkeep,
     throttle: throttle::Throttle,
+    courtesy: courtesy::Courtesy,
 }
 
 #[derive(Clone, Copy)]
@@ -115,6 +117,7 @@ impl Backup {
             examiner: Default::default(),
             inventories: Default::default(),
             upkeep: Default::default(),
+            courtesy: Default::default(),
         }
     }
 
@@ -157,15 +160,22 @@ impl Backup {
     pub fn disk_done(&mut self, now: Time, done: DiskDone, out: &mut Outbox) {
         match done.lane {
             DiskLane::Head if !self.journal.is_started() => self.journal_started(now, &done.results, out),
-            DiskLane::Head => self.heads_written(now, &done.results, out),
+            DiskLane::Head => {
+                self.courtesy.heads_written(now);
+                self.heads_written(now, &done.results, out);
+            }
             DiskLane::Read => self.read_done(now, done.results, out),
             DiskLane::Background if self.upkeep.is_busy() => self.upkeep_done(now, &done.results, out),
-            DiskLane::Background => self.copy_written(&done.results, out),
+            DiskLane::Background => {
+                self.courtesy.copied(now);
+                self.copy_written(&done.results, out);
+            }
         }
     }
 
     /// Starts whatever the disk has room for, and returns when to be called again.
     pub fn poll(&mut self, now: Time, map: &ClusterMap, out: &mut Outbox) -> Time {
+        let jobs_before = out.disk.len();
         let deadlines = [
             self.write_heads(now, out),
             self.examine_next(now),
@@ -176,6 +186,7 @@ impl Backup {
             self.report_silent_masters(now, map, out),
             self.send_inventories(now, map, out),
         ];
+        self.courtesy.started(now, &out.disk[jobs_before..]);
         deadlines.into_iter().fold(Time::NEVER, Time::min)
     }
 

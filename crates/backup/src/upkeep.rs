@@ -13,8 +13,9 @@ use scatterback_protocol::segment::{Custody, ReplicaState};
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
-/// Deleting a large file is not free, and copies share this lane.
-const DELETIONS_PER_JOB: usize = 16;
+/// Freeing a file's blocks can hold up a whole disk, so files go one at a time. But they must not pile
+/// up, so a job takes one more for each so many that are waiting.
+const BACKLOG_PER_DELETION: usize = 128;
 /// Under `Durability::Memory`, this bounds how long a saved write stays unsynced.
 const HEARTBEATS_PER_SETTLING: u32 = 3;
 /// The counter moves all the time, and a slightly old one still exposes a store that was rolled back.
@@ -121,15 +122,24 @@ impl Backup {
             // The file may have been written anew since.
             self.upkeep.deletions.extend(self.shelf.get(key).is_none().then_some(key));
         }
+        let count = if now >= self.courtesy.delete_at {
+            1 + self.upkeep.deletions.len() / BACKLOG_PER_DELETION
+        } else {
+            0
+        };
         // Lanes do not wait for each other, so a deletion could overtake its file's creation.
-        for key in
-            self.upkeep.deletions.extract_if(.., |&key| !self.heads.is_in_batch(key)).take(DELETIONS_PER_JOB)
-        {
+        for key in self.upkeep.deletions.extract_if(.., |&key| !self.heads.is_in_batch(key)).take(count) {
             chores.push((Chore::Delete(key), ops.len()..ops.len() + 1));
             ops.push(DiskOp::Delete(key.file_name()));
         }
         if ops.is_empty() {
-            return if self.upkeep.unsettled.is_empty() { Time::NEVER } else { self.upkeep.settle_at };
+            let settle_at =
+                if self.upkeep.unsettled.is_empty() { Time::NEVER } else { self.upkeep.settle_at };
+            return if count == 0 && !self.upkeep.deletions.is_empty() {
+                settle_at.min(self.courtesy.delete_at)
+            } else {
+                settle_at
+            };
         }
         self.upkeep.running = Some(chores);
         self.throttle.start(DiskLane::Background, ops, out);
@@ -138,6 +148,9 @@ impl Backup {
 
     pub(crate) fn upkeep_done(&mut self, now: Time, results: &[DiskResult], out: &mut Outbox) {
         for (chore, ops) in self.upkeep.running.take().expect("upkeep had a job") {
+            if matches!(chore, Chore::Delete(_)) {
+                self.courtesy.deleted(now);
+            }
             match chore {
                 Chore::ReleaseJournal { records } => self.journal.settled = records,
                 _ if results[ops].iter().all(Result::is_ok) => {}
