@@ -5,8 +5,8 @@ use scatterback_protocol::segment::Size;
 use std::cmp::Reverse;
 use std::ops::Range;
 
-/// A master replays about this much in 25 ms. More partitions than that only mean more, smaller pieces.
-const PARTITION_BYTES: u64 = 24 << 20;
+/// A master replays about this much in 50 ms. More partitions than that only mean more, smaller pieces.
+const PARTITION_BYTES: u64 = 48 << 20;
 /// Even a small master's requests are worth spreading.
 const PARTITIONS_MIN: u64 = 4;
 /// Indexing an entry takes about as long as receiving and copying this many bytes.
