@@ -23,7 +23,7 @@ mod worker;
 pub use disk::DataDir;
 pub use driver::Driver;
 pub use inspector::Inspector;
-pub use sys::raise_file_limit;
+pub use sys::{raise_file_limit, yield_cpu};
 
 use scatterback_protocol::Addr;
 use std::io;

@@ -21,6 +21,17 @@ pub fn grow_file_table(any: impl AsFd) {
     drop(rustix::io::fcntl_dupfd_cloexec(any, 4000));
 }
 
+/// A thread that is woken normally pushes its waker off the core. When nodes outnumber cores, a client or
+/// coordinator that writes to many of them is pushed off at every write. So this thread, and those that
+/// it starts, wait their turn instead.
+#[expect(unsafe_code)]
+pub fn yield_cpu() {
+    const NICENESS: i32 = 5;
+    // SAFETY: the parameter outlives the call. Any thread may lower its own standing.
+    unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &libc::sched_param { sched_priority: 0 }) };
+    rustix::process::nice(NICENESS).ok();
+}
+
 /// Leaves the choice of a port to `connect`, which can use one port for many destinations.
 #[expect(unsafe_code)]
 pub fn bind_address_only(socket: &Socket) -> io::Result<()> {

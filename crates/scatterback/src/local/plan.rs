@@ -10,6 +10,9 @@ use std::fmt::Display;
 use std::net::Ipv4Addr;
 use std::path::Path;
 
+/// So few do not crowd even a small machine, and yielding could starve them beside other work.
+const NODES_THAT_NEVER_YIELD: usize = 16;
+
 const STORE_MEMBERS: usize = 3;
 
 // The second byte of each kind of address.
@@ -55,6 +58,11 @@ impl Plan<'_> {
         node.flag("failure-timeout", humantime::format_duration(settings.failure_timeout));
         if settings.auth {
             node.flag("users-file", Credentials(self.dir).users_file().display());
+        }
+        if std::thread::available_parallelism()
+            .is_ok_and(|cores| settings.nodes > cores.get().max(NODES_THAT_NEVER_YIELD))
+        {
+            node.argv.push("--yield-cpu".into());
         }
         if settings.allow_flush {
             node.argv.push("--allow-flush".into());

@@ -58,6 +58,9 @@ pub struct Flags {
     /// Always sleep between requests: reads take longer, but a busy node no longer keeps a spare core awake
     #[arg(long)]
     no_spin: bool,
+    /// For a machine with more nodes than cores: let its clients and coordinators go first
+    #[arg(long)]
+    yield_cpu: bool,
     /// Clients must authenticate as one of these users. `scatterback add-user` writes the file
     #[arg(long, value_name = "FILE")]
     users_file: Option<PathBuf>,
@@ -82,6 +85,9 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
         memory_bytes: flags.memory,
         starts_empty: flags.start_empty,
     };
+    if flags.yield_cpu {
+        scatterback_runtime::yield_cpu();
+    }
     if let Err(error) = scatterback_runtime::undertaker::hire() {
         tracing::warn!(%error, "a crash of this node will be noticed later than it could be");
     }
