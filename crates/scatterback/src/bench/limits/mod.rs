@@ -88,6 +88,8 @@ fn waits(small: &Keys, folder: &Path, each: Duration) -> Result<Vec<(&'static st
     let mut waits = vec![
         ("bare round trip", echo::round_trip(Waiting::Sleep)?),
         ("bare sync", bare_sync(folder, each)?),
+        // A write's three backups share this computer's disk.
+        ("the same, three at once", in_parallel(&[(); 3], |()| bare_sync(folder, each))?[0]),
         ("lone GET", one_by_one(node, &reads, each)?),
         ("lone SET", one_by_one(node, &small.script(1, 1.0), each)?),
     ];
