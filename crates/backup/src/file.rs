@@ -91,12 +91,16 @@ pub trait Block: Serialize + DeserializeOwned {
     const PLACE: Range<usize>;
 
     fn write_to(&self, file: &FileName) -> DiskOp {
+        DiskOp::Write { file: file.clone(), offset: Self::PLACE.start as u64, bytes: self.to_bytes().into() }
+    }
+
+    fn to_bytes(&self) -> Vec<u8> {
         let mut block = [&[0, 0, 0, 0, VERSION][..], &encode(self)].concat();
         assert!(block.len() <= Self::PLACE.len());
         block.resize(Self::PLACE.len(), 0);
         let sum = checksum(&block[4..]);
         block[..4].copy_from_slice(&sum.to_le_bytes());
-        DiskOp::Write { file: file.clone(), offset: Self::PLACE.start as u64, bytes: block.into() }
+        block
     }
 
     fn read_from(file: &[u8]) -> Result<Self, Unread> {
@@ -110,6 +114,15 @@ pub trait Block: Serialize + DeserializeOwned {
         } else {
             decode(&block[5..]).map_err(|_| Unread::Damaged)
         }
+    }
+}
+
+impl Closing {
+    /// One write brings the watermark up to date too, which vouches for the records if this block is damaged.
+    pub fn write_to_head(&self, file: &FileName) -> DiskOp {
+        const { assert!(Closing::PLACE.end == Watermark::PLACE.start) };
+        let bytes = [self.to_bytes(), Watermark { segment: self.0, is_final: false }.to_bytes()].concat();
+        DiskOp::Write { file: file.clone(), offset: Closing::PLACE.start as u64, bytes: bytes.into() }
     }
 }
 

@@ -4,7 +4,7 @@
 //! an old disk cannot confirm a write (rule 6).
 
 use crate::batch::{Achievement, Batch, Share};
-use crate::file::{BLOCKS_BYTES, Block, Closing, HeadHeader, Header, Key};
+use crate::file::{BLOCKS_BYTES, Closing, HeadHeader, Header, Key};
 use crate::shelf::Stored;
 use crate::throttle::Class;
 use crate::{Backup, Membership, Syncs};
@@ -136,7 +136,7 @@ impl Backup {
         match self.heads.open.get_mut(&key) {
             Some(head) if head.closing.is_some() => {}
             Some(head) if segment.length <= head.received.length => {
-                let op = Closing(segment).write_to(&head.file);
+                let op = Closing(segment).write_to_head(&head.file);
                 head.unwritten.push_back(Step { op, achieves: Some(Achievement::Closed(segment)) });
                 head.closing = Some(segment);
             }

@@ -36,8 +36,6 @@ type Mutation = (u8, u16, u8, u8);
 
 #[test]
 fn sound_files_are_believed() {
-    // So the open head must be found whole. A closed one keeps whatever watermark it had last.
-    assert_eq!(Watermark::read_from(&TRUTH.files[0].1).ok().map(|it| it.segment), Some(TRUTH.whole()));
     for (name, bytes) in &TRUTH.files {
         let seen = start_on(name, bytes);
         assert!(seen.is_held && seen.piece.is_some(), "{name}");
@@ -132,8 +130,8 @@ fn check_damaged(name: &FileName, sound: &[u8], damaged: &[u8]) {
         // It may prove the log's end. Only a block wiped clean, as on an old disk, may go unnoticed.
         assert!(head.custody != Custody::Unbroken && holds(replica.segment.length));
         assert!(damaged[Closing::PLACE].iter().all(|&byte| byte == 0));
-        let watermark = Watermark::read_from(sound).ok().filter(|_| is_intact(Watermark::PLACE));
-        assert!(watermark.is_none_or(|watermark| replica.segment.length >= watermark.segment.length));
+        let has_watermark = Watermark::read_from(sound).is_ok() && is_intact(Watermark::PLACE);
+        assert!(!has_watermark || replica.segment == TRUTH.whole());
     }
 }
 
