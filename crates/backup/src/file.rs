@@ -109,6 +109,9 @@ pub trait Block: Serialize + DeserializeOwned {
             Err(Unread::Blank)
         } else if block[..4] != checksum(&block[4..]).to_le_bytes() {
             Err(Unread::Damaged)
+        } else if block[4] == u8::MAX {
+            // Eight bytes of ones and then zeros happen to pass the checksum.
+            Err(Unread::Damaged)
         } else if block[4] != VERSION {
             Err(Unread::OtherVersion(block[4]))
         } else {
