@@ -57,6 +57,10 @@ The first 200 seeds had 24 failures. None so far was a wrong answer.
 | Thousands of heads a second, each a file | in a small cluster, a refused connection led straight to another head on the same backup | 22757ef |
 | Replica files stayed until a restart | a failed deletion was not repeated; a deletion overtook its file's creation on another lane | 19d5d95, 39053f5 |
 | Rot was found a whole scrub interval late | the pace was set while the shelf was still empty, and repairs were scrubbed at the same pace | ada1bae |
+| A nearly full master's slot never came back | writes to thawed keys took the memory that the rest of the replay needed; a partition that needs over 3/4 of the free memory now waits for its whole replay | 3d0a967 |
+
+That last fix is a guard, not a reservation: growth of more than a quarter of the free memory during one replay,
+or in the master's other slots, can still leave a slot saying that it has no memory.
 
 For the read-only head, storing its digest with the floor would have been simpler. But a digest grows with the
 log, and a bad network can give every master such a head at once, which no etcd record would hold.
@@ -67,6 +71,8 @@ log, and a bad network can give every master such a head at once, which no etcd 
   reads of two mutants.
 - It forgot a retried increment when its key's loss was accepted, and then could not explain the total.
 - It called the cluster healthy while two nodes were still stopping, and never started them again.
+- It took a coordinator's correct exit on an old store for an unasked one, after a late restart.
+- It counted a bit that had flipped twice as damage.
 - A script's client picked a node at random after a timeout, at times the dead one, and so overstated the freeze.
 - A script killed four masters for good in two seconds, and expected their logs to be complete.
 
@@ -80,3 +86,15 @@ measure porcupine-rs against it.
 ## Speed
 The first sweep took 490 ms of CPU a seed, over half of it in the storm of heads above. After that fix: 60 ms,
 for about 50,000 events and 12 simulated seconds. The profile is now flat; the event queue is its largest part, 12%.
+
+## Sweeps
+On 12 threads of a busy machine.
+
+| commit | seeds | failed | time |
+|---|---|---|---|
+| e13487c | 0 to 99,999 | none | 11 min 23 s |
+| b802fc5 | from 100,000, stopped after 40,000 | 2: the nearly full master, and the coordinator's exit | |
+| f6289bb | 100,000 to 199,999 | 1: the bit that flipped twice | 9 min 38 s |
+
+The first had 128 million answers, 1.4 million masters declared dead, and 5.7 million exactly-once increments with
+3.4 million retries after a lost reply. 33,969 logs stayed incomplete, 6,403 of them in the two excused cases.

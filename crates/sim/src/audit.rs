@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 struct ReplicaFile<'a> {
     node: Id,
     bytes: &'a [u8],
-    flipped: &'a [usize],
+    flipped: &'a [(usize, u8)],
 }
 
 impl World {
@@ -70,7 +70,7 @@ impl ReplicaFile<'_> {
     fn is_intact(&self, segment: Option<&SegmentInfo>) -> bool {
         let Ok(header) = Header::read_from(self.bytes) else { return false };
         let Some(segment) = segment else {
-            return self.flipped.iter().all(|offset| Watermark::PLACE.contains(offset));
+            return self.flipped.iter().all(|(offset, _)| Watermark::PLACE.contains(offset));
         };
         let records =
             self.bytes.get(header.records_start()..).and_then(|all| all.get(..segment.length as usize));

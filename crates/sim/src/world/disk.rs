@@ -38,8 +38,8 @@ struct File {
     durable: Vec<u8>,
     dirty: Vec<Range<usize>>,
     name_is_durable: bool,
-    /// Where bits have flipped since they were written.
-    flipped: Vec<usize>,
+    /// The bits that are not as they were written, by offset and place in the byte.
+    flipped: Vec<(usize, u8)>,
 }
 
 /// A write has reached the kernel, or the medium.
@@ -134,14 +134,16 @@ impl Disk {
         for bytes in [&mut file.cached, &mut file.durable] {
             bytes.get_mut(offset).into_iter().for_each(|byte| *byte ^= 1 << bit);
         }
-        file.flipped.push(offset);
+        if file.flipped.extract_if(.., |other| *other == (offset, bit)).count() == 0 {
+            file.flipped.push((offset, bit));
+        }
     }
 
     pub fn files(&self) -> impl Iterator<Item = (&FileName, &[u8])> {
         self.files.iter().map(|(name, file)| (name, file.cached.as_slice()))
     }
 
-    pub fn flipped(&self, name: &FileName) -> &[usize] {
+    pub fn flipped(&self, name: &FileName) -> &[(usize, u8)] {
         self.files.get(name).map_or(&[], |file| &file.flipped)
     }
 
@@ -191,7 +193,7 @@ impl File {
         }
         self.cached.resize(self.cached.len().max(range.end), 0);
         self.cached[range.clone()].copy_from_slice(bytes);
-        self.flipped.retain(|offset| !range.contains(offset));
+        self.flipped.retain(|(offset, _)| !range.contains(offset));
         self.dirty.push(range.clone());
         range
     }
