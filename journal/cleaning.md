@@ -83,8 +83,25 @@ The aim of 99.9% of turns under 1 ms was missed at that load. With the thread's 
 instead (05ee14e, load 100, even keys, three times the memory), 99.997% were under 1 ms with 100 B values and all
 with 1 kB, and the longest were 6.9 and 0.6 ms. So it is mostly waiting for a core.
 
-The p99 of reads while cleaning was 1.03, 2.35 and 1.05 times that at rest in three runs, and while the index grew
-0.85, 0.87 and 2.69 times. At rest it was already 6 ms or more, so these say little either way.
+In the quietest run (9fcd9c7, the steady case, load 40 to 80), 99.98% were under 1 ms by the wall clock, and the
+longest took 4.1 ms.
+
+The p99 of reads while cleaning was 1.03, 2.35, 1.05, 1.08 and 1.07 times that at rest in five runs, and while the
+index grew 0.85, 0.87, 2.69, 0.88 and 0.83 times. At rest it was already 4.8 ms or more, so these say little either
+way. They need repeating on a quiet machine.
+
+Twenty nodes, 70% full, were sent 120,000 requests a second by an outside checker, and one was killed. No answer
+was wrong in four runs, but only the last one met its aims of keeping up and of recovering within 2 s:
+
+| commit | the machine | requests a second | all keys back | memory / data |
+|---|---|---|---|---|
+| 45076dc | load up to 700, disk saturated | 77,632 | 25.2 s | 1.21 |
+| ea93867 | load 120 to 150 | 70,327 | 1.4 s | 1.54 |
+| 9fcd9c7 | load 55 to 85, disk filled up by other work | 71,706 | 24.4 s | 1.51 |
+| 9fcd9c7 | load 40 to 70 | 114,153 | 0.32 s | 1.51 |
+
+The logs of the two long freezes were not kept, so the disk is their likely cause, not a proven one. In the last run
+the backups' files peaked at about 1.7 times three copies of the data.
 
 A node stays within `--memory` plus 13 MiB, its program included, with one exception. When a million small keys
 give way to fewer large ones, the heap keeps what the index gave up, and the peak is 27 MiB over. Under a flood
