@@ -14,6 +14,8 @@ use scatterback_protocol::{Addr, COPIES, LogId, SegmentId, Time, Timing, checksu
 use std::collections::VecDeque;
 use std::time::Duration;
 
+const ALL_SLOW_PATIENCE: u32 = 4;
+
 pub struct Head {
     log: LogId,
     timing: Timing,
@@ -157,6 +159,12 @@ impl Head {
     }
 
     pub fn troubles(&self, now: Time, disk_patience: Duration) -> Vec<Trouble> {
+        // If all three disks are slow the next three probably are too, and a new head only adds to their work.
+        let all_are_slow = self
+            .links
+            .iter()
+            .all(|link| link.writing_since.is_some_and(|since| now >= since + disk_patience / 2));
+        let disk_patience = if all_are_slow { disk_patience * ALL_SLOW_PATIENCE } else { disk_patience };
         let stalls = self.links.iter().filter_map(|link| {
             let overdue = |since: Option<Time>, limit| since.is_some_and(|since| now >= since + limit);
             if overdue(link.silent_since, self.timing.stall()) {
