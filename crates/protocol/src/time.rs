@@ -50,24 +50,24 @@ pub fn drift(duration: Duration) -> Duration {
 
 impl Default for Timing {
     fn default() -> Self {
-        Timing { failure_timeout: Duration::from_millis(400) }
+        Timing { failure_timeout: Duration::from_millis(350) }
     }
 }
 
 impl Timing {
     /// Between an idle master's lease renewals.
     pub fn renewal(self) -> Duration {
-        self.failure_timeout / 8
+        self.failure_timeout / 7
     }
 
     /// How long a master waits for a head backup's answer before it moves to a new head.
     pub fn stall(self) -> Duration {
-        self.failure_timeout / 4
+        self.renewal() * 2
     }
 
     /// How long a renewal lets a master answer. It outlasts a renewal, a stall and a change of head.
     pub fn lease(self) -> Duration {
-        self.failure_timeout * 5 / 8
+        self.renewal() * 5
     }
 
     /// How long a peer may be silent before it is reported.
@@ -77,21 +77,21 @@ impl Timing {
 
     /// How long the coordinator waits for a reported node to answer.
     pub fn probe(self) -> Duration {
-        self.failure_timeout * 3 / 8
+        self.renewal() * 3
     }
 
     /// Before an unanswered request is sent again.
     pub fn retry(self) -> Duration {
-        self.failure_timeout / 4
+        self.renewal() * 2
     }
 
     /// The time over which requests are counted.
     pub fn traffic_window(self) -> Duration {
-        self.failure_timeout * 5
+        self.renewal() * 40
     }
 
     /// Between the coordinator's pings to each node.
     pub fn heartbeat(self) -> Duration {
-        self.failure_timeout * 2
+        self.renewal() * 16
     }
 }

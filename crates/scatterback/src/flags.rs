@@ -115,7 +115,7 @@ pub fn segment_size(text: &str) -> Result<u64, String> {
 pub fn failure_timeout(text: &str) -> Result<Duration, String> {
     let fits = |timeout: &Duration| (Duration::from_millis(40)..=Duration::from_secs(600)).contains(timeout);
     let timeout = humantime::parse_duration(text).ok().filter(fits);
-    timeout.ok_or_else(|| "expected a time from 40ms to 10m, such as 400ms".into())
+    timeout.ok_or_else(|| "expected a time from 40ms to 10m, such as 350ms".into())
 }
 
 /// A master needs room for a head, for the cleaner, and for something to keep.

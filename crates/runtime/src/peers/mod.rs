@@ -27,9 +27,9 @@ use std::net::IpAddr;
 use std::time::Duration;
 use wire::{Item, WireError};
 
-/// With the default timing, a minute. A connection is closed by the first sweep that finds it this idle.
+/// With the default timing, about a minute. A connection is closed by the first sweep that finds it this idle.
 const IDLE_TIMEOUTS: u32 = 150;
-/// With the default timing, ten seconds. It is also the time allowed for a hello, or to answer a goodbye.
+/// With the default timing, nine seconds. It is also the time allowed for a hello, or to answer a goodbye.
 const SWEEP_TIMEOUTS: u32 = 25;
 /// A caller has nothing in flight while it waits for the other half of a handshake, so TCP would never give up.
 const HANDSHAKE_TIMEOUTS: u32 = 3;

@@ -78,7 +78,7 @@ pub struct Up {
     /// Refuse growth once the others could not take over so many of the largest masters [default: 2]
     #[arg(long, value_name = "MASTERS")]
     absorb: Option<usize>,
-    /// How long a node may be silent before it is declared dead [default: 400ms]
+    /// How long a node may be silent before it is declared dead [default: 350ms]
     #[arg(long, value_name = "TIME", value_parser = flags::failure_timeout)]
     failure_timeout: Option<Duration>,
     /// Let clients use FLUSHALL and FLUSHDB, until the cluster next stops

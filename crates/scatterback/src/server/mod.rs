@@ -26,7 +26,7 @@ struct Common {
     #[arg(long, value_name = "HOST:PORT", value_parser = flags::address)]
     advertise_peer_addr: Option<Addr>,
     /// How long a node may be silent before it is declared dead; the same for the whole cluster
-    #[arg(long, value_name = "TIME", default_value = "400ms", value_parser = flags::failure_timeout)]
+    #[arg(long, value_name = "TIME", default_value = "350ms", value_parser = flags::failure_timeout)]
     failure_timeout: Duration,
     /// Its folder from `scatterback certs`. With it, every connection is TLS, and peers need certificates
     #[arg(long, value_name = "DIR")]
