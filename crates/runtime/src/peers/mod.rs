@@ -323,11 +323,11 @@ fn report(peer: Addr, lane: Lane, end: &End, inputs: &mut Vec<Input>) {
     }
 }
 
-/// In each direction. A megabyte takes a fraction of a millisecond.
+/// In each direction. Bulk is less than a master replays in a turn, or pieces would pile up in fresh memory.
 fn bytes_per_turn_max(lane: Lane) -> usize {
     match lane {
         Lane::Urgent => 8 << 20,
-        Lane::Bulk => 1 << 20,
+        Lane::Bulk => 384 << 10,
     }
 }
 
