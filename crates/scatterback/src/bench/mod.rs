@@ -7,6 +7,7 @@ mod limits;
 mod operations;
 mod recovery;
 mod traffic;
+mod witness;
 
 #[derive(clap::Subcommand)]
 pub enum Bench {
@@ -16,6 +17,7 @@ pub enum Bench {
     Churn(churn::Churn),
     Chaos(chaos::Chaos),
     Operations(operations::Operations),
+    Witness(witness::Witness),
 }
 
 impl Bench {
@@ -27,6 +29,7 @@ impl Bench {
             Bench::Churn(bench) => bench.run(),
             Bench::Chaos(bench) => bench.run(),
             Bench::Operations(bench) => bench.run(),
+            Bench::Witness(bench) => bench.run(),
         }
     }
 }

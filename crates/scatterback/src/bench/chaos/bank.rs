@@ -27,7 +27,7 @@ impl<'a> Bank<'a> {
     pub async fn transfer(&self, mut rng: Rng) -> Result<()> {
         let (branch, from, amount) = (rng.usize(..BRANCHES), rng.usize(..ACCOUNTS), rng.i64(1..1000));
         let to = (from + rng.usize(1..ACCOUNTS)) % ACCOUNTS;
-        let change = |name, account| Command::write(name, key(branch, account)).number(amount);
+        let change = |name, account| Command::write(name, self.key(branch, account)).number(amount);
         match self.shared.patient.transaction(&[change("DECRBY", from), change("INCRBY", to)]).await {
             Ok(replies) if matches!(replies[..], [Reply::Integer(_), Reply::Integer(_)]) => {
                 let balances = &mut self.expected.borrow_mut()[branch];
@@ -37,7 +37,7 @@ impl<'a> Bank<'a> {
                 Ok(())
             }
             Err(Error::NoEffect(_)) => Ok(()),
-            other => unexpected(&key(branch, from), other),
+            other => unexpected(&self.key(branch, from), other),
         }
     }
 
@@ -65,18 +65,18 @@ impl<'a> Bank<'a> {
     }
 
     async fn balances(&self, branch: usize) -> Result<Option<Vec<i64>>> {
-        let first = Command::read("MGET", key(branch, 0));
-        let all = (1..ACCOUNTS).fold(first, |command, account| command.arg(key(branch, account)));
+        let first = Command::read("MGET", self.key(branch, 0));
+        let all = (1..ACCOUNTS).fold(first, |command, account| command.arg(self.key(branch, account)));
         match self.shared.patient.call(all).await {
             Ok(Reply::Array(values)) => {
                 Ok(Some(values.iter().map(|value| value.as_integer().unwrap_or(0)).collect()))
             }
             Err(Error::NoEffect(_)) => Ok(None),
-            other => unexpected(&key(branch, 0), other),
+            other => unexpected(&self.key(branch, 0), other),
         }
     }
-}
 
-fn key(branch: usize, account: usize) -> String {
-    format!("{{branch:{branch}}}:{account}")
+    fn key(&self, branch: usize, account: usize) -> String {
+        format!("{}{{branch:{branch}}}:{account}", self.shared.prefix)
+    }
 }

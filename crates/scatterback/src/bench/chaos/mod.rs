@@ -97,8 +97,14 @@ impl Chaos {
         let ballast = Keys::weighing("ballast", BALLAST_BYTES, Sizes(100, 4000), Vec::new());
         crew.load(&ballast)?;
         let (began, over) = (Instant::now(), AtomicBool::new(false));
-        let workload =
-            Workload { crew: &crew, ballast: &ballast, began, per_second: self.rate, rng: rng.fork() };
+        let workload = Workload {
+            crew: &crew,
+            prefix: "",
+            ballast: &ballast,
+            began,
+            per_second: self.rate,
+            rng: rng.fork(),
+        };
         let mut planner = Planner::new(cluster.processes(), self.partitions, rng.fork());
         let mut havoc = Havoc::new(cluster, began, self.partitions, rng.fork())?;
         let (faults, totals) = std::thread::scope(|scope| {
@@ -133,8 +139,6 @@ impl Chaos {
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let faults: Vec<_> = self.faults.iter().map(|(fault, count)| format!("{count} {fault}")).collect();
-        let Totals { writes_saved, writes_unknown, reads, increments, increments_delayed, transfers, audits } =
-            self.totals;
         writeln!(f, "Seed {} is clean after {} s, with {}", self.seed, self.seconds, self.cluster)?;
         writeln!(f, "  faults      {}", faults.join(", "))?;
         writeln!(
@@ -142,17 +146,6 @@ impl fmt::Display for Report {
             "  healing     whole again after each round, in {} ms at worst",
             self.slowest_healing_ms
         )?;
-        writeln!(
-            f,
-            "  history     {writes_saved} writes saved, {writes_unknown} unknown, {reads} reads: linearizable"
-        )?;
-        writeln!(
-            f,
-            "  increments  {increments}, {increments_delayed} of them held up by a fault: every total is exact"
-        )?;
-        writeln!(
-            f,
-            "  transfers   {transfers}, with {audits} audits: every sum held, and every balance is exact"
-        )
+        self.totals.fmt(f)
     }
 }

@@ -71,8 +71,8 @@ impl Register {
         }
     }
 
-    fn slot(self) -> Slot {
-        Slot::of(self.key().as_bytes())
+    fn slot(self, prefix: &str) -> Slot {
+        Slot::of((prefix.to_owned() + &self.key()).as_bytes())
     }
 
     /// What its values are made from.
@@ -80,8 +80,9 @@ impl Register {
         format!("{self:?}")
     }
 
-    fn command(self, action: Action) -> Command {
-        let (key, value) = (self.key(), |version| make_value(&self.identity(), version as u32, SIZES));
+    fn command(self, prefix: &str, action: Action) -> Command {
+        let key = prefix.to_owned() + &self.key();
+        let value = |version| make_value(&self.identity(), version as u32, SIZES);
         let begin = |plain, on_hash| {
             let new = if action == Action::Get { Command::read } else { Command::write };
             if let Register::Field(id) = self {
@@ -181,7 +182,7 @@ impl<'a> Registers<'a> {
 
     /// Records the operation and returns its outcome, unless it had no effect.
     async fn send(&self, register: Register, action: Action, sender: Sender) -> Result<Option<Outcome>> {
-        let (command, sent) = (register.command(action), self.began.elapsed());
+        let (command, sent) = (register.command(&self.shared.prefix, action), self.began.elapsed());
         let result = match sender {
             Sender::Patient => self.shared.patient.call(command).await,
             Sender::Hasty => self.shared.hasty.call(command).await,
@@ -212,7 +213,7 @@ impl<'a> Registers<'a> {
     }
 
     async fn send_stale(&self, register: Register, command: Command) -> Result<Reply, Error> {
-        let client = &self.shared.stale[register.slot().index() % self.shared.stale.len()];
+        let client = &self.shared.stale[register.slot(&self.shared.prefix).index() % self.shared.stale.len()];
         let result = client.call_node(self.stale_master(register), command).await;
         if matches!(&result, Err(Error::NoEffect(why)) if why.starts_with("MOVED")) {
             self.with(register, |record| record.stale_master = None);
@@ -221,7 +222,7 @@ impl<'a> Registers<'a> {
     }
 
     fn owner(&self, register: Register) -> SocketAddr {
-        self.shared.patient.owner(register.slot())
+        self.shared.patient.owner(register.slot(&self.shared.prefix))
     }
 
     fn stale_master(&self, register: Register) -> SocketAddr {

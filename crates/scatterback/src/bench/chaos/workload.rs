@@ -8,6 +8,7 @@ use fastrand::Rng;
 use futures_util::future::try_join_all;
 use scatterback_client::{Client, Options};
 use std::cell::RefCell;
+use std::fmt;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
@@ -15,6 +16,8 @@ const STALE_CLIENTS: usize = 32;
 
 pub struct Workload<'a> {
     pub crew: &'a Crew,
+    /// Put before the names of the history's keys, which must all be absent.
+    pub prefix: &'a str,
     pub ballast: &'a Keys,
     pub began: Instant,
     pub per_second: u32,
@@ -34,6 +37,7 @@ pub struct Totals {
 
 /// What all requests share. They run on one thread.
 pub struct Shared {
+    pub prefix: String,
     /// Retries every write until it knows the outcome.
     pub patient: Client,
     /// Sends a write once, and soon gives up on it, like a stock client with its retries off.
@@ -59,6 +63,7 @@ impl Workload<'_> {
                 )
             };
             let shared = Shared {
+                prefix: self.prefix.into(),
                 patient: connect(60, true).await?,
                 hasty: connect(2, false).await?,
                 stale: try_join_all((0..STALE_CLIENTS).map(|_| connect(2, false))).await?,
@@ -98,6 +103,25 @@ async fn request(
 }
 
 /// An error that only a bug explains, since every command here is well formed.
-pub fn unexpected<T>(key: &str, what: impl std::fmt::Debug) -> Result<T> {
+pub fn unexpected<T>(key: &str, what: impl fmt::Debug) -> Result<T> {
     bail!("{key}: unexpected {what:?}")
+}
+
+impl fmt::Display for Totals {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Totals { writes_saved, writes_unknown, reads, increments, increments_delayed, transfers, audits } =
+            self;
+        writeln!(
+            f,
+            "  history     {writes_saved} writes saved, {writes_unknown} unknown, {reads} reads: linearizable"
+        )?;
+        writeln!(
+            f,
+            "  increments  {increments}, {increments_delayed} of them held up by a fault: every total is exact"
+        )?;
+        writeln!(
+            f,
+            "  transfers   {transfers}, with {audits} audits: every sum held, and every balance is exact"
+        )
+    }
 }

@@ -72,6 +72,11 @@ impl Keys {
         }
     }
 
+    /// A key that is never written.
+    pub fn absent_name(&self, id: u32) -> String {
+        self.name(id) + ":absent"
+    }
+
     /// Gives the key a value that it has never had.
     pub async fn write(&self, client: &Client, id: u32) -> Result<(), Error> {
         let (name, (version, oldest_rival)) = (self.name(id), self.ledger(id).begin_write(id));
@@ -102,7 +107,7 @@ impl Keys {
 
     /// Reads a key that was never written, in the same slot as key `id`.
     pub async fn read_absent(&self, client: &Client, id: u32) -> Result<(), Failure> {
-        let name = self.name(id) + ":absent";
+        let name = self.absent_name(id);
         match client.get(&name).await? {
             None => Ok(()),
             Some(_) => Err(Failure::Wrong(format!("{name} has a value, and was never written"))),

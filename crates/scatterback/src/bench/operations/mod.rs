@@ -94,7 +94,8 @@ impl Operations {
         let keys = Keys::weighing("data", self.size, SIZES, Vec::new());
         crew.load(&keys)?;
         let (began, rng, over) = (Instant::now(), fastrand::Rng::new(), AtomicBool::new(false));
-        let workload = Workload { crew: &crew, ballast: &keys, began, per_second: self.rate, rng };
+        let workload =
+            Workload { crew: &crew, prefix: "", ballast: &keys, began, per_second: self.rate, rng };
         let mut operator = Operator { flags: self, cluster, crew: &crew, keys: &keys };
         let (steps, totals) = std::thread::scope(|scope| {
             let clients = scope.spawn(|| workload.run(&over));

@@ -36,9 +36,12 @@ pub struct Traffic {
     /// Send writes without ONCE, as is done anyway if the servers lack it
     #[arg(long)]
     plain_writes: bool,
-    /// Use this running Scatterback, Redis or Valkey cluster; its keys "bench:NUMBER" are overwritten
+    /// Use this running Scatterback, Redis or Valkey cluster; its keys "PREFIX:NUMBER" are overwritten
     #[arg(long, value_name = "IP:PORT", conflicts_with_all = ["nodes", "durability", "overwrite", "tls"])]
     cluster: Option<SocketAddr>,
+    /// Runs that share a cluster need one each
+    #[arg(long, default_value = "bench")]
+    prefix: String,
     #[command(flatten)]
     access: ClientAccess,
     /// Nodes in the cluster that is started otherwise
@@ -75,7 +78,7 @@ const WARM_UP: Duration = Duration::from_secs(1);
 
 impl Traffic {
     pub fn run(self) -> Result<()> {
-        let keys = Keys::new("bench", self.keys, self.mix.sizes(), Vec::new());
+        let keys = Keys::new(self.prefix.clone().leak(), self.keys, self.mix.sizes(), Vec::new());
         let report = match self.cluster {
             Some(seed) => {
                 self.load_and_measure(Crew::new(vec![seed], self.access.options()?), &keys, None)?
