@@ -185,7 +185,8 @@ impl<'a, 'log> View<'a, 'log> {
             }
             _ => {}
         }
-        if !Mutant::ReadShowsUnsaved.is_on() {
+        if !self.log.is_saved(seq) && self.log.is_unsaved(self.slot, key) && !Mutant::ReadShowsUnsaved.is_on()
+        {
             self.effects.newest_seen = self.effects.newest_seen.max(seq);
         }
         Ok(entry.map(|entry| Value {

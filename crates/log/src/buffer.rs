@@ -281,7 +281,7 @@ impl Buffers {
         Location((handle.0 as u64) << self.offset_bits | offset as u64)
     }
 
-    fn unpack(&self, Location(packed): Location) -> (Handle, usize) {
+    pub fn unpack(&self, Location(packed): Location) -> (Handle, usize) {
         (Handle((packed >> self.offset_bits) as usize), (packed & ((1 << self.offset_bits) - 1)) as usize)
     }
 }

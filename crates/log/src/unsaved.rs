@@ -2,7 +2,7 @@
 
 use crate::Log;
 use crate::buffer::{BufferId, Handle};
-use scatterback_protocol::Seq;
+use scatterback_protocol::{Seq, Slot};
 use std::collections::VecDeque;
 use std::ops::Range;
 
@@ -65,6 +65,16 @@ impl Log {
     #[inline]
     pub fn is_saved(&self, seq: Seq) -> bool {
         self.unsaved.taken.front().or(self.unsaved.waiting.front()).is_none_or(|run| seq < run.first_seq)
+    }
+
+    /// Whether the key's entry was written here, and is not saved yet. Its number alone cannot tell: a
+    /// replayed entry was numbered by another log.
+    pub fn is_unsaved(&self, slot: Slot, key: &[u8]) -> bool {
+        self.find(self.index.hash(slot, key), key).is_some_and(|found| {
+            let (buffer, offset) = self.buffers.unpack(found.location);
+            let mut runs = self.unsaved.taken.iter().chain(&self.unsaved.waiting);
+            runs.any(|run| run.buffer == buffer && run.range.contains(&offset))
+        })
     }
 
     pub fn unsaved_bytes(&self) -> usize {

@@ -38,6 +38,17 @@ fn whatever_depends_on_an_unsaved_write_waits_for_it() {
 }
 
 #[test]
+fn a_replayed_key_does_not_wait_for_unsaved_writes_with_lower_numbers() {
+    let mut dead = Rig::new();
+    dead.ask("SET inherited 1; SET inherited 2; SET inherited 3");
+    let mut heir = Rig::new();
+    heir.send(0, "SET own 1");
+    heir.host.log.replay(&dead.saved, usize::MAX).unwrap();
+    heir.send(1, "GET inherited; GET own");
+    assert_eq!(heir.read(1), "$1 3");
+}
+
+#[test]
 fn a_slower_clock_does_not_revive_a_key_that_was_seen_expired() {
     catching(&[Mutant::ExpiryWithoutWrite], |mut rig| {
         for (look, answer) in [("GET k", "$-1"), ("SCAN 0 COUNT 100", "*2 $1 0 *0")] {
