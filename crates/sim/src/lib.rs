@@ -4,6 +4,7 @@
 //! simulated on one thread, from one seed, so that any failure can be replayed.
 //!
 //! [`run_seed`] draws a cluster and its faults at random. [`run_script`] gives a [`World`] to a test.
+//! [`full_size`] times one recovery among hundreds of nodes, which are only models.
 
 #![cfg(feature = "probes")]
 
@@ -11,6 +12,7 @@ mod audit;
 pub mod clients;
 mod dice;
 mod failure;
+pub mod full_size;
 mod nemesis;
 pub mod observer;
 mod operator;

@@ -13,7 +13,7 @@ pub struct Store {
 }
 
 impl Store {
-    fn execute(&mut self, request: StoreRequest) -> StoreReply {
+    pub fn execute(&mut self, request: StoreRequest) -> StoreReply {
         match request {
             StoreRequest::Load => StoreReply::Loaded { counter: self.counter, records: self.records.clone() },
             StoreRequest::Append { expected, .. } if expected != self.counter => StoreReply::Conflict,

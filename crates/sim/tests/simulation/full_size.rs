@@ -1,0 +1,38 @@
+//! The model of a large recovery, at sizes that take a moment. All times here are simulated ones.
+
+use scatterback_sim::full_size::figures::{self, MB};
+use scatterback_sim::full_size::{Fault, Layout, Outcome, Scenario};
+
+/// A master of 6 GB among 41, so each disk has as much to read as at full size.
+fn small() -> Scenario {
+    let log = Layout::appended(6_000_000_000, figures::SEGMENT_BYTES, 66_000_000);
+    Scenario { live_bytes: log.bytes(), layout: log.clone(), ..figures::customer(41, &log, 1.0) }
+}
+
+fn recover(scenario: &Scenario) -> Outcome {
+    scenario.run(1).expect("every key comes back")
+}
+
+#[test]
+fn the_model_is_within_a_fifth_of_the_measured_runs() {
+    for measured in figures::measured() {
+        let outcome = recover(&measured.scenario);
+        for (simulated, real) in
+            [(outcome.recent_keys, measured.recent_keys), (outcome.every_key, measured.every_key)]
+        {
+            assert!(simulated.abs_diff(real) <= real / 5, "{}: {simulated:?} for {real:?}", measured.name);
+        }
+    }
+}
+
+#[test]
+fn all_disks_read_and_recent_keys_come_first() {
+    let two_dark = Scenario { failures: 2, fault: Fault::Dark, ..small() };
+    for scenario in [small(), Scenario { slow_disks: (2, 10.0 * MB), ..small() }, two_dark] {
+        let outcome = recover(&scenario);
+        let reading = outcome.every_key - outcome.declared;
+        assert!((scenario.floor()..scenario.floor().mul_f64(1.5)).contains(&reading), "{outcome:?}");
+        assert!(outcome.recent_keys - outcome.declared < reading / 4, "{outcome:?}");
+        assert_eq!(outcome, recover(&scenario));
+    }
+}
