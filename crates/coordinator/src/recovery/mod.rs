@@ -365,14 +365,15 @@ impl Recovery {
             .map(|segment| segment.id)
             .filter(|_| !Mutant::IgnoreMissingSegments.is_on())
             .collect();
-        let (is_blocked, is_outdated) = match &segments {
+        let has_manifest = segments.is_some();
+        let (is_blocked, is_outdated) = match segments {
             None => (!missing.is_empty(), true),
             Some(lacking) => {
                 (lacking.iter().any(|id| missing.contains(id)), !reading.want(tenure, lacking, turn))
             }
         };
         if is_blocked {
-            if segments.is_some() {
+            if has_manifest {
                 Mark::SegmentLostInReplay.hit();
             }
             self.send_incomplete(owner, tenure, view, turn);

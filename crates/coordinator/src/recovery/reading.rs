@@ -17,14 +17,16 @@ use std::time::Duration;
 pub struct Reading {
     log: LogId,
     segments: BTreeMap<SegmentId, Segment>,
+    /// Those of them that no backup holds.
+    missing: Vec<SegmentInfo>,
     readers: BTreeMap<Addr, Reader>,
     /// Readers that may be able to take another order.
     ready: BTreeSet<Addr>,
     census_revision: Option<u64>,
     /// The live tenures that have this log as a source.
     partitions: Vec<Partition>,
-    /// Those that have said what they lack.
-    answered: BTreeSet<TenureId>,
+    /// Those that have said what they lack, and how many segments that was the last time.
+    answered: BTreeMap<TenureId, usize>,
     /// Those that are about to. Reading waits a moment for them, so that one read serves all.
     expected: BTreeMap<TenureId, Time>,
     have_read: BTreeSet<Addr>,
@@ -34,12 +36,10 @@ pub struct Reading {
 
 struct Segment {
     info: SegmentInfo,
-
     holders: Vec<Addr>,
-    wanted_by: BTreeSet<TenureId>,
-
-    /// Its pieces may still be on their way until then, whatever their masters say.
-    quiet_until: Time,
+    wanted_by: Vec<TenureId>,
+    /// When its pieces last set out.
+    sent_at: Option<Time>,
     /// Holders that could not read it, and until when they are passed over.
     failures: Vec<(Addr, Time)>,
 }
@@ -65,19 +65,19 @@ impl Reading {
         let segment = |info| Segment {
             info,
             holders: Vec::new(),
-            wanted_by: BTreeSet::new(),
-
-            quiet_until: Time(0),
+            wanted_by: Vec::new(),
+            sent_at: None,
             failures: Vec::new(),
         };
         let mut reading = Reading {
             log,
+            missing: segments.clone(),
             segments: segments.into_iter().map(|info| (info.id, segment(info))).collect(),
             readers: BTreeMap::new(),
             ready: BTreeSet::new(),
             census_revision: None,
             partitions: Vec::new(),
-            answered: BTreeSet::new(),
+            answered: BTreeMap::new(),
             expected: BTreeMap::new(),
             have_read: BTreeSet::new(),
             finished: (0, Duration::ZERO),
@@ -91,7 +91,7 @@ impl Reading {
     }
 
     pub fn missing(&self) -> impl Iterator<Item = SegmentInfo> {
-        self.segments.values().filter(|segment| segment.holders.is_empty()).map(|segment| segment.info)
+        self.missing.iter().copied()
     }
 
     pub fn slots_for(&self, master: Addr) -> impl Iterator<Item = SlotRange> {
@@ -140,6 +140,8 @@ impl Reading {
                 self.readers.entry(holder).or_default().holds.push((segment.info.highest_seq, id));
             }
         }
+        let unheld = self.segments.values().filter(|segment| segment.holders.is_empty());
+        self.missing = unheld.map(|segment| segment.info).collect();
         for (addr, reader) in &mut self.readers {
             reader.holds.sort_by(|one, other| other.cmp(one));
             reader.order.take_if(|order| {
@@ -150,26 +152,40 @@ impl Reading {
     }
 
     pub fn expect_answer(&mut self, tenure: TenureId, turn: &Turn) {
-        if !self.answered.contains(&tenure) {
+        if !self.answered.contains_key(&tenure) {
             self.expected.entry(tenure).or_insert(turn.now + turn.config.timing.renewal());
         }
     }
 
     /// Returns false if the tenure lacks a segment that is not part of the log.
-    pub fn want(&mut self, tenure: TenureId, lacking: &[SegmentId], turn: &Turn) -> bool {
-        let is_first_answer = self.answered.insert(tenure);
+    ///
+    /// Disks can outrun a master, whose pieces then queue up for seconds. Sending them again would only
+    /// lengthen the queue. So a piece counts as lost when much later ones have come, or none at all do.
+    pub fn want(&mut self, tenure: TenureId, mut lacking: Vec<SegmentId>, turn: &Turn) -> bool {
         self.expected.remove(&tenure);
-        let mut knows_all = true;
-        for id in lacking {
-            match self.segments.get_mut(id) {
-                Some(segment) if is_first_answer || turn.now >= segment.quiet_until => {
-                    segment.wanted_by.insert(tenure);
-                }
-                Some(_) => {}
-                None => knows_all = false,
+        let lacked = self.answered.insert(tenure, lacking.len());
+        lacking.sort_unstable();
+        // Each master says this ten times a second, of thousands of segments: too many to look up.
+        let (mut ids, mut lacked_now, mut last_to_come) = (lacking.iter().peekable(), Vec::new(), None);
+        for (id, segment) in &mut self.segments {
+            while ids.next_if(|&unknown| unknown < id).is_some() {}
+            match ids.next_if_eq(&id) {
+                Some(_) => lacked_now.push(segment),
+                None => last_to_come = last_to_come.max(segment.sent_at),
             }
         }
-        if is_first_answer {
+        let is_receiving = lacked.is_some_and(|before| lacking.len() < before);
+        let horizon = last_to_come.filter(|_| is_receiving).unwrap_or(turn.now);
+        let is_lost = |sent_at| sent_at + turn.config.timing.failure_timeout <= horizon;
+        let knows_all = lacked_now.len() == lacking.len();
+        for segment in lacked_now {
+            if (lacked.is_none() || segment.sent_at.is_none_or(is_lost))
+                && !segment.wanted_by.contains(&tenure)
+            {
+                segment.wanted_by.push(tenure);
+            }
+        }
+        if lacked.is_none() {
             self.ready.extend(self.readers.keys());
         }
         knows_all
@@ -194,7 +210,7 @@ impl Reading {
         segment
             .wanted_by
             .retain(|&tenure| order.partitions.iter().all(|partition| partition.tenure != tenure));
-        segment.quiet_until = turn.now + turn.config.timing.failure_timeout;
+        segment.sent_at = Some(turn.now);
         for &holder in &segment.holders {
             let rival = self.readers.entry(holder).or_default();
             if let Some(lost) =

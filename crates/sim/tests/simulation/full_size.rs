@@ -36,3 +36,11 @@ fn all_disks_read_and_recent_keys_come_first() {
         assert_eq!(outcome, recover(&scenario));
     }
 }
+
+#[test]
+fn nothing_is_read_again_for_masters_that_are_only_behind() {
+    let scenario = Scenario { replay_rate: 20.0 * MB, ..small() };
+    let outcome = recover(&scenario);
+    assert!(outcome.every_key > scenario.floor() * 4);
+    assert!(outcome.bytes_read < scenario.layout.bytes() / 20 * 21, "{outcome:?}");
+}
