@@ -35,11 +35,12 @@ pub struct Options {
 }
 
 /// A name, the bytes on disk for each live one, the failures, whether they are silent, and the slow disks in a hundred.
-const CASES: [(&str, f64, usize, bool, usize); 7] = [
+const CASES: [(&str, f64, usize, bool, usize); 8] = [
     ("crash", 1.0, 1, false, 0),
     ("dark", 1.0, 1, true, 0),
     ("garbage", 1.3, 1, false, 0),
     ("slow disks", 1.0, 1, false, 2),
+    ("dark, slow disks", 1.0, 1, true, 2),
     ("two crashes", 1.0, 2, false, 0),
     ("two dark", 1.0, 2, true, 0),
     ("all of it", 1.3, 2, true, 2),
