@@ -49,7 +49,7 @@ struct Reader {
     /// The newest first.
     holds: Vec<(Seq, SegmentId)>,
     order: Option<Order>,
-    /// Its last read was overdue, or another has finished one that this one began first.
+    /// Another has finished a read that this one began first.
     is_slow: bool,
 }
 
@@ -192,8 +192,6 @@ impl Reading {
     }
 
     pub fn split_done(&mut self, backup: Addr, id: SegmentId, sent: bool, turn: &mut Turn) {
-        let running = self.readers.get(&backup).and_then(|reader| reader.order.as_ref());
-        let was_overdue = running.is_some_and(|order| self.is_overdue(order, turn));
         let (Some(reader), Some(segment)) = (self.readers.get_mut(&backup), self.segments.get_mut(&id))
         else {
             return;
@@ -205,7 +203,7 @@ impl Reading {
             segment.failures.push((backup, turn.now + turn.config.timing.failure_timeout));
             return self.ready.extend(&segment.holders);
         }
-        reader.is_slow = was_overdue;
+        reader.is_slow = false;
         self.have_read.insert(backup);
         self.finished =
             (self.finished.0 + u64::from(segment.info.length), self.finished.1 + (turn.now - order.given));
@@ -248,14 +246,12 @@ impl Reading {
 
     fn choose(&self, addr: Addr, turn: &Turn) -> Option<SegmentId> {
         let reader = &self.readers[&addr];
-        // Waiting for a backup that is known to be slow to be overdue again would only draw out the end.
-        let may_race = |(rival, order): (&Reader, &Order)| {
-            rival.is_slow && !reader.is_slow || self.is_overdue(order, turn)
-        };
         let mut open = reader.holds.iter().map(|(_, id)| &self.segments[id]).filter(|segment| {
             let has_failed =
                 || segment.failures.iter().any(|&(holder, until)| holder == addr && turn.now < until);
-            !segment.wanted_by.is_empty() && !has_failed() && self.orders_for(segment).all(may_race)
+            !segment.wanted_by.is_empty()
+                && !has_failed()
+                && self.orders_for(segment).all(|order| self.is_overdue(order, turn))
         });
         // A slow backup keeps out of the way of the newest keys, and starts on what no fast one holds.
         let is_only_on_slow =
@@ -273,10 +269,9 @@ impl Reading {
         Some(chosen.info.id)
     }
 
-    fn orders_for(&self, segment: &Segment) -> impl Iterator<Item = (&Reader, &Order)> {
-        let readers = segment.holders.iter().map(|holder| &self.readers[holder]);
-        let orders = readers.filter_map(|reader| Some((reader, reader.order.as_ref()?)));
-        orders.filter(|(_, order)| order.segment == segment.info.id)
+    fn orders_for(&self, segment: &Segment) -> impl Iterator<Item = &Order> {
+        let orders = segment.holders.iter().filter_map(|holder| self.readers[holder].order.as_ref());
+        orders.filter(|order| order.segment == segment.info.id)
     }
 
     /// It has taken twice as long as such a read usually does.
