@@ -1,7 +1,11 @@
 //! Each benchmark, at a small size. They check every answer themselves, and fail on a wrong one.
 
+use crate::fixture::Fixture;
 use crate::harness::PROGRAM;
+use rustix::process::{Pid, Signal, kill_process};
+use scatterback::local::Settings;
 use serde_json::Value;
+use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
 use std::sync::Mutex;
 use tempfile::TempDir;
@@ -70,6 +74,29 @@ fn operations_leave_the_cluster_even_and_lose_nothing() {
     let crashes = &report["steps"][3];
     assert!(crashes["nodes"] == 10 && crashes["uneven_percent"].as_f64() <= Some(10.0), "{report}");
     assert!(crashes["ranges"].as_u64() < Some(200) && report["writes_saved"].as_u64() > Some(0), "{report}");
+}
+
+#[test]
+fn witness_names_the_master_that_someone_else_stopped() {
+    let mut fixture = Fixture::start(Settings { nodes: 6, ..Settings::default() });
+    let (seed, victim) =
+        (fixture.cluster.nodes()[0].client_addr.unwrap(), fixture.cluster.nodes()[1].clone());
+    let flags = format!("bench witness --cluster {seed} --size 2MB --rate 1000 --history-rate 500 --json");
+    let mut command = Command::new(PROGRAM);
+    let mut child =
+        command.args(flags.split(' ')).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut progress = BufReader::new(child.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(progress.any(|line| line.contains("Faults may begin")));
+    fixture.cluster.kill(&[&victim.name]).unwrap();
+    let victim = victim.client_addr.unwrap().to_string();
+    assert!(progress.any(|line| line.contains(&victim)));
+    kill_process(Pid::from_child(&child), Signal::INT).unwrap();
+    let report: Value = serde_json::from_slice(&child.wait_with_output().unwrap().stdout).unwrap();
+    assert!(
+        report["outages"].as_array().unwrap().iter().any(|it| it["frozen_ms"][&victim].is_u64()),
+        "{report}"
+    );
+    assert!(report["history"]["writes_saved"].as_u64() > Some(0), "{report}");
 }
 
 /// Returns the report, and the folder that it ran in.

@@ -77,7 +77,7 @@ impl Witness {
             sweep(&crew, &keys).map(|()| (f64::from(keys.count()) / began.elapsed().as_secs_f64()) as u64)
         };
         let loaded_per_second = per_second(Crew::load)?;
-        eprintln!("Loaded {} keys, {loaded_per_second} a second. Faults may begin.", keys.count());
+        eprintln!("Loaded {} keys, {loaded_per_second} a second.", keys.count());
         let timed = Timed { keys: &keys, ranks: Zipf::new(keys.count(), 0.99), outages: Outages::default() };
         let (history, [reads, writes]) = self.watch(&crew, &timed)?;
         eprintln!("The history is right. Reading every key.");

@@ -77,6 +77,7 @@ impl Outages {
     /// Watches the map of a client that is in use, and prints each outage when it has ended.
     pub async fn follow(&self, client: &Client) -> Infallible {
         self.state().owners = [owners(client), owners(client)];
+        eprintln!("Faults may begin.");
         loop {
             tokio::time::sleep(LOOK_INTERVAL).await;
             let (now, mut state) = (owners(client), self.state());
