@@ -214,7 +214,7 @@ impl Master {
         }
         let may_change =
             self.chain.changes < QUICK_CHANGES_MAX || turn.now >= self.chain.changed + self.timing.renewal();
-        let is_in_trouble = may_change && self.shun_troublemakers(turn.now);
+        let is_in_trouble = may_change && self.shun_troublemakers(turn);
         let is_outdated = self.head_is_outdated(turn);
         let is_drained = self.chain.head.as_ref().is_none_or(|head| head.in_flight.is_empty());
         if is_in_trouble || (is_outdated && is_drained) {
@@ -244,21 +244,25 @@ impl Master {
     }
 
     /// Gives up on stalled backups without waiting for a verdict on them (rule 1).
-    fn shun_troublemakers(&mut self, now: Time) -> bool {
+    fn shun_troublemakers(&mut self, &Turn { now, map, .. }: &Turn) -> bool {
         let chain = &mut self.chain;
         let Some(head) = &chain.head else { return false };
         if chain.last_slow_disk.is_some_and(|then| now > then + self.timing.stall() * chain.disk_patience * 8)
         {
             (chain.last_slow_disk, chain.disk_patience) = (None, 2);
         }
-        let troubles = head.troubles(now, self.timing.stall() * chain.disk_patience);
+        let mut troubles = head.troubles(now, self.timing.stall() * chain.disk_patience);
+        // A slow backup is better than none.
+        let mut has_spare =
+            || self.placement.another(map, now, &head.backups().collect::<Vec<_>>()).is_some();
+        troubles.retain(|trouble| !matches!(trouble, Trouble::Lagging(_)) || has_spare());
         for trouble in &troubles {
             tracing::info!(log = %self.me.log, head = %head.id(), ?trouble, "leaving the head");
-            if let Trouble::Silent(backup) | Trouble::SlowDisk(backup) = trouble {
+            if let Trouble::Silent(backup) | Trouble::SlowDisk(backup) | Trouble::Lagging(backup) = trouble {
                 self.placement.shun(*backup, now);
             }
         }
-        if troubles.iter().any(|trouble| matches!(trouble, Trouble::SlowDisk(_)))
+        if troubles.iter().any(|trouble| matches!(trouble, Trouble::SlowDisk(_) | Trouble::Lagging(_)))
             && chain.last_slow_disk.replace(now).is_some()
         {
             chain.disk_patience = (chain.disk_patience * 2).min(DISK_PATIENCE_MAX);

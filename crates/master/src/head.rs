@@ -42,6 +42,8 @@ struct Link {
     held: Option<u32>,
     /// Since when it has had something to write, without finishing any.
     writing_since: Option<Time>,
+    /// Since when another backup has held this much, and this one has not.
+    behind: Option<(Time, Option<u32>)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,6 +51,8 @@ pub enum Trouble {
     Broken,
     Silent(BackupId),
     SlowDisk(BackupId),
+    /// Its disk works, but cannot keep up with the other two.
+    Lagging(BackupId),
 }
 
 impl Head {
@@ -66,6 +70,7 @@ impl Head {
             silent_since: None,
             held: None,
             writing_since: Some(turn.now),
+            behind: None,
         };
         let empty = SegmentInfo { id, ..SegmentInfo::default() };
         let mut head = Head {
@@ -135,6 +140,11 @@ impl Head {
         if held > link.held {
             link.held = held;
             link.writing_since = (held < Some(self.sent.length)).then_some(now);
+            link.behind.take_if(|(_, goal)| held >= *goal);
+            let most = self.links.iter().map(|link| link.held).max().flatten();
+            for link in self.links.iter_mut().filter(|link| link.held < most) {
+                link.behind.get_or_insert((now, most));
+            }
         }
     }
 
@@ -169,8 +179,11 @@ impl Head {
             let overdue = |since: Option<Time>, limit| since.is_some_and(|since| now >= since + limit);
             if overdue(link.silent_since, self.timing.stall()) {
                 Some(Trouble::Silent(link.backup))
+            } else if overdue(link.writing_since, disk_patience) {
+                Some(Trouble::SlowDisk(link.backup))
             } else {
-                overdue(link.writing_since, disk_patience).then_some(Trouble::SlowDisk(link.backup))
+                overdue(link.behind.map(|(since, _)| since), disk_patience)
+                    .then_some(Trouble::Lagging(link.backup))
             }
         });
         stalls.chain(self.is_broken.then_some(Trouble::Broken)).collect()
