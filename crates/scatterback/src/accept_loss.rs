@@ -31,7 +31,7 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
     println!("{}\n", describe_incomplete(incomplete).join("\n"));
     println!("Going on loses the saved writes in the missing parts for good, even if their backups return.");
     println!("Any key in these slots may vanish, go back to an older value, or return after being deleted.");
-println!("A transaction, or a large hash, may be left with only some of its changes.");
+    println!("A transaction, or a large hash, may be left with only some of its changes.");
     if !flags.yes {
         print!("Type the log's number to go on: ");
         std::io::stdout().flush()?;

@@ -49,7 +49,7 @@ struct Reader {
     /// The newest first.
     holds: Vec<(Seq, SegmentId)>,
     order: Option<Order>,
-    /// Another has finished a read that this one began first.
+    /// Its last read was overdue, or another finished it sooner.
     is_slow: bool,
 }
 
@@ -192,6 +192,10 @@ impl Reading {
     }
 
     pub fn split_done(&mut self, backup: Addr, id: SegmentId, sent: bool, turn: &mut Turn) {
+        let running = self.readers.get(&backup).and_then(|reader| reader.order.as_ref());
+        let was_overdue = running.is_some_and(|order| {
+            order.segment == id && self.segments.contains_key(&id) && self.is_overdue(order, turn)
+        });
         let (Some(reader), Some(segment)) = (self.readers.get_mut(&backup), self.segments.get_mut(&id))
         else {
             return;
@@ -203,7 +207,7 @@ impl Reading {
             segment.failures.push((backup, turn.now + turn.config.timing.failure_timeout));
             return self.ready.extend(&segment.holders);
         }
-        reader.is_slow = false;
+        reader.is_slow = was_overdue;
         self.have_read.insert(backup);
         self.finished =
             (self.finished.0 + u64::from(segment.info.length), self.finished.1 + (turn.now - order.given));
@@ -257,11 +261,8 @@ impl Reading {
         let is_only_on_slow =
             |segment: &&Segment| segment.holders.iter().all(|holder| self.readers[holder].is_slow);
         let is_unread = |segment: &&Segment| self.orders_for(segment).next().is_none();
-        let chosen = if reader.is_slow {
-            open.clone().find(is_only_on_slow).or_else(|| open.clone().rfind(is_unread))
-        } else {
-            None
-        };
+        let mut unread = open.clone().filter(|segment| reader.is_slow && is_unread(segment));
+        let chosen = unread.clone().find(is_only_on_slow).or_else(|| unread.next_back());
         let chosen = chosen.or_else(|| open.next())?;
         if !is_unread(&chosen) {
             Mark::ReadRepeatedElsewhere.hit();
