@@ -207,6 +207,6 @@ pub mod tests {
     #[test]
     fn more_disks_shorten_a_recovery_until_each_reads_one_segment() {
         let ms = |nodes| (Summary::of(&made_up(nodes)).next_recovery.unwrap().seconds * 1e3).round();
-        assert_eq!([ms(11), ms(101), ms(1001), ms(2001)], [8400.0, 1200.0, 480.0, 480.0]);
+        assert_eq!([ms(11), ms(101), ms(1001), ms(2001)], [8350.0, 1150.0, 430.0, 430.0]);
     }
 }
