@@ -59,12 +59,18 @@ pub fn run_once<'a, 'log>(
     let Some(id) = id else { return body(call) };
     let key = call.keys.join(&[&call.keys.hidden_prefix(b'r'), id.client]);
     let needs_no_sources = |keys: &View| {
-        id.acked + 1 == id.seq && keys.tenure().is_some_and(|it| Some(it.0.into()) == id.untried_before)
+        let is_present = |quoted| keys.tenure().is_some_and(|it| u64::from(it.0) == quoted);
+        id.acked + 1 == id.seq
+            && id.untried_before.is_some_and(|quoted| is_present(quoted) || Mutant::QuoteAnyTenure.is_on())
     };
     let mut receipts = match call.keys.get(key) {
         Ok(Some(value)) => Receipts::decode(value.bytes)?,
         Ok(None) => Receipts { horizon_ms: horizon_ms(&mut call.keys)?, ..Receipts::default() },
-        Err(Stop::Held(..)) if needs_no_sources(&call.keys) => Receipts::default(),
+        // A receipt of this very tenure stops being final if a lender dies, and its disks take its place.
+        Err(Stop::Held(..)) if needs_no_sources(&call.keys) => {
+            let tentative = call.keys.get_tentative(key).filter(|_| !Mutant::OverlookOwnReceipt.is_on());
+            tentative.map(Receipts::decode).transpose()?.unwrap_or_default()
+        }
         Err(stop) => return Err(stop),
     };
     let place = match receipts.replies.binary_search_by_key(&id.seq, |&(seq, _)| seq) {

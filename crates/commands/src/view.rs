@@ -83,6 +83,13 @@ impl<'a, 'log> View<'a, 'log> {
         Ok(value)
     }
 
+    /// What the log has for a key so far, although a replay may yet bring something newer.
+    pub fn get_tentative(&mut self, key: &[u8]) -> Option<&'log [u8]> {
+        let entry = self.log.get(self.slot, key).filter(|entry| entry.kind != Kind::Tombstone)?;
+        self.effects.newest_seen = self.effects.newest_seen.max(entry.seq);
+        Some(entry.value)
+    }
+
     pub fn string(&mut self, key: &'a [u8]) -> Outcome<Option<Value<'log>>> {
         match self.get(key)? {
             Some(value) if value.kind != Kind::String => Err(WRONG_TYPE),

@@ -15,6 +15,10 @@ listed_enum! {
         WatchOutlivesTenure,
         /// `ONCE` runs a request again although it has a receipt.
         DuplicateRunsAgain,
+        /// `ONCE` does without older receipts whichever tenure the request quotes.
+        QuoteAnyTenure,
+        /// A request that quotes its tenure overlooks a receipt that is not final, although it may be its own.
+        OverlookOwnReceipt,
         /// Receipts are dropped without raising the slot's horizon.
         ForgetWithoutHorizon,
         /// A tombstone is dropped while the log on disk still holds a value that it hides.

@@ -84,6 +84,18 @@ fn a_quiet_client_is_forgotten_for_good_whatever_the_next_clock_says() {
 }
 
 #[test]
+fn a_request_that_quotes_its_tenure_finds_its_receipt_although_that_is_no_longer_final() {
+    catching(&[Mutant::OverlookOwnReceipt], |mut rig| {
+        let request = format!("ONCE c 1 0 {START_MS}@1 SET k first");
+        let thawing = |final_above| Access::Thawing { final_above, blocked: None, progress: 0 };
+        rig.host.access = thawing(rig.host.log.last_seq());
+        assert_eq!(rig.ask(&request), "+OK");
+        rig.host.access = thawing(rig.host.log.last_seq());
+        assert_eq!(rig.ask(&format!("SET k second; {request}; GET k")), "+OK +OK $6 second");
+    });
+}
+
+#[test]
 fn a_full_node_still_deletes() {
     let mut rig = Rig::new();
     rig.ask("SET k v");

@@ -5,9 +5,10 @@ use super::values::Values;
 use crate::dice::Dice;
 use crate::failure::Promise;
 use crate::setup::Setup;
+use crate::world::WALL_ORIGIN_MS;
 use fastrand::Rng;
 use scatterback_history::{Action, History, Operation, Outcome};
-use scatterback_protocol::{Slot, Time};
+use scatterback_protocol::{Slot, TenureId, Time};
 
 pub struct Workload {
     pub keys: Vec<Key>,
@@ -61,7 +62,18 @@ pub enum Command {
     DeleteField(u8),
     GetAllFields,
     Increment,
-    IncrementOnce { client: usize, seq: u64, acked: u64, sent_ms: u64 },
+    IncrementOnce {
+        client: usize,
+        seq: u64,
+        acked: u64,
+        sent_ms: u64,
+    },
+    /// For scripts, one to a world. It quotes a tenure, and a repeat stays out of the history.
+    SetOnce {
+        value: i64,
+        tenure: TenureId,
+        is_repeat: bool,
+    },
     Transfer,
     GetBalances,
     WatchAndGet,
@@ -168,6 +180,10 @@ impl Workload {
                 let [client, seq, acked, sent_ms] = [client as u64, seq, acked, sent_ms].map(text);
                 encode(&[b"ONCE", &client, &seq, &acked, &sent_ms, b"INCRBY", key, b"1"], out);
             }
+            Command::SetOnce { value: number, tenure, .. } => {
+                let sent = format!("{WALL_ORIGIN_MS}@{tenure}");
+                encode(&[b"ONCE", b"script", b"1", b"0", sent.as_bytes(), b"SET", key, &value(number)], out);
+            }
             Command::GetBalances => encode(&[b"MGET", key, format!("{name}-").as_bytes()], out),
             Command::WatchAndGet => {
                 encode(&[b"UNWATCH"], out);
@@ -206,7 +222,8 @@ impl Workload {
         let outcomes = answer.map(|(_, reply)| self.outcomes(request, reply));
         let (fields, action) = match command {
             Command::Get | Command::GetBalances | Command::WatchAndGet => (0..1, Action::Get),
-            Command::Set(value) => (0..1, Action::Set(value)),
+            Command::SetOnce { is_repeat: true, .. } => return,
+            Command::Set(value) | Command::SetOnce { value, .. } => (0..1, Action::Set(value)),
             Command::SetIfAbsent(value) => (0..1, Action::SetIfAbsent(value)),
             Command::SetExpiring(value, _) => (0..1, Action::SetExpiring(value)),
             Command::Delete => {
@@ -261,7 +278,7 @@ impl Workload {
         let outcome = match (request.command, reply) {
             (Get | GetField(_) | WatchAndGet, Reply::Nil | Reply::Bulk(_))
             | (Increment | IncrementOnce { .. }, Reply::Integer(_)) => Outcome::Value(number(reply)),
-            (Set(_) | SetExpiring(..), Reply::Status(_)) => Outcome::Done,
+            (Set(_) | SetExpiring(..) | SetOnce { .. }, Reply::Status(_)) => Outcome::Done,
             (SetIfUntouched(total), Reply::Array(_)) => Outcome::Value(Some(total)),
             (SetIfAbsent(_), Reply::Status(_) | Reply::Nil) => Outcome::Existed(*reply == Reply::Nil),
             (Delete, Reply::Integer(1)) if *kind == KeyKind::Hash => Outcome::Done,

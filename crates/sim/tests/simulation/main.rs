@@ -5,6 +5,7 @@ mod full_size;
 mod limits;
 mod losses;
 mod mutants;
+mod once;
 mod races;
 mod stage;
 

@@ -1,8 +1,8 @@
 //! Each rule is broken on purpose, and the simulator must notice.
 
-use crate::limits;
 use crate::races::{self, setup, setup_in_memory};
 use crate::stage::{threads, try_play};
+use crate::{limits, once};
 use scatterback_probes::Mutant;
 use scatterback_sim::{Failure, Promise, Setup, Sweep, World, run_seed};
 
@@ -30,6 +30,10 @@ fn script(mutant: Mutant) -> Option<Script> {
         WatchOutlivesTenure => races::watched_slot_leaves_and_returns,
         ReplayOtherTenures => {
             return Some((races::setup_nearly_empty, races::slot_moves_away_loses_keys_and_returns));
+        }
+        QuoteAnyTenure => once::write_is_repeated_to_the_next_owner,
+        OverlookOwnReceipt => {
+            return Some((once::rebalancing, once::write_is_repeated_after_its_lender_died));
         }
         LendBeforeSaved => races::slot_is_lent_with_an_unsaved_write_and_both_sides_die,
         ReuseUnsettledJournal => races::power_is_lost_while_only_the_journal_is_synced,
