@@ -5,7 +5,7 @@ use crate::world::network::{Packet, id_of};
 use scatterback_protocol::admin::{AdminReply, IncompleteLog};
 use scatterback_protocol::machine::Input;
 use scatterback_protocol::map::{ClusterMap, MapChange};
-use scatterback_protocol::message::{Message, Open, ToBackup, ToNode, decode};
+use scatterback_protocol::message::{Message, Open, ToBackup, ToMaster, ToNode, decode};
 use scatterback_protocol::segment::Digest;
 use scatterback_protocol::{COPIES, LogId, Slot, Time};
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,7 +21,10 @@ pub struct Observer {
     pub ended: Vec<Time>,
     pub damaged: Vec<Time>,
     pub unwritable_until: Vec<Time>,
-    short_handed: BTreeSet<LogId>,
+    /// For each dead log, the moments at which its end could have been recorded with only two copies.
+    short_handed: BTreeMap<LogId, BTreeSet<Hands>>,
+    /// The dead logs whose replay has begun, so that their ends are on record.
+    recorded: BTreeSet<LogId>,
     pub admin_replies: Vec<AdminReply>,
     pub losses_accepted: u64,
     /// Those among them for which no more than two disks were harmed.
@@ -33,6 +36,13 @@ pub struct Head {
     pub opened_at: Time,
 }
 
+/// The machines that were up at one moment, and those of them that could store a replica.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+struct Hands {
+    up: BTreeSet<String>,
+    able: BTreeSet<String>,
+}
+
 impl Observer {
     pub fn new(processes: usize) -> Observer {
         Observer {
@@ -42,7 +52,8 @@ impl Observer {
             ended: vec![Time(0); processes],
             damaged: vec![Time(0); processes],
             unwritable_until: vec![Time(0); processes],
-            short_handed: BTreeSet::new(),
+            short_handed: BTreeMap::new(),
+            recorded: BTreeSet::new(),
             admin_replies: Vec::new(),
             losses_accepted: 0,
             known_limits_met: 0,
@@ -80,15 +91,18 @@ impl Observer {
     }
 
     /// The two cases in which the design lets a log stay incomplete although only two disks were harmed.
+    /// In each, at least four machines have failed in some way.
     pub fn is_known_limit(&self, lost: &IncompleteLog) -> bool {
         let mut heads = self.heads.get(&lost.log).into_iter().flatten();
         if lost.end_proven {
-            // Rule 5: its end was recorded when only two machines could hold it.
-            let harmed_since = |then: Time| self.damaged.iter().filter(|&&at| at >= then).count();
-            let is_lost = |head: &Head| {
-                lost.missing_segments == [head.open.segment] && harmed_since(head.opened_at) >= 2
+            // Rule 5: its end was recorded when only two machines could hold it, and those were harmed.
+            let Some(head) = heads.find(|head| lost.missing_segments == [head.open.segment]) else {
+                return false;
             };
-            return self.short_handed.contains(&lost.log) && heads.any(is_lost);
+            let harmed = self.machines(|id, _| self.damaged[id] >= head.opened_at);
+            let mut moments = self.short_handed.get(&lost.log).into_iter().flatten();
+            return moments
+                .any(|Hands { up, able }| able.is_subset(&harmed) && up.intersection(&harmed).count() >= 2);
         }
         // Rule 4: one copy of a head proves nothing once its backup has restarted.
         heads.filter(|head| head.open.backups.len() == COPIES).any(|head| {
@@ -98,12 +112,14 @@ impl Observer {
         })
     }
 
-    /// Notes the dead logs that are needed while fewer than three machines are up and can store them.
+    /// Notes the dead logs that await their ends while fewer than three machines can store them.
     pub(crate) fn count_hands(&mut self, now: Time) {
-        let able =
-            self.map.up().filter(|member| self.unwritable_until[id_of(member.profile.peer_addr)] <= now);
-        if able.map(|member| &member.profile.machine).collect::<BTreeSet<_>>().len() < COPIES {
-            self.short_handed.extend(&self.deaths);
+        let able = self.machines(|id, is_up| is_up && self.unwritable_until[id] <= now);
+        if able.len() < COPIES {
+            let hands = Hands { up: self.machines(|_, is_up| is_up), able };
+            for &log in self.deaths.iter().filter(|log| !self.recorded.contains(log)) {
+                self.short_handed.entry(log).or_default().insert(hands.clone());
+            }
         }
     }
 
@@ -117,6 +133,7 @@ impl Observer {
                 self.map.version = *version;
                 self.count_hands(now);
             }
+            Message::Master(ToMaster::Manifest { source, .. }) => drop(self.recorded.insert(*source)),
             Message::Backup(ToBackup::Open(open)) => {
                 let heads = self.heads.entry(open.log).or_default();
                 if heads.last().is_none_or(|head| head.open.segment < open.segment) {
@@ -134,11 +151,11 @@ impl Observer {
     }
 
     pub(crate) fn process_receives(&self, input: &Input) {
-        use scatterback_protocol::message::ToMaster::Ack;
         match input {
             Input::Message {
                 from,
-                message: message @ (Message::Backup(ToBackup::Append(_)) | Message::Master(Ack { .. })),
+                message:
+                    message @ (Message::Backup(ToBackup::Append(_)) | Message::Master(ToMaster::Ack { .. })),
                 ..
             } => {
                 tracing::trace!("from {}: {message:?}", id_of(*from));
@@ -153,6 +170,11 @@ impl Observer {
         if let Message::Operator(reply) = message {
             self.admin_replies.push(reply);
         }
+    }
+
+    fn machines(&self, chosen: impl Fn(Id, bool) -> bool) -> BTreeSet<String> {
+        let members = self.map.members.values().filter(|it| chosen(id_of(it.profile.peer_addr), it.up));
+        members.map(|member| member.profile.machine.clone()).collect()
     }
 
     fn apply(&mut self, change: &MapChange) {

@@ -25,6 +25,23 @@ fn stays_unavailable(world: &mut World, subject: Subject) {
     });
 }
 
+/// The edge from the inside, with no excuse: they go under load, with their disks, at once or in turn.
+#[test]
+fn the_loss_of_any_two_servers_costs_nothing() {
+    for (nodes, gap_ms) in [(4, 0), (4, 5), (4, 300), (5, 0), (5, 20), (7, 0), (7, 300)] {
+        play(nodes, |world| {
+            world.add_traffic();
+            world.run_for(SECOND);
+            let Subject { master, backups: [first, second, _], .. } = world.subject();
+            world.wipe([master, second][world.setup.seed as usize % 2]);
+            world.run_for(SECOND * gap_ms / 1000);
+            world.wipe(first);
+            world.run_for(SECOND * 3);
+            assert_eq!(world.status().expect("a coordinator answers").incomplete, []);
+        });
+    }
+}
+
 #[test]
 fn an_unreachable_tail_makes_its_keys_unavailable_until_a_backup_returns() {
     play(9, |world| {

@@ -4,7 +4,7 @@ use scatterback_protocol::LogId;
 use scatterback_sim::clients::{Command, Habits, KeyKind, Reply, Request};
 use scatterback_sim::world::Id;
 use scatterback_sim::world::network::Packet;
-use scatterback_sim::{Failure, Setup, World, run_script, traced};
+use scatterback_sim::{Failure, Promise, Setup, World, run_script, traced};
 use std::time::Duration;
 
 pub const SECOND: Duration = Duration::from_secs(1);
@@ -46,6 +46,9 @@ pub fn try_play(setup: impl Fn(u64) -> Setup, script: impl Fn(&mut World)) -> Re
             world.end_load();
             world.end_faults();
             world.demand_recovery(false);
+            if world.observer.known_limits_met > 0 {
+                Promise::Recovery.fail("a script must not lean on a known limit unawares");
+            }
         });
         result.map(drop).map_err(|failure| (seed, failure))
     };
