@@ -119,6 +119,11 @@ fn check_damaged(name: &FileName, sound: &[u8], damaged: &[u8]) {
     assert!(seen.piece.is_none_or(|piece| piece == TRUTH.records));
     assert!(seen.digest.is_none_or(|digest| digest == DIGEST));
     assert!(!seen.is_held || holds(TRUTH.whole().length));
+    if let Some(Replica { state: ReplicaState::Open(head), .. }) = &seen.loaded {
+        // It may prove the log's end. Only a block wiped clean, as on an old disk, may go unnoticed.
+        assert!(head.custody != Custody::Unbroken);
+        assert!(damaged[Closing::PLACE].iter().all(|&byte| byte == 0));
+    }
     if has_only_entry_checksums(damaged) && has_moved_entries(sound, damaged) {
         return;
     }
@@ -126,10 +131,8 @@ fn check_damaged(name: &FileName, sound: &[u8], damaged: &[u8]) {
     assert!(seen.scrubbed.filter(believed).is_none_or(|replica| holds(replica.segment.length)));
     let Some(replica) = seen.loaded.filter(believed) else { return };
     assert!(TRUTH.prefixes.contains(&replica.segment), "{replica:?} was never written");
-    if let ReplicaState::Open(head) = replica.state {
-        // It may prove the log's end. Only a block wiped clean, as on an old disk, may go unnoticed.
-        assert!(head.custody != Custody::Unbroken && holds(replica.segment.length));
-        assert!(damaged[Closing::PLACE].iter().all(|&byte| byte == 0));
+    if matches!(replica.state, ReplicaState::Open(_)) {
+        assert!(holds(replica.segment.length));
         let has_watermark = Watermark::read_from(sound).is_ok() && is_intact(Watermark::PLACE);
         assert!(!has_watermark || replica.segment == TRUTH.whole());
     }

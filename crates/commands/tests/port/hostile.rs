@@ -215,6 +215,12 @@ fn gets_and_sets_do_not_allocate() {
         rig.discard_output(0);
     };
     (0..10).for_each(|_| round());
-    // The log's own lists grow now and then.
-    assert!(measure(|| (0..10_000).for_each(|_| round())).count_total < 50);
+    // The log's list of dead values grows by a quarter at a time, which makes 28 times.
+    assert!(measure(|| (0..10_000).for_each(|_| round())).count_total <= 28);
+    let get = encode(&["GET", "key"]);
+    let read = |_| {
+        rig.send_bytes(0, &get);
+        rig.discard_output(0);
+    };
+    assert_eq!(measure(|| (0..10_000).for_each(read)).count_total, 0);
 }

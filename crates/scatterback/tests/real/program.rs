@@ -47,7 +47,7 @@ fn ctrl_c_stops_everything_and_the_settings_stay() {
 #[test]
 fn down_stops_a_restarted_process_and_spares_a_stranger_with_its_pid() {
     let home = Home::new();
-    assert_eq!(home.run(&format!("local up --detach --nodes 2 --base-port {}", home.ports.first), "").0, 0);
+    assert_eq!(home.run(&format!("local up --detach --base-port {}", home.ports.first), "").0, 0);
     let mut all = processes(&home);
     kill_process(Pid::from_raw(all[0].pid as i32).unwrap(), Signal::KILL).unwrap();
     eventually("it is gone", || if is_listening(&all[0]) { Err(()) } else { Ok(()) });

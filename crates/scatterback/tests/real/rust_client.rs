@@ -87,7 +87,7 @@ async fn a_recovering_slot_does_not_delay_its_new_owners_other_slots() {
     let ((values, recovered), (wait, healthy_ended)) = tokio::join!(read_doomed, read_healthy);
     assert!(values.iter().all(|value| value.as_deref() == Some(&[7; 50_000])));
     assert!(healthy_ended < recovered, "the recovery was meant to be under way");
-    assert!(wait < HOLD / 3, "reads of healthy keys waited {wait:?}");
+    assert!(wait < HOLD / 4, "reads of healthy keys waited {wait:?}");
 }
 
 impl Setup {
