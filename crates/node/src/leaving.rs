@@ -1,6 +1,7 @@
 //! A clean stop: hand the slots over, if there is anyone to take them, and then sync and exit.
 
 use crate::Node;
+use scatterback_probes::Mutant;
 use scatterback_protocol::Time;
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::Duty;
@@ -69,7 +70,7 @@ impl Node {
                 now
             }
             (&mut Leaving::Syncing { until }, _) => {
-                if self.backup.is_settled() {
+                if self.backup.is_settled() || Mutant::StopWithoutSettling.is_on() {
                     out.exit = Some(Ok(()));
                 } else if now >= until {
                     out.exit = Some(Err("stopped before the disk had synced everything".into()));

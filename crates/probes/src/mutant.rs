@@ -59,6 +59,8 @@ listed_enum! {
         ClosedHeadIsEnd,
         /// Rule 5: the end is recorded without being brought to three copies.
         RecordEndUncopied,
+        /// Rule 5: a clean stop does not wait for its heads to be synced and marked.
+        StopWithoutSettling,
         /// Rule 5: replicas are freed before the floor has passed them.
         FreeAboveFloor,
         /// Rule 6: a sealed log's heads stay open.

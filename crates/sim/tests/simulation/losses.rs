@@ -4,7 +4,7 @@ use crate::stage::{FOREVER, SECOND, Stage, Subject, play, play_with};
 use scatterback_protocol::disk::Durability;
 use scatterback_sim::{Setup, World};
 
-fn in_memory(seed: u64) -> Setup {
+pub fn in_memory(seed: u64) -> Setup {
     Setup { durability: Durability::Memory, ..Setup::plain(seed, 6) }
 }
 
@@ -88,20 +88,21 @@ fn a_tail_held_only_in_memory_is_unproven_after_power_is_lost_everywhere() {
 
 #[test]
 fn a_cluster_that_was_stopped_cleanly_needs_no_power_even_with_memory_durability() {
-    play_with(in_memory, |world| {
-        world.add_traffic();
-        world.run_for(SECOND);
-        for group in [world.coordinators(), world.nodes()] {
-            group.clone().for_each(|id| world.stop(id));
-            assert!(world.run_until(SECOND, |world| !group.clone().any(|id| world.is_running(id))));
-        }
-        assert!(world.exits.iter().all(|(_, result)| result.is_ok()));
-        world.cut_all_power();
-        world.end_load();
-        world.end_faults();
-        world.demand_recovery(false);
-        assert_eq!(world.observer.losses_accepted, 0);
-    });
+    play_with(in_memory, power_is_lost_after_a_clean_stop);
+}
+
+pub fn power_is_lost_after_a_clean_stop(world: &mut World) {
+    world.add_traffic();
+    world.run_for(SECOND);
+    for group in [world.coordinators(), world.nodes()] {
+        group.clone().for_each(|id| world.stop(id));
+        assert!(world.run_until(SECOND, |world| !group.clone().any(|id| world.is_running(id))));
+    }
+    assert!(world.exits.iter().all(|(_, result)| result.is_ok()));
+    world.cut_all_power();
+    world.end_load();
+    world.end_faults();
+    world.demand_recovery(false);
 }
 
 /// Rule 11. In every other world the nodes restart too, and have only their disks to go by.

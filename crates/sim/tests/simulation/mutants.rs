@@ -2,7 +2,7 @@
 
 use crate::races::{self, setup, setup_in_memory};
 use crate::stage::{threads, try_play};
-use crate::{limits, once};
+use crate::{limits, losses, once};
 use scatterback_probes::Mutant;
 use scatterback_sim::{Failure, Promise, Setup, Sweep, World, run_seed};
 
@@ -43,7 +43,8 @@ fn script(mutant: Mutant) -> Option<Script> {
         IgnoreGrowthLimit => {
             return Some((limits::small_memories, limits::cluster_is_filled_and_loses_two_masters));
         }
-        IgnoreOldStore => crate::losses::store_goes_back,
+        StopWithoutSettling => return Some((losses::in_memory, losses::power_is_lost_after_a_clean_stop)),
+        IgnoreOldStore => losses::store_goes_back,
         TrustHeadAfterReboot => return Some((setup_in_memory, races::power_is_lost_everywhere)),
         _ => return None,
     };
