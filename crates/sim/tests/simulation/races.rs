@@ -382,7 +382,8 @@ pub fn segment_becomes_unreadable_after_serving_began(world: &mut World) {
 }
 
 pub fn power_is_lost_everywhere(world: &mut World) {
-    world.run_for(SECOND * 2);
+    // Until the earlier segments are synced. Without them the log is incomplete, whatever is made of its head.
+    world.run_for(world.setup.timing.heartbeat() * 4);
     let key = world.subject().key;
     (0..20).for_each(|_| world.set(key));
     world.cut_all_power();
