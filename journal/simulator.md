@@ -42,6 +42,8 @@ unavailable, never wrong, and the master has died as well:
 - Rule 4: two of a head's backups were harmed, and the third has restarted.
 - Rule 5: a log's end was recorded when only two machines could hold it, and both were harmed.
 
+Scripts get neither excuse ([review.md](review.md)).
+
 Not checked here: that a key does not expire *early*, and the real driver (sockets, threads, etcd), which has
 tests on real processes.
 

@@ -8,9 +8,10 @@
 //! record: | checksum of the rest: u32 | length of the writes: u32 | pass: u64 | encoded writes |
 //! ```
 //!
-//! Each byte of a head's file only ever gets one value, so doing a record's writes again is harmless,
-//! in any order and however old it is. Each *pass* over a half has a random number, which keeps what is
-//! left of the last one, clients' values included, from being taken for a record.
+//! Each byte of a head's file only ever gets one value, apart from the watermark, which comes through here
+//! only with a close. So doing a record's writes again is harmless, in any order and however old it is. Each
+//! *pass* over a half has a random number, which keeps what is left of the last one, clients' values included,
+//! from being taken for a record.
 
 use crate::Backup;
 use crate::file::Key;

@@ -1,0 +1,65 @@
+# A review by someone who wrote none of it
+
+A fault test that is changed after it failed may have been wrong, or may have been talked round. And the changes
+that came last have had the least testing. So both were read again, looking for harm.
+
+## Tests that were changed
+
+| change | verdict |
+|---|---|
+| The model forbids naming a life that began after the death (e143c00) | **Right.** That life joins after the death is recorded, so any map with it has the death too. The old behaviour stays as a flaw that must be caught. |
+| The replica fuzzer exempts moved entries where there is no watermark (e675203) | **A real limit**, now in [guarantees.md](../docs/guarantees.md). But it also skipped two checks that have nothing to do with it. Those are back. |
+| It holds a head to the watermark that it has (18e8234) | **As strict** for an open head. |
+| `check_data_with` reconnects after an error | **As strict.** Errors were retried before, and the first answer must still be right. That client asks for a map only on `MOVED`. |
+| The `down` test used two nodes | **Not needed.** It has the default cluster now, and passes. |
+| The comparison with Valkey has rebalancing off (a488817) | **Right:** a rightful `MOVED` is no difference in meaning. Its generator avoids only what depends on the instant of asking. |
+| No allocation became fewer than 50 (b32f8ab) | **The old test was wrong**, since the list of dead values must grow. It does so 28 times, which is now the bound, and reads must allocate nothing. |
+| The faults of `bench chaos` (64095c9, 44976bb) | **Stricter:** faults were added, and the 30 s limit stayed. But seeds now draw other faults, so the two runs that healed too slowly on a saturated disk cannot be repeated. They were never fixed. |
+| The client's test that one slot delays no other (a5743e1) | **Stricter** by spacing its reads, but its bound also went from 25 to 33 ms. It is 25 again, and passes. |
+| Healing waits for `is_copying()` (2734d7a) | **The same** sum as before. |
+| A failed write ends at a sector's edge (1f5a504) | **Right** for a disk with atomic sectors, which is now a stated assumption. |
+| Keys whose loss was accepted are not judged (d634443) | **Right.** All that they answered before is judged, and the other keys are read first. |
+| A drained node keeps its journal (a14c9fd) | **Right.** It is no replica. |
+| Any coordinator may exit while the store has gone back (f6289bb) | **As strict.** Each must still stop, and with an error. |
+| The budget of two harmed machines | **Right.** It is renewed only after the disks have been audited. |
+| The known limit of rule 4 | **Right.** It takes the master and all three backups. It is generous in counting any harm to a disk, whatever file it hit. |
+| The known limit of rule 5 (24cd64b) | **Too wide.** See below. |
+
+**Rule 5's excuse** took any two harmed disks, after any moment with fewer than three machines, even one long after the
+end was recorded. In a cluster of four, losing two servers is such a moment, so a bug that lost a log to two servers
+alone would have passed. Now the moment must come before the replay began, and every machine that could store the
+end then must have been harmed. That takes a failure of every machine. Scripts get no excuse at all, and a new one
+loses two servers under load. Nothing had been hiding there: 12,000 seeds pass. In them 811 logs met one of the two
+limits, so these are not rare once everything restarts and two disks are harmed.
+
+**`TrustHeadAfterReboot` had begun to escape.** Its script waited 2 s for earlier segments to be synced, but that takes
+up to 2.4 s. The log was then incomplete with or without the mutant, and its keys were not judged. My first guess,
+bad luck with the dice, was wrong: six times as many power cuts caught nothing. The script now waits four heartbeats,
+and the first seed catches it.
+
+## Late changes
+
+**`ONCE ... @tenure` could run a write twice.** It takes a receipt that is not final for absent, trusting that any
+receipt of its own tenure is final. That fails in a move. When the lender dies, its log is replayed from disk, and that
+log has gone on to higher numbers than the borrower's writes, which therefore stop being final. A repeated `SET` then
+overwrote a later one. Now the request looks at whatever receipt the log has, final or not: an old one does no harm,
+and one of this tenure is always the newest. Capping the lender's numbers in the master would have done too, but the
+rule would then rest on two crates. No random client quotes a tenure, so two scripts do, with the mutants
+`OverlookOwnReceipt` (the bug) and `QuoteAnyTenure`.
+
+In the rest I found nothing. This was by reading, and these are the things that it rests on:
+
+- **Batches and fusing.** A slot is in a batch once, and a batch is in one log, so rule 12, `WATCH` and `ONCE` can go by
+  it. A master that misses the map in which a lent slot left, and sees it return, is saved by `Log::adopt` dropping
+  what has another batch. The highest id is stored by itself, so fusing it away frees no id.
+- **The journal.** A file's creation and its blank blocks are always in one batch, which is never journalled. A head's
+  name is never used twice. A half is released only by a job that syncs every file named so far.
+- **Head writes on the serving thread.** A batch with a sync never goes that way, and the second poll of a turn reads the
+  clock again.
+- **The undertaker** starts before any socket or lock. The folder's lock is released only when the last thread has ended,
+  so no write of a dead process can land after its successor's.
+- **Moves.** Only tenures without sources move. On a lent slot the log expires nothing and keeps its tombstones, and the
+  sweeper of receipts and pieces touches only open slots. The stand-in for an absent key has number 1, and could tie
+  with a real write only if the lender had no entries, and then its first answer ends the loan.
+- **Reads of replayed keys** (d4dd059) tell an unsaved entry by its place. That holds because an unsaved buffer is never
+  compacted.
