@@ -110,7 +110,10 @@ impl Disk {
 
     /// Each creation, deletion and sector that was not synced may or may not have happened.
     pub fn lose_power(&mut self, rng: &mut Rng) {
-        let percent_kept = rng.pick(&[0, 0, 50, 90, 100]);
+        self.lose_unsynced(rng.pick(&[0, 0, 50, 90, 100]), rng);
+    }
+
+    pub fn lose_unsynced(&mut self, percent_kept: u32, rng: &mut Rng) {
         self.files.retain(|_, file| file.name_is_durable || rng.u32(..100) < percent_kept);
         for (name, file) in std::mem::take(&mut self.removed) {
             if rng.u32(..100) >= percent_kept {

@@ -386,6 +386,10 @@ pub fn power_is_lost_everywhere(world: &mut World) {
     world.run_for(world.setup.timing.heartbeat() * 4);
     let key = world.subject().key;
     (0..20).for_each(|_| world.set(key));
+    // Chance seldom takes the last write from all three disks, so in every other world they keep nothing.
+    for node in world.nodes().filter(|_| world.setup.seed.is_multiple_of(2)) {
+        world.processes[node].disk.lose_unsynced(0, &mut world.rng);
+    }
     world.cut_all_power();
     world.end_faults();
     world.demand_recovery(true);
