@@ -9,7 +9,7 @@ that came last have had the least testing. So both were read again, looking for 
 |---|---|
 | The model forbids naming a life that began after the death (e143c00) | **Right.** That life joins after the death is recorded, so any map with it has the death too. The old behaviour stays as a flaw that must be caught. |
 | The replica fuzzer exempts moved entries where there is no watermark (e675203) | **A real limit**, now in [guarantees.md](../docs/guarantees.md). But it also skipped two checks that have nothing to do with it. Those are back. |
-| It holds a head to the watermark that it has (18e8234) | **As strict** for an open head. |
+| It held a head only to the watermark that it had (18e8234) | **Weaker** for a closed head, and it hid a bug. That was fixed, and the check restored, in 525fa51. |
 | `check_data_with` reconnects after an error | **As strict.** Errors were retried before, and the first answer must still be right. That client asks for a map only on `MOVED`. |
 | The `down` test used two nodes | **Not needed.** It has the default cluster now, and passes. |
 | The comparison with Valkey has rebalancing off (a488817) | **Right:** a rightful `MOVED` is no difference in meaning. Its generator avoids only what depends on the instant of asking. |
@@ -21,9 +21,15 @@ that came last have had the least testing. So both were read again, looking for 
 | Keys whose loss was accepted are not judged (d634443) | **Right.** All that they answered before is judged, and the other keys are read first. |
 | A drained node keeps its journal (a14c9fd) | **Right.** It is no replica. |
 | Any coordinator may exit while the store has gone back (f6289bb) | **As strict.** Each must still stop, and with an error. |
+| Health waits for nodes that are still stopping (2fd9ca2) | **Stricter.** |
+| A surplus is counted in nodes, not files (e13487c) | **Stricter** than before, when there was no upper bound. A head and a copy of it on one node go unnoticed until the segment is freed. |
+| A bit that flips twice is no damage (927ae2c) | **Right.** The file is as it was written. |
+| A script's client no longer strays to a random node | **Right.** The clients of random seeds still do. But the simulated 2 s leave out a client's time to learn the map. |
+| The script with a chain of sources restarts its victims | **Right.** Four masters gone for good can take all copies of a segment. It still demands four sources at once. |
+| The status test's estimates are 50 ms lower (e4b368a) | **Right.** So is the failure timeout. |
 | The budget of two harmed machines | **Right.** It is renewed only after the disks have been audited. |
 | The known limit of rule 4 | **Right.** It takes the master and all three backups. It is generous in counting any harm to a disk, whatever file it hit. |
-| The known limit of rule 5 (24cd64b) | **Too wide.** See below. |
+| The known limit of rule 5 (24cd64b, widened in 0049b97) | **Too wide.** See below. |
 
 **Rule 5's excuse** took any two harmed disks, after any moment with fewer than three machines, even one long after the
 end was recorded. In a cluster of four, losing two servers is such a moment, so a bug that lost a log to two servers
@@ -35,7 +41,7 @@ limits, so these are not rare once everything restarts and two disks are harmed.
 **`TrustHeadAfterReboot` had begun to escape.** Its script waited 2 s for earlier segments to be synced, but that takes
 up to 2.4 s. The log was then incomplete with or without the mutant, and its keys were not judged. My first guess,
 bad luck with the dice, was wrong: six times as many power cuts caught nothing. The script now waits four heartbeats,
-and the first seed catches it.
+and in every other world the disks keep nothing unsynced.
 
 ## Late changes
 
@@ -61,5 +67,8 @@ In the rest I found nothing. This was by reading, and these are the things that 
 - **Moves.** Only tenures without sources move. On a lent slot the log expires nothing and keeps its tombstones, and the
   sweeper of receipts and pieces touches only open slots. The stand-in for an absent key has number 1, and could tie
   with a real write only if the lender had no entries, and then its first answer ends the loan.
+- **A close writes the watermark too** (525fa51). Both blocks are in one sector, and such a write is never split. A
+  late settling can put an older watermark back, but without its closing block the file is only a copy, which is used
+  only if it matches a digest. Taking version 255 for damage (340acca) costs only that number.
 - **Reads of replayed keys** (d4dd059) tell an unsaved entry by its place. That holds because an unsaved buffer is never
   compacted.
