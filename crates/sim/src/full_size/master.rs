@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 /// What the driver reads, and what the master replays, in one turn.
-const RECEIVED_PER_TURN: u64 = 1 << 20;
+const RECEIVED_PER_TURN: u64 = 384 << 10;
 const REPLAYED_PER_TURN: u64 = 512 << 10;
 
 pub struct Master {
