@@ -250,12 +250,14 @@ impl Reading {
 
     fn choose(&self, addr: Addr, turn: &Turn) -> Option<SegmentId> {
         let reader = &self.readers[&addr];
+        // Waiting for a backup that is known to be slow to be overdue again would only draw out the end.
+        let may_race = |(rival, order): (&Reader, &Order)| {
+            rival.is_slow && !reader.is_slow || self.is_overdue(order, turn)
+        };
         let mut open = reader.holds.iter().map(|(_, id)| &self.segments[id]).filter(|segment| {
             let has_failed =
                 || segment.failures.iter().any(|&(holder, until)| holder == addr && turn.now < until);
-            !segment.wanted_by.is_empty()
-                && !has_failed()
-                && self.orders_for(segment).all(|order| self.is_overdue(order, turn))
+            !segment.wanted_by.is_empty() && !has_failed() && self.orders_for(segment).all(may_race)
         });
         // A slow backup keeps out of the way of the newest keys, and starts on what no fast one holds.
         let is_only_on_slow =
@@ -270,9 +272,10 @@ impl Reading {
         Some(chosen.info.id)
     }
 
-    fn orders_for(&self, segment: &Segment) -> impl Iterator<Item = &Order> {
-        let orders = segment.holders.iter().filter_map(|holder| self.readers[holder].order.as_ref());
-        orders.filter(|order| order.segment == segment.info.id)
+    fn orders_for(&self, segment: &Segment) -> impl Iterator<Item = (&Reader, &Order)> {
+        let readers = segment.holders.iter().map(|holder| &self.readers[holder]);
+        let orders = readers.filter_map(|reader| Some((reader, reader.order.as_ref()?)));
+        orders.filter(|(_, order)| order.segment == segment.info.id)
     }
 
     /// It has taken twice as long as such a read usually does.
