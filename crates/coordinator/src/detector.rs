@@ -21,6 +21,10 @@ const SECOND_OPINIONS: usize = 2;
 const WAVE_MACHINES: usize = 4;
 /// How long a verdict then waits, and how long one waits that few witnesses support.
 const HEARTBEATS_OF_DOUBT: Ticks = 3;
+/// When this many nodes have lately been slow to answer, the suspect may be just the slowest of them.
+/// It then gets so many times as long as they took.
+const SLOW_NODES: usize = 3;
+const SLOW_ALLOWANCE: Ticks = 4;
 
 pub struct Detector {
     /// One for each member that is up.
@@ -29,6 +33,8 @@ pub struct Detector {
     last_heard: Ticks,
     /// Counts answers, to tell those before a probe from those after it.
     answers: u64,
+    /// For the nodes whose answers have lately taken over a tick: how long at most, and when.
+    slow_answers: BTreeMap<NodeId, (Ticks, Ticks)>,
     /// The part of each node's free memory that is held back for absorbing dead masters.
     reserved_share: Option<f64>,
 }
@@ -60,6 +66,7 @@ impl Detector {
             probes: BTreeMap::new(),
             last_heard: ticks,
             answers: 0,
+            slow_answers: BTreeMap::new(),
             reserved_share: None,
         }
     }
@@ -98,6 +105,12 @@ impl Detector {
         let is_its_answer = |contact: &&mut Contact| life.is_none_or(|(log, _)| log == contact.log);
         let Some(contact) = self.contacts.get_mut(&node).filter(is_its_answer) else { return };
         (self.answers, self.last_heard) = (self.answers + 1, turn.ticks);
+        if let Some(took) =
+            contact.asked.map(|asked| turn.ticks - asked).filter(|&took| took > 1 && contact.health.is_some())
+        {
+            let slowest = self.slow_answers.entry(node).or_default();
+            *slowest = (took, turn.ticks).max(*slowest);
+        }
         (contact.asked, contact.is_overdue, contact.last_answer) = (None, false, self.answers);
         (contact.health, contact.is_between_lives) = (life.map(|(_, health)| health), life.is_none());
         if self.probes.remove(&node).is_some() {
@@ -128,6 +141,7 @@ impl Detector {
         if turn.ticks.is_multiple_of(retry) {
             self.reserved_share = self.share_to_reserve(turn.config.absorb);
         }
+        self.slow_answers.retain(|_, (_, at)| turn.ticks - *at <= heartbeat);
         let (mut to_ping, mut to_check) = (Vec::new(), Vec::new());
         for (&node, contact) in &mut self.contacts {
             let is_due = |period: Ticks| (turn.ticks + u64::from(node.0)).is_multiple_of(period);
@@ -165,11 +179,15 @@ impl Detector {
 
     /// The logs whose masters are to be declared dead now.
     pub fn verdicts(&mut self, state: &State, turn: &mut Turn) -> Vec<LogId> {
+        if self.probes.is_empty() {
+            return Vec::new();
+        }
         let silent = self.probes.iter().filter(|(_, probe)| !probe.was_refused);
         let machines: BTreeSet<&str> =
             silent.map(|(node, _)| state.map.members[node].profile.machine.as_str()).collect();
         let is_wave = machines.len() > WAVE_MACHINES.max(self.contacts.len() / 8);
         let doubt = turn.config.ticks_in(Timing::heartbeat) * HEARTBEATS_OF_DOUBT;
+        let patience = self.patience(turn);
         let (mut dead, mut unsupported) = (Vec::new(), Vec::new());
         for (&node, probe) in &self.probes {
             let has_answered = |witness: &&NodeId| {
@@ -178,7 +196,7 @@ impl Detector {
             let support = probe.witnesses.iter().filter(has_answered).count();
             let age = turn.ticks - probe.since;
             let is_supported = support * 2 > probe.witnesses.len();
-            let is_overdue = age > turn.config.ticks_in(Timing::probe) && is_supported && !is_wave;
+            let is_overdue = age > patience && is_supported && !is_wave;
             if (probe.was_refused || age >= doubt) && support > 0 || is_overdue {
                 dead.push(self.contacts[&node].log);
             } else if age >= doubt {
@@ -190,6 +208,14 @@ impl Detector {
             self.probes.remove(&node);
         }
         dead
+    }
+
+    /// How long a suspect has to answer.
+    fn patience(&self, turn: &Turn) -> Ticks {
+        let mut times: Vec<Ticks> = self.slow_answers.values().map(|(took, _)| *took).collect();
+        times.sort_unstable();
+        let slow = times.iter().nth_back(SLOW_NODES - 1).copied().unwrap_or(0);
+        turn.config.ticks_in(Timing::probe).max(slow * SLOW_ALLOWANCE)
     }
 
     fn probe(&mut self, node: NodeId, state: &State, turn: &mut Turn) {
