@@ -21,7 +21,7 @@ pub fn grow_file_table(any: impl AsFd) {
     drop(rustix::io::fcntl_dupfd_cloexec(any, 4000));
 }
 
-/// A thread that is woken normally pushes its waker off the core. When nodes outnumber cores, a client or
+/// A thread that is woken normally pushes its waker off the core. When nodes far outnumber cores, a client or
 /// coordinator that writes to many of them is pushed off at every write. So this thread, and those that
 /// it starts, wait their turn instead.
 #[expect(unsafe_code)]

@@ -10,8 +10,8 @@ use std::fmt::Display;
 use std::net::Ipv4Addr;
 use std::path::Path;
 
-/// So few do not crowd even a small machine, and yielding could starve them beside other work.
-const NODES_THAT_NEVER_YIELD: usize = 16;
+/// With more nodes than this for each core, they yield. With fewer, that only delays their answers.
+const NODES_PER_CORE_MAX: usize = 8;
 
 const STORE_MEMBERS: usize = 3;
 
@@ -60,7 +60,7 @@ impl Plan<'_> {
             node.flag("users-file", Credentials(self.dir).users_file().display());
         }
         if std::thread::available_parallelism()
-            .is_ok_and(|cores| settings.nodes > cores.get().max(NODES_THAT_NEVER_YIELD))
+            .is_ok_and(|cores| settings.nodes > cores.get() * NODES_PER_CORE_MAX)
         {
             node.argv.push("--yield-cpu".into());
         }

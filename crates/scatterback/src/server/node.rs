@@ -58,7 +58,7 @@ pub struct Flags {
     /// Always sleep between requests: reads take longer, but a busy node no longer keeps a spare core awake
     #[arg(long)]
     no_spin: bool,
-    /// For a machine with more nodes than cores: let its clients and coordinators go first
+    /// For a machine with many nodes for each core: let its clients and coordinators go first
     #[arg(long)]
     yield_cpu: bool,
     /// Clients must authenticate as one of these users. `scatterback add-user` writes the file
