@@ -142,7 +142,7 @@ impl Timed<'_> {
             }
             if writes { Ok(self.keys.write(client, id).await?) } else { self.keys.read(client, id).await }
         };
-        let result = self.outages.time(Slot::of(name.as_bytes()), writes, due, request).await;
+        let result = self.outages.time(client, Slot::of(name.as_bytes()), writes, due, request).await;
         ensure!(result.is_ok(), "{name}: {}", result.unwrap_err());
         Ok((writes, due.elapsed()))
     }

@@ -2,7 +2,7 @@
 
 use scatterback_client::{Client, Slot};
 use scatterback_protocol::slot::SLOT_COUNT;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::convert::Infallible;
 use std::fmt;
 use std::net::SocketAddr;
@@ -24,7 +24,7 @@ pub struct Outages(Mutex<State>);
 pub struct Outage {
     began: String,
     length_ms: u64,
-    /// The masters that lost most of their slots. For each, from its first slow request to its last one's answer.
+    /// The masters that lost most of their slots at once. For each, the longest time for which some request was slow.
     frozen_ms: BTreeMap<SocketAddr, u64>,
     /// The longest waits for other masters' keys, or 0 if none was slow.
     other_reads_ms: u64,
@@ -33,30 +33,34 @@ pub struct Outage {
 
 #[derive(Default)]
 struct State {
-    /// Each slot's owner at the last two looks between outages. The later one may show the coming outage already.
-    owners: [Vec<SocketAddr>; 2],
+    /// Each slot's owner at the last look.
+    owners: Vec<SocketAddr>,
     waiting: usize,
-    /// The present outage, by the slots' owners before it.
-    delays: BTreeMap<SocketAddr, Delay>,
+    /// The present outage: its slow requests, and the master that each slot was taken from.
+    delays: Vec<Delay>,
+    taken_from: HashMap<usize, SocketAddr>,
     ended: Vec<Outage>,
 }
 
 struct Delay {
+    slot: Slot,
+    writes: bool,
+    sent_to: SocketAddr,
     from: Instant,
     until: Instant,
-    /// Of reads, and of writes.
-    longest: [Duration; 2],
 }
 
 impl Outages {
     /// Awaits a request that was due at `due`, and notes it if it is slow.
     pub async fn time<T>(
         &self,
+        client: &Client,
         slot: Slot,
         writes: bool,
         due: Instant,
         request: impl Future<Output = T>,
     ) -> T {
+        let sent_to = client.owner(slot);
         tokio::pin!(request);
         let early = tokio::time::timeout_at((due + SLOW).into(), &mut request).await;
         let result = match early {
@@ -69,26 +73,28 @@ impl Outages {
             }
         };
         if due.elapsed() >= SLOW {
-            self.state().note(slot, writes, due, Instant::now());
+            self.state().delays.push(Delay { slot, writes, sent_to, from: due, until: Instant::now() });
         }
         result
     }
 
     /// Watches the map of a client that is in use, and prints each outage when it has ended.
     pub async fn follow(&self, client: &Client) -> Infallible {
-        self.state().owners = [owners(client), owners(client)];
+        self.state().look(owners(client));
         eprintln!("Faults may begin.");
         loop {
             tokio::time::sleep(LOOK_INTERVAL).await;
             let (now, mut state) = (owners(client), self.state());
-            if state.waiting == 0 && state.delays.values().all(|delay| delay.until.elapsed() >= QUIET) {
-                state.close(now);
+            state.look(now);
+            if state.waiting == 0 && state.delays.last().is_none_or(|delay| delay.until.elapsed() >= QUIET) {
+                state.close();
             }
         }
     }
 
     pub fn close(&self, client: &Client) {
-        self.state().close(owners(client));
+        self.state().look(owners(client));
+        self.state().close();
     }
 
     pub fn all(&self) -> Vec<Outage> {
@@ -107,41 +113,50 @@ impl Outage {
 }
 
 impl State {
-    fn note(&mut self, slot: Slot, writes: bool, from: Instant, until: Instant) {
-        let Some(&owner) = self.owners[0].get(slot.index()) else { return };
-        let delay = self.delays.entry(owner).or_insert(Delay { from, until, longest: Default::default() });
-        (delay.from, delay.until) = (delay.from.min(from), delay.until.max(until));
-        let longest = &mut delay.longest[usize::from(writes)];
-        *longest = (until - from).max(*longest);
-    }
-
-    /// Ends the present outage, if there is one. `now` is each slot's owner.
-    fn close(&mut self, now: Vec<SocketAddr>) {
-        let delays = std::mem::take(&mut self.delays);
-        let from = delays.values().map(|delay| delay.from).min();
-        let Some((from, until)) = from.zip(delays.values().map(|delay| delay.until).max()) else {
-            self.owners = [std::mem::take(&mut self.owners[1]), now];
-            return;
-        };
-        let mut kept_less_lost = BTreeMap::<SocketAddr, i32>::new();
-        for (before, after) in self.owners[0].iter().zip(&now) {
+    /// Notes the masters that have lost most of their slots since the last look. `now` is each slot's owner.
+    fn look(&mut self, now: Vec<SocketAddr>) {
+        let mut kept_less_lost = HashMap::<SocketAddr, i32>::new();
+        for (before, after) in self.owners.iter().zip(&now) {
             *kept_less_lost.entry(*before).or_default() += if before == after { 1 } else { -1 };
         }
-        let (frozen, others): (Vec<_>, Vec<_>) =
-            delays.iter().partition(|(owner, _)| kept_less_lost[owner] < 0);
-        let ms = |duration: Duration| duration.as_millis() as u64;
-        let longest =
-            |kind: usize| others.iter().map(|(_, delay)| ms(delay.longest[kind])).max().unwrap_or(0);
+        for (slot, before) in self.owners.iter().enumerate().filter(|(_, before)| kept_less_lost[before] < 0)
+        {
+            self.taken_from.entry(slot).or_insert(*before);
+        }
+        self.owners = now;
+    }
+
+    /// Ends the present outage, if there is one.
+    fn close(&mut self) {
+        let (mut delays, taken_from) =
+            (std::mem::take(&mut self.delays), std::mem::take(&mut self.taken_from));
+        delays.sort_by_key(|delay| delay.from);
+        let Some(until) = delays.iter().map(|delay| delay.until).max() else { return };
+        let replaced: HashSet<&SocketAddr> = taken_from.values().collect();
+        let (mut stretches, mut frozen_ms, mut others_ms) = (HashMap::new(), BTreeMap::new(), [0, 0]);
+        for delay in &delays {
+            // A slot may have moved to the master since the last look before its death.
+            let master = taken_from.get(&delay.slot.index()).or(replaced.get(&delay.sent_to).copied());
+            let (longest, wait) = match master {
+                Some(&master) => {
+                    let (from, until) = stretches.entry(master).or_insert((delay.from, delay.until));
+                    (*from, *until) =
+                        (if delay.from > *until { delay.from } else { *from }, delay.until.max(*until));
+                    (frozen_ms.entry(master).or_default(), *until - *from)
+                }
+                None => (&mut others_ms[usize::from(delay.writes)], delay.until - delay.from),
+            };
+            *longest = (wait.as_millis() as u64).max(*longest);
+        }
         let outage = Outage {
-            began: humantime::format_rfc3339_millis(SystemTime::now() - from.elapsed()).to_string(),
-            length_ms: ms(until - from),
-            frozen_ms: frozen.iter().map(|(owner, delay)| (**owner, ms(delay.until - delay.from))).collect(),
-            other_reads_ms: longest(0),
-            other_writes_ms: longest(1),
+            began: humantime::format_rfc3339_millis(SystemTime::now() - delays[0].from.elapsed()).to_string(),
+            length_ms: (until - delays[0].from).as_millis() as u64,
+            frozen_ms,
+            other_reads_ms: others_ms[0],
+            other_writes_ms: others_ms[1],
         };
         eprintln!("{outage}");
         self.ended.push(outage);
-        self.owners = [now.clone(), now];
     }
 }
 
@@ -177,14 +192,21 @@ mod tests {
     #[test]
     fn a_replaced_masters_waits_are_told_from_the_others() {
         let [dead, living] = [1, 2].map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
-        let before = vec![dead, dead, living];
-        let mut state = State { owners: [before.clone(), before], ..State::default() };
-        let start = Instant::now();
+        let (mut state, start) = (State::default(), Instant::now());
         let at = |ms| start + Duration::from_millis(ms);
-        state.note(Slot::at(0), false, at(0), at(500));
-        state.note(Slot::at(1), true, at(300), at(900));
-        state.note(Slot::at(2), true, at(10), at(130));
-        state.close(vec![living; 3]);
+        state.look(vec![dead, dead, living]);
+        state.look(vec![living; 3]);
+        let delays = [(0, dead, 0, 60), (0, dead, 200, 700), (1, living, 500, 1100), (2, living, 210, 330)];
+        for (slot, sent_to, from, until) in delays {
+            state.delays.push(Delay {
+                slot: Slot::at(slot),
+                writes: true,
+                sent_to,
+                from: at(from),
+                until: at(until),
+            });
+        }
+        state.close();
         let outage = &state.ended[0];
         assert_eq!(outage.frozen_ms, BTreeMap::from([(dead, 900)]));
         assert_eq!((outage.other_reads_ms, outage.other_writes_ms), (0, 120));
