@@ -20,7 +20,7 @@ const UNSENT_BYTES_MAX: usize = 256 << 10;
 
 const READ_BYTES: usize = 16 << 10;
 
-/// The connection closes when this is dropped. It is never opened again.
+/// Once this is dropped, the connection closes as soon as nobody waits for an answer. It is never opened again.
 #[derive(Debug)]
 pub struct Link {
     /// Bounded by the callers: each waits for its request, and the requests of those who left are skipped.
@@ -156,8 +156,8 @@ impl Pipeline {
         self.push(Frames::new([&Command::keyless("CLIENT").arg("NO-HOLD").arg("ON")]), oneshot::channel().0);
         let mut seconds = interval(Duration::from_secs(1));
         seconds.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut silent_seconds = 0;
-        loop {
+        let (mut silent_seconds, mut is_dropped) = (0, false);
+        while !(is_dropped && self.owed.iter().all(|owed| owed.answer.is_closed())) {
             self.unparsed.reserve(READ_BYTES);
             tokio::select! {
                 biased;
@@ -169,9 +169,9 @@ impl Pipeline {
                     silent_seconds = 0;
                     self.hand_out_replies()?;
                 }
-                job = jobs.recv(), if self.unsent.len() < UNSENT_BYTES_MAX => match job {
+                job = jobs.recv(), if !is_dropped && self.unsent.len() < UNSENT_BYTES_MAX => match job {
                     Some(job) => self.take_jobs(job, jobs),
-                    None => return Ok(()),
+                    None => is_dropped = true,
                 },
                 _ = seconds.tick(), if !self.owed.is_empty() => {
                     silent_seconds += 1;
@@ -181,6 +181,7 @@ impl Pipeline {
                 }
             }
         }
+        Ok(())
     }
 
     /// Takes all that are waiting, so that they share one system call.

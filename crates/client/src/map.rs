@@ -151,8 +151,7 @@ impl Map {
                 let usable = owners.is_some();
                 if let Some(owners) = owners.filter(|_| started >= newest_used) {
                     newest_used = started;
-                    self.owners
-                        .send_if_modified(|old| *old != owners && std::mem::replace(old, owners) != *old);
+                    self.adopt(owners);
                 }
                 if started == asked {
                     break usable;
@@ -161,6 +160,18 @@ impl Map {
             turn += if answered { 1 } else { POLLS_PER_NODE };
             sleep((asked + POLL_PAUSE).saturating_duration_since(Instant::now())).await;
         }
+    }
+
+    /// A node that has left gets new connections if it returns. If it was cut off, TCP would keep the old ones
+    /// dumb for up to as long again as the cut lasted.
+    fn adopt(&self, owners: Owners) {
+        let mut left = self.nodes();
+        left.retain(|node| owners.nodes.binary_search(node).is_err());
+        if !left.is_empty() {
+            let mut links = self.links.lock().expect("nothing panics under this lock");
+            links.retain(|(node, _), _| !left.contains(node));
+        }
+        self.owners.send_if_modified(|old| *old != owners && std::mem::replace(old, owners) != *old);
     }
 
     /// The seeds stay candidates, in case every node that is known has gone.
