@@ -1,8 +1,9 @@
-//! What the client makes of each kind of answer, against a scripted node that owns every slot.
+//! What the client makes of each kind of answer, against scripted nodes.
 
 use scatterback_client::{Client, Error, Options};
 use std::io::{BufRead, BufReader, Write};
 use std::net::{TcpListener, TcpStream};
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -52,16 +53,47 @@ async fn a_write_vouches_for_a_tenure_only_if_it_cannot_have_run_before() {
     assert_eq!(tenures, [None, Some(&b"7"[..]), Some(b"7"), Some(b"7")]);
 }
 
+#[tokio::test]
+async fn a_node_that_returns_after_a_cut_gets_new_connections() {
+    let listeners = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let addrs = listeners.each_ref().map(|listener| listener.local_addr().unwrap());
+    // In stage 1 the first node is cut off, and the second owns the slots. A connection that was cut stays dumb.
+    let stage = Arc::new(AtomicUsize::new(0));
+    for (node, listener) in listeners.into_iter().enumerate() {
+        let stage = stage.clone();
+        accept(listener, move |stream| {
+            let opened_in = stage.load(SeqCst);
+            converse(stream, |words| match (stage.load(SeqCst), &words[0][..]) {
+                (1.., _) if node == 0 && opened_in < 2 => loop {
+                    std::thread::park()
+                },
+                (now, b"CLUSTER") => map_naming(addrs[now % 2].port()),
+                (now, _) if now % 2 == node => format!(":{node}"),
+                (now, _) => format!("-MOVED 0 {}", addrs[now % 2]),
+            })
+        });
+    }
+    let client = Client::connect(&addrs, Options::default()).await.unwrap();
+    for (now, owner) in [(0, 0), (1, 1), (2, 0)] {
+        stage.store(now, SeqCst);
+        assert_eq!(client.incr_by("coins", 1).await, Ok(owner));
+    }
+}
+
 /// The node gives the script's answers in turn, and the last for ever. Also returns the writes that it got.
 async fn increment(exactly_once: bool, script: &[&'static str]) -> (Result<i64, Error>, Vec<Words>) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let (addr, seen) = (listener.local_addr().unwrap(), Arc::new(Mutex::new(Vec::new())));
     let (script, writes) = (script.to_vec(), seen.clone());
-    std::thread::spawn(move || {
-        for stream in listener.incoming().flatten() {
-            let (script, writes) = (script.clone(), writes.clone());
-            std::thread::spawn(move || serve(stream, &script, &writes));
-        }
+    accept(listener, move |stream| {
+        converse(stream, |words| {
+            if words[0] == b"CLUSTER" {
+                return map_naming(addr.port());
+            }
+            let mut writes = writes.lock().unwrap();
+            writes.push(words);
+            script[writes.len().min(script.len()) - 1].into()
+        })
     });
     let client = Client::connect(
         &[addr],
@@ -72,21 +104,25 @@ async fn increment(exactly_once: bool, script: &[&'static str]) -> (Result<i64, 
     (result, seen.lock().unwrap().clone())
 }
 
-fn serve(stream: TcpStream, script: &[&str], writes: &Mutex<Vec<Words>>) -> Option<()> {
-    let map = format!("*1\r\n*3\r\n:0\r\n:16383\r\n*2\r\n$0\r\n\r\n:{}", stream.local_addr().ok()?.port());
+fn map_naming(port: u16) -> String {
+    format!("*1\r\n*3\r\n:0\r\n:16383\r\n*2\r\n$0\r\n\r\n:{port}")
+}
+
+fn accept(listener: TcpListener, serve: impl Fn(TcpStream) -> Option<()> + Clone + Send + 'static) {
+    std::thread::spawn(move || {
+        for stream in listener.incoming().flatten() {
+            let serve = serve.clone();
+            std::thread::spawn(move || serve(stream));
+        }
+    });
+}
+
+fn converse(stream: TcpStream, answer_to: impl Fn(Words) -> String) -> Option<()> {
     let mut reader = BufReader::new(&stream);
     loop {
         let words: Words =
             (0..read_count(&mut reader)?).map(|_| read_word(&mut reader)).collect::<Option<_>>()?;
-        let answer = match &words[0][..] {
-            b"CLIENT" => "+OK",
-            b"CLUSTER" => &map,
-            _ => {
-                let mut writes = writes.lock().unwrap();
-                writes.push(words);
-                script[writes.len().min(script.len()) - 1]
-            }
-        };
+        let answer = if words[0] == b"CLIENT" { "+OK".into() } else { answer_to(words) };
         if answer == HANG_UP {
             return None;
         }
