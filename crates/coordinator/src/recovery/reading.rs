@@ -250,16 +250,14 @@ impl Reading {
 
     fn choose(&self, addr: Addr, turn: &Turn) -> Option<SegmentId> {
         let reader = &self.readers[&addr];
-        // A slow backup that repeats an overdue read must not make a fast one wait all over again.
-        let is_stalled = |segment: &Segment| {
-            let mut in_time = self.orders_for(segment).filter(|(_, order)| !self.is_overdue(order, turn));
-            let is_repeated = self.orders_for(segment).count() > 1;
-            in_time.all(|(rival, _)| is_repeated && rival.is_slow && !reader.is_slow)
+        // Waiting for a backup that is known to be slow to be overdue again would only draw out the end.
+        let may_race = |(rival, order): (&Reader, &Order)| {
+            rival.is_slow && !reader.is_slow || self.is_overdue(order, turn)
         };
         let mut open = reader.holds.iter().map(|(_, id)| &self.segments[id]).filter(|segment| {
             let has_failed =
                 || segment.failures.iter().any(|&(holder, until)| holder == addr && turn.now < until);
-            !segment.wanted_by.is_empty() && !has_failed() && is_stalled(segment)
+            !segment.wanted_by.is_empty() && !has_failed() && self.orders_for(segment).all(may_race)
         });
         // A slow backup keeps out of the way of the newest keys, and starts on what no fast one holds.
         let is_only_on_slow =

@@ -38,8 +38,8 @@ pub struct Measured {
 pub fn measured() -> Vec<Measured> {
     let runs = [
         // name, nodes, log bytes, segment bytes, entry bytes, slow disks, ms to: detect, recent keys, every key
-        ("deep", 21, 3_170_000_000, 8 << 20, 820, 0, 300, 396, 1989),
-        ("straggler", 40, 1_670_000_000, 2 << 20, 430, 3, 200, 312, 872),
+        ("deep", 21, 3_170_000_000, 8 << 20, 820, 0, 2, 274, 1702),
+        ("straggler", 40, 1_670_000_000, 2 << 20, 430, 3, 2, 273, 518),
     ];
     let ms = Duration::from_millis;
     let run = |(name, nodes, bytes, segment_bytes, entry_bytes, slow, detection, recent, every)| Measured {
