@@ -40,6 +40,7 @@ pub struct Holder {
 pub struct Transfer {
     pub backup: BackupId,
     origin: Origin,
+    started: Time,
     repeat_at: Time,
     heard: Time,
 }
@@ -120,7 +121,8 @@ impl Master {
         match report.outcome {
             CopyOutcome::Working => return transfer.heard = now,
             CopyOutcome::Held => {
-                segment.holders.push(Holder { backup: transfer.backup, since_stamp: report.stamp })
+                self.placement.note_copy(now - transfer.started);
+                segment.holders.push(Holder { backup: transfer.backup, since_stamp: report.stamp });
             }
             CopyOutcome::CannotStore => self.placement.shun(transfer.backup, now),
             CopyOutcome::CannotFetch => {
@@ -207,6 +209,13 @@ impl Master {
         for transfer in segment.transfers.extract_if(.., is_given_up) {
             self.placement.shun(transfer.backup, turn.now);
         }
+        // Looked at only when an order is due again, which is often enough.
+        let due = |transfer: &&Transfer| turn.now >= transfer.repeat_at;
+        if let Some(oldest) = segment.transfers.first().filter(due)
+            && self.placement.outruns(oldest.backup, turn.now - oldest.started, &segment.backups(), turn)
+        {
+            segment.transfers.remove(0);
+        }
         let queue = self.copying.queue(purpose);
         while segment.holders.len() + segment.transfers.len() < COPIES && turn.now >= queue.paused_until {
             let origin = match self.placement.rng.choice(&segment.holders) {
@@ -246,7 +255,7 @@ impl Master {
 
 impl Transfer {
     fn new(backup: BackupId, origin: Origin, now: Time) -> Transfer {
-        Transfer { backup, origin, repeat_at: now, heard: now }
+        Transfer { backup, origin, started: now, repeat_at: now, heard: now }
     }
 }
 

@@ -1,9 +1,13 @@
 //! Choosing backups: at random, on different machines, and avoiding those that have just let us down.
 
+use crate::Turn;
 use scatterback_probes::Mutant;
 use scatterback_protocol::map::{ClusterMap, Duty, Member};
 use scatterback_protocol::{Addr, COPIES, LogId, NodeId, Time, Timing};
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+const HEARTBEATS_SLOW: u32 = 8;
 
 /// One life of a backup. What it held in an earlier one has to be checked again (rule 15).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -21,6 +25,9 @@ pub struct Placement {
     candidates: Vec<NodeId>,
     duty: Duty,
     shunned: BTreeMap<LogId, Shun>,
+    /// Backups that work, but slowly, and until when others are preferred.
+    slow: BTreeMap<LogId, Time>,
+    usual_copy_time: Option<Duration>,
 }
 
 #[derive(Default)]
@@ -47,7 +54,16 @@ impl BackupId {
 impl Placement {
     pub fn new(me: &Member, timing: Timing, rng: fastrand::Rng) -> Placement {
         let machine = me.profile.machine.clone();
-        Placement { machine, timing, rng, candidates: Vec::new(), duty: Duty::Full, shunned: BTreeMap::new() }
+        Placement {
+            machine,
+            timing,
+            rng,
+            candidates: Vec::new(),
+            duty: Duty::Full,
+            shunned: BTreeMap::new(),
+            slow: BTreeMap::new(),
+            usual_copy_time: None,
+        }
     }
 
     pub fn follow_map(&mut self, map: &ClusterMap) {
@@ -70,6 +86,21 @@ impl Placement {
         self.shunned.retain(|_, shun| now < shun.until);
         let shun = self.shunned.entry(backup.life).or_default();
         *shun = Shun { until: now + self.timing.heartbeat() * 2, strikes: shun.strikes + 1 };
+    }
+
+    pub fn note_copy(&mut self, took: Duration) {
+        self.usual_copy_time = Some(self.usual_copy_time.map_or(took, |usual| (usual * 7 + took) / 8));
+    }
+
+    /// Whether a copy that has taken this long should go to another backup. An equal share of the copies
+    /// would let one slow disk decide when there are three of everything again.
+    pub fn outruns(&mut self, backup: BackupId, took: Duration, others: &[BackupId], turn: &Turn) -> bool {
+        if self.usual_copy_time.is_none_or(|usual| took < usual * 4 + self.timing.failure_timeout) {
+            return false;
+        }
+        self.slow.retain(|_, until| turn.now < *until);
+        self.slow.insert(backup.life, turn.now + self.timing.heartbeat() * HEARTBEATS_SLOW);
+        self.another(turn.map, turn.now, others).is_some_and(|other| !self.slow.contains_key(&other.life))
     }
 
     /// Three backups if at all possible.
@@ -116,6 +147,7 @@ impl Placement {
         others: &[BackupId],
         strikes_max: u32,
     ) -> Option<BackupId> {
+        let mut second_best = None;
         // A shuffle that stops at the first that will do.
         for dealt in 0..self.candidates.len() {
             let pick = self.rng.usize(dealt..self.candidates.len());
@@ -124,9 +156,12 @@ impl Placement {
             let strikes =
                 self.shunned.get(&member.log).filter(|shun| now < shun.until).map_or(0, |shun| shun.strikes);
             if strikes <= strikes_max && self.may_join(map, member, others) {
-                return Some(BackupId::of(member));
+                if self.slow.get(&member.log).is_none_or(|&until| now >= until) {
+                    return Some(BackupId::of(member));
+                }
+                second_best.get_or_insert(BackupId::of(member));
             }
         }
-        None
+        second_best
     }
 }
