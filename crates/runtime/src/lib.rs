@@ -23,7 +23,7 @@ mod worker;
 pub use disk::DataDir;
 pub use driver::Driver;
 pub use inspector::Inspector;
-pub use sys::{raise_file_limit, yield_cpu};
+pub use sys::{raise_file_limit, take_short_turns, yield_cpu};
 
 use scatterback_protocol::Addr;
 use std::io;

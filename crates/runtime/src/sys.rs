@@ -32,6 +32,25 @@ pub fn yield_cpu() {
     rustix::process::nice(NICENESS).ok();
 }
 
+/// Asks the scheduler for short turns on a core, for this thread and those that it starts. Where cores are
+/// scarce, a write passes through many threads, and would wait out a long turn of some replay at each.
+/// Before Linux 6.12 this does nothing.
+#[expect(unsafe_code)]
+pub fn take_short_turns() {
+    const TURN_NS: u64 = 300_000;
+    let size = size_of::<libc::sched_attr>() as u32;
+    // SAFETY: all zeros is a valid `sched_attr`, and it outlives both calls, which are told its size.
+    unsafe {
+        let mut attr: libc::sched_attr = std::mem::zeroed();
+        if libc::syscall(libc::SYS_sched_getattr, 0, &raw mut attr, size, 0) == 0
+            && attr.sched_policy == libc::SCHED_OTHER as u32
+        {
+            attr.sched_runtime = TURN_NS;
+            libc::syscall(libc::SYS_sched_setattr, 0, &raw const attr, 0);
+        }
+    }
+}
+
 /// Leaves the choice of a port to `connect`, which can use one port for many destinations.
 #[expect(unsafe_code)]
 pub fn bind_address_only(socket: &Socket) -> io::Result<()> {

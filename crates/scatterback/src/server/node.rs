@@ -87,6 +87,8 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
     };
     if flags.yield_cpu {
         scatterback_runtime::yield_cpu();
+    } else {
+        scatterback_runtime::take_short_turns();
     }
     if let Err(error) = scatterback_runtime::undertaker::hire() {
         tracing::warn!(%error, "a crash of this node will be noticed later than it could be");
