@@ -42,6 +42,10 @@ In ms from the fault. The detection is given to the model; the rest is not fitte
 | straggler, quiet machine, 200 ms of detection | 312 | 253 (-19%) | 872 | 695 to 760 (-13 to -20.3%), six seeds |
 | straggler at d7d287b, load 20 to 35, quick detection | 322, 330 | 252 (-22, -24%) | 588, 633 | 485 to 529 (-10 to -23%) |
 
+Since then the last row's scheduling has been restored (9a893cd), and both workloads were measured again on a quiet
+machine, with quick detection: deep 274 and 1,702, straggler 273 and 518 (the mean of two). The test now holds the
+model to within 20% of those. What follows was written before.
+
 The last row's simulated times are that commit's, less 200 ms. At a load of 90, with 28c708d's scheduling, the
 real run took 353 and 1,045 ms. So the model is within 20% for deep, and **at or beyond that edge for straggler**,
 always on the fast side. Real times are taken at a client that must read and then write; we have not found out

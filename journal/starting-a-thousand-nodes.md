@@ -1,7 +1,8 @@
 # Starting 1,000 nodes on one machine
 
-The goal is 30 s. **It is not met reliably.** Every run shared the machine's 32 cores with other heavy work,
-and none has been made on a quiet one.
+The goal is 30 s. On 32 quiet cores, at 7086c37, it takes **2.5 s**. The nodes then idle on 3.1 cores in all and
+11 MB each, and a stopped cluster of 1,000 is back in 8 s. On a machine that is short of CPU it can fail altogether,
+as these earlier runs show, all made beside other heavy work.
 
 | commit | load before the run | until ready |
 |---|---|---|
@@ -22,5 +23,9 @@ the profile, but did not end the takeovers, and with the machine busier still we
 
 **Bringing back a stopped cluster of 1,000 did not finish** in three tries (given 124, 15 and 20 s). All
 1,000 logs are then dead at once. Each recovery seals its log on every backup, and asks again every 100 ms:
-a million messages a round, from one thread. Next to try: one seal for many logs, or a limit on how many
-recoveries take their inventories at once.
+a million messages a round, from one thread. Recoveries now wait until the nodes have stopped arriving, put
+16,384 questions at a time, and repeat them ever less often (dc0e448). The 8 s still had six takeovers.
+
+**Still open.** On a virtual machine whose host withheld about two thirds of the CPU time asked for, neither a start
+nor a restart finished in 60 s, though nobody was declared dead. Renewals alone need 3 cores, and nothing slows them
+down when there are fewer. A longer `--failure-timeout` should help there, but we have not tried it.
