@@ -2,7 +2,7 @@
 
 use crate::Log;
 use crate::buffer::{BufferId, Handle};
-use scatterback_protocol::{Seq, Slot};
+use scatterback_protocol::{Seq, Slot, SlotRange};
 use std::collections::VecDeque;
 use std::ops::Range;
 
@@ -74,6 +74,14 @@ impl Log {
             let (buffer, offset) = self.buffers.unpack(found.location);
             let mut runs = self.unsaved.taken.iter().chain(&self.unsaved.waiting);
             runs.any(|run| run.buffer == buffer && run.range.contains(&offset))
+        })
+    }
+
+    /// Whether some write to these slots is not saved yet.
+    pub fn has_unsaved(&self, slots: SlotRange) -> bool {
+        self.unsaved.taken.iter().chain(&self.unsaved.waiting).any(|run| {
+            let records = &self.buffers[run.buffer].bytes()[run.range.clone()];
+            crate::entries(records).any(|entry| entry.is_ok_and(|entry| slots.contains(entry.slot)))
         })
     }
 

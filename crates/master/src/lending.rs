@@ -9,7 +9,7 @@
 use crate::{Master, Turn};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::message::{Borrow, Cursor, Lent, LoanPart, ToMaster};
-use scatterback_protocol::{Addr, Seq, Slot, SlotRange, Time};
+use scatterback_protocol::{Addr, Slot, SlotRange, Time};
 use std::collections::VecDeque;
 
 const CHUNK_BYTES_MAX: usize = 256 << 10;
@@ -20,8 +20,6 @@ const REQUESTS_MAX: usize = 256;
 pub struct Lending {
     /// A request may come before the map that explains it, or before the last writes are saved.
     requests: VecDeque<(Addr, Borrow, Time)>,
-    /// No lent slot has a later write.
-    pub last_write: Seq,
 }
 
 impl Master {
@@ -33,9 +31,10 @@ impl Master {
     }
 
     pub(crate) fn lend(&mut self, turn: &mut Turn) {
-        let is_saved = self.log.is_saved(self.lending.last_write) || Mutant::LendBeforeSaved.is_on();
+        // Writes to other slots do not count: with too few machines, they may stay unsaved for long.
+        let is_saved = |slots: &&SlotRange| !self.log.has_unsaved(**slots) || Mutant::LendBeforeSaved.is_on();
         for (borrower, borrow, expires) in std::mem::take(&mut self.lending.requests) {
-            match self.slots.lent.get(&borrow.tenure).filter(|_| is_saved) {
+            match self.slots.lent.get(&borrow.tenure).filter(is_saved) {
                 Some(&slots) => turn.out.send(borrower, ToMaster::Lent(self.export(borrow, slots))),
                 None if turn.now < expires => self.lending.requests.push_back((borrower, borrow, expires)),
                 None => {}

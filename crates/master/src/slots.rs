@@ -107,7 +107,6 @@ impl Master {
                 if !old.lent.contains_key(&tenure.id) {
                     // Nothing may change in them any more, not even by expiry.
                     self.log.adopt(tenure.slots, source.tenure, SlotState::Replaying);
-                    self.lending.last_write = self.log.last_seq();
                 }
                 slots.lent.insert(tenure.id, tenure.slots);
                 slots.open.extend(Mutant::ServeWhileLending.is_on().then_some(tenure.slots));

@@ -394,3 +394,31 @@ pub fn power_is_lost_everywhere(world: &mut World) {
     world.end_faults();
     world.demand_recovery(true);
 }
+
+/// With too few machines a write can stay unsaved for long. That must not freeze a move of other slots.
+#[test]
+fn a_move_does_not_wait_for_an_unsaved_write_to_another_slot() {
+    let moves_seen = std::cell::Cell::new(0);
+    crate::stage::play(5, |world| {
+        let Subject { key, master, .. } = world.subject();
+        let slot_of = |world: &World, key: usize| world.workload.keys[key].slot;
+        let mut others = world.keys(|key| key.kind == KeyKind::Cold);
+        others.retain(|&other| world.observer.owner(slot_of(world, other)) == Some(master));
+        world.obstruct(Fate::Lost, FOREVER, is_data);
+        let write = world.new_value(key);
+        world.begin_at(master, write);
+        world.run_for(SECOND / 100);
+        world.drain(master, false);
+        world.run_for(SECOND);
+        for other in others {
+            let tenure_of = |key| world.observer.map.tenure_of(slot_of(world, key)).map(|tenure| tenure.id);
+            let heir = world.observer.owner(slot_of(world, other)).expect("nobody has died");
+            if heir != master && tenure_of(other) != tenure_of(key) {
+                moves_seen.set(moves_seen.get() + 1);
+                assert!(world.try_get_at(heir, other).is_some_and(|reply| !reply.is_error("")));
+            }
+        }
+        world.drain(master, true);
+    });
+    assert!(moves_seen.get() > 0);
+}
