@@ -41,6 +41,8 @@ wrong answer. All were on the real disk while a cluster of 1,000 nodes saturated
 - In the other two, recovery and repair went on, but slowly: one backup made about seven replicas a second, and
   with every disk slow the masters kept changing heads. That is not fixed.
 
+At 7086c37, six more runs of 150 s (seeds 901 to 906) were clean, with 2.7 M writes saved and 1.6 M exact increments.
+
 ## Not covered
 Power loss (a killed process's writes survive in the page cache), clock jumps, full or failing disks, and several
 nodes on one machine.

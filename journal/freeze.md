@@ -47,8 +47,16 @@ At the size of 60 GB a master, replay on one thread becomes the limit instead: s
 
 ## The three ideas, one at a time
 
-They are 7ad3eed, d617dee and cd56e0c. Together they took deep from the baseline's 11 s to 396 ms for recent keys and
-1,989 for all, and straggler from 39 s to 312 and 872.
+One run each (the best of three for the baseline's deep), on different machines of one kind. In ms: recent keys / every key.
+
+| | deep | straggler |
+|---|---|---|
+| the baseline, d79f931 | 11,305 / 11,306 | 39,227 / 39,227 |
+| serve first, copy later, 7ad3eed | 2,111 / 2,111 | 9,467 / 9,601 |
+| and read any replica, d617dee | 2,120 / 2,157 | 1,014 / 1,182 |
+| and serve newest first, cd56e0c | 396 / 1,989 | 312 / 872 |
+
+Each does what the model said and no more: any replica gains nothing on healthy disks, and everything on slow ones.
 
 ## Then the bottleneck moved
 

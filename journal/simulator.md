@@ -98,6 +98,7 @@ On 12 threads of a busy machine.
 | b802fc5 | from 100,000, stopped after 40,000 | 2: the nearly full master, and the coordinator's exit | |
 | f6289bb | 100,000 to 199,999 | 1: the bit that flipped twice | 9 min 38 s |
 | 927ae2c | 100,000 to 199,999 | none | 10 min 2 s |
+| 7086c37 | 0 to 99,999 | none | under 5 min, on 32 threads |
 
 The first had 128 million answers, 1.4 million masters declared dead, and 5.7 million exactly-once increments with
 3.4 million retries after a lost reply. 33,969 logs stayed incomplete, 6,403 of them in the two excused cases.
