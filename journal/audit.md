@@ -111,3 +111,11 @@ The same auditor read these changes to the project's own tests, without running 
 | 510a9f2, a mutant for the clean stop | As strict. The assertion that it drops is made for every script since a8859d1. |
 | 1611a71 and b5e9671, `power_is_lost_everywhere` | The old script let its mutant escape. The checks are the same, and the cut is harsher; but only six of its twelve worlds can now keep part of what was unsynced. |
 | 9a893cd, the model's reference figures | As strict: still 20%. The old figures were of older code, and the five later runs of each in [freeze.md](freeze.md) are within 6% of the new. |
+
+## After finding 5
+
+Its cause was inferred from the logs: a master that lends slots waited for all its writes to be saved, also those to other
+slots, and on three machines they cannot be. A script reproduces that, and passes since 370b32e
+(`a_move_does_not_wait_for_an_unsaved_write_to_another_slot`). A move whose own slots have such a write still waits, which
+is now the tenth limit. The same program was then run again, unchanged, by the fix's author: 23 of the 27 scenarios pass, and
+the other four are the stated limits.
