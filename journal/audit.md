@@ -3,8 +3,8 @@
 The promises were listed from the README, ARCHITECTURE.md and docs/, and checked without reading the source or using
 the project's own checkers. **Last audited: 7086c37**, in one run; before that b4c6476, 4781f5d, 10d41ef and e77c530.
 
-**22 of 27 scenarios passed.** No answer was wrong while at most two disks were harmed. One failure is new, and neither
-fixed nor stated as a limit: some reads stop on three machines (finding 5). The other four are stated as limits, not
+**22 of 27 scenarios passed.** No answer was wrong while at most two disks were harmed. One failure was new: some reads
+stopped on three machines (finding 5, [fixed since](#after-finding-5)). The other four are stated as limits, not
 fixed: two or three old disks, a crash with no coordinator, and etcd's return after it loses two disks.
 
 ## How
