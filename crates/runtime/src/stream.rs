@@ -10,6 +10,10 @@ pub const HANDSHAKE_STEP_BYTES: usize = 128 << 10;
 /// The most plaintext that can come of ciphertext which an earlier read left incomplete.
 const RECORD_BYTES_MAX: usize = 17 << 10;
 
+/// More ciphertext than any handshake has. A caller that sends this much without a byte of plaintext is only
+/// keeping the serving thread to itself, which it can do before it has authenticated.
+const FRUITLESS_BYTES_MAX: usize = 128 << 10;
+
 /// Two things are asked of its user. A read's buffer must be well over [`RECORD_BYTES_MAX`]. And after a
 /// write that would block, the next must begin with the same bytes, since they may be encrypted already.
 pub struct Stream {
@@ -95,12 +99,16 @@ impl Drop for Stream {
 impl Tls {
     /// Left to itself, rustls reads 4 KiB a call. So the ciphertext is read into the back of the buffer,
     /// and the plaintext, which is shorter, follows it from the front.
-    fn read(&mut self, socket: &mut TcpStream, buffer: &mut [u8]) -> io::Result<usize> {
-        let mut length = 0;
+    fn read(&mut self, socket: &mut (impl Read + Write), buffer: &mut [u8]) -> io::Result<usize> {
+        let (mut length, mut ciphertext_bytes) = (0, 0);
         while length == 0 {
+            if ciphertext_bytes > FRUITLESS_BYTES_MAX {
+                return Err(io::Error::other("it sends records that carry nothing"));
+            }
             let mut unread =
                 RECORD_BYTES_MAX..RECORD_BYTES_MAX + socket.read(&mut buffer[RECORD_BYTES_MAX..])?;
             self.stopped_early = unread.end == buffer.len();
+            ciphertext_bytes += unread.len();
             loop {
                 let taken = self.session.read_tls(&mut &buffer[unread.clone()])?;
                 if taken == 0 {
@@ -141,10 +149,119 @@ impl Tls {
         Ok(std::mem::take(&mut self.unreported))
     }
 
-    fn flush(&mut self, socket: &mut TcpStream) -> io::Result<()> {
+    fn flush(&mut self, socket: &mut impl Write) -> io::Result<()> {
         while self.session.wants_write() {
             self.session.write_tls(socket)?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rustls::crypto::aws_lc_rs::{self, cipher_suite::TLS13_AES_256_GCM_SHA384 as SUITE};
+    use rustls::crypto::cipher::OutboundPlainMessage;
+    use rustls::crypto::tls13::OkmBlock;
+    use rustls::{
+        ClientConfig, ClientConnection, ContentType, ProtocolVersion, ServerConfig, ServerConnection,
+    };
+    use std::sync::{Arc, Mutex};
+
+    /// The secret from which the client's keys are derived.
+    #[derive(Debug, Default)]
+    struct Secret(Mutex<Vec<u8>>);
+
+    impl rustls::KeyLog for Secret {
+        fn log(&self, label: &str, _: &[u8], secret: &[u8]) {
+            if label == "CLIENT_TRAFFIC_SECRET_0" {
+                *self.0.lock().unwrap() = secret.to_vec();
+            }
+        }
+    }
+
+    impl Secret {
+        fn derive<const N: usize>(&self, label: &str) -> [u8; N] {
+            let info = [&[0, N as u8, 6 + label.len() as u8], &b"tls13 "[..], label.as_bytes(), &[0]];
+            let (secret, mut bytes) = (OkmBlock::new(&self.0.lock().unwrap()), [0; N]);
+            let expander = SUITE.tls13().unwrap().hkdf_provider.expander_for_okm(&secret);
+            expander.expand_slice(&info, &mut bytes).unwrap();
+            bytes
+        }
+
+        /// A record of data and a change of keys. rustls would not send the first if it is empty.
+        fn send_and_change(&self, data: &[u8]) -> Vec<u8> {
+            let (key, iv) = (self.derive::<32>("key"), self.derive::<12>("iv"));
+            let mut encrypter = SUITE.tls13().unwrap().aead_alg.encrypter(key.into(), iv.into());
+            *self.0.lock().unwrap() = self.derive::<48>("traffic upd").to_vec();
+            let records = [(ContentType::ApplicationData, data), (ContentType::Handshake, &[24, 0, 0, 1, 0])];
+            let encrypt = |(number, (typ, payload)): (u64, (_, &[u8]))| {
+                let record =
+                    OutboundPlainMessage { typ, version: ProtocolVersion::TLSv1_2, payload: payload.into() };
+                encrypter.encrypt(record, number).unwrap().encode()
+            };
+            (0..).zip(records).flat_map(encrypt).collect()
+        }
+    }
+
+    /// The server's side of a finished handshake.
+    fn shake_hands(secret: Arc<Secret>) -> Tls {
+        let made = rcgen::generate_simple_self_signed(["node".into()]).unwrap();
+        let provider = Arc::new(rustls::crypto::CryptoProvider {
+            cipher_suites: vec![SUITE],
+            ..aws_lc_rs::default_provider()
+        });
+        let mut roots = rustls::RootCertStore::empty();
+        roots.add(made.cert.der().clone()).unwrap();
+        let client =
+            ClientConfig::builder_with_provider(provider.clone()).with_safe_default_protocol_versions();
+        let mut client = client.unwrap().with_root_certificates(roots).with_no_client_auth();
+        client.key_log = secret;
+        let server =
+            ServerConfig::builder_with_provider(provider).with_safe_default_protocol_versions().unwrap();
+        let server =
+            server.with_no_client_auth().with_single_cert(vec![made.cert.into()], made.signing_key.into());
+        let mut sides: [Connection; 2] = [
+            ClientConnection::new(client.into(), "node".try_into().unwrap()).unwrap().into(),
+            ServerConnection::new(server.unwrap().into()).unwrap().into(),
+        ];
+        for (from, to) in [(0, 1), (1, 0), (0, 1)] {
+            let mut flight = Vec::new();
+            sides[from].write_tls(&mut flight).unwrap();
+            sides[to].read_tls(&mut &flight[..]).unwrap();
+            sides[to].process_new_packets().unwrap();
+        }
+        let [_, session] = sides;
+        Tls { session, unreported: 0, stopped_early: false }
+    }
+
+    /// A socket that has all these bytes ready, and takes any.
+    struct Ready<'a>(&'a [u8]);
+
+    impl Read for Ready<'_> {
+        fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+            self.0.read(buffer)
+        }
+    }
+
+    impl Write for Ready<'_> {
+        fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+            Ok(bytes.len())
+        }
+
+        fn flush(&mut self) -> io::Result<()> {
+            Ok(())
+        }
+    }
+
+    #[test]
+    fn a_caller_cannot_keep_one_read_going_with_records_that_carry_nothing() {
+        for (changes, expected) in [(100, Some(4)), (20_000, None)] {
+            let secret = Arc::new(Secret::default());
+            let mut tls = shake_hands(secret.clone());
+            let mut bytes: Vec<u8> = (0..changes).flat_map(|_| secret.send_and_change(b"")).collect();
+            bytes.extend(secret.send_and_change(b"PING"));
+            assert_eq!(tls.read(&mut Ready(&bytes), &mut [0; 64 << 10]).ok(), expected);
+        }
     }
 }
