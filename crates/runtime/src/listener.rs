@@ -4,7 +4,7 @@ use crate::Error;
 use mio::net::{TcpListener, TcpStream};
 use mio::{Interest, Registry, Token};
 use scatterback_protocol::{Addr, Time};
-use socket2::{Domain, Socket, Type};
+use socket2::{Domain, Socket, TcpKeepalive, Type};
 use std::io::{self, ErrorKind};
 use std::time::Duration;
 
@@ -12,6 +12,9 @@ use std::time::Duration;
 const BACKLOG: i32 = 16_384;
 const ACCEPTS_PER_TURN_MAX: usize = 128;
 const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(100);
+/// A client whose machine loses power closes nothing. Without probes, its idle connections would count against
+/// the limit on clients for good.
+const QUIET_BEFORE_PROBES: Duration = Duration::from_secs(300);
 
 pub struct Listener {
     socket: TcpListener,
@@ -24,7 +27,9 @@ impl Listener {
         let listen = || -> io::Result<TcpListener> {
             let socket = Socket::new(Domain::for_address(addr), Type::STREAM.nonblocking(), None)?;
             socket.set_reuse_address(true)?;
-            socket.set_tcp_nodelay(true)?; // Accepted sockets inherit it.
+            // Accepted sockets inherit these two.
+            socket.set_tcp_nodelay(true)?;
+            socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(QUIET_BEFORE_PROBES))?;
             socket.bind(&addr.into())?;
             socket.listen(BACKLOG)?;
             Ok(TcpListener::from_std(socket.into()))
