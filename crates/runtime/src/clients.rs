@@ -39,6 +39,7 @@ struct Socket {
     stream: Stream,
     readiness: Readiness,
     broken: bool,
+    /// Whether its key is in the queue of that name already.
     in_to_read: bool,
     in_to_write: bool,
 }
@@ -116,6 +117,7 @@ impl Clients {
         }
     }
 
+    /// Makes one read, and returns how many bytes that counts as in this turn.
     fn read(&mut self, key: usize, buffer: &mut [u8], port: &mut dyn ClientPort) -> usize {
         let Some(socket) = self.sockets.get_mut(key) else { return 0 };
         socket.in_to_read = false;
@@ -152,6 +154,7 @@ impl Clients {
         sent
     }
 
+    /// After a write: closes the connection if it is over, or else queues what it has to do next.
     fn plan_next(&mut self, key: usize, port: &mut dyn ClientPort) {
         let Some(socket) = self.sockets.get(key) else { return };
         let can_send = !socket.readiness.full && !port.output(ClientId(key)).is_empty();

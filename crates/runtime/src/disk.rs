@@ -24,9 +24,10 @@ const OPEN_FILES_MAX: usize = 64;
 const LOCK_PATIENCE: Duration = Duration::from_secs(2);
 /// More than this would keep the serving thread from its readers for longer than a round trip.
 const ON_THE_SPOT_BYTES_MAX: usize = 32 << 10;
-/// A write of that size which takes longer has waited for the disk. The serving thread then leaves all writes to the
-/// workers for a multiple of that time, so it can lose only a small share of its own to a slow disk.
+/// A write of that size which takes longer has waited for the disk.
 const PROMPT_WRITE: Duration = Duration::from_millis(2);
+/// The serving thread then leaves all writes to the workers for this multiple of the time that it took. So it can
+/// lose only a small share of its own time to a slow disk.
 const WARINESS: u32 = 100;
 
 /// A private folder, which no other process can have while this exists.

@@ -1,4 +1,4 @@
-//! Settings of the process, and the two system calls that our libraries do not wrap.
+//! Settings of the process, and the few system calls that our libraries do not wrap.
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::Socket;
@@ -18,7 +18,9 @@ pub fn raise_file_limit() -> usize {
 /// Once a process has threads, each doubling of its table of files waits for every core to pass through
 /// the scheduler. That would happen in the middle of a recovery, when connections are made by the hundred.
 pub fn grow_file_table(any: impl AsFd) {
-    drop(rustix::io::fcntl_dupfd_cloexec(any, 4000));
+    const FILES_EXPECTED: i32 = 4000;
+    // The table grows to hold the copy, and does not shrink when that is closed.
+    drop(rustix::io::fcntl_dupfd_cloexec(any, FILES_EXPECTED));
 }
 
 /// A thread that is woken normally pushes its waker off the core. When nodes far outnumber cores, a client or

@@ -78,17 +78,15 @@ impl Connection {
     pub fn read(&mut self, scratch: &mut [u8], items: &mut Vec<Item>) -> Result<usize, End> {
         let (is_plain, was_handshaking) = (self.stream.session().is_none(), self.stream.is_handshaking());
         let large_frame = self.decoder.large_frame(DIRECT_READ_BYTES_MIN).filter(|_| is_plain);
-        let (room, result, is_direct) = match large_frame {
+        let is_direct = large_frame.is_some();
+        let room = large_frame.as_ref().map_or(scratch.len(), |frame| frame.capacity() - frame.len());
+        let result = match large_frame {
             Some(frame) => {
-                let room = frame.capacity() - frame.len();
-                (
-                    room,
-                    rustix::io::read(&self.stream.socket, spare_capacity(frame)).map_err(io::Error::from),
-                    true,
-                )
+                rustix::io::read(&self.stream.socket, spare_capacity(frame)).map_err(io::Error::from)
             }
-            None => (scratch.len(), self.stream.read(scratch), false),
+            None => self.stream.read(scratch),
         };
+        // Writes that waited for the handshake may go on now, and no event will say so.
         self.readiness.full &= !was_handshaking;
         match result {
             Ok(0) => Err(End::Closed),

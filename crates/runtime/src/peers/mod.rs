@@ -27,12 +27,16 @@ use std::net::IpAddr;
 use std::time::Duration;
 use wire::{Item, WireError};
 
+// These three are multiples of the failure timeout.
 /// With the default timing, about a minute. A connection is closed by the first sweep that finds it this idle.
 const IDLE_TIMEOUTS: u32 = 150;
 /// With the default timing, nine seconds. It is also the time allowed for a hello, or to answer a goodbye.
 const SWEEP_TIMEOUTS: u32 = 25;
 /// A caller has nothing in flight while it waits for the other half of a handshake, so TCP would never give up.
 const HANDSHAKE_TIMEOUTS: u32 = 3;
+
+/// The least time between two lines in the log about refused peers, which call again and again.
+const COMPLAINT_INTERVAL: Duration = Duration::from_secs(5);
 
 pub struct Peers {
     pub listener: Listener,
@@ -44,14 +48,23 @@ pub struct Peers {
     connections: Slab<Connection>,
     /// The newest connection with each peer, whichever side made it. Older ones are only read.
     routes: HashMap<(Addr, Lane), usize>,
-    /// By lane.
+    /// The keys of the connections that have something to read or to write, by lane.
     to_read: [VecDeque<usize>; 2],
     to_write: [VecDeque<usize>; 2],
-    /// When each attempt to connect is given up, and on which connection, to whom.
-    dials: VecDeque<(Time, usize, Addr)>,
+    /// In the order in which they are due.
+    dials: VecDeque<Dial>,
     next_sweep: Time,
     next_complaint: Time,
+    /// What the last read brought. It is kept only for its capacity.
     items: Vec<Item>,
+}
+
+/// An attempt to connect, which is given up if it has not succeeded when it is due.
+struct Dial {
+    due: Time,
+    key: usize,
+    /// Tells its connection from a later one that has the same key.
+    opened: Time,
 }
 
 impl Peers {
@@ -91,7 +104,7 @@ impl Peers {
         if self.to_read.iter().chain(&self.to_write).any(|queue| !queue.is_empty()) {
             return Time(0);
         }
-        let dial = self.dials.front().map_or(Time::NEVER, |&(deadline, ..)| deadline);
+        let dial = self.dials.front().map_or(Time::NEVER, |dial| dial.due);
         dial.min(self.next_sweep).min(self.listener.due())
     }
 
@@ -105,8 +118,8 @@ impl Peers {
                 self.to_read[Lane::Urgent as usize].push_back(key);
             }
         }
-        while let Some((_, key, peer)) = self.dials.pop_front_if(|(deadline, ..)| *deadline <= now) {
-            self.check_dial(key, peer, now);
+        while let Some(dial) = self.dials.pop_front_if(|dial| dial.due <= now) {
+            self.check_dial(dial, now);
         }
         if self.next_sweep <= now {
             self.sweep(now);
@@ -193,6 +206,7 @@ impl Peers {
         }
     }
 
+    /// Acts on the items that were just read from this connection.
     fn deliver(&mut self, key: usize, inputs: &mut Vec<Input>) -> Result<(), End> {
         let mut items = std::mem::take(&mut self.items);
         for item in items.drain(..) {
@@ -227,21 +241,21 @@ impl Peers {
         let socket = connection::dial(self.own_ip, to)?;
         let session = self.tls.as_ref().map(|tls| tls.dial(to).map(Into::into)).transpose()?;
         let key = self.adopt(socket, session, now)?;
-        self.dials.push_back((now + self.timing.failure_timeout / 2, key, to));
+        self.dials.push_back(Dial { due: now + self.timing.failure_timeout / 2, key, opened: now });
         self.introduce(key, to, lane).inspect_err(|_| drop(self.remove(key)))?;
         Ok(key)
     }
 
-    fn check_dial(&mut self, key: usize, peer: Addr, now: Time) {
-        let Some(connection) = self.connections.get(key).filter(|it| it.peer == Some(peer)) else { return };
-        let Connection { readiness, stream, opened, .. } = connection;
+    fn check_dial(&mut self, Dial { key, opened, .. }: Dial, now: Time) {
+        let Some(connection) = self.connections.get(key).filter(|it| it.opened == opened) else { return };
+        let Connection { readiness, stream, .. } = connection;
         let timeout = self.timing.failure_timeout;
-        let is_overdue = stream.is_handshaking() && now - *opened > timeout * HANDSHAKE_TIMEOUTS;
+        let is_overdue = stream.is_handshaking() && now - opened > timeout * HANDSHAKE_TIMEOUTS;
         // A readable one has its answer, which may be a refusal to report.
         if !readiness.readable && (is_overdue || stream.socket.peer_addr().is_err()) {
             self.remove(key);
         } else if stream.is_handshaking() {
-            self.dials.push_back((now + timeout / 2, key, peer));
+            self.dials.push_back(Dial { due: now + timeout / 2, key, opened });
         }
     }
 
@@ -267,6 +281,7 @@ impl Peers {
         Ok(())
     }
 
+    /// Closes idle connections, and those of callers that never said hello.
     fn sweep(&mut self, now: Time) {
         let interval = self.timing.failure_timeout * SWEEP_TIMEOUTS;
         self.next_sweep = now + interval;
@@ -285,6 +300,7 @@ impl Peers {
         }
     }
 
+    /// Removes a connection that has ended, and tells the machine or the operator if that is news to them.
     fn close(&mut self, key: usize, end: End, inputs: &mut Vec<Input>) {
         let was_route = self.forget_route(key);
         let mut connection = self.connections.remove(key);
@@ -293,7 +309,7 @@ impl Peers {
         }
         let End::Garbled(error) = end else { return };
         if self.next_complaint <= connection.last_used {
-            self.next_complaint = connection.last_used + Duration::from_secs(5);
+            self.next_complaint = connection.last_used + COMPLAINT_INTERVAL;
             let peer = connection.peer.or(connection.stream.socket.peer_addr().ok());
             tracing::warn!(peer = peer.map(tracing::field::display), "refusing a peer: {error}");
         }
@@ -317,6 +333,7 @@ impl Peers {
     }
 }
 
+/// Only an urgent connection that the peer itself ended says anything about that peer.
 fn report(peer: Addr, lane: Lane, end: &End, inputs: &mut Vec<Input>) {
     if lane == Lane::Urgent && matches!(end, End::Closed | End::Refused) {
         inputs.push(Input::Disconnected { peer, refused: matches!(end, End::Refused) });

@@ -36,6 +36,7 @@ pub struct Etcd {
 
 struct Answer {
     body: Value,
+    /// How many copies of the request were sent. Any of them may have taken effect.
     attempts: usize,
 }
 
