@@ -36,4 +36,4 @@ Two traps, both seen on paper:
   nothing, and the source stays until that write is saved.
 
 `crates/log/tests/model.rs` crashes a log at random against a model of its disk. It and the simulator both catch
-the mutants `TombstoneDroppedEarly` and `TombstoneDroppedWhileBorrowed`.
+the mutants `TombstoneDroppedEarly` and `TombstoneDroppedWithSources`.

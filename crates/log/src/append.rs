@@ -49,12 +49,14 @@ impl Log {
         Ok(self.last_seq)
     }
 
+    /// The next append opens another, and this one becomes the cleaner's once it is saved.
     pub(crate) fn close_head(&mut self) {
         if let Some(head) = self.head.take() {
             self.buffers[head].stage = Stage::Settled;
         }
     }
 
+    /// A full log refuses only growth: deletes and overwrites that are no larger are how it gets room again.
     fn admit(&mut self, slot: Slot, writes: &[Write], bytes: usize) -> Result<(), AppendError> {
         let too_large =
             |write: &Write| write.key.len() > KEY_BYTES_MAX || write.value.len() > self.value_bytes_max();
@@ -83,6 +85,7 @@ impl Log {
         if self.claim(bytes, ceiling) { Ok(()) } else { Err(AppendError::CleanerBehind) }
     }
 
+    /// The size of the values that these writes would turn into garbage.
     fn replaced_bytes(&self, slot: Slot, writes: &[Write]) -> usize {
         let find = |write: &Write| self.find(self.index.hash(slot, write.key), write.key);
         let mut replaced: Vec<_> = writes.iter().filter_map(find).map(|found| found.location).collect();

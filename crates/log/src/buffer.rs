@@ -38,14 +38,15 @@ pub struct Buffer {
     pub held: Range<usize>,
     /// The length of its replicas, which compaction leaves alone.
     pub disk_bytes: usize,
+    /// False once cleaning has moved its entries, so that it can no longer stand in for a lost replica.
     pub matches_disk: bool,
-    /// What the index refers to.
+    /// The entries that the index refers to. All else in it is garbage.
     pub live_bytes: usize,
     pub live_tombstones: usize,
     pub highest_seq: Seq,
     /// Nothing here expires before this.
     pub first_expiry_ms: u64,
-    /// The fingerprints of the keys whose dead values its replicas hold.
+    /// The fingerprints of the keys whose dead values its replicas hold. See [`crate::survey`].
     pub graves: Vec<u32>,
     /// [`Buffers::clock`] when it was last written to, and when its memory last had no garbage.
     pub written_at: u64,
@@ -62,6 +63,7 @@ pub struct Buffers {
     segment_bytes: usize,
     offset_bits: u32,
     handle_bits: u32,
+    /// The memory of all buffers together: their entries, and their lists of graves.
     pub held_bytes: usize,
     pub grave_bytes: usize,
     /// The bytes ever appended to a head: the cleaner's measure of time.
@@ -93,6 +95,7 @@ impl Buffer {
         self.disk_bytes - self.live_bytes
     }
 
+    /// Moves an entry towards the front, over garbage.
     pub fn slide(&mut self, entry: Range<usize>, to: usize) {
         self.region.copy_within(entry, to);
     }
@@ -116,6 +119,7 @@ impl Buffer {
 
 impl Buffers {
     pub fn new(memory_bytes: usize, segment_bytes: usize) -> Buffers {
+        // Compacted buffers are smaller than a segment, so there can be several times as many.
         let handles = 4 * (memory_bytes / segment_bytes) + 1024;
         Buffers {
             places: Vec::new(),
@@ -151,6 +155,7 @@ impl Buffers {
         self.handles.get(&id).copied()
     }
 
+    /// The oldest buffer among these ids. A walk that goes by ids survives buffers coming and going.
     pub fn first_of(&self, ids: Range<BufferId>) -> Option<Handle> {
         self.handles.range(ids).next().map(|(_, &handle)| handle)
     }
@@ -271,7 +276,7 @@ impl Buffers {
         self[handle].entry(offset)
     }
 
-    /// Enough for a small entry.
+    /// Starts loading three cache lines, which is all of a small entry.
     pub fn prefetch(&self, location: Location) {
         let (handle, offset) = self.unpack(location);
         self[handle].region[offset..].iter().step_by(64).take(3).for_each(crate::region::prefetch);

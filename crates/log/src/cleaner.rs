@@ -1,11 +1,11 @@
-//! Decides when to clean, and what.
+//! Decides when to clean, and how hard. [`crate::victims`] chooses the buffers.
 //!
 //! Memory is short long before the disk's garbage matters, and copying within memory is far cheaper than
 //! copying to three backups. So there are two levels, each with its own trigger: [`crate::compaction`] runs
 //! when memory is nearly used up, and [`crate::merge`] when a recovery would have too much to read.
 
 use crate::Log;
-use crate::buffer::{Buffer, BufferId, Handle, Stage};
+use crate::buffer::{BufferId, Handle};
 use crate::compaction::Compaction;
 use crate::merge::Merge;
 use crate::table::Table;
@@ -17,8 +17,6 @@ use std::collections::BTreeSet;
 const DISK_GARBAGE_PERCENT: usize = 20;
 /// More would only queue up behind each other on the backups' disks.
 const MERGES_PENDING_MAX: usize = 4;
-const SURVIVORS_MAX: usize = 4;
-const VICTIMS_MAX: usize = 32;
 
 #[derive(Default)]
 pub(crate) struct Cleaner {
@@ -26,10 +24,11 @@ pub(crate) struct Cleaner {
     merge: Option<Merge>,
     /// The index of dropped slots, whose entries still count as live in their buffers.
     pub dropped: Vec<Table>,
-    rewrites: BTreeSet<BufferId>,
+    /// Buffers that have lost all their replicas, and are to be merged for that reason alone.
+    pub rewrites: BTreeSet<BufferId>,
     /// Whether a write has found no room since the last turn.
     pub write_waits: bool,
-    /// While merging is far behind for want of turns, writes wait rather than take the clock past this.
+    /// While merging is far behind for want of turns, writes wait rather than take `Buffers::clock` past this.
     pub clock_max: Option<u64>,
     /// A tighter bound on the disk's garbage, while that keeps too many tombstones alive.
     disk_garbage_max: Option<usize>,
@@ -40,11 +39,12 @@ pub(crate) struct Cleaner {
 
 impl Log {
     /// Does one short turn of cleaning and expiry. Returns whether there is more to do at once.
+    /// An expiry is a write, so nothing expires unless the caller says that the log `may_append`.
     pub fn maintain(&mut self, wall_ms: u64, may_append: bool) -> bool {
         Stopwatch::CleanerTurn.time(|| {
             self.cleaner.clock_max = None;
             if let Some(table) = self.cleaner.dropped.pop() {
-                self.bury_dropped(table);
+                self.kill_dropped(table);
                 return true;
             }
             let write_waits = std::mem::take(&mut self.cleaner.write_waits);
@@ -63,14 +63,16 @@ impl Log {
         self.cleaner.rewrites.insert(buffer);
     }
 
-    /// Told by each sweep how much the tombstones take that garbage on disk keeps alive.
-    pub(crate) fn free_tombstones(&mut self, needed_bytes: usize) {
+    /// A tombstone stays while a dead value of its key is on disk, and such ones now take `needed_bytes`.
+    /// Scales the garbage that the disk may have so that they would take a quarter of the room.
+    pub(crate) fn limit_garbage_for_tombstones(&mut self, needed_bytes: usize) {
         let scaled =
             (self.disk_garbage() as u128 * (self.room_bytes() / 4) as u128).checked_div(needed_bytes as u128);
         self.cleaner.disk_garbage_max = scaled.and_then(|bytes| bytes.try_into().ok());
     }
 
-    fn bury_dropped(&mut self, first: Table) {
+    /// Comes before all other cleaning, which would take these entries for dead without counting them so.
+    fn kill_dropped(&mut self, first: Table) {
         let (mut next, mut turn) = (Some(first), Turn::new(0, 1));
         while let Some(table) = next {
             for (_, location) in table.iter_from(None) {
@@ -90,7 +92,7 @@ impl Log {
         let short = (self.used_bytes() + headroom).saturating_sub(self.ceiling_bytes());
         let is_due = write_waits || (short > 0 && self.cleaner.no_compaction_at_ms != Some(wall_ms));
         if self.cleaner.compaction.is_none() && is_due {
-            self.free_open_buffers(self.slack_bytes() / 2);
+            self.hand_over_open_buffers(self.slack_bytes() / 2);
             match self.compaction_victim(write_waits) {
                 Some(victim) => self.cleaner.compaction = Some(self.start_compaction(victim)),
                 None => self.cleaner.no_compaction_at_ms = Some(wall_ms),
@@ -107,18 +109,19 @@ impl Log {
         let allowed = self.disk_garbage_allowed();
         let behind = if last_resort { usize::MAX } else { self.disk_garbage().saturating_sub(allowed) };
         let may_search = last_resort || self.cleaner.no_merge_at_ms != Some(wall_ms);
-        let mut freed_open = false;
+        let mut handed_over = false;
         if self.cleaner.merge.is_none() && may_search && self.revisions.merges_pending() < MERGES_PENDING_MAX
         {
             let victims = self.merge_victims(behind > 0, last_resort);
             if victims.is_empty() {
                 self.cleaner.no_merge_at_ms = Some(wall_ms);
-                freed_open = behind > 0 && self.free_open_buffers(if last_resort { 0 } else { allowed / 2 });
+                handed_over =
+                    behind > 0 && self.hand_over_open_buffers(if last_resort { 0 } else { allowed / 2 });
             } else {
                 self.cleaner.merge = Some(self.start_merge(victims));
             }
         }
-        let Some(job) = self.cleaner.merge.take() else { return freed_open };
+        let Some(job) = self.cleaner.merge.take() else { return handed_over };
         let grace = self.config.segment_bytes;
         let (behind, behind_max) = (behind.saturating_sub(grace), allowed / 8 + 1);
         self.cleaner.merge = self.merge(job, &mut Turn::new(behind, behind_max));
@@ -131,7 +134,7 @@ impl Log {
 
     /// The head and replayed buffers are out of the cleaner's reach. Hands them over if they hold more
     /// than `garbage_max`, and returns whether they did.
-    fn free_open_buffers(&mut self, garbage_max: usize) -> bool {
+    fn hand_over_open_buffers(&mut self, garbage_max: usize) -> bool {
         let garbage = |&handle: &Handle| self.buffers[handle].disk_garbage();
         let close_head = self.head.iter().map(garbage).sum::<usize>() > garbage_max;
         let memory_is_short =
@@ -149,10 +152,11 @@ impl Log {
     }
 
     /// What the disk will hold beyond the live entries once the pending revisions are done.
-    fn disk_garbage(&self) -> usize {
+    pub(crate) fn disk_garbage(&self) -> usize {
         self.revisions.planned_disk_bytes.saturating_sub(self.index.total.bytes as usize)
     }
 
+    /// The least of what recovery time, the memory for graves and the memory for tombstones each allow.
     fn disk_garbage_allowed(&self) -> usize {
         let (garbage, segment) = (self.disk_garbage(), self.config.segment_bytes);
         let for_recovery = (self.index.total.bytes as usize / 100 * DISK_GARBAGE_PERCENT).max(2 * segment);
@@ -161,93 +165,5 @@ impl Log {
             self.buffers.grave_bytes > self.slack_bytes() / 3 && self.revisions.merges_pending() == 0;
         let for_graves = if graves_are_heavy { garbage - garbage / 8 } else { usize::MAX };
         for_recovery.min(for_graves).min(self.cleaner.disk_garbage_max.unwrap_or(usize::MAX))
-    }
-
-    fn candidates(&self) -> impl Iterator<Item = (Handle, &Buffer)> {
-        self.buffers.iter().filter(|&(handle, buffer)| {
-            buffer.stage == Stage::Settled
-                && self.is_saved(buffer.highest_seq)
-                && self.sweeper.visiting() != Some(handle)
-        })
-    }
-
-    /// Cost against benefit: room freed where little changes stays free for longer, so it is worth more.
-    fn score(&self, garbage: usize, live: usize, since: u64) -> f64 {
-        let age = self.buffers.clock - since + self.config.segment_bytes as u64;
-        garbage as f64 / (live + 1) as f64 * (age as f64).sqrt()
-    }
-
-    fn compaction_victim(&self, write_waits: bool) -> Option<Handle> {
-        // With far less garbage than its fair share, a buffer is not worth the work until a write waits.
-        let share =
-            if write_waits { 0.0 } else { self.slack_bytes() as f64 / self.config.memory_bytes as f64 / 4.0 };
-        self.candidates()
-            .filter(|(_, buffer)| buffer.memory_garbage() as f64 > share * buffer.held.len() as f64)
-            .map(|(handle, buffer)| {
-                (handle, self.score(buffer.memory_garbage(), buffer.live_bytes, buffer.compacted_at))
-            })
-            .max_by(|(_, one), (_, other)| one.total_cmp(other))
-            .map(|(handle, _)| handle)
-    }
-
-    fn merge_victims(&mut self, too_much_garbage: bool, last_resort: bool) -> Vec<Handle> {
-        let segment = self.config.segment_bytes;
-        let full_buffers = self.index.total.bytes as usize / segment;
-        let survivor_bytes = segment * (full_buffers / 16).clamp(1, SURVIVORS_MAX);
-
-        let buffers = &self.buffers;
-        self.cleaner
-            .rewrites
-            .retain(|&id| buffers.find(id).is_some_and(|handle| buffers[handle].stage != Stage::Victim));
-        if !self.cleaner.rewrites.is_empty() {
-            let lost =
-                self.best(survivor_bytes, |buffer| self.cleaner.rewrites.contains(&buffer.id).then_some(1.0));
-            if !lost.is_empty() {
-                return lost;
-            }
-        }
-        if self.buffers.count() > 3 * full_buffers + 2 * VICTIMS_MAX {
-            let smallest = self.best(survivor_bytes, |buffer| Some(-(buffer.live_bytes as f64)));
-            if smallest.len() > SURVIVORS_MAX {
-                return smallest;
-            }
-        }
-        if !too_much_garbage {
-            return Vec::new();
-        }
-        let share = if last_resort {
-            0.0
-        } else {
-            self.disk_garbage() as f64 / self.revisions.planned_disk_bytes as f64 / 4.0
-        };
-        self.best(survivor_bytes, |buffer| {
-            let worthwhile = buffer.disk_garbage() as f64 > share * buffer.disk_bytes as f64;
-            worthwhile.then(|| self.score(buffer.disk_garbage(), buffer.live_bytes, buffer.written_at))
-        })
-    }
-
-    /// The candidates with the highest scores, as many as leave at most `live_bytes_max`, but at least one.
-    fn best(&self, live_bytes_max: usize, score: impl Fn(&Buffer) -> Option<f64>) -> Vec<Handle> {
-        let mut scored: Vec<_> = self
-            .candidates()
-            .filter_map(|(handle, buffer)| Some((score(buffer)?, buffer.id, handle)))
-            .collect();
-        let order = |one: &(f64, BufferId, Handle), other: &(f64, BufferId, Handle)| {
-            other.0.total_cmp(&one.0).then(one.1.cmp(&other.1))
-        };
-        if scored.len() > VICTIMS_MAX {
-            scored.select_nth_unstable_by(VICTIMS_MAX, order);
-            scored.truncate(VICTIMS_MAX);
-        }
-        scored.sort_unstable_by(order);
-        let (mut victims, mut live_bytes) = (Vec::new(), 0);
-        for (_, _, handle) in scored {
-            live_bytes += self.buffers[handle].live_bytes;
-            if live_bytes > live_bytes_max && !victims.is_empty() {
-                break;
-            }
-            victims.push(handle);
-        }
-        victims
     }
 }

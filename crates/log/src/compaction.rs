@@ -33,21 +33,22 @@ impl Log {
             if job.read < end && buffer.live_bytes > 0 {
                 let (mut offset, stop) = (job.read, end.min(job.read + BATCH_BYTES));
                 while offset < stop && batch.len() < BATCH_ENTRIES {
-                    offset += batch.push_mut(self.probe(self.buffers.location(job.buffer, offset))).bytes;
+                    offset +=
+                        batch.push_mut(self.start_lookup(self.buffers.location(job.buffer, offset))).bytes;
                 }
                 turn.look_up(batch.len());
-                for probe in batch.drain(..) {
-                    if let Some(found) = self.find_live(probe) {
-                        self.buffers[job.buffer].slide(job.read..job.read + probe.bytes, job.written);
+                for lookup in batch.drain(..) {
+                    if let Some(found) = self.find_live(lookup) {
+                        self.buffers[job.buffer].slide(job.read..job.read + lookup.bytes, job.written);
                         self.index.relocate(
-                            probe.hash,
+                            lookup.hash,
                             found,
                             self.buffers.location(job.buffer, job.written),
                         );
-                        job.written += probe.bytes;
-                        turn.copy(probe.bytes);
+                        job.written += lookup.bytes;
+                        turn.copy(lookup.bytes);
                     }
-                    job.read += probe.bytes;
+                    job.read += lookup.bytes;
                 }
             } else if job.written < end {
                 let keep = end.saturating_sub(self.release_bytes()).max(job.written);

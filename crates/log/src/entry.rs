@@ -50,6 +50,7 @@ pub enum Kind {
     Horizon = 8,
 }
 
+/// An entry as readers see it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Entry<'a> {
     pub slot: Slot,
@@ -61,7 +62,7 @@ pub struct Entry<'a> {
     pub value: &'a [u8],
 }
 
-/// An entry to be.
+/// An entry before it is appended, which is when it gets its slot, tenure and number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Write<'a> {
     pub kind: Kind,

@@ -12,7 +12,8 @@ impl Log {
             .scan(cursor, count, |location| out.extend_from_slice(self.buffers.entry(location).bytes()))
     }
 
-    /// Appends the key's entry to `out`. For a key that has none, that is a tombstone older than any write.
+    /// Appends the key's entry to `out`. For a key that has none, that is a tombstone older than any write,
+    /// so that the borrower can tell "absent" from "not here yet".
     pub fn export_key(&self, slot: Slot, key: &[u8], out: &mut Vec<u8>) {
         let (start, absence) = (out.len(), Write::tombstone(key));
         if let Some(found) = self.find(self.index.hash(slot, key), key) {

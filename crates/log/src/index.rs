@@ -18,12 +18,15 @@ const ENTRIES_PER_TABLE: u64 = 1024;
 const ENTRY_BYTES_AVERAGE: usize = 11;
 const SHARD_BYTES_AVERAGE: usize = 160;
 
+/// What the log may do with a slot's entries of its own accord.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SlotState {
     /// Its sources are being replayed. Entries may be stale, so none expires, and tombstones stay.
+    /// A slot that is lent to another master is in this state too, since nothing in it may change.
     Replaying,
-    /// Replayed, but a recovery would still read its sources, so tombstones stay.
-    Borrowed,
+    /// Served, but a recovery would still read its sources, so tombstones stay.
+    Replayed,
+    /// This log alone says what is in it.
     Owned,
 }
 
@@ -161,6 +164,7 @@ impl Index {
         }
     }
 
+    /// Points the key at a newer entry.
     #[inline]
     pub fn replace(&mut self, key: KeyHash, found: Found, old: Tally, location: Location, new: Tally) {
         let position = self.shard_position(key.slot).expect("the key was found");
@@ -172,6 +176,7 @@ impl Index {
         }
     }
 
+    /// Points the key at the same entry in a new place.
     #[inline]
     pub fn relocate(&mut self, key: KeyHash, found: Found, location: Location) {
         let position = self.shard_position(key.slot).expect("the key was found");
@@ -204,7 +209,7 @@ impl Index {
     }
 
     fn set_state(&mut self, slot: Slot, state: Option<SlotState>) {
-        let unowned = |state| usize::from(matches!(state, Some(SlotState::Replaying | SlotState::Borrowed)));
+        let unowned = |state| usize::from(matches!(state, Some(SlotState::Replaying | SlotState::Replayed)));
         self.unowned_slots += unowned(state);
         self.unowned_slots -= unowned(std::mem::replace(&mut self.slots[slot.index()].state, state));
     }
@@ -239,7 +244,7 @@ impl Shard {
         self.tally.keys
     }
 
-    /// Visits about `count` locations from the hash `cursor` on, and returns the hash to go on from.
+    /// Visits about `count` locations from the hash `cursor` on, and returns the hash to go on from, if any.
     pub fn scan(&self, mut cursor: u32, count: usize, mut visit: impl FnMut(Location)) -> Option<u32> {
         let (mut visited, mut last) = (0, None);
         loop {
@@ -271,6 +276,7 @@ impl Shard {
         &mut self.tables[position]
     }
 
+    /// Tables are split in order, a round at a time. One whose turn has not come still has both halves.
     #[inline]
     fn table_position(&self, hash: u32) -> usize {
         let round = 1 << self.tables.len().ilog2();
@@ -299,6 +305,7 @@ impl Tally {
 }
 
 impl KeyHash {
+    /// Stands for the key in a grave. Two keys that share one only keep a tombstone for longer.
     pub fn fingerprint(self) -> u32 {
         self.hash ^ self.slot.index() as u32
     }

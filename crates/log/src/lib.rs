@@ -8,6 +8,22 @@
 //!
 //! Position means nothing: of the entries for one key, the one with the highest sequence number wins.
 //! So an overwrite needs no tombstone, and a delete's is kept while the disk has a value for it to hide.
+//!
+//! | file | concept |
+//! |---|---|
+//! | `log` | slots and reads: start here |
+//! | `entry` | the format of an entry |
+//! | `buffer`, `region` | where entries are |
+//! | `index`, `table` | finding a key's newest entry |
+//! | `append`, `unsaved` | writes, and their way to the backups |
+//! | `replay`, `export` | entries that come from another master, or go to one |
+//! | `revision` | changing which buffers are on disk |
+//! | `memory` | what counts as full |
+//! | `cleaner`, `victims` | when to clean, and what |
+//! | `compaction`, `merge` | cleaning memory alone, and the disk too |
+//! | `sweeper`, `survey` | expiry, and dropping tombstones |
+//! | `roster` | finding the hidden entries that commands clean up themselves |
+//! | `turn` | keeping background work short |
 
 mod append;
 mod buffer;
@@ -28,6 +44,7 @@ mod sweeper;
 mod table;
 mod turn;
 mod unsaved;
+mod victims;
 
 pub use append::AppendError;
 pub use buffer::BufferId;

@@ -60,6 +60,7 @@ impl Log {
     }
 
     /// Begins a tenure. Whatever the slots held under another one is dropped.
+    /// Here and in entries, a tenure goes by the id of its batch, which survives cutting and fusing.
     pub fn adopt(&mut self, slots: SlotRange, tenure: TenureId, state: SlotState) {
         for slot in slots.iter() {
             if self.index.tenure(slot).is_some_and(|old| old != tenure) {
@@ -126,13 +127,14 @@ impl Log {
         self.index.shard(slot).map_or(0, |shard| shard.keys())
     }
 
-    /// `None` once the buffer no longer matches its replicas, which is only after it was saved.
+    /// A buffer's bytes, for sending to backups. `None` once cleaning has changed the buffer, which is only
+    /// after all of it was saved.
     pub fn bytes(&self, buffer: BufferId, range: Range<usize>) -> Option<&[u8]> {
         let buffer = &self.buffers[self.buffers.find(buffer)?];
         buffer.matches_disk.then(|| buffer.bytes().get(range))?
     }
 
-    /// Later appends get higher numbers than this.
+    /// Later appends get higher numbers than this, and so win over the entries of a source.
     pub fn skip_past(&mut self, seq: Seq) {
         self.last_seq = self.last_seq.max(seq.min(SEQ_MAX));
     }

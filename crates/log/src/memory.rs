@@ -67,7 +67,7 @@ impl Log {
         fits
     }
 
-    /// The live bytes that no cleaning can free, as things stand.
+    /// The memory that no cleaning can free, as things stand. Tombstones count while some slot has a source.
     pub(crate) fn lasting_bytes(&self) -> usize {
         self.needed_bytes().saturating_sub(if self.index.all_owned() { self.tombstone_bytes() } else { 0 })
     }
@@ -84,20 +84,23 @@ impl Log {
         self.buffers.held_bytes + self.buffers.grave_bytes + self.index.memory_bytes
     }
 
-    /// Leaves enough over for the largest value to be overwritten, and for cleaning to be worth its cost.
+    /// 95% of the memory, or less if that is needed to overwrite the largest value and still clean at a profit.
     pub(crate) fn capacity_bytes(&self) -> usize {
         let memory = self.config.memory_bytes;
         memory - (memory / 20).max(memory / 50 + 2 * self.value_bytes_max()).min(memory / 2)
     }
 
+    /// Where the reserve for tombstones begins, so that even a full log can delete.
     pub(crate) fn ceiling_bytes(&self) -> usize {
         self.config.memory_bytes - self.config.memory_bytes / 200
     }
 
+    /// Garbage and free memory: the less there is, the more the cleaner has to copy.
     pub(crate) fn slack_bytes(&self) -> usize {
         self.ceiling_bytes().saturating_sub(self.needed_bytes())
     }
 
+    /// The slack if there were no tombstones.
     pub(crate) fn room_bytes(&self) -> usize {
         (self.ceiling_bytes() + self.tombstone_bytes()).saturating_sub(self.needed_bytes())
     }

@@ -7,7 +7,7 @@
 use crate::Log;
 use crate::buffer::{Buffer, Handle, Stage};
 use crate::compaction::BATCH_BYTES;
-use crate::turn::{BATCH_ENTRIES, Probe, Turn};
+use crate::turn::{BATCH_ENTRIES, Lookup, Turn};
 use scatterback_probes::Mark;
 use scatterback_protocol::Seq;
 
@@ -16,9 +16,11 @@ pub(crate) struct Merge {
     /// One for each victim that still has memory.
     cursors: Vec<Cursor>,
     survivors: Vec<Handle>,
-    /// The clock, and the victims' memory and garbage on disk, when it began.
+    /// `Buffers::clock` when it began.
     began_at: u64,
+    /// The victims' memory then.
     held_bytes: usize,
+    /// Their garbage on disk, which the merge will remove.
     gain_bytes: usize,
 }
 
@@ -63,14 +65,14 @@ impl Log {
             if self.release_victim(&mut job.cursors, turn) {
                 continue;
             }
-            self.probe_oldest(&mut job.cursors, &mut batch);
+            self.look_up_oldest(&mut job.cursors, &mut batch);
             turn.look_up(batch.len());
-            for probe in batch.drain(..) {
-                if let Some(found) = self.find_live(probe) {
-                    let survivor = self.buffers.side_with_room(&mut job.survivors, probe.bytes);
-                    let location = self.buffers.transfer(probe.location, survivor);
-                    self.index.relocate(probe.hash, found, location);
-                    turn.copy_to_new(probe.bytes);
+            for lookup in batch.drain(..) {
+                if let Some(found) = self.find_live(lookup) {
+                    let survivor = self.buffers.side_with_room(&mut job.survivors, lookup.bytes);
+                    let location = self.buffers.transfer(lookup.location, survivor);
+                    self.index.relocate(lookup.hash, found, location);
+                    turn.copy_to_new(lookup.bytes);
                 }
             }
         }
@@ -85,14 +87,16 @@ impl Log {
         None
     }
 
-    fn probe_oldest(&self, cursors: &mut [Cursor], batch: &mut Vec<Probe>) {
+    /// Fills `batch` with the entries that have the lowest numbers among all the victims'.
+    fn look_up_oldest(&self, cursors: &mut [Cursor], batch: &mut Vec<Lookup>) {
         let mut bytes = 0;
         while batch.len() < BATCH_ENTRIES && bytes < BATCH_BYTES {
             let unfinished = cursors.iter_mut().filter(|cursor| cursor.seq.is_some());
             let Some(oldest) = unfinished.min_by_key(|cursor| cursor.seq) else { return };
-            let probe = batch.push_mut(self.probe(self.buffers.location(oldest.buffer, oldest.offset)));
-            bytes += probe.bytes;
-            *oldest = self.cursor(oldest.buffer, oldest.offset + probe.bytes);
+            let lookup =
+                batch.push_mut(self.start_lookup(self.buffers.location(oldest.buffer, oldest.offset)));
+            bytes += lookup.bytes;
+            *oldest = self.cursor(oldest.buffer, oldest.offset + lookup.bytes);
         }
     }
 

@@ -26,7 +26,9 @@ pub enum ReplayError {
 pub(crate) struct Replayed {
     /// Side buffers that no revision has offered yet. The last one is open.
     pub buffers: Vec<Handle>,
+    /// Whether there has been a replay since the last [`Log::finish_replay`].
     unfinished: bool,
+    /// Those that have offered replayed buffers, and may not be done yet.
     revisions: Vec<RevisionId>,
 }
 

@@ -29,9 +29,11 @@ pub struct SideBuffer {
 
 #[derive(Default)]
 pub(crate) struct Revisions {
+    /// Those that the master has not taken yet.
     offered: VecDeque<Revision>,
+    /// Those that are not done, taken or not.
     pending: BTreeMap<RevisionId, Pending>,
-    count: u64,
+    last_id: u64,
     merges_pending: usize,
     /// The size of the log on disk: now, and once all that was replayed or merged so far has joined it.
     pub disk_bytes: usize,
@@ -60,8 +62,8 @@ impl Log {
     }
 
     pub(crate) fn offer_revision(&mut self, added: Vec<Handle>, removed: Vec<Handle>) -> RevisionId {
-        self.revisions.count += 1;
-        let id = RevisionId(self.revisions.count);
+        self.revisions.last_id += 1;
+        let id = RevisionId(self.revisions.last_id);
         let describe = |&handle: &Handle| {
             let buffer = &mut self.buffers[handle];
             let checksum = buffer.checksum();
@@ -75,6 +77,7 @@ impl Log {
         let described = added.iter().map(describe).collect();
         let ids = removed.iter().map(|&handle| self.buffers[handle].id).collect();
         self.revisions.offered.push_back(Revision { id, added: described, removed: ids });
+        // Only a merge removes anything. Replayed entries were counted as planned when they came.
         if !removed.is_empty() {
             self.revisions.merges_pending += 1;
             self.revisions.planned_disk_bytes += self.disk_bytes_of(&added);

@@ -7,7 +7,7 @@ use crate::buffer::{Buffer, BufferId, Handle, Stage};
 use crate::entry::{Kind, Write};
 use crate::index::{SlotState, Tally};
 use crate::survey::Survey;
-use crate::turn::{BATCH_ENTRIES, Probe, Turn};
+use crate::turn::{BATCH_ENTRIES, Lookup, Turn};
 use scatterback_probes::{Mark, Mutant};
 use std::ops::Range;
 
@@ -21,13 +21,15 @@ const CREDIT_MAX: usize = 1 << 18;
 #[derive(Default)]
 pub(crate) struct Sweeper {
     sweep: Option<Sweep>,
+    /// How many there have been, which salts the next survey.
     sweeps: u64,
+    /// How many more entries it may look at.
     credit: usize,
     credited_at_ms: u64,
     started_at_ms: u64,
     /// Whether a tombstone may have come free since the last survey began.
     pub has_news: bool,
-    /// What the last sweep with a survey left.
+    /// The tombstones that the last sweep with a survey left. Well beyond that, the next starts early.
     tombstone_bytes: usize,
 }
 
@@ -36,10 +38,11 @@ struct Sweep {
     survey: Option<Survey>,
     unvisited: Range<BufferId>,
     visit: Option<Visit>,
-    /// Tombstones that only the cleaner can set free.
+    /// The tombstones met so far that still hide a value on disk. Only a merge can set those free.
     needed_bytes: usize,
 }
 
+/// The walk through one buffer.
 struct Visit {
     buffer: Handle,
     offset: usize,
@@ -47,6 +50,7 @@ struct Visit {
 }
 
 impl Sweeper {
+    /// Notes a sign that sweeping pays.
     pub fn encourage(&mut self) {
         self.credit = (self.credit + CREDIT_PER_SIGN).min(CREDIT_MAX);
     }
@@ -88,7 +92,7 @@ impl Log {
                 } else {
                     if sweep.survey.is_some() {
                         self.sweeper.tombstone_bytes = self.tombstone_bytes();
-                        self.free_tombstones(sweep.needed_bytes);
+                        self.limit_garbage_for_tombstones(sweep.needed_bytes);
                     }
                     return write_waits;
                 }
@@ -113,7 +117,7 @@ impl Log {
         self.sweeper.started_at_ms = wall_ms;
         if self.index.total.tombstone_bytes == 0 {
             self.sweeper.tombstone_bytes = 0;
-            self.free_tombstones(0);
+            self.limit_garbage_for_tombstones(0);
         }
         if !wants_survey && self.buffers.iter().all(|(_, buffer)| buffer.first_expiry_ms >= wall_ms) {
             return None;
@@ -154,17 +158,18 @@ impl Log {
                 visit.first_expiry_ms = visit.first_expiry_ms.min(expiry_ms);
             }
             if expiry_ms < wall_ms || (entry.kind() == Kind::Tombstone && sweep.survey.is_some()) {
-                suspects.push(self.probe(self.buffers.location(visit.buffer, visit.offset)));
+                suspects.push(self.start_lookup(self.buffers.location(visit.buffer, visit.offset)));
             }
             visit.offset += entry.len();
             walked += 1;
         }
         turn.look_up(walked + suspects.len());
         self.sweeper.credit = self.sweeper.credit.saturating_sub(walked);
-        for probe in suspects {
-            if self.buffers.entry(probe.location).kind() == Kind::Tombstone {
-                self.drop_tombstone(probe, sweep);
-            } else if !self.expire(probe, may_append, turn) {
+        for lookup in suspects {
+            if self.buffers.entry(lookup.location).kind() == Kind::Tombstone {
+                self.drop_tombstone(lookup, sweep);
+            } else if !self.expire(lookup, may_append, turn) {
+                // The next sweep must come here again.
                 visit.first_expiry_ms = 0;
             }
         }
@@ -177,38 +182,38 @@ impl Log {
     }
 
     /// An expiry is a write like any other (rule 2). Returns whether the entry is dead now.
-    fn expire(&mut self, probe: Probe, may_append: bool, turn: &mut Turn) -> bool {
-        if self.find_live(probe).is_none() {
+    fn expire(&mut self, lookup: Lookup, may_append: bool, turn: &mut Turn) -> bool {
+        if self.find_live(lookup).is_none() {
             return true;
         }
-        if !may_append || self.index.state(probe.hash.slot) == Some(SlotState::Replaying) {
+        if !may_append || self.index.state(lookup.hash.slot) == Some(SlotState::Replaying) {
             return false;
         }
         turn.spend(300);
-        let key = self.buffers.entry(probe.location).key().to_vec();
-        self.append(probe.hash.slot, &[Write::tombstone(&key)])
+        let key = self.buffers.entry(lookup.location).key().to_vec();
+        self.append(lookup.hash.slot, &[Write::tombstone(&key)])
             .inspect(|_| Mark::KeyExpiredUnread.hit())
             .is_ok()
     }
 
-    fn drop_tombstone(&mut self, probe: Probe, sweep: &mut Sweep) {
-        let (Some(survey), Some(found)) = (&sweep.survey, self.find_live(probe)) else { return };
+    fn drop_tombstone(&mut self, lookup: Lookup, sweep: &mut Sweep) {
+        let (Some(survey), Some(found)) = (&sweep.survey, self.find_live(lookup)) else { return };
         // The graves speak only for this log, and a recovery would read the slot's sources too.
-        let state = self.index.state(probe.hash.slot);
-        let mutated = state == Some(SlotState::Borrowed) && Mutant::TombstoneDroppedWhileBorrowed.is_on();
+        let state = self.index.state(lookup.hash.slot);
+        let mutated = state == Some(SlotState::Replayed) && Mutant::TombstoneDroppedWithSources.is_on();
         if state != Some(SlotState::Owned) && !mutated {
             Mark::TombstoneKeptForSource.hit();
             return;
         }
-        let entry = self.buffers.entry(probe.location);
+        let entry = self.buffers.entry(lookup.location);
         if entry.seq() > survey.last_seq || !self.is_saved(entry.seq()) {
             self.sweeper.has_news = true;
-        } else if survey.may_hold(probe.hash.fingerprint()) && !Mutant::TombstoneDroppedEarly.is_on() {
+        } else if survey.may_hold(lookup.hash.fingerprint()) && !Mutant::TombstoneDroppedEarly.is_on() {
             sweep.needed_bytes += Tally::of(entry).tombstone_memory_bytes();
         } else {
             Mark::TombstoneDropped.hit();
-            self.index.remove(probe.hash, found, Tally::of(entry));
-            self.buffers.kill(probe.location, None);
+            self.index.remove(lookup.hash, found, Tally::of(entry));
+            self.buffers.kill(lookup.location, None);
             self.sweeper.encourage();
         }
     }

@@ -16,6 +16,7 @@ const OVERFLOW_CELLS: usize = 4;
 
 pub struct Table {
     cells: Vec<u64>,
+    /// How many of the cells a hash can be at home in. The rest are overflow.
     homes: u32,
     count: u32,
     /// All hashes here begin with the same so many bits.
@@ -152,6 +153,7 @@ impl Table {
         (((tag << self.depth >> 32) * u64::from(self.homes)) >> 32) as usize
     }
 
+    /// As much of a hash as a cell has room for, in its place there.
     fn tag(&self, hash: u32) -> u64 {
         self.tag_of(u64::from(hash) << 32)
     }

@@ -1,4 +1,5 @@
-//! Background work is metered in rough nanoseconds, since the log has no clock.
+//! Keeping background work short. It is metered in estimated nanoseconds, since the log has no clock, and
+//! it looks entries up in batches, since cache misses are most of its cost.
 
 use crate::Log;
 use crate::buffer::Location;
@@ -12,9 +13,9 @@ pub struct Turn {
     left_ns: usize,
 }
 
-/// An entry whose place in the index is on its way into the cache.
+/// An entry whose cell in the index is on its way into the cache, to be given to [`Log::find_live`].
 #[derive(Clone, Copy)]
-pub struct Probe {
+pub struct Lookup {
     pub hash: KeyHash,
     pub location: Location,
     pub bytes: usize,
@@ -60,16 +61,16 @@ impl Turn {
 
 impl Log {
     #[inline]
-    pub(crate) fn probe(&self, location: Location) -> Probe {
+    pub(crate) fn start_lookup(&self, location: Location) -> Lookup {
         let entry = self.buffers.entry(location);
         let hash = self.index.hash(entry.slot(), entry.key());
         self.index.prefetch(hash);
-        Probe { hash, location, bytes: entry.len() }
+        Lookup { hash, location, bytes: entry.len() }
     }
 
     /// An entry is live if the index refers to it, so no keys need comparing.
     #[inline]
-    pub(crate) fn find_live(&self, probe: Probe) -> Option<Found> {
-        self.index.find(probe.hash, |location| location == probe.location)
+    pub(crate) fn find_live(&self, lookup: Lookup) -> Option<Found> {
+        self.index.find(lookup.hash, |location| location == lookup.location)
     }
 }

@@ -16,6 +16,7 @@ pub struct Appended {
 
 #[derive(Default)]
 pub(crate) struct Unsaved {
+    /// Given to the master, and not yet confirmed. They come before those that are `waiting`.
     taken: VecDeque<Run>,
     waiting: VecDeque<Run>,
     bytes: usize,

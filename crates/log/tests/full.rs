@@ -135,7 +135,7 @@ fn nothing_expires_while_its_slot_is_being_replayed() {
     master.write(1, Some(b"stale"), Some(1)).unwrap();
     master.log.set_state(SlotRange::ALL, SlotState::Replaying);
     assert_eq!(master.rest().keys, 1);
-    master.log.set_state(SlotRange::ALL, SlotState::Borrowed);
+    master.log.set_state(SlotRange::ALL, SlotState::Replayed);
     assert_eq!(master.rest().keys, 0);
 }
 

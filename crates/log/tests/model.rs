@@ -67,7 +67,7 @@ fn no_saved_write_is_lost_and_no_deleted_key_returns() {
 
 #[test]
 fn a_tombstone_dropped_too_soon_is_noticed() {
-    for mutant in [Mutant::TombstoneDroppedEarly, Mutant::TombstoneDroppedWhileBorrowed] {
+    for mutant in [Mutant::TombstoneDroppedEarly, Mutant::TombstoneDroppedWithSources] {
         Mutant::activate(Some(mutant));
         let error = (0..200).find_map(|seed| World::new(seed).run().err());
         assert!(error.as_ref().is_some_and(|error| error.contains("came back")), "{mutant:?}: {error:?}");
@@ -263,7 +263,7 @@ impl World {
         let master = &mut self.master;
         let Some(position) = self.rng.choice(0..master.unreplayed.len()) else {
             master.awaited = master.log.finish_replay();
-            master.enter(SlotState::Borrowed);
+            master.enter(SlotState::Replayed);
             return compare(&self.saved, &contents(&self.master.log));
         };
         let piece = &mut master.unreplayed[position];
@@ -282,7 +282,7 @@ impl World {
     }
 
     fn drop_sources(&mut self) {
-        if self.master.state == SlotState::Borrowed && self.master.awaited.is_empty() {
+        if self.master.state == SlotState::Replayed && self.master.awaited.is_empty() {
             self.master.sources.clear();
             self.master.enter(SlotState::Owned);
         }

@@ -207,7 +207,7 @@ impl Replay {
         let opens = !self.is_served && !matches!(self.stage, Stage::Replaying) && turn.now >= self.fence;
         if opens {
             self.is_served = true;
-            log.set_state(self.slots, SlotState::Borrowed);
+            log.set_state(self.slots, SlotState::Replayed);
         }
         let is_copied = |revisions: &[RevisionId]| revisions.is_empty() || Mutant::DropSourcesEarly.is_on();
         if self.is_served && matches!(&self.stage, Stage::Copying(revisions) if is_copied(revisions)) {

@@ -24,7 +24,7 @@ listed_enum! {
         /// A tombstone is dropped while the log on disk still holds a value that it hides.
         TombstoneDroppedEarly,
         /// A tombstone is dropped while a recovery would still read its slot's sources.
-        TombstoneDroppedWhileBorrowed,
+        TombstoneDroppedWithSources,
         /// A write is confirmed once two backups hold it.
         OkAfterTwoBackups,
         /// A master answers reads although its lease has run out.

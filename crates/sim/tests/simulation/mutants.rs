@@ -23,7 +23,7 @@ fn script(mutant: Mutant) -> Option<Script> {
         FreeAboveFloor => races::two_old_disks_show_a_freed_head,
         BelieveAnyReplica => races::two_replicas_of_the_head_are_rotten,
         PublishBeforeSaved => races::cleaner_runs_while_nothing_can_be_saved,
-        TombstoneDroppedWhileBorrowed => {
+        TombstoneDroppedWithSources => {
             races::recovery_master_deletes_a_key_and_dies_before_dropping_its_source
         }
         ExpiryWithoutWrite => races::key_expires_and_its_next_master_has_a_slower_clock,
