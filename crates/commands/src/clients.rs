@@ -17,11 +17,13 @@ use scatterback_protocol::{Clock, Seq, Time};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-/// In bytes copied: about 70 small requests for a connection's turn, and 600 for one call to `serve`.
+/// Work is counted in bytes copied, since there is no clock (see `view`). These allow about 70 small
+/// requests in a connection's turn, and 600 in one call to `serve`.
 const TURN_WORK: usize = 256 << 10;
 const SERVE_WORK: usize = 2 << 20;
 /// A connection that has had the node to itself for this long may have several turns in one call.
 const SOLITUDE: Duration = Duration::from_millis(20);
+/// The keys of this many connections are prefetched together.
 const PREVIEW_CONNECTIONS: usize = 16;
 /// A connection is closed when a reply has waited this long to be saved.
 const UNSAVED_MAX: Duration = Duration::from_secs(10);
@@ -45,10 +47,14 @@ pub struct Config {
 }
 
 pub struct Clients {
+    /// By [`ClientId`].
     seats: Vec<Option<Box<Seat>>>,
-    /// Both may name a client that has gone. The seat's flags say whether an item counts.
+    /// Those that may have a request to run. This queue and the next may name a client that has gone,
+    /// so an item counts only if its seat's flag is set.
     runnable: VecDeque<ClientId>,
+    /// Those that the driver should look at.
     ready: VecDeque<ClientId>,
+    /// Those whose front request has to wait. It has had no effect so far.
     held: BTreeMap<ClientId, Hold>,
     /// The connections with a reply kept back, by what the first such reply waits for.
     gated: BTreeSet<(Seq, ClientId)>,
@@ -59,6 +65,7 @@ pub struct Clients {
     last_served: (ClientId, Time),
     shared: Shared,
     sweeper: Sweeper,
+    /// Holds one request's arguments and writes, so that running it allocates nothing.
     arena: Bump,
 }
 
@@ -68,7 +75,7 @@ pub struct Shared {
     pub config: Config,
     pub watches: Watches,
     pub map_replies: MapReplies,
-    /// For reading ahead in any connection.
+    /// Parses ahead in any connection, to find keys to prefetch.
     pub scout: Parser,
     pub slowlog: Slowlog,
     pub connections: usize,
@@ -185,7 +192,8 @@ impl Clients {
         }
     }
 
-    /// Otherwise they could take every seat, and keep it.
+    /// Closes the connections that had not authenticated at the last call either. Otherwise strangers could
+    /// take every seat, and keep it.
     fn close_strangers(&mut self, now: Time) {
         self.strangers_due = now + STRANGER_PATIENCE;
         for client in (0..self.seats.len()).map(ClientId) {
@@ -246,12 +254,13 @@ impl Clients {
         host.log().prefetch(&keys);
     }
 
+    /// Runs a connection's requests until it is idle, held or out of time, and returns the work done.
     fn take_turn(&mut self, client: ClientId, clock: Clock, host: &mut dyn Host) -> usize {
         let Some(Some(seat)) = self.seats.get_mut(client.0) else { return 0 };
         if !std::mem::take(&mut seat.is_runnable) {
             return 0;
         }
-        let before = Signs::of(&seat.connection);
+        let before = Visible::of(&seat.connection);
         let mut context = Context { clock, host, shared: &mut self.shared, arena: &mut self.arena };
         let mut work = 0;
         loop {
@@ -270,7 +279,7 @@ impl Clients {
                 }
             }
         }
-        self.settle(client, before);
+        self.update_books(client, before);
         work
     }
 
@@ -289,20 +298,20 @@ impl Clients {
     /// Changes a connection and the books together. Returns whether that gave it room to go on.
     fn update(&mut self, client: ClientId, change: impl FnOnce(&mut Connection)) -> bool {
         let Some(seat) = self.seat_mut(client) else { return false };
-        let (before, had_room) = (Signs::of(&seat.connection), seat.connection.output.has_room());
+        let (before, had_room) = (Visible::of(&seat.connection), seat.connection.output.has_room());
         change(&mut seat.connection);
         let got_room = !had_room && seat.connection.output.has_room();
         if got_room {
             self.schedule(client);
         }
-        self.settle(client, before);
+        self.update_books(client, before);
         got_room
     }
 
     /// Brings the books up to date with a connection that has changed.
-    fn settle(&mut self, client: ClientId, before: Signs) {
+    fn update_books(&mut self, client: ClientId, before: Visible) {
         let Some(Some(seat)) = self.seats.get_mut(client.0) else { return };
-        if Signs::of(&seat.connection).are_news(before) && !std::mem::replace(&mut seat.is_ready, true) {
+        if Visible::of(&seat.connection).is_news(before) && !std::mem::replace(&mut seat.is_ready, true) {
             self.ready.push_back(client);
         }
 
@@ -329,6 +338,7 @@ impl Clients {
         }
     }
 
+    /// The buffers are over their limit. Even released replies go, or a client that never reads could keep them.
     fn evict_largest(&mut self) {
         let footprint = |seat: &Option<Box<Seat>>| seat.as_ref().map_or(0, |seat| seat.footprint);
         let largest = self.seats.iter_mut().enumerate().max_by_key(|(_, seat)| footprint(seat));
@@ -405,22 +415,23 @@ impl ClientPort for Clients {
 
 /// What the driver can see of a connection.
 #[derive(Clone, Copy)]
-struct Signs {
+struct Visible {
     released_bytes: usize,
     wants_input: bool,
     is_finished: bool,
 }
 
-impl Signs {
-    fn of(connection: &Connection) -> Signs {
-        Signs {
+impl Visible {
+    fn of(connection: &Connection) -> Visible {
+        Visible {
             released_bytes: connection.output.released().len(),
             wants_input: connection.wants_input(),
             is_finished: connection.is_finished(),
         }
     }
 
-    fn are_news(self, before: Signs) -> bool {
+    /// Whether the driver has anything new to do.
+    fn is_news(self, before: Visible) -> bool {
         self.released_bytes > before.released_bytes
             || self.wants_input && !before.wants_input
             || self.is_finished && !before.is_finished

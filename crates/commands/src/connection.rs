@@ -19,9 +19,11 @@ use std::time::Duration;
 
 /// What parsing and answering a request costs, in bytes copied.
 const REQUEST_WORK: usize = 1024;
-/// Most clients send all requests for a node over one connection, so a held request stalls healthy keys.
+/// How long a request waits for its slot before it gets `-TRYAGAIN`. Most clients send all requests for a
+/// node over one connection, so it waits only briefly once others, perhaps for healthy keys, are behind it.
 const HOLD_AHEAD_OF_OTHERS: Duration = Duration::from_millis(100);
 const HOLD_ALONE: Duration = Duration::from_secs(2);
+/// Waiting for the backups or the cleaner is backpressure, which a refusal would only turn into retries.
 const HOLD_FOR_BACKLOG: Duration = Duration::from_secs(30);
 /// Nothing announces that the cleaner has made room.
 const RETRY_FOR_CLEANER: Duration = Duration::from_millis(1);
@@ -31,10 +33,11 @@ pub struct Connection {
     pub input: Input,
     pub output: Output,
     pub session: Session,
-    /// Requests have waited too long, so those that came with them are not held at all.
+    /// The last hold was given up. Requests that have waited behind it are then not held in their turn.
     shedding: bool,
     /// When the front request was first run, if that was in an earlier turn.
     began: Option<Time>,
+    /// It is to be closed without waiting for its replies to be sent.
     aborted: bool,
 }
 
@@ -89,13 +92,14 @@ impl Session {
 }
 
 impl Connection {
+    /// Runs the front request, if there is one and there is room for its reply.
     pub fn step(&mut self, context: &mut Context) -> Step {
         if self.session.quitting || !self.output.has_room() {
             return Step::Idle;
         }
         self.output.reply.begin();
         let parsed = self.input.parse();
-        if self.session.role.is_none() && !self.bear_with_stranger(matches!(parsed, Ok(Parsed::Incomplete))) {
+        if self.session.role.is_none() && !self.admit_stranger(matches!(parsed, Ok(Parsed::Incomplete))) {
             self.output.reply.error("NOAUTH too much was sent before authentication");
             self.session.quitting = true;
             return Step::Idle;
@@ -125,7 +129,7 @@ impl Connection {
                 self.began.get_or_insert(context.clock.now);
                 return Step::Worked(work);
             }
-            Err(Stop::Held(slot, cause)) => match self.patience(cause, context.clock.now) {
+            Err(Stop::Held(slot, cause)) => match self.hold_until(cause, context.clock.now) {
                 Some(until) => {
                     Mark::RequestHeld.hit();
                     self.began.get_or_insert(context.clock.now);
@@ -176,12 +180,14 @@ impl Connection {
         !self.session.quitting && self.input.has_room()
     }
 
+    /// The memory that counts against [`Config::buffer_bytes_max`].
     pub fn footprint(&self) -> usize {
         let queued = self.session.transaction.as_ref().map_or(0, Transaction::footprint);
         self.input.footprint() + self.output.footprint() + queued + self.session.watched.footprint()
     }
 
-    fn bear_with_stranger(&mut self, is_incomplete: bool) -> bool {
+    /// Counts a request that comes before authentication, and returns whether it is within the limits.
+    fn admit_stranger(&mut self, is_incomplete: bool) -> bool {
         self.session.requests_as_stranger += u8::from(!is_incomplete);
         self.session.requests_as_stranger <= STRANGER_REQUESTS_MAX
             && !self.input.front_exceeds(STRANGER_BYTES_MAX)
@@ -204,6 +210,7 @@ impl Connection {
         (outcome, request.tally)
     }
 
+    /// Says that the front request had no effect. Of a `FLUSHALL` that has begun, that would be a lie.
     fn refuse(&mut self, text: &str, context: &mut Context) {
         if self.session.flush_cursor.is_some() {
             return self.abort();
@@ -212,8 +219,8 @@ impl Connection {
         self.output.reply.error(text);
     }
 
-    /// Until when the front request may be held, unless that time has come.
-    fn patience(&mut self, cause: Cause, now: Time) -> Option<Time> {
+    /// When to run the front request again at the latest. None if it has been held for long enough.
+    fn hold_until(&mut self, cause: Cause, now: Time) -> Option<Time> {
         let waiting = self.input.waiting(now);
         let until = match (cause, waiting.next) {
             (Cause::Backlog | Cause::Cleaner, _) => waiting.front + HOLD_FOR_BACKLOG,
@@ -231,7 +238,8 @@ impl Connection {
     }
 }
 
-/// The tenure is named only once no earlier one can take a write. `receipts` says what it is for.
+/// The refusal names the slot's tenure once no earlier one can take a write. A client may quote that to
+/// spare its `ONCE` request the wait for old receipts: see `receipts`.
 fn not_ready(slot: Slot, host: &mut dyn Host) -> String {
     match (host.log().tenure(slot), host.access(slot)) {
         (Some(tenure), Access::Thawing { .. }) => format!("TRYAGAIN slot {slot} is not ready yet @{tenure}"),

@@ -26,6 +26,7 @@ const PIECE_BYTES_MAX: usize = 2048;
 const DEPTH_MAX: u8 = 32;
 const PIECES_PER_SWEEP: usize = 16;
 
+/// The hash at one key, of either shape, for the length of one command.
 pub struct Hash<'a, 'log> {
     key: &'a [u8],
     expires_at_ms: Option<u64>,
@@ -44,6 +45,7 @@ enum Shape<'log> {
     Large(Large),
 }
 
+/// The value of a `LargeHash` entry. Its pieces are named by `id`, so `RENAME` need not touch them.
 #[derive(Clone, Copy)]
 struct Large {
     id: u64,
@@ -51,7 +53,7 @@ struct Large {
     depth: u8,
 }
 
-/// The positions that share their first `depth` bits with `first`.
+/// A node of the trie: the positions that share their first `depth` bits with `first`.
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct Node {
     first: u32,
@@ -222,7 +224,7 @@ impl Large {
         Ok(Large { id: u64::from_le_bytes(*id), fields: u64::from_le_bytes(*fields), depth })
     }
 
-    /// Leaves lie at nearly the same depth, so this takes few lookups.
+    /// The piece that covers a position. Leaves lie at nearly the same depth, so this takes few lookups.
     fn leaf<'log>(self, keys: &mut View<'_, 'log>, position: u32) -> Outcome<Option<(Node, &'log [u8])>> {
         keys.require_whole_slot()?;
         for node in (0..=self.depth).rev().map(|depth| Node::around(position, depth)) {
@@ -326,7 +328,7 @@ impl Node {
     }
 }
 
-/// Part of the format: the same on every node and in every version.
+/// Where a field lies in the trie. This is part of the format: the same on every node and in every version.
 fn position(name: &[u8]) -> u32 {
     SipHasher13::new().hash(name) as u32
 }

@@ -4,6 +4,7 @@ use scatterback_log::Log;
 use scatterback_protocol::map::{ClusterMap, Member};
 use scatterback_protocol::{Addr, Seq, Slot};
 
+/// The node, at the instant of one poll.
 pub trait Host {
     fn log(&mut self) -> &mut Log;
 
@@ -31,6 +32,7 @@ pub trait Host {
     fn set_disk_rate(&mut self, bytes_per_second: u64);
 }
 
+/// What a request for a slot is to do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Access<'a> {
     Open,
@@ -50,6 +52,7 @@ pub enum Access<'a> {
     Moved(Addr),
 }
 
+/// Whether the log takes writes, to any slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Writes {
     Open,
@@ -67,6 +70,7 @@ pub struct Conditions {
 }
 
 impl Conditions {
+    /// The texts of reasons are left out, so that this borrows nothing.
     pub fn of(slot: Slot, host: &dyn Host) -> Conditions {
         let access = match host.access(slot) {
             Access::Open => Access::Open,

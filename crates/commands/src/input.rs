@@ -12,7 +12,9 @@ use std::time::Duration;
 
 /// How much is read beyond the request at the front.
 const AHEAD_BYTES_MAX: usize = 64 << 10;
+/// The keys of this many pipelined requests are prefetched together.
 const PREVIEW_REQUESTS: usize = 16;
+/// A longer request is not parsed twice for the sake of prefetching.
 const LONE_BYTES_MAX: usize = 4 << 10;
 /// Arrivals closer together than this are noted as one.
 const ARRIVAL_GRAIN: Duration = Duration::from_millis(5);
@@ -101,6 +103,7 @@ impl Input {
         length
     }
 
+    /// Notes that all input has arrived by `now`. Only a held request asks, so others pay nothing for this.
     pub fn waiting(&mut self, now: Time) -> Waiting {
         let (front_end, end) = (self.offset + self.parser.extent(), self.offset + self.len());
         match self.arrivals.back_mut() {

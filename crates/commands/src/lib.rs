@@ -9,6 +9,19 @@
 //!   closed connection, never a reply that denies its effect (rule 8).
 //! - A reply stays in the connection's `Output` until all that it shows is saved.
 //! - While a slot is replayed, a request may look only at entries that are final (rule 13).
+//!
+//! | file | concept |
+//! |---|---|
+//! | `host` | what the port needs from its node |
+//! | `clients` | all connections, and whose turn it is |
+//! | `connection` | one of them, and how long its request may be held |
+//! | `input`, `parser` | from bytes to requests |
+//! | `reply`, `output` | from replies to bytes, once they are saved |
+//! | `request`, `view`, `outcome` | running one request |
+//! | `table`, `families` | the commands |
+//! | `hash`, `receipts`, `sweeper` | data that takes hidden entries, and cleaning those up |
+//! | `watches`, `users` | what `WATCH` and `AUTH` check |
+//! | `arguments`, `decimal`, `glob` | Redis's numbers and patterns |
 
 mod arguments;
 mod clients;

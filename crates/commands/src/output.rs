@@ -46,6 +46,7 @@ impl Output {
         while self.gates.pop_front_if(|gate| log.is_saved(gate.seq)).is_some() {}
     }
 
+    /// Drops the replies that are kept back, and keeps those that the driver may send.
     pub fn discard_gated(&mut self) {
         self.reply.bytes.truncate(self.released_end());
         self.gates.clear();

@@ -26,9 +26,11 @@ const REPLIES_MAX: usize = 512;
 const OVERHEAD_BYTES: usize = 32;
 const REPLY_OVERHEAD_BYTES: usize = 14;
 
+/// The arguments of `ONCE`.
 #[derive(Clone, Copy)]
 pub struct RequestId<'a> {
     pub client: &'a [u8],
+    /// The client's own number for the request.
     pub seq: u64,
     /// The client will not ask again for this request or earlier ones.
     pub acked: u64,
@@ -41,7 +43,7 @@ pub struct RequestId<'a> {
 
 #[derive(Default, Serialize, Deserialize)]
 struct Receipts<'v> {
-    /// The slot's, from when these were begun: earlier receipts of this client may have been dropped.
+    /// The slot's horizon when this entry was made. The client's receipts up to then may have been dropped.
     horizon_ms: u64,
     last_sent_ms: u64,
     acked: u64,
@@ -58,6 +60,7 @@ pub fn run_once<'a, 'log>(
 ) -> Outcome {
     let Some(id) = id else { return body(call) };
     let key = call.keys.join(&[&call.keys.hidden_prefix(b'r'), id.client]);
+    // Whether the client vouches that only this tenure's receipts can matter.
     let needs_no_sources = |keys: &View| {
         let is_present = |quoted| keys.tenure().is_some_and(|it| u64::from(it.0) == quoted);
         id.acked + 1 == id.seq

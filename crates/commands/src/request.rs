@@ -15,6 +15,7 @@ use scatterback_log::{AppendError, Write};
 use scatterback_probes::Mark;
 use scatterback_protocol::{Clock, Seq, Slot};
 
+/// One request, and all that it may touch. Commands about the node or the connection are given this.
 pub struct Request<'a> {
     pub args: Args<'a>,
     pub clock: Clock,
@@ -26,9 +27,10 @@ pub struct Request<'a> {
     pub tally: Tally,
 }
 
+/// What the connection needs to know of a request, besides its reply.
 #[derive(Clone, Copy, Default)]
 pub struct Tally {
-    /// The reply may not be sent until this is saved.
+    /// The newest entry that it wrote or read. The reply may not be sent until that is saved.
     pub shown: Seq,
     pub work: usize,
 }
@@ -70,6 +72,7 @@ impl<'a> Request<'a> {
         let seed = self.clock.now.0 ^ self.shared.requests.rotate_right(24);
         let keys = View::new(self.host.log(), slot, final_above, self.clock.wall_ms, seed, self.arena);
         let mut call = Call { args: self.args, keys, reply: self.reply };
+        // Writing adds work without checking the limit, so that is checked once more at the end.
         let result = body(&mut call).and_then(|result| call.keys.charge(0).map(|()| result));
         let effects = call.keys.into_effects();
         self.tally.work += effects.work;
@@ -85,7 +88,7 @@ impl<'a> Request<'a> {
 
     /// For scans and counts, which read the log without a view: all of the slot must be here, and the
     /// reply waits for every write so far.
-    pub fn survey(&mut self, slot: Slot) -> Outcome {
+    pub fn admit_whole_slot(&mut self, slot: Slot) -> Outcome {
         if self.admit(slot)?.is_some() {
             return Err(self.unless_blocked(Stop::Held(slot, Cause::NotReady)));
         }
@@ -94,8 +97,8 @@ impl<'a> Request<'a> {
         Ok(())
     }
 
-    /// This is the check of the lease, too. Returns the number above which entries are final, while
-    /// the slot is being replayed.
+    /// Whether the slot may be served now, which includes the check of the lease. While it is being replayed,
+    /// returns the number above which entries are final.
     pub fn admit(&self, slot: Slot) -> Outcome<Option<Seq>> {
         match self.host.access(slot) {
             Access::Open => Ok(None),

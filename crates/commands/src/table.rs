@@ -15,7 +15,7 @@ use std::sync::LazyLock;
 pub struct Command {
     /// Begins with the name.
     usage: &'static str,
-    /// The number of arguments with the name, or if negative the least.
+    /// The number of arguments, the name among them. If negative, there may be more than that many.
     pub arity: i8,
     pub keys: Keys,
     pub writes: bool,
@@ -29,7 +29,7 @@ enum Needs {
     Nothing,
     /// Any user if it only reads, and otherwise one who may write.
     User,
-    /// But any user for these subcommands.
+    /// An admin, except for these subcommands, which any user may run.
     Admin(&'static [&'static str]),
 }
 
@@ -52,6 +52,7 @@ pub enum Keys {
 pub enum Run {
     /// On the keys of one slot, or on none. Only these can be part of a transaction.
     Keys(fn(&mut Call) -> Outcome),
+    /// On the node or the connection as a whole.
     Server(fn(&mut Request) -> Outcome),
     /// Runs at once even after `MULTI`.
     Control(fn(&mut Request) -> Outcome),

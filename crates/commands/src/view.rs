@@ -30,12 +30,15 @@ pub struct View<'a: 'log, 'log> {
     final_above: Option<Seq>,
     arena: &'a Bump,
     effects: Effects<'a>,
+    /// Where each key is in `effects.writes`, beyond the first [`UNINDEXED_WRITES`].
     positions: BTreeMap<&'a [u8], usize>,
 }
 
+/// What a request has done, none of it to the log yet.
 pub struct Effects<'a> {
     /// At most one for each key.
     pub writes: ArenaVec<'a, Write<'a>>,
+    /// Of the unsaved entries that it has read.
     pub newest_seen: Seq,
     /// The key that was not final.
     pub awaited: Option<&'a [u8]>,
@@ -63,6 +66,7 @@ impl<'a, 'log> View<'a, 'log> {
         View { slot, wall_ms, seed, log, final_above, arena, effects, positions: BTreeMap::new() }
     }
 
+    /// The key's value, with this request's own writes applied. Holds the request if that is not final yet.
     pub fn get(&mut self, key: &'a [u8]) -> Outcome<Option<Value<'log>>> {
         self.charge(STEP_WORK)?;
         let value = match self.position(key).map(|position| &self.effects.writes[position]) {
@@ -97,6 +101,7 @@ impl<'a, 'log> View<'a, 'log> {
         }
     }
 
+    /// A time of expiry that has passed makes this a delete.
     pub fn put(&mut self, key: &'a [u8], kind: Kind, expires_at_ms: Option<u64>, value: &'a [u8]) {
         if self.is_past(expires_at_ms) {
             return self.delete(key);
@@ -151,6 +156,7 @@ impl<'a, 'log> View<'a, 'log> {
         self.final_above.map_or(Ok(()), |_| Err(Stop::Held(self.slot, Cause::NotReady)))
     }
 
+    /// Counts work, and refuses the request once it has done too much.
     pub fn charge(&mut self, work: usize) -> Outcome {
         self.effects.work = self.effects.work.saturating_add(work).min(2 * REQUEST_WORK_MAX);
         if self.effects.work > REQUEST_WORK_MAX { Err(TOO_MUCH) } else { Ok(()) }

@@ -34,6 +34,7 @@ struct Seen {
 }
 
 impl Watches {
+    /// Counts a record's writes against the keys that are watched.
     pub fn note(&mut self, writes: &[Write]) {
         for write in writes {
             if let Some(counts) = self.0.get_mut(write.key) {
@@ -83,6 +84,7 @@ impl Watched {
         self.keys.iter().map(|(key, seen)| (key.as_slice(), seen.existed))
     }
 
+    /// Whether nothing has been written to its keys, whose slot now has this tenure.
     pub fn is_untouched(&self, all: &Watches, tenure: Option<TenureId>) -> bool {
         let is_same = |(key, seen): (&Vec<u8>, &Seen)| {
             let same_tenure = seen.tenure == tenure && tenure.is_some();

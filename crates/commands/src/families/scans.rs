@@ -1,4 +1,4 @@
-//! Commands on all keys of this node. A cursor is a slot in its upper half, and the log's own below.
+//! Commands on all keys of this node. A cursor has a slot in its upper 32 bits, and a place in that slot below.
 
 use super::cluster::my_slots;
 use super::keys::type_name;
@@ -42,7 +42,7 @@ struct Found<'a> {
 pub fn dbsize(request: &mut Request) -> Outcome {
     let mut keys = 0;
     for slot in my_slots(request)?.into_iter().flat_map(|slots| slots.iter()) {
-        request.survey(slot)?;
+        request.admit_whole_slot(slot)?;
         keys += request.host.log().key_count(slot);
     }
     request.reply.integer(keys);
@@ -149,7 +149,7 @@ fn walk<'a>(request: &mut Request<'a>, cursor: u64, count: usize) -> Outcome<(Ve
     let (mut found, mut visited, mut key_bytes) = (Vec::new(), 0, 0);
     for slots in my_slots(request)? {
         for slot in (slots.first.index().max((cursor >> 32) as usize)..=slots.last.index()).map(Slot::at) {
-            request.survey(slot)?;
+            request.admit_whole_slot(slot)?;
             let start = (slot.index() as u64) << 32;
             let mut next = Some(cursor.saturating_sub(start) as u32);
             while let Some(from) = next {
@@ -176,6 +176,7 @@ fn walk<'a>(request: &mut Request<'a>, cursor: u64, count: usize) -> Outcome<(Ve
     Ok((found, None))
 }
 
+/// The keys that have not expired, and match the scan's pattern and type.
 fn select<'a>(request: &mut Request<'a>, found: Vec<Found<'a>>, scan: &Scan) -> Outcome<Vec<&'a [u8]>> {
     if found.iter().map(|found| scan.matching_work(found.key)).sum::<usize>() > REQUEST_WORK_MAX {
         return Err(TOO_MUCH);

@@ -75,6 +75,7 @@ pub fn unwatch(request: &mut Request) -> Outcome {
     Ok(())
 }
 
+/// A slot that is elsewhere is refused at once, as in Redis. One that is merely not ready waits at `EXEC`.
 pub fn queue(request: &mut Request, command: &Command) -> Outcome {
     let Run::Keys(run) = command.run else { return forbid_in_transaction(request) };
     let queued = command.slot(request.args).and_then(|slot| match slot.map(|slot| request.admit(slot)) {
@@ -84,6 +85,7 @@ pub fn queue(request: &mut Request, command: &Command) -> Outcome {
     queued.inspect_err(|_| spoil(request.session))
 }
 
+/// `EXEC`, with an id if it came in `ONCE`. A transaction that is held stays queued, to be run again.
 pub fn execute(request: &mut Request, id: Option<RequestId>) -> Outcome {
     let transaction = request.session.transaction.take().ok_or(error("ERR EXEC without MULTI"))?;
     let outcome = transaction.run(request, id);

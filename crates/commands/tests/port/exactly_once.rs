@@ -1,3 +1,5 @@
+//! `ONCE`: a request that is sent again gets its first reply, or a refusal, and never runs twice.
+
 use crate::rig::{Rig, START_MS, catching};
 use scatterback_commands::Access;
 use scatterback_log::Kind;

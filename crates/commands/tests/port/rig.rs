@@ -1,3 +1,5 @@
+//! A client port on a real log, with a host that does only what a test tells it to.
+
 use scatterback_commands::{Access, Clients, Config, Host, Writes};
 use scatterback_log::{Kind, Log, SlotState};
 use scatterback_probes::Mutant;

@@ -1,3 +1,5 @@
+//! `MULTI`, `EXEC` and `WATCH`, where they meet holds, refusals and changes of owner.
+
 use crate::rig::{Rig, addr, catching};
 use scatterback_commands::Access;
 use scatterback_log::{SlotState, whole_records};
