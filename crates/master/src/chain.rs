@@ -10,6 +10,7 @@
 //! ```
 
 use crate::head::{Head, Trouble};
+use crate::patience::DiskPatience;
 use crate::placement::BackupId;
 use crate::{Master, Turn};
 use scatterback_log::Appended;
@@ -28,7 +29,6 @@ const IN_FLIGHT_BYTES_MAX: usize = 1 << 20;
 const ENDED_MAX: usize = 4;
 /// When this many heads in a row have failed, the next must wait. Each costs its backups a file.
 const QUICK_CHANGES_MAX: u32 = 3;
-const DISK_PATIENCE_MAX: u32 = 32;
 
 pub struct Chain {
     pub head: Option<Head>,
@@ -41,34 +41,42 @@ pub struct Chain {
     /// The last head that counted and took writes. While a read-only one stands in for it, recovery
     /// may fall back on it, so nothing that it needs is freed and no revision is published.
     last_writable: Option<SegmentInfo>,
+    /// When `floor_wanted` may next be asked for.
     lazy_floor_at: Time,
     /// Earlier heads, to be closed once the present one is open.
     ended: VecDeque<(SegmentInfo, Vec<BackupId>)>,
     /// Records that the present head does not have yet.
     unsent: VecDeque<Appended>,
     pub last_appended: Seq,
+    /// When the head was last changed.
     changed: Time,
-    /// Since a head last counted.
+    /// How often that has happened since a head last counted.
     changes: u32,
-    /// In stalls. It grows while every disk seems slow, since a new head then only adds to their work.
-    disk_patience: u32,
-    last_slow_disk: Option<Time>,
+    disk_patience: DiskPatience,
     pub heads_abandoned: u64,
 }
 
+/// How far the present head has come.
 enum Stage {
+    /// Some of its backups do not hold its digest yet.
     Opening {
-        /// The head before this one, if it counted, and its backups.
-        follows: Option<(SegmentId, Vec<Addr>)>,
+        follows: Option<Predecessor>,
         after_trouble: bool,
     },
+    /// It is open, but recovery could still take an earlier head for the end.
     Fencing {
-        /// The same, less those that have closed it.
-        unclosed: Option<(SegmentId, Vec<Addr>)>,
-        /// When to stop hoping for the closes alone.
+        follows: Option<Predecessor>,
+        /// When to stop hoping for the closes alone, and ask for the floor.
         floor_at: Time,
     },
     Counts,
+}
+
+/// The head before the present one, if closing it is enough to make that one count.
+struct Predecessor {
+    id: SegmentId,
+    /// The backups that have yet to close it.
+    unclosed: Vec<Addr>,
 }
 
 impl Chain {
@@ -86,14 +94,13 @@ impl Chain {
             last_appended: Seq(0),
             changed: now,
             changes: 0,
-            disk_patience: 2,
-            last_slow_disk: None,
+            disk_patience: DiskPatience::new(),
             heads_abandoned: 0,
         }
     }
 
-    /// Whether the floor has reached `wanted`. If not, it will be asked for.
-    pub fn floor_reaches(&mut self, wanted: SegmentId) -> bool {
+    /// Whether no recovery can end the log before `wanted`. If one could, a higher floor will be asked for.
+    pub fn require_floor(&mut self, wanted: SegmentId) -> bool {
         self.floor_wanted = self.floor_wanted.max(wanted);
         self.last_writable.is_some_and(|head| self.floor.min(head.id) >= wanted)
             || Mutant::FreeAboveFloor.is_on()
@@ -119,27 +126,29 @@ impl Master {
         if head.is_open()
             && let Stage::Opening { follows, after_trouble } = &mut self.chain.stage
         {
+            // A head that takes no writes counts only by the floor, whose record then names the one before.
             follows.take_if(|_| !takes_writes);
             let closes_will_do = follows.is_some() && !*after_trouble;
             let floor_at = if closes_will_do { turn.now + self.timing.renewal() } else { turn.now };
-            self.chain.stage = Stage::Fencing { unclosed: follows.take(), floor_at };
+            self.chain.stage = Stage::Fencing { follows: follows.take(), floor_at };
         }
     }
 
     pub(crate) fn closed(&mut self, from: Addr, segment: SegmentId) {
-        if let Stage::Fencing { unclosed: Some((id, backups)), .. } = &mut self.chain.stage
-            && *id == segment
+        if let Stage::Fencing { follows: Some(old), .. } = &mut self.chain.stage
+            && old.id == segment
         {
-            backups.retain(|&addr| addr != from);
+            old.unclosed.retain(|&addr| addr != from);
         }
     }
 
     pub(crate) fn refused(&mut self, from: Addr, segment: SegmentId, now: Time) {
         if let Some(backup) = self.chain.head_if(segment).and_then(|head| head.lose_backup(from)) {
             self.placement.shun(backup, now);
-        } else if let Stage::Fencing { unclosed: Some((id, _)), floor_at } = &mut self.chain.stage
-            && *id == segment
+        } else if let Stage::Fencing { follows: Some(old), floor_at } = &mut self.chain.stage
+            && old.id == segment
         {
+            // That close will never come.
             *floor_at = now;
         }
     }
@@ -167,8 +176,8 @@ impl Master {
     pub(crate) fn count_confirmations(&mut self) {
         let chain = &mut self.chain;
         let Some(head) = &mut chain.head else { return };
-        if let Stage::Fencing { unclosed, .. } = &chain.stage {
-            let all_closed = unclosed.as_ref().is_some_and(|(_, backups)| backups.is_empty());
+        if let Stage::Fencing { follows, .. } = &chain.stage {
+            let all_closed = follows.as_ref().is_some_and(|old| old.unclosed.is_empty());
             let hasty = Mutant::HeadCountsAtOnce.is_on() && chain.floor > SegmentId(0);
             if all_closed || chain.floor >= head.id() || hasty {
                 (chain.stage, chain.changes) = (Stage::Counts, 0);
@@ -190,6 +199,7 @@ impl Master {
         }
     }
 
+    /// Takes the log's new records, and joins neighbours so that a backlog goes out in few messages.
     pub(crate) fn collect_appends(&mut self) {
         while let Some(appended) = self.log.take_appended(APPEND_BYTES) {
             self.chain.last_appended = appended.last_seq;
@@ -205,6 +215,7 @@ impl Master {
         }
     }
 
+    /// Does whatever the head needs next, and returns when to look at it again.
     pub(crate) fn drive_head(&mut self, turn: &mut Turn) -> Time {
         // Earlier heads are closed only when recovery can do without them.
         let may_close =
@@ -243,15 +254,11 @@ impl Master {
         }
     }
 
-    /// Gives up on stalled backups without waiting for a verdict on them (rule 1).
+    /// Gives up on stalled backups without waiting for a verdict on them (rule 1). Returns whether there are any.
     fn shun_troublemakers(&mut self, &Turn { now, map, .. }: &Turn) -> bool {
         let chain = &mut self.chain;
         let Some(head) = &chain.head else { return false };
-        if chain.last_slow_disk.is_some_and(|then| now > then + self.timing.stall() * chain.disk_patience * 8)
-        {
-            (chain.last_slow_disk, chain.disk_patience) = (None, 2);
-        }
-        let mut troubles = head.troubles(now, self.timing.stall() * chain.disk_patience);
+        let mut troubles = head.troubles(now, chain.disk_patience.current(now, self.timing));
         // A slow backup is better than none.
         let mut has_spare =
             || self.placement.another(map, now, &head.backups().collect::<Vec<_>>()).is_some();
@@ -262,10 +269,8 @@ impl Master {
                 self.placement.shun(*backup, now);
             }
         }
-        if troubles.iter().any(|trouble| matches!(trouble, Trouble::SlowDisk(_) | Trouble::Lagging(_)))
-            && chain.last_slow_disk.replace(now).is_some()
-        {
-            chain.disk_patience = (chain.disk_patience * 2).min(DISK_PATIENCE_MAX);
+        if troubles.iter().any(|trouble| matches!(trouble, Trouble::SlowDisk(_) | Trouble::Lagging(_))) {
+            chain.disk_patience.note_slow_disk(now);
         }
         chain.heads_abandoned += u64::from(troubles.iter().any(|trouble| *trouble != Trouble::Broken));
         !troubles.is_empty()
@@ -277,13 +282,14 @@ impl Master {
         if !matches!(self.chain.stage, Stage::Counts) {
             return false;
         }
+        // A head mirrors one buffer, and the log has gone on to the next.
         let is_full = head
             .start
             .zip(self.chain.unsent.front())
             .is_some_and(|((buffer, _), next)| buffer != next.buffer);
         // A change holds up writes for two round trips, so those that can wait are spaced out.
         let has_rested = turn.now >= self.chain.changed + self.timing.retry();
-        let is_deserted = head.backups().any(|backup| !self.placement.is_staying(backup, turn.map));
+        let is_deserted = head.backups().any(|backup| !self.placement.is_still_eligible(backup, turn.map));
         let mut could_be_stronger =
             || self.placement.for_head(turn.map, turn.now).len() > head.backups().count();
         is_full
@@ -303,7 +309,8 @@ impl Master {
         if let Some(old) = self.chain.head.take() {
             // The closes of fewer than three backups could be undone by two old disks.
             if matches!(self.chain.stage, Stage::Counts) && old.takes_writes() {
-                follows = Some((old.id(), old.backups().map(|backup| backup.addr).collect()));
+                let unclosed = old.backups().map(|backup| backup.addr).collect();
+                follows = Some(Predecessor { id: old.id(), unclosed });
             }
             self.end_head(old, turn);
         }
@@ -347,6 +354,7 @@ impl Master {
             Mark::TailAppendedAgain.hit();
             self.chain.unsent.push_front(appended);
         }
+        // The oldest stays: it is the one that may hold saved writes.
         if self.chain.ended.len() == ENDED_MAX {
             self.chain.ended.remove(1);
         }
@@ -364,6 +372,7 @@ impl Master {
         }
     }
 
+    /// Asks at once if the head cannot count without it, and at leisure if it only lets replicas be freed.
     fn ask_for_floor(&mut self, turn: &mut Turn) -> Time {
         let chain = &mut self.chain;
         // The floor may only be a head that recovery can find.

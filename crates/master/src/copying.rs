@@ -1,5 +1,7 @@
-//! Keeping three copies of each segment: new side segments get them, lost ones are made again, and
-//! spare ones are freed.
+//! Keeping three copies of each segment: new side segments get them, and lost ones are made again.
+//!
+//! The master only gives orders. Each backup fetches the bytes at its own pace, from the master's memory if
+//! the segment is still there unchanged, and otherwise from another backup.
 
 use crate::placement::BackupId;
 use crate::segments::{Kind, Segment};
@@ -8,9 +10,8 @@ use bytes::Bytes;
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::map::ClusterMap;
 use scatterback_protocol::message::{CopyOrder, CopyOutcome, CopyReport, Fetch, Origin, Purpose, ToBackup};
-use scatterback_protocol::segment::{Inventory, ReplicaState};
 use scatterback_protocol::{Addr, COPIES, SegmentId, Time};
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 
 /// Segments being copied at once, for each purpose, so that a long repair cannot hold up the cleaner.
 const RUNNING_MAX: usize = 4;
@@ -30,6 +31,7 @@ struct Queue {
     paused_until: Time,
 }
 
+/// A backup that has a segment.
 #[derive(Clone, Copy)]
 pub struct Holder {
     pub backup: BackupId,
@@ -37,10 +39,12 @@ pub struct Holder {
     pub since_stamp: u64,
 }
 
+/// A backup that has been told to get one.
 pub struct Transfer {
     pub backup: BackupId,
     origin: Origin,
     started: Time,
+    /// The order is repeated until it is done, and the backup answers each repeat.
     repeat_at: Time,
     heard: Time,
 }
@@ -61,6 +65,13 @@ impl Copying {
         }
     }
 
+    /// Orders a copy on this backup, ahead of the queue.
+    pub fn start_now(&mut self, segment: &mut Segment, backup: BackupId, master: Addr, now: Time) {
+        segment.transfers.push(Transfer::new(backup, Origin::Master(master), now));
+        self.forget(segment.info.id);
+        self.queue(purpose(segment)).running.insert(segment.info.id);
+    }
+
     pub fn forget(&mut self, id: SegmentId) {
         for queue in [&mut self.repairs, &mut self.new] {
             queue.running.remove(&id);
@@ -74,8 +85,10 @@ impl Copying {
 }
 
 impl Master {
+    /// Rule 15: a backup that has died holds nothing, until its next life shows otherwise.
     pub(crate) fn check_holders(&mut self, map: &ClusterMap) {
-        let is_gone = |holder: &Holder| !holder.backup.counts(map) && !Mutant::TrustDeadHolders.is_on();
+        let is_gone =
+            |holder: &Holder| !holder.backup.keeps_replicas(map) && !Mutant::TrustDeadHolders.is_on();
         let touched = self.segments.all.iter().filter(|(_, segment)| segment.holders.iter().any(is_gone));
         for id in touched.map(|(id, _)| *id).collect::<Vec<_>>() {
             self.lose_holders(id, is_gone);
@@ -89,7 +102,7 @@ impl Master {
             self.copying.enqueue(segment);
             if segment.kind == Kind::EndedHead {
                 // The lost replica was evidence that this head is not the end, and a copy will not be.
-                self.chain.floor_reaches(id.next());
+                self.chain.require_floor(id.next());
             }
         }
     }
@@ -141,70 +154,11 @@ impl Master {
         turn.out.send(backup, ToBackup::Fetched { fetch, bytes: bytes.map(Bytes::copy_from_slice) });
     }
 
-    /// Compares what a backup holds with what it is thought to hold (rule 15).
-    pub(crate) fn reconcile(&mut self, inventory: Inventory, turn: &mut Turn) {
-        let Some(member) = turn.map.alive(inventory.backup, inventory.life) else { return };
-        let backup = BackupId::of(member);
-        // For each segment listed: whether a sound replica is there, and whether a head's file is.
-        let mut listed: BTreeMap<SegmentId, (bool, bool)> = BTreeMap::new();
-        for replica in &inventory.replicas {
-            let (is_sound, is_head) = listed.entry(replica.segment.id).or_default();
-            *is_sound |= self
-                .segments
-                .all
-                .get(&replica.segment.id)
-                .is_some_and(|segment| replica.covers(&segment.info));
-            *is_head |= matches!(replica.state, ReplicaState::Open(_) | ReplicaState::Closed);
-        }
-        let should_show = |holder: &Holder| holder.backup == backup && holder.since_stamp < inventory.stamp;
-        let expected =
-            self.segments.all.iter().filter(|(_, segment)| segment.holders.iter().any(should_show));
-        let lost =
-            expected.map(|(id, _)| *id).filter(|id| !listed.get(id).is_some_and(|(is_sound, _)| *is_sound));
-        for id in lost.collect::<Vec<_>>() {
-            Mark::ReplicaFoundMissing.hit();
-            self.lose_holders(id, should_show);
-        }
-
-        let mut spare = Vec::new();
-        for (id, (is_sound, is_head)) in listed {
-            let is_spare = match self.segments.all.get_mut(&id) {
-                None => {
-                    self.segments.is_forgotten(id)
-                        && self.chain.head.as_ref().is_some_and(|head| head.id() != id)
-                }
-                Some(segment) if segment.backups().contains(&backup) => false,
-                Some(segment) => {
-                    let others = segment.backups();
-                    if is_sound && others.len() < COPIES && self.placement.may_join(turn.map, member, &others)
-                    {
-                        // It is ordered like any copy, and the backup finds that it need not fetch it.
-                        Mark::OldReplicaAdopted.hit();
-                        segment.transfers.push(Transfer::new(
-                            backup,
-                            Origin::Master(self.me.profile.peer_addr),
-                            turn.now,
-                        ));
-                        self.copying.forget(id);
-                        self.copying.queue(purpose(segment)).running.insert(id);
-                    }
-                    segment.holders.len() >= COPIES
-                }
-            };
-            if is_spare && (!is_head || self.chain.floor_reaches(id.next())) {
-                spare.push(id);
-            }
-        }
-        if !spare.is_empty() {
-            let stamp = Some((inventory.life, inventory.stamp));
-            turn.out.send(backup.addr, ToBackup::Free { log: self.me.log, segments: spare, stamp });
-        }
-    }
-
-    fn copy_segment(&mut self, id: SegmentId, purpose: Purpose, turn: &mut Turn) -> Time {
+    /// Gives up the transfers whose backups are dead, silent or far slower than others.
+    fn drop_bad_transfers(&mut self, id: SegmentId, turn: &Turn) {
         let segment = self.segments.all.get_mut(&id).expect("a segment that leaves the log leaves the queue");
         let is_given_up = |transfer: &mut Transfer| {
-            !transfer.backup.counts(turn.map) || turn.now >= transfer.heard + self.timing.heartbeat()
+            !transfer.backup.keeps_replicas(turn.map) || turn.now >= transfer.heard + self.timing.heartbeat()
         };
         for transfer in segment.transfers.extract_if(.., is_given_up) {
             self.placement.shun(transfer.backup, turn.now);
@@ -212,16 +166,28 @@ impl Master {
         // Looked at only when an order is due again, which is often enough.
         let due = |transfer: &&Transfer| turn.now >= transfer.repeat_at;
         if let Some(oldest) = segment.transfers.first().filter(due)
-            && self.placement.outruns(oldest.backup, turn.now - oldest.started, &segment.backups(), turn)
+            && self.placement.should_replace(
+                oldest.backup,
+                turn.now - oldest.started,
+                &segment.backups(),
+                turn,
+            )
         {
             segment.transfers.remove(0);
         }
+    }
+
+    /// Starts the transfers that the segment needs, and returns when their orders are to be repeated.
+    fn copy_segment(&mut self, id: SegmentId, purpose: Purpose, turn: &mut Turn) -> Time {
+        self.drop_bad_transfers(id, turn);
+        let segment = self.segments.all.get_mut(&id).expect("a segment that leaves the log leaves the queue");
         let queue = self.copying.queue(purpose);
         while segment.holders.len() + segment.transfers.len() < COPIES && turn.now >= queue.paused_until {
             let origin = match self.placement.rng.choice(&segment.holders) {
                 _ if segment.bytes(&self.log).is_some() => Some(Origin::Master(self.me.profile.peer_addr)),
                 Some(holder) => Some(Origin::Backup(holder.backup.addr)),
                 None => {
+                    // No replica is left and memory has been compacted, so the cleaner must make it anew.
                     Mark::SegmentRewritten.hit();
                     self.log.rewrite(segment.buffer);
                     None

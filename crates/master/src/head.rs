@@ -14,6 +14,7 @@ use scatterback_protocol::{Addr, COPIES, LogId, SegmentId, Time, Timing, checksu
 use std::collections::VecDeque;
 use std::time::Duration;
 
+/// How many times longer a head waits when all three of its disks are slow.
 const ALL_SLOW_PATIENCE: u32 = 4;
 
 pub struct Head {
@@ -23,33 +24,42 @@ pub struct Head {
     digest: Bytes,
     /// Where its first byte is in memory, once it has one.
     pub start: Option<(BufferId, usize)>,
+    /// The head with all that has been sent to its backups.
     sent: SegmentInfo,
     /// The part that has been confirmed to clients, or may have been.
     pub saved: SegmentInfo,
     /// What was sent beyond that, each with the head as it is up to there.
     pub in_flight: VecDeque<(Appended, SegmentInfo)>,
+    /// When the last renewal was sent.
     renewed: Time,
     /// One of its backups is gone or has refused.
     is_broken: bool,
 }
 
+/// What is known of one backup of the head.
 struct Link {
     backup: BackupId,
-    /// When the newest request that it has answered was sent.
+    /// When the newest request that it has answered was sent. Each request carries that time as its *ticket*,
+    /// and the answer brings it back, so the lease is timed by the master's clock alone.
     granted: Time,
     /// Since when it has owed an answer to a renewal, without a word.
     silent_since: Option<Time>,
+    /// How many bytes of records it holds. None until it holds the digest.
     held: Option<u32>,
     /// Since when it has had something to write, without finishing any.
     writing_since: Option<Time>,
-    /// Since when another backup has held this much, and this one has not.
+    /// Since when another backup has held so much, and this one has not.
     behind: Option<(Time, Option<u32>)>,
 }
 
+/// A reason to leave a head.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Trouble {
+    /// A backup is gone, or has refused.
     Broken,
+    /// It does not answer renewals, which need no disk.
     Silent(BackupId),
+    /// It answers, but finishes no write.
     SlowDisk(BackupId),
     /// Its disk works, but cannot keep up with the other two.
     Lagging(BackupId),

@@ -18,7 +18,8 @@ const REQUESTS_MAX: usize = 256;
 
 #[derive(Default)]
 pub struct Lending {
-    /// A request may come before the map that explains it, or before the last writes are saved.
+    /// Each with its sender, and the time by which that will have asked again. A request may come before the
+    /// map that explains it, or before the last writes are saved.
     requests: VecDeque<(Addr, Borrow, Time)>,
 }
 

@@ -6,20 +6,23 @@
 //! | `head` | one head and its three backups |
 //! | `chain` | from head to head: when a write is saved, and how long the lease lasts |
 //! | `segments` | the rest of the log on disk, and how it is revised |
-//! | `copying` | keeping three copies of each segment |
-//! | `placement` | choosing backups |
-//! | `slots` | which slots are served |
+//! | `copying`, `inventory` | keeping three copies of each segment, and checking that they are there |
+//! | `placement`, `patience` | choosing backups, and giving up on slow ones |
+//! | `slots`, `slot_set` | which slots are served |
 //! | `replay` | rebuilding inherited slots from their sources |
 //! | `lending`, `loan` | the two sides of moving slots |
 
 mod chain;
 mod copying;
 mod head;
+mod inventory;
 mod lending;
 mod loan;
+mod patience;
 mod placement;
 mod replay;
 mod segments;
+mod slot_set;
 mod slots;
 
 pub use slots::Service;
@@ -49,7 +52,9 @@ pub struct Master {
     placement: placement::Placement,
     slots: slots::Slots,
     lending: lending::Lending,
+    /// Beyond this, writes are held until the backups catch up.
     unsaved_bytes_max: usize,
+    /// A backup or the coordinator has said that this log is dead, perhaps before the map does.
     is_sealed: bool,
 }
 
@@ -181,14 +186,15 @@ impl Master {
         }
     }
 
-    /// The first half of a turn, before commands run: take in what the backups have confirmed.
+    /// The first half of a turn, before commands run: take in what the backups have confirmed, and replay.
+    /// Both halves return when they want the next turn.
     pub fn prepare(&mut self, turn: &mut Turn) -> Time {
         self.count_confirmations();
         self.lend(turn);
         self.replay(turn)
     }
 
-    /// The second half: replicate what commands have appended.
+    /// The second half: clean, and replicate what commands have appended.
     pub fn finish(&mut self, clock: Clock, turn: &mut Turn) -> Time {
         let may_append = self.has_lease(turn.now) && self.takes_writes() && !self.is_backlogged();
         let has_more = self.log.maintain(clock.wall_ms, may_append);

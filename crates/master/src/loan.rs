@@ -16,9 +16,10 @@ pub struct Loan {
     pub lender: Option<Addr>,
     /// The lender has stopped serving these slots.
     pub has_answered: bool,
-    /// None when everything has come.
+    /// Where the next chunk begins. None when everything has come.
     next: Option<Cursor>,
     ask_at: Time,
+    /// Keys that clients are waiting for, and that have not been asked for yet.
     wanted: BTreeSet<(Slot, Bytes)>,
 }
 

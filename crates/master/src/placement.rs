@@ -7,6 +7,7 @@ use scatterback_protocol::{Addr, COPIES, LogId, NodeId, Time, Timing};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+/// How long a backup that was slow at a copy is chosen only if there is no other.
 const HEARTBEATS_SLOW: u32 = 8;
 
 /// One life of a backup. What it held in an earlier one has to be checked again (rule 15).
@@ -21,9 +22,11 @@ pub struct Placement {
     machine: String,
     timing: Timing,
     pub rng: fastrand::Rng,
-    /// The nodes that are up on other machines, and have this duty or a fuller one.
+    /// The nodes that are up on other machines, and have `duty` or a fuller one.
     candidates: Vec<NodeId>,
+    /// `Full`, unless there would be too few machines without the nodes that are leaving.
     duty: Duty,
+    /// Backups that have lately failed this master, by their lives.
     shunned: BTreeMap<LogId, Shun>,
     /// Backups that work, but slowly, and until when others are preferred.
     slow: BTreeMap<LogId, Time>,
@@ -46,7 +49,7 @@ impl BackupId {
     }
 
     /// A draining backup's replicas are made again as if they were lost, and freed when that is done.
-    pub fn counts(self, map: &ClusterMap) -> bool {
+    pub fn keeps_replicas(self, map: &ClusterMap) -> bool {
         map.alive(self.node, self.life).is_some_and(|member| member.duty != Duty::Draining)
     }
 }
@@ -77,8 +80,8 @@ impl Placement {
             others().filter(|member| member.duty <= self.duty).map(|member| member.id).collect();
     }
 
-    /// Whether it would still be chosen.
-    pub fn is_staying(&self, backup: BackupId, map: &ClusterMap) -> bool {
+    /// False once it is leaving, and can be done without.
+    pub fn is_still_eligible(&self, backup: BackupId, map: &ClusterMap) -> bool {
         map.members.get(&backup.node).is_some_and(|member| member.duty <= self.duty)
     }
 
@@ -94,7 +97,13 @@ impl Placement {
 
     /// Whether a copy that has taken this long should go to another backup. An equal share of the copies
     /// would let one slow disk decide when there are three of everything again.
-    pub fn outruns(&mut self, backup: BackupId, took: Duration, others: &[BackupId], turn: &Turn) -> bool {
+    pub fn should_replace(
+        &mut self,
+        backup: BackupId,
+        took: Duration,
+        others: &[BackupId],
+        turn: &Turn,
+    ) -> bool {
         if self.usual_copy_time.is_none_or(|usual| took < usual * 4 + self.timing.failure_timeout) {
             return false;
         }
@@ -103,7 +112,7 @@ impl Placement {
         self.another(turn.map, turn.now, others).is_some_and(|other| !self.slow.contains_key(&other.life))
     }
 
-    /// Three backups if at all possible.
+    /// Three backups if at all possible. With fewer, the head takes no writes (rule 9).
     pub fn for_head(&mut self, map: &ClusterMap, now: Time) -> Vec<BackupId> {
         // In a small cluster a backup gets a second chance. After that two that work are better than
         // three that do not, since they keep reads going. One alone would put the log's end at risk.
@@ -121,6 +130,7 @@ impl Placement {
         self.choose(map, now, others, 0)
     }
 
+    /// Whether it may hold a segment beside these others: no two of them and the master share a machine.
     pub fn may_join(&self, map: &ClusterMap, member: &Member, others: &[BackupId]) -> bool {
         let machine = &member.profile.machine;
         let shares_machine = |other: &BackupId| {

@@ -23,25 +23,30 @@ use std::time::Duration;
 
 /// About half a millisecond's work, after which the master's other keys get their turn.
 const TURN_BYTES: usize = 512 << 10;
+/// A lender is asked for more only while fewer than this are waiting to be replayed.
 const LENT_PIECES_WAITING_MAX: usize = 2;
 const NO_MEMORY: &str = "its new master has no memory left for it";
 
+/// One tenure, from when it is assigned until its sources are dropped.
 pub struct Replay {
     tenure: TenureId,
     pub slots: SlotRange,
     sources: BTreeMap<LogId, Source>,
     /// All that is known to be unreplayed, each with its piece if that has come.
     unreplayed: BTreeMap<Part, Option<Bytes>>,
+    /// How many of those pieces have come.
     pieces_waiting: usize,
+    /// Numbers the lenders' answers.
     pieces_lent: u64,
-    /// Counts the lent pieces that have been replayed.
+    /// Counts the lent pieces that have been replayed, each of which makes more keys final.
     progress: u64,
     /// Until then, a source's master may still be answering (rule 7).
     fence: Time,
-    /// It needs most of the free memory, which writes to thawed keys could take from it for good.
+    /// It needs most of the free memory, so no key thaws early: writes to those could take the memory for good.
     is_tight: bool,
     is_out_of_memory: bool,
     stage: Stage,
+    /// All is replayed and the fence has passed.
     pub is_served: bool,
     report_at: Time,
 }
@@ -49,7 +54,8 @@ pub struct Replay {
 /// A segment of a source, or one answer of a lender.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Part {
-    /// No entry above this can be replaced by one in this part. For a lender's, that is every entry.
+    /// No entry above this can be replaced by one in this part. It is 0 for a lender's answer, since a
+    /// lender has only the last word on each key.
     highest_seq: Seq,
     source: LogId,
     segment: SegmentId,
@@ -59,7 +65,9 @@ struct Part {
 struct Source {
     /// The segments whose pieces have not come, once the manifest has.
     lacking: Option<BTreeMap<SegmentId, Seq>>,
+    /// Set if its master was alive when the tenure began, until a manifest takes its place.
     loan: Option<Loan>,
+    /// Why the coordinator cannot complete it.
     blocked: Option<String>,
 }
 
@@ -71,6 +79,7 @@ enum Stage {
     },
     /// The replayed entries join the master's own log with these.
     Copying(Vec<RevisionId>),
+    /// It tells the coordinator so, until the map shows the tenure without sources.
     DroppingSources,
 }
 
@@ -170,17 +179,18 @@ impl Replay {
             }
             self.unreplayed.remove(&part);
             self.pieces_waiting -= 1;
-            self.progress += u64::from(part.highest_seq == Seq(0));
+            self.progress += u64::from(part.is_lent());
         }
     }
 
+    /// The part's piece was damaged on its way.
     fn ask_again(&mut self, part: Part) {
         tracing::warn!(source = %part.source, "a piece was damaged on its way; asking for it again");
         self.unreplayed.remove(&part);
         let source = self.sources.get_mut(&part.source).expect("parts come from sources");
         match (&mut source.loan, &mut source.lacking) {
             (Some(loan), _) => loan.start_again(self.slots),
-            (None, Some(lacking)) if part.highest_seq > Seq(0) => {
+            (None, Some(lacking)) if !part.is_lent() => {
                 lacking.insert(part.segment, part.highest_seq);
                 self.unreplayed.insert(part, None);
             }
@@ -253,6 +263,12 @@ impl Replay {
     }
 }
 
+impl Part {
+    fn is_lent(self) -> bool {
+        self.highest_seq == Seq(0)
+    }
+}
+
 impl Source {
     /// Its highest sequence number is known, and when its master stops answering.
     fn is_known(&self) -> bool {
@@ -265,6 +281,7 @@ impl Source {
 }
 
 impl Master {
+    /// `fence` is how much longer the dead master may answer, and `bytes` how much of its data is to come here.
     pub(crate) fn take_manifest(
         &mut self,
         log: LogId,

@@ -18,6 +18,7 @@ use std::collections::{BTreeMap, VecDeque};
 pub struct Segments {
     pub all: BTreeMap<SegmentId, Segment>,
     last_id: SegmentId,
+    /// Revisions that wait for their copies, or for a change of head.
     staged: Vec<Staged>,
     /// In a digest whose head does not count yet.
     published: Vec<RevisionId>,
@@ -34,6 +35,7 @@ pub struct Segment {
     pub transfers: Vec<Transfer>,
 }
 
+/// How a segment came to be. All but staged ones are in the digest.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Kind {
     EndedHead,
@@ -105,9 +107,10 @@ impl Master {
         let holders = backups.iter().map(|&backup| Holder { backup, since_stamp: 0 }).collect();
         let segment = Segment { info, buffer, start, kind: Kind::EndedHead, holders, transfers: Vec::new() };
         self.segments.all.insert(info.id, segment);
-        self.lose_holders(info.id, |holder| !holder.backup.counts(map));
+        self.lose_holders(info.id, |holder| !holder.backup.keeps_replicas(map));
     }
 
+    /// Gives the log's new side buffers their segment ids, and has them copied.
     pub(crate) fn stage_revisions(&mut self) {
         while let Some(revision) = self.log.take_revision() {
             let mut added = Vec::new();
@@ -157,7 +160,7 @@ impl Master {
     /// Rule 5: the floor passes a segment before that segment is freed.
     pub(crate) fn free_retired(&mut self, turn: &mut Turn) {
         while let Some(retired) =
-            self.segments.retired.pop_front_if(|retired| self.chain.floor_reaches(retired.until_floor))
+            self.segments.retired.pop_front_if(|retired| self.chain.require_floor(retired.until_floor))
         {
             for backup in retired.backups.iter().filter(|backup| backup.is_alive(turn.map)) {
                 turn.out.send(

@@ -1,10 +1,10 @@
 //! The master's slots, and how far each can be served.
 
 use crate::replay::Replay;
+use crate::slot_set::SlotSet;
 use crate::{Master, Turn};
 use scatterback_log::{RevisionId, SlotState};
 use scatterback_probes::Mutant;
-use scatterback_protocol::slot::SLOT_COUNT;
 use scatterback_protocol::{Seq, Slot, SlotRange, TenureId, Time};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,12 +19,15 @@ pub enum Service<'a> {
         progress: u64,
         blocked: Option<&'a str>,
     },
+    /// It is not known yet what its sources hold, or their masters may still be answering.
     Frozen,
+    /// As `Frozen`, and for this reason it will stay so.
     Unavailable(&'a str),
 }
 
 #[derive(Default)]
 pub struct Slots {
+    /// This master's, in the last map.
     tenures: BTreeSet<TenureId>,
     /// Those that are wholly served. This is all that most requests look at.
     pub open: SlotSet,
@@ -35,8 +38,6 @@ pub struct Slots {
     /// Other masters' tenures that have this log as a source.
     pub lent: BTreeMap<TenureId, SlotRange>,
 }
-
-pub struct SlotSet(Box<[u64; SLOT_COUNT / 64]>);
 
 impl Slots {
     pub fn served_count(&self) -> usize {
@@ -80,7 +81,8 @@ impl Master {
     pub(crate) fn follow_tenures(&mut self, turn: &mut Turn) {
         let old = std::mem::take(&mut self.slots);
         let (slots, mut old_replays) = (&mut self.slots, old.replays);
-        // By slots and not by id: tenures are cut when slots move, and fused when sources are dropped.
+        // Slots that may still have to be marked as owned in the log. They are kept as ranges and not by id,
+        // because tenures are cut when slots move, and fused when sources are dropped.
         let mut unowned: Vec<SlotRange> = old_replays.values().map(|replay| replay.slots).collect();
         for tenure in turn.map.tenures() {
             if tenure.log == self.me.log {
@@ -117,42 +119,6 @@ impl Master {
         }
         for slot in old.kept.without(&slots.kept) {
             self.log.drop_slots(SlotRange { first: slot, last: slot });
-        }
-    }
-}
-
-impl Default for SlotSet {
-    fn default() -> SlotSet {
-        SlotSet(Box::new([0; SLOT_COUNT / 64]))
-    }
-}
-
-impl SlotSet {
-    pub fn contains(&self, slot: Slot) -> bool {
-        self.0[slot.index() / 64] & 1 << (slot.index() % 64) != 0
-    }
-
-    pub fn len(&self) -> usize {
-        self.0.iter().map(|word| word.count_ones() as usize).sum()
-    }
-
-    fn without(&self, other: &SlotSet) -> impl Iterator<Item = Slot> {
-        let words = self.0.iter().zip(other.0.iter()).map(|(mine, theirs)| mine & !theirs).enumerate();
-        let slots_in = |(index, word): (usize, u64)| {
-            (0..64).filter(move |bit| word >> bit & 1 == 1).map(move |bit| Slot::at(index * 64 + bit))
-        };
-        words.filter(|(_, word)| *word != 0).flat_map(slots_in)
-    }
-}
-
-impl Extend<SlotRange> for SlotSet {
-    fn extend<I: IntoIterator<Item = SlotRange>>(&mut self, ranges: I) {
-        for SlotRange { first, last } in ranges {
-            for word in first.index() / 64..=last.index() / 64 {
-                let (low, high) =
-                    (first.index().saturating_sub(word * 64), (last.index() - word * 64).min(63));
-                self.0[word] |= (!0 << low) & (!0 >> (63 - high));
-            }
         }
     }
 }
