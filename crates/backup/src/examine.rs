@@ -25,7 +25,8 @@ pub struct Examiner {
     scrubbed_at: Time,
     /// The least time after that, so that scrubbing keeps to its share of the disk.
     rest: Duration,
-    /// Damage seldom comes alone, so after finding some, this many replicas are read with no more than that rest.
+    /// Damage seldom comes alone, so after finding some, this many replicas are read with no more than
+    /// that rest.
     hurried: usize,
     /// Files that the disk could not read, and when to try each again.
     unreadable: VecDeque<(Time, Key)>,

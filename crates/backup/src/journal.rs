@@ -10,8 +10,8 @@
 //!
 //! Each byte of a head's file only ever gets one value, apart from the watermark, which comes through here
 //! only with a close. So doing a record's writes again is harmless, in any order and however old it is. Each
-//! *pass* over a half has a random number, which keeps what is left of the last one, clients' values included,
-//! from being taken for a record.
+//! *pass* over a half has a random number, which keeps what is left of the last one, clients' values
+//! included, from being taken for a record.
 
 use crate::Backup;
 use crate::file::Key;

@@ -338,7 +338,8 @@ impl Clients {
         }
     }
 
-    /// The buffers are over their limit. Even released replies go, or a client that never reads could keep them.
+    /// The buffers are over their limit. Even released replies go, or a client that never reads could
+    /// keep them.
     fn evict_largest(&mut self) {
         let footprint = |seat: &Option<Box<Seat>>| seat.as_ref().map_or(0, |seat| seat.footprint);
         let largest = self.seats.iter_mut().enumerate().max_by_key(|(_, seat)| footprint(seat));

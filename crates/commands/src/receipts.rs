@@ -10,9 +10,10 @@
 //! are dropped in the record that raises the horizon, and a request without a receipt runs only if it
 //! was sent after the horizon. So clocks decide when to forget, but never whether a request runs twice.
 //!
-//! During a recovery, an old or absent receipt is certain only once the whole slot is replayed, and would hold
-//! up a write to a key that is long back. So a refusal then names the slot's tenure. A client that has had
-//! nothing but refusals for its newest request may quote it, and in that tenure needs no earlier receipts.
+//! During a recovery, an old or absent receipt is certain only once the whole slot is replayed, and would
+//! hold up a write to a key that is long back. So a refusal then names the slot's tenure. A client that
+//! has had nothing but refusals for its newest request may quote it, and in that tenure needs no earlier
+//! receipts.
 
 use crate::outcome::{CORRUPT, Outcome, Stop, refused};
 use crate::request::Call;

@@ -69,7 +69,8 @@ impl Active {
         }
         let is_outage = self.is_outage(turn);
         for (log, since) in self.assigner.orphaned.clone() {
-            // The sizes come with the log's end. Without it the slots still need an owner, to say why they are unavailable.
+            // The sizes come with the log's end. Without it the slots still need an owner, to say why
+            // they are unavailable.
             let knows_sizes = self.recoveries.get(&log).is_none_or(|recovery| recovery.has_digest());
             let is_ready = knows_sizes || is_tick && turn.now >= since + turn.config.timing.failure_timeout;
             if !is_ready || self.ledger.committed.live_log(log).is_some() {

@@ -253,7 +253,8 @@ impl Detector {
     }
 
     /// Rule 18. The others have room for some masters' data exactly when all the free memory, theirs
-    /// included, is at least those masters' capacity. Each node holds back the same share of what it has free.
+    /// included, is at least those masters' capacity. Each node holds back the same share of what it has
+    /// free.
     fn share_to_reserve(&self, absorb: usize) -> Option<f64> {
         let mut healths: Vec<Health> = self.contacts.values().filter_map(|contact| contact.health).collect();
         if self.contacts.values().any(|contact| contact.health.is_none() && !contact.is_overdue) {

@@ -28,7 +28,8 @@ pub(crate) struct Cleaner {
     pub rewrites: BTreeSet<BufferId>,
     /// Whether a write has found no room since the last turn.
     pub write_waits: bool,
-    /// While merging is far behind for want of turns, writes wait rather than take `Buffers::clock` past this.
+    /// While merging is far behind for want of turns, writes wait rather than take `Buffers::clock` past
+    /// this.
     pub clock_max: Option<u64>,
     /// A tighter bound on the disk's garbage, while that keeps too many tombstones alive.
     disk_garbage_max: Option<usize>,

@@ -53,7 +53,8 @@ impl Log {
     /// Whether `bytes` more can be taken now without using more than `ceiling`. If not, the cleaner hurries.
     #[inline]
     pub(crate) fn claim(&mut self, bytes: usize, ceiling: usize) -> bool {
-        // Backups too slow for the cleaner's copies must slow the writes, or the disk log would grow for ever.
+        // Backups too slow for the cleaner's copies must slow the writes, or the disk log would grow for
+        // ever.
         let disk_bytes_max = self.config.memory_bytes / 2 * 3 + 8 * self.config.segment_bytes;
         let has_memory = self.used_bytes() + bytes <= ceiling;
         self.cleaner.write_waits |= !has_memory;
@@ -84,7 +85,8 @@ impl Log {
         self.buffers.held_bytes + self.buffers.grave_bytes + self.index.memory_bytes
     }
 
-    /// 95% of the memory, or less if that is needed to overwrite the largest value and still clean at a profit.
+    /// 95% of the memory, or less if that is needed to overwrite the largest value and still clean at a
+    /// profit.
     pub(crate) fn capacity_bytes(&self) -> usize {
         let memory = self.config.memory_bytes;
         memory - (memory / 20).max(memory / 50 + 2 * self.value_bytes_max()).min(memory / 2)

@@ -21,7 +21,8 @@ impl Region {
         Region::Mapped(MmapMut::map_anon(bytes).expect("the system has no memory left for the log"))
     }
 
-    /// The bytes to write next. Their pages are taken several at a time, which costs less than a fault for each.
+    /// The bytes to write next. Their pages are taken several at a time, which costs less than a fault
+    /// for each.
     #[inline]
     pub fn fresh(&mut self, range: Range<usize>) -> &mut [u8] {
         let ahead = range.start.next_multiple_of(POPULATE_BYTES);

@@ -254,7 +254,8 @@ impl Master {
         }
     }
 
-    /// Gives up on stalled backups without waiting for a verdict on them (rule 1). Returns whether there are any.
+    /// Gives up on stalled backups without waiting for a verdict on them (rule 1). Returns whether there
+    /// are any.
     fn shun_troublemakers(&mut self, &Turn { now, map, .. }: &Turn) -> bool {
         let chain = &mut self.chain;
         let Some(head) = &chain.head else { return false };

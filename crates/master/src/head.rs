@@ -179,7 +179,8 @@ impl Head {
     }
 
     pub fn troubles(&self, now: Time, disk_patience: Duration) -> Vec<Trouble> {
-        // If all three disks are slow the next three probably are too, and a new head only adds to their work.
+        // If all three disks are slow the next three probably are too, and a new head only adds to their
+        // work.
         let all_are_slow = self
             .links
             .iter()

@@ -42,7 +42,8 @@ pub struct Replay {
     progress: u64,
     /// Until then, a source's master may still be answering (rule 7).
     fence: Time,
-    /// It needs most of the free memory, so no key thaws early: writes to those could take the memory for good.
+    /// It needs most of the free memory, so no key thaws early: writes to those could take the memory for
+    /// good.
     is_tight: bool,
     is_out_of_memory: bool,
     stage: Stage,
@@ -281,7 +282,8 @@ impl Source {
 }
 
 impl Master {
-    /// `fence` is how much longer the dead master may answer, and `bytes` how much of its data is to come here.
+    /// `fence` is how much longer the dead master may answer, and `bytes` how much of its data is to come
+    /// here.
     pub(crate) fn take_manifest(
         &mut self,
         log: LogId,

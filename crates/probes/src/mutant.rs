@@ -17,7 +17,8 @@ listed_enum! {
         DuplicateRunsAgain,
         /// `ONCE` does without older receipts whichever tenure the request quotes.
         QuoteAnyTenure,
-        /// A request that quotes its tenure overlooks a receipt that is not final, although it may be its own.
+        /// A request that quotes its tenure overlooks a receipt that is not final, although it may be its
+        /// own.
         OverlookOwnReceipt,
         /// Receipts are dropped without raising the slot's horizon.
         ForgetWithoutHorizon,

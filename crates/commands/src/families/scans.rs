@@ -1,4 +1,5 @@
-//! Commands on all keys of this node. A cursor has a slot in its upper 32 bits, and a place in that slot below.
+//! Commands on all keys of this node. A cursor has a slot in its upper 32 bits, and a place in that slot
+//! below.
 
 use super::cluster::my_slots;
 use super::keys::type_name;
