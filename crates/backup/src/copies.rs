@@ -82,6 +82,7 @@ impl Backup {
         if let Some(stored) = self.shelf.get_mut(existing.unwrap_or(key)) {
             stored.wanted_at = stamp;
         }
+        let is_unwelcome = self.is_unwelcome(order.log);
         let outcome = match (existing, self.copies.jobs.get_mut(&key)) {
             (Some(found), _) if self.upkeep.will_settle(found) => CopyOutcome::Working,
             (Some(found), _) if self.shelf.get(found).is_some_and(|stored| stored.verified) => {
@@ -95,6 +96,7 @@ impl Backup {
                 self.upkeep.hurry_settling();
                 CopyOutcome::Working
             }
+            (None, _) if is_unwelcome => CopyOutcome::CannotStore,
             (None, Some(job)) => {
                 (job.order.from, job.requester, job.expires) = (order.from, requester, expires);
                 CopyOutcome::Working
@@ -232,7 +234,14 @@ impl Backup {
         }
     }
 
+    /// A draining backup still helps with a dead log, which may have nowhere else to go.
+    fn is_unwelcome(&self, log: LogId) -> bool {
+        self.is_draining() && !self.sealed.contains(&log)
+    }
+
     fn start_copies(&mut self, now: Time) {
+        let unwelcome = self.copies.jobs.keys().copied().filter(|key| self.is_unwelcome(key.log));
+        unwelcome.collect::<Vec<_>>().into_iter().for_each(|key| self.drop_job(key));
         let (mut queued, running): (Vec<_>, Vec<_>) =
             self.copies.jobs.iter_mut().partition(|(_, job)| matches!(job.stage, Stage::Queued));
         // A file that is about to be deleted cannot be written yet.

@@ -88,6 +88,7 @@ impl Backup {
             key.segment <= *highest || open.life < me.first_life && !Mutant::OpenFromEarlierLife.is_on();
         *highest = key.segment.max(*highest);
         if is_late
+            || me.is_draining
             || self.sealed.contains(&key.log)
             || self.shelf.get(key).is_some()
             || open.backups.len() > COPIES

@@ -7,7 +7,7 @@ use crate::file::Key;
 use crate::{Backup, Membership};
 use scatterback_probes::Mutant;
 use scatterback_protocol::machine::Outbox;
-use scatterback_protocol::map::{ClusterMap, Duty};
+use scatterback_protocol::map::ClusterMap;
 use scatterback_protocol::message::{ToCoordinator, ToMaster};
 use scatterback_protocol::segment::Inventory;
 use scatterback_protocol::{Addr, LogId, SegmentId, Time};
@@ -88,7 +88,7 @@ impl Backup {
         let heartbeat = self.config.timing.heartbeat();
         if now >= self.inventories.round_at {
             self.inventories.round_at = now + heartbeat;
-            if map.alive(me.node, me.life).is_some_and(|member| member.duty == Duty::Draining) {
+            if me.is_draining {
                 self.announce_everything(now);
             } else if let Some(log) = self.shelf.log_after(self.inventories.last_in_round) {
                 self.inventories.last_in_round = log;

@@ -34,7 +34,7 @@ pub use syncs::Syncs;
 
 use scatterback_protocol::disk::{DiskDone, DiskLane, Durability};
 use scatterback_protocol::machine::Outbox;
-use scatterback_protocol::map::ClusterMap;
+use scatterback_protocol::map::{ClusterMap, Duty};
 use scatterback_protocol::message::ToBackup;
 use scatterback_protocol::{Addr, ClusterId, LogId, NodeId, Time, Timing};
 use serde::{Deserialize, Serialize};
@@ -99,6 +99,7 @@ struct Membership {
     life: LogId,
     /// A node that is wrongly declared dead has several lives in one process.
     first_life: LogId,
+    is_draining: bool,
 }
 
 impl Backup {
@@ -128,7 +129,7 @@ impl Backup {
     /// Called each time the node has joined.
     pub fn admit(&mut self, now: Time, cluster: ClusterId, node: NodeId, life: LogId) {
         let first_life = self.membership.map_or(life, |membership| membership.first_life);
-        self.membership = Some(Membership { node, life, first_life });
+        self.membership = Some(Membership { node, life, first_life, is_draining: false });
         self.identity.cluster = cluster;
         // Rule 15. The masters need a moment to hear of this life from the coordinator.
         self.announce_everything(now + self.config.timing.retry());
@@ -175,6 +176,9 @@ impl Backup {
 
     /// Starts whatever the disk has room for, and returns when to be called again.
     pub fn poll(&mut self, now: Time, map: &ClusterMap, out: &mut Outbox) -> Time {
+        if let Some(me) = &mut self.membership {
+            me.is_draining = map.alive(me.node, me.life).is_some_and(|member| member.duty == Duty::Draining);
+        }
         let jobs_before = out.disk.len();
         let deadlines = [
             self.write_heads(now, out),
@@ -197,6 +201,12 @@ impl Backup {
         self.upkeep.hurry();
     }
 
+    /// If so, it turns away the masters that have not heard of it yet. Otherwise it could be found empty,
+    /// and then be given a head.
+    pub fn is_draining(&self) -> bool {
+        self.membership.is_some_and(|me| me.is_draining)
+    }
+
     pub fn set_disk_rate(&mut self, bytes_per_second: u64) {
         self.throttle.set_rate(bytes_per_second);
     }
@@ -206,7 +216,7 @@ impl Backup {
             rate: self.throttle.rate(),
             bytes_read: self.throttle.bytes_read,
             bytes_written: self.throttle.bytes_written,
-            replicas: self.shelf.len(),
+            replicas: self.shelf.len() + self.upkeep.files_to_delete(),
             syncs: self.heads.syncs,
         }
     }

@@ -74,6 +74,11 @@ impl Upkeep {
     pub fn will_delete(&self, key: Key) -> bool {
         self.deletions.contains(&key)
     }
+
+    pub fn files_to_delete(&self) -> usize {
+        let running = self.running.iter().flatten().filter(|(chore, _)| matches!(chore, Chore::Delete(_)));
+        self.deletions.len() + running.count() + self.undeleted.len()
+    }
 }
 
 impl Backup {

@@ -33,6 +33,7 @@ impl Node {
         let disk = self.backup.disk_stats();
         Health {
             replicas: disk.replicas as u64,
+            is_draining: self.backup.is_draining(),
             disk_rate: disk.rate,
             sync_us: disk.syncs.recent(now).as_micros() as u64,
             requests_per_second: self.traffic.total_rate(),

@@ -77,8 +77,10 @@ pub struct Health {
     pub segments_staged: u64,
     /// Heads that it has left in this life because a backup was silent or slow.
     pub heads_abandoned: u64,
-    /// The files that it has as a backup.
+    /// The files that it has as a backup, with those that it has yet to delete.
     pub replicas: u64,
+    /// It knows that it is being drained, and so takes no more replicas from masters.
+    pub is_draining: bool,
     /// Its limit, in bytes a second. 0 is none.
     pub disk_rate: u64,
     /// How long its disk has lately taken to hold a write: what that adds to other masters' writes.
@@ -128,6 +130,12 @@ impl NodeStatus {
     /// It is down, and no operator has taken it away.
     pub fn is_missing(&self) -> bool {
         !self.member.up && self.member.duty != Duty::Draining
+    }
+
+    /// It holds nothing, and will be given nothing unless a recovery has nowhere else to turn.
+    pub fn is_drained(&self) -> bool {
+        let is_empty = |health: Health| health.is_draining && health.slots_kept == 0 && health.replicas == 0;
+        self.member.duty == Duty::Draining && self.slots == 0 && self.health.is_some_and(is_empty)
     }
 }
 

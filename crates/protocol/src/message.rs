@@ -306,7 +306,7 @@ pub struct CopyReport {
 pub enum CopyOutcome {
     Working,
     Held,
-    /// The backup's own disk failed.
+    /// The backup's own disk failed, or it is being drained.
     CannotStore,
     /// The origin did not deliver the right bytes.
     CannotFetch,

@@ -55,13 +55,12 @@ pub fn drain(admin: &mut Admin, name: &str, cancel: bool) -> anyhow::Result<&'st
             });
         } else if cancel {
             return Ok("is back at work");
+        } else if node.is_drained() {
+            bar.finish_and_clear();
+            return Ok("holds no slots and no replicas. It can be stopped");
         } else if let Some(health) = node.health {
             let slots = node.slots.max(health.slots_kept);
             let left = slots as u64 + health.replicas;
-            if left == 0 {
-                bar.finish_and_clear();
-                return Ok("holds no slots and no replicas. It can be stopped");
-            }
             bar.set_length(bar.length().unwrap_or(0).max(left));
             bar.set_position(bar.length().unwrap_or(left) - left);
             bar.set_message(format!("{slots} slots and {} replicas left on {name}", health.replicas));

@@ -6,6 +6,7 @@ use super::census::{Answer, Census};
 use crate::Turn;
 use bytes::Bytes;
 use scatterback_probes::Mark;
+use scatterback_protocol::map::Duty;
 use scatterback_protocol::message::{CopyOrder, CopyOutcome, CopyReport, Origin, Purpose, ToBackup};
 use scatterback_protocol::segment::{Replica, ReplicaState, SegmentInfo};
 use scatterback_protocol::{COPIES, LogId, NodeId, Time};
@@ -151,11 +152,10 @@ impl Copies {
                     && !taken.contains(machine(answer.node, view))
             };
             let origin = turn.rng.choose_multiple(census.holders(wanted.segment), 1).pop();
-            let Some(((origin, _), target)) =
-                origin.zip(turn.rng.choose_multiple(census.answers().filter(is_fit), 1).pop())
-            else {
-                break;
-            };
+            let stays = |answer: &&Answer| view.state.map.members[&answer.node].duty != Duty::Draining;
+            let target = turn.rng.choose_multiple(census.answers().filter(is_fit).filter(stays), 1).pop();
+            let target = target.or_else(|| census.answers().find(is_fit));
+            let Some(((origin, _), target)) = origin.zip(target) else { break };
             taken.insert(machine(target.node, view));
             let Wanted { segment, purpose, .. } = *wanted;
             let order = CopyOrder {

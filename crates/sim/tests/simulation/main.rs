@@ -1,6 +1,7 @@
 //! A fixed share of the random seeds, and scripts for what chance would seldom arrange or cannot judge.
 
 mod calm;
+mod drains;
 mod full_size;
 mod limits;
 mod losses;

@@ -1,0 +1,95 @@
+//! When an operator is told that a node is drained, its disk is empty and stays so.
+
+use crate::stage::{FOREVER, SECOND, Stage, play};
+use scatterback_protocol::disk::DiskLane;
+use scatterback_protocol::message::{Message, ToNode};
+use scatterback_sim::World;
+use scatterback_sim::world::Id;
+use scatterback_sim::world::disk::DiskTrouble;
+use scatterback_sim::world::network::{Fate, Packet, peer_addr};
+
+#[test]
+fn files_that_wait_to_be_deleted_still_count() {
+    play(6, |world| {
+        world.add_traffic();
+        let node = world.subject().backups[0];
+        world.trouble_disk(node, DiskTrouble::Stuck(DiskLane::Background), SECOND * 15);
+        world.drain(node, false);
+        await_drained(world, node);
+        demand_empty(world, node);
+    });
+}
+
+#[test]
+fn a_master_that_has_not_heard_of_a_drain_cannot_undo_it() {
+    play(6, |world| {
+        let subject = world.subject();
+        let node = world.nodes().find(|&node| node != subject.master).expect("there are others");
+        // The master must hear of the drain to give up its replicas, and of the cancelling to start again.
+        world.drain(node, false);
+        await_drained(world, node);
+        world.obstruct(Fate::Lost, SECOND * 2, move |packet| packet.to == node && is_map(packet));
+        world.drain(node, true);
+        world.run_for(SECOND);
+        world.obstruct(Fate::Lost, FOREVER, move |packet| packet.to == subject.master && is_map(packet));
+        world.drain(node, false);
+        await_drained(world, node);
+        for _ in 0..10 {
+            world.fill_heads(subject, 1);
+            demand_empty(world, node);
+        }
+    });
+}
+
+#[test]
+fn a_node_that_has_not_heard_of_its_drain_is_not_drained() {
+    play(6, |world| {
+        let node = world.subject().master;
+        world.drain(node, false);
+        await_drained(world, node);
+        world.drain(node, true);
+        world.run_for(SECOND);
+        world.obstruct(Fate::Lost, SECOND * 5, move |packet| packet.to == node && is_map(packet));
+        world.drain(node, false);
+        for _ in 0..10 {
+            assert!(!is_drained(world, node));
+        }
+        await_drained(world, node);
+    });
+}
+
+#[test]
+fn a_recovery_passes_a_drained_node_by() {
+    play(7, |world| {
+        let node = world.subject().master;
+        world.drain(node, false);
+        await_drained(world, node);
+        let subject = world.subject();
+        world.kill(subject.master);
+        world.kill(subject.backups[0]);
+        demand_empty(world, node);
+    });
+}
+
+fn is_map(packet: &Packet) -> bool {
+    matches!(packet.message, Message::Node(ToNode::Map { .. }))
+}
+
+fn is_drained(world: &mut World, node: Id) -> bool {
+    let nodes = world.status().map(|status| status.nodes).unwrap_or_default();
+    nodes.iter().any(|it| it.member.profile.peer_addr == peer_addr(node) && it.is_drained())
+}
+
+fn await_drained(world: &mut World, node: Id) {
+    let deadline = world.now + SECOND * 60;
+    while !is_drained(world, node) {
+        assert!(world.now < deadline, "the drain does not end");
+    }
+}
+
+fn demand_empty(world: &mut World, node: Id) {
+    let has_replicas = |world: &World| {
+        world.processes[node].disk.files().any(|(name, _)| !["identity", "journal"].contains(&&**name))
+    };
+    assert!(!has_replicas(world) && !world.run_until(SECOND * 2, has_replicas), "it has replicas");
+}
