@@ -44,6 +44,7 @@
 mod access;
 mod client;
 mod command;
+mod connect;
 mod link;
 mod map;
 mod once;

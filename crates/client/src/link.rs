@@ -1,7 +1,7 @@
 //! One pipelined connection, and the task that runs it.
 
 use crate::access::{denied, is_denial};
-use crate::{Command, Login, Options, Reply};
+use crate::{Command, Login, Options, Reply, connect};
 use bytes::{Buf, BytesMut};
 use std::collections::VecDeque;
 use std::io;
@@ -12,8 +12,6 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{MissedTickBehavior, interval, timeout};
-
-const CONNECT_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Further requests stay in the queue while this much is unsent. There they can still be given up.
 const UNSENT_BYTES_MAX: usize = 256 << 10;
@@ -132,7 +130,7 @@ impl Pipeline {
         options: &Options,
         jobs: &mut mpsc::UnboundedReceiver<Job>,
     ) -> io::Result<()> {
-        let mut stream = timeout(CONNECT_PATIENCE, TcpStream::connect(addr)).await??;
+        let mut stream = connect::staggered(|| TcpStream::connect(addr)).await?;
         stream.set_nodelay(true)?;
         match &options.tls {
             None => self.serve(stream.split(), options, jobs).await,
