@@ -4,12 +4,16 @@ use crate::link::{Frames, Outcome};
 use crate::map::{Lane, Map};
 use crate::once::Senders;
 use crate::request::{Request, result_of};
+use crate::watch::{Verdict, Watch};
 use crate::{Command, Error, Login, Reply, Slot, Tls};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
+
+/// Stands for any longer timeout, which could not be added to the time.
+const TIMEOUT_MAX: Duration = Duration::from_secs(365 * 24 * 3600);
 
 /// How a [`Client`] behaves.
 #[derive(Clone, Debug)]
@@ -45,6 +49,7 @@ impl Client {
     /// Reads the cluster's map from any of these nodes. A refused login or certificate is reported at once.
     pub async fn connect(seeds: &[SocketAddr], options: Options) -> Result<Client, Error> {
         let first = seeds.first().ok_or_else(|| Error::NoEffect("no address to connect to".into()))?;
+        let options = Options { timeout: options.timeout.min(TIMEOUT_MAX), ..options };
         let map = Arc::new(Map::new(seeds, options.clone()));
         let mut map_reader = JoinSet::new();
         map_reader.spawn(map.clone().keep_fresh());
@@ -69,11 +74,46 @@ impl Client {
     /// Runs commands on one slot, all or none, and returns the reply to each.
     pub async fn transaction(&self, commands: &[Command]) -> Result<Vec<Reply>, Error> {
         let Some(first) = commands.first() else { return Ok(Vec::new()) };
-        let mut exec = Command::keyless("EXEC");
-        (exec.slot, exec.writes) = (first.slot, commands.iter().any(|command| command.writes));
-        match self.request(&[&[Command::keyless("MULTI")], commands].concat(), exec).run(&self.map).await? {
+        let (before, exec) = multi_and_exec(first.slot, commands)?;
+        match self.request(&before, exec).run(&self.map).await? {
             Reply::Array(replies) => Ok(replies),
             other => Err(unexpected(other)),
+        }
+    }
+
+    /// Runs the transaction that `decide` returns, provided that none of `keys` has changed since `decide` was
+    /// called. Otherwise it calls `decide` again, until the timeout has passed. All keys must share a slot.
+    ///
+    /// `decide` reads the keys as usual, and should write nothing. It may see them halfway through a change, but its
+    /// decision is then not used. To do nothing, it returns no commands, and there are then no replies.
+    ///
+    /// ```no_run
+    /// # use scatterback_client::{Client, Command, Error};
+    /// # async fn buy(client: &Client) -> Result<bool, Error> {
+    /// let replies = client
+    ///     .watch(&["{ada}coins"], || async {
+    ///         let coins = client.call(Command::read("GET", "{ada}coins")).await?.as_integer();
+    ///         let pay = Command::write("DECRBY", "{ada}coins").number(30);
+    ///         let take = Command::write("HINCRBY", "{ada}items").arg("sword").number(1);
+    ///         Ok(if coins >= Some(30) { vec![pay, take] } else { Vec::new() })
+    ///     })
+    ///     .await?;
+    /// # Ok(!replies.is_empty()) }
+    /// ```
+    pub async fn watch<F: Future<Output = Result<Vec<Command>, Error>>>(
+        &self,
+        keys: &[impl AsRef<[u8]>],
+        mut decide: impl FnMut() -> F,
+    ) -> Result<Vec<Reply>, Error> {
+        let (first, more) = keys.split_first().ok_or_else(|| Error::NoEffect("no key to watch".into()))?;
+        let mut watch = Watch::new(&self.map, first.as_ref(), more);
+        loop {
+            watch.begin().await?;
+            let (before, exec) = multi_and_exec(Slot::of(first.as_ref()), &decide().await?)?;
+            match watch.commit(self.request(&before, exec)).await? {
+                Verdict::Committed(replies) => return Ok(replies),
+                Verdict::TryAgain(why) => watch.back_off(why).await?,
+            }
         }
     }
 
@@ -117,8 +157,19 @@ impl Client {
 
     fn request<'a>(&'a self, before: &'a [Command], command: Command) -> Request<'a> {
         let ticket = (command.writes && self.options.exactly_once).then(|| self.senders.ticket(command.slot));
-        Request { before, command, ticket, in_doubt: false, retries: true }
+        Request::new(before, command, ticket)
     }
+}
+
+/// `MULTI` with the commands, and the `EXEC` that follows them.
+fn multi_and_exec(slot: Slot, commands: &[Command]) -> Result<(Vec<Command>, Command), Error> {
+    // A server would answer `MOVED` for the stray key, and we would follow that to and fro until the timeout.
+    if commands.iter().any(|command| command.slot != slot) {
+        return Err(Error::NoEffect("CROSSSLOT the keys of a transaction must share a slot".into()));
+    }
+    let mut exec = Command::keyless("EXEC");
+    (exec.slot, exec.writes) = (slot, commands.iter().any(|command| command.writes));
+    Ok(([&[Command::keyless("MULTI")], commands].concat(), exec))
 }
 
 fn unexpected(reply: Reply) -> Error {

@@ -34,8 +34,8 @@
 //! to each node: one for reads and one for writes, so that a read never queues behind a write that is being
 //! saved. They may take effect in any order; await one request before making another that depends on it.
 //!
-//! `WATCH` needs a connection of its own, and is not offered. `SET ... IFEQ` and `DELIFEQ` are conditions that
-//! need none.
+//! Since connections are shared, never send `MULTI` or `WATCH` yourself: use [`Client::transaction`] and
+//! [`Client::watch`]. For a condition on one string, `SET ... IFEQ` and `DELIFEQ` are cheaper.
 //!
 //! Dropping a request's future gives the request up. A write may then still take effect.
 
@@ -50,6 +50,7 @@ mod map;
 mod once;
 mod reply;
 mod request;
+mod watch;
 
 pub use access::{Login, Tls};
 pub use client::{Client, Options};

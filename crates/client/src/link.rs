@@ -81,6 +81,12 @@ impl Frames {
     }
 }
 
+impl Outcome {
+    pub fn is_answered(&self) -> bool {
+        matches!(self, Outcome::Answered(_))
+    }
+}
+
 impl Link {
     /// If it owes answers and says nothing for a whole timeout, it closes: its machine may have rebooted. Failover
     /// does not wait for that.

@@ -6,7 +6,7 @@ use scatterback_protocol::slot::SLOT_COUNT;
 use std::collections::{BTreeSet, HashMap};
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -21,18 +21,29 @@ const POLL_PATIENCE: Duration = Duration::from_millis(20);
 /// Maps have no version, so staying with one node keeps them in order. Moving on escapes a stale node.
 const POLLS_PER_NODE: usize = 16;
 
+/// For each node. More transactions than this may watch at once, but then some open a connection each.
+const SPARES_MAX: usize = 32;
+
 #[derive(Debug)]
 pub struct Map {
     pub dialer: Arc<Dialer>,
     owners: watch::Sender<Owners>,
     /// How many requests are in trouble.
     worries: watch::Sender<usize>,
-    links: Mutex<HashMap<(SocketAddr, Lane), Link>>,
+    links: Mutex<HashMap<SocketAddr, Links>>,
     seeds: Vec<SocketAddr>,
 }
 
+/// The connections to one node.
+#[derive(Debug, Default)]
+struct Links {
+    by_lane: [Option<Link>; 2],
+    /// Each has served a `WATCH`, and waits for the next.
+    spares: Vec<Link>,
+}
+
 /// Each node gets one connection for each of these, when first needed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug)]
 pub enum Lane {
     Reads,
     Writes,
@@ -118,12 +129,24 @@ impl Map {
         lane: Lane,
         frames: Frames,
     ) -> impl Future<Output = Outcome> + use<> {
-        let mut links = self.links.lock().expect("nothing panics under this lock");
-        let link = links.entry((node, lane)).or_insert_with(|| Link::open(node, self.dialer.clone()));
-        if link.is_closed() {
-            *link = Link::open(node, self.dialer.clone());
+        let mut links = self.links();
+        let link = &mut links.entry(node).or_default().by_lane[lane as usize];
+        link.take_if(|link| link.is_closed());
+        link.get_or_insert_with(|| Link::open(node, self.dialer.clone())).send(frames)
+    }
+
+    /// A connection that the caller has to itself.
+    pub fn take_spare(&self, node: SocketAddr) -> Link {
+        let spare = self.links().get_mut(&node).and_then(|links| links.spares.pop());
+        spare.filter(|link| !link.is_closed()).unwrap_or_else(|| Link::open(node, self.dialer.clone()))
+    }
+
+    pub fn keep_spare(&self, node: SocketAddr, link: Link) {
+        let mut links = self.links();
+        let spares = &mut links.entry(node).or_default().spares;
+        if spares.len() < SPARES_MAX {
+            spares.push(link);
         }
-        link.send(frames)
     }
 
     /// Reads the map whenever a request is in trouble, for ever.
@@ -165,13 +188,14 @@ impl Map {
     /// A node that has left gets new connections if it returns. If it was cut off, TCP would keep the old ones
     /// dumb for up to as long again as the cut lasted.
     fn adopt(&self, owners: Owners) {
-        let mut left = self.nodes();
-        left.retain(|node| owners.nodes.binary_search(node).is_err());
-        if !left.is_empty() {
-            let mut links = self.links.lock().expect("nothing panics under this lock");
-            links.retain(|(node, _), _| !left.contains(node));
+        for left in self.nodes().iter().filter(|node| owners.nodes.binary_search(node).is_err()) {
+            self.links().remove(left);
         }
-        self.owners.send_if_modified(|old| *old != owners && std::mem::replace(old, owners) != *old);
+        self.owners.send_if_modified(|old| std::mem::replace(old, owners) != *old);
+    }
+
+    fn links(&self) -> MutexGuard<'_, HashMap<SocketAddr, Links>> {
+        self.links.lock().expect("nothing panics under this lock")
     }
 
     /// The seeds stay candidates, in case every node that is known has gone.
@@ -183,6 +207,7 @@ impl Map {
 }
 
 impl Drop for Worry<'_> {
+    /// The end of a worry is no reason to read the map, so it wakes nobody.
     fn drop(&mut self) {
         self.0.worries.send_if_modified(|count| {
             *count -= 1;

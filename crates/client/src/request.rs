@@ -35,8 +35,22 @@ pub struct Request<'a> {
     pub retries: bool,
 }
 
-impl Request<'_> {
-    pub async fn run(mut self, map: &Map) -> Result<Reply, Error> {
+impl<'a> Request<'a> {
+    pub fn new(before: &'a [Command], command: Command, ticket: Option<Ticket<'a>>) -> Request<'a> {
+        Request { before, command, ticket, in_doubt: false, retries: true }
+    }
+
+    /// Uses the connections that all requests share.
+    pub async fn run(self, map: &Map) -> Result<Reply, Error> {
+        let lane = Lane::of(self.command.writes);
+        self.run_over(map, |node, frames| map.send(node, lane, frames)).await
+    }
+
+    pub async fn run_over<F: Future<Output = Outcome>>(
+        mut self,
+        map: &Map,
+        mut send: impl FnMut(SocketAddr, Frames) -> F,
+    ) -> Result<Reply, Error> {
         let (slot, writes) = (self.command.slot, self.command.writes);
         let began = Instant::now();
         let deadline = began + map.dialer.options.timeout;
@@ -49,12 +63,11 @@ impl Request<'_> {
                 Some(node) => (node, self.frames().after(&Command::keyless("ASKING"))),
                 None => (owner, self.frames()),
             };
-            let answer = map.send(node, Lane::of(writes), frames);
-            let outcome = self.await_answer(answer, map, owner, deadline, &mut worry).await;
+            let outcome = self.await_answer(send(node, frames), map, owner, deadline, &mut worry).await;
             let (why, may_retry) = match result_of(outcome, writes) {
                 Err(Error::NoEffect(why)) => {
                     self.note_tenure(&why);
-                    let lasting = LASTING_REFUSALS.contains(&code(&why));
+                    let lasting = is_lasting(&why);
                     (why, self.in_doubt || !lasting)
                 }
                 Err(Error::Unknown(why)) => {
@@ -69,8 +82,7 @@ impl Request<'_> {
             if !(may_retry && self.retries && now < deadline) {
                 return Err(if self.in_doubt { Error::Unknown(why) } else { Error::NoEffect(why) });
             }
-            let pause_max = PAUSE_MAX.max(PAUSE_MAX_PER_WAITER * map.worries() as u32);
-            let pause_end = deadline.min(now + ((now - began) / 8).clamp(PAUSE_MIN, pause_max));
+            let pause_end = deadline.min(now + pause(now - began, map));
             let Some(target) = redirection(&why, node) else {
                 let _ = timeout_at(pause_end, map.moved_from(slot, owner)).await;
                 continue;
@@ -88,7 +100,7 @@ impl Request<'_> {
         }
     }
 
-    fn frames(&self) -> Frames {
+    pub fn frames(&self) -> Frames {
         let wrapped = self.ticket.as_ref().map(|ticket| ticket.wrap(&self.command));
         Frames::new(self.before.iter().chain([wrapped.as_ref().unwrap_or(&self.command)]))
     }
@@ -101,13 +113,13 @@ impl Request<'_> {
     }
 
     /// Gives up on a node that is silent and has been replaced.
-    async fn await_answer<'a>(
+    pub async fn await_answer<'m>(
         &self,
         answer: impl Future<Output = Outcome>,
-        map: &'a Map,
+        map: &'m Map,
         owner: SocketAddr,
         deadline: Instant,
-        worry: &mut Option<Worry<'a>>,
+        worry: &mut Option<Worry<'m>>,
     ) -> Outcome {
         tokio::pin!(answer);
         if let Ok(outcome) = timeout(OVERDUE, &mut answer).await {
@@ -135,6 +147,15 @@ pub fn result_of(outcome: Outcome, writes: bool) -> Result<Reply, Error> {
         Outcome::Lost(why) if writes => Err(Error::Unknown(why)),
         Outcome::Lost(why) | Outcome::NotSent(why) => Err(Error::NoEffect(why)),
     }
+}
+
+pub fn is_lasting(refusal: &str) -> bool {
+    LASTING_REFUSALS.contains(&code(refusal))
+}
+
+/// Before a request that has waited so long is sent again.
+pub fn pause(waited: Duration, map: &Map) -> Duration {
+    (waited / 8).clamp(PAUSE_MIN, PAUSE_MAX.max(PAUSE_MAX_PER_WAITER * map.worries() as u32))
 }
 
 fn code(error: &str) -> &str {

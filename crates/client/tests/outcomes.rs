@@ -1,6 +1,6 @@
 //! What the client makes of each kind of answer, against scripted nodes.
 
-use scatterback_client::{Client, Error, Options};
+use scatterback_client::{Client, Command, Error, Options, Reply};
 use std::io::{BufRead, BufReader, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
@@ -80,19 +80,73 @@ async fn a_node_that_returns_after_a_cut_gets_new_connections() {
     }
 }
 
-/// The node gives the script's answers in turn, and the last for ever. Also returns the writes that it got.
+#[tokio::test]
+async fn a_watched_commit_whose_answer_is_lost_is_asked_about_and_never_sent_again() {
+    let (result, seen) = trade(true, &[HANG_UP, "*1\r\n:7"]).await;
+    assert_eq!(result, Ok(vec![Reply::Integer(7)]));
+    assert_eq!(commands(&seen), ["WATCH", "EXEC", "EXISTS"]);
+    assert_eq!(seen[1][..5], seen[2][..5], "both have one name");
+}
+
+#[tokio::test]
+async fn a_watched_commit_that_had_no_effect_is_decided_anew() {
+    let (result, seen) = trade(true, &["*-1", "-TRYAGAIN", HANG_UP, ":1", "*1\r\n:7"]).await;
+    assert_eq!(result, Ok(vec![Reply::Integer(7)]));
+    let expected = ["WATCH", "EXEC", "WATCH", "EXEC", "WATCH", "EXEC", "EXISTS", "WATCH", "EXEC"];
+    assert_eq!(commands(&seen), expected);
+}
+
+#[tokio::test]
+async fn a_watched_commit_says_whether_it_may_have_happened() {
+    assert!(matches!(trade(true, &["*-1"]).await.0, Err(Error::NoEffect(_))));
+    assert!(matches!(trade(true, &["-OOM full", "*0"]).await.0, Err(Error::NoEffect(_))));
+    assert!(matches!(trade(true, &[HANG_UP, "-OOM full"]).await.0, Err(Error::Unknown(_))));
+    assert!(matches!(trade(false, &[HANG_UP, "*0"]).await.0, Err(Error::Unknown(_))));
+}
+
+#[tokio::test]
+async fn a_transaction_across_slots_is_never_sent() {
+    let commands = [Command::write("INCR", "a"), Command::write("INCR", "b")];
+    let (result, seen) = against(true, &["*0"], async |client| client.transaction(&commands).await).await;
+    assert!(matches!(result, Err(Error::NoEffect(_))) && seen.is_empty());
+}
+
 async fn increment(exactly_once: bool, script: &[&'static str]) -> (Result<i64, Error>, Vec<Words>) {
+    against(exactly_once, script, async |client| client.incr_by("coins", 1).await).await
+}
+
+async fn trade(exactly_once: bool, script: &[&'static str]) -> (Result<Vec<Reply>, Error>, Vec<Words>) {
+    let decide = || async { Ok(vec![Command::write("DECR", "coins")]) };
+    against(exactly_once, script, async |client| client.watch(&["coins"], decide).await).await
+}
+
+/// The name of each, or of the one that it wraps.
+fn commands(seen: &[Words]) -> Vec<&str> {
+    seen.iter()
+        .map(|words| str::from_utf8(&words[if words[0] == b"ONCE" { 5 } else { 0 }]).unwrap())
+        .collect()
+}
+
+/// The node gives the script's answers in turn, and the last for ever. Also returns what it answered so, and
+/// each `WATCH`.
+async fn against<T>(
+    exactly_once: bool,
+    script: &[&'static str],
+    act: impl AsyncFnOnce(Client) -> T,
+) -> (T, Vec<Words>) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let (addr, seen) = (listener.local_addr().unwrap(), Arc::new(Mutex::new(Vec::new())));
-    let (script, writes) = (script.to_vec(), seen.clone());
+    let (script, requests) = (script.to_vec(), seen.clone());
     accept(listener, move |stream| {
-        converse(stream, |words| {
-            if words[0] == b"CLUSTER" {
-                return map_naming(addr.port());
+        converse(stream, |words| match &words[0][..] {
+            b"CLUSTER" => map_naming(addr.port()),
+            b"UNWATCH" | b"MULTI" | b"DECR" => "+OK".into(),
+            name => {
+                let mut requests = requests.lock().unwrap();
+                let turn = requests.iter().filter(|words: &&Words| words[0] != b"WATCH").count();
+                requests.push(words.clone());
+                if name == b"WATCH" { "+OK" } else { script[turn.min(script.len() - 1)] }.into()
             }
-            let mut writes = writes.lock().unwrap();
-            writes.push(words);
-            script[writes.len().min(script.len()) - 1].into()
         })
     });
     let client = Client::connect(
@@ -100,7 +154,7 @@ async fn increment(exactly_once: bool, script: &[&'static str]) -> (Result<i64, 
         Options { timeout: Duration::from_secs(2), exactly_once, ..Options::default() },
     )
     .await;
-    let result = client.unwrap().incr_by("coins", 1).await;
+    let result = act(client.unwrap()).await;
     (result, seen.lock().unwrap().clone())
 }
 

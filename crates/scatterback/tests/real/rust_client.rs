@@ -90,6 +90,49 @@ async fn a_recovering_slot_does_not_delay_its_new_owners_other_slots() {
     assert!(wait < HOLD / 4, "reads of healthy keys waited {wait:?}");
 }
 
+#[tokio::test]
+async fn watched_trades_lose_no_update_and_happen_once_through_a_crash_and_a_pause() {
+    const TRADERS: i64 = 8;
+    const STOCK: i64 = 600;
+    let Setup { mut cluster, client, _claims, .. } = Setup::new().await;
+    let (stock, purse) = ("{shop}stock", |trader| format!("{{shop}}purse:{trader}"));
+    client.set(stock, STOCK.to_string()).await.unwrap();
+    let count = async |key: &str| {
+        client.call(Command::read("GET", key)).await.map(|reply| reply.as_integer().unwrap_or(0))
+    };
+    // Unguarded, the SET would undo others' trades. Repeated, the INCR would count more than its trader did.
+    let trade_all = |trader| {
+        let (client, mut bought) = (client.clone(), 0);
+        tokio::spawn(async move {
+            let decide = || async {
+                let left = client.call(Command::read("GET", stock)).await?.as_integer().unwrap();
+                let trade = vec![
+                    Command::write("SET", stock).number(left - 1),
+                    Command::write("INCR", purse(trader)),
+                ];
+                Ok(if left > 0 { trade } else { Vec::new() })
+            };
+            while let [_, counted] = &client.watch(&[stock], decide).await.unwrap()[..] {
+                bought += 1;
+                assert_eq!(counted.as_integer(), Some(bought));
+            }
+            bought
+        })
+    };
+    let traders: Vec<_> = (0..TRADERS).map(trade_all).collect();
+    for (left, is_kill) in [(STOCK * 2 / 3, true), (STOCK / 3, false)] {
+        while count(stock).await.unwrap() > left && !traders.iter().any(|it| it.is_finished()) {}
+        let owner = client.owner(Slot::of(stock.as_bytes()));
+        let name = cluster.nodes().iter().find(|node| node.client_addr == Some(owner)).unwrap().name.clone();
+        if is_kill { cluster.kill(&[name]) } else { cluster.pause(&name) }.unwrap();
+    }
+    let bought = try_join_all(traders).await.unwrap();
+    for (trader, &bought) in (0..).zip(&bought) {
+        assert_eq!(count(&purse(trader)).await, Ok(bought));
+    }
+    assert_eq!((bought.iter().sum(), count(stock).await), (STOCK, Ok(0)));
+}
+
 impl Setup {
     async fn new() -> Setup {
         let (ports, folder) = (Ports::claim(), TempDir::new().unwrap());

@@ -1,0 +1,96 @@
+//! Optimistic transactions: `WATCH`, decide, and commit unless a watched key has changed.
+//!
+//! A watch lives in one connection, so the commit can be sent only there, and only once. Anywhere else it would
+//! run unguarded. If its answer is lost, a harmless command is sent under the same [`Ticket`] instead. That either
+//! finds the commit's saved reply, or takes its place, so that the commit can never run.
+
+use crate::link::Link;
+use crate::map::Map;
+use crate::once::Ticket;
+use crate::request::{Request, is_lasting, pause, result_of};
+use crate::{Command, Error, Reply};
+use std::net::SocketAddr;
+use tokio::time::{Instant, sleep};
+
+/// One caller's tries at a transaction.
+pub struct Watch<'a> {
+    map: &'a Map,
+    /// `WATCH` with all the keys, and `EXISTS` with the first.
+    watch: Command,
+    harmless: Command,
+    /// Nobody else uses it.
+    link: Option<(SocketAddr, Link)>,
+    began: Instant,
+}
+
+pub enum Verdict {
+    Committed(Vec<Reply>),
+    /// It had no effect and never will, for this reason.
+    TryAgain(String),
+}
+
+impl<'a> Watch<'a> {
+    pub fn new(map: &'a Map, first_key: &[u8], more_keys: &[impl AsRef<[u8]>]) -> Watch<'a> {
+        let watch = more_keys.iter().fold(Command::read("WATCH", first_key), Command::arg);
+        Watch { map, watch, harmless: Command::write("EXISTS", first_key), link: None, began: Instant::now() }
+    }
+
+    /// Returns once the keys are watched at their owner.
+    pub async fn begin(&mut self) -> Result<(), Error> {
+        // A refused `WATCH` would otherwise fail the connection's next transaction.
+        let before = [Command::keyless("UNWATCH")];
+        let (map, link) = (self.map, &mut self.link);
+        let send = |node, frames| {
+            link.take_if(|(at, link)| *at != node || link.is_closed());
+            link.get_or_insert_with(|| (node, map.take_spare(node))).1.send(frames)
+        };
+        Request::new(&before, self.watch.clone(), None).run_over(map, send).await.map(drop)
+    }
+
+    /// `exec` is a transaction's request. It must follow a [`begin`](Self::begin) that succeeded.
+    pub async fn commit(&mut self, exec: Request<'_>) -> Result<Verdict, Error> {
+        let (node, link) = self.link.take().expect("the keys are watched");
+        if self.map.owner(self.watch.slot) != node {
+            return Ok(Verdict::TryAgain("the watched keys have moved".into()));
+        }
+        let deadline = Instant::now() + self.map.dialer.options.timeout;
+        let outcome = exec.await_answer(link.send(exec.frames()), self.map, node, deadline, &mut None).await;
+        if outcome.is_answered() {
+            self.map.keep_spare(node, link);
+        }
+        match (result_of(outcome, exec.command.writes), exec.ticket) {
+            (Ok(reply), _) => Ok(Verdict::of(reply)),
+            (Err(Error::NoEffect(why)), _) if !is_lasting(&why) => Ok(Verdict::TryAgain(why)),
+            (Err(Error::Unknown(_)), Some(ticket)) => self.settle(ticket).await,
+            (Err(error), _) => Err(error),
+        }
+    }
+
+    /// Waits before the next try, for a random time so that rivals fall out of step. Fails if the time is up.
+    pub async fn back_off(&self, why: String) -> Result<(), Error> {
+        let waited = self.began.elapsed();
+        if waited >= self.map.dialer.options.timeout {
+            return Err(Error::NoEffect(why));
+        }
+        sleep(pause(waited, self.map).mul_f64(fastrand::f64())).await;
+        Ok(())
+    }
+
+    async fn settle(&self, ticket: Ticket<'_>) -> Result<Verdict, Error> {
+        let request = Request { in_doubt: true, ..Request::new(&[], self.harmless.clone(), Some(ticket)) };
+        match request.run(self.map).await {
+            Ok(reply) => Ok(Verdict::of(reply)),
+            Err(Error::NoEffect(why) | Error::Unknown(why) | Error::Server(why)) => Err(Error::Unknown(why)),
+        }
+    }
+}
+
+impl Verdict {
+    fn of(reply: Reply) -> Verdict {
+        match reply {
+            Reply::Array(replies) => Verdict::Committed(replies),
+            Reply::Nil => Verdict::TryAgain("a watched key was changed".into()),
+            _ => Verdict::TryAgain("the commit did not reach the keys' owner".into()),
+        }
+    }
+}
