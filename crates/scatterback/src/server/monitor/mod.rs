@@ -3,22 +3,25 @@
 //! The serving thread only copies its counters when it is asked. The rest happens on other threads.
 
 mod coordinator;
+mod http;
 mod node;
 mod page;
 
 use crate::flags;
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
+use http::{NOT_FOUND, OK, Response, UNAVAILABLE};
 use page::Page;
 use scatterback_protocol::Addr;
 use scatterback_protocol::machine::Machine;
 use scatterback_runtime::Driver;
+use std::net::TcpListener;
+use std::sync::Mutex;
 use std::time::Duration;
-use tiny_http::{Header, Response, Server};
 
 /// A serving thread that takes longer than this over a turn counts as stuck.
 const PATIENCE: Duration = Duration::from_secs(2);
-/// So that no flood of requests can keep the serving thread busy.
+/// Before each question, so that no flood of requests can keep the serving thread busy.
 const PAUSE: Duration = Duration::from_millis(10);
 
 #[derive(Args)]
@@ -50,37 +53,34 @@ impl Options {
             addr.ip().is_loopback() || self.public_metrics,
             "--metrics-addr {addr} lets anyone on that network read the metrics: add --public-metrics"
         );
-        let server = Server::http(addr).map_err(|error| anyhow!("cannot listen on {addr}: {error}"))?;
-        let inspector = driver.inspector();
-        let plain_text = Header::from_bytes("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
-            .expect("the header is well formed");
-        std::thread::Builder::new().name("monitor".into()).spawn(move || {
-            for request in server.incoming_requests() {
-                let (code, body) = answer(request.url(), || inspector.ask(PATIENCE, take_snapshot));
-                let response = Response::from_string(body).with_status_code(code);
-                request.respond(response.with_header(plain_text.clone())).ok();
-                std::thread::sleep(PAUSE);
-            }
-        })?;
+        let listener = TcpListener::bind(addr).with_context(|| format!("cannot listen on {addr}"))?;
+        let inspector = Mutex::new(driver.inspector());
+        let ask = move || {
+            let inspector = inspector.lock().expect("nothing panics under this lock");
+            std::thread::sleep(PAUSE);
+            inspector.ask(PATIENCE, take_snapshot)
+        };
+        let serve = move || http::serve(&listener, move |path| answer(path, &ask));
+        std::thread::Builder::new().name("monitor".into()).spawn(serve)?;
         Ok(())
     }
 }
 
-fn answer<S: Snapshot>(url: &str, take_snapshot: impl FnOnce() -> Option<S>) -> (u16, String) {
-    let answer: fn(S) -> (u16, String) = match url.split('?').next() {
-        Some("/health") => |_| (200, "running\n".into()),
-        Some("/ready") => |snapshot| match snapshot.readiness() {
-            Ok(()) => (200, "ready\n".into()),
-            Err(why) => (503, format!("{why}\n")),
+fn answer<S: Snapshot>(path: &str, take_snapshot: impl FnOnce() -> Option<S>) -> Response {
+    let answer: fn(S) -> Response = match path {
+        "/health" => |_| (OK, "running\n".into()),
+        "/ready" => |snapshot| match snapshot.readiness() {
+            Ok(()) => (OK, "ready\n".into()),
+            Err(why) => (UNAVAILABLE, format!("{why}\n")),
         },
-        Some("/metrics") => |snapshot| {
+        "/metrics" => |snapshot| {
             let mut page = Page::default();
             page.build_info();
             page.gauge("ready", snapshot.readiness().is_ok(), "Whether /ready says so");
             snapshot.write_metrics(&mut page);
-            (200, page.text)
+            (OK, page.text)
         },
-        _ => return (404, "try /metrics, /health or /ready\n".into()),
+        _ => return (NOT_FOUND, "try /metrics, /health or /ready\n".into()),
     };
-    take_snapshot().map_or((503, "the serving thread is stuck\n".into()), answer)
+    take_snapshot().map_or((UNAVAILABLE, "the serving thread is stuck\n".into()), answer)
 }
