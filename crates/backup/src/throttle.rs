@@ -45,7 +45,13 @@ impl Throttle {
         self.rate
     }
 
+    /// A debt is paid off at the higher rate. One piece at a mistyped rate could otherwise stop the disk
+    /// for hours.
     pub fn set_rate(&mut self, rate: u64) {
+        if self.balance < 0.0 {
+            self.balance =
+                if rate == 0 { 0.0 } else { self.balance * self.rate.min(rate) as f64 / rate as f64 };
+        }
         self.rate = rate;
     }
 
@@ -113,6 +119,15 @@ mod tests {
     #[test]
     fn one_class_gets_the_whole_rate_and_no_more() {
         assert!((98_000_000..=100_250_000).contains(&shares([Class::Other])[0]));
+    }
+
+    #[test]
+    fn raising_a_rate_that_was_far_too_low_takes_effect_at_once() {
+        let mut throttle = Throttle::new(100);
+        let read = DiskOp::Read { file: "".into(), offset: 0, length: throttle.piece_bytes() };
+        throttle.start(DiskLane::Read, vec![read], &mut Outbox::default());
+        throttle.set_rate(100_000_000);
+        assert_eq!(throttle.admit(Time(1_000_000), Class::Head), Ok(()));
     }
 
     #[test]
