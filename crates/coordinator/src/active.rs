@@ -3,6 +3,7 @@
 use crate::Turn;
 use crate::assignment::Assigner;
 use crate::balance::Balancer;
+use crate::cut_off::CutOff;
 use crate::detector::Detector;
 use crate::ledger::Ledger;
 use crate::recovery::{Recovery, View};
@@ -23,6 +24,7 @@ const SEALS_AWAITED_MAX: usize = 16_384;
 pub struct Active {
     pub ledger: Ledger,
     pub detector: Detector,
+    pub cut_off: CutOff,
     pub assigner: Assigner,
     pub balancer: Balancer,
     /// One for each dead log that some slot needs.
@@ -43,6 +45,7 @@ impl Active {
         let mut active = Active {
             ledger,
             detector: Detector::new(turn.ticks),
+            cut_off: CutOff::default(),
             assigner: Assigner::default(),
             balancer: Balancer::default(),
             recoveries: BTreeMap::new(),
@@ -105,6 +108,7 @@ impl Active {
             self.detector.tick(&self.ledger.committed, turn);
             self.start_recoveries(turn);
             if turn.ticks.is_multiple_of(turn.config.ticks_in(Timing::retry)) {
+                self.declare_cut_off_masters(turn);
                 self.drop_sources();
                 self.ask_donors(turn);
             }

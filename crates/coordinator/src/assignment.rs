@@ -120,7 +120,9 @@ impl Active {
         fit.retain(|member| !lenders.contains(&member.log));
         // The dead node's neighbours may be just as dead, and not be missed yet.
         let is_doubtful = |member: &&Member| {
-            member.profile.machine == dead.profile.machine && !dead.up || member.duty != Duty::Full
+            member.profile.machine == dead.profile.machine && !dead.up
+                || member.duty != Duty::Full
+                || self.cut_off.is_suspected(member.id)
         };
         if !fit.iter().all(is_doubtful) {
             fit.retain(|member| !is_doubtful(member));

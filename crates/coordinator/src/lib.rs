@@ -8,7 +8,7 @@
 //! | `standby` | watching the active coordinator, and taking over |
 //! | `active` | the active coordinator |
 //! | `membership` | joining, dying, floors |
-//! | `detector` | finding out who is dead |
+//! | `detector`, `cut_off` | finding out who is dead, or as good as dead |
 //! | `assignment`, `partition` | new owners for a dead master's slots |
 //! | `recovery` | proving a dead log complete, and having it read |
 //! | `balance`, `selection` | moving slots between live masters |
@@ -17,6 +17,7 @@
 mod active;
 mod assignment;
 mod balance;
+mod cut_off;
 mod detector;
 mod ledger;
 mod membership;

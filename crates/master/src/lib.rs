@@ -140,6 +140,9 @@ impl Master {
             slots_waiting: self.slots.waiting_count(),
             slots_kept: self.slots_kept(),
             takes_writes: has_lease && self.takes_writes(),
+            // A head that is only waiting for the floor or for a disk is answered all the same.
+            is_cut_off: !has_lease
+                && self.chain.head.as_ref().is_none_or(|head| now >= head.granted() + self.timing.lease()),
             live_bytes: usage.live_bytes,
             capacity_bytes: usage.capacity_bytes,
             log_bytes: usage.disk_bytes,

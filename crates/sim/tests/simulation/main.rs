@@ -9,6 +9,7 @@ mod mutants;
 mod once;
 mod races;
 mod stage;
+mod stranded;
 
 use scatterback_probes::Mark;
 use scatterback_sim::Sweep;
