@@ -1,18 +1,23 @@
-//! New owners for *orphans*: tenures whose master is dead.
+//! New owners for *orphans*, the tenures whose master is dead, and for those that an heir has no room for.
+//!
+//! Either way the old owner's log becomes one more source of the new tenures.
 
 use crate::Turn;
 use crate::active::Active;
-use crate::partition::{Candidate, divide};
+use crate::partition::{self, Candidate};
 use crate::state::{Change, State};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::map::{Duty, MapChange, Member, Source, Tenure};
 use scatterback_protocol::segment::Size;
 use scatterback_protocol::{LogId, NodeId, Slot, SlotRange, TenureId, Time};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 /// In an outage, how long after the last node returned the others are still waited for.
 const HEARTBEATS_OF_OUTAGE: u32 = 6;
 const ORPHANED_LOGS_PER_TURN_MAX: usize = 16;
+/// About what an entry takes in an index, which the sizes in a digest leave out.
+const INDEX_BYTES_PER_ENTRY: u64 = 12;
 
 #[derive(Default)]
 pub struct Assigner {
@@ -24,6 +29,16 @@ pub struct Assigner {
     last_join: Time,
     /// Memory that recovery masters have been asked for, and may not have counted yet.
     promised: BTreeMap<TenureId, (NodeId, u64)>,
+}
+
+/// Some tenures of one log, cut up among new owners.
+struct Division {
+    old: Vec<Tenure>,
+    /// Each of their slots, with its tenure's place in `old`.
+    slots: Vec<(usize, Slot)>,
+    sizes: Vec<Size>,
+    /// Ranges of `slots`, and who gets them.
+    shares: Vec<(Range<usize>, NodeId)>,
 }
 
 impl Assigner {
@@ -81,12 +96,49 @@ impl Active {
             }
             let candidates = self.candidates(log, is_outage, turn);
             if !candidates.is_empty() {
-                self.assign(log, candidates);
+                let orphans = self.ledger.draft.map.tenures().filter(|tenure| tenure.log == log);
+                self.assign(self.divide(orphans.cloned().collect(), candidates));
                 self.assigner.orphaned.remove(&log);
             }
         }
     }
 
+    /// An heir has run out of memory. If others have room they take over, and it lends them what it has.
+    pub fn hand_on(&mut self, log: LogId, tenure: TenureId, turn: &mut Turn) {
+        let draft = &self.ledger.draft;
+        // A log without a floor is never recovered, so it cannot be a source.
+        let Some(heir) = draft.live_log(log).filter(|record| record.floor.0 > 0) else { return };
+        let Some(tenure) = draft.map.tenures().find(|it| (it.log, it.id) == (log, tenure)) else { return };
+        // Only a dead source's sizes are known. This also keeps slots from going round for ever.
+        let knows_sizes =
+            |source: &Source| self.recoveries.get(&source.log).is_some_and(|it| it.has_digest());
+        if tenure.sources.is_empty() || !tenure.sources.iter().all(knows_sizes) {
+            return;
+        }
+        let is_fit = |member: &&Member| {
+            member.id != heir.node
+                && member.duty == Duty::Full
+                && self.is_available(member)
+                && self.detector.health(member.id).is_some_and(|health| health.takes_writes)
+        };
+        let candidates = self.with_free_bytes(draft.map.up().filter(is_fit).collect(), turn);
+        if candidates.is_empty() {
+            return;
+        }
+        let division = self.divide(vec![tenure.clone()], candidates.clone());
+        let fits = |(run, node): &(Range<usize>, NodeId)| {
+            let mut size = Size::default();
+            division.sizes[run.clone()].iter().for_each(|&slot| size += slot);
+            let needed = size.bytes.saturating_add(size.entries.saturating_mul(INDEX_BYTES_PER_ENTRY));
+            candidates.iter().any(|it| it.node == *node && needed < it.free_bytes / 4 * 3)
+        };
+        if division.shares.iter().all(fits) {
+            tracing::warn!(%log, slots = %tenure.slots, "an heir is out of memory; handing its slots on");
+            self.assign(division);
+        }
+    }
+
+    /// Whether the nodes that have lost their logs outnumber those that are known to be well.
     fn is_outage(&mut self, turn: &Turn) -> bool {
         let draft = &self.ledger.draft;
         let bereft: BTreeSet<NodeId> =
@@ -105,13 +157,10 @@ impl Active {
     fn candidates(&self, log: LogId, is_outage: bool, turn: &mut Turn) -> Vec<Candidate> {
         let draft = &self.ledger.draft;
         let dead = &draft.map.members[&draft.logs[&log].node];
-        let is_fit = |node: NodeId, log| {
-            self.detector.is_responsive(node) && self.ledger.committed.map.alive(node, log).is_some()
-        };
         let mut fit: Vec<_> = draft
             .map
             .up()
-            .filter(|member| is_fit(member.id, member.log) && (!is_outage || member.id == dead.id))
+            .filter(|member| self.is_available(member) && (!is_outage || member.id == dead.id))
             .collect();
         // A master that is lending these slots still has them under their old tenure.
         let sources =
@@ -127,58 +176,62 @@ impl Active {
         if !fit.iter().all(is_doubtful) {
             fit.retain(|member| !is_doubtful(member));
         }
-        turn.rng.shuffle(&mut fit);
-        let mut promised: BTreeMap<NodeId, u64> = BTreeMap::new();
-        self.assigner
-            .promised
-            .values()
-            .for_each(|&(node, bytes)| *promised.entry(node).or_default() += bytes);
-        let free_bytes = |node| {
-            self.detector
-                .health(node)
-                .map_or(0, |health| health.free_bytes())
-                .saturating_sub(promised.get(&node).copied().unwrap_or(0))
-        };
-        fit.into_iter()
-            .map(|member| Candidate { node: member.id, free_bytes: free_bytes(member.id) })
-            .collect()
+        self.with_free_bytes(fit, turn)
     }
 
-    fn assign(&mut self, log: LogId, candidates: Vec<Candidate>) {
-        let orphans: Vec<Tenure> =
-            self.ledger.draft.map.tenures().filter(|tenure| tenure.log == log).cloned().collect();
-        let slots: Vec<(&Tenure, Slot)> =
-            orphans.iter().flat_map(|tenure| tenure.slots.iter().map(move |slot| (tenure, slot))).collect();
-        let sizes: Vec<Size> = slots.iter().map(|&(tenure, slot)| self.size_of(tenure, slot)).collect();
-        let has_entries = self.ledger.draft.logs[&log].floor.0 > 0;
-        orphans.iter().for_each(|tenure| self.assigner.release(tenure.id));
+    fn is_available(&self, member: &Member) -> bool {
+        self.detector.is_responsive(member.id) && self.ledger.committed.live_log(member.log).is_some()
+    }
 
-        for (run, node) in divide(&sizes, candidates) {
+    /// In a random order, which decides among those with equal room.
+    fn with_free_bytes(&self, mut members: Vec<&Member>, turn: &mut Turn) -> Vec<Candidate> {
+        turn.rng.shuffle(&mut members);
+        let mut promised: BTreeMap<NodeId, u64> = BTreeMap::new();
+        for &(node, bytes) in self.assigner.promised.values() {
+            *promised.entry(node).or_default() += bytes;
+        }
+        let candidate = |member: &Member| {
+            let free = self.detector.health(member.id).map_or(0, |health| health.free_bytes());
+            let promised = promised.get(&member.id).copied().unwrap_or(0);
+            Candidate { node: member.id, free_bytes: free.saturating_sub(promised) }
+        };
+        members.into_iter().map(candidate).collect()
+    }
+
+    fn divide(&self, old: Vec<Tenure>, candidates: Vec<Candidate>) -> Division {
+        let slots_of = |(place, tenure): (usize, &Tenure)| tenure.slots.iter().map(move |slot| (place, slot));
+        let slots: Vec<_> = old.iter().enumerate().flat_map(slots_of).collect();
+        let sizes: Vec<Size> = slots.iter().map(|&(place, slot)| self.size_of(&old[place], slot)).collect();
+        Division { shares: partition::divide(&sizes, candidates), old, slots, sizes }
+    }
+
+    /// Each share becomes a batch, with one tenure for each of the old ones that it has slots from.
+    fn assign(&mut self, Division { old, slots, sizes, shares }: Division) {
+        old.iter().for_each(|tenure| self.assigner.release(tenure.id));
+        for (run, node) in shares {
             let batch = self.ledger.draft.last_tenure.next();
+            let log = self.ledger.draft.map.members[&node].log;
             let mut sizes = sizes[run.clone()].iter();
-            for stretch in slots[run].chunk_by(|(one, _), (other, _)| one.slots == other.slots) {
-                let ((old, first), (_, last)) = (stretch[0], stretch[stretch.len() - 1]);
+            for stretch in slots[run].chunk_by(|(one, _), (other, _)| one == other) {
+                let ((place, first), (_, last)) = (stretch[0], stretch[stretch.len() - 1]);
                 // Rule 12: a new tenure, whose entries cannot be mistaken for those of an earlier one.
                 let id = self.ledger.draft.last_tenure.next();
-                let inherited = old.sources.iter().copied().filter(|_| !Mutant::ForgetEarlierSources.is_on());
-                let sources =
-                    inherited.chain(has_entries.then_some(Source { log, tenure: old.batch })).collect();
-                let tenure = Tenure {
-                    id,
-                    batch,
-                    slots: SlotRange { first, last },
-                    node,
-                    log: self.ledger.draft.map.members[&node].log,
-                    sources,
-                };
-                if !tenure.sources.is_empty() {
-                    self.assigner
-                        .promised
-                        .insert(id, (node, sizes.by_ref().take(stretch.len()).map(|size| size.bytes).sum()));
+                let sources = self.sources_after(&old[place]);
+                let bytes = sizes.by_ref().take(stretch.len()).map(|size| size.bytes).sum();
+                if !sources.is_empty() {
+                    self.assigner.promised.insert(id, (node, bytes));
                 }
+                let tenure = Tenure { id, batch, slots: SlotRange { first, last }, node, log, sources };
                 self.ledger.propose(Change::Map(MapChange::Tenure(tenure)));
             }
         }
+    }
+
+    /// The sources of a tenure that follows this one, oldest first. A log without a floor saved nothing.
+    fn sources_after(&self, old: &Tenure) -> Vec<Source> {
+        let has_entries = self.ledger.draft.logs[&old.log].floor.0 > 0;
+        let inherited = old.sources.iter().copied().filter(|_| !Mutant::ForgetEarlierSources.is_on());
+        inherited.chain(has_entries.then_some(Source { log: old.log, tenure: old.batch })).collect()
     }
 
     /// A log and its sources mostly hold the same keys, so the largest of them is the best guess.

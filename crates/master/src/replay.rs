@@ -45,6 +45,9 @@ pub struct Replay {
     /// It needs most of the free memory, so no key thaws early: writes to those could take the memory for
     /// good.
     is_tight: bool,
+    /// It comes from an heir that ran out of memory. That one's writes replace entries of the earlier
+    /// sources, and a loan does not come newest first, so no key is final until all are.
+    was_handed_on: bool,
     is_out_of_memory: bool,
     stage: Stage,
     /// All is replayed and the fence has passed.
@@ -103,6 +106,11 @@ impl Replay {
             progress: 0,
             fence: Time(0),
             is_tight: false,
+            was_handed_on: tenure
+                .sources
+                .iter()
+                .skip(1)
+                .any(|source| turn.map.master_of(source.log).is_some()),
             is_out_of_memory: false,
             stage: Stage::Replaying,
             is_served: false,
@@ -115,7 +123,8 @@ impl Replay {
         let blocked = self.sources.values().find_map(|source| source.blocked.as_deref());
         let blocked = blocked.or(self.is_out_of_memory.then_some(NO_MEMORY));
         // Once memory has run out nothing can grow, and deleting what has thawed is the way out.
-        let must_wait = self.is_tight && !self.is_out_of_memory;
+        let must_wait =
+            self.is_tight && !self.is_out_of_memory || self.was_handed_on && !Mutant::ThawBeforeLent.is_on();
         if !self.sources.values().all(Source::is_known) || now < self.fence || must_wait {
             return blocked.map_or(Service::Frozen, Service::Unavailable);
         }
@@ -232,7 +241,12 @@ impl Replay {
         if turn.now >= self.report_at {
             self.report_at = turn.now + timing.retry();
             match self.stage {
-                Stage::Replaying => self.report_lacking(turn, false),
+                Stage::Replaying => {
+                    self.report_lacking(turn, false);
+                    if self.is_out_of_memory {
+                        turn.tell_coordinator(ToCoordinator::NoRoom { log: own_log, tenure: self.tenure });
+                    }
+                }
                 Stage::Resting { .. } | Stage::Copying(_) => {}
                 Stage::DroppingSources => {
                     turn.tell_coordinator(ToCoordinator::DropSources { log: own_log, tenure: self.tenure })
@@ -352,13 +366,13 @@ impl Master {
         }
     }
 
-    /// A client is waiting for this key of a thawing slot.
+    /// A client is waiting for this key of a thawing slot. Without memory, the answers would only pile up.
     pub fn hurry(&mut self, slot: Slot, key: &[u8]) {
         let sources = self
             .slots
             .replays
             .values_mut()
-            .filter(|replay| replay.slots.contains(slot))
+            .filter(|replay| replay.slots.contains(slot) && !replay.is_out_of_memory)
             .flat_map(|replay| replay.sources.values_mut());
         if self.log.get(slot, key).is_none() {
             sources.filter_map(|source| source.loan.as_mut()).for_each(|loan| loan.want(slot, key));

@@ -109,6 +109,11 @@ impl Master {
                 if !old.lent.contains_key(&tenure.id) {
                     // Nothing may change in them any more, not even by expiry.
                     self.log.adopt(tenure.slots, source.tenure, SlotState::Replaying);
+                    if tenure.sources.len() > 1 {
+                        // A replay may have been cut short, and only finishing it lets its buffers be
+                        // cleaned.
+                        self.log.finish_replay();
+                    }
                 }
                 slots.lent.insert(tenure.id, tenure.slots);
                 slots.open.extend(Mutant::ServeWhileLending.is_on().then_some(tenure.slots));

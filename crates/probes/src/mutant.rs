@@ -36,6 +36,8 @@ listed_enum! {
         ServeWhileLending,
         /// A master lends slots before its last writes to them are saved.
         LendBeforeSaved,
+        /// A dead log's entries are served while the heir that handed them on has yet to lend its own writes.
+        ThawBeforeLent,
         /// Rule 1: a head ends with all that was sent to it, which then passes for saved.
         KeepUnsavedTail,
         /// Rule 2: a new head counts without waiting for closes or the floor.

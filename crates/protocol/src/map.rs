@@ -67,7 +67,7 @@ pub struct Tenure {
     pub slots: SlotRange,
     pub node: NodeId,
     pub log: LogId,
-    /// Where the slots' older entries are, until `log` has its own copies of them.
+    /// Where the slots' older entries are, oldest first, until `log` has its own copies of them.
     pub sources: Vec<Source>,
 }
 

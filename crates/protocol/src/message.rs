@@ -238,6 +238,11 @@ pub enum ToCoordinator {
         log: LogId,
         slots: Vec<SlotLoad>,
     },
+    /// The tenure's owner has no memory left for replaying it.
+    NoRoom {
+        log: LogId,
+        tenure: TenureId,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

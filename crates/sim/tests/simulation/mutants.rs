@@ -2,7 +2,7 @@
 
 use crate::races::{self, setup, setup_in_memory};
 use crate::stage::{threads, try_play};
-use crate::{limits, losses, once};
+use crate::{limits, losses, once, stranded};
 use scatterback_probes::Mutant;
 use scatterback_sim::{Failure, Promise, Setup, Sweep, World, run_seed};
 
@@ -44,6 +44,7 @@ fn script(mutant: Mutant) -> Option<Script> {
             return Some((limits::small_memories, limits::cluster_is_filled_and_loses_two_masters));
         }
         StopWithoutSettling => return Some((losses::in_memory, losses::power_is_lost_after_a_clean_stop)),
+        ThawBeforeLent => return Some((stranded::crowdable, stranded::first_heir_is_slow_to_lend)),
         IgnoreOldStore => losses::store_goes_back,
         TrustHeadAfterReboot => return Some((setup_in_memory, races::power_is_lost_everywhere)),
         _ => return None,

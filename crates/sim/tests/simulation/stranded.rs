@@ -1,7 +1,12 @@
 //! Slots whose master is alive and answers the coordinator, but will never be able to serve them.
 
-use crate::stage::{FOREVER, SECOND, Stage, play};
+use crate::limits::small_memories;
+use crate::stage::{FOREVER, SECOND, Stage, play, play_with};
+use scatterback_protocol::message::{Message, ToBackup, ToMaster};
+use scatterback_sim::clients::{Command, KeyKind, Reply, Request};
+use scatterback_sim::world::Id;
 use scatterback_sim::world::network::Fate;
+use scatterback_sim::{Setup, World};
 
 #[test]
 fn a_master_that_reaches_no_backup_loses_its_slots_for_good() {
@@ -31,4 +36,98 @@ fn no_master_is_declared_dead_when_none_reaches_a_backup() {
         world.run_for(SECOND * 15);
         assert_eq!(world.observer.deaths, []);
     });
+}
+
+#[test]
+fn an_heir_that_runs_out_of_memory_hands_its_slots_on() {
+    play_with(crowdable, |world| {
+        strand_an_heir(world);
+        world.read_keys(|_| true);
+        assert_eq!(world.observer.deaths.len(), 1);
+        delete_cold_keys(world);
+    });
+}
+
+#[test]
+fn slots_that_are_handed_on_keep_the_writes_of_their_first_heir() {
+    play_with(crowdable, first_heir_is_slow_to_lend);
+}
+
+#[test]
+fn slots_that_are_handed_on_survive_the_death_of_either_side() {
+    play_with(crowdable, |world| {
+        let (heir, thawed) = strand_an_heir(world);
+        let borrow =
+            world.await_sent(|packet| matches!(packet.message, Message::Master(ToMaster::Borrow(_))));
+        let (delay, victim) = (world.rng.u32(..20), if world.rng.bool() { heir } else { borrow.from });
+        world.run_for(SECOND / 1000 * delay);
+        world.kill(victim);
+        world.start_after(victim, SECOND / 1000);
+        read_at_once(world, &thawed);
+        world.read_keys(|_| true);
+        delete_cold_keys(world);
+    });
+}
+
+/// The growth limit is off, so that one master can be filled while the others have room.
+pub fn crowdable(seed: u64) -> Setup {
+    Setup { absorb: 0, ..small_memories(seed) }
+}
+
+/// The next owners have the dead log's values long before those that have replaced them.
+pub fn first_heir_is_slow_to_lend(world: &mut World) {
+    let (_, thawed) = strand_an_heir(world);
+    world.await_sent(|packet| matches!(packet.message, Message::Master(ToMaster::Lent(_))));
+    world.obstruct(Fate::Lost, SECOND * 2, |packet| {
+        matches!(packet.message, Message::Master(ToMaster::Borrow(_)))
+    });
+    world.run_for(SECOND);
+    read_at_once(world, &thawed);
+    world.read_keys(|_| true);
+    delete_cold_keys(world);
+}
+
+/// Kills a master, and fills one of its heirs before the first piece comes. Returns that heir, and the
+/// inherited keys that it has overwritten meanwhile.
+fn strand_an_heir(world: &mut World) -> (Id, Vec<usize>) {
+    let cold = world.keys(|key| key.kind == KeyKind::Cold);
+    let keys_of = |world: &World, master| -> Vec<usize> {
+        let is_its = |key: &usize| world.observer.owner(world.workload.keys[*key].slot) == Some(master);
+        cold.iter().copied().filter(is_its).collect()
+    };
+    let subject = world.subject_of(cold[0]);
+    let inherited: Vec<usize> = keys_of(world, subject.master).into_iter().take(70).collect();
+    let own: Vec<Vec<usize>> = world.nodes().map(|node| keys_of(world, node)).collect();
+    inherited.iter().for_each(|&key| assert!(grow(world, subject.master, key)));
+
+    world.obstruct(Fate::Lost, FOREVER, |packet| {
+        matches!(packet.message, Message::Backup(ToBackup::Split { .. }))
+    });
+    world.kill(subject.master);
+    let heir = world.await_heir(subject);
+    world.run_for(SECOND);
+    let heirs_keys = keys_of(world, heir);
+    let thawed: Vec<usize> =
+        inherited.into_iter().filter(|key| heirs_keys.contains(key)).step_by(3).collect();
+    thawed.iter().for_each(|&key| world.set(key));
+    assert!(!own[heir].iter().all(|&key| grow(world, heir, key)), "it should be full");
+    world.heal_network();
+    (heir, thawed)
+}
+
+/// Returns whether there was room.
+fn grow(world: &mut World, master: Id, key: usize) -> bool {
+    let command = Command::Set(world.workload.values.issue(800));
+    !world.try_at(master, Request { key, command }).as_ref().is_some_and(Reply::is_refusal)
+}
+
+/// Each key has a client to itself, so that one that is held does not keep the others from being tried.
+fn read_at_once(world: &mut World, keys: &[usize]) {
+    for &key in keys {
+        world.begin(&[world.workload.read(key)]);
+    }
+}
+
+fn delete_cold_keys(world: &mut World) {
+    world.keys(|key| key.kind == KeyKind::Cold).into_iter().for_each(|key| world.delete(key));
 }
