@@ -23,7 +23,8 @@ impl Ports {
             let ports = Ports { first, _claim: TcpListener::bind(addr(first + 19)).ok()? };
             (first..first + 19).all(|port| try_port(addr(port)).is_ok()).then_some(ports)
         };
-        (20_000..28_000).step_by(20).find_map(claim).expect("some ports are free")
+        // Some machines give outgoing connections their ports from 16,384 up. Benchmarks begin at 12,000.
+        (10_000..12_000).step_by(20).find_map(claim).expect("some ports are free")
     }
 }
 

@@ -78,7 +78,7 @@ pub async fn set_disk_rate(client: &Client, node: SocketAddr, bytes_per_second: 
 /// The first of `count` free ports, below those that the kernel hands out.
 fn free_ports(count: usize) -> Result<u16> {
     let is_free = |port| local::try_port((Ipv4Addr::LOCALHOST, port).into()).is_ok();
-    let mut firsts = std::iter::repeat_with(|| fastrand::u16(10_000..19_000)).take(100);
+    let mut firsts = std::iter::repeat_with(|| fastrand::u16(12_000..14_000)).take(100);
     firsts.find(|&first| (first..).take(count).all(is_free)).context("there are too few free ports")
 }
 
