@@ -5,6 +5,7 @@ use crate::harness::eventually;
 use redis::{Cmd, Value};
 use scatterback::local::{Role, Settings, StoreKind};
 use scatterback_protocol::admin::IncompleteLog;
+use scatterback_protocol::slot::SLOT_COUNT;
 
 #[test]
 fn a_killed_master_is_recovered_and_rejoins() {
@@ -62,6 +63,20 @@ fn an_unreachable_tail_keeps_its_keys_unavailable_until_the_backups_return() {
     assert!(backups.iter().all(|backup| silent.contains(backup)), "{report}");
 
     fixture.restart(&backups);
+    // Once in 19 runs, one of them had its own head on the other three, and waits for node-0 (rule 4).
+    let waiting = eventually("the log is back without its master", || {
+        let status = fixture.cluster.status().unwrap();
+        let is_back = status.recoveries.iter().any(|it| it.log == incomplete.log && it.copied.is_some());
+        let needs_node_0 = |other: &IncompleteLog| !other.end_proven && other.silent_backups == ["node-0"];
+        let is_settled = match &status.incomplete[..] {
+            [] => status.slots_served == SLOT_COUNT,
+            others => others.iter().all(needs_node_0),
+        };
+        if is_back && is_settled { Ok(status.incomplete) } else { Err(status) }
+    });
+    if !waiting.is_empty() {
+        fixture.restart(&["node-0"]);
+    }
     fixture.wait_until_ready();
     assert_eq!(fixture.home.run("status", "").0, 0);
     traffic.check();
