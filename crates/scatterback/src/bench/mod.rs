@@ -2,6 +2,7 @@
 
 mod chaos;
 mod churn;
+mod compare;
 mod harness;
 mod limits;
 mod operations;
@@ -18,6 +19,7 @@ pub enum Bench {
     Chaos(chaos::Chaos),
     Operations(operations::Operations),
     Witness(witness::Witness),
+    Compare(compare::Compare),
 }
 
 impl Bench {
@@ -30,6 +32,7 @@ impl Bench {
             Bench::Chaos(bench) => bench.run(),
             Bench::Operations(bench) => bench.run(),
             Bench::Witness(bench) => bench.run(),
+            Bench::Compare(bench) => bench.run(),
         }
     }
 }

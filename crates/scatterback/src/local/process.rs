@@ -4,7 +4,7 @@ use super::Credentials;
 use super::cluster::saved_settings;
 use crate::config::ENV_PREFIX;
 use crate::private::write_private;
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 use scatterback_protocol::Addr;
@@ -105,6 +105,13 @@ pub fn stop_in(dir: &Path) -> anyhow::Result<usize> {
     stop(&running).map(|()| running.len())
 }
 
+/// For a cluster whose data is of no further use.
+pub fn kill_in(dir: &Path) -> anyhow::Result<()> {
+    let running = find_running(&read_processes(dir)?)?;
+    ensure!(signal_and_wait(&Vec::from_iter(&running), Signal::KILL), "some processes do not end");
+    Ok(())
+}
+
 /// The coordinators go first, or they would take the nodes' leaving for failures and start recoveries.
 pub fn stop(running: &[Running]) -> anyhow::Result<()> {
     // etcd loses nothing to SIGKILL, and on SIGTERM spends seconds looking for a successor.
@@ -144,7 +151,7 @@ impl Process {
         self.data_dir.with_file_name("logs").join(format!("{}.log", self.name))
     }
 
-    pub(super) fn spawn(&mut self) -> anyhow::Result<Child> {
+    pub(crate) fn spawn(&mut self) -> anyhow::Result<Child> {
         let log = File::options().create(true).append(true).mode(0o600).open(self.log_path())?;
         let mut command = Command::new(&self.argv[0]);
         command.args(&self.argv[1..]).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);

@@ -1,7 +1,7 @@
 //! Each benchmark, at a small size. They check every answer themselves, and fail on a wrong one.
 
 use crate::fixture::Fixture;
-use crate::harness::PROGRAM;
+use crate::harness::{PROGRAM, valkey_server};
 use rustix::process::{Pid, Signal, kill_process};
 use scatterback::local::Settings;
 use serde_json::Value;
@@ -30,6 +30,21 @@ fn traffic_reports_reads_and_writes() {
     let (report, _) = bench("traffic --mix ycsb-a --nodes 4 --keys 1000 --rate 1000 --seconds 1");
     assert!(report["reads"]["count"].as_u64() > Some(0) && report["writes"]["count"].as_u64() > Some(0));
     assert_eq!((&report["failed"], &report["exactly_once"]), (&0.into(), &true.into()));
+}
+
+#[test]
+fn traffic_runs_against_a_valkey_cluster() {
+    let flags = "traffic --mix ycsb-a --nodes 4 --keys 1000 --rate 1000 --seconds 1 --json --valkey";
+    let (output, _) = run_bench(flags.split(' ').chain([valkey_server().as_str()]));
+    let report: Value = serde_json::from_str(&output).unwrap();
+    assert!(report["reads"]["count"].as_u64() > Some(0) && report["writes"]["count"].as_u64() > Some(0));
+    assert_eq!((&report["failed"], &report["exactly_once"]), (&0.into(), &false.into()));
+}
+
+#[test]
+fn compare_finds_no_write_lost_with_a_master() {
+    let (output, _) = run_bench("compare loss --fault kill --rate 200".split(' '));
+    assert!(output.contains("writes lost: 0\n") && !output.contains("answered OK: 0\n"), "{output}");
 }
 
 #[test]
@@ -101,16 +116,16 @@ fn witness_names_the_master_that_someone_else_stopped() {
 
 /// Returns the report, and the folder that it ran in.
 fn bench(arguments: &str) -> (Value, TempDir) {
+    let (output, folder) = run_bench(arguments.split(' ').chain(["--json"]));
+    (serde_json::from_str(&output).unwrap(), folder)
+}
+
+fn run_bench<'a>(arguments: impl Iterator<Item = &'a str>) -> (String, TempDir) {
     static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
     let (_turn, folder) = (ONE_AT_A_TIME.lock(), TempDir::new().unwrap());
     let mut command = Command::new(PROGRAM);
-    command
-        .arg("bench")
-        .args(arguments.split(' '))
-        .arg("--json")
-        .current_dir(&folder)
-        .stderr(Stdio::inherit());
+    command.arg("bench").args(arguments).current_dir(&folder).stderr(Stdio::inherit());
     let output = command.output().unwrap();
-    assert!(output.status.success(), "bench {arguments} failed");
-    (serde_json::from_slice(&output.stdout).unwrap(), folder)
+    assert!(output.status.success(), "{command:?} failed");
+    (String::from_utf8(output.stdout).unwrap(), folder)
 }

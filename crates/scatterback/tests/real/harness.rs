@@ -28,6 +28,11 @@ impl Ports {
     }
 }
 
+pub fn valkey_server() -> String {
+    let installed = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/tools/valkey-server");
+    std::env::var("VALKEY_SERVER").unwrap_or(installed.into())
+}
+
 #[track_caller]
 pub fn eventually<T, E: Debug>(what: &str, mut attempt: impl FnMut() -> Result<T, E>) -> T {
     let began = Instant::now();

@@ -18,7 +18,7 @@ impl Firewall {
     /// Packets are dropped as they arrive, so that their sender notices nothing.
     pub fn install() -> Result<Firewall> {
         nft(&format!("add table {TABLE}; add chain {TABLE} cuts {{ type filter hook input priority 0; }}"))
-            .context("--partitions needs nft, and the right to use it")?;
+            .context("cutting the network needs nft, and the right to use it")?;
         Ok(Firewall(()))
     }
 

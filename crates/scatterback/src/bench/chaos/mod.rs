@@ -4,9 +4,9 @@
 
 mod bank;
 mod disks;
-mod firewall;
+pub mod firewall;
 mod havoc;
-mod plan;
+pub mod plan;
 mod registers;
 pub mod workload;
 

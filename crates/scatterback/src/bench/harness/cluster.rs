@@ -1,5 +1,6 @@
 //! A local cluster that lasts for one run, and what the benchmarks ask of any cluster's nodes.
 
+use super::{Crew, block_on};
 use crate::local::{self, Cluster, Settings};
 use anyhow::{Context, Result};
 use scatterback_client::{Client, Command};
@@ -26,10 +27,7 @@ impl Scratch {
 
     /// The same with just these settings, and with ports for so many more nodes.
     pub fn start_with_room(settings: Settings, more_nodes: usize) -> Result<Scratch> {
-        // /tmp is often memory, where a sync costs nothing.
-        let parent = std::env::var_os("TMPDIR").map_or_else(|| "/var/tmp".into(), PathBuf::from);
-        let folder = TempDir::with_prefix_in("scatterback-bench-", parent)?;
-        clear_up_on_signal(folder.path().into())?;
+        let folder = scratch_folder()?;
         let settings = Settings { base_port: free_ports(settings.nodes + more_nodes)?, ..settings };
         let cluster = Cluster::start(&std::env::current_exe()?, folder.path(), &settings)?;
         Ok(Scratch { cluster, folder })
@@ -41,11 +39,24 @@ impl Scratch {
 
     /// If the run failed, the folder stays and the error says where.
     pub fn finish<T>(mut self, result: Result<T>) -> Result<T> {
-        self.folder.disable_cleanup(result.is_err());
-        result.with_context(|| {
-            format!("the run failed (its logs and disks are kept in {})", self.folder.path().display())
-        })
+        keep_if_failed(&mut self.folder, result)
     }
+}
+
+pub fn keep_if_failed<T>(folder: &mut TempDir, result: Result<T>) -> Result<T> {
+    folder.disable_cleanup(result.is_err());
+    result.with_context(|| {
+        format!("the run failed (its logs and disks are kept in {})", folder.path().display())
+    })
+}
+
+/// If a signal ends the run, the cluster in this folder is stopped and the folder removed.
+pub fn scratch_folder() -> Result<TempDir> {
+    // /tmp is often memory, where a sync costs nothing.
+    let parent = std::env::var_os("TMPDIR").map_or_else(|| "/var/tmp".into(), PathBuf::from);
+    let folder = TempDir::with_prefix_in("scatterback-bench-", parent)?;
+    clear_up_on_signal(folder.path().into())?;
+    Ok(folder)
 }
 
 /// The CPU time that all the cluster's processes have taken.
@@ -75,8 +86,19 @@ pub async fn set_disk_rate(client: &Client, node: SocketAddr, bytes_per_second: 
     client.call_node(node, command).await.map(drop).context("cannot set a node's disk rate")
 }
 
+/// Sets the disk rate of every node that the crew began with.
+pub fn limit_disks(crew: &Crew, bytes_per_second: u64) -> Result<()> {
+    block_on(async {
+        let client = crew.connect().await?;
+        for &node in &crew.seeds {
+            set_disk_rate(&client, node, bytes_per_second).await?;
+        }
+        Ok(())
+    })
+}
+
 /// The first of `count` free ports, below those that the kernel hands out.
-fn free_ports(count: usize) -> Result<u16> {
+pub fn free_ports(count: usize) -> Result<u16> {
     let is_free = |port| local::try_port((Ipv4Addr::LOCALHOST, port).into()).is_ok();
     let mut firsts = std::iter::repeat_with(|| fastrand::u16(12_000..14_000)).take(100);
     firsts.find(|&first| (first..).take(count).all(is_free)).context("there are too few free ports")

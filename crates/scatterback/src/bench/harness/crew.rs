@@ -5,7 +5,8 @@ use crate::local::Cluster;
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use indicatif::{ProgressBar, ProgressStyle};
-use scatterback_client::{Client, Error, Options};
+use scatterback_client::{Client, Error, Options, Slot};
+use scatterback_protocol::SlotRange;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -45,6 +46,14 @@ impl Crew {
 
     pub async fn connect(&self) -> Result<Client> {
         Ok(Client::connect(&self.seeds, self.options.clone()).await?)
+    }
+
+    /// The slots that this master owns, and all the others.
+    pub fn split_slots(&self, master: SocketAddr) -> Result<(Vec<Slot>, Vec<Slot>)> {
+        block_on(async {
+            let client = self.connect().await?;
+            Ok(SlotRange::ALL.iter().partition(|&slot| client.owner(slot) == master))
+        })
     }
 
     /// Runs `work` once on each thread, and waits for them all.

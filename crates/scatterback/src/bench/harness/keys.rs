@@ -60,6 +60,10 @@ impl Keys {
         self.count
     }
 
+    pub fn slots(&self) -> &[Slot] {
+        &self.slots
+    }
+
     /// About how much the names and values weigh.
     pub fn bytes(&self) -> u64 {
         (f64::from(self.count) * (self.name(0).len() as f64 + self.sizes.mean())) as u64
@@ -70,6 +74,11 @@ impl Keys {
             Some(index) => format!("{}:{{{:06}}}:{id:09}", self.prefix, TAGS[self.slots[index].index()]),
             None => format!("{}:{id:09}", self.prefix),
         }
+    }
+
+    /// A hash tag that puts a key in this slot.
+    pub fn tag(slot: Slot) -> String {
+        format!("{:06}", TAGS[slot.index()])
     }
 
     /// A key that is never written.

@@ -9,7 +9,9 @@ mod pace;
 mod value;
 mod zipf;
 
-pub use cluster::{Scratch, cpu_time, info, set_disk_rate};
+pub use cluster::{
+    Scratch, cpu_time, free_ports, info, keep_if_failed, limit_disks, scratch_folder, set_disk_rate,
+};
 pub use crew::{Crew, block_on};
 pub use keys::{Failure, Keys};
 pub use latency::{Latencies, Percentiles};

@@ -1,24 +1,23 @@
 //! `scatterback bench recovery`: how long a crash freezes the dead master's keys, as clients see it.
 
+pub mod freeze;
 mod picture;
-mod players;
+pub mod players;
 mod probe;
 mod report;
 
-use super::harness::{Crew, Keys, Scratch, Sizes, block_on, print_report, set_disk_rate};
+use super::harness::{Crew, Scratch, Sizes, block_on, limit_disks, print_report};
 use crate::flags;
 use crate::local::{Cluster, Settings};
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
+use freeze::{Data, Freeze};
 use players::Players;
-use probe::{Probes, Recent, warm_client};
+use probe::{Recent, warm_client};
 use report::Report;
-use scatterback_client::Slot;
-use scatterback_protocol::SlotRange;
 use scatterback_protocol::admin::RecoveryReport;
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::sync::OnceLock;
 use std::time::{Duration, Instant, SystemTime};
 
 /// Start a cluster, kill a master under load, and time how soon its keys are back
@@ -70,13 +69,6 @@ enum Fault {
     Freeze,
 }
 
-/// The keys of the master that dies, and those of all the others.
-struct Data {
-    doomed: Keys,
-    doomed_slots: u32,
-    others: Keys,
-}
-
 /// What happened from the fault on.
 struct Crash {
     at: Instant,
@@ -91,9 +83,6 @@ struct Crash {
 }
 
 const VALUE_SIZES: Sizes = Sizes(100, 1000);
-
-/// A signal takes a moment to arrive, and an answer from the dying master would stop the clock.
-const SIGNAL_DELAY: Duration = Duration::from_millis(10);
 
 const COPY_PATIENCE: Duration = Duration::from_secs(300);
 
@@ -145,29 +134,13 @@ impl Recovery {
     }
 
     fn load(&self, crew: &Crew, victim: SocketAddr) -> Result<Data> {
-        let owned_by_victim = async || -> Result<(Vec<Slot>, Vec<Slot>)> {
-            let client = crew.connect().await?;
-            Ok(SlotRange::ALL.iter().partition(|&slot| client.owner(slot) == victim))
-        };
-        let (slots, other_slots) = block_on(owned_by_victim())?;
-        let doomed = Keys::weighing("match", self.size, VALUE_SIZES, slots.clone());
-        let others = Keys::new("other", doomed.count().min(200_000), VALUE_SIZES, other_slots);
-        crew.load(&others)?;
-        crew.load(&doomed)?;
+        let data = Data::load(crew, victim, self.size, VALUE_SIZES)?;
         if self.overwrite {
-            crew.overwrite(&doomed, self.memory_bytes())?;
+            crew.overwrite(&data.doomed, self.memory_bytes())?;
         }
-        ensure!(
-            block_on(owned_by_victim())?.0 == slots,
-            "the master lost its slots while it was being loaded"
-        );
-        block_on(async {
-            let client = crew.connect().await?;
-            for &node in &crew.seeds {
-                set_disk_rate(&client, node, self.disk_rate).await?;
-            }
-            Ok(Data { doomed, doomed_slots: slots.len() as u32, others })
-        })
+        data.check_owner(crew, victim)?;
+        limit_disks(crew, self.disk_rate)?;
+        Ok(data)
     }
 
     fn crash(
@@ -179,47 +152,15 @@ impl Recovery {
         players: &Players,
     ) -> Result<Crash> {
         let window = Duration::from_secs(self.recent_seconds);
-        let (warming, warm) = std::sync::mpsc::channel::<()>();
-        let go = OnceLock::new();
-        // Each kind of probe has a thread and a client of its own, so that neither waits for the other.
-        let await_fault = async |warming| {
-            let client = warm_client(crew, data).await;
-            drop(warming);
-            let (at, probes): &(Instant, Probes) = go.wait();
-            tokio::time::sleep(SIGNAL_DELAY).await;
-            anyhow::Ok((client?, *at, probes))
+        let strike = || match self.fault {
+            Fault::Kill => cluster.kill(&[victim]),
+            Fault::Freeze => cluster.pause(victim),
         };
-        let recent = async |warming| {
-            let (client, at, probes) = await_fault(warming).await?;
-            probes.time_recent(&client, at, &players.written_since(at - window)).await
-        };
-        let cold = async |warming| {
-            let (client, at, probes) = await_fault(warming).await?;
-            Ok(probes.time_cold(&client).await? - at)
-        };
-        let (wall, recent, cold_back) = std::thread::scope(|scope| {
-            let also_warming = warming.clone();
-            let recent = scope.spawn(|| block_on(recent(warming)));
-            let cold = scope.spawn(|| block_on(cold(also_warming)));
-            let _all_dropped = warm.recv();
-            std::thread::sleep(players.began + window - Instant::now());
-            let probes = Probes::new(data, &players.written_since(Instant::now() - window));
-            let (at, wall) = (Instant::now(), SystemTime::now());
-            go.get_or_init(|| (at, probes));
-            match self.fault {
-                Fault::Kill => cluster.kill(&[victim])?,
-                Fault::Freeze => cluster.pause(victim)?,
-            }
-            anyhow::Ok((
-                wall,
-                recent.join().expect("a thread panicked")?,
-                cold.join().expect("a thread panicked")?,
-            ))
-        })?;
-        let &(at, ref probes) = go.wait();
+        let Freeze { at, wall, recent, all_back, probes } =
+            Freeze::time(crew, data, players, window, strike)?;
         let (phases, last_short) = await_copies(cluster, victim, at)?;
         let probe_cost = block_on(async { probes.cost(&warm_client(crew, data).await?).await })?;
-        Ok(Crash { at, wall, all_back: cold_back.max(recent.back), recent, probe_cost, phases, last_short })
+        Ok(Crash { at, wall, all_back, recent, probe_cost, phases, last_short })
     }
 }
 

@@ -5,6 +5,7 @@
 
 mod report;
 
+use super::compare::Subject;
 use super::harness::{
     Crew, Keys, Pace, Scratch, Sizes, Waiting, Zipf, block_on, cpu_time, echo, info, print_report,
 };
@@ -15,6 +16,7 @@ use fastrand::Rng;
 use report::{Report, Tally};
 use scatterback_client::{Client, Command, Reply};
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 /// Send steady, skewed traffic, check every answer, and print latencies and CPU a request
@@ -39,6 +41,9 @@ pub struct Traffic {
     /// Use this running Scatterback, Redis or Valkey cluster; its keys "PREFIX:NUMBER" are overwritten
     #[arg(long, value_name = "IP:PORT", conflicts_with_all = ["nodes", "durability", "overwrite", "tls"])]
     cluster: Option<SocketAddr>,
+    /// Start a cluster of this valkey-server, with --nodes masters and two replicas of each
+    #[arg(long, value_name = "PATH", conflicts_with_all = ["cluster", "durability", "overwrite", "tls"])]
+    valkey: Option<PathBuf>,
     /// Runs that share a cluster need one each
     #[arg(long, default_value = "bench")]
     prefix: String,
@@ -79,7 +84,9 @@ const WARM_UP: Duration = Duration::from_secs(1);
 impl Traffic {
     pub fn run(self) -> Result<()> {
         let keys = Keys::new(self.prefix.clone().leak(), self.keys, self.mix.sizes(), Vec::new());
-        let report = match self.cluster {
+        let masters = self.nodes.try_into().unwrap_or(u8::MAX);
+        let valkey = self.valkey.as_ref().map(|program| Subject::valkey(program, masters)).transpose()?;
+        let report = match self.cluster.or(valkey.as_ref().map(Subject::master)) {
             Some(seed) => {
                 self.load_and_measure(Crew::new(vec![seed], self.access.options()?), &keys, None)?
             }
@@ -186,13 +193,20 @@ async fn has_once(crew: &Crew) -> Result<bool> {
     Ok(crew.connect().await?.call_node(crew.seeds[0], ask).await? != Reply::Array(vec![Reply::Nil]))
 }
 
-/// The CPU time of the masters, by their own account. Replicas are left out.
+/// The CPU time of the masters and of any replicas, by their own account.
 async fn reported_cpu(crew: &Crew) -> Result<Option<Duration>> {
     let client = crew.connect().await?;
-    let mut seconds = Vec::new();
-    for node in client.nodes() {
+    let (mut nodes, mut seconds) = (client.nodes(), Vec::new());
+    while let Some(node) = nodes.pop() {
         let info = info(&client, node).await?;
         seconds.extend(["used_cpu_user", "used_cpu_sys"].map(|line| info.get(line)?.parse::<f64>().ok()));
+        nodes.extend((0..).map_while(|number| replica_addr(info.get(&format!("slave{number}"))?)));
     }
     Ok(seconds.into_iter().sum::<Option<f64>>().and_then(|sum| Duration::try_from_secs_f64(sum).ok()))
+}
+
+/// From `ip=10.0.0.2,port=7000,state=online,...`.
+fn replica_addr(line: &str) -> Option<SocketAddr> {
+    let field = |name| line.split(',').find_map(|field| field.strip_prefix(name));
+    Some(SocketAddr::new(field("ip=")?.parse().ok()?, field("port=")?.parse().ok()?))
 }

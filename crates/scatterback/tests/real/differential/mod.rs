@@ -4,7 +4,7 @@ mod compare;
 mod script;
 mod wire;
 
-use crate::harness::{PROGRAM, Ports, eventually};
+use crate::harness::{PROGRAM, Ports, eventually, valkey_server};
 use compare::Pair;
 use scatterback::local::{Cluster, Settings};
 use std::net::SocketAddr;
@@ -89,8 +89,7 @@ struct Valkey {
 
 impl Valkey {
     fn start(dir: &Path, port: u16) -> Valkey {
-        let installed = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/tools/valkey-server");
-        let process = Command::new(std::env::var_os("VALKEY_SERVER").unwrap_or(installed.into()))
+        let process = Command::new(valkey_server())
             .args(["--bind", "127.0.0.1", "--save", "", "--cluster-enabled", "yes"])
             .args(["--port", &port.to_string(), "--cluster-port", &(port + 1).to_string()])
             .current_dir(dir)
