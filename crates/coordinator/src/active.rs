@@ -6,6 +6,7 @@ use crate::balance::Balancer;
 use crate::cut_off::CutOff;
 use crate::detector::Detector;
 use crate::ledger::Ledger;
+use crate::milestones::{HEARTBEATS_PER_RECORDING, Milestones};
 use crate::recovery::{Recovery, View};
 use crate::state::Change;
 use scatterback_probes::Mutant;
@@ -27,6 +28,7 @@ pub struct Active {
     pub cut_off: CutOff,
     pub assigner: Assigner,
     pub balancer: Balancer,
+    pub milestones: Milestones,
     /// One for each dead log that some slot needs.
     pub recoveries: BTreeMap<LogId, Recovery>,
     /// Such logs whose recoveries have not begun.
@@ -48,6 +50,7 @@ impl Active {
             cut_off: CutOff::default(),
             assigner: Assigner::default(),
             balancer: Balancer::default(),
+            milestones: Milestones::default(),
             recoveries: BTreeMap::new(),
             queued: VecDeque::new(),
             reports: VecDeque::new(),
@@ -76,6 +79,7 @@ impl Active {
             ToCoordinator::RaiseFloor { log, floor, read_only } => {
                 self.raise_floor(from, log, floor, read_only, turn)
             }
+            ToCoordinator::Reached { log, milestone } => self.milestones.heard(log, milestone),
             ToCoordinator::DropSources { log, tenure } => {
                 self.sources_to_drop.insert((log, tenure));
             }
@@ -112,6 +116,9 @@ impl Active {
                 self.declare_cut_off_masters(turn);
                 self.drop_sources();
                 self.ask_donors(turn);
+            }
+            if turn.ticks.is_multiple_of(turn.config.ticks_in(Timing::heartbeat) * HEARTBEATS_PER_RECORDING) {
+                self.milestones.record_all(&mut self.ledger);
             }
         }
         for log in self.detector.verdicts(&self.ledger.committed, turn) {
@@ -161,7 +168,7 @@ impl Active {
                         self.reports.drain(..self.reports.len().saturating_sub(REPORTS_KEPT));
                     }
                 }
-                Change::Found { .. } => {}
+                Change::Found { .. } | Change::Milestone(..) => {}
             }
         }
         if !map_changes.is_empty() {

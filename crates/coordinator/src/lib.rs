@@ -21,6 +21,7 @@ mod cut_off;
 mod detector;
 mod ledger;
 mod membership;
+mod milestones;
 mod partition;
 mod recovery;
 mod selection;

@@ -6,7 +6,7 @@ use crate::state::{Change, LogRecord};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::map::{Duty, MapChange, Member, Profile, Tenure};
 use scatterback_protocol::message::{ToMaster, ToNode};
-use scatterback_protocol::segment::ReadOnly;
+use scatterback_protocol::segment::{Milestone, ReadOnly};
 use scatterback_protocol::slot::SLOT_COUNT;
 use scatterback_protocol::{Addr, COPIES, LogId, NodeId, SegmentId, Slot, SlotRange};
 use std::collections::BTreeSet;
@@ -37,6 +37,9 @@ impl Active {
         let (id, log) = (known.map_or(last_id.next(), |member| member.id), draft.last_log.next());
         tracing::info!(node = profile.name, %log, "joining");
         // Its earlier log dies with the entry that this one replaces.
+        if let Some(earlier) = replaces {
+            self.milestones.record(earlier, &mut self.ledger);
+        }
         self.ledger.propose(Change::Map(MapChange::Member(Member {
             id,
             profile,
@@ -47,7 +50,13 @@ impl Active {
         })));
         self.ledger.propose(Change::Log(
             log,
-            LogRecord { node: id, floor: SegmentId(0), read_only: None, end: None },
+            LogRecord {
+                node: id,
+                floor: SegmentId(0),
+                read_only: None,
+                milestone: Milestone::default(),
+                end: None,
+            },
         ));
         self.assigner.note_join(turn);
         if !self.ledger.draft.map.is_formed()
@@ -89,6 +98,7 @@ impl Active {
         if let Some(member) = draft.live_log(log).map(|record| &draft.map.members[&record.node]) {
             tracing::warn!(node = member.profile.name, %log, "declaring it dead");
             self.ledger.propose(Change::Map(MapChange::Member(Member { up: false, ..member.clone() })));
+            self.milestones.record(log, &mut self.ledger);
         }
     }
 

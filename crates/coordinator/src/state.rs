@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use scatterback_protocol::map::{ClusterMap, MapChange};
 use scatterback_protocol::message::{decode, encode};
-use scatterback_protocol::segment::{ReadOnly, SegmentInfo};
+use scatterback_protocol::segment::{Milestone, ReadOnly, SegmentInfo};
 use scatterback_protocol::{ClusterId, LogId, NodeId, SegmentId, TenureId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -28,6 +28,8 @@ pub struct LogRecord {
     /// No earlier segment may be taken for the end. While it is 0, nothing was ever saved or served.
     pub floor: SegmentId,
     pub read_only: Option<ReadOnly>,
+    /// Nor may an end that falls short of this.
+    pub milestone: Milestone,
     /// Only a dead log has one.
     pub end: Option<End>,
 }
@@ -48,6 +50,7 @@ pub enum Change {
     Found { cluster: ClusterId, last_log: LogId, last_tenure: TenureId },
     Map(MapChange),
     Log(LogId, LogRecord),
+    Milestone(LogId, Milestone),
     Retire(LogId),
 }
 
@@ -96,6 +99,9 @@ impl State {
             Change::Log(log, record) => {
                 self.last_log = self.last_log.max(log);
                 self.logs.insert(log, record);
+            }
+            Change::Milestone(log, milestone) => {
+                self.logs.entry(log).and_modify(|record| record.milestone = milestone);
             }
             Change::Retire(log) => drop(self.logs.remove(&log)),
         }

@@ -16,7 +16,7 @@ use crate::{Master, Turn};
 use scatterback_log::Appended;
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::message::{ToBackup, ToCoordinator, encode};
-use scatterback_protocol::segment::{ReadOnly, SegmentInfo};
+use scatterback_protocol::segment::{Milestone, ReadOnly, SegmentInfo};
 use scatterback_protocol::time::drift;
 use scatterback_protocol::{Addr, COPIES, SegmentId, Seq, Time};
 use std::collections::VecDeque;
@@ -29,6 +29,7 @@ const IN_FLIGHT_BYTES_MAX: usize = 1 << 20;
 const ENDED_MAX: usize = 4;
 /// When this many heads in a row have failed, the next must wait. Each costs its backups a file.
 const QUICK_CHANGES_MAX: u32 = 3;
+const HEARTBEATS_PER_REMINDER: u32 = 4;
 
 pub struct Chain {
     pub head: Option<Head>,
@@ -43,6 +44,8 @@ pub struct Chain {
     last_writable: Option<SegmentInfo>,
     /// When `floor_wanted` may next be asked for.
     lazy_floor_at: Time,
+    /// How far the coordinator was last told that the log is saved, and when.
+    milestone: (Milestone, Time),
     /// Earlier heads, to be closed once the present one is open.
     ended: VecDeque<(SegmentInfo, Vec<BackupId>)>,
     /// Records that the present head does not have yet.
@@ -89,6 +92,7 @@ impl Chain {
             floor_wanted: SegmentId(0),
             last_writable: None,
             lazy_floor_at: now,
+            milestone: (Milestone::default(), now),
             ended: VecDeque::new(),
             unsent: VecDeque::new(),
             last_appended: Seq(0),
@@ -234,6 +238,7 @@ impl Master {
             self.send_appends(turn);
         }
         let renewal = self.chain.head.as_mut().map_or(Time::NEVER, |head| head.renew(turn));
+        self.tell_milestone(turn);
         renewal.min(self.ask_for_floor(turn))
     }
 
@@ -370,6 +375,21 @@ impl Master {
             if segment.length == 0 {
                 self.segments.retire(segment.id, backups, successor);
             }
+        }
+    }
+
+    /// Often while writes are being saved. Seldom otherwise, for a coordinator that is new or missed it.
+    fn tell_milestone(&mut self, turn: &mut Turn) {
+        let Some(milestone) = self.chain.last_writable.map(Milestone::from) else { return };
+        let (told, told_at) = self.chain.milestone;
+        let pause = if milestone > told {
+            self.timing.silence()
+        } else {
+            self.timing.heartbeat() * HEARTBEATS_PER_REMINDER
+        };
+        if turn.now >= told_at + pause {
+            self.chain.milestone = (milestone, turn.now);
+            turn.tell_coordinator(ToCoordinator::Reached { log: self.me.log, milestone });
         }
     }
 

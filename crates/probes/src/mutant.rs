@@ -56,6 +56,8 @@ listed_enum! {
         PublishBeforeSaved,
         /// Rule 4: a restarted backup's open replica proves the end alone.
         TrustRestartedReplica,
+        /// Rule 4: old disks are believed although their master had saved more.
+        IgnoreMilestone,
         /// Rule 4: an unsynced head is believed after a reboot.
         TrustHeadAfterReboot,
         /// Rule 4: the newest head that can be found is the end, although it is closed.

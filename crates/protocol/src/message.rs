@@ -4,7 +4,7 @@
 
 use crate::admin::{AdminReply, AdminRequest, Health};
 use crate::map::{Profile, Source};
-use crate::segment::{Inventory, ReadOnly, SEGMENT_BYTES_MAX, SegmentInfo};
+use crate::segment::{Inventory, Milestone, ReadOnly, SEGMENT_BYTES_MAX, SegmentInfo};
 use crate::{Addr, LogId, NodeId, SegmentId, Seq, Slot, SlotRange, TenureId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -198,6 +198,10 @@ pub enum ToCoordinator {
         log: LogId,
         floor: SegmentId,
         read_only: Option<ReadOnly>,
+    },
+    Reached {
+        log: LogId,
+        milestone: Milestone,
     },
     Inventory(Inventory),
     /// None if it could not be read.

@@ -15,6 +15,13 @@ pub struct SegmentInfo {
     pub highest_seq: Seq,
 }
 
+/// A place in a log up to which everything has been saved. No true end of that log comes before it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Milestone {
+    pub head: SegmentId,
+    pub length: u32,
+}
+
 /// Stored with each head: everything else that the log consists of.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Digest {
@@ -89,6 +96,12 @@ pub enum Custody {
     Restarted,
     /// It was not synced when its machine went down.
     Rebooted,
+}
+
+impl From<SegmentInfo> for Milestone {
+    fn from(head: SegmentInfo) -> Milestone {
+        Milestone { head: head.id, length: head.length }
+    }
 }
 
 impl Replica {

@@ -7,7 +7,7 @@
 use super::census::{Answer, Census};
 use crate::state::LogRecord;
 use scatterback_probes::{Mark, Mutant};
-use scatterback_protocol::segment::{Custody, OpenHead, ReadOnly, ReplicaState, SegmentInfo};
+use scatterback_protocol::segment::{Custody, Milestone, OpenHead, ReadOnly, ReplicaState, SegmentInfo};
 use scatterback_protocol::{COPIES, NodeId, SegmentId, Time};
 use std::time::Duration;
 
@@ -24,7 +24,7 @@ pub struct Proven {
 pub fn prove(census: &Census, record: &LogRecord, now: Time) -> Option<Proven> {
     // The record comes first: the head that it names has three replicas already.
     let recorded = record.read_only.as_ref().and_then(|read_only| by_record(census, read_only, now));
-    recorded.or_else(|| by_open_head(census, record.floor))
+    recorded.or_else(|| by_open_head(census, record))
 }
 
 /// Only the floor ever passes a head that takes no writes, so nothing was saved after the one before it.
@@ -39,14 +39,14 @@ fn by_record(census: &Census, read_only: &ReadOnly, now: Time) -> Option<Proven>
     })
 }
 
-fn by_open_head(census: &Census, floor: SegmentId) -> Option<Proven> {
-    let floor = if Mutant::IgnoreFloor.is_on() { SegmentId(0) } else { floor };
+fn by_open_head(census: &Census, record: &LogRecord) -> Option<Proven> {
+    let floor = if Mutant::IgnoreFloor.is_on() { SegmentId(0) } else { record.floor };
     for (_, replica) in census.replicas().take_while(|(_, replica)| replica.segment.id >= floor) {
         match &replica.state {
             ReplicaState::Open(terms) => {
                 let id = replica.segment.id;
-                if let Some(proven) =
-                    by_unbroken_replica(census, id, terms).or_else(|| by_all_backups(census, id, terms))
+                if let Some(proven) = by_unbroken_replica(census, id, terms)
+                    .or_else(|| by_all_backups(census, id, terms, record.milestone))
                 {
                     return Some(proven);
                 }
@@ -81,8 +81,9 @@ fn by_unbroken_replica(census: &Census, id: SegmentId, terms: &OpenHead) -> Opti
     Some(Proven { head: Some(head), backups: terms.backups.clone(), lease: terms.lease, fence })
 }
 
-/// A restarted backup may have an old disk, and so may a second. The third would then show it.
-fn by_all_backups(census: &Census, id: SegmentId, terms: &OpenHead) -> Option<Proven> {
+/// A restarted backup may have an old disk, and so may a second. The third would then show it, and if
+/// that is harmed too, the milestone does.
+fn by_all_backups(census: &Census, id: SegmentId, terms: &OpenHead, milestone: Milestone) -> Option<Proven> {
     let answers: Vec<&Answer> =
         terms.backups.iter().map(|&node| census.answer(node)).collect::<Option<_>>()?;
     let believed = || {
@@ -100,8 +101,11 @@ fn by_all_backups(census: &Census, id: SegmentId, terms: &OpenHead) -> Option<Pr
     if went_on || believed().count() < 2 {
         return None;
     }
-    Mark::EndProvenAfterRestart.hit();
     let head = believed().map(|(_, segment, _)| segment).max_by_key(|segment| segment.length)?;
+    if Milestone::from(head) < milestone && !Mutant::IgnoreMilestone.is_on() {
+        return None;
+    }
+    Mark::EndProvenAfterRestart.hit();
     let fence = answers.iter().map(|answer| answer.lease_until).max()?;
     Some(Proven { head: Some(head), backups: terms.backups.clone(), lease: terms.lease, fence })
 }

@@ -66,6 +66,35 @@ fn a_destroyed_tail_stays_unavailable_until_the_operator_accepts_the_loss() {
 }
 
 #[test]
+fn three_old_disks_do_not_pass_for_the_whole_log() {
+    play(9, all_three_disks_of_a_head_go_back);
+}
+
+/// In every other world the coordinators restart too, and have only the store to go by.
+pub fn all_three_disks_of_a_head_go_back(world: &mut World) {
+    let subject = world.subject();
+    let old_disks = subject.backups.map(|backup| (backup, world.copy_disk(backup)));
+    world.set(subject.key);
+    if world.setup.seed.is_multiple_of(2) {
+        world.run_for(SECOND * 4);
+        world.coordinators().for_each(|id| world.kill(id));
+    } else {
+        world.run_for(SECOND / 3);
+    }
+    world.kill(subject.master);
+    old_disks.into_iter().for_each(|(backup, disk)| world.replace_disk(backup, disk));
+    world.end_faults();
+    world.run_for(SECOND * 10);
+
+    if world.status().expect("a coordinator answers").incomplete.is_empty() {
+        // The log went on in a head elsewhere. If not, this finds a write missing.
+        return world.demand_recovery(false);
+    }
+    stays_unavailable(world, subject);
+    world.demand_recovery(true);
+}
+
+#[test]
 fn all_comes_back_after_power_is_lost_everywhere() {
     play(6, |world| {
         world.add_traffic();

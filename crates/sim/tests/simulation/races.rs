@@ -178,7 +178,10 @@ pub fn only_backup_with_the_chosen_end_is_wiped(world: &mut World) {
 pub fn two_old_disks_show_a_freed_head(world: &mut World) {
     let subject @ Subject { master, log, backups: [first, second, third], .. } = world.subject();
     world.obstruct(Fate::Lost, FOREVER, |packet| {
-        matches!(packet.message, Coordinator(ToCoordinator::RaiseFloor { .. }))
+        matches!(
+            packet.message,
+            Coordinator(ToCoordinator::RaiseFloor { .. } | ToCoordinator::Reached { .. })
+        )
     });
     let old_disks = [first, second].map(|backup| (backup, world.copy_disk(backup)));
     let holds_a_head = |world: &World| {

@@ -1,0 +1,39 @@
+//! Remembering how far each log has been saved, so that old disks cannot pass a shorter log off as whole.
+//!
+//! After a restart of all of a head's backups, their disks are the only witnesses of where the log
+//! ends (rule 4), and three old ones would agree. So masters say how far they have got. That is too
+//! frequent for the store, which gets it every few seconds, and together with a master's death.
+
+use crate::ledger::Ledger;
+use crate::state::Change;
+use scatterback_protocol::LogId;
+use scatterback_protocol::segment::Milestone;
+use std::collections::BTreeMap;
+
+pub const HEARTBEATS_PER_RECORDING: u64 = 4;
+
+/// Those that have been heard since they were last recorded.
+#[derive(Default)]
+pub struct Milestones(BTreeMap<LogId, Milestone>);
+
+impl Milestones {
+    /// Even a dead master's word counts: what it once saved is in every true end of its log.
+    pub fn heard(&mut self, log: LogId, milestone: Milestone) {
+        let known = self.0.entry(log).or_default();
+        *known = milestone.max(*known);
+    }
+
+    pub fn record(&mut self, log: LogId, ledger: &mut Ledger) {
+        if let Some(milestone) = self.0.remove(&log)
+            && ledger.draft.logs.get(&log).is_some_and(|record| record.milestone < milestone)
+        {
+            ledger.propose(Change::Milestone(log, milestone));
+        }
+    }
+
+    pub fn record_all(&mut self, ledger: &mut Ledger) {
+        while let Some((&log, _)) = self.0.first_key_value() {
+            self.record(log, ledger);
+        }
+    }
+}
