@@ -165,3 +165,14 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page}
             exp_annotations: {summary: "No coordinator is active, so no crash would be recovered"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'scatterback_node_disk_nearly_full{job="scatterback",instance="a"}', values: 0x60 1x60}
+    alert_rule_test:
+      - {eval_time: 60m, alertname: DiskNearlyFull}
+      - eval_time: 110m
+        alertname: DiskNearlyFull
+        exp_alerts:
+          - exp_labels: {severity: page, job: scatterback, instance: a}
+            exp_annotations: {summary: "The disk of a is nearly full"}

@@ -68,6 +68,12 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "The next recovery may take {{ $value }} s"}
 
+      - alert: DiskNearlyFull
+        expr: scatterback_node_disk_nearly_full > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "The disk of {{ $labels.instance }} is nearly full"}
+
       - alert: SlowDisk
         expr: rate(scatterback_node_sync_seconds_total[5m]) / rate(scatterback_node_syncs_total[5m]) > 0.05
         for: 10m

@@ -86,7 +86,7 @@ request waited over 0.2 s. Waits of about 1.1 s were still seen three times in l
 of unrelated slow writes into one freeze of "7.3 s". It now takes the longest unbroken stretch (14a8e2e). It can still
 name a living master as frozen, and after a restart that gives masters their old slots it names few or none.
 
-**Full disks stopped a cluster. Not fixed.** Nine nodes shared a disk of 7.8 GB, and used 3.5 GB of it (a14fb53). Twice
+**Full disks stopped a cluster** ([since fixed](full-disks.md)). Nine nodes shared a disk of 7.8 GB, and used 3.5 GB of it (a14fb53). Twice
 we cut the power of all, and every key was back after 9 s, 2 s of them spent switched off. The third cut came while the
 second's new copies were being made. The keys were back after 10.6 s, but there were now three generations of logs on
 the disk, since a source is kept until its heir has three copies. Eleven seconds later it was full. No master could open a

@@ -123,6 +123,7 @@ impl Backup {
         if self.copies.jobs.is_empty() {
             return Time::NEVER;
         }
+        self.refuse_copies_without_room(out);
         self.start_copies(now);
         let (mut deadline, mut failed) = (Time::NEVER, Vec::new());
         for (&key, job) in &mut self.copies.jobs {
@@ -237,6 +238,19 @@ impl Backup {
     /// A draining backup still helps with a dead log, which may have nowhere else to go.
     fn is_unwelcome(&self, log: LogId) -> bool {
         self.is_draining() && !self.sealed.contains(&log)
+    }
+
+    /// The end of a dead log is a head, and may use the heads' room.
+    fn refuse_copies_without_room(&mut self, out: &mut Outbox) {
+        if self.space.takes_copies {
+            return;
+        }
+        let jobs = self.copies.jobs.iter();
+        let refused = jobs
+            .filter(|(_, job)| job.received < job.order.segment.length && job.order.purpose != Purpose::End);
+        for key in refused.map(|(key, _)| *key).collect::<Vec<_>>() {
+            self.fail(key, CopyOutcome::CannotStore, out);
+        }
     }
 
     fn start_copies(&mut self, now: Time) {

@@ -77,9 +77,9 @@ impl Heads {
 
 impl Backup {
     pub(crate) fn open(&mut self, now: Time, master: Addr, open: Open, me: Membership, out: &mut Outbox) {
-        let key = Key::head(open.log, open.segment);
+        let (key, is_cramped) = (Key::head(open.log, open.segment), self.space.is_cramped);
         if let Some(head) = self.heads.open.get(&key) {
-            return head.acknowledge(key, out);
+            return head.acknowledge(key, is_cramped, out);
         }
         // A repeat of an open that was carried out before, by this process or an earlier one, would make
         // an empty replica that looks unbroken.
@@ -103,12 +103,12 @@ impl Backup {
         head.queue(BLOCKS_BYTES as u64, open.digest, head.received);
         self.shelf.insert(key, Stored::being_written(header, self.inventories.stamp));
         self.heads.open.insert(key, head);
-        self.grant(now, key, open.ticket).acknowledge(key, out);
+        self.grant(now, key, open.ticket).acknowledge(key, is_cramped, out);
     }
 
     pub(crate) fn append(&mut self, now: Time, master: Addr, append: Append, out: &mut Outbox) {
         let Append { log, segment, ticket, records } = append;
-        let key = Key::head(log, segment.id);
+        let (key, is_cramped) = (Key::head(log, segment.id), self.space.is_cramped);
         if Mutant::AppendAfterRestart.is_on() {
             self.revive_head(master, key);
         }
@@ -128,7 +128,7 @@ impl Backup {
         let head = self.grant(now, key, ticket);
         // New records are answered when they are held. A renewal must not wait for the disk.
         if !is_news {
-            head.acknowledge(key, out);
+            head.acknowledge(key, is_cramped, out);
         }
     }
 
@@ -279,7 +279,7 @@ impl Backup {
             Achievement::Holds(segment) => {
                 stored.advance(segment, ReplicaState::Open(head.terms.clone()));
                 head.held = Some(segment.length);
-                head.acknowledge(key, out);
+                head.acknowledge(key, self.space.is_cramped, out);
                 self.upkeep.settle(key);
             }
             Achievement::Closed(segment) => {
@@ -371,7 +371,10 @@ impl Head {
         achieved
     }
 
-    fn acknowledge(&self, Key { log, segment, .. }: Key, out: &mut Outbox) {
-        out.send(self.master, ToMaster::Ack { log, segment, ticket: self.ticket, held: self.held });
+    fn acknowledge(&self, Key { log, segment, .. }: Key, is_cramped: bool, out: &mut Outbox) {
+        out.send(
+            self.master,
+            ToMaster::Ack { log, segment, ticket: self.ticket, held: self.held, is_cramped },
+        );
     }
 }

@@ -12,7 +12,7 @@
 //! | `examine` | start-up and scrubbing |
 //! | `inventory` | telling others what is here, and freeing it |
 //! | `upkeep` | deletions and late syncs |
-//! | `syncs` | how slow the disk is |
+//! | `syncs`, `space` | how slow the disk is, and how full |
 //! | `throttle`, `courtesy` | the disk limit, and who goes first |
 
 mod batch;
@@ -25,6 +25,7 @@ mod inventory;
 mod journal;
 mod reads;
 mod shelf;
+mod space;
 mod split;
 mod syncs;
 mod throttle;
@@ -71,6 +72,7 @@ pub struct DiskStats {
     pub bytes_read: u64,
     pub bytes_written: u64,
     pub replicas: usize,
+    pub is_cramped: bool,
     pub syncs: Syncs,
 }
 
@@ -89,6 +91,7 @@ pub struct Backup {
     examiner: examine::Examiner,
     inventories: inventory::Inventories,
     upkeep: upkeep::Upkeep,
+    space: space::Space,
     throttle: throttle::Throttle,
     courtesy: courtesy::Courtesy,
 }
@@ -107,6 +110,7 @@ impl Backup {
         Backup {
             throttle: throttle::Throttle::new(config.disk_rate),
             journal: journal::Journal::new(config.segment_bytes, config.seed),
+            space: space::Space::new(config.segment_bytes),
             config,
             identity: Identity::default(),
             membership: None,
@@ -217,6 +221,7 @@ impl Backup {
             bytes_read: self.throttle.bytes_read,
             bytes_written: self.throttle.bytes_written,
             replicas: self.shelf.len() + self.upkeep.files_to_delete(),
+            is_cramped: self.space.is_cramped,
             syncs: self.heads.syncs,
         }
     }

@@ -1,4 +1,5 @@
-//! Disk work that nobody waits for: deleting files, settling heads, and saving the node's identity.
+//! Disk work that nobody waits for: deleting files, settling heads, saving the node's identity, and
+//! measuring the free space.
 //!
 //! To *settle* a head is to write its watermark and sync it. Under `Durability::Memory` that is the
 //! sync which follows a confirmation, and otherwise it makes room in the journal.
@@ -7,7 +8,7 @@ use crate::file::{Block, IDENTITY_FILE, Key, Watermark};
 use crate::shelf::Stored;
 use crate::{Backup, Identity};
 use scatterback_protocol::Time;
-use scatterback_protocol::disk::{DiskLane, DiskOp, DiskResult};
+use scatterback_protocol::disk::{DiskLane, DiskOp, DiskResult, DiskValue};
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::segment::{Custody, ReplicaState};
 use std::collections::{BTreeSet, VecDeque};
@@ -47,6 +48,7 @@ enum Chore {
     },
     SaveIdentity,
     Delete(Key),
+    MeasureSpace,
 }
 
 impl Upkeep {
@@ -137,6 +139,12 @@ impl Backup {
             chores.push((Chore::Delete(key), ops.len()..ops.len() + 1));
             ops.push(DiskOp::Delete(key.file_name()));
         }
+        if self.membership.is_some()
+            && self.space.start_measuring(now, self.throttle.bytes_written, heartbeat)
+        {
+            chores.push((Chore::MeasureSpace, ops.len()..ops.len() + 1));
+            ops.push(DiskOp::FreeSpace);
+        }
         if ops.is_empty() {
             let settle_at =
                 if self.upkeep.unsettled.is_empty() { Time::NEVER } else { self.upkeep.settle_at };
@@ -158,6 +166,11 @@ impl Backup {
             }
             match chore {
                 Chore::ReleaseJournal { records } => self.journal.settled = records,
+                Chore::MeasureSpace => {
+                    if let Ok(DiskValue::FreeSpace(bytes)) = results[ops.start] {
+                        self.space.found(bytes);
+                    }
+                }
                 _ if results[ops].iter().all(Result::is_ok) => {}
                 Chore::Settle(key) => self.condemn(key, out),
                 Chore::SaveIdentity => self.upkeep.saved_identity = None,

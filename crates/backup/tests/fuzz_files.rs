@@ -367,6 +367,7 @@ impl Rig {
                 file.resize(file.len().max(end), 0);
                 file[*offset as usize..end].copy_from_slice(bytes);
             }
+            DiskOp::FreeSpace => return Ok(DiskValue::FreeSpace(u64::MAX)),
             DiskOp::Create(file) => drop(self.files.insert(file.clone(), Vec::new())),
             DiskOp::Delete(file) => drop(self.files.remove(file)),
             DiskOp::Sync(_) | DiskOp::SyncFolder => {}

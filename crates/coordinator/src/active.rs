@@ -115,6 +115,7 @@ impl Active {
             if turn.ticks.is_multiple_of(turn.config.ticks_in(Timing::retry)) {
                 self.declare_cut_off_masters(turn);
                 self.drop_sources();
+                self.note_cramped();
                 self.ask_donors(turn);
             }
             if turn.ticks.is_multiple_of(turn.config.ticks_in(Timing::heartbeat) * HEARTBEATS_PER_RECORDING) {

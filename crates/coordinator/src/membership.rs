@@ -47,6 +47,7 @@ impl Active {
             log,
             up: true,
             duty: Duty::Full,
+            is_cramped: false,
         })));
         self.ledger.propose(Change::Log(
             log,
@@ -72,6 +73,18 @@ impl Active {
             tracing::info!(node = member.profile.name, "leaving");
             self.ledger
                 .propose(Change::Map(MapChange::Member(Member { duty: Duty::Leaving, ..member.clone() })));
+        }
+    }
+
+    /// Passes on to the masters which disks are nearly full.
+    pub fn note_cramped(&mut self) {
+        let changed = self.ledger.draft.map.up().filter_map(|member| {
+            self.ledger.committed.map.alive(member.id, member.log)?;
+            let is_cramped = self.detector.health(member.id)?.is_cramped;
+            (is_cramped != member.is_cramped).then(|| Member { is_cramped, ..member.clone() })
+        });
+        for member in changed.collect::<Vec<_>>() {
+            self.ledger.propose(Change::Map(MapChange::Member(member)));
         }
     }
 

@@ -9,7 +9,7 @@
 //!                                                 -> append to N+1
 //! ```
 
-use crate::head::{Head, Trouble};
+use crate::head::{Answer, Head, Trouble};
 use crate::patience::DiskPatience;
 use crate::placement::BackupId;
 use crate::{Master, Turn};
@@ -116,16 +116,9 @@ impl Chain {
 }
 
 impl Master {
-    pub(crate) fn acked(
-        &mut self,
-        from: Addr,
-        segment: SegmentId,
-        ticket: u64,
-        held: Option<u32>,
-        turn: &mut Turn,
-    ) {
+    pub(crate) fn acked(&mut self, from: Addr, segment: SegmentId, answer: Answer, turn: &mut Turn) {
         let Some(head) = self.chain.head_if(segment) else { return };
-        head.acked(from, ticket, held, turn.now);
+        head.acked(from, answer, turn.now);
         let takes_writes = head.takes_writes();
         if head.is_open()
             && let Stage::Opening { follows, after_trouble } = &mut self.chain.stage

@@ -50,6 +50,14 @@ struct Link {
     writing_since: Option<Time>,
     /// Since when another backup has held so much, and this one has not.
     behind: Option<(Time, Option<u32>)>,
+    is_cramped: bool,
+}
+
+/// What a backup says in a [`ToMaster::Ack`](scatterback_protocol::message::ToMaster::Ack).
+pub struct Answer {
+    pub ticket: u64,
+    pub held: Option<u32>,
+    pub is_cramped: bool,
 }
 
 /// A reason to leave a head.
@@ -81,6 +89,7 @@ impl Head {
             held: None,
             writing_since: Some(turn.now),
             behind: None,
+            is_cramped: false,
         };
         let empty = SegmentInfo { id, ..SegmentInfo::default() };
         let mut head = Head {
@@ -116,6 +125,10 @@ impl Head {
         self.links.len() == COPIES || Mutant::WriteWithFewBackups.is_on()
     }
 
+    pub fn is_cramped(&self) -> bool {
+        self.links.iter().any(|link| link.is_cramped)
+    }
+
     pub fn unsaved_bytes(&self) -> usize {
         (self.sent.length - self.saved.length) as usize
     }
@@ -143,8 +156,9 @@ impl Head {
         }
     }
 
-    pub fn acked(&mut self, from: Addr, ticket: u64, held: Option<u32>, now: Time) {
+    pub fn acked(&mut self, from: Addr, Answer { ticket, held, is_cramped }: Answer, now: Time) {
         let Some(link) = self.links.iter_mut().find(|link| link.backup.addr == from) else { return };
+        link.is_cramped = is_cramped;
         link.granted = link.granted.max(Time(ticket).min(now));
         link.silent_since = (link.granted < self.renewed).then_some(now);
         if held > link.held {

@@ -124,9 +124,15 @@ impl Master {
         self.chain.head.as_ref().is_some_and(head::Head::takes_writes)
     }
 
-    /// The backups are behind, and writes should wait for them.
+    /// False while too many disks are nearly full. Their last room is for the heads that keep reads going.
+    pub fn has_disk_room(&self) -> bool {
+        self.placement.has_room()
+    }
+
+    /// Writes should wait: the backups are behind, or one is running out of room and is about to be left.
     pub fn is_backlogged(&self) -> bool {
         self.log.unsaved_bytes() >= self.unsaved_bytes_max
+            || self.chain.head.as_ref().is_some_and(head::Head::is_cramped)
     }
 
     pub fn head_backups(&self) -> impl Iterator<Item = NodeId> {
@@ -139,7 +145,7 @@ impl Master {
             slots_served: if has_lease { self.slots.served_count() } else { 0 },
             slots_waiting: self.slots.waiting_count(),
             slots_kept: self.slots_kept(),
-            takes_writes: has_lease && self.takes_writes(),
+            takes_writes: has_lease && self.takes_writes() && self.has_disk_room(),
             // A head that is only waiting for the floor or for a disk is answered all the same.
             is_cut_off: !has_lease
                 && self.chain.head.as_ref().is_none_or(|head| now >= head.granted() + self.timing.lease()),
@@ -165,8 +171,8 @@ impl Master {
     pub fn handle(&mut self, from: Addr, message: ToMaster, turn: &mut Turn) {
         let is_mine = |log: LogId| log == self.me.log;
         match message {
-            ToMaster::Ack { log, segment, ticket, held } if is_mine(log) => {
-                self.acked(from, segment, ticket, held, turn)
+            ToMaster::Ack { log, segment, ticket, held, is_cramped } if is_mine(log) => {
+                self.acked(from, segment, head::Answer { ticket, held, is_cramped }, turn)
             }
             ToMaster::Closed { log, segment } if is_mine(log) => self.closed(from, segment),
             ToMaster::Refused { log, segment } if is_mine(log) => self.refused(from, segment, turn.now),

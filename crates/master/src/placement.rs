@@ -22,15 +22,22 @@ pub struct Placement {
     machine: String,
     timing: Timing,
     pub rng: fastrand::Rng,
-    /// The nodes that are up on other machines, and have `duty` or a fuller one.
+    /// The nodes that are up on other machines, and meet the standard.
     candidates: Vec<NodeId>,
-    /// `Full`, unless there would be too few machines without the nodes that are leaving.
-    duty: Duty,
+    standard: Standard,
     /// Backups that have lately failed this master, by their lives.
     shunned: BTreeMap<LogId, Shun>,
     /// Backups that work, but slowly, and until when others are preferred.
     slow: BTreeMap<LogId, Time>,
     usual_copy_time: Option<Duration>,
+}
+
+/// What is asked of a backup: the most that still leaves three machines to choose from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Standard {
+    Staying,
+    HasRoom,
+    Any,
 }
 
 #[derive(Default)]
@@ -54,6 +61,16 @@ impl BackupId {
     }
 }
 
+impl Standard {
+    fn is_met_by(self, member: &Member) -> bool {
+        match self {
+            Standard::Staying => member.duty == Duty::Full && !member.is_cramped,
+            Standard::HasRoom => member.duty != Duty::Draining && !member.is_cramped,
+            Standard::Any => member.duty != Duty::Draining,
+        }
+    }
+}
+
 impl Placement {
     pub fn new(me: &Member, timing: Timing, rng: fastrand::Rng) -> Placement {
         let machine = me.profile.machine.clone();
@@ -62,7 +79,7 @@ impl Placement {
             timing,
             rng,
             candidates: Vec::new(),
-            duty: Duty::Full,
+            standard: Standard::Staying,
             shunned: BTreeMap::new(),
             slow: BTreeMap::new(),
             usual_copy_time: None,
@@ -71,18 +88,25 @@ impl Placement {
 
     pub fn follow_map(&mut self, map: &ClusterMap) {
         let others = || map.up().filter(|member| member.profile.machine != self.machine);
-        let mut staying = BTreeSet::new();
-        let enough_stay = others()
-            .filter(|member| member.duty == Duty::Full)
-            .any(|member| staying.insert(&member.profile.machine) && staying.len() == COPIES);
-        self.duty = if enough_stay { Duty::Full } else { Duty::Leaving };
+        let leaves_enough = |standard: &Standard| {
+            let mut machines = BTreeSet::new();
+            let mut fit = others().filter(|member| standard.is_met_by(member));
+            fit.any(|member| machines.insert(&member.profile.machine) && machines.len() == COPIES)
+        };
+        self.standard =
+            [Standard::Staying, Standard::HasRoom].into_iter().find(leaves_enough).unwrap_or(Standard::Any);
         self.candidates =
-            others().filter(|member| member.duty <= self.duty).map(|member| member.id).collect();
+            others().filter(|member| self.standard.is_met_by(member)).map(|member| member.id).collect();
     }
 
-    /// False once it is leaving, and can be done without.
+    /// Whether three other machines have disks that are not nearly full.
+    pub fn has_room(&self) -> bool {
+        self.standard != Standard::Any
+    }
+
+    /// False once it is leaving or cramped, and can be done without.
     pub fn is_still_eligible(&self, backup: BackupId, map: &ClusterMap) -> bool {
-        map.members.get(&backup.node).is_some_and(|member| member.duty <= self.duty)
+        map.members.get(&backup.node).is_some_and(|member| self.standard.is_met_by(member))
     }
 
     pub fn shun(&mut self, backup: BackupId, now: Time) {
@@ -137,7 +161,9 @@ impl Placement {
             map.members.get(&other.node).is_some_and(|other| other.profile.machine == *machine)
                 && (other.node == member.id || !Mutant::BackupsShareMachine.is_on())
         };
-        *machine != self.machine && member.duty <= self.duty && !others.iter().any(shares_machine)
+        // What a cramped backup holds already is as good as ever.
+        let duty_max = if self.standard == Standard::Staying { Duty::Full } else { Duty::Leaving };
+        *machine != self.machine && member.duty <= duty_max && !others.iter().any(shares_machine)
     }
 
     fn choose_all(&mut self, map: &ClusterMap, now: Time, strikes_max: u32) -> Vec<BackupId> {

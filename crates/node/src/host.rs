@@ -68,6 +68,9 @@ impl Host for NodeHost<'_> {
 
     fn writes(&self) -> Writes {
         match self.master.as_deref() {
+            Some(master) if master.takes_writes() && !master.has_disk_room() => {
+                Writes::Refused("a write needs three other machines whose disks are not nearly full")
+            }
             Some(master) if master.takes_writes() && master.is_backlogged() => Writes::Backlogged,
             Some(master) if master.takes_writes() => Writes::Open,
             _ => Writes::Refused("a write needs backups on three other machines, and there are too few"),

@@ -17,7 +17,7 @@ use scatterback_backup::Backup;
 use scatterback_commands::Clients;
 use scatterback_master::{Master, Turn};
 use scatterback_probes::Mutant;
-use scatterback_protocol::disk::Durability;
+use scatterback_protocol::disk::{DiskDone, Durability};
 use scatterback_protocol::machine::{Input, Machine, Outbox};
 use scatterback_protocol::map::{ClusterMap, Profile};
 use scatterback_protocol::message::{Message, ToMaster, ToNode};
@@ -133,6 +133,17 @@ impl Node {
         }
     }
 
+    fn disk_done(&mut self, now: Time, done: DiskDone, out: &mut Outbox) {
+        let was_cramped = self.backup.disk_stats().is_cramped;
+        self.backup.disk_done(now, done, out);
+        // Masters hold their writes until the map tells them where else to go, so this cannot wait for a ping.
+        if self.backup.disk_stats().is_cramped != was_cramped
+            && let Some((master, coordinator)) = self.master.as_ref().zip(self.map.coordinator.as_ref())
+        {
+            self.answer_ping(now, coordinator.addr, master.member().id, 0, out);
+        }
+    }
+
     fn serve(&mut self, clock: Clock, out: &mut Outbox) -> Time {
         let turn = &mut Turn { now: clock.now, map: &self.map, out };
         let replay = self.master.as_mut().map_or(Time::NEVER, |master| master.prepare(turn));
@@ -164,7 +175,7 @@ impl Machine for Node {
                     self.checks.refused(peer, now);
                 }
             }
-            Input::Disk(done) => self.backup.disk_done(now, done, out),
+            Input::Disk(done) => self.disk_done(now, done, out),
             Input::Store(_) => {}
             Input::Stop => self.stop(now),
         }

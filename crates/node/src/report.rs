@@ -34,6 +34,7 @@ impl Node {
         Health {
             replicas: disk.replicas as u64,
             is_draining: self.backup.is_draining(),
+            is_cramped: disk.is_cramped,
             disk_rate: disk.rate,
             sync_us: disk.syncs.recent(now).as_micros() as u64,
             requests_per_second: self.traffic.total_rate(),

@@ -83,6 +83,8 @@ pub struct Health {
     pub replicas: u64,
     /// It knows that it is being drained, and so takes no more replicas from masters.
     pub is_draining: bool,
+    /// Its disk is nearly full.
+    pub is_cramped: bool,
     /// Its limit, in bytes a second. 0 is none.
     pub disk_rate: u64,
     /// How long its disk has lately taken to hold a write: what that adds to other masters' writes.

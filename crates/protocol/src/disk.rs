@@ -24,6 +24,8 @@ pub struct DiskJob {
 #[derive(Clone, Debug)]
 pub enum DiskOp {
     List,
+    /// How many more bytes the folder has room for.
+    FreeSpace,
     /// Makes an empty file, in place of any other of that name.
     Create(FileName),
     /// The file must exist. A gap before `offset` reads as zeros. A loss of power may tear a write,
@@ -60,6 +62,7 @@ pub type DiskResult = Result<DiskValue, std::io::ErrorKind>;
 pub enum DiskValue {
     Done,
     Bytes(Bytes),
+    FreeSpace(u64),
     /// Names and lengths.
     Files(Vec<(FileName, u64)>),
 }

@@ -44,6 +44,8 @@ pub struct Member {
     /// Once false, `log` is dead for good.
     pub up: bool,
     pub duty: Duty,
+    /// Its disk is nearly full, so it gets new replicas only if no other node can take them.
+    pub is_cramped: bool,
 }
 
 /// What a member is asked to do, for the rest of its present life.

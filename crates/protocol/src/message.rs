@@ -71,6 +71,8 @@ pub enum ToMaster {
         segment: SegmentId,
         ticket: u64,
         held: Option<u32>,
+        /// Its disk is nearly full. The map will say so too, but a flood of writes would be quicker.
+        is_cramped: bool,
     },
     Closed {
         log: LogId,

@@ -131,6 +131,13 @@ impl DataDir {
     fn apply(&self, op: &DiskOp) -> io::Result<DiskValue> {
         match op {
             DiskOp::List => return self.list().map(DiskValue::Files),
+            DiskOp::FreeSpace => {
+                let disk = rustix::fs::fstatvfs(&self.handle)?;
+                // Some file systems do not say how large they are.
+                let free =
+                    if disk.f_blocks == 0 { u64::MAX } else { disk.f_bavail.saturating_mul(disk.f_frsize) };
+                return Ok(DiskValue::FreeSpace(free));
+            }
             DiskOp::Read { file, offset, length } => {
                 return read(&*self.open(file)?, *offset, *length).map(DiskValue::Bytes);
             }

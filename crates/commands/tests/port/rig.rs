@@ -158,7 +158,15 @@ pub fn member(node: u32) -> Member {
     let (name, machine) = (format!("node-{node}"), format!("m{node}"));
     let (peer_addr, client_addr) = (addr(2000 + node), addr(node));
     let profile = Profile { name, machine, peer_addr, client_addr, memory_bytes: 0, starts_empty: false };
-    Member { id: NodeId(node), profile, nonce: 0, log: LogId(node.into()), up: true, duty: Duty::Full }
+    Member {
+        id: NodeId(node),
+        profile,
+        nonce: 0,
+        log: LogId(node.into()),
+        up: true,
+        duty: Duty::Full,
+        is_cramped: false,
+    }
 }
 
 pub fn tenure(node: u32, first: usize, last: usize) -> MapChange {

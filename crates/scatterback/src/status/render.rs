@@ -20,6 +20,7 @@ const RANKS_SHOWN_MAX: usize = 3;
 enum State {
     Silent,
     Serves(usize),
+    Cramped,
     ReadOnly,
     Draining,
     Stopping,
@@ -180,6 +181,7 @@ impl State {
             _ if !node.member.up => State::Retired,
             None => State::Silent,
             _ if node.slots_served < node.slots => State::Serves(node.slots_served),
+            Some(health) if health.is_cramped => State::Cramped,
             Some(health) if !health.takes_writes => State::ReadOnly,
             _ if node.member.duty == Duty::Draining => State::Draining,
             _ if node.member.duty == Duty::Leaving => State::Stopping,
@@ -197,6 +199,7 @@ impl Display for State {
             State::Down => write!(f, "down"),
             State::Silent => write!(f, "not heard from yet"),
             State::Serves(slots) => write!(f, "serves {slots} of its slots"),
+            State::Cramped => write!(f, "disk nearly full"),
             State::ReadOnly => write!(f, "takes no writes"),
             State::Draining => write!(f, "draining"),
             State::Stopping => write!(f, "stopping"),

@@ -167,7 +167,7 @@ pub mod tests {
                 starts_empty: false,
             };
             let (id, log) = (NodeId(index + 1), LogId(u64::from(index) + 1));
-            let member = Member { id, profile, nonce: 0, log, up: true, duty: Duty::Full };
+            let member = Member { id, profile, nonce: 0, log, up: true, duty: Duty::Full, is_cramped: false };
             NodeStatus { member, slots, slots_served: slots, health: Some(health) }
         };
         Status {

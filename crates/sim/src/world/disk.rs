@@ -15,6 +15,7 @@ pub struct Disk {
     /// Deleted or replaced since the folder was last synced.
     removed: BTreeMap<FileName, File>,
     pub trouble: Option<(DiskTrouble, Time)>,
+    pub capacity_bytes: Option<u64>,
     pub bytes_moved: u64,
 }
 
@@ -69,6 +70,7 @@ impl Disk {
                 let lengths = self.files.iter().map(|(name, file)| (name.clone(), file.cached.len() as u64));
                 return Ok(DiskValue::Files(lengths.collect()));
             }
+            DiskOp::FreeSpace => return Ok(DiskValue::FreeSpace(self.free_bytes(now))),
             DiskOp::Read { file, offset, length } => {
                 self.bytes_moved += *length as u64;
                 let rest = self.file(file)?.cached.get(*offset as usize..).unwrap_or_default();
@@ -150,6 +152,18 @@ impl Disk {
         self.files.get(name).map_or(&[], |file| &file.flipped)
     }
 
+    pub fn used_bytes(&self) -> u64 {
+        self.files.values().map(|file| file.cached.len() as u64).sum()
+    }
+
+    fn free_bytes(&self, now: Time) -> u64 {
+        match self.capacity_bytes {
+            _ if self.trouble_at(now) == Some(DiskTrouble::Full) => 0,
+            Some(capacity) => capacity.saturating_sub(self.used_bytes()),
+            None => u64::MAX,
+        }
+    }
+
     fn file(&mut self, name: &FileName) -> Result<&mut File, ErrorKind> {
         self.files.get_mut(name).ok_or(ErrorKind::NotFound)
     }
@@ -162,8 +176,10 @@ impl Disk {
 
     fn injected_error(&self, op: &DiskOp, now: Time, rng: &mut Rng) -> Option<ErrorKind> {
         use DiskOp::*;
+        if matches!(op, Create(_) | Write { .. }) && self.free_bytes(now) == 0 {
+            return Some(ErrorKind::StorageFull);
+        }
         match (self.trouble_at(now)?, op) {
-            (DiskTrouble::Full, Create(_) | Write { .. }) => Some(ErrorKind::StorageFull),
             (DiskTrouble::FailingWrites(odds), Create(_) | Write { .. } | Delete(_))
             | (DiskTrouble::FailingReads(odds), List | Read { .. })
             | (DiskTrouble::FailingSyncs(odds), Sync(_) | SyncFolder) => {

@@ -4,8 +4,10 @@ use crate::races;
 use crate::stage::{FOREVER, SECOND, Stage, play_with};
 use scatterback_protocol::message::{Message, ToBackup};
 use scatterback_sim::clients::{Command, KeyKind, Reply, Request};
+use scatterback_sim::world::Id;
 use scatterback_sim::world::network::Fate;
 use scatterback_sim::{Promise, Setup, World};
+use std::ops::Range;
 
 #[test]
 fn backups_keep_to_the_disk_limit() {
@@ -54,6 +56,57 @@ fn writes_to_thawed_keys_leave_room_for_the_rest_of_a_full_master() {
         let heir = world.await_heir(subject);
         hot.iter().for_each(|&key| grow(world, heir, key));
     });
+}
+
+#[test]
+fn reads_go_on_when_every_disk_fills_up() {
+    play_with(
+        |seed| Setup { memory_bytes: 512 << 10, absorb: 0, ..small_memories(seed) },
+        |world| {
+            give_room(world, world.nodes(), 48);
+            let refusal = grow_until_refused(world).expect("the disks fill before the memory does");
+            assert!(refusal.is_error("TRYAGAIN"), "{refusal:?}");
+            // Each restart leaves one more generation of logs, and there is no room for copying them.
+            for _ in 0..3 {
+                world.read_keys(|key| key.kind == KeyKind::String);
+                world.cut_all_power();
+                world.end_faults();
+                world.run_for(SECOND * 10);
+            }
+            world.read_keys(|_| true);
+            world.nodes().for_each(|node| world.processes[node].disk.capacity_bytes = None);
+        },
+    );
+}
+
+#[test]
+fn a_disk_that_is_nearly_full_is_spared_and_holds_up_no_write() {
+    play_with(races::setup, |world| {
+        let subject = world.subject();
+        let cramped = subject.backups[0];
+        give_room(world, cramped..cramped + 1, 30);
+        world.run_for(SECOND * 8);
+        for _ in 0..20 {
+            world.fill_heads(subject, 1);
+            assert!(!world.subject_of(subject.key).backups.contains(&cramped));
+        }
+    });
+}
+
+fn give_room(world: &mut World, nodes: Range<Id>, segments: u64) {
+    for node in nodes {
+        let disk = &mut world.processes[node].disk;
+        disk.capacity_bytes = Some(disk.used_bytes() + segments * world.setup.segment_bytes as u64);
+    }
+}
+
+fn grow_until_refused(world: &mut World) -> Option<Reply> {
+    world.keys(|key| key.kind == KeyKind::Cold).into_iter().find_map(|key| {
+        let master = world.observer.owner(world.workload.keys[key].slot).expect("it has a master");
+        let command = Command::Set(world.workload.values.issue(800));
+        world.run_for(SECOND / 50);
+        world.try_at(master, Request { key, command }).filter(Reply::is_refusal)
+    })
 }
 
 pub fn slow_disks(seed: u64) -> Setup {

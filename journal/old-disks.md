@@ -1,0 +1,30 @@
+# Three old disks
+
+**The problem.** When all three backups of a dead master's head have restarted, their disks are the only witnesses of
+where the log ends. If two have gone back in time and the third is harmed too, they agree on a shorter log, and its keys
+were served without their last writes. The model finds this (`three_bad_disks_are_past_saving`), and the audit did it to
+real processes. We had written it down as a limit. But it is a wrong answer, and restoring every machine from last night's
+snapshots is a thing that operators do.
+
+No rule about the three disks alone can help: a power cut of everything looks the same, and must recover. So somebody
+else has to know how far the log had got.
+
+| option | what it would catch | why not |
+|---|---|---|
+| never believe restarted backups | everything | a power cut would need `accept-loss` |
+| a counter on each disk, recorded when its node joins | disks from an earlier life | a node runs for months, so most snapshots are of its present life |
+| change heads and raise the floor every few seconds | disks older than that | new files on three disks, and a pause of writes, at every master |
+| a *milestone* in the heartbeat | disks older than 0.8 s | the audit's snapshots are 0.5 s old, and a message of its own is as simple |
+| **a milestone every 0.2 s while writes are saved** | disks older than 0.2 s | chosen |
+
+Only the last was built. A milestone is a head and its saved length. The coordinator keeps the newest in memory, and
+writes it to the store every 3.2 s and together with the master's death, so a death costs no further write. An end that
+rests on restarted backups must reach it. If not, the keys stay unavailable and `accept-loss` is the way on.
+
+It costs a busy master five small messages a second, beside the sixty of its lease. It cannot make a sound log
+unavailable, since whatever was saved is in every true end.
+
+**What is left** is the time since the last report. Closing that would put the coordinator in the path of every write.
+
+**A surprise.** The mutant `FreeAboveFloor` escaped at once: the milestone now caught what its script does. The script
+already kept the master's floors from the coordinator, and now keeps its milestones too.
