@@ -22,6 +22,8 @@ pub struct Standby {
     known: Option<(ClusterId, u64)>,
     /// Its patience with the active coordinator is doubled this many times.
     backoff: u32,
+    /// Reads of the store that have failed in a row. The log tells of ever fewer of them.
+    failed_loads: u64,
 }
 
 enum Step {
@@ -47,7 +49,13 @@ enum Step {
 
 impl Standby {
     pub fn new(backoff: u32) -> Standby {
-        Standby { step: Step::Load { at: 0, leader_is_gone: false }, leader: None, known: None, backoff }
+        Standby {
+            step: Step::Load { at: 0, leader_is_gone: false },
+            leader: None,
+            known: None,
+            backoff,
+            failed_loads: 0,
+        }
     }
 
     pub fn known(&self) -> Option<(ClusterId, u64)> {
@@ -128,13 +136,17 @@ impl Standby {
                 )));
             }
             (Step::Loading { leader_is_gone, .. }, StoreReply::Loaded { counter, records }) => {
+                self.failed_loads = 0;
                 match State::load(counter, &records) {
                     Ok(state) => self.loaded(state, leader_is_gone, turn),
                     Err(why) => turn.out.exit = Some(Err(why)),
                 }
             }
             (Step::Loading { leader_is_gone, .. }, reply) => {
-                tracing::warn!(?reply, "cannot read the store");
+                self.failed_loads += 1;
+                if self.failed_loads.is_power_of_two() {
+                    tracing::warn!(?reply, times = self.failed_loads, "cannot read the store");
+                }
                 self.step =
                     Step::Load { at: turn.ticks + turn.config.ticks_in(Timing::retry), leader_is_gone };
             }

@@ -13,18 +13,27 @@ use std::ops::Range;
 
 /// A refusal may be about an earlier process that is not yet known to be dead.
 const HEARTBEATS_OF_REFUSAL: u32 = 8;
+/// The log says why a node has not joined after so many requests, and again each time that their number doubles.
+const REQUESTS_BEFORE_COMPLAINT: u32 = 16;
 
 pub struct Joining {
     nonce: u64,
     /// Whose map this node has, which matters only until it has joined for the first time.
     map_of: ClusterId,
     ask_at: Time,
+    requests: u32,
     refused_since: Option<Time>,
 }
 
 impl Joining {
     pub fn new(rng: &mut fastrand::Rng) -> Joining {
-        Joining { nonce: rng.u64(..), map_of: ClusterId::UNKNOWN, ask_at: Time(0), refused_since: None }
+        Joining {
+            nonce: rng.u64(..),
+            map_of: ClusterId::UNKNOWN,
+            ask_at: Time(0),
+            requests: 0,
+            refused_since: None,
+        }
     }
 }
 
@@ -41,6 +50,9 @@ impl Node {
             return due;
         }
         self.joining.ask_at = now + timing.silence();
+        if self.master.is_none() {
+            self.explain_a_long_wait();
+        }
         let request = match &self.master {
             Some(_) => ToCoordinator::WantMap { have: self.map.version },
             None => ToCoordinator::Join {
@@ -143,6 +155,19 @@ impl Node {
             self.clients.abandon_log();
         }
         self.joining = Joining { map_of: self.joining.map_of, ..Joining::new(&mut self.rng) };
+    }
+
+    fn explain_a_long_wait(&mut self) {
+        let requests = self.joining.requests.saturating_add(1);
+        self.joining.requests = requests;
+        if requests < REQUESTS_BEFORE_COMPLAINT || !requests.is_power_of_two() {
+            return;
+        }
+        if self.entry_in_map().is_some_and(|member| member.nonce == self.joining.nonce) {
+            tracing::info!("waiting until the coordinators' --initial-nodes have joined");
+        } else if self.joining.refused_since.is_none() {
+            tracing::warn!(asked = ?self.config.coordinators, "not joined yet: no coordinator lets this node in");
+        }
     }
 
     fn begin_life(&mut self, now: Time, cluster: ClusterId, me: Member) {
