@@ -53,10 +53,11 @@ impl Client {
         let map = Arc::new(Map::new(seeds, options.clone()));
         let mut map_reader = JoinSet::new();
         map_reader.spawn(map.clone().keep_fresh());
-        timeout(options.timeout, map.first_read())
-            .await
-            .map_err(|_| Error::NoEffect(format!("no cluster is serving at {first}")))?
-            .map_err(Error::NoEffect)?;
+        let read = timeout(options.timeout, map.first_read()).await.unwrap_or_else(|_| {
+            let failure = map.dialer.failure.borrow().as_ref().map(|why| format!(" ({why})"));
+            Err(format!("no cluster is serving at {first}{}", failure.unwrap_or_default()))
+        });
+        read.map_err(Error::NoEffect)?;
         let senders = Arc::new(Senders::new().map_err(|error| Error::NoEffect(error.to_string()))?);
         Ok(Client { map, senders, options, _map_reader: Arc::new(map_reader) })
     }

@@ -31,6 +31,8 @@ pub struct Dialer {
     pub options: Options,
     /// Why a node last turned us away.
     pub denial: watch::Sender<Option<String>>,
+    /// Why a connection last failed, for whatever reason.
+    pub failure: watch::Sender<Option<String>>,
 }
 
 /// Commands that are sent back to back.
@@ -117,6 +119,7 @@ async fn run(addr: SocketAddr, dialer: Arc<Dialer>, mut jobs: mpsc::UnboundedRec
     let mut pipeline = Pipeline::default();
     let Err(error) = pipeline.connect_and_serve(addr, &dialer.options, &mut jobs).await else { return };
     let why = format!("{addr}: {error}");
+    dialer.failure.send_replace(Some(why.clone()));
     if is_denial(&error) {
         dialer.denial.send_replace(Some(why.clone()));
     }

@@ -69,7 +69,7 @@ impl Map {
     /// `seeds` must not be empty. Until a map has been read, the first stands for the owner of every slot.
     pub fn new(seeds: &[SocketAddr], options: Options) -> Map {
         Map {
-            dialer: Arc::new(Dialer { options, denial: watch::Sender::new(None) }),
+            dialer: Arc::new(Dialer { options, denial: Default::default(), failure: Default::default() }),
             owners: watch::Sender::new(Owners { by_slot: vec![seeds[0]; SLOT_COUNT], nodes: Vec::new() }),
             worries: watch::Sender::new(0),
             links: Mutex::default(),

@@ -76,7 +76,11 @@ pub fn run(flags: &Flags) -> Result<()> {
             );
         }
     }
-    println!("\nCopy each folder to its machine, and name it there with --tls-dir.");
+    if wanted.iter().all(|(_, names)| names.is_empty()) {
+        println!("No certificate was asked for: see --nodes, --coordinators, --stores and --operators.");
+    } else {
+        println!("\nCopy each folder to its machine, and name it there with --tls-dir.");
+    }
     println!("Applications need only {}.", Realm::Client.authority(&flags.dir).display());
     println!("Keep {} safe, and off the servers.", flags.dir.join("authority").display());
     Ok(())

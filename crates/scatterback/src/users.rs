@@ -23,15 +23,15 @@ const PASSWORD_BYTES_MIN: usize = 16;
 
 #[derive(Args)]
 pub struct Flags {
-    /// A client that gives only a password is the user "default"
+    /// The new user. A client that gives only a password is the user "default"
     name: String,
     /// Only an admin may use CONFIG SET and FLUSHALL
     #[arg(long, value_parser = PossibleValuesParser::new(Role::ALL.map(Role::name)).try_map(|it| role(&it)))]
     role: Role,
-    /// Gets the user, with a hash of the password. Nodes read it when they start
+    /// The file to add the user to, with a hash of the password. Nodes read it when they start
     #[arg(long, value_name = "FILE")]
     users_file: PathBuf,
-    /// Gets the new password, for the application
+    /// A new file to write the password to, for the application
     #[arg(long, value_name = "FILE")]
     password_file: PathBuf,
 }
@@ -45,6 +45,7 @@ pub fn run(flags: &Flags) -> Result<()> {
 pub fn add(users_file: &Path, name: &str, role: Role, password_file: &Path) -> Result<()> {
     let is_fit = |character: char| character.is_ascii_alphanumeric() || "-_".contains(character);
     ensure!(!name.is_empty() && name.chars().all(is_fit), "a name is made of letters, digits, - and _");
+    ensure!(users_file != password_file, "the users and the password need a file each");
     ensure!(!password_file.exists(), "{} exists already", password_file.display());
     let text =
         if users_file.exists() { String::from_utf8(read_secret(users_file)?)? + "\n" } else { String::new() };
@@ -55,7 +56,9 @@ pub fn add(users_file: &Path, name: &str, role: Role, password_file: &Path) -> R
     let password = hex::encode(random);
     write_private(password_file, format!("{password}\n"))?;
     let (role, hash) = (role.name(), hex::encode(PasswordHash::of(password.as_bytes()).0));
-    write_private(users_file, format!("{text}[{name}]\nrole = \"{role}\"\npassword-sha256 = \"{hash}\"\n"))
+    let text = format!("{text}[{name}]\nrole = \"{role}\"\npassword-sha256 = \"{hash}\"\n");
+    // A password without its user would only be in the way of the next try.
+    write_private(users_file, text).inspect_err(|_| drop(std::fs::remove_file(password_file)))
 }
 
 /// No error quotes the file, where someone may have put a password by mistake.

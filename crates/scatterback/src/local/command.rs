@@ -4,7 +4,6 @@ use super::cluster::saved_settings;
 use super::{Cluster, Credentials, DEFAULT_DIR, Progress, Settings, StoreKind};
 use crate::flags::{self, Durability};
 use anyhow::ensure;
-
 use clap::{Args, Subcommand};
 use indicatif::{ProgressBar, ProgressStyle};
 use scatterback_protocol::COPIES;
@@ -176,12 +175,15 @@ impl Up {
     fn greet(&self, settings: &Settings, took: Duration) {
         let (nodes, port, dir_flag) = (settings.nodes, settings.base_port, self.dir_flag());
         let ports = format!("{port}-{}", usize::from(port) + nodes - 1);
+        // After `cargo run` the program is not on the PATH.
+        let program = PathBuf::from(std::env::args_os().next().unwrap_or_default());
+        let program = program.display();
         println!("Ready after {:.1} s. Nodes: {nodes}, on 127.0.0.1:{ports}.\n", took.as_secs_f64());
         println!("  Connect  {}", self.redis_cli(settings));
-        println!("  Watch    scatterback status{dir_flag} --watch");
+        println!("  Watch    {program} status{dir_flag} --watch");
         println!("  Logs     {}", self.dir.join("logs").display());
         match self.detach {
-            true => println!("  Stop     scatterback local down{dir_flag}"),
+            true => println!("  Stop     {program} local down{dir_flag}"),
             false => println!("  Stop     Ctrl-C"),
         }
         if settings.machine_count() <= COPIES {

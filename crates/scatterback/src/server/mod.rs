@@ -7,6 +7,7 @@ pub mod node;
 use crate::flags;
 use anyhow::Context;
 use clap::Args;
+use clap::builder::NonEmptyStringValueParser;
 use scatterback_protocol::{Addr, Timing};
 use scatterback_runtime::tls::PeerTls;
 use std::hash::{BuildHasher, RandomState};
@@ -17,12 +18,12 @@ use std::time::Duration;
 #[derive(Args)]
 struct Common {
     /// Unique in the cluster, and the same at every start [default: the hostname]
-    #[arg(long)]
+    #[arg(long, value_parser = NonEmptyStringValueParser::new())]
     name: Option<String>,
     /// Where to listen for nodes and coordinators
     #[arg(long, value_name = "HOST:PORT", value_parser = flags::address)]
     peer_addr: Addr,
-    /// Where they reach this process, if that differs
+    /// The address that they are told to call, if that differs from --peer-addr
     #[arg(long, value_name = "HOST:PORT", value_parser = flags::address)]
     advertise_peer_addr: Option<Addr>,
     /// How long a node may be silent before it is declared dead; the same for the whole cluster

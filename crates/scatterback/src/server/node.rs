@@ -4,14 +4,13 @@ use super::{Common, hostname, public_addr, random_seed};
 use crate::flags::{self, Durability};
 use crate::users;
 use clap::Args;
+use clap::builder::NonEmptyStringValueParser;
 use scatterback_node::{Config, Node};
 use scatterback_probes::Stopwatch;
-use scatterback_protocol::Time;
 use scatterback_protocol::map::Profile;
-use scatterback_protocol::{Addr, disk};
-use scatterback_runtime::clock;
+use scatterback_protocol::{Addr, Time, disk};
 use scatterback_runtime::tls::Acceptor;
-use scatterback_runtime::{DataDir, Driver};
+use scatterback_runtime::{DataDir, Driver, clock};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -19,13 +18,13 @@ use std::time::Duration;
 pub struct Flags {
     #[command(flatten)]
     common: Common,
-    /// Nodes on one machine never back each other up [default: the hostname]
-    #[arg(long)]
+    /// What it fails together with. Nodes of one machine never back each other up [default: the hostname]
+    #[arg(long, value_parser = NonEmptyStringValueParser::new())]
     machine: Option<String>,
     /// Where to listen for clients
     #[arg(long, value_name = "HOST:PORT", value_parser = flags::address)]
     client_addr: Addr,
-    /// Where clients reach this node, if that differs
+    /// The address that clients are told to call, if that differs from --client-addr
     #[arg(long, value_name = "HOST:PORT", value_parser = flags::address)]
     advertise_client_addr: Option<Addr>,
     /// The coordinators' peer addresses

@@ -17,8 +17,8 @@ use std::time::Duration;
 
 const PATIENCE: Duration = Duration::from_secs(2);
 
-/// Exits with 0 if every slot is served, 3 if not, and 1 if no coordinator answers.
 #[derive(Args)]
+#[command(after_help = "Exits with 0 if every slot is served, 3 if not, and 1 if no coordinator answers.")]
 pub struct Flags {
     #[command(flatten)]
     target: Target,

@@ -20,6 +20,7 @@ pub struct Churn {
     /// The master's memory
     #[arg(long, default_value = "256MiB", value_parser = flags::size)]
     memory: u64,
+    /// The unit in which its log is scattered over backups
     #[arg(long, default_value = "8MiB", value_parser = flags::segment_size)]
     segment_size: u64,
     /// The share of the memory that log and index keep live, in percent
@@ -28,6 +29,7 @@ pub struct Churn {
     /// How many times the memory is overwritten
     #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u8).range(1..))]
     times: u8,
+    /// When a write counts as saved
     #[arg(long, value_enum, default_value_t = Durability::Memory)]
     durability: Durability,
     /// Print the report as JSON

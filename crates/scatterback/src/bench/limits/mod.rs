@@ -5,7 +5,7 @@ mod script;
 
 use super::harness::{Latencies, Percentiles, Scratch, Waiting, echo, print_report};
 use crate::local::{Durability, Settings};
-use anyhow::Result;
+use anyhow::{Context, Result};
 use script::{Batch, Keys, connect};
 use std::fmt;
 use std::net::SocketAddr;
@@ -17,11 +17,13 @@ use std::time::{Duration, Instant};
 /// Measure lone requests, reads beside greedy clients, many connections, and overload
 #[derive(clap::Args)]
 pub struct Limits {
+    /// Nodes in the cluster that it starts
     #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u16).range(4..))]
     nodes: u16,
+    /// When a write counts as saved
     #[arg(long, value_enum, default_value_t = Durability::Disk)]
     durability: Durability,
-    /// On each node, with values of 100 bytes
+    /// Keys on each node, with values of 100 bytes
     #[arg(long, default_value_t = 200_000, value_parser = clap::value_parser!(u32).range(1..))]
     keys: u32,
     /// The most connections to one node
@@ -49,6 +51,7 @@ const BATCH_REQUESTS: usize = 256;
 
 impl Limits {
     pub fn run(self) -> Result<()> {
+        let each = Duration::try_from_secs_f64(self.seconds).context("--seconds")?;
         scatterback_runtime::raise_file_limit();
         let mut scratch = Scratch::start(Settings {
             nodes: self.nodes.into(),
@@ -57,12 +60,11 @@ impl Limits {
             disk_rate: 0,
             ..Settings::default()
         })?;
-        let result = self.measure(&mut scratch);
+        let result = self.measure(&mut scratch, each);
         print_report(&scratch.finish(result)?, self.json)
     }
 
-    fn measure(&self, scratch: &mut Scratch) -> Result<Report> {
-        let each = Duration::try_from_secs_f64(self.seconds)?;
+    fn measure(&self, scratch: &mut Scratch, each: Duration) -> Result<Report> {
         let load = |node| Keys::load(node, self.keys as usize, 100);
         let all: Vec<_> = scratch.cluster.client_addrs().into_iter().map(load).collect::<Result<_>>()?;
         let mut report = Report { waits: waits(&all[0], scratch.folder(), each)?, ..Report::default() };

@@ -6,7 +6,9 @@
 mod outages;
 
 use super::chaos::workload::{Totals, Workload};
-use super::harness::{Crew, Keys, Latencies, Pace, Percentiles, Sizes, Waiting, Zipf, print_report};
+use super::harness::{
+    Crew, Keys, Latencies, Pace, Percentiles, Sizes, Waiting, Zipf, block_on, print_report,
+};
 use crate::flags::{self, ClientAccess};
 use anyhow::{Result, ensure};
 use fastrand::Rng;
@@ -69,6 +71,8 @@ struct Timed<'a> {
 
 impl Witness {
     pub fn run(self) -> Result<()> {
+        // The crew itself is patient, and would take a minute to report a wrong address.
+        block_on(async { Ok(Client::connect(&self.cluster, self.access.options()?).await?) })?;
         let mut crew = Crew::new(self.cluster.clone(), self.access.options()?);
         crew.threads = self.threads.into();
         let keys = Keys::weighing(self.prefix.clone().leak(), self.size, Sizes(100, 4000), Vec::new());
