@@ -372,7 +372,7 @@ impl World {
             None => Ending::Unknown,
             Some(reply) if may_forget && reply.is_error("FORGOTTEN") => Ending::Unknown,
             // The node's wall clock is so far behind that the request seems to come from the future.
-            Some(reply) if may_forget && reply.is_error("ERR") => Ending::Refused,
+            Some(reply) if may_forget && reply.is_error("ERR sent-ms") => Ending::Refused,
             Some(reply) if call.request.is_refused_by(reply) => Ending::Refused,
             Some(_) => Ending::Answered,
         }

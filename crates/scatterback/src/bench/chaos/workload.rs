@@ -2,11 +2,11 @@
 
 use super::bank::Bank;
 use super::registers::{Register, Registers, Sender};
-use crate::bench::harness::{Crew, Keys, Pace, Waiting, block_on};
-use anyhow::{Result, bail};
+use crate::bench::harness::{Crew, Failure, Keys, Pace, Waiting, block_on};
+use anyhow::{Context, Result, bail};
 use fastrand::Rng;
 use futures_util::future::try_join_all;
-use scatterback_client::{Client, Options};
+use scatterback_client::{Client, Error, Options};
 use std::cell::RefCell;
 use std::fmt;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -95,9 +95,15 @@ async fn request(
         85..92 => bank.transfer(rng).await,
         92..95 => bank.audit(rng).await,
         _ => {
-            let writes = rng.u32(..4) == 0;
-            let answered = ballast.request(&shared.patient, rng.u32(..ballast.count()), writes).await;
-            answered.map(drop).map_err(Into::into)
+            let (writes, id) = (rng.u32(..4) == 0, rng.u32(..ballast.count()));
+            let result = match writes {
+                true => ballast.write(&shared.patient, id).await.map_err(Failure::Unanswered),
+                false => ballast.read(&shared.patient, id).await,
+            };
+            match result {
+                Err(Failure::Unanswered(Error::NoEffect(_) | Error::Unknown(_))) => Ok(()),
+                result => result.with_context(|| ballast.name(id)),
+            }
         }
     }
 }
