@@ -9,6 +9,7 @@ mod operations;
 mod recovery;
 mod traffic;
 mod witness;
+mod workload;
 
 #[derive(clap::Subcommand)]
 pub enum Bench {

@@ -2,15 +2,13 @@
 //!
 //! The seed fixes the cluster, the faults and the mix of requests. It cannot fix the timing, as the simulator does.
 
-mod bank;
 mod disks;
 pub mod firewall;
 mod havoc;
 pub mod plan;
-mod registers;
-pub mod workload;
 
 use super::harness::{Crew, Keys, Scratch, Sizes, print_report};
+use super::workload::{Totals, Workload};
 use crate::flags::word;
 use crate::local::{Cluster, Durability, Settings, StoreKind};
 use anyhow::Result;
@@ -20,7 +18,6 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
-use workload::{Totals, Workload};
 
 /// Break a cluster at random under load, and check that no answer was wrong and nothing saved was lost
 #[derive(clap::Args)]

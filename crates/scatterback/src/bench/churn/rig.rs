@@ -11,8 +11,9 @@ use std::net::SocketAddr;
 
 /// A server's share of the slots in a cluster of 400.
 const SLOTS: usize = 41;
+const ENTRY_HEADER_BYTES: usize = 23;
 /// The name, the entry's header and the index.
-const BYTES_BEYOND_VALUE: usize = 24 + 23 + 11;
+const BYTES_BEYOND_VALUE: usize = 24 + ENTRY_HEADER_BYTES + 11;
 /// One request in so many is a read, so that values are also checked while they are being moved.
 const READ_EVERY: u32 = 32;
 
@@ -76,7 +77,7 @@ impl Rig {
 
     /// Overwrites keys as fast as it can, until the log has taken `bytes`. Returns how many writes that was.
     pub fn overwrite(&self, keys: &Keys, skew: f64, bytes: u64) -> Result<u64> {
-        let entry_bytes = keys.bytes() / u64::from(keys.count()) + 23;
+        let entry_bytes = keys.bytes() / u64::from(keys.count()) + ENTRY_HEADER_BYTES as u64;
         let (ranks, writes) = (Zipf::new(keys.count(), skew), bytes.div_ceil(entry_bytes));
         self.crew.sweep("overwriting", writes.try_into()?, async |client, number| {
             let draw = || ranks.draw(&mut fastrand::Rng::new());

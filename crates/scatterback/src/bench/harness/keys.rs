@@ -114,7 +114,7 @@ impl Keys {
         self.read_by(|command| client.try_call(command), id).await
     }
 
-    /// Reads a key that was never written, in the same slot as key `id`.
+    /// Reads a key that was never written. If keys are placed in given slots, it shares that of key `id`.
     pub async fn read_absent(&self, client: &Client, id: u32) -> Result<(), Failure> {
         let name = self.absent_name(id);
         match client.get(&name).await? {

@@ -7,8 +7,8 @@ mod steps;
 mod survey;
 mod waits;
 
-use super::chaos::workload::{Totals, Workload};
 use super::harness::{Crew, Keys, Scratch, Sizes, print_report};
+use super::workload::{Totals, Workload};
 use crate::flags::{self, word};
 use crate::local::{Cluster, Settings, StoreKind};
 use anyhow::{Context, Result};

@@ -5,10 +5,10 @@
 
 mod outages;
 
-use super::chaos::workload::{Totals, Workload};
 use super::harness::{
     Crew, Keys, Latencies, Pace, Percentiles, Sizes, Waiting, Zipf, block_on, print_report,
 };
+use super::workload::{Totals, Workload};
 use crate::flags::{self, ClientAccess};
 use anyhow::{Result, ensure};
 use fastrand::Rng;

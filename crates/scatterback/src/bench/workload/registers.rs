@@ -1,6 +1,6 @@
 //! Strings, hash fields and counters, with every operation recorded and checked for linearizability.
 
-use super::workload::{Shared, unexpected};
+use super::{Shared, unexpected};
 use crate::bench::harness::{Sizes, check_value, make_value};
 use anyhow::{Context, Result, bail, ensure};
 use fastrand::Rng;

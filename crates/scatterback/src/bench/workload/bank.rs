@@ -1,6 +1,6 @@
 //! Transfers between accounts, in transactions. A torn one changes a sum; a repeated or lost one, a balance.
 
-use super::workload::{Shared, unexpected};
+use super::{Shared, unexpected};
 use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
 use scatterback_client::{Command, Error, Reply};

@@ -1,11 +1,15 @@
-//! What clients do while the faults go on, and the checks at the end.
+//! The load that `chaos`, `operations` and `witness` share: what clients do while the faults go on, and the checks
+//! of their whole history at the end.
 
-use super::bank::Bank;
-use super::registers::{Register, Registers, Sender};
+mod bank;
+mod registers;
+
 use crate::bench::harness::{Crew, Failure, Keys, Pace, Waiting, block_on};
 use anyhow::{Context, Result, bail};
+use bank::Bank;
 use fastrand::Rng;
 use futures_util::future::try_join_all;
+use registers::{Register, Registers, Sender};
 use scatterback_client::{Client, Error, Options};
 use std::cell::RefCell;
 use std::fmt;
@@ -18,6 +22,7 @@ pub struct Workload<'a> {
     pub crew: &'a Crew,
     /// Put before the names of the history's keys, which must all be absent.
     pub prefix: &'a str,
+    /// Keys that are loaded already, so that there is data to move. They have a ledger, and no history.
     pub ballast: &'a Keys,
     pub began: Instant,
     pub per_second: u32,
