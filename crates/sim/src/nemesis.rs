@@ -24,6 +24,7 @@ pub struct Nemesis {
     duration_max: Duration,
     /// How often each kind of message has been sent.
     sent: BTreeMap<u64, u32>,
+    /// The likely victims of the next fault, and the kind of the message that made them so.
     suspects: Vec<Id>,
     last_kind: u64,
     old_disks: BTreeMap<Id, Disk>,

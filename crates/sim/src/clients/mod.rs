@@ -29,6 +29,7 @@ pub struct Habits {
 
 pub(crate) struct Client {
     habits: Habits,
+    /// It makes up requests of its own, whenever it has no errands.
     is_inventive: bool,
     /// It sends all to this node, and nothing twice.
     pinned: Option<Id>,
@@ -45,6 +46,7 @@ pub(crate) struct Client {
     increments: u64,
     /// What to send next on this socket, which is watching the key.
     follow_up: Option<(usize, Request)>,
+    /// Requests in a row that got no answer. It rests longer after each.
     setbacks: u32,
     wakes_at: Time,
     last_reply: Option<Reply>,

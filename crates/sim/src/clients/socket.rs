@@ -2,13 +2,13 @@
 
 use crate::dice::Dice;
 use crate::world::process::{Process, Program};
-use crate::world::{Event, Id, Life, World};
+use crate::world::{Event, Id, Incarnation, World};
 use scatterback_protocol::machine::{ClientId, ClientPort};
 use std::time::Duration;
 
 pub(crate) struct Socket {
     pub client: usize,
-    pub node: Life,
+    pub node: Incarnation,
     /// The same each way and each time, which keeps the bytes in order.
     latency: Duration,
     accepted: bool,
@@ -26,7 +26,7 @@ pub(crate) enum SocketEvent {
 impl World {
     pub(super) fn connect(&mut self, client: usize, node: Id) -> usize {
         let (latency, index) = (self.rng.up_to(self.setup.network_latency), self.sockets.len());
-        let node = self.life(node);
+        let node = self.incarnation(node);
         self.sockets.push(Socket {
             client,
             node,

@@ -125,8 +125,7 @@ impl Workload {
     pub fn write(&mut self, key: usize, rng: &mut Rng) -> Request {
         let length = rng.usize(..=self.value_bytes_max);
         let command = match self.keys[key].kind {
-            KeyKind::String | KeyKind::Expiring => Command::Set(self.values.issue(length)),
-            KeyKind::Cold => Command::Set(self.values.issue(length)),
+            KeyKind::String | KeyKind::Expiring | KeyKind::Cold => Command::Set(self.values.issue(length)),
             KeyKind::Hash => Command::SetField(rng.u8(..FIELDS), self.values.issue(length / 2)),
             KeyKind::Counter | KeyKind::Coins | KeyKind::Guarded => Command::Increment,
             KeyKind::Account => Command::Transfer,

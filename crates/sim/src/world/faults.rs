@@ -28,7 +28,7 @@ impl World {
     pub fn stop(&mut self, id: Id) {
         tracing::info!("{} is asked to stop", self.processes[id].name);
         self.processes[id].process.iter_mut().for_each(|process| process.may_exit = true);
-        self.deliver(self.life(id), Input::Stop);
+        self.deliver(self.incarnation(id), Input::Stop);
     }
 
     /// Does nothing if it is running by then.

@@ -48,12 +48,13 @@ pub struct World {
     network: Network,
     store_trouble: (u32, Time),
     agenda: Agenda,
+    /// The packet that [`run_until_sent`](Self::run_until_sent) was waiting for.
     tripped: Option<Packet>,
 }
 
-/// One run of a process. What is meant for it never reaches the next.
+/// One run of a process, in which a node may have several lives. What is meant for it never reaches the next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Life {
+pub(crate) struct Incarnation {
     pub id: Id,
     starts: u32,
 }
@@ -61,11 +62,11 @@ pub(crate) struct Life {
 pub(crate) enum Event {
     Turn(Id),
     Start(Id),
-    Input(Life, Box<Input>),
+    Input(Incarnation, Box<Input>),
     Packet(Box<Packet>),
     ObstacleEnds,
-    DiskJob(Life, DiskLane),
-    Store(Option<Life>, StoreRequest),
+    DiskJob(Incarnation, DiskLane),
+    Store(Option<Incarnation>, StoreRequest),
     Socket(usize, SocketEvent),
     Client(usize),
 }
@@ -179,13 +180,13 @@ impl World {
         self.processes[id].process.is_some()
     }
 
-    pub(crate) fn life(&self, id: Id) -> Life {
-        Life { id, starts: self.processes[id].starts }
+    pub(crate) fn incarnation(&self, id: Id) -> Incarnation {
+        Incarnation { id, starts: self.processes[id].starts }
     }
 
-    pub(crate) fn process(&mut self, life: Life) -> Option<&mut Process> {
-        let place = &mut self.processes[life.id];
-        place.process.as_mut().filter(|_| place.starts == life.starts)
+    pub(crate) fn process(&mut self, incarnation: Incarnation) -> Option<&mut Process> {
+        let place = &mut self.processes[incarnation.id];
+        place.process.as_mut().filter(|_| place.starts == incarnation.starts)
     }
 
     pub(crate) fn schedule(&mut self, delay: Duration, event: Event) {
@@ -203,7 +204,7 @@ impl World {
         self.fingerprint = (self.fingerprint.rotate_left(23) ^ value).wrapping_mul(0x9e37_79b9_7f4a_7c15);
     }
 
-    fn deliver_after(&mut self, delay: Duration, to: Life, input: Input) {
+    fn deliver_after(&mut self, delay: Duration, to: Incarnation, input: Input) {
         self.schedule(delay, Event::Input(to, Box::new(input)));
     }
 
@@ -226,10 +227,10 @@ impl World {
         match self.agenda.events[index as usize].take().expect("each event happens once") {
             Event::Turn(id) => self.turn(id, tripwire),
             Event::Start(id) => self.start(id),
-            Event::Input(life, input) => self.deliver(life, *input),
+            Event::Input(incarnation, input) => self.deliver(incarnation, *input),
             Event::Packet(packet) => self.packet_arrives(*packet),
             Event::ObstacleEnds => self.obstacle_ends(),
-            Event::DiskJob(life, lane) => self.finish_job(life, lane),
+            Event::DiskJob(incarnation, lane) => self.finish_job(incarnation, lane),
             Event::Store(asker, request) => self.store_executes(asker, request),
             Event::Socket(socket, event) => self.socket_event(socket, event),
             Event::Client(client) => self.client_wakes(client),

@@ -130,7 +130,7 @@ impl World {
             return self.observer.operator_receives(message);
         }
         if self.is_running(to) {
-            self.deliver(self.life(to), Input::Message { from: peer_addr(from), cluster, message });
+            self.deliver(self.incarnation(to), Input::Message { from: peer_addr(from), cluster, message });
         } else if self.processes[to].has_power && from != OPERATOR && message.lane() == Lane::Urgent {
             self.hint(from, to, true);
         }
@@ -139,6 +139,10 @@ impl World {
     /// Tells a process that its connection to a peer has failed, be that true or not.
     pub fn hint(&mut self, told: Id, about: Id, refused: bool) {
         let latency = self.rng.up_to(self.setup.network_latency);
-        self.deliver_after(latency, self.life(told), Input::Disconnected { peer: peer_addr(about), refused });
+        self.deliver_after(
+            latency,
+            self.incarnation(told),
+            Input::Disconnected { peer: peer_addr(about), refused },
+        );
     }
 }

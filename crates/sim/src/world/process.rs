@@ -2,7 +2,7 @@
 
 use super::disk::{Disk, DiskTrouble, Reached};
 use super::network::{Packet, client_addr, id_of, peer_addr};
-use super::{Event, Id, Life, Tripwire, World};
+use super::{Event, Id, Incarnation, Tripwire, World};
 use crate::dice::Dice;
 use crate::failure::Promise;
 use scatterback_coordinator::Coordinator;
@@ -147,7 +147,7 @@ impl World {
         })))
     }
 
-    pub(crate) fn deliver(&mut self, to: Life, input: Input) {
+    pub(crate) fn deliver(&mut self, to: Incarnation, input: Input) {
         if let Some(process) = self.process(to) {
             process.inbox.push(input);
             self.wake(to.id, self.now);
@@ -242,15 +242,15 @@ impl World {
     }
 
     fn finish_turn(&mut self, id: Id) {
-        let (life, busy) =
-            (self.life(id), self.setup.turn_time / 2 + self.rng.up_to(self.setup.turn_time / 2));
+        let (incarnation, busy) =
+            (self.incarnation(id), self.setup.turn_time / 2 + self.rng.up_to(self.setup.turn_time / 2));
         let process = self.processes[id].process.as_mut().expect("a turn ends with its process");
         (process.step, process.busy_until) = (Step::Receive, self.now + busy);
         let Outbox { disk, store, exit, .. } = &mut process.outbox;
         let (jobs, requests, exit, may_exit) =
             (std::mem::take(disk), std::mem::take(store), exit.take(), process.may_exit);
-        jobs.into_iter().for_each(|job| self.start_job(life, job));
-        requests.into_iter().for_each(|request| self.ask_store(life, request));
+        jobs.into_iter().for_each(|job| self.start_job(incarnation, job));
+        requests.into_iter().for_each(|request| self.ask_store(incarnation, request));
         self.write_sockets(id);
         if let Some(result) = exit {
             let has_cause = self.store_has_gone_back && self.coordinators().contains(&id);
@@ -262,8 +262,8 @@ impl World {
         }
     }
 
-    fn start_job(&mut self, life: Life, job: DiskJob) {
-        let place = &mut self.processes[life.id];
+    fn start_job(&mut self, incarnation: Incarnation, job: DiskJob) {
+        let place = &mut self.processes[incarnation.id];
         let mut latency = self.rng.up_to(self.setup.disk_latency);
         match place.disk.trouble {
             Some((DiskTrouble::Slow(factor), until)) => latency += (latency * factor).min(until - self.now),
@@ -273,14 +273,14 @@ impl World {
         let (jobs, lane) = (&mut place.process.as_mut().expect("it has just been polled").jobs, job.lane);
         assert!(jobs.iter().all(|other| other.lane != lane), "two jobs at once on the {lane:?} lane");
         jobs.push(job);
-        self.schedule(latency, Event::DiskJob(life, lane));
+        self.schedule(latency, Event::DiskJob(incarnation, lane));
     }
 
-    pub(super) fn finish_job(&mut self, life: Life, lane: DiskLane) {
-        let Some(process) = self.process(life) else { return };
+    pub(super) fn finish_job(&mut self, incarnation: Incarnation, lane: DiskLane) {
+        let Some(process) = self.process(incarnation) else { return };
         let job = process.jobs.extract_if(.., |job| job.lane == lane).next().expect("it was started");
-        let results = job.ops.iter().map(|op| self.execute(life.id, op)).collect();
-        self.deliver(life, Input::Disk(DiskDone { lane, results }));
+        let results = job.ops.iter().map(|op| self.execute(incarnation.id, op)).collect();
+        self.deliver(incarnation, Input::Disk(DiskDone { lane, results }));
     }
 
     pub(super) fn execute(&mut self, id: Id, op: &DiskOp) -> DiskResult {

@@ -1,6 +1,6 @@
 //! The coordinators' store: linearizable, but at times silent about what it did.
 
-use super::{Event, Life, World};
+use super::{Event, Incarnation, World};
 use crate::dice::Dice;
 use bytes::Bytes;
 use scatterback_protocol::machine::Input;
@@ -30,7 +30,7 @@ impl Store {
 }
 
 impl World {
-    pub(super) fn ask_store(&mut self, asker: Life, request: StoreRequest) {
+    pub(super) fn ask_store(&mut self, asker: Incarnation, request: StoreRequest) {
         let latency = self.rng.up_to(self.setup.store_latency);
         let (odds, until) = self.store_trouble;
         if self.now >= until || !self.rng.one_in(odds) {
@@ -45,7 +45,7 @@ impl World {
         }
     }
 
-    pub(super) fn store_executes(&mut self, asker: Option<Life>, request: StoreRequest) {
+    pub(super) fn store_executes(&mut self, asker: Option<Incarnation>, request: StoreRequest) {
         let reply = self.store.execute(request);
         if let Some(asker) = asker {
             let latency = self.rng.up_to(self.setup.store_latency);

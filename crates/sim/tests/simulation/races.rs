@@ -84,7 +84,7 @@ fn keep_sources(world: &mut World) {
     });
 }
 
-fn frame(world: &mut World, subject: Subject) {
+fn have_wrongly_declared_dead(world: &mut World, subject: Subject) {
     world.hint(world.active_coordinator(), subject.master, true);
     world.await_death(subject.log);
 }
@@ -92,7 +92,7 @@ fn frame(world: &mut World, subject: Subject) {
 pub fn master_wrongly_declared_dead_is_asked_at_once(world: &mut World) {
     let subject = world.subject();
     world.isolate(&[subject.master], FOREVER);
-    frame(world, subject);
+    have_wrongly_declared_dead(world, subject);
     world.await_heir(subject);
     world.set(subject.key);
     world.try_get_at(subject.master, subject.key);
@@ -127,7 +127,7 @@ pub fn zombie_opens_a_head_where_it_is_not_sealed(world: &mut World) {
         let is_about_heads = matches!(packet.message, Master(_));
         packet.to == master && (backups.contains(&packet.from) || !is_about_heads)
     });
-    frame(world, subject);
+    have_wrongly_declared_dead(world, subject);
     world.run_for(SECOND / 2);
     let write = world.new_value(key);
     world.try_at(master, write);
