@@ -179,6 +179,10 @@ func main() {
 	var requests sync.WaitGroup
 	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
 		words := strings.Fields(lines.Text())
+		if len(words) < 4 {
+			fmt.Fprintln(os.Stderr, "a line is a tag, a request, a match and a player at least")
+			continue
+		}
 		requests.Go(func() {
 			result, err := s.answer(words[1], words[2:])
 			if err != nil {

@@ -104,7 +104,7 @@ async function retry(attempt) {
 const requests = new Set();
 for await (const line of createInterface({ input: process.stdin })) {
   const [tag, request, ...words] = line.split(" ");
-  const answered = service[request](...words)
+  const answered = (service[request]?.(...words) ?? Promise.reject(new Error("no such request")))
     .catch((error) => `error ${error.message}`)
     .then((result) => console.log(`${tag} ${result}`))
     .then(() => requests.delete(answered));
