@@ -49,3 +49,12 @@ Both turned slow writes into unknown outcomes, and both were found on an overloa
 ## A test that could not fail
 The first test that a recovering slot delays no other passed with `NO-HOLD OFF` too: its reads came back to back,
 and slipped through between two holds. Spaced out, they wait 93 ms without the switch, and the test fails.
+
+## `WATCH`
+A watch lives in one connection, so a commit whose answer is lost cannot be sent again: elsewhere it would run
+unguarded. The stock clients' examples start over under the same name, and the application has to send a transaction
+even when it would refuse ([stock-clients.md](stock-clients.md)). Ours sends `EXISTS` under the commit's name instead.
+That returns the commit's saved reply, or else takes its place so that it can never run. So the application's function
+only ever decides, and is called again when the commit is known to have had no effect. Reads go on the shared
+connections; only `WATCH` and the commit need one of their own, and up to 32 of those are kept for each node.
+Its test sells 600 items to eight traders through a kill and a pause. Without the `WATCH` it sold 2,258.

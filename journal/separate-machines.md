@@ -80,7 +80,8 @@ Two more double faults found the nodes still empty, and are left out. No answer 
 and requests for them waited 1.7 to 2.2 s. The servers drop a connection that has gone dumb
 ([peer-connections.md](peer-connections.md)), but our client kept its own, and waited for TCP's next retransmission.
 It now leaves the connections of a node that has left the map (123fd61). After the same four cuts had healed, no
-request waited over 0.2 s. Waits of about 1.1 s were still seen three times in later runs, and we have not found their cause.
+request waited over 0.2 s. Waits of about 1.1 s were still seen three times in later runs. The likely cause,
+found afterwards on one machine, was [an attempt to connect that began during the cut](reading-the-rest.md#the-wait-after-a-healed-cut).
 
 **The first witness mismeasured.** It took a master's first and last slow request in an outage, and so counted 6 s
 of unrelated slow writes into one freeze of "7.3 s". It now takes the longest unbroken stretch (14a8e2e). It can still

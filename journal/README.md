@@ -1,0 +1,47 @@
+# The journal
+
+One file for each decision: the problem, the options with their measurements, and our wrong guesses.
+Start with [the freeze](freeze.md).
+
+## Recovery
+- [freeze.md](freeze.md): how long a crash makes keys wait, and what each step takes
+- [baseline.md](baseline.md): RAMCloud's plain recovery, which the others are measured against
+- [measuring-the-freeze.md](measuring-the-freeze.md): timing the return of every key without timing the probes
+- [core-protocol.md](core-protocol.md): where the protocol departs from RAMCloud's, and why
+- [moving-slots.md](moving-slots.md): a move is a recovery whose source is alive
+- [full-size.md](full-size.md): masters of 60 GB among 400 and 1,000, simulated; more tables are in [full-size-runs.txt](full-size-runs.txt)
+- [separate-machines.md](separate-machines.md): faults on 10, 56 and 100 real machines
+- [starting-a-thousand-nodes.md](starting-a-thousand-nodes.md): 1,000 nodes on one machine
+
+## Memory and disks
+- [cleaning.md](cleaning.md): cleaning a log that is 90% full
+- [tombstones.md](tombstones.md): when a tombstone may go
+- [index.md](index.md): the index of keys, and the pages under the log
+- [large-hashes.md](large-hashes.md): whole values or pieces
+- [head-journal.md](head-journal.md): one sync for all of a backup's heads
+
+## Clients
+- [client-port.md](client-port.md): how some eighty commands keep the rules without knowing them
+- [exactly-once.md](exactly-once.md): how a server may forget saved replies
+- [rust-client.md](rust-client.md): where a request waits during a recovery, and `WATCH`
+- [stock-clients.md](stock-clients.md): what four stock clients need to ride out a failure
+- [greedy-clients.md](greedy-clients.md): keeping a lone reader quick beside a flood
+
+## Speed and the network
+- [speed.md](speed.md): where the time goes, and the aims that we miss
+- [waiting-awake.md](waiting-awake.md): when a node polls instead of sleeping
+- [epoll-or-io-uring.md](epoll-or-io-uring.md): both were built and measured
+- [peer-connections.md](peer-connections.md): healing after a partition, bulk, and idling
+- [tls.md](tls.md): what it costs, and how it was made cheap
+
+## The coordinators' store
+- [etcd.md](etcd.md): failover, and members that forget
+- [embedded-store-and-pauses.md](embedded-store-and-pauses.md): a paused coordinator must not hold SQLite's lock
+
+## Checking
+- [simulator.md](simulator.md): whole clusters in a seeded, hostile world
+- [fencing-model.md](fencing-model.md): every interleaving of a log's end and of fencing
+- [chaos.md](chaos.md): random faults on real processes: what they find, and what they miss
+- [audit.md](audit.md): the promises, checked from outside
+- [review.md](review.md): the changed tests and the last changes, read again
+- [reading-the-rest.md](reading-the-rest.md): the driver, the client, the program and the manuals, read and tried by a newcomer
