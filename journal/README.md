@@ -8,6 +8,7 @@ Start with [the freeze](freeze.md).
 - [baseline.md](baseline.md): RAMCloud's plain recovery, which the others are measured against
 - [measuring-the-freeze.md](measuring-the-freeze.md): timing the return of every key without timing the probes
 - [core-protocol.md](core-protocol.md): where the protocol departs from RAMCloud's, and why
+- [old-disks.md](old-disks.md): finding out disks that have gone back in time
 - [moving-slots.md](moving-slots.md): a move is a recovery whose source is alive
 - [full-size.md](full-size.md): masters of 60 GB among 400 and 1,000, simulated; more tables are in [full-size-runs.txt](full-size-runs.txt)
 - [separate-machines.md](separate-machines.md): faults on 10, 56 and 100 real machines
@@ -19,6 +20,7 @@ Start with [the freeze](freeze.md).
 - [index.md](index.md): the index of keys, and the pages under the log
 - [large-hashes.md](large-hashes.md): whole values or pieces
 - [head-journal.md](head-journal.md): one sync for all of a backup's heads
+- [full-disks.md](full-disks.md): a full disk should cost writes, and never reads
 
 ## Clients
 - [client-port.md](client-port.md): how some eighty commands keep the rules without knowing them

@@ -8,11 +8,14 @@ wrong answer.** What was found is at the edges, where bytes come from strangers 
 
 | what | how it was seen | cure |
 |---|---|---|
-| One request to the metrics port that announced a body, and did not send it, stopped `/health` until its connection closed. The manual says to restart a process whose `/health` fails. | with `curl`, beside such a request | 70 lines of our own with limits, in place of a library that had none (fa9fedf) |
+| One request to the metrics port that announced a body, and did not send it, stopped `/health` until its connection closed. The manual says to restart a process whose `/health` fails. | with `curl`, beside such a request | a file of our own with limits, in place of a library that had none (fa9fedf) |
 | A TLS caller could keep one read going for as long as it liked, on the serving thread and without a password. rustls limits empty records, and changes of keys, but not the two in turns. | by reading; a test then sent 20,000 pairs through one read | it is closed after 128 KiB without plaintext (60f3ebb) |
 | The idle connections of a client whose machine lost power were never freed. | by reading; no test waits for it | TCP probes after five minutes (bb6cabf) |
 | A transaction across two nodes' slots followed `MOVED` to and fro until its timeout. | by reading | the client refuses it (030c89b) |
 | An old attempt's deadline could end a young attempt to connect to the same peer. | by reading; it cost one message | each deadline knows its attempt (3a0569c) |
+
+The client also parsed an unfinished reply anew after each read. `HGETALL` of 100,000 fields (11 MB) took 63 to 279 ms,
+and takes 38 to 94 now that the parser remembers its place: ten calls each, in alternating runs on a busy machine.
 
 ## The wait after a healed cut
 
@@ -54,8 +57,13 @@ The tests run these programs. `etcd`, `promtool` and `java` come from Debian's p
 are missing or old, come from Python's. `cp`, `cat`, `bash` and, for all but root, `sudo` are assumed. The script was run
 with Go and Node hidden, but not on a bare machine.
 
+## A test that failed
+
+One run of the real tests, at a load of about 70 from other work, failed `redis_py_rides_out_failures`: a request waited
+2.5 s, against a bound of 2. The logs show the replay done 162 ms after the verdict, and then every master leaving head
+after head for slow disks, which were all one busy disk. No answer was wrong. It was not run again, and is not fixed.
+
 ## Left as it is
 
-- The client parses an unfinished reply anew after each read, so an array of many megabytes costs more than it should.
 - The history's model lets a key with an expiry vanish at any time, so it would miss one that expires early.
 - Masters whose backups have all stopped log every head that they leave, several a second.

@@ -1,8 +1,9 @@
 //! One pipelined connection, and the task that runs it.
 
 use crate::access::{denied, is_denial};
+use crate::reply::Parser;
 use crate::{Command, Login, Options, Reply, connect};
-use bytes::{Buf, BytesMut};
+use bytes::BytesMut;
 use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
@@ -68,6 +69,7 @@ struct Pipeline {
     /// TLS may hold bytes that have left `unsent`.
     is_sending: bool,
     unparsed: BytesMut,
+    parser: Parser,
     owed: VecDeque<Owed>,
 }
 
@@ -209,8 +211,7 @@ impl Pipeline {
     }
 
     fn hand_out_replies(&mut self) -> io::Result<()> {
-        while let Some((reply, length)) = Reply::parse(&self.unparsed)? {
-            self.unparsed.advance(length);
+        while let Some(reply) = self.parser.next(&mut self.unparsed)? {
             if matches!(&reply, Reply::Error(text) if text.starts_with("NOAUTH")) {
                 return Err(denied("NOAUTH it wants a user and a password"));
             }
@@ -245,9 +246,10 @@ async fn log_in(
     let auth = Frames::new([&Command::keyless("AUTH").arg(&login.user).arg(&login.password)]);
     let mut bytes = BytesMut::from(&auth.wire[..]);
     send(writer, &mut bytes).await?;
+    let mut parser = Parser::default();
     loop {
-        match Reply::parse(&bytes)? {
-            Some((Reply::Error(text), _)) => return Err(denied(text)),
+        match parser.next(&mut bytes)? {
+            Some(Reply::Error(text)) => return Err(denied(text)),
             Some(_) => return Ok(()),
             None if reader.read_buf(&mut bytes).await? == 0 => {
                 return Err(io::ErrorKind::UnexpectedEof.into());

@@ -1,5 +1,6 @@
 //! Replies, and their parser (RESP2).
 
+use bytes::{Buf, BytesMut};
 use std::io;
 
 /// A server's answer.
@@ -19,7 +20,24 @@ pub enum Reply {
     Error(String),
 }
 
-/// Deeper than any real reply, and shallow enough for the stack.
+/// Remembers how far it got, so that a long array which arrives in many reads is gone through only once.
+#[derive(Default)]
+pub struct Parser {
+    /// The outermost first.
+    open: Vec<OpenArray>,
+}
+
+struct OpenArray {
+    length: usize,
+    items: Vec<Reply>,
+}
+
+enum Piece {
+    Whole(Reply),
+    ArrayOf(usize),
+}
+
+/// Deeper than any real reply, and shallow enough for the stack when the reply is dropped.
 const DEPTH_MAX: usize = 16;
 
 impl Reply {
@@ -32,51 +50,66 @@ impl Reply {
     pub fn as_integer(&self) -> Option<i64> {
         match self {
             Reply::Integer(number) => Some(*number),
-            Reply::Bytes(digits) => number(digits).ok(),
+            Reply::Bytes(digits) => number(digits),
             _ => None,
         }
     }
+}
 
-    /// The first reply in `wire` and its length, or None if it has not all arrived.
-    pub(crate) fn parse(wire: &[u8]) -> io::Result<Option<(Reply, usize)>> {
-        let mut rest = wire;
-        match take_reply(&mut rest, 0) {
-            Ok(reply) => Ok(Some((reply, wire.len() - rest.len()))),
-            Err(Stop::Incomplete) => Ok(None),
-            Err(Stop::Malformed) => Err(io::Error::other("its answer is not RESP")),
+impl Parser {
+    /// Takes the next reply off the front of `wire`, or as much of it as has arrived.
+    pub fn next(&mut self, wire: &mut BytesMut) -> io::Result<Option<Reply>> {
+        loop {
+            let whole = self.open.pop_if(|array| array.items.len() == array.length);
+            let reply = match whole {
+                Some(array) => Reply::Array(array.items),
+                None => match take_piece(wire)? {
+                    None => return Ok(None),
+                    Some(Piece::Whole(reply)) => reply,
+                    Some(Piece::ArrayOf(_)) if self.open.len() == DEPTH_MAX => return Err(malformed()),
+                    Some(Piece::ArrayOf(length)) => {
+                        self.open.push(OpenArray { length, items: Vec::new() });
+                        continue;
+                    }
+                },
+            };
+            match self.open.last_mut() {
+                Some(array) => array.items.push(reply),
+                None => return Ok(Some(reply)),
+            }
         }
     }
 }
 
-enum Stop {
-    Incomplete,
-    Malformed,
-}
-
-fn take_reply(rest: &mut &[u8], depth: usize) -> Result<Reply, Stop> {
-    let end = rest.windows(2).position(|pair| pair == b"\r\n").ok_or(Stop::Incomplete)?;
-    let (&kind, line) = rest[..end].split_first().ok_or(Stop::Malformed)?;
-    *rest = &rest[end + 2..];
-    let count = || usize::try_from(number(line)?).map_err(|_| Stop::Malformed);
-    match kind {
-        b'+' => Ok(Reply::Status(String::from_utf8_lossy(line).into())),
-        b'-' => Ok(Reply::Error(String::from_utf8_lossy(line).into())),
-        b':' => Ok(Reply::Integer(number(line)?)),
-        b'$' | b'*' if line == b"-1" => Ok(Reply::Nil),
+/// Takes nothing unless all of the piece has arrived.
+fn take_piece(wire: &mut BytesMut) -> io::Result<Option<Piece>> {
+    let Some(end) = wire.windows(2).position(|pair| pair == b"\r\n") else { return Ok(None) };
+    let (&kind, line) = wire[..end].split_first().ok_or_else(malformed)?;
+    let count = || number(line).and_then(|count| usize::try_from(count).ok()).ok_or_else(malformed);
+    let mut length = end + 2;
+    let piece = match kind {
+        b'+' => Piece::Whole(Reply::Status(String::from_utf8_lossy(line).into())),
+        b'-' => Piece::Whole(Reply::Error(String::from_utf8_lossy(line).into())),
+        b':' => Piece::Whole(Reply::Integer(number(line).ok_or_else(malformed)?)),
+        b'$' | b'*' if line == b"-1" => Piece::Whole(Reply::Nil),
         b'$' => {
-            let (value, after) = rest.split_at_checked(count()?).ok_or(Stop::Incomplete)?;
-            *rest = after.get(2..).ok_or(Stop::Incomplete)?;
-            Ok(Reply::Bytes(value.to_vec()))
+            let Some([value @ .., _, _]) = wire[length..].get(..count()? + 2) else { return Ok(None) };
+            length += value.len() + 2;
+            Piece::Whole(Reply::Bytes(value.to_vec()))
         }
-        b'*' if depth < DEPTH_MAX => {
-            (0..count()?).map(|_| take_reply(rest, depth + 1)).collect::<Result<_, _>>().map(Reply::Array)
-        }
-        _ => Err(Stop::Malformed),
-    }
+        b'*' => Piece::ArrayOf(count()?),
+        _ => return Err(malformed()),
+    };
+    wire.advance(length);
+    Ok(Some(piece))
 }
 
-fn number(digits: &[u8]) -> Result<i64, Stop> {
-    str::from_utf8(digits).ok().and_then(|text| text.parse().ok()).ok_or(Stop::Malformed)
+fn number(digits: &[u8]) -> Option<i64> {
+    str::from_utf8(digits).ok()?.parse().ok()
+}
+
+fn malformed() -> io::Error {
+    io::Error::other("its answer is not RESP")
 }
 
 #[cfg(test)]
@@ -84,20 +117,25 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_reply_is_parsed_only_once_it_has_all_arrived() {
-        let wire = b"*4\r\n$4\r\na\r\nb\r\n:-7\r\n$-1\r\n*1\r\n-ERR no\r\n";
-        let error = Reply::Array(vec![Reply::Error("ERR no".into())]);
-        let whole = Reply::Array(vec![Reply::Bytes(b"a\r\nb".into()), Reply::Integer(-7), Reply::Nil, error]);
-        assert_eq!(Reply::parse(wire).unwrap(), Some((whole, wire.len())));
-        for length in 0..wire.len() {
-            assert_eq!(Reply::parse(&wire[..length]).unwrap(), None);
+    fn replies_may_be_cut_anywhere() {
+        let bytes = b"*5\r\n$4\r\na\r\nb\r\n:-7\r\n$-1\r\n*0\r\n*1\r\n-ERR no\r\n+OK\r\n";
+        let (empty, error) = (Reply::Array(Vec::new()), Reply::Array(vec![Reply::Error("ERR no".into())]));
+        let items = vec![Reply::Bytes(b"a\r\nb".into()), Reply::Integer(-7), Reply::Nil, empty, error];
+        for step in 1..=bytes.len() {
+            let (mut parser, mut wire, mut replies) = (Parser::default(), BytesMut::new(), Vec::new());
+            for chunk in bytes.chunks(step) {
+                wire.extend_from_slice(chunk);
+                replies.extend(std::iter::from_fn(|| parser.next(&mut wire).unwrap()));
+            }
+            assert_eq!(replies, [Reply::Array(items.clone()), Reply::Status("OK".into())]);
+            assert!(wire.is_empty());
         }
     }
 
     #[test]
     fn nonsense_is_an_error() {
         for wire in [b"\r\n".to_vec(), b"$-2\r\n".to_vec(), b"?\r\n".to_vec(), b"*1\r\n".repeat(100_000)] {
-            assert!(Reply::parse(&wire).is_err());
+            assert!(Parser::default().next(&mut wire[..].into()).is_err());
         }
     }
 }
