@@ -13,7 +13,7 @@ use std::ops::Range;
 
 /// A refusal may be about an earlier process that is not yet known to be dead.
 const HEARTBEATS_OF_REFUSAL: u32 = 8;
-/// The log says why a node has not joined after so many requests, and again each time that their number doubles.
+/// The log says that a node has not joined after so many requests, and again each time that their number doubles.
 const REQUESTS_BEFORE_COMPLAINT: u32 = 16;
 
 pub struct Joining {
@@ -51,7 +51,7 @@ impl Node {
         }
         self.joining.ask_at = now + timing.silence();
         if self.master.is_none() {
-            self.explain_a_long_wait();
+            self.complain_of_a_long_wait();
         }
         let request = match &self.master {
             Some(_) => ToCoordinator::WantMap { have: self.map.version },
@@ -157,16 +157,15 @@ impl Node {
         self.joining = Joining { map_of: self.joining.map_of, ..Joining::new(&mut self.rng) };
     }
 
-    fn explain_a_long_wait(&mut self) {
+    fn complain_of_a_long_wait(&mut self) {
         let requests = self.joining.requests.saturating_add(1);
         self.joining.requests = requests;
-        if requests < REQUESTS_BEFORE_COMPLAINT || !requests.is_power_of_two() {
-            return;
-        }
-        if self.entry_in_map().is_some_and(|member| member.nonce == self.joining.nonce) {
-            tracing::info!("waiting until the coordinators' --initial-nodes have joined");
-        } else if self.joining.refused_since.is_none() {
-            tracing::warn!(asked = ?self.config.coordinators, "not joined yet: no coordinator lets this node in");
+        if requests >= REQUESTS_BEFORE_COMPLAINT && requests.is_power_of_two() {
+            // Before a cluster has formed its coordinator is silent too, so the two cannot be told apart.
+            tracing::warn!(
+                asked = ?self.config.coordinators,
+                "not joined yet: no active coordinator answers, or fewer than its --initial-nodes have asked"
+            );
         }
     }
 
