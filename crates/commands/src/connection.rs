@@ -196,6 +196,7 @@ impl Connection {
     fn run(&mut self, context: &mut Context) -> (Outcome, Tally) {
         context.arena.reset();
         context.host.log().prefetch(self.input.upcoming_keys(&mut context.shared.scout, context.arena));
+        let is_first_in_line = self.output.first_gate().is_none() || Mutant::SavedReadPassesOwnWrite.is_on();
         let mut request = Request {
             args: self.input.args(context.arena),
             clock: context.clock,
@@ -204,6 +205,7 @@ impl Connection {
             session: &mut self.session,
             reply: &mut self.output.reply,
             arena: context.arena,
+            is_first_in_line,
             tally: Tally::default(),
         };
         let outcome = if request.args.is_empty() { Ok(()) } else { request.run() };

@@ -27,6 +27,11 @@ impl Reply {
         self.bytes.truncate(self.start + length);
     }
 
+    /// Takes back the first `length` bytes of the current reply.
+    pub fn drop_first(&mut self, length: usize) {
+        self.bytes.drain(self.start..self.start + length);
+    }
+
     /// Whether a part of the current reply was left out for lack of room.
     pub fn overflowed(&self) -> bool {
         self.overflowed

@@ -24,6 +24,8 @@ pub struct Request<'a> {
     pub session: &'a mut Session,
     pub reply: &'a mut Reply,
     pub arena: &'a Bump,
+    /// No earlier reply on its connection is waiting to be saved.
+    pub is_first_in_line: bool,
     pub tally: Tally,
 }
 
@@ -53,8 +55,12 @@ impl<'a> Request<'a> {
             _ if self.session.transaction.is_some() => transactions::queue(self, command),
             Run::Server(run) => run(self),
             Run::Keys(run) => {
-                let args = self.args;
-                self.on_slot(command.slot(args)?, |call| call.run(run, args))
+                let (args, slot) = (self.args, command.slot(self.args)?);
+                self.on_slot(slot, |call| call.run(run, args))?;
+                if !command.writes && self.is_first_in_line && !self.host.log().is_saved(self.tally.shown) {
+                    self.answer_from_saved(slot.unwrap_or_default(), run);
+                }
+                Ok(())
             }
         }
     }
@@ -69,7 +75,7 @@ impl<'a> Request<'a> {
         let final_above = slot.map_or(Ok(None), |slot| self.admit(slot))?;
         slot.inspect(|&slot| self.host.count_request(slot));
         let slot = slot.unwrap_or_default();
-        let seed = self.clock.now.0 ^ self.shared.requests.rotate_right(24);
+        let seed = self.seed();
         let keys = View::new(self.host.log(), slot, final_above, self.clock.wall_ms, seed, self.arena);
         let mut call = Call { args: self.args, keys, reply: self.reply };
         // Writing adds work without checking the limit, so that is checked once more at the end.
@@ -107,6 +113,32 @@ impl<'a> Request<'a> {
             Access::Unavailable(why) => Err(unavailable(why)),
             Access::Moved(to) => Err(Stop::Refused(format!("MOVED {slot} {}:{}", to.ip(), to.port()).into())),
         }
+    }
+
+    /// A read has met an unsaved write, and its reply would have to wait. Replaces that reply, if it can, by
+    /// the one that the read would have got just before that write.
+    #[cold]
+    fn answer_from_saved(&mut self, slot: Slot, run: fn(&mut Call) -> Outcome) {
+        let Ok(final_above) = self.admit(slot) else { return };
+        let (first_bytes, seed) = (self.reply.written().len(), self.seed());
+        let mut keys = View::new(self.host.log(), slot, final_above, self.clock.wall_ms, seed, self.arena);
+        keys.is_of_saved = true;
+        let mut call = Call { args: self.args, keys, reply: self.reply };
+        let outcome = call.run(run, self.args);
+        let effects = call.keys.into_effects();
+        self.tally.work += effects.work;
+        // It writes if it finds a key expired, and that may be shown only once it is saved.
+        if outcome.is_ok() && effects.writes.is_empty() && !self.reply.overflowed() {
+            Mark::ReadFromSaved.hit();
+            self.reply.drop_first(first_bytes);
+            self.tally.shown = Seq(0);
+        } else {
+            self.reply.rewind(first_bytes);
+        }
+    }
+
+    fn seed(&self) -> u64 {
+        self.clock.now.0 ^ self.shared.requests.rotate_right(24)
     }
 
     /// For a request that names no command, or has the wrong number of arguments.

@@ -68,6 +68,7 @@ fn sweep_entry(context: &mut Context, place: RosterPlace, key: &[u8], work: &mut
         session: &mut Session::default(),
         reply: &mut Reply::default(),
         arena: context.arena,
+        is_first_in_line: true,
         tally: Tally::default(),
     };
     let outcome = request.on_slot(Some(place.slot), |call| visit(call, kept_ms));

@@ -6,7 +6,7 @@
 use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, WRONG_TYPE};
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
-use scatterback_log::{Kind, Log, Write};
+use scatterback_log::{Kind, Log, Superseded, Write};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::{Seq, Slot, TenureId};
 use std::collections::BTreeMap;
@@ -28,6 +28,8 @@ pub struct View<'a: 'log, 'log> {
     log: &'log Log,
     /// Set while the slot is being replayed.
     final_above: Option<Seq>,
+    /// It shows the keys as they were before all unsaved writes.
+    pub is_of_saved: bool,
     arena: &'a Bump,
     effects: Effects<'a>,
     /// Where each key is in `effects.writes`, beyond the first [`UNINDEXED_WRITES`].
@@ -63,7 +65,17 @@ impl<'a, 'log> View<'a, 'log> {
     ) -> Self {
         let effects =
             Effects { writes: ArenaVec::new_in(arena), newest_seen: Seq(0), awaited: None, work: 0 };
-        View { slot, wall_ms, seed, log, final_above, arena, effects, positions: BTreeMap::new() }
+        View {
+            slot,
+            wall_ms,
+            seed,
+            log,
+            final_above,
+            is_of_saved: false,
+            arena,
+            effects,
+            positions: BTreeMap::new(),
+        }
     }
 
     /// The key's value, with this request's own writes applied. Holds the request if that is not final yet.
@@ -188,7 +200,13 @@ impl<'a, 'log> View<'a, 'log> {
 
     fn look_up(&mut self, key: &'a [u8]) -> Outcome<Option<Value<'log>>> {
         self.effects.work += LOOKUP_WORK;
-        let entry = self.log.get(self.slot, key);
+        let entry = match self.is_of_saved {
+            true => self
+                .log
+                .get_saved(self.slot, key)
+                .map_err(|Superseded| Stop::Held(self.slot, Cause::NotReady))?,
+            false => self.log.get(self.slot, key),
+        };
         let seq = entry.as_ref().map_or(Seq(0), |entry| entry.seq);
         match self.final_above {
             Some(final_above) if seq > final_above => Mark::ServedWhileThawing.hit(),

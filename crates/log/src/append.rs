@@ -36,7 +36,9 @@ impl Log {
             self.index.prefetch(hash);
             let encode = |out: &mut [u8]| write.encode(slot, tenure, seq, number == writes.len(), out);
             let location = self.buffers.push(head, write.encoded_bytes(), encode);
-            self.link(hash, self.find(hash, write.key), location);
+            let old = self.find(hash, write.key);
+            self.note_replacement(slot, location, old.map(|old| old.location));
+            self.link(hash, old, location);
             if write.kind == Kind::Tombstone {
                 self.sweeper.has_news = true;
                 self.sweeper.encourage();

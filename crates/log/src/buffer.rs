@@ -51,6 +51,8 @@ pub struct Buffer {
     /// [`Buffers::clock`] when it was last written to, and when its memory last had no garbage.
     pub written_at: u64,
     pub compacted_at: u64,
+    /// How many have been finished. Each moves its entries.
+    pub compactions: u32,
     /// The checksum of the first so many bytes.
     summed: (usize, u32),
 }
@@ -188,6 +190,7 @@ impl Buffers {
             graves: Vec::new(),
             written_at: self.clock,
             compacted_at: self.clock,
+            compactions: 0,
             summed: (0, 0),
         });
         handle

@@ -58,6 +58,7 @@ impl Log {
                 let now = self.buffers.clock;
                 let buffer = &mut self.buffers[job.buffer];
                 (buffer.stage, buffer.compacted_at) = (Stage::Settled, now);
+                buffer.compactions += 1;
                 Mark::BufferCompacted.hit();
                 return None;
             }

@@ -16,6 +16,7 @@
 //! | `buffer`, `region` | where entries are |
 //! | `index`, `table` | finding a key's newest entry |
 //! | `append`, `unsaved` | writes, and their way to the backups |
+//! | `saved` | reading a key as it was before its unsaved writes |
 //! | `replay`, `export` | entries that come from another master, or go to one |
 //! | `revision` | changing which buffers are on disk |
 //! | `memory` | what counts as full |
@@ -39,6 +40,7 @@ mod region;
 mod replay;
 mod revision;
 mod roster;
+mod saved;
 mod survey;
 mod sweeper;
 mod table;
@@ -56,4 +58,5 @@ pub use memory::Usage;
 pub use replay::ReplayError;
 pub use revision::{Revision, RevisionId, SideBuffer};
 pub use roster::RosterPlace;
+pub use saved::Superseded;
 pub use unsaved::Appended;

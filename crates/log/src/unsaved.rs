@@ -2,6 +2,7 @@
 
 use crate::Log;
 use crate::buffer::{BufferId, Handle};
+use crate::saved::Replacement;
 use scatterback_protocol::{Seq, Slot, SlotRange};
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -19,6 +20,8 @@ pub(crate) struct Unsaved {
     /// Given to the master, and not yet confirmed. They come before those that are `waiting`.
     taken: VecDeque<Run>,
     waiting: VecDeque<Run>,
+    /// One for each of their entries, in order.
+    pub replacements: VecDeque<Replacement>,
     bytes: usize,
 }
 
@@ -60,6 +63,8 @@ impl Log {
         while let Some(run) = self.unsaved.taken.pop_front_if(|run| run.last_seq <= last_seq) {
             self.unsaved.bytes -= run.range.len();
         }
+        let saved = self.unsaved.replacements.partition_point(|it| it.seq <= last_seq);
+        self.unsaved.replacements.drain(..saved);
     }
 
     /// Whether `seq` is below every record that is not saved yet.

@@ -182,6 +182,7 @@ impl World {
         if found.as_ref() != expected && !(found.is_none() && expected.is_some_and(has_expired)) {
             return Err(difference(&changes[0].0, expected, found.as_ref()));
         }
+        self.check_saved_read(slot, &changes[0].0)?;
         match self.master.log.append(slot, &writes) {
             Ok(_) => changes.into_iter().for_each(|(key, value)| apply(&mut self.current, slot, key, value)),
             Err(AppendError::CleanerBehind) => {}
@@ -193,6 +194,12 @@ impl World {
             Err(AppendError::TooLarge) => unreachable!(),
         }
         Ok(())
+    }
+
+    fn check_saved_read(&self, slot: Slot, key: &[u8]) -> Outcome {
+        let Ok(entry) = self.master.log.get_saved(slot, key) else { return Ok(()) };
+        let (expected, found) = (self.saved.get(&(slot, key.to_vec())), entry.and_then(value_of));
+        if found.as_ref() == expected { Ok(()) } else { Err(difference(key, expected, found.as_ref())) }
     }
 
     fn draw_change(&mut self) -> (Vec<u8>, Option<Value>) {

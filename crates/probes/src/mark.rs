@@ -10,6 +10,7 @@ listed_enum! {
         ReplyAbandoned,
         RequestHeld,
         ServedWhileThawing,
+        ReadFromSaved,
         WatchFailed,
         WriteOutOfMemory,
         BufferCompacted,

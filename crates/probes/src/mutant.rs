@@ -5,6 +5,10 @@ listed_enum! {
         ReplyBeforeSaved,
         /// A reply waits for its own writes, but not for the entries that it read.
         ReadShowsUnsaved,
+        /// A read is answered from what is saved, although its own connection has a write waiting.
+        SavedReadPassesOwnWrite,
+        /// A read is answered from an entry that a write replaced while the slot was being replayed.
+        SavedReadTrustsReplay,
         /// Rule 8: a request that was appended to a log that died is told that it had no effect.
         RefuseAfterAppend,
         /// Rule 13: a key is served during replay before it is final.

@@ -67,6 +67,7 @@ fn garbage_ends_only_its_own_connection_and_after_the_earlier_replies() {
     rig.send(1, "SET a 1;*1;:5;SET a 2");
     rig.send(2, "POST / HTTP/1.1;SET a 3");
     assert!(!rig.is_closed(1));
+    rig.save();
     assert_eq!(rig.ask("GET a"), "$1 1");
     assert_eq!(rig.read(1), "+OK -ERR Protocol error: expected '$', got ':'");
     assert!(rig.is_closed(1));

@@ -20,10 +20,10 @@ fn pipelined_writes_run_at_once_and_are_answered_as_they_are_saved() {
 fn whatever_depends_on_an_unsaved_write_waits_for_it() {
     catching(&[Mutant::ReadShowsUnsaved], |mut rig| {
         for (write, read, answer) in [
-            ("SET k v", "GET k", "$1 v"),
             ("SET k w", "SET k x NX", "$-1"),
             ("SET k y", "INCR k", "-ERR value is not an integer or out of range"),
-            ("DEL k", "EXISTS k", ":0"),
+            ("SET k z", "WATCH k", "+OK"),
+            ("DEL k", "GETEX k", "$-1"),
             ("SET k v", "DBSIZE", ":1"),
             ("DEL k", "SCAN 0", "*2 $1 0 *0"),
         ] {
@@ -38,13 +38,50 @@ fn whatever_depends_on_an_unsaved_write_waits_for_it() {
 }
 
 #[test]
+fn a_read_is_put_before_the_unsaved_writes_of_others() {
+    catching(&[Mutant::ReadShowsUnsaved], |mut rig| {
+        rig.send(0, "SET {k} 1; MSET {k} 2 {k}other 2; DEL {k}");
+        for answer in ["*2 $-1 $-1", "*2 $1 1 $-1", "*2 $1 2 $1 2"] {
+            rig.send(1, "MGET {k} {k}other");
+            assert_eq!(rig.read(1), answer);
+            rig.save_one_record();
+        }
+        rig.send(1, "MGET {k} {k}other");
+        assert_eq!(rig.read(1), "*2 $-1 $1 2");
+    });
+}
+
+#[test]
+fn a_read_is_never_put_before_what_its_own_connection_did_or_saw() {
+    catching(&[Mutant::SavedReadPassesOwnWrite], |mut rig| {
+        rig.send(0, "SET k v; GET k");
+        rig.send(1, "WATCH k; GET k");
+        assert_eq!([rig.read(0), rig.read(1)], ["", ""]);
+        rig.save();
+        assert_eq!([rig.read(0), rig.read(1)], ["+OK $1 v", "+OK $1 v"]);
+    });
+}
+
+#[test]
+fn a_read_waits_if_the_saved_value_has_expired() {
+    let mut rig = Rig::new();
+    rig.ask("SET k old PX 100");
+    rig.send(0, "SET k new");
+    rig.clock.wall_ms += 200;
+    rig.send(1, "GET k");
+    assert_eq!(rig.read(1), "");
+    rig.save();
+    assert_eq!(rig.read(1), "$3 new");
+}
+
+#[test]
 fn a_replayed_key_does_not_wait_for_unsaved_writes_with_lower_numbers() {
     let mut dead = Rig::new();
     dead.ask("SET inherited 1; SET inherited 2; SET inherited 3");
     let mut heir = Rig::new();
     heir.send(0, "SET own 1");
     heir.host.log.replay(&dead.saved, usize::MAX).unwrap();
-    heir.send(1, "GET inherited; GET own");
+    heir.send(1, "GETEX inherited; GETEX own");
     assert_eq!(heir.read(1), "$1 3");
 }
 
@@ -89,7 +126,7 @@ fn a_connection_is_closed_when_a_reply_stays_unsaved_for_ten_seconds() {
     let mut rig = Rig::new();
     rig.send(0, "SET a 1");
     rig.wait_ms(6000);
-    rig.send(1, "GET a");
+    rig.send(1, "GETEX a");
     rig.wait_ms(3999);
     assert!(!rig.is_closed(0));
     rig.wait_ms(1);

@@ -13,6 +13,7 @@ fn a_held_request_is_logged_with_its_wait_and_without_its_value() {
         rig.host.access = Access::Open;
         rig.serve();
     }
+    rig.save();
     assert_eq!(rig.ask("GET a; SLOWLOG LEN"), "$6 secret :1");
     let entries = rig.ask("SLOWLOG GET");
     assert!(entries.contains(":30000 *3 $3 SET $1 a $22 ... (1 more arguments) $4 id:2"), "{entries}");
