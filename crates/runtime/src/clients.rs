@@ -80,12 +80,12 @@ impl Clients {
     }
 
     /// Returns when the next turn is due.
-    pub fn send(&mut self, port: &mut dyn ClientPort) -> Time {
+    pub fn send(&mut self, port: &mut dyn ClientPort, connections_max: usize) -> Time {
         while let Some(ClientId(key)) = port.next_ready() {
             self.plan_write(key);
         }
         let (mut bytes, mut poll_again) = (0, false);
-        for _ in 0..self.to_write.len().min(WRITES_PER_TURN_MAX) {
+        for _ in 0..self.to_write.len().min(connections_max).min(WRITES_PER_TURN_MAX) {
             let Some(key) = self.to_write.pop_front_if(|_| bytes < BYTES_PER_TURN_MAX) else { break };
             let sent = self.write(key, port);
             bytes += sent;

@@ -26,6 +26,9 @@ const EVENTS_MAX: usize = 1024;
 /// The most that one read takes. All connections share the buffer, so that an idle one needs none.
 const SCRATCH_BYTES: usize = 128 << 10;
 
+/// So many connections get their replies ahead of what a turn has for peers and the disk.
+const REPLIES_FIRST_MAX: usize = 4;
+
 /// Runs one machine, in turns.
 pub struct Driver<M> {
     machine: M,
@@ -175,9 +178,7 @@ impl<M: Machine> Driver<M> {
             self.hand_over();
             due = self.poll_machine()?;
         }
-        if let Some((clients, port)) = &mut self.clients {
-            due = due.min(clients.send(port(&mut self.machine)));
-        }
+        due = due.min(self.send_replies(usize::MAX));
         self.peers.flush(Lane::Bulk, &mut self.inputs);
         Ok(if self.inputs.is_empty() { due.min(self.peers.due()) } else { Time(0) })
     }
@@ -185,9 +186,16 @@ impl<M: Machine> Driver<M> {
     fn poll_machine(&mut self) -> io::Result<Time> {
         // Leases depend on this reading being later than the last receive.
         let clock = clock::read();
-        let due = self.machine.poll(clock, &mut self.outbox);
+        let mut due = self.machine.poll(clock, &mut self.outbox);
+        // A reply is one send from done, while a write has two more hops to go whenever it leaves.
+        due = due.min(self.send_replies(REPLIES_FIRST_MAX));
         self.carry_out(clock.now)?;
         Ok(due)
+    }
+
+    fn send_replies(&mut self, connections_max: usize) -> Time {
+        let Some((clients, port)) = &mut self.clients else { return Time::NEVER };
+        clients.send(port(&mut self.machine), connections_max)
     }
 
     fn hand_over(&mut self) {
