@@ -6,7 +6,7 @@
 //! - If the others have a quorum, they remove it, and it joins as a new member with nothing.
 //! - If not, it waits until every member is running or waiting, and they compare logs. Just enough start to
 //!   make a quorum, the most advanced first. That quorum includes the best log there is, so Raft elects it.
-//!   The rest then join as new members.
+//!   The rest then join as new members, in the order of their names.
 
 use super::gateway::{self, Gateway, to_base64};
 use super::wal::{LogEnd, Wal};
@@ -23,6 +23,8 @@ use std::time::{Duration, Instant};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 const ROUND_PAUSE: Duration = Duration::from_millis(50);
+/// How long a new member waits for the others to hear of it.
+const LISTING_PATIENCE: Duration = Duration::from_secs(5);
 const WAITING_PATH: &str = "/scatterback/waiting";
 
 #[derive(Clone, Debug)]
@@ -88,7 +90,11 @@ impl Launcher {
             let running =
                 self.others.iter().zip(&seen).filter(|(_, (_, seen))| matches!(seen, Seen::Running { .. }));
             let running: Vec<_> = running.map(|(member, _)| member).collect();
-            for member in &running {
+            // One at a time: two that are added together each ask the other who the members are.
+            let is_next = !seen
+                .iter()
+                .any(|&(name, seen)| matches!(seen, Seen::Waiting(_)) && *name < *self.myself.name);
+            for member in running.iter().filter(|_| is_next) {
                 if let Some(command) = self.join_anew(&gateway, member)? {
                     return Ok(command);
                 }
@@ -130,18 +136,35 @@ impl Launcher {
         let Some(listed) = read.and_then(|_| call("/v3/cluster/member/list", json!({}))) else {
             return Ok(None);
         };
-        if let Some(old) = self.find(&listed, &self.myself)
+        if let Some(old) = self.find(&listed["members"], &self.myself)
             && call("/v3/cluster/member/remove", json!({ "ID": old["ID"] })).is_none()
         {
             return Ok(None);
         }
         // The removal is a commit made without us, so the others have all that we have.
         self.wipe()?;
-        let added = call("/v3/cluster/member/add", json!({ "peerURLs": [self.url(self.myself.peer_addr)] }));
-        Ok(added.map(|added| {
+        // Even without an answer it may have happened, and have cost the others their quorum.
+        call("/v3/cluster/member/add", json!({ "peerURLs": [self.url(self.myself.peer_addr)] }));
+        Ok(self.await_listing(gateway).map(|members| {
             tracing::info!("joining as a new member");
-            self.etcd(self.everyone().filter(|member| self.find(&added, member).is_some()), "existing")
+            self.etcd(self.everyone().filter(|member| self.find(&members, member).is_some()), "existing")
         }))
+    }
+
+    /// The members, if this one is now among them. A new etcd asks any other for that list, and exits if
+    /// that one has yet to hear of the addition.
+    fn await_listing(&self, gateway: &Gateway) -> Option<Value> {
+        let has_us_as_new =
+            |members: &Value| self.find(members, &self.myself).is_some_and(|us| !has_served(us));
+        let began = Instant::now();
+        loop {
+            let lists = self.others.iter().filter_map(|other| gateway.get(other.peer_addr, "/members").ok());
+            let (mut knowing, behind): (Vec<_>, Vec<_>) = lists.partition(has_us_as_new);
+            if behind.is_empty() || began.elapsed() > LISTING_PATIENCE {
+                return knowing.pop();
+            }
+            std::thread::sleep(ROUND_PAUSE);
+        }
     }
 
     fn wipe(&self) -> Result<(), Error> {
@@ -192,9 +215,9 @@ impl Launcher {
         command
     }
 
-    fn find<'a>(&self, reply: &'a Value, member: &Member) -> Option<&'a Value> {
+    fn find<'a>(&self, members: &'a Value, member: &Member) -> Option<&'a Value> {
         let url = self.url(member.peer_addr);
-        gateway::list(&reply["members"]).iter().find(|listed| listed["peerURLs"][0] == url)
+        gateway::list(members).iter().find(|listed| listed["peerURLs"][0] == url)
     }
 
     fn url(&self, addr: Addr) -> String {
@@ -226,13 +249,16 @@ fn decide(name: &str, end: LogEnd, others: &[(&str, Seen)]) -> Decision {
 /// Without a quorum, etcd answers only on its peer port.
 fn look(gateway: &Gateway, member: &Member) -> Seen {
     if let Ok(members) = gateway.get(member.peer_addr, "/members") {
-        let has_served =
-            gateway::list(&members).iter().any(|it| !gateway::list(&it["clientURLs"]).is_empty());
-        return Seen::Running { has_served };
+        return Seen::Running { has_served: gateway::list(&members).iter().any(has_served) };
     }
     let end =
         gateway.get(member.client_addr, WAITING_PATH).ok().and_then(|end| serde_json::from_value(end).ok());
     end.map_or(Seen::Nothing, Seen::Waiting)
+}
+
+/// A member publishes its client address once it is part of a quorum.
+fn has_served(listed: &Value) -> bool {
+    !gateway::list(&listed["clientURLs"]).is_empty()
 }
 
 fn answer(caller: TcpStream, tls: Option<&StoreTls>, end: LogEnd) -> io::Result<()> {
