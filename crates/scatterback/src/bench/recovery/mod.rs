@@ -172,7 +172,7 @@ fn await_copies(cluster: &mut Cluster, victim: &str, fault: Instant) -> Result<(
     while fault.elapsed() < COPY_PATIENCE {
         let status = cluster.status()?;
         let mut living = status.nodes.iter().filter(|node| node.member.up);
-        let short = living.any(|node| node.health.is_some_and(|health| health.is_copying()));
+        let short = living.any(|node| node.health.is_some_and(|health| health.segments_short > 0));
         let phases = status.recoveries.into_iter().rfind(|report| report.node == victim);
         match phases {
             _ if short => last_short = fault.elapsed(),

@@ -14,6 +14,7 @@ use anyhow::{Result, ensure};
 use fastrand::Rng;
 use outages::{Outage, Outages};
 use scatterback_client::{Client, Slot};
+use signal_hook::{consts::SIGINT, flag};
 use std::fmt;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -94,8 +95,11 @@ impl Witness {
     /// Runs both streams until it is time to stop, or either fails. Also returns the waits of reads and of writes.
     fn watch(&self, crew: &Crew, timed: &Timed) -> Result<(Totals, [Percentiles; 2])> {
         let (began, over) = (Instant::now(), Arc::new(AtomicBool::new(false)));
-        signal_hook::flag::register_conditional_default(signal_hook::consts::SIGINT, over.clone())?;
-        signal_hook::flag::register(signal_hook::consts::SIGINT, over.clone())?;
+        // Only a second Ctrl-C cuts the checks short, even if the time was up before the first.
+        let was_interrupted = Arc::new(AtomicBool::new(false));
+        flag::register_conditional_default(SIGINT, was_interrupted.clone())?;
+        flag::register(SIGINT, was_interrupted)?;
+        flag::register(SIGINT, over.clone())?;
         // A history begins with keys that are absent, so each run has its own.
         let prefix = &format!("{}:{}:", self.prefix, SystemTime::UNIX_EPOCH.elapsed()?.as_secs());
         let (ballast, per_second) = (timed.keys, self.history_rate);
