@@ -87,8 +87,10 @@ impl Backup {
         let is_late =
             key.segment <= *highest || open.life < me.first_life && !Mutant::OpenFromEarlierLife.is_on();
         *highest = key.segment.max(*highest);
+        // Not sooner, since a master that is refused needs a coordinator to move on (rule 2).
+        let is_drained = me.is_draining && self.shelf.len() == 0;
         if is_late
-            || me.is_draining
+            || is_drained
             || self.sealed.contains(&key.log)
             || self.shelf.get(key).is_some()
             || open.backups.len() > COPIES

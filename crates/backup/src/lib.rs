@@ -205,8 +205,8 @@ impl Backup {
         self.upkeep.hurry();
     }
 
-    /// If so, it turns away the masters that have not heard of it yet. Otherwise it could be found empty,
-    /// and then be given a head.
+    /// If so, it takes no copies from masters that have not heard of it yet, and no heads once it is
+    /// empty. Otherwise it could be found empty, and then fill again.
     pub fn is_draining(&self) -> bool {
         self.membership.is_some_and(|me| me.is_draining)
     }

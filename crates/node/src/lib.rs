@@ -3,6 +3,7 @@
 //! The backup lasts as long as the process. A master lasts for one *life*, from joining the cluster to
 //! being declared dead; then its keys are dropped, and the node joins again with a new log.
 
+mod hearsay;
 mod host;
 mod leaving;
 mod membership;
@@ -46,6 +47,7 @@ pub struct Node {
     config: Config,
     rng: fastrand::Rng,
     map: ClusterMap,
+    ask_around_at: Time,
     joining: membership::Joining,
     master: Option<Master>,
     backup: Backup,
@@ -64,6 +66,7 @@ impl Node {
         let memory_bytes = config.profile.memory_bytes as usize;
         Node {
             map: ClusterMap::default(),
+            ask_around_at: Time::NEVER,
             joining: membership::Joining::new(&mut rng),
             master: None,
             backup: Backup::new(scatterback_backup::Config {
@@ -105,6 +108,7 @@ impl Node {
             _ if cluster != self.cluster() || cluster == ClusterId::UNKNOWN => {}
             Message::Node(ToNode::Ping { node, counter, map_version, growth_limit }) => {
                 self.backup.remember_counter(counter);
+                self.heard_of_map(now, map_version);
                 self.answer_ping(now, from, node, map_version, out);
                 if let Some((master, limit)) = self.master.as_mut().zip(growth_limit) {
                     master.log().set_growth_limit(Some(limit).filter(|_| !Mutant::IgnoreGrowthLimit.is_on()));
@@ -114,6 +118,7 @@ impl Node {
                 self.checks.start(log, addr, from, now + self.config.timing.silence(), out)
             }
             Message::Node(ToNode::KnockAnswered { log }) => self.checks.answered(log),
+            Message::Node(ToNode::ShareMap { have }) => self.share_map(from, have, out),
             Message::Node(ToNode::WantLoads) => self.send_loads(from, out),
             Message::Node(ToNode::Knock) => {
                 if let Some(master) = &self.master {
@@ -191,7 +196,7 @@ impl Machine for Node {
             Leaving::No => self.stay_joined(clock.now, out),
             _ => self.leave(clock.now, out),
         };
-        deadline.min(membership).min(self.checks.poll(clock.now, out))
+        deadline.min(membership).min(self.checks.poll(clock.now, out)).min(self.ask_around(clock.now, out))
     }
 
     fn cluster(&self) -> ClusterId {

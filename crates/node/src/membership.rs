@@ -171,6 +171,7 @@ impl Node {
 
     fn begin_life(&mut self, now: Time, cluster: ClusterId, me: Member) {
         tracing::info!(node = %me.id, log = %me.log, "joined");
+        self.heard_of_map(now, self.map.version);
         self.backup.admit(now, cluster, me.id, me.log);
         let config = scatterback_master::Config {
             segment_bytes: self.config.segment_bytes,

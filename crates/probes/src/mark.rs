@@ -25,6 +25,7 @@ listed_enum! {
         JournalFull,
         JournalReplayed,
         SlotsMoved,
+        MapShared,
         KeyLentOutOfTurn,
         LenderDied,
         ReadRepeatedElsewhere,

@@ -81,7 +81,7 @@ pub struct Health {
     pub heads_abandoned: u64,
     /// The files that it has as a backup, with those that it has yet to delete.
     pub replicas: u64,
-    /// It knows that it is being drained, and so takes no more replicas from masters.
+    /// It knows that it is being drained, so once it has no replicas it takes none from masters.
     pub is_draining: bool,
     /// Its disk is nearly full.
     pub is_cramped: bool,

@@ -60,6 +60,10 @@ pub enum ToNode {
     JoinRefused(String),
     /// The coordinator is thinking of moving some of this node's slots.
     WantLoads,
+    /// From another node that hears no coordinator. It is answered only with a newer `Map`.
+    ShareMap {
+        have: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,4 +1,5 @@
-//! When an operator is told that a node is drained, its disk is empty and stays so.
+//! When an operator is told that a node is drained, its disk is empty and stays so. And a drain that is
+//! cut short harms nobody.
 
 use crate::stage::{FOREVER, SECOND, Stage, play};
 use scatterback_protocol::disk::DiskLane;
@@ -69,6 +70,26 @@ fn a_recovery_passes_a_drained_node_by() {
         world.kill(subject.backups[0]);
         demand_empty(world, node);
     });
+}
+
+#[test]
+fn a_move_goes_on_although_the_coordinators_died_having_told_only_one_side() {
+    for giver_is_told in [false, true] {
+        play(6, |world| {
+            let giver = world.subject().master;
+            let coordinators: Vec<Id> = world.coordinators().collect();
+            world.obstruct(Fate::Lost, FOREVER, move |packet| {
+                is_map(packet) && coordinators.contains(&packet.from) && (packet.to == giver) != giver_is_told
+            });
+            world.drain(giver, false);
+            let is_moving = |world: &World| world.observer.map.tenures().any(|it| !it.sources.is_empty());
+            assert!(world.run_until(SECOND * 5, is_moving));
+            world.run_for(SECOND / 10);
+            world.coordinators().for_each(|id| world.kill(id));
+            world.read_keys(|_| true);
+            world.write_keys(|_| true);
+        });
+    }
 }
 
 fn is_map(packet: &Packet) -> bool {
