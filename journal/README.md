@@ -45,5 +45,6 @@ Start with [the freeze](freeze.md).
 - [fencing-model.md](fencing-model.md): every interleaving of a log's end and of fencing
 - [chaos.md](chaos.md): random faults on real processes: what they find, and what they miss
 - [audit.md](audit.md): the promises, checked from outside
+- [comparison.md](comparison.md): the README's table: its method, and what is unfair to whom
 - [review.md](review.md): the changed tests and the last changes, read again
 - [reading-the-rest.md](reading-the-rest.md): the driver, the client, the program and the manuals, read and tried by a newcomer
