@@ -1,7 +1,7 @@
 //! Each benchmark, at a small size. They check every answer themselves, and fail on a wrong one.
 
 use crate::fixture::Fixture;
-use crate::harness::{PROGRAM, valkey_server};
+use crate::harness::{PROGRAM, Turn, valkey_server};
 use rustix::process::{Pid, Signal, kill_process};
 use scatterback::local::Settings;
 use serde_json::Value;
@@ -122,7 +122,7 @@ fn bench(arguments: &str) -> (Value, TempDir) {
 
 fn run_bench<'a>(arguments: impl Iterator<Item = &'a str>) -> (String, TempDir) {
     static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
-    let (_turn, folder) = (ONE_AT_A_TIME.lock(), TempDir::new().unwrap());
+    let (_first, _turn, folder) = (ONE_AT_A_TIME.lock(), Turn::shared(), TempDir::new().unwrap());
     let mut command = Command::new(PROGRAM);
     command.arg("bench").args(arguments).current_dir(&folder).stderr(Stdio::inherit());
     let output = command.output().unwrap();

@@ -72,7 +72,7 @@ fn an_unreachable_tail_keeps_its_keys_unavailable_until_the_backups_return() {
             [] => status.slots_served == SLOT_COUNT,
             others => others.iter().all(needs_node_0),
         };
-        if is_back && is_settled { Ok(status.incomplete) } else { Err(status) }
+        if is_back && is_settled { Ok(status.incomplete) } else { Err(format!("{status:?}")) }
     });
     if !waiting.is_empty() {
         fixture.restart(&["node-0"]);

@@ -1,6 +1,6 @@
 //! The Rust client's promises, against real processes.
 
-use crate::harness::{PROGRAM, Ports};
+use crate::harness::{PROGRAM, Ports, Turn};
 use futures_util::future::{join_all, try_join_all};
 use scatterback::local::{Cluster, Settings};
 use scatterback_client::{Client, Command, Options, Slot};
@@ -22,6 +22,7 @@ struct Setup {
 
 #[tokio::test]
 async fn writes_sent_to_a_silent_master_follow_the_new_map_and_happen_once() {
+    let _turn = Turn::alone();
     let Setup { cluster, client, victim, _claims } = Setup::new().await;
     let counters = keys_of(&client, |owner| owner == victim, 20);
     let count_up = async |key: &String| {
@@ -54,6 +55,7 @@ async fn writes_sent_to_a_silent_master_follow_the_new_map_and_happen_once() {
 
 #[tokio::test]
 async fn a_recovering_slot_does_not_delay_its_new_owners_other_slots() {
+    let _turn = Turn::alone();
     let Setup { mut cluster, client, victim, _claims } = Setup::new().await;
     let (doomed, healthy) =
         (keys_of(&client, |it| it == victim, 200), keys_of(&client, |it| it != victim, 50));

@@ -4,6 +4,7 @@ mod game;
 mod service;
 
 use crate::fixture::Fixture;
+use crate::harness::Turn;
 use game::{Game, Holdings, MATCHES};
 use scatterback::local::{Role, Settings};
 use service::{Example, Service};
@@ -56,6 +57,7 @@ fn ride_out_failures(example: Example) {
 
 /// Kills one master and freezes another, with the failure timeout that a cluster has by default.
 fn lose_masters(example: Example) {
+    let _turn = Turn::alone();
     let mut fixture = Fixture::start_keeping_timeout(Settings { rebalance: false, ..Settings::default() });
     let game = Game::new(Service::start(example, &fixture.cluster));
     let calm = game.play(|| sleep(2 * MOMENT));
