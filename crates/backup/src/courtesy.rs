@@ -10,7 +10,7 @@ use std::time::Duration;
 
 /// Copies do not rest while a batch of the heads takes no longer than this.
 const HEAD_TIME_AIM: Duration = Duration::from_millis(12);
-/// A rest lasts at most this many times as long as the work before it, and never longer than the second.
+/// A rest lasts at most this many times as long as the work before it, and never longer than `REST_MAX`.
 const REST_FACTOR_MAX: f64 = 8.0;
 const REST_MAX: Duration = Duration::from_millis(250);
 
@@ -20,6 +20,7 @@ pub struct Courtesy {
     /// How long the last few batches took, and when the last ended.
     head_time: (Duration, Time),
     background_started: Time,
+    /// When the next piece of a copy may be written, and the next file deleted.
     pub copy_at: Time,
     pub delete_at: Time,
 }

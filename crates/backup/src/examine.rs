@@ -1,15 +1,15 @@
-//! Finding out what a file really holds: for every file at start-up, and again and again by scrubbing.
+//! Reading files to learn what they really hold: all of them at start-up, and again and again by scrubbing.
 
-use crate::file::{BLOCKS_BYTES, Block, Closing, Header, IDENTITY_FILE, Key, Unread, Watermark};
+use crate::file::{BLOCKS_BYTES, Block, IDENTITY_FILE, Key, Unread};
+use crate::finding::{Finding, find_out, still_holds};
 use crate::reads::{Goal, ReadFailed, Urgency};
 use crate::shelf::Stored;
 use crate::{Backup, Identity};
 use scatterback_probes::{Mark, Mutant};
-use scatterback_protocol::checksum::checksum;
 use scatterback_protocol::disk::FileName;
 use scatterback_protocol::machine::Outbox;
-use scatterback_protocol::segment::{Custody, OpenHead, ReplicaState, SEGMENT_BYTES_MAX, SegmentInfo};
-use scatterback_protocol::{ClusterId, LogId, Time};
+use scatterback_protocol::segment::{ReplicaState, SEGMENT_BYTES_MAX, SegmentInfo};
+use scatterback_protocol::{LogId, Time};
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -25,13 +25,15 @@ pub struct Examiner {
     scrubbed_at: Time,
     /// The least time after that, so that scrubbing keeps to its share of the disk.
     rest: Duration,
-    /// Damage seldom comes alone, so after finding some, this many replicas are read with no more than
-    /// that rest.
+    /// Damage seldom comes alone. After finding some, this many replicas are scrubbed as fast as `rest`
+    /// allows.
     hurried: usize,
     /// Files that the disk could not read, and when to try each again.
     unreadable: VecDeque<(Time, Key)>,
 }
 
+/// Start-up: the folder is listed, the journal restored, the folder listed again, and then each file
+/// examined.
 #[derive(PartialEq, Eq)]
 enum Stage {
     Listing { at: Time },
@@ -43,14 +45,6 @@ impl Default for Stage {
     fn default() -> Stage {
         Stage::Listing { at: Time(0) }
     }
-}
-
-enum Finding {
-    Holds(Header, SegmentInfo, ReplicaState),
-    /// The blocks alone do not tell.
-    ReadItAll,
-    Damaged,
-    OtherVersion(u8),
 }
 
 impl Examiner {
@@ -108,6 +102,7 @@ impl Backup {
         }
     }
 
+    /// Moves start-up along, and from then on paces the scrubbing. Returns when to be called again.
     pub(crate) fn examine_next(&mut self, now: Time) -> Time {
         match self.examiner.stage {
             Stage::Listing { at } => return if at > now { at } else { Time::NEVER },
@@ -136,15 +131,9 @@ impl Backup {
     /// Checks a replica that is thought to be sound.
     pub(crate) fn scrub(&mut self, key: Key, urgency: Urgency) {
         let Some(stored) = self.shelf.get(key).filter(|stored| !stored.is_damaged()) else { return };
-        let is_under_way =
-            self.reads.has(|goal| matches!(goal, Goal::Scrub { key: other, .. } if *other == key));
-        if let Some(replica) = stored.replica.as_ref().filter(|_| !is_under_way) {
-            self.reads.add(
-                key.file_name(),
-                0..stored.file_bytes,
-                urgency,
-                Goal::Scrub { key, segment: replica.segment },
-            );
+        if let Some(replica) = &stored.replica {
+            let goal = Goal::Scrub { key, segment: replica.segment };
+            self.reads.add_unless_present(key.file_name(), 0..stored.file_bytes, urgency, goal);
         }
     }
 
@@ -257,78 +246,6 @@ impl Backup {
     }
 }
 
-fn still_holds(header: &Header, segment: SegmentInfo, file: &[u8]) -> bool {
-    let blocks_are_sound = Header::read_from(file).is_ok_and(|found| found == *header)
-        && !matches!(Closing::read_from(file), Err(Unread::Damaged));
-    blocks_are_sound && has_its_digest(header, file) && has_its_records(header, segment, file)
-}
-
-fn has_its_records(header: &Header, segment: SegmentInfo, file: &[u8]) -> bool {
-    let records = file.get(header.records_start()..header.records_start() + segment.length as usize);
-    records.is_some_and(|records| checksum(records) == segment.checksum)
-}
-
 fn refuse_format(file: &str, version: u8, out: &mut Outbox) {
     out.exit = Some(Err(format!("the file {file} is in format {version}, which this version cannot read")));
-}
-
-fn has_its_digest(header: &Header, file: &[u8]) -> bool {
-    file.get(header.digest_range()).is_some_and(|digest| checksum(digest) == header.digest_checksum)
-}
-
-/// Judges a file of which nothing is known, from its blocks or from the `whole` of it.
-fn find_out(key: Key, file: &[u8], whole: bool, cluster: ClusterId, boot_id: u64) -> Finding {
-    let header = match Header::read_from(file) {
-        Ok(header) if header.entry_format == scatterback_log::FORMAT_VERSION => header,
-        Ok(Header { entry_format: version, .. }) | Err(Unread::OtherVersion(version)) => {
-            return Finding::OtherVersion(version);
-        }
-        Err(_) => return Finding::Damaged,
-    };
-    let is_ours = cluster == ClusterId::UNKNOWN || cluster == header.cluster;
-    if !is_ours
-        || (header.log, header.segment) != (key.log, key.segment)
-        || whole && !has_its_digest(&header, file)
-    {
-        return Finding::Damaged;
-    }
-    let records = file.get(header.records_start()..).unwrap_or_default();
-    match (Closing::read_from(file), &header.head) {
-        (Ok(Closing(segment)), head) => {
-            if segment.id != key.segment || whole && !has_its_records(&header, segment, file) {
-                return Finding::Damaged;
-            }
-            let state = if head.is_some() { ReplicaState::Closed } else { ReplicaState::Copy };
-            Finding::Holds(header, segment, state)
-        }
-        (Err(_), None) => Finding::Damaged,
-        (Err(_), Some(_)) if !whole => Finding::ReadItAll,
-        (Err(closing), Some(head)) => {
-            let watermark = Watermark::read_from(file).ok();
-            if watermark.is_some_and(|watermark| !has_its_records(&header, watermark.segment, file)) {
-                // Nothing says which records are right, but the digest is.
-                let no_records = SegmentInfo { id: key.segment, ..SegmentInfo::default() };
-                return Finding::Holds(header, no_records, ReplicaState::Copy);
-            }
-            let (length, highest_seq) = scatterback_log::whole_records(records);
-            let segment = SegmentInfo {
-                id: key.segment,
-                length: length as u32,
-                checksum: checksum(&records[..length]),
-                highest_seq,
-            };
-            let lost_unsynced = head.boot_id.is_some_and(|boot| boot != boot_id)
-                && !watermark.is_some_and(|watermark| watermark.is_final)
-                && !Mutant::TrustHeadAfterReboot.is_on();
-            let custody = if lost_unsynced { Custody::Rebooted } else { Custody::Restarted };
-            let state = match closing {
-                Unread::Blank => {
-                    ReplicaState::Open(OpenHead { backups: head.backups.clone(), lease: head.lease, custody })
-                }
-                // It may have been closed, so it says nothing about the end.
-                _ => ReplicaState::Copy,
-            };
-            Finding::Holds(header, segment, state)
-        }
-    }
 }

@@ -81,12 +81,14 @@ pub struct Watermark {
     pub is_final: bool,
 }
 
+/// Why a block could not be read.
 pub enum Unread {
     Blank,
     Damaged,
     OtherVersion(u8),
 }
 
+/// A value with a fixed place in a file.
 pub trait Block: Serialize + DeserializeOwned {
     const PLACE: Range<usize>;
 

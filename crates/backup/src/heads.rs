@@ -20,7 +20,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
-/// After this many reports, each twice as far from the last, the head is taken to be abandoned.
+/// A silent master is reported to the coordinator this many times, each after twice the wait. Then
+/// its head is taken to be abandoned.
 const REPORTS_MAX: u32 = 8;
 
 #[derive(Default)]
@@ -40,13 +41,18 @@ struct Head {
     file: FileName,
     records_start: u64,
     terms: OpenHead,
+    /// All that has come, written or not.
     received: SegmentInfo,
+    /// How much of it has been confirmed. None until the digest has.
     held: Option<u32>,
+    /// The highest that its master has sent, which each answer repeats.
     ticket: u64,
     unwritten: VecDeque<Step>,
     /// The first of them is the rest of a write that did not fit one batch.
     is_split: bool,
+    /// Set once its master has closed it, until that is on the disk.
     closing: Option<SegmentInfo>,
+    /// When to tell the coordinator that its master is silent, unless that speaks first.
     report_at: Time,
     reports: u32,
 }
@@ -201,7 +207,6 @@ impl Backup {
         waiting.rotate_left(served);
 
         let (mut batch, mut ops, mut room) = (Batch::default(), Vec::new(), self.throttle.piece_bytes());
-
         for (&key, head) in waiting {
             let (first, was_split) = (ops.len(), head.is_split);
             let achieves = head.take_steps(&mut room, &mut ops);
@@ -214,7 +219,6 @@ impl Backup {
                 is_large,
                 achieves,
             });
-
             heads.last_served = Some(key);
             if room == 0 {
                 break;
@@ -310,7 +314,7 @@ impl Backup {
         }
     }
 
-    /// What rule 6 forbids.
+    /// Only for the mutant: takes up a head of an earlier process, which rule 6 forbids.
     fn revive_head(&mut self, master: Addr, key: Key) {
         if let Some(Stored { header: Some(header), replica: Some(replica), .. }) = self.shelf.get(key)
             && let ReplicaState::Open(terms) = &replica.state

@@ -9,7 +9,7 @@
 //! | `batch`, `journal` | one sync for the small writes to all heads |
 //! | `copies` | replicas that are fetched whole |
 //! | `reads`, `split` | reading, for recovery and for other backups |
-//! | `examine` | start-up and scrubbing |
+//! | `examine`, `finding` | start-up and scrubbing, and what a file's bytes show |
 //! | `inventory` | telling others what is here, and freeing it |
 //! | `upkeep` | deletions and late syncs |
 //! | `syncs`, `space` | how slow the disk is, and how full |
@@ -20,6 +20,7 @@ mod copies;
 mod courtesy;
 mod examine;
 pub mod file;
+mod finding;
 mod heads;
 mod inventory;
 mod journal;

@@ -25,6 +25,7 @@ pub enum Urgency {
     Scrub,
 }
 
+/// What each [`Urgency`] is to the disk limit.
 const CLASSES: [Class; 4] = [Class::Recovery, Class::Recovery, Class::Repair, Class::Other];
 
 #[derive(Default)]
@@ -39,6 +40,7 @@ enum Lane {
     Idle,
     Listing,
     Reading(Box<Task>),
+    /// The disk is still busy with a read that nobody wants any more.
     Cancelled,
 }
 
@@ -50,6 +52,7 @@ pub struct Task {
     bytes: Vec<u8>,
 }
 
+/// What a task's bytes are for.
 pub enum Goal {
     Journal,
     Identity,
@@ -94,9 +97,12 @@ impl Reads {
         });
     }
 
-    pub fn has(&self, matches: impl Fn(&Goal) -> bool) -> bool {
+    /// Requests are repeated until they are answered, so the same one is often under way already.
+    pub fn add_unless_present(&mut self, file: FileName, range: Range<usize>, urgency: Urgency, goal: Goal) {
         let running = if let Lane::Reading(task) = &self.lane { Some(&**task) } else { None };
-        self.waiting.iter().flatten().chain(running).any(|task| matches(&task.goal))
+        if !self.waiting.iter().flatten().chain(running).any(|task| task.goal.repeats(&goal)) {
+            self.add(file, range, urgency, goal);
+        }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -104,10 +110,32 @@ impl Reads {
     }
 
     pub fn cancel_split(&mut self, log: LogId, segment: SegmentId) {
-        let cancelled = |task: &Task| matches!(task.goal, Goal::Split { key, .. } if (key.log, key.segment) == (log, segment));
+        let cancelled = |task: &Task| match task.goal {
+            Goal::Split { key, .. } => (key.log, key.segment) == (log, segment),
+            _ => false,
+        };
         self.waiting[Urgency::Split as usize].retain(|task| !cancelled(task));
         if matches!(&self.lane, Lane::Reading(task) if cancelled(task)) {
             self.lane = Lane::Cancelled;
+        }
+    }
+}
+
+impl Goal {
+    fn repeats(&self, other: &Goal) -> bool {
+        use Goal::{Digest, Fetch, Scrub, Split};
+        match (self, other) {
+            (Scrub { key, .. }, Scrub { key: other, .. }) => key == other,
+            (Digest { key, coordinator, .. }, Digest { key: other, coordinator: to, .. }) => {
+                key == other && coordinator == to
+            }
+            (Fetch { fetch, backup, .. }, Fetch { fetch: other, backup: to, .. }) => {
+                fetch == other && backup == to
+            }
+            (Split { splitter, coordinator, .. }, Split { splitter: other, coordinator: to, .. }) => {
+                splitter.does_same_as(other) && coordinator == to
+            }
+            _ => false,
         }
     }
 }
@@ -126,10 +154,8 @@ impl Backup {
         let Some((key, header)) = found else {
             return out.send(coordinator, ToCoordinator::Digest { log, segment, digest: None });
         };
-        if !self.reads.has(|goal| matches!(goal, Goal::Digest { key: other, coordinator: to, .. } if (*other, *to) == (key, coordinator))) {
-            let goal = Goal::Digest { key, coordinator, checksum: header.digest_checksum };
-            self.reads.add(key.file_name(), header.digest_range(), Urgency::Proof, goal);
-        }
+        let goal = Goal::Digest { key, coordinator, checksum: header.digest_checksum };
+        self.reads.add_unless_present(key.file_name(), header.digest_range(), Urgency::Proof, goal);
     }
 
     pub(crate) fn serve_fetch(&mut self, backup: Addr, fetch: Fetch, out: &mut Outbox) {
@@ -138,11 +164,9 @@ impl Backup {
         else {
             return out.send(backup, ToBackup::Fetched { fetch, bytes: None });
         };
-        if !self.reads.has(|goal| matches!(goal, Goal::Fetch { backup: to, fetch: other, .. } if (*to, *other) == (backup, fetch))) {
-            let urgency = if fetch.purpose == Purpose::End { Urgency::Proof } else { Urgency::Repair };
-            let goal = Goal::Fetch { key, backup, fetch };
-            self.reads.add(key.file_name(), start + range.start..start + range.end, urgency, goal);
-        }
+        let urgency = if fetch.purpose == Purpose::End { Urgency::Proof } else { Urgency::Repair };
+        let goal = Goal::Fetch { key, backup, fetch };
+        self.reads.add_unless_present(key.file_name(), start + range.start..start + range.end, urgency, goal);
     }
 
     pub(crate) fn split(
@@ -156,11 +180,9 @@ impl Backup {
         let Some((key, start)) = self.shelf.covering(log, &segment) else {
             return out.send(coordinator, ToCoordinator::SplitDone { log, segment: segment.id, sent: false });
         };
-        let splitter = Splitter::new(log, segment, partitions);
-        if !self.reads.has(|goal| matches!(goal, Goal::Split { splitter: other, coordinator: to, .. } if *to == coordinator && other.does_same_as(&splitter))) {
-            let goal = Goal::Split { key, coordinator, splitter };
-            self.reads.add(key.file_name(), start..start + segment.length as usize, Urgency::Split, goal);
-        }
+        let goal = Goal::Split { key, coordinator, splitter: Splitter::new(log, segment, partitions) };
+        let range = start..start + segment.length as usize;
+        self.reads.add_unless_present(key.file_name(), range, Urgency::Split, goal);
     }
 
     pub(crate) fn read_next(&mut self, now: Time, out: &mut Outbox) -> Time {

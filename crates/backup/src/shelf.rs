@@ -17,7 +17,8 @@ pub struct Stored {
     pub file_bytes: usize,
     /// This process has written or checked all of it.
     pub verified: bool,
-    /// The stamp of the last inventory before someone asked for it.
+    /// The stamp of the last inventory before someone asked for it. A `Free` that answers that inventory
+    /// or an earlier one did not know of the request, and so spares it.
     pub wanted_at: u64,
     /// No lease that rests on this replica lasts longer.
     pub lease_until: Time,

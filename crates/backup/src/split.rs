@@ -47,7 +47,7 @@ impl Splitter {
                 candidates.take_while(|(partition, _)| partition.slots.contains(entry.slot))
             {
                 // Rule 12: this log may have had the slot in another tenure, whose deletions are elsewhere.
-                if partition.source.tenure == entry.tenure || Mutant::ReplayOtherTenures.is_on() {
+                if partition.source.batch == entry.tenure || Mutant::ReplayOtherTenures.is_on() {
                     piece.extend_from_slice(entry.bytes);
                 }
             }

@@ -17,6 +17,7 @@ const PIECE_BYTES_MIN: u64 = 4096;
 /// Work that has waited this long gets one piece regardless.
 const PATIENCE: Duration = Duration::from_millis(100);
 
+/// Most urgent first. Each one's level is a quarter of the bucket above that of the one before.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Class {
     Head,

@@ -187,7 +187,7 @@ fn start_on(name: &FileName, bytes: &[u8]) -> Seen {
         rig.wait(Duration::from_secs(3));
         seen.scrubbed = rig.inventory();
 
-        let source = Source { log, tenure: TENURE };
+        let source = Source { log, batch: TENURE };
         let partitions = vec![Partition { master: PEER, tenure: TenureId(2), slots: SlotRange::ALL, source }];
         let fetch = Fetch { log, segment, offset: 0, length: segment.length, purpose: Purpose::Repair };
         let questions = [

@@ -154,6 +154,7 @@ impl Active {
         self.assigner.outage_until.is_some_and(|until| turn.now < until)
     }
 
+    /// Who may inherit this log's slots. In an outage, that is only the same node in its next life.
     fn candidates(&self, log: LogId, is_outage: bool, turn: &mut Turn) -> Vec<Candidate> {
         let draft = &self.ledger.draft;
         let dead = &draft.map.members[&draft.logs[&log].node];
@@ -179,7 +180,8 @@ impl Active {
         self.with_free_bytes(fit, turn)
     }
 
-    fn is_available(&self, member: &Member) -> bool {
+    /// It answers, and the store knows of its present life.
+    pub fn is_available(&self, member: &Member) -> bool {
         self.detector.is_responsive(member.id) && self.ledger.committed.live_log(member.log).is_some()
     }
 
@@ -231,7 +233,7 @@ impl Active {
     fn sources_after(&self, old: &Tenure) -> Vec<Source> {
         let has_entries = self.ledger.draft.logs[&old.log].floor.0 > 0;
         let inherited = old.sources.iter().copied().filter(|_| !Mutant::ForgetEarlierSources.is_on());
-        inherited.chain(has_entries.then_some(Source { log: old.log, tenure: old.batch })).collect()
+        inherited.chain(has_entries.then_some(Source { log: old.log, batch: old.batch })).collect()
     }
 
     /// A log and its sources mostly hold the same keys, so the largest of them is the best guess.

@@ -6,7 +6,8 @@
 
 use crate::Turn;
 use crate::active::Active;
-use crate::selection::{Holdings, Quota, SLOT_WEIGHT};
+use crate::selection::{Holdings, SLOT_WEIGHT};
+use crate::shares::{MOVE_BYTES_MAX, Reason, Share, Survey};
 use crate::state::Change;
 use scatterback_probes::Mark;
 use scatterback_protocol::map::{Duty, MapChange, Source, Tenure};
@@ -14,15 +15,8 @@ use scatterback_protocol::message::{SlotLoad, ToNode};
 use scatterback_protocol::{COPIES, LogId, NodeId, SlotRange, Time};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// Memory is left alone while every node is this near its fair share.
-const MEMORY_TOLERANCE: f64 = 0.04;
-/// Requests are noisy, so a node must be this far above the mean, and by this many a second.
-const REQUEST_TOLERANCE: f64 = 0.25;
-const REQUEST_EXCESS_MIN: f64 = 200.0;
-/// Scans and large hashes wait for a whole move, so it is kept short unless one slot is larger.
-const MOVE_BYTES_MAX: u64 = 32 << 20;
+/// Balancing starts no move while this many are under way.
 const MOVES_MAX: usize = 16;
-const MOVES_PER_LEAVER_MAX: usize = 8;
 
 #[derive(Default)]
 pub struct Balancer {
@@ -32,33 +26,6 @@ pub struct Balancer {
     resting: BTreeMap<NodeId, Time>,
     /// Request rates need a while to show the effect of a move.
     requests_stale_until: BTreeMap<NodeId, Time>,
-}
-
-/// One node, as the balancer sees it.
-#[derive(Clone, Copy)]
-struct Share {
-    node: NodeId,
-    weight: f64,
-    fair: f64,
-    requests: f64,
-    knows_requests: bool,
-    free_bytes: u64,
-    is_leaving: bool,
-    moves: usize,
-    can_take: bool,
-}
-
-struct Survey {
-    shares: Vec<Share>,
-    mean_requests: f64,
-    /// Balancing is on, and nothing more urgent or uncertain is going on.
-    is_calm: bool,
-}
-
-enum Reason {
-    Leaving,
-    Memory,
-    Requests,
 }
 
 impl Balancer {
@@ -76,6 +43,8 @@ impl Active {
         });
         self.balancer.stale_before.keys().for_each(|&node| self.detector.ping(node, state, turn));
     }
+
+    /// Asks the nodes that have most to give for the load of each of their slots.
     pub fn ask_donors(&mut self, turn: &mut Turn) {
         let Some(survey) = self.survey(turn) else { return };
         let is_rested =
@@ -90,6 +59,7 @@ impl Active {
         }
     }
 
+    /// A donor has answered. One whose log has no floor yet cannot be a source.
     pub fn plan_moves(&mut self, log: LogId, loads: &[SlotLoad], turn: &mut Turn) {
         let Some(node) =
             self.ledger.draft.live_log(log).filter(|record| record.floor.0 > 0).map(|record| record.node)
@@ -127,8 +97,8 @@ impl Active {
         survey: &Survey,
         turn: &Turn,
     ) {
-        let mut takers: Vec<_> =
-            survey.shares.iter().filter(|share| share.can_take && share.knows_requests).collect();
+        let is_taker = |share: &&Share| share.can_take && share.knows_requests && share.node != donor.node;
+        let mut takers: Vec<_> = survey.shares.iter().filter(is_taker).collect();
         takers.sort_by(|one, other| one.requests.total_cmp(&other.requests));
         let (mut left, hot) = (donor.requests, survey.hot_slot());
         for taker in takers.into_iter().take(MOVES_MAX) {
@@ -161,31 +131,15 @@ impl Active {
         let batch = self.ledger.draft.last_tenure.next();
         for range in ranges {
             let map = &self.ledger.draft.map;
-            let overlapping = map.tenures().filter(|tenure| tenure.slots.overlaps(*range));
-            let parts: Vec<_> = overlapping
-                .map(|old| {
-                    (
-                        old.batch,
-                        SlotRange {
-                            first: old.slots.first.max(range.first),
-                            last: old.slots.last.min(range.last),
-                        },
-                    )
-                })
-                .collect();
             let log = map.members[&node].log;
-            for (old, slots) in parts {
+            let overlapping = map.tenures().filter(|tenure| tenure.slots.overlaps(*range));
+            for old in overlapping.cloned().collect::<Vec<_>>() {
+                let (first, last) = (old.slots.first.max(range.first), old.slots.last.min(range.last));
+                let (id, slots) = (self.ledger.draft.last_tenure.next(), SlotRange { first, last });
                 tracing::debug!(%slots, %from, to = %log, "moving");
-                let (id, sources) =
-                    (self.ledger.draft.last_tenure.next(), vec![Source { log: from, tenure: old }]);
-                self.ledger.propose(Change::Map(MapChange::Tenure(Tenure {
-                    id,
-                    batch,
-                    slots,
-                    node,
-                    log,
-                    sources,
-                })));
+                let sources = vec![Source { log: from, batch: old.batch }];
+                let tenure = Tenure { id, batch, slots, node, log, sources };
+                self.ledger.propose(Change::Map(MapChange::Tenure(tenure)));
             }
         }
     }
@@ -196,6 +150,7 @@ impl Active {
         if !turn.config.rebalance && map.up().all(|member| member.duty == Duty::Full) {
             return None;
         }
+        // Each move is in the set twice, once under either log.
         let (mut slots, mut moves) = (BTreeMap::<LogId, usize>::new(), BTreeSet::new());
         for tenure in map.tenures() {
             *slots.entry(tenure.log).or_default() += tenure.slots.count();
@@ -205,25 +160,19 @@ impl Active {
         }
         let any_starts_full =
             map.up().any(|member| member.duty == Duty::Full && !member.profile.starts_empty);
-        let (mut shares, mut is_calm) = (
-            Vec::new(),
-            turn.config.rebalance && self.recoveries.values().all(|recovery| recovery.is_stuck()),
-        );
+        let mut is_calm =
+            turn.config.rebalance && self.recoveries.values().all(|recovery| recovery.is_stuck());
+        let mut shares = Vec::new();
         for member in map.up() {
-            let is_responsive = self.detector.is_responsive(member.id)
-                && self.ledger.committed.live_log(member.log).is_some();
-            let Some(health) = self.detector.health(member.id).filter(|_| is_responsive) else {
+            let Some(health) = self.detector.health(member.id).filter(|_| self.is_available(member)) else {
                 is_calm = false;
                 continue;
             };
             let (slots, is_leaving) =
                 (slots.get(&member.log).copied().unwrap_or(0), member.duty != Duty::Full);
             let wants_slots = !is_leaving && (slots > 0 || !member.profile.starts_empty || !any_starts_full);
-            let is_stale = self
-                .balancer
-                .stale_before
-                .get(&member.id)
-                .is_some_and(|&version| health.map_version < version);
+            let Balancer { stale_before, requests_stale_until, .. } = &self.balancer;
+            let is_stale = stale_before.get(&member.id).is_some_and(|&version| health.map_version < version);
             let moves = moves.range((member.log, LogId(0))..=(member.log, LogId(u64::MAX))).count()
                 + usize::from(is_stale);
             shares.push(Share {
@@ -235,11 +184,7 @@ impl Active {
                 },
                 fair: if wants_slots { health.capacity_bytes as f64 } else { 0.0 },
                 requests: health.requests_per_second as f64,
-                knows_requests: self
-                    .balancer
-                    .requests_stale_until
-                    .get(&member.id)
-                    .is_none_or(|&until| turn.now >= until),
+                knows_requests: requests_stale_until.get(&member.id).is_none_or(|&until| turn.now >= until),
                 free_bytes: health.free_bytes(),
                 is_leaving,
                 moves,
@@ -254,61 +199,5 @@ impl Active {
         is_calm &= moves.len() / 2 < MOVES_MAX
             && shares.iter().all(|share| !share.is_leaving || share.weight == 0.0);
         (masters > 0.0 && shares.len() > COPIES).then_some(Survey { shares, mean_requests, is_calm })
-    }
-}
-
-impl Survey {
-    fn reason(&self, donor: &Share) -> Option<Reason> {
-        if donor.is_leaving {
-            return (donor.weight > 0.0 && donor.moves < MOVES_PER_LEAVER_MAX).then_some(Reason::Leaving);
-        }
-        if !self.is_calm || donor.moves > 0 {
-            return None;
-        }
-        let is_uneven = |share: &Share| share.excess().abs() > share.fair * MEMORY_TOLERANCE;
-        let is_wanting =
-            |share: &Share| share.can_take && share.excess() < 0.0 && (is_uneven(share) || is_uneven(donor));
-        let too_many = (self.mean_requests * REQUEST_TOLERANCE).max(REQUEST_EXCESS_MIN);
-        if donor.excess() > 0.0 && self.shares.iter().any(is_wanting) {
-            Some(Reason::Memory)
-        } else {
-            (donor.knows_requests && donor.requests > self.mean_requests + too_many)
-                .then_some(Reason::Requests)
-        }
-    }
-
-    fn quota(&self, donor: &Share, taker: &Share) -> Quota {
-        let room = taker.room();
-        if donor.is_leaving {
-            let wanted = (-taker.excess()).max(donor.weight / MOVES_PER_LEAVER_MAX as f64) as u64;
-            return Quota {
-                least: 0,
-                wanted: wanted.min(MOVE_BYTES_MAX),
-                most: u64::MAX,
-                room,
-                hot: u32::MAX,
-            };
-        }
-        // Each move must be a real step, or nodes that cannot be evened out would trade crumbs
-        // for ever. And more than the difference between the two would only turn it round.
-        let wanted = donor.excess().min(-taker.excess()).max(taker.fair * MEMORY_TOLERANCE / 2.0);
-        let least = ((taker.fair * MEMORY_TOLERANCE / 8.0) as u64).min(MOVE_BYTES_MAX / 2);
-        let most = ((donor.excess() - taker.excess()) * 0.75) as u64;
-        Quota { least, wanted: (wanted as u64).min(MOVE_BYTES_MAX), most, room, hot: self.hot_slot() }
-    }
-
-    /// A slot with this many requests a second is not moved for the sake of memory.
-    fn hot_slot(&self) -> u32 {
-        ((self.mean_requests * REQUEST_TOLERANCE).max(REQUEST_EXCESS_MIN) / 4.0) as u32
-    }
-}
-
-impl Share {
-    fn room(&self) -> u64 {
-        self.free_bytes / 2
-    }
-
-    fn excess(&self) -> f64 {
-        self.weight - self.fair
     }
 }

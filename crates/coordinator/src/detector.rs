@@ -4,6 +4,7 @@
 //! not answer the coordinator, and some *witnesses* do. So neither one bad link nor a coordinator that
 //! is itself cut off can kill anyone. A wrong verdict is safe, but costs a recovery.
 
+use crate::growth::Reserve;
 use crate::state::State;
 use crate::{Ticks, Turn};
 use scatterback_probes::Mark;
@@ -14,7 +15,9 @@ use scatterback_protocol::{Addr, LogId, NodeId, Timing};
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
+/// Nodes that are pinged along with a suspect, to show that the coordinator itself is heard.
 const WITNESSES: usize = 5;
+/// Nodes that are asked to knock on one that only the coordinator misses.
 const SECOND_OPINIONS: usize = 2;
 /// When more machines than this fall silent together, and more than an eighth of all nodes, overload
 /// or the network is the likelier cause.
@@ -35,8 +38,8 @@ pub struct Detector {
     answers: u64,
     /// For the nodes whose answers have lately taken over a tick: how long at most, and when.
     slow_answers: BTreeMap<NodeId, (Ticks, Ticks)>,
-    /// The part of each node's free memory that is held back for absorbing dead masters.
-    reserved_share: Option<f64>,
+    /// Each ping tells its node how far it may grow. None while some node's figures are still to come.
+    reserve: Option<Reserve>,
 }
 
 #[derive(Default)]
@@ -45,12 +48,14 @@ struct Contact {
     /// When the oldest unanswered ping was sent.
     asked: Option<Ticks>,
     is_overdue: bool,
+    /// What `Detector::answers` was after its last answer.
     last_answer: u64,
     health: Option<Health>,
     /// It answers, but is no longer the master of `log`, or is not yet.
     is_between_lives: bool,
 }
 
+/// A suspect that has been pinged, and has not answered since.
 struct Probe {
     since: Ticks,
     answers_before: u64,
@@ -67,7 +72,7 @@ impl Detector {
             last_heard: ticks,
             answers: 0,
             slow_answers: BTreeMap::new(),
-            reserved_share: None,
+            reserve: None,
         }
     }
 
@@ -118,6 +123,7 @@ impl Detector {
         }
     }
 
+    /// A node has reported the master of this log.
     pub fn suspect(&mut self, log: LogId, state: &State, turn: &mut Turn) {
         if let Some(record) = state.live_log(log) {
             self.probe(record.node, state, turn);
@@ -139,7 +145,7 @@ impl Detector {
         let (heartbeat, retry) =
             (turn.config.ticks_in(Timing::heartbeat), turn.config.ticks_in(Timing::retry));
         if turn.ticks.is_multiple_of(retry) {
-            self.reserved_share = self.share_to_reserve(turn.config.absorb);
+            self.reserve = self.reserve_for(turn.config.absorb);
         }
         self.slow_answers.retain(|_, (_, at)| turn.ticks - *at <= heartbeat);
         let (mut to_ping, mut to_check) = (Vec::new(), Vec::new());
@@ -160,15 +166,7 @@ impl Detector {
             }
         }
         to_ping.into_iter().for_each(|node| self.ping(node, state, turn));
-        // The dead may live on under a deposed coordinator, each keeping the other in ignorance.
-        let is_due = |node: NodeId| (turn.ticks + u64::from(node.0)).is_multiple_of(heartbeat);
-        for dead in state.map.members.values().filter(|member| !member.up && is_due(member.id)) {
-            let (counter, map_version) = (state.counter, state.map.version);
-            turn.out.send(
-                dead.profile.peer_addr,
-                ToNode::Ping { node: dead.id, counter, map_version, growth_limit: None },
-            );
-        }
+        ping_the_dead(state, turn);
         for suspect in to_check.iter().map(|node| &state.map.members[node]) {
             for helper in self.sample(suspect, SECOND_OPINIONS, state, turn) {
                 let check = ToNode::Check { log: suspect.log, addr: suspect.profile.peer_addr };
@@ -243,26 +241,27 @@ impl Detector {
     pub fn ping(&mut self, node: NodeId, state: &State, turn: &mut Turn) {
         let Some(contact) = self.contacts.get_mut(&node) else { return };
         contact.asked.get_or_insert(turn.ticks);
-        let growth_limit = contact
-            .health
-            .zip(self.reserved_share)
-            .map(|(health, share)| health.capacity_bytes - (health.free_bytes() as f64 * share) as u64);
+        let growth_limit =
+            self.reserve.zip(contact.health).map(|(reserve, health)| reserve.growth_limit(health));
         let ping =
             ToNode::Ping { node, counter: state.counter, map_version: state.map.version, growth_limit };
         turn.out.send(state.map.members[&node].profile.peer_addr, ping);
     }
 
-    /// Rule 18. The others have room for some masters' data exactly when all the free memory, theirs
-    /// included, is at least those masters' capacity. Each node holds back the same share of what it has
-    /// free.
-    fn share_to_reserve(&self, absorb: usize) -> Option<f64> {
-        let mut healths: Vec<Health> = self.contacts.values().filter_map(|contact| contact.health).collect();
-        if self.contacts.values().any(|contact| contact.health.is_none() && !contact.is_overdue) {
-            return None;
-        }
-        healths.sort_by_key(|health| std::cmp::Reverse(health.live_bytes));
-        let needed: f64 = healths.iter().take(absorb).map(|health| health.capacity_bytes as f64).sum();
-        let free: f64 = healths.iter().map(|health| health.free_bytes() as f64).sum();
-        Some((needed / free.max(1.0)).min(1.0))
+    fn reserve_for(&self, absorb: usize) -> Option<Reserve> {
+        let contacts = || self.contacts.values();
+        let is_complete = contacts().all(|contact| contact.health.is_some() || contact.is_overdue);
+        is_complete.then(|| Reserve::new(contacts().filter_map(|contact| contact.health).collect(), absorb))
+    }
+}
+
+/// They may live on under a deposed coordinator, each keeping the other in ignorance.
+fn ping_the_dead(state: &State, turn: &mut Turn) {
+    let heartbeat = turn.config.ticks_in(Timing::heartbeat);
+    let is_due = |node: NodeId| (turn.ticks + u64::from(node.0)).is_multiple_of(heartbeat);
+    let (counter, map_version) = (state.counter, state.map.version);
+    for dead in state.map.members.values().filter(|member| !member.up && is_due(member.id)) {
+        let ping = ToNode::Ping { node: dead.id, counter, map_version, growth_limit: None };
+        turn.out.send(dead.profile.peer_addr, ping);
     }
 }

@@ -11,7 +11,8 @@
 //! | `detector`, `cut_off` | finding out who is dead, or as good as dead |
 //! | `assignment`, `partition` | new owners for a dead master's slots |
 //! | `recovery` | proving a dead log complete, and having it read |
-//! | `balance`, `selection` | moving slots between live masters |
+//! | `balance`, `shares`, `selection` | moving slots between live masters: when, how many, and which |
+//! | `growth` | keeping room for dead masters' data |
 //! | `status` | what operators see |
 
 mod active;
@@ -19,12 +20,14 @@ mod assignment;
 mod balance;
 mod cut_off;
 mod detector;
+mod growth;
 mod ledger;
 mod membership;
 mod milestones;
 mod partition;
 mod recovery;
 mod selection;
+mod shares;
 mod standby;
 mod state;
 mod status;

@@ -26,6 +26,8 @@ pub struct Standby {
     failed_loads: u64,
 }
 
+/// `leader_is_gone`: the last active coordinator has fallen silent. If the store names the same one
+/// again, this one tries to take over.
 enum Step {
     Load {
         at: Ticks,
@@ -44,6 +46,7 @@ enum Step {
         since: Ticks,
         was_answered: bool,
     },
+    /// The write that names this coordinator is on its way.
     Claiming(Box<Ledger>),
 }
 

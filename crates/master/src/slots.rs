@@ -108,7 +108,7 @@ impl Master {
             } else if let Some(source) = tenure.sources.iter().find(|source| source.log == self.me.log) {
                 if !old.lent.contains_key(&tenure.id) {
                     // Nothing may change in them any more, not even by expiry.
-                    self.log.adopt(tenure.slots, source.tenure, SlotState::Replaying);
+                    self.log.adopt(tenure.slots, source.batch, SlotState::Replaying);
                     if tenure.sources.len() > 1 {
                         // A replay may have been cut short, and only finishing it lets its buffers be
                         // cleaned.

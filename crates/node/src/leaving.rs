@@ -16,8 +16,16 @@ const SYNC_PATIENCE: Duration = Duration::from_secs(10);
 
 pub enum Leaving {
     No,
-    HandingOver { slots_kept: usize, progressed: Time, ask_at: Time },
-    Syncing { until: Time },
+    /// It serves on while its slots move away, for as long as their number keeps changing.
+    HandingOver {
+        slots_kept: usize,
+        progressed: Time,
+        ask_at: Time,
+    },
+    /// It has stopped serving, and its backup is syncing what it has confirmed.
+    Syncing {
+        until: Time,
+    },
 }
 
 impl Node {

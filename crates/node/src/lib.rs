@@ -2,6 +2,13 @@
 //!
 //! The backup lasts as long as the process. A master lasts for one *life*, from joining the cluster to
 //! being declared dead; then its keys are dropped, and the node joins again with a new log.
+//!
+//! | file | concept |
+//! |---|---|
+//! | `host` | what commands see of the node |
+//! | `membership`, `leaving` | joining, following the map, and stopping cleanly |
+//! | `second_opinion` | checking on a peer for the coordinator |
+//! | `report`, `traffic` | figures for the coordinator and for operators |
 
 mod hearsay;
 mod host;
@@ -149,6 +156,8 @@ impl Node {
         }
     }
 
+    /// Commands run between the two halves of the master's turn, so that they see the latest
+    /// confirmations and their writes leave at once.
     fn serve(&mut self, clock: Clock, out: &mut Outbox) -> Time {
         let turn = &mut Turn { now: clock.now, map: &self.map, out };
         let replay = self.master.as_mut().map_or(Time::NEVER, |master| master.prepare(turn));

@@ -17,6 +17,7 @@ const HEARTBEATS_OF_REFUSAL: u32 = 8;
 const REQUESTS_BEFORE_COMPLAINT: u32 = 16;
 
 pub struct Joining {
+    /// Drawn anew for each life, and sent with each request to join.
     nonce: u64,
     /// Whose map this node has, which matters only until it has joined for the first time.
     map_of: ClusterId,
@@ -38,6 +39,7 @@ impl Joining {
 }
 
 impl Node {
+    /// Asks to join while it has no life, and for the map while it has no lease. Returns when to ask again.
     pub(crate) fn stay_joined(&mut self, now: Time, out: &mut Outbox) -> Time {
         let timing = self.config.timing;
         let due = match &self.master {
@@ -73,6 +75,8 @@ impl Node {
         }
     }
 
+    /// Applies the changes that lead from one of these versions to the other. If it has missed earlier
+    /// ones, it asks for the whole map.
     pub(crate) fn update_map(
         &mut self,
         now: Time,
@@ -105,10 +109,12 @@ impl Node {
             self.end_life();
         } else if self.master.is_none() {
             match self.entry_in_map().cloned() {
+                // Declared dead before it heard that it had joined.
                 Some(member) if member.nonce == self.joining.nonce && !member.up => self.end_life(),
                 Some(member) if member.nonce == self.joining.nonce && self.map.is_formed() => {
                     self.begin_life(now, cluster, member)
                 }
+                // Now it knows which earlier life its request must name.
                 Some(member) if Some(member.log) != replaced => self.joining.ask_at = now,
                 _ => {}
             }

@@ -1,3 +1,5 @@
+//! The rare paths, and how often each was reached.
+
 listed_enum! {
     /// A rare path that the simulator must reach.
     Mark {

@@ -1,3 +1,5 @@
+//! The deliberate bugs, and which of them is on.
+
 listed_enum! {
     /// A deliberate bug. The rules are numbered as in `ARCHITECTURE.md`.
     Mutant {

@@ -77,8 +77,8 @@ pub struct Tenure {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Source {
     pub log: LogId,
-    /// That tenure's `batch`.
-    pub tenure: TenureId,
+    /// That tenure's batch, which its entries carry.
+    pub batch: TenureId,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -137,6 +137,8 @@ impl ClusterMap {
         coordinator.chain(members).chain(self.tenures().cloned().map(MapChange::Tenure)).collect()
     }
 
+    /// Tenures that it overlaps are cut short, cut in two or removed. Both parts of one that is cut keep
+    /// its id.
     fn assign(&mut self, tenure: Tenure) {
         let SlotRange { first, last } = tenure.slots;
         if first > last {
@@ -182,7 +184,7 @@ mod tests {
         has_source: bool,
     ) -> String {
         let slots = SlotRange { first: Slot::at(slots[0]), last: Slot::at(slots[1]) };
-        let sources = Vec::from_iter(has_source.then_some(Source { log: LogId(9), tenure: TenureId(1) }));
+        let sources = Vec::from_iter(has_source.then_some(Source { log: LogId(9), batch: TenureId(1) }));
         map.apply(MapChange::Tenure(Tenure { id, batch, slots, node: NodeId(1), log: LogId(1), sources }));
         map.tenures().map(|tenure| format!("{}:{} ", tenure.id, tenure.slots)).collect()
     }

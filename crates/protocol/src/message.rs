@@ -53,6 +53,7 @@ pub enum ToNode {
         log: LogId,
         addr: Addr,
     },
+    /// Asks a node whether it is there, after a [`ToNode::Check`].
     Knock,
     KnockAnswered {
         log: LogId,
@@ -263,6 +264,7 @@ pub struct Open {
     pub life: LogId,
     pub backups: Vec<NodeId>,
     pub lease: Duration,
+    /// When this was sent, by the master's clock. The answer repeats it, and the lease runs from then.
     pub ticket: u64,
     /// An encoded [`Digest`](crate::segment::Digest).
     pub digest: Bytes,

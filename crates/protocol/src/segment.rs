@@ -61,6 +61,7 @@ pub struct Inventory {
     pub replicas: Vec<Replica>,
 }
 
+/// One of a backup's files. It may have several of one segment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Replica {
     /// Of a damaged replica, only the id is known.

@@ -37,6 +37,7 @@ pub struct Reading {
 struct Segment {
     info: SegmentInfo,
     holders: Vec<Addr>,
+    /// The tenures that need a piece of it sent, for the first time or again.
     wanted_by: Vec<TenureId>,
     /// When its pieces last set out.
     sent_at: Option<Time>,
@@ -44,9 +45,10 @@ struct Segment {
     failures: Vec<(Addr, Time)>,
 }
 
+/// A backup that holds some of the segments.
 #[derive(Default)]
 struct Reader {
-    /// The newest first.
+    /// Each with its highest sequence number, the newest first.
     holds: Vec<(Seq, SegmentId)>,
     order: Option<Order>,
     /// Its last read was overdue, or another finished it sooner.
@@ -151,13 +153,15 @@ impl Reading {
         self.ready.extend(self.readers.keys());
     }
 
+    /// The tenure has been sent its manifest, and will say what it lacks.
     pub fn expect_answer(&mut self, tenure: TenureId, turn: &Turn) {
         if !self.answered.contains_key(&tenure) {
             self.expected.entry(tenure).or_insert(turn.now + turn.config.timing.renewal());
         }
     }
 
-    /// Returns false if the tenure lacks a segment that is not part of the log.
+    /// Takes note of the segments that a tenure lacks. Returns false if one of them is not part of the
+    /// log, so that its manifest must be out of date.
     ///
     /// Disks can outrun a master, whose pieces then queue up for seconds. Sending them again would only
     /// lengthen the queue. So a piece counts as lost when much later ones have come, or none at all do.
@@ -248,6 +252,7 @@ impl Reading {
         }
     }
 
+    /// The segment that this backup should read next.
     fn choose(&self, addr: Addr, turn: &Turn) -> Option<SegmentId> {
         let reader = &self.readers[&addr];
         // Waiting for a backup that is known to be slow to be overdue again would only draw out the end.

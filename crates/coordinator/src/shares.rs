@@ -1,0 +1,103 @@
+//! How evenly memory and requests are spread, and how much a node with too much should give away.
+
+use crate::selection::Quota;
+use scatterback_protocol::NodeId;
+
+/// Memory is left alone while every node is this near its fair share.
+const MEMORY_TOLERANCE: f64 = 0.04;
+/// Requests are noisy, so a node must be this far above the mean, and by this many a second.
+const REQUEST_TOLERANCE: f64 = 0.25;
+const REQUEST_EXCESS_MIN: f64 = 200.0;
+/// Scans and large hashes wait for a whole move, so it is kept short unless one slot is larger.
+pub const MOVE_BYTES_MAX: u64 = 32 << 20;
+const MOVES_PER_LEAVER_MAX: usize = 8;
+
+/// One node, as the balancer sees it.
+#[derive(Clone, Copy)]
+pub struct Share {
+    pub node: NodeId,
+    /// Its data, plus a little for each slot.
+    pub weight: f64,
+    /// What it would weigh if all that want slots were equally full.
+    pub fair: f64,
+    pub requests: f64,
+    /// False while its rate may still be that of before a move.
+    pub knows_requests: bool,
+    pub free_bytes: u64,
+    pub is_leaving: bool,
+    /// How many other logs it is taking slots from or lending them to.
+    pub moves: usize,
+    pub can_take: bool,
+}
+
+/// All the nodes that answer, at one moment.
+pub struct Survey {
+    pub shares: Vec<Share>,
+    pub mean_requests: f64,
+    /// Balancing is on, and nothing more urgent or uncertain is going on.
+    pub is_calm: bool,
+}
+
+/// Why a node should give slots away.
+pub enum Reason {
+    Leaving,
+    Memory,
+    Requests,
+}
+
+impl Survey {
+    pub fn reason(&self, donor: &Share) -> Option<Reason> {
+        if donor.is_leaving {
+            return (donor.weight > 0.0 && donor.moves < MOVES_PER_LEAVER_MAX).then_some(Reason::Leaving);
+        }
+        if !self.is_calm || donor.moves > 0 {
+            return None;
+        }
+        let is_uneven = |share: &Share| share.excess().abs() > share.fair * MEMORY_TOLERANCE;
+        let is_wanting =
+            |share: &Share| share.can_take && share.excess() < 0.0 && (is_uneven(share) || is_uneven(donor));
+        let too_many = (self.mean_requests * REQUEST_TOLERANCE).max(REQUEST_EXCESS_MIN);
+        if donor.excess() > 0.0 && self.shares.iter().any(is_wanting) {
+            Some(Reason::Memory)
+        } else {
+            (donor.knows_requests && donor.requests > self.mean_requests + too_many)
+                .then_some(Reason::Requests)
+        }
+    }
+
+    pub fn quota(&self, donor: &Share, taker: &Share) -> Quota {
+        let room = taker.room();
+        if donor.is_leaving {
+            let wanted = (-taker.excess()).max(donor.weight / MOVES_PER_LEAVER_MAX as f64) as u64;
+            return Quota {
+                least: 0,
+                wanted: wanted.min(MOVE_BYTES_MAX),
+                most: u64::MAX,
+                room,
+                hot: u32::MAX,
+            };
+        }
+        // Each move must be a real step, or nodes that cannot be evened out would trade crumbs
+        // for ever. And more than the difference between the two would only turn it round.
+        let wanted = donor.excess().min(-taker.excess()).max(taker.fair * MEMORY_TOLERANCE / 2.0);
+        let least = ((taker.fair * MEMORY_TOLERANCE / 8.0) as u64).min(MOVE_BYTES_MAX / 2);
+        let most = ((donor.excess() - taker.excess()) * 0.75) as u64;
+        Quota { least, wanted: (wanted as u64).min(MOVE_BYTES_MAX), most, room, hot: self.hot_slot() }
+    }
+
+    /// A slot with this many requests a second is not moved for the sake of memory.
+    pub fn hot_slot(&self) -> u32 {
+        ((self.mean_requests * REQUEST_TOLERANCE).max(REQUEST_EXCESS_MIN) / 4.0) as u32
+    }
+}
+
+impl Share {
+    /// The most that one move may bring it.
+    pub fn room(&self) -> u64 {
+        self.free_bytes / 2
+    }
+
+    pub fn excess(&self) -> f64 {
+        self.weight - self.fair
+    }
+}
