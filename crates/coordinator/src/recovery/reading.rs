@@ -43,6 +43,10 @@ struct Segment {
     sent_at: Option<Time>,
     /// Holders that could not read it, and until when they are passed over.
     failures: Vec<(Addr, Time)>,
+    /// Holders that have sent it. When a piece is lost they let the others go first, until `others_until`:
+    /// it may be their link to the master that is broken.
+    senders: Vec<Addr>,
+    others_until: Time,
 }
 
 /// A backup that holds some of the segments.
@@ -62,6 +66,13 @@ struct Order {
     repeat_at: Time,
 }
 
+impl Segment {
+    fn passes_over(&self, holder: Addr, now: Time) -> bool {
+        self.failures.iter().any(|&(failed, until)| failed == holder && now < until)
+            || now < self.others_until && self.senders.contains(&holder)
+    }
+}
+
 impl Reading {
     pub fn new(log: LogId, segments: Vec<SegmentInfo>, view: View) -> Reading {
         let segment = |info| Segment {
@@ -70,6 +81,8 @@ impl Reading {
             wanted_by: Vec::new(),
             sent_at: None,
             failures: Vec::new(),
+            senders: Vec::new(),
+            others_until: Time(0),
         };
         let mut reading = Reading {
             log,
@@ -187,6 +200,9 @@ impl Reading {
                 && !segment.wanted_by.contains(&tenure)
             {
                 segment.wanted_by.push(tenure);
+                if lacked.is_some() {
+                    segment.others_until = turn.now + turn.config.timing.renewal();
+                }
             }
         }
         if lacked.is_none() {
@@ -219,6 +235,11 @@ impl Reading {
             .wanted_by
             .retain(|&tenure| order.partitions.iter().all(|partition| partition.tenure != tenure));
         segment.sent_at = Some(turn.now);
+        segment.senders.retain(|&other| other != backup);
+        if segment.holders.iter().all(|holder| *holder == backup || segment.senders.contains(holder)) {
+            segment.senders.clear();
+        }
+        segment.senders.push(backup);
         for &holder in &segment.holders {
             let rival = self.readers.entry(holder).or_default();
             if let Some(lost) =
@@ -260,9 +281,9 @@ impl Reading {
             rival.is_slow && !reader.is_slow || self.is_overdue(order, turn)
         };
         let mut open = reader.holds.iter().map(|(_, id)| &self.segments[id]).filter(|segment| {
-            let has_failed =
-                || segment.failures.iter().any(|&(holder, until)| holder == addr && turn.now < until);
-            !segment.wanted_by.is_empty() && !has_failed() && self.orders_for(segment).all(may_race)
+            !segment.wanted_by.is_empty()
+                && !segment.passes_over(addr, turn.now)
+                && self.orders_for(segment).all(may_race)
         });
         // A slow backup keeps out of the way of the newest keys, and starts on what no fast one holds.
         let is_only_on_slow =

@@ -38,6 +38,22 @@ fn no_master_is_declared_dead_when_none_reaches_a_backup() {
     });
 }
 
+/// Backups cannot tell that their pieces are lost, and would each time be the first to offer again.
+#[test]
+fn a_replay_ends_although_only_one_holder_of_a_segment_reaches_the_heirs() {
+    play(9, |world| {
+        let subject = world.subject();
+        let mut unheard = subject.backups;
+        world.rng.shuffle(&mut unheard);
+        world.obstruct(Fate::Lost, FOREVER, move |packet| {
+            matches!(packet.message, Message::Master(ToMaster::Piece { .. }))
+                && unheard[..2].contains(&packet.from)
+        });
+        world.kill(subject.master);
+        world.read_keys(|_| true);
+    });
+}
+
 #[test]
 fn an_heir_that_runs_out_of_memory_hands_its_slots_on() {
     play_with(crowdable, |world| {
