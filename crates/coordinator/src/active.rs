@@ -74,7 +74,7 @@ impl Active {
             ToCoordinator::Pong { node, life, .. } => self.detector.ponged(node, life, turn),
             ToCoordinator::Leave { log } => self.let_leave(log),
             ToCoordinator::Loads { log, slots } => self.plan_moves(log, &slots, turn),
-            ToCoordinator::NoRoom { log, tenure } => self.hand_on(log, tenure, turn),
+            ToCoordinator::CannotReplay { log, tenure } => self.hand_on(log, tenure, turn),
             ToCoordinator::Suspect { log } => self.detector.suspect(log, state, turn),
             ToCoordinator::RaiseFloor { log, floor, read_only } => {
                 self.raise_floor(from, log, floor, read_only, turn)

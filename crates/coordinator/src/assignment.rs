@@ -1,4 +1,4 @@
-//! New owners for *orphans*, the tenures whose master is dead, and for those that an heir has no room for.
+//! New owners for *orphans*, the tenures whose master is dead, and for those that their owner cannot replay.
 //!
 //! Either way the old owner's log becomes one more source of the new tenures.
 
@@ -73,6 +73,18 @@ impl Assigner {
     }
 }
 
+impl Division {
+    /// Whether each new owner would keep a quarter of its free memory.
+    fn fits(&self, candidates: &[Candidate]) -> bool {
+        self.shares.iter().all(|(run, node)| {
+            let mut size = Size::default();
+            self.sizes[run.clone()].iter().for_each(|&slot| size += slot);
+            let needed = size.bytes.saturating_add(size.entries.saturating_mul(INDEX_BYTES_PER_ENTRY));
+            candidates.iter().any(|it| it.node == *node && needed < it.free_bytes / 4 * 3)
+        })
+    }
+}
+
 impl Active {
     pub fn assign_orphans(&mut self, is_tick: bool, turn: &mut Turn) {
         if self.assigner.orphaned.is_empty() {
@@ -103,37 +115,40 @@ impl Active {
         }
     }
 
-    /// An heir has run out of memory. If others have room they take over, and it lends them what it has.
+    /// An owner is out of memory, or cannot reach its lender. Others take over, and it lends them what it
+    /// has.
     pub fn hand_on(&mut self, log: LogId, tenure: TenureId, turn: &mut Turn) {
         let draft = &self.ledger.draft;
         // A log without a floor is never recovered, so it cannot be a source.
-        let Some(heir) = draft.live_log(log).filter(|record| record.floor.0 > 0) else { return };
+        if draft.live_log(log).is_none_or(|record| record.floor.0 == 0) {
+            return;
+        }
         let Some(tenure) = draft.map.tenures().find(|it| (it.log, it.id) == (log, tenure)) else { return };
-        // Only a dead source's sizes are known. This also keeps slots from going round for ever.
-        let knows_sizes =
-            |source: &Source| self.recoveries.get(&source.log).is_some_and(|it| it.has_digest());
-        if tenure.sources.is_empty() || !tenure.sources.iter().all(knows_sizes) {
+        let is_move = matches!(tenure.sources[..], [source] if draft.live_log(source.log).is_some());
+        let has_digest = |source: &Source| self.recoveries.get(&source.log).is_some_and(|it| it.has_digest());
+        let is_recovery = !tenure.sources.is_empty() && tenure.sources.iter().all(has_digest);
+        // What was handed on before is neither, so slots cannot go round for ever.
+        if !is_move && !is_recovery {
             return;
         }
         let is_fit = |member: &&Member| {
-            member.id != heir.node
+            member.log != log
+                && tenure.sources.iter().all(|source| source.log != member.log)
                 && member.duty == Duty::Full
                 && self.is_available(member)
                 && self.detector.health(member.id).is_some_and(|health| health.takes_writes)
         };
-        let candidates = self.with_free_bytes(draft.map.up().filter(is_fit).collect(), turn);
+        let mut candidates = self.with_free_bytes(draft.map.up().filter(is_fit).collect(), turn);
+        if is_move {
+            // Its size is not known, but it is small.
+            candidates = Vec::from_iter(candidates.into_iter().max_by_key(|candidate| candidate.free_bytes));
+        }
         if candidates.is_empty() {
             return;
         }
         let division = self.divide(vec![tenure.clone()], candidates.clone());
-        let fits = |(run, node): &(Range<usize>, NodeId)| {
-            let mut size = Size::default();
-            division.sizes[run.clone()].iter().for_each(|&slot| size += slot);
-            let needed = size.bytes.saturating_add(size.entries.saturating_mul(INDEX_BYTES_PER_ENTRY));
-            candidates.iter().any(|it| it.node == *node && needed < it.free_bytes / 4 * 3)
-        };
-        if division.shares.iter().all(fits) {
-            tracing::warn!(%log, slots = %tenure.slots, "an heir is out of memory; handing its slots on");
+        if division.fits(&candidates) {
+            tracing::warn!(%log, slots = %tenure.slots, "an owner cannot replay its slots; handing them on");
             self.assign(division);
         }
     }

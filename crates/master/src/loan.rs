@@ -10,6 +10,8 @@ use scatterback_protocol::{Addr, LogId, Slot, SlotRange, TenureId, Time, Timing}
 use std::collections::BTreeSet;
 
 const KEYS_PER_REQUEST_MAX: usize = 64;
+/// Requests for one chunk, a renewal apart. This outlasts the verdict on a lender that is dead or cut off.
+const ASKS_MAX: u32 = 80;
 
 pub struct Loan {
     /// None once it is dead. What is still lacking must then come from its disks.
@@ -19,6 +21,8 @@ pub struct Loan {
     /// Where the next chunk begins. None when everything has come.
     next: Option<Cursor>,
     ask_at: Time,
+    /// How often that chunk has been asked for.
+    asks: u32,
     /// Keys that clients are waiting for, and that have not been asked for yet.
     wanted: BTreeSet<(Slot, Bytes)>,
 }
@@ -26,11 +30,23 @@ pub struct Loan {
 impl Loan {
     pub fn new(lender: Addr, slots: SlotRange) -> Loan {
         let next = Some(Cursor { slot: slots.first, position: 0 });
-        Loan { lender: Some(lender), has_answered: false, next, ask_at: Time(0), wanted: BTreeSet::new() }
+        Loan {
+            lender: Some(lender),
+            has_answered: false,
+            next,
+            ask_at: Time(0),
+            asks: 0,
+            wanted: BTreeSet::new(),
+        }
     }
 
     pub fn is_complete(&self) -> bool {
         self.next.is_none()
+    }
+
+    /// The lender is alive, but the link to it seems to be broken.
+    pub fn is_stuck(&self) -> bool {
+        self.lender.is_some() && self.asks > ASKS_MAX
     }
 
     pub fn start_again(&mut self, slots: SlotRange) {
@@ -49,7 +65,7 @@ impl Loan {
         match span {
             None => !self.is_complete(),
             Some((start, next)) if self.next == Some(start) => {
-                (self.next, self.ask_at) = (next, Time(0));
+                (self.next, self.ask_at, self.asks) = (next, Time(0), 0);
                 true
             }
             Some(_) => false,
@@ -74,7 +90,7 @@ impl Loan {
             return Time::NEVER;
         }
         if turn.now >= self.ask_at {
-            self.ask_at = turn.now + timing.renewal();
+            (self.ask_at, self.asks) = (turn.now + timing.renewal(), self.asks.saturating_add(1));
             borrow(LoanPart::From(next));
         }
         self.ask_at

@@ -45,7 +45,7 @@ pub struct Replay {
     /// It needs most of the free memory, so no key thaws early: writes to those could take the memory for
     /// good.
     is_tight: bool,
-    /// It comes from an heir that ran out of memory. That one's writes replace entries of the earlier
+    /// It comes from a live owner that could not replay it. That one's writes replace entries of the earlier
     /// sources, and a loan does not come newest first, so no key is final until all are.
     was_handed_on: bool,
     is_out_of_memory: bool,
@@ -137,6 +137,7 @@ impl Replay {
         let answers = |loan: &Loan| loan.lender.is_some() && loan.has_answered;
         !self.is_served
             && !self.is_out_of_memory
+            && !self.was_handed_on
             && self.sources.values().all(|source| source.loan.as_ref().is_some_and(answers))
     }
 
@@ -243,8 +244,12 @@ impl Replay {
             match self.stage {
                 Stage::Replaying => {
                     self.report_lacking(turn, false);
-                    if self.is_out_of_memory {
-                        turn.tell_coordinator(ToCoordinator::NoRoom { log: own_log, tenure: self.tenure });
+                    let mut loans = self.sources.values().filter_map(|source| source.loan.as_ref());
+                    if self.is_out_of_memory || loans.any(Loan::is_stuck) {
+                        turn.tell_coordinator(ToCoordinator::CannotReplay {
+                            log: own_log,
+                            tenure: self.tenure,
+                        });
                     }
                 }
                 Stage::Resting { .. } | Stage::Copying(_) => {}

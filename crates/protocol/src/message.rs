@@ -249,8 +249,8 @@ pub enum ToCoordinator {
         log: LogId,
         slots: Vec<SlotLoad>,
     },
-    /// The tenure's owner has no memory left for replaying it.
-    NoRoom {
+    /// The tenure's owner has no memory left for it, or gets no answer from its lender.
+    CannotReplay {
         log: LogId,
         tenure: TenureId,
     },

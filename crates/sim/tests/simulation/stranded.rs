@@ -54,6 +54,27 @@ fn a_replay_ends_although_only_one_holder_of_a_segment_reaches_the_heirs() {
     });
 }
 
+/// Each side is well, and the lender has stopped serving the slots.
+#[test]
+fn a_move_ends_although_its_two_sides_cannot_reach_each_other() {
+    play(7, |world| {
+        let subject = world.subject();
+        world.add_traffic();
+        world.drain(subject.master, false);
+        let borrower = world.await_heir(subject);
+        // In some worlds it has part of the slots by then, and has served them.
+        let delay = world.rng.u32(..4);
+        world.run_for(SECOND / 2000 * delay);
+        let link = [subject.master, borrower];
+        world.obstruct(Fate::Lost, FOREVER, move |packet| {
+            link == [packet.from, packet.to] || link == [packet.to, packet.from]
+        });
+        world.set(subject.key);
+        world.read_keys(|_| true);
+        assert_eq!(world.observer.deaths, []);
+    });
+}
+
 #[test]
 fn an_heir_that_runs_out_of_memory_hands_its_slots_on() {
     play_with(crowdable, |world| {
