@@ -154,7 +154,9 @@ impl Nemesis {
         let packet = world.run_until_sent(gap, |packet| {
             let sent = self.sent.entry(kind(&packet.message)).or_default();
             *sent += 1;
-            is_ambush && packet.to != OPERATOR && self.rng.one_in(2 + sent.saturating_mul(*sent / 16 + 1))
+            is_ambush
+                && packet.to != OPERATOR
+                && self.rng.one_in(sent.saturating_mul(*sent / 16 + 1).saturating_add(2))
         });
         if let Some(Packet { from, to, message, .. }) = packet {
             self.last_kind = kind(&message);
