@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 /// Peers exchange this when they connect. It changes whenever an existing message does.
-pub const WIRE_VERSION: u16 = 1;
+pub const WIRE_VERSION: u16 = 2;
 
 /// The largest message is a whole segment.
 pub const MESSAGE_BYTES_MAX: usize = SEGMENT_BYTES_MAX + (1 << 20);
