@@ -7,8 +7,8 @@ use crate::cut_off::CutOff;
 use crate::detector::Detector;
 use crate::ledger::Ledger;
 use crate::milestones::{HEARTBEATS_PER_RECORDING, Milestones};
-use crate::recovery::{Recovery, View};
-use crate::state::Change;
+use crate::recovery::{Decision, Recovery, View};
+use crate::state::{Change, LogRecord};
 use scatterback_probes::Mutant;
 use scatterback_protocol::admin::RecoveryReport;
 use scatterback_protocol::map::MapChange;
@@ -125,16 +125,7 @@ impl Active {
         for log in self.detector.verdicts(&self.ledger.committed, turn) {
             self.declare_dead(log);
         }
-        for (&log, recovery) in &mut self.recoveries {
-            let view = View { state: &self.ledger.committed, detector: &self.detector };
-            let draft =
-                self.ledger.draft.logs.get(&log).filter(|draft| Some(*draft) == view.state.logs.get(&log));
-            if let Some(end) = recovery.poll(is_tick, draft.is_some(), view, turn)
-                && let Some(record) = draft
-            {
-                self.ledger.propose(Change::Log(log, crate::state::LogRecord { end, ..record.clone() }));
-            }
-        }
+        self.poll_recoveries(is_tick, turn);
         self.assign_orphans(is_tick, turn);
         self.ledger.write(turn.out);
         Time::NEVER
@@ -151,7 +142,7 @@ impl Active {
             match change {
                 Change::Map(change) => map_changes.push(change),
                 Change::Log(log, record) => {
-                    if let Some(master) = state.map.alive(record.node, log).filter(|_| record.floor.0 > 0) {
+                    if let Some(master) = state.map.alive(record.node, log).filter(|_| record.has_floor()) {
                         let raised =
                             ToMaster::FloorRaised { log, floor: record.floor, counter: state.counter };
                         turn.out.send(master.profile.peer_addr, raised);
@@ -187,6 +178,24 @@ impl Active {
         self.whole_map.get_or_init(encode_all).clone()
     }
 
+    fn poll_recoveries(&mut self, is_tick: bool, turn: &mut Turn) {
+        for (&log, recovery) in &mut self.recoveries {
+            let view = View { state: &self.ledger.committed, detector: &self.detector };
+            let unchanged =
+                self.ledger.draft.logs.get(&log).filter(|draft| Some(*draft) == view.state.logs.get(&log));
+            if let Some(decision) = recovery.poll(is_tick, unchanged.is_some(), view, turn)
+                && let Some(record) = unchanged
+            {
+                let end = match decision {
+                    Decision::Record(end) => Some(end),
+                    Decision::ForgetEnd => None,
+                };
+                self.ledger.propose(Change::Log(log, LogRecord { end, ..record.clone() }));
+            }
+        }
+    }
+
+    /// A member whose own entry has changed may have just joined, and gets the whole map.
     fn publish(&self, since: u64, changes: Vec<MapChange>, turn: &mut Turn) {
         let map = &self.ledger.committed.map;
         if !map.is_formed() {
@@ -223,7 +232,7 @@ impl Active {
                 unneeded.extend(self.ledger.draft.logs.contains_key(&log).then_some(log));
             } else if let Some(recovery) = self.recoveries.get_mut(&log) {
                 recovery.follow_map(view, turn);
-            } else if record.floor.0 > 0 {
+            } else if record.has_floor() {
                 self.queued.push_back(log);
             }
         }

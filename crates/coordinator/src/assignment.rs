@@ -119,8 +119,7 @@ impl Active {
     /// has.
     pub fn hand_on(&mut self, log: LogId, tenure: TenureId, turn: &mut Turn) {
         let draft = &self.ledger.draft;
-        // A log without a floor is never recovered, so it cannot be a source.
-        if draft.live_log(log).is_none_or(|record| record.floor.0 == 0) {
+        if draft.live_log(log).is_none_or(|record| !record.has_floor()) {
             return;
         }
         let Some(tenure) = draft.map.tenures().find(|it| (it.log, it.id) == (log, tenure)) else { return };
@@ -246,7 +245,7 @@ impl Active {
 
     /// The sources of a tenure that follows this one, oldest first. A log without a floor saved nothing.
     fn sources_after(&self, old: &Tenure) -> Vec<Source> {
-        let has_entries = self.ledger.draft.logs[&old.log].floor.0 > 0;
+        let has_entries = self.ledger.draft.logs[&old.log].has_floor();
         let inherited = old.sources.iter().copied().filter(|_| !Mutant::ForgetEarlierSources.is_on());
         inherited.chain(has_entries.then_some(Source { log: old.log, batch: old.batch })).collect()
     }

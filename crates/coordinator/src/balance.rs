@@ -62,7 +62,7 @@ impl Active {
     /// A donor has answered. One whose log has no floor yet cannot be a source.
     pub fn plan_moves(&mut self, log: LogId, loads: &[SlotLoad], turn: &mut Turn) {
         let Some(node) =
-            self.ledger.draft.live_log(log).filter(|record| record.floor.0 > 0).map(|record| record.node)
+            self.ledger.draft.live_log(log).filter(|record| record.has_floor()).map(|record| record.node)
         else {
             return;
         };

@@ -8,6 +8,7 @@
 //! | `standby` | watching the active coordinator, and taking over |
 //! | `active` | the active coordinator |
 //! | `membership` | joining, dying, floors |
+//! | `milestones` | how far each log has been saved |
 //! | `detector`, `cut_off` | finding out who is dead, or as good as dead |
 //! | `assignment`, `partition` | new owners for a dead master's slots |
 //! | `recovery` | proving a dead log complete, and having it read |

@@ -25,10 +25,10 @@ pub struct State {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogRecord {
     pub node: NodeId,
-    /// No earlier segment may be taken for the end. While it is 0, nothing was ever saved or served.
+    /// No earlier segment may be taken for the end.
     pub floor: SegmentId,
     pub read_only: Option<ReadOnly>,
-    /// Nor may an end that falls short of this.
+    /// No end may fall short of this.
     pub milestone: Milestone,
     /// Only a dead log has one.
     pub end: Option<End>,
@@ -58,6 +58,13 @@ pub enum Change {
 struct Record {
     map_version: u64,
     changes: Vec<Change>,
+}
+
+impl LogRecord {
+    /// A log without one has never saved or served anything. It needs no recovery, and cannot be a source.
+    pub fn has_floor(&self) -> bool {
+        self.floor > SegmentId(0)
+    }
 }
 
 impl State {

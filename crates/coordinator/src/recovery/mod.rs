@@ -10,6 +10,7 @@
 
 mod census;
 mod copies;
+mod heirs;
 mod proof;
 mod reading;
 
@@ -18,13 +19,14 @@ use crate::detector::Detector;
 use crate::state::{End, LogRecord, State};
 use census::Census;
 use copies::Copies;
+use heirs::Heir;
 use reading::Reading;
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::admin::{IncompleteLog, RecoveryReport};
 use scatterback_protocol::map::Tenure;
-use scatterback_protocol::message::{ToBackup, ToCoordinator, ToMaster, decode};
+use scatterback_protocol::message::{ToBackup, ToCoordinator, decode};
 use scatterback_protocol::segment::{Digest, SegmentInfo, Size};
-use scatterback_protocol::{Addr, LogId, SegmentId, Slot, SlotRange, TenureId, Time};
+use scatterback_protocol::{Addr, LogId, SegmentId, Slot, TenureId, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -53,6 +55,7 @@ pub struct Recovery {
     /// Exists once the end is recorded and its digest is known.
     reading: Option<Reading>,
     heirs: BTreeMap<TenureId, Heir>,
+    /// An operator has just run `accept-loss`. It is good for one decision.
     accepts_loss: bool,
     report: RecoveryReport,
 }
@@ -63,13 +66,11 @@ struct HeadDigest {
     digest: Digest,
 }
 
-/// A live tenure that has this log as a source.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Heir {
-    Untold,
-    Told,
-    ToldIncomplete,
-    Replayed,
+/// What a recovery wants written to the store.
+pub enum Decision {
+    Record(End),
+    /// An operator has given up the recorded end, whose replicas are all lost. Another is to be found.
+    ForgetEnd,
 }
 
 impl Recovery {
@@ -175,14 +176,8 @@ impl Recovery {
         }
     }
 
-    /// If `may_record`, it may return a new value for the log's end, to be written to the store.
-    pub fn poll(
-        &mut self,
-        is_tick: bool,
-        may_record: bool,
-        view: View,
-        turn: &mut Turn,
-    ) -> Option<Option<End>> {
+    /// It decides nothing unless it `may_record`, which is when the log's record has no change under way.
+    pub fn poll(&mut self, is_tick: bool, may_record: bool, view: View, turn: &mut Turn) -> Option<Decision> {
         if is_tick {
             self.census.ask_again(turn);
         }
@@ -192,7 +187,10 @@ impl Recovery {
         if may_record && (std::mem::take(&mut self.has_news) || is_tick || just_recorded) {
             to_record = match &record.end {
                 // An operator who has accepted an unproven end has not seen which segments it lacks.
-                None => self.find_end(record, view, turn).inspect(|_| self.accepts_loss = false).map(Some),
+                None => self
+                    .find_end(record, view, turn)
+                    .inspect(|_| self.accepts_loss = false)
+                    .map(Decision::Record),
                 Some(end) => self.use_end(end, view, turn),
             };
         }
@@ -286,13 +284,14 @@ impl Recovery {
         (is_safe || Mutant::RecordEndUncopied.is_on()).then_some(end)
     }
 
-    fn use_end(&mut self, end: &End, view: View, turn: &mut Turn) -> Option<Option<End>> {
+    /// Locates the segments that a recorded end names, and tells the heirs once all are found.
+    fn use_end(&mut self, end: &End, view: View, turn: &mut Turn) -> Option<Decision> {
         if self.reading.is_none() {
             let mut segments: Vec<SegmentInfo> =
                 end.head.into_iter().filter(|head| head.length > 0).collect();
             if let Some(head) = end.head {
                 if self.accepts_loss && !self.census.has_digest(head.id) {
-                    return Some(None);
+                    return Some(Decision::ForgetEnd);
                 }
                 segments.extend(&self.digest_of(head.id, turn)?.digest.segments);
             }
@@ -306,7 +305,10 @@ impl Recovery {
         let missing: Vec<SegmentId> = reading.missing().map(|segment| segment.id).collect();
         if std::mem::take(&mut self.accepts_loss) && !missing.is_empty() {
             Mark::LossAccepted.hit();
-            return Some(Some(End { given_up: [&end.given_up[..], &missing].concat(), ..end.clone() }));
+            return Some(Decision::Record(End {
+                given_up: [&end.given_up[..], &missing].concat(),
+                ..end.clone()
+            }));
         }
         if turn.now >= self.declared + turn.config.timing.heartbeat() * HEARTBEATS_BEFORE_REPAIR
             && !Mutant::NoSourceRepair.is_on()
@@ -340,80 +342,6 @@ impl Recovery {
             }
         }
         None
-    }
-
-    fn lacking(
-        &mut self,
-        owner: Addr,
-        tenure: TenureId,
-        segments: Option<Vec<SegmentId>>,
-        replayed: bool,
-        view: View,
-        turn: &mut Turn,
-    ) {
-        let Some(heir) = self.heirs.get(&tenure).copied() else { return };
-        if replayed {
-            self.heirs.insert(tenure, Heir::Replayed);
-            if self.heirs.values().all(|&heir| heir == Heir::Replayed) {
-                self.report.replayed = Some(turn.now - self.declared);
-            }
-            return;
-        }
-        let Some(reading) = &mut self.reading else { return self.send_incomplete(owner, tenure, view, turn) };
-        let missing: BTreeSet<SegmentId> = reading
-            .missing()
-            .map(|segment| segment.id)
-            .filter(|_| !Mutant::IgnoreMissingSegments.is_on())
-            .collect();
-        let has_manifest = segments.is_some();
-        let (is_blocked, is_outdated) = match segments {
-            None => (!missing.is_empty(), true),
-            Some(lacking) => {
-                (lacking.iter().any(|id| missing.contains(id)), !reading.want(tenure, lacking, turn))
-            }
-        };
-        if is_blocked {
-            if has_manifest {
-                Mark::SegmentLostInReplay.hit();
-            }
-            self.send_incomplete(owner, tenure, view, turn);
-        } else if is_outdated || heir == Heir::ToldIncomplete {
-            self.send_manifest(owner, tenure, turn);
-        }
-    }
-
-    fn send_manifest(&mut self, owner: Addr, tenure: TenureId, turn: &mut Turn) {
-        let (Some(reading), Some(fence)) = (&mut self.reading, self.fence) else { return };
-        reading.expect_answer(tenure, turn);
-        let is_left_out =
-            |id| Mutant::IgnoreMissingSegments.is_on() && reading.missing().any(|missing| missing.id == id);
-        let segments = reading
-            .segments()
-            .filter(|segment| !is_left_out(segment.id))
-            .map(|segment| (segment.id, segment.highest_seq))
-            .collect();
-        let slots: Vec<Slot> = reading.slots_for(owner).flat_map(SlotRange::iter).collect();
-        let sizes = slots.into_iter().filter_map(|slot| self.size_of(slot));
-        let bytes = sizes.fold(0, |sum: u64, size| sum.saturating_add(size.bytes));
-        turn.out
-            .send(owner, ToMaster::Manifest { source: self.log, segments, fence: fence - turn.now, bytes });
-        self.heirs.insert(tenure, Heir::Told);
-        self.report.fenced = Some(fence - self.declared);
-    }
-
-    fn send_incomplete(&mut self, owner: Addr, tenure: TenureId, view: View, turn: &mut Turn) {
-        let Some(incomplete) = self.incomplete(view, turn) else { return };
-        Mark::LogIncomplete.hit();
-        let what = match incomplete.missing_segments.len() {
-            0 => "its end cannot be proven".to_owned(),
-            count => format!("{count} of its segments cannot be found"),
-        };
-        let why = format!(
-            "log {} of dead master {} is incomplete: {what}; see `scatterback status`",
-            self.log, incomplete.node
-        );
-        turn.out.send(owner, ToMaster::Incomplete { source: self.log, why });
-        self.heirs.insert(tenure, Heir::ToldIncomplete);
     }
 
     /// The tenures that need this log, with or without a live owner.

@@ -1,0 +1,95 @@
+//! Answering the new owners. Each keeps saying what it lacks, and is told what the log consists of, or why
+//! it cannot be had.
+
+use super::{Recovery, View};
+use crate::Turn;
+use scatterback_probes::{Mark, Mutant};
+use scatterback_protocol::message::ToMaster;
+use scatterback_protocol::{Addr, SegmentId, Slot, SlotRange, TenureId};
+use std::collections::BTreeSet;
+
+/// What a live tenure that has this log as a source was last told, or has said.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Heir {
+    Untold,
+    Told,
+    ToldIncomplete,
+    Replayed,
+}
+
+impl Recovery {
+    /// `segments` is None if the owner has no manifest yet.
+    pub(super) fn lacking(
+        &mut self,
+        owner: Addr,
+        tenure: TenureId,
+        segments: Option<Vec<SegmentId>>,
+        replayed: bool,
+        view: View,
+        turn: &mut Turn,
+    ) {
+        let Some(heir) = self.heirs.get(&tenure).copied() else { return };
+        if replayed {
+            self.heirs.insert(tenure, Heir::Replayed);
+            if self.heirs.values().all(|&heir| heir == Heir::Replayed) {
+                self.report.replayed = Some(turn.now - self.declared);
+            }
+            return;
+        }
+        let Some(reading) = &mut self.reading else { return self.send_incomplete(owner, tenure, view, turn) };
+        let missing: BTreeSet<SegmentId> = reading
+            .missing()
+            .map(|segment| segment.id)
+            .filter(|_| !Mutant::IgnoreMissingSegments.is_on())
+            .collect();
+        let has_manifest = segments.is_some();
+        let (is_blocked, is_outdated) = match segments {
+            None => (!missing.is_empty(), true),
+            Some(lacking) => {
+                (lacking.iter().any(|id| missing.contains(id)), !reading.want(tenure, lacking, turn))
+            }
+        };
+        if is_blocked {
+            if has_manifest {
+                Mark::SegmentLostInReplay.hit();
+            }
+            self.send_incomplete(owner, tenure, view, turn);
+        } else if is_outdated || heir == Heir::ToldIncomplete {
+            self.send_manifest(owner, tenure, turn);
+        }
+    }
+
+    pub(super) fn send_manifest(&mut self, owner: Addr, tenure: TenureId, turn: &mut Turn) {
+        let (Some(reading), Some(fence)) = (&mut self.reading, self.fence) else { return };
+        reading.expect_answer(tenure, turn);
+        let is_left_out =
+            |id| Mutant::IgnoreMissingSegments.is_on() && reading.missing().any(|missing| missing.id == id);
+        let segments = reading
+            .segments()
+            .filter(|segment| !is_left_out(segment.id))
+            .map(|segment| (segment.id, segment.highest_seq))
+            .collect();
+        let slots: Vec<Slot> = reading.slots_for(owner).flat_map(SlotRange::iter).collect();
+        let sizes = slots.into_iter().filter_map(|slot| self.size_of(slot));
+        let bytes = sizes.fold(0, |sum: u64, size| sum.saturating_add(size.bytes));
+        turn.out
+            .send(owner, ToMaster::Manifest { source: self.log, segments, fence: fence - turn.now, bytes });
+        self.heirs.insert(tenure, Heir::Told);
+        self.report.fenced = Some(fence - self.declared);
+    }
+
+    fn send_incomplete(&mut self, owner: Addr, tenure: TenureId, view: View, turn: &mut Turn) {
+        let Some(incomplete) = self.incomplete(view, turn) else { return };
+        Mark::LogIncomplete.hit();
+        let what = match incomplete.missing_segments.len() {
+            0 => "its end cannot be proven".to_owned(),
+            count => format!("{count} of its segments cannot be found"),
+        };
+        let why = format!(
+            "log {} of dead master {} is incomplete: {what}; see `scatterback status`",
+            self.log, incomplete.node
+        );
+        turn.out.send(owner, ToMaster::Incomplete { source: self.log, why });
+        self.heirs.insert(tenure, Heir::ToldIncomplete);
+    }
+}
