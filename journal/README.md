@@ -47,4 +47,5 @@ Start with [the freeze](freeze.md).
 - [audit.md](audit.md): the promises, checked from outside
 - [comparison.md](comparison.md): the README's table: its method, and what is unfair to whom
 - [review.md](review.md): the changed tests and the last changes, read again
+- [reading-the-core.md](reading-the-core.md): what a full read of the core found, and four ways to stay frozen
 - [reading-the-rest.md](reading-the-rest.md): the driver, the client, the program and the manuals, read and tried by a newcomer
