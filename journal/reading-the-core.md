@@ -14,8 +14,8 @@ the four failed there before its fix.
 |---|---|---|
 | a master reaches the coordinator, but no backup | it answered every ping | declared dead after about 3 s, if most others do reach theirs (5804bd9) |
 | an heir's own data grows while it replays | only an operator could make room | its slots are handed on to masters that have room (561da42) |
-| one backup cannot reach an heir | of a segment's holders, the one with the lowest address was always asked again | a holder whose piece was lost lets the others go first |
-| the two sides of a move cannot reach each other | the lender had stopped serving, and nobody was dead | handed on to a third after 4 s |
+| one backup cannot reach an heir | of a segment's holders, the one with the lowest address was always asked again | a holder whose piece was lost lets the others go first (e0e4e83) |
+| the two sides of a move cannot reach each other | the lender had stopped serving, and nobody was dead | handed on to a third after 4 s (e6f0952) |
 
 The first two were known, and the other two are new. Smaller things:
 
@@ -57,3 +57,10 @@ None of the four has been tried on real processes.
 
 A search for repeated code found only tables and lists of fields. After each batch of these changes, 600 seeds gave the same counts
 of events, answers and rare paths as before it.
+
+## Changes that came during the reading
+
+Milestones (8e47a84), cramped disks (dc229ee), reads from what is saved (3c9f319) and maps from neighbours (61adb13) were
+read too, and nothing wrong was found in them. The tests that the first and the third adapted are as strict as before. One
+small gap: a master holds its writes from when a head backup says that it is cramped until the *map* says so. With all
+coordinators down, it holds them until one is back.
