@@ -23,7 +23,7 @@ fn a_killed_master_is_recovered_and_rejoins() {
 
 #[test]
 fn a_paused_master_that_wakes_answers_nothing() {
-    let mut fixture = Fixture::start(Settings::default());
+    let mut fixture = Fixture::start_with_fixed_slots(Settings::default());
     let traffic = fixture.traffic();
     let (key, _) = fixture.key_on("node-0");
     let key = format!("{{{key}}}:fresh");
@@ -169,7 +169,7 @@ fn serve_without(role: Role, store: StoreKind) {
 
 /// Kills node-0 together with all the backups of its head, and sees its keys become unavailable.
 fn lose_a_tail() -> (Fixture, Vec<String>, IncompleteLog) {
-    let mut fixture = Fixture::start(Settings { nodes: 9, ..Settings::default() });
+    let mut fixture = Fixture::start_with_fixed_slots(Settings { nodes: 9, ..Settings::default() });
     let (key, value) = fixture.key_on("node-0");
     fixture.ask::<()>("node-0", &Cmd::set(&key, value)).unwrap();
     let backups = fixture.head_backups("node-0");

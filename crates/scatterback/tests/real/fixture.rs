@@ -32,6 +32,11 @@ impl Fixture {
         Fixture::start_keeping_timeout(Settings { failure_timeout: Duration::from_secs(1), ..settings })
     }
 
+    /// For a test that finds a key on a node, and needs it to stay there.
+    pub fn start_with_fixed_slots(settings: Settings) -> Fixture {
+        Fixture::start(Settings { rebalance: false, ..settings })
+    }
+
     pub fn start_keeping_timeout(settings: Settings) -> Fixture {
         let home = Home::new();
         let settings = Settings { base_port: home.ports.first, segment_bytes: 64 << 10, ..settings };

@@ -120,7 +120,7 @@ fn a_read_waits_neither_for_half_a_value_nor_for_an_unsaved_write() {
 
 /// Also returns the key of a large value on the master.
 fn start() -> (Fixture, String) {
-    let fixture = Fixture::start(Settings { nodes: 4, ..Settings::default() });
+    let fixture = Fixture::start_with_fixed_slots(Settings { nodes: 4, ..Settings::default() });
     let large = format!("{{{}}}:large", fixture.key_on(MASTER).0);
     fixture.ask::<()>(MASTER, &Cmd::set(&large, "x".repeat(LARGE_BYTES))).unwrap();
     (fixture, large)

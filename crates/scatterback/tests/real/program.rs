@@ -87,7 +87,7 @@ fn a_mistake_gets_one_clear_line() {
 
 #[test]
 fn a_client_that_floods_or_babbles_harms_nobody_else() {
-    let fixture = Fixture::start(Settings::default());
+    let fixture = Fixture::start_with_fixed_slots(Settings::default());
     let (addr, (key, value)) = (fixture.cluster.client_addrs()[0], fixture.key_on("node-0"));
     let mut babbler = TcpStream::connect(addr).unwrap();
     babbler.write_all(b"*1\r\n$x\r\n").unwrap();
