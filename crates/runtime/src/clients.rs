@@ -1,5 +1,6 @@
 //! Moves bytes between clients' sockets and a node's [`ClientPort`].
 
+use crate::courier::Courier;
 use crate::driver::Source;
 use crate::listener::Listener;
 use crate::readiness::Readiness;
@@ -7,12 +8,12 @@ use crate::stream::{HANDSHAKE_STEP_BYTES, Stream};
 use crate::tls::Acceptor;
 use mio::event::Event;
 use mio::net::TcpStream;
-use mio::{Interest, Registry};
 use scatterback_protocol::Time;
 use scatterback_protocol::machine::{ClientId, ClientPort};
 use slab::Slab;
 use std::collections::VecDeque;
 use std::io::{ErrorKind, Read, Write};
+use std::rc::Rc;
 
 // A turn must stay far shorter than a lease, however many clients there are. The rest wait for the next.
 const READS_PER_TURN_MAX: usize = 256;
@@ -28,7 +29,7 @@ const FILES_RESERVED: usize = 4096;
 pub struct Clients {
     pub listener: Listener,
     pub tls: Option<Acceptor>,
-    registry: Registry,
+    courier: Rc<Courier>,
     sockets: Slab<Socket>,
     sockets_max: usize,
     to_read: VecDeque<usize>,
@@ -45,11 +46,11 @@ struct Socket {
 }
 
 impl Clients {
-    pub fn new(listener: Listener, registry: Registry, files_max: usize) -> Clients {
+    pub fn new(listener: Listener, courier: Rc<Courier>, files_max: usize) -> Clients {
         Clients {
             listener,
             tls: None,
-            registry,
+            courier,
             sockets: Slab::new(),
             sockets_max: files_max - FILES_RESERVED.min(files_max / 2),
             to_read: VecDeque::new(),
@@ -103,8 +104,7 @@ impl Clients {
         }
         let Ok(session) = self.tls.as_ref().map(Acceptor::accept).transpose() else { return };
         let key = self.sockets.vacant_key();
-        let interest = Interest::READABLE | Interest::WRITABLE;
-        if self.registry.register(&mut stream, Source::Client(key).into(), interest).is_ok() {
+        if let Ok(stream) = self.courier.register(stream, Source::Client(key).into()) {
             let readiness = Readiness::default();
             self.sockets.insert(Socket {
                 stream: Stream::new(stream, session.map(Into::into)),

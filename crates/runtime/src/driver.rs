@@ -1,6 +1,8 @@
 //! The serving thread.
 
 use crate::clients::Clients;
+use crate::cores::Cores;
+use crate::courier::Courier;
 use crate::disk::{DataDir, Disk};
 use crate::inspector::{Inspector, Question};
 use crate::listener::Listener;
@@ -18,6 +20,7 @@ use scatterback_protocol::{Addr, Time, Timing};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use std::io::{self, ErrorKind, Read};
 use std::os::unix::net::UnixStream;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, channel};
 use std::time::Duration;
@@ -36,6 +39,7 @@ pub struct Driver<M> {
     poll: Poll,
     events: Events,
     spin: Option<Spin>,
+    courier: Rc<Courier>,
     scratch: Box<[u8]>,
     peers: Peers,
     clients: Option<(Clients, PortOf<M>)>,
@@ -69,7 +73,8 @@ impl<M: Machine> Driver<M> {
         sys::raise_file_limit();
         sys::grow_file_table(poll.registry());
         let listener = Listener::bind(listen, poll.registry(), Source::PeerListener.into())?;
-        let peers = Peers::new(listener, poll.registry().try_clone()?, listen.ip(), addr, timing);
+        let courier = Courier::new(poll.registry().try_clone()?);
+        let peers = Peers::new(listener, courier.clone(), listen.ip(), addr, timing);
         let (sender, finished) = channel();
         let waker = Arc::new(Waker::new(poll.registry(), Source::Worker.into())?);
         Ok(Driver {
@@ -78,6 +83,7 @@ impl<M: Machine> Driver<M> {
             poll,
             events: Events::with_capacity(EVENTS_MAX),
             spin: None,
+            courier,
             scratch: vec![0; SCRATCH_BYTES].into(),
             peers,
             clients: None,
@@ -93,9 +99,8 @@ impl<M: Machine> Driver<M> {
     }
 
     pub fn with_clients(mut self, listen: Addr, port: PortOf<M>) -> Result<Self, Error> {
-        let registry = self.poll.registry().try_clone()?;
-        let listener = Listener::bind(listen, &registry, Source::ClientListener.into())?;
-        self.clients = Some((Clients::new(listener, registry, sys::raise_file_limit()), port));
+        let listener = Listener::bind(listen, self.poll.registry(), Source::ClientListener.into())?;
+        self.clients = Some((Clients::new(listener, self.courier.clone(), sys::raise_file_limit()), port));
         Ok(self)
     }
 
@@ -108,9 +113,10 @@ impl<M: Machine> Driver<M> {
         self
     }
 
-    /// Lets the thread wait awake while it is busy and the computer has cores to spare.
+    /// While it is busy and the computer has cores to spare, lets the thread wait awake, and have a courier.
     pub fn with_spinning(mut self, is_allowed: bool) -> Self {
-        self.spin = is_allowed.then(Spin::new);
+        self.spin = is_allowed.then(Cores::new).map(Spin::new);
+        self.courier.cores.replace(is_allowed.then(Cores::new));
         self
     }
 
@@ -160,6 +166,7 @@ impl<M: Machine> Driver<M> {
     /// and other nodes' clients wait for it.
     fn turn(&mut self) -> io::Result<Time> {
         let now = clock::now();
+        self.courier.turn_began.set(now);
         self.inputs.extend(self.finished.try_iter());
         self.peers.maintain(now);
         self.peers.receive(Lane::Urgent, now, &mut self.scratch, &mut self.inputs);

@@ -6,6 +6,8 @@
 pub mod admin;
 mod clients;
 pub mod clock;
+mod cores;
+mod courier;
 mod disk;
 mod driver;
 mod inspector;

@@ -3,9 +3,8 @@
 //! Waking a sleeping core takes longer than a read does. Staying awake costs a core, so it is done only
 //! while events come thick and fast, and only while the computer has cores that nobody wants.
 
+use crate::cores::Cores;
 use scatterback_protocol::Time;
-use std::fs::File;
-use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 /// It pays to stay awake while the average wait is shorter than this.
@@ -16,67 +15,37 @@ const SPIN_MAX: Duration = Duration::from_micros(1000);
 const WAITS_AVERAGED: u32 = 16;
 /// Enough that an idle node's bursts of renewals do not pass for traffic.
 const WAIT_COUNTED_MAX: Duration = Duration::from_millis(16);
-const CENSUS_INTERVAL: Duration = Duration::from_millis(5);
-const CENSUSES_AVERAGED: f32 = 4.0;
-/// The rest are left free, so that a thread which wakes finds a core at once.
-const BUSY_CORES_SHARE_MAX: f32 = 2.0 / 3.0;
 
 pub struct Spin {
     average_wait: Duration,
-    /// Those that this process may use. Threads are counted on all, which errs on the side of sleep.
-    cores: f32,
-    average_runnable: f32,
-    next_census: Time,
-    loadavg: Option<File>,
+    cores: Cores,
 }
 
 impl Spin {
-    pub fn new() -> Spin {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        Spin::with(cores, File::open("/proc/loadavg").ok())
+    pub fn new(cores: Cores) -> Spin {
+        Spin { average_wait: SPIN_MAX, cores }
     }
 
     /// Until when to stay awake, in a wait that begins now.
     pub fn until(&mut self, now: Time) -> Time {
-        if self.average_wait < SHORT_WAIT && self.has_spare_cores(now) { now + SPIN_MAX } else { now }
+        if self.average_wait < SHORT_WAIT && self.cores.are_spare(now) { now + SPIN_MAX } else { now }
     }
 
     pub fn waited(&mut self, wait: Duration) {
         self.average_wait =
             (self.average_wait * (WAITS_AVERAGED - 1) + wait.min(WAIT_COUNTED_MAX)) / WAITS_AVERAGED;
     }
-
-    fn with(cores: usize, loadavg: Option<File>) -> Spin {
-        let cores = cores as f32;
-        Spin { average_wait: SPIN_MAX, cores, average_runnable: cores, next_census: Time(0), loadavg }
-    }
-
-    fn has_spare_cores(&mut self, now: Time) -> bool {
-        if now >= self.next_census {
-            self.next_census = now + CENSUS_INTERVAL;
-            // The cap lets a storm be forgotten as soon as it is over.
-            let runnable = self.runnable_threads().unwrap_or(f32::MAX).min(self.cores * 2.0);
-            self.average_runnable += (runnable - self.average_runnable) / CENSUSES_AVERAGED;
-        }
-        self.average_runnable <= self.cores * BUSY_CORES_SHARE_MAX
-    }
-
-    /// At this instant and with this one, as in the 3 of "0.20 0.18 0.12 3/80 11206".
-    fn runnable_threads(&self) -> Option<f32> {
-        let mut line = [0; 64];
-        let length = self.loadavg.as_ref()?.read_at(&mut line, 0).ok()?;
-        str::from_utf8(&line[..length]).ok()?.split([' ', '/']).nth(3)?.parse().ok()
-    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use std::os::unix::fs::FileExt;
 
     /// Whether it stays awake, after a tenth of a second of such waits with so many threads runnable.
     fn settles_awake(spin: &mut Spin, now: &mut Time, wait_us: u64, runnable: usize) -> bool {
         let line = format!("0.20 0.18 0.12 {runnable}/8000 11206\n");
-        spin.loadavg.as_ref().unwrap().write_all_at(line.as_bytes(), 0).unwrap();
+        spin.cores.loadavg.as_ref().unwrap().write_all_at(line.as_bytes(), 0).unwrap();
         for _ in 0..100_000 / wait_us {
             spin.until(*now);
             spin.waited(Duration::from_micros(wait_us));
@@ -87,7 +56,7 @@ mod tests {
 
     #[test]
     fn it_stays_awake_only_while_waits_are_short_and_cores_are_spare() {
-        let (mut spin, mut now) = (Spin::with(32, tempfile::tempfile().ok()), Time(0));
+        let (mut spin, mut now) = (Spin::new(Cores::with(32, tempfile::tempfile().ok())), Time(0));
         let phases = [(50, 12), (50, 1000), (50, 12), (50, 25), (600, 2), (50, 2), (50_000, 1)];
         let awake = phases.map(|(wait_us, runnable)| settles_awake(&mut spin, &mut now, wait_us, runnable));
         assert_eq!(awake, [true, false, true, false, false, true, false]);
@@ -95,13 +64,13 @@ mod tests {
 
     #[test]
     fn it_never_takes_the_only_core_or_one_that_it_cannot_tell_is_spare() {
-        assert!(!settles_awake(&mut Spin::with(1, tempfile::tempfile().ok()), &mut Time(0), 10, 1));
-        let mut blind = Spin { average_wait: Duration::ZERO, ..Spin::with(32, None) };
+        assert!(!settles_awake(
+            &mut Spin::new(Cores::with(1, tempfile::tempfile().ok())),
+            &mut Time(0),
+            10,
+            1
+        ));
+        let mut blind = Spin { average_wait: Duration::ZERO, cores: Cores::with(32, None) };
         assert!((0..100).map(|tick| Time(tick * 10_000_000)).all(|now| blind.until(now) == now));
-    }
-
-    #[test]
-    fn the_kernel_counts_at_least_this_thread() {
-        assert!(Spin::new().runnable_threads() >= Some(1.0));
     }
 }

@@ -1,6 +1,6 @@
 //! A socket that is plain or TLS, and behaves the same either way.
 
-use mio::net::TcpStream;
+use crate::courier::Socket;
 use rustls::Connection;
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
 
@@ -17,7 +17,7 @@ const FRUITLESS_BYTES_MAX: usize = 128 << 10;
 /// Two things are asked of its user. A read's buffer must be well over [`RECORD_BYTES_MAX`]. And after a
 /// write that would block, the next must begin with the same bytes, since they may be encrypted already.
 pub struct Stream {
-    pub socket: TcpStream,
+    pub socket: Socket,
     tls: Option<Box<Tls>>,
 }
 
@@ -30,7 +30,7 @@ struct Tls {
 }
 
 impl Stream {
-    pub fn new(socket: TcpStream, session: Option<Connection>) -> Stream {
+    pub fn new(socket: Socket, session: Option<Connection>) -> Stream {
         let tls = session.map(|mut session| {
             // Writes are bounded by their callers, and each waits until the one before has left.
             session.set_buffer_limit(None);
@@ -133,7 +133,7 @@ impl Tls {
         Ok(length)
     }
 
-    fn write(&mut self, socket: &mut TcpStream, slices: &[IoSlice]) -> io::Result<usize> {
+    fn write(&mut self, socket: &mut Socket, slices: &[IoSlice]) -> io::Result<usize> {
         self.flush(socket)?;
         if self.session.is_handshaking() {
             return Err(ErrorKind::WouldBlock.into());

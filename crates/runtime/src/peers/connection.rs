@@ -82,7 +82,7 @@ impl Connection {
         let room = large_frame.as_ref().map_or(scratch.len(), |frame| frame.capacity() - frame.len());
         let result = match large_frame {
             Some(frame) => {
-                rustix::io::read(&self.stream.socket, spare_capacity(frame)).map_err(io::Error::from)
+                rustix::io::read(&*self.stream.socket, spare_capacity(frame)).map_err(io::Error::from)
             }
             None => self.stream.read(scratch),
         };

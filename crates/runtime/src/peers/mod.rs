@@ -8,6 +8,7 @@ mod connection;
 mod queue;
 pub(crate) mod wire;
 
+use crate::courier::Courier;
 use crate::driver::Source;
 use crate::listener::Listener;
 use crate::stream::{HANDSHAKE_STEP_BYTES, Stream};
@@ -15,7 +16,6 @@ use crate::tls::{self, PeerTls};
 use connection::{Connection, End};
 use mio::event::Event;
 use mio::net::TcpStream;
-use mio::{Interest, Registry};
 use scatterback_protocol::machine::Input;
 use scatterback_protocol::message::{Lane, Message, ToCoordinator};
 use scatterback_protocol::{Addr, ClusterId, Time, Timing};
@@ -24,6 +24,7 @@ use socket2::SockRef;
 use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::net::IpAddr;
+use std::rc::Rc;
 use std::time::Duration;
 use wire::{Item, WireError};
 
@@ -41,7 +42,7 @@ const COMPLAINT_INTERVAL: Duration = Duration::from_secs(5);
 pub struct Peers {
     pub listener: Listener,
     pub tls: Option<PeerTls>,
-    registry: Registry,
+    courier: Rc<Courier>,
     own_ip: IpAddr,
     addr: Addr,
     timing: Timing,
@@ -68,11 +69,17 @@ struct Dial {
 }
 
 impl Peers {
-    pub fn new(listener: Listener, registry: Registry, own_ip: IpAddr, addr: Addr, timing: Timing) -> Peers {
+    pub fn new(
+        listener: Listener,
+        courier: Rc<Courier>,
+        own_ip: IpAddr,
+        addr: Addr,
+        timing: Timing,
+    ) -> Peers {
         Peers {
             listener,
             tls: None,
-            registry,
+            courier,
             own_ip,
             addr,
             timing,
@@ -261,12 +268,12 @@ impl Peers {
 
     fn adopt(
         &mut self,
-        mut socket: TcpStream,
+        socket: TcpStream,
         session: Option<rustls::Connection>,
         now: Time,
     ) -> io::Result<usize> {
         let token = Source::Peer(self.connections.vacant_key()).into();
-        self.registry.register(&mut socket, token, Interest::READABLE | Interest::WRITABLE)?;
+        let socket = self.courier.register(socket, token)?;
         Ok(self.connections.insert(Connection::new(Stream::new(socket, session), now)))
     }
 
@@ -274,7 +281,7 @@ impl Peers {
     fn introduce(&mut self, key: usize, peer: Addr, lane: Lane) -> io::Result<()> {
         let connection = &mut self.connections[key];
         let patience = unacknowledged_max(lane, self.timing);
-        SockRef::from(&connection.stream.socket).set_tcp_user_timeout(Some(patience))?;
+        SockRef::from(&*connection.stream.socket).set_tcp_user_timeout(Some(patience))?;
         (connection.peer, connection.lane) = (Some(peer), lane);
         wire::write_hello(lane, self.addr, &mut connection.queue.tail);
         self.routes.insert((peer, lane), key);
