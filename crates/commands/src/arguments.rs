@@ -12,11 +12,13 @@ pub struct Keyword([u8; 16]);
 
 impl Keyword {
     pub fn new(word: &[u8]) -> Keyword {
-        let mut letters = [0; 16];
-        if word.len() <= letters.len() && !word.contains(&0) {
-            letters.iter_mut().zip(word).for_each(|(to, from)| *to = from.to_ascii_lowercase());
+        if word.is_empty() || word.len() > 16 || word.contains(&0) {
+            return Keyword([0; 16]);
         }
-        Keyword(letters)
+        // Gathered in registers: reading back as one number what was stored bytewise stalls the processor.
+        let letters =
+            word.iter().fold(0, |letters, byte| letters << 8 | u128::from(byte.to_ascii_lowercase()));
+        Keyword((letters << (8 * (16 - word.len()))).to_be_bytes())
     }
 
     pub fn as_str(&self) -> &str {

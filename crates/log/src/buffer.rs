@@ -279,10 +279,10 @@ impl Buffers {
         self[handle].entry(offset)
     }
 
-    /// Starts loading three cache lines, which is all of a small entry.
-    pub fn prefetch(&self, location: Location) {
+    /// From an entry on, without touching it.
+    pub fn bytes_at(&self, location: Location) -> &[u8] {
         let (handle, offset) = self.unpack(location);
-        self[handle].region[offset..].iter().step_by(64).take(3).for_each(crate::region::prefetch);
+        &self[handle].region[offset..]
     }
 
     pub fn location(&self, handle: Handle, offset: usize) -> Location {

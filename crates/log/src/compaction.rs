@@ -36,6 +36,7 @@ impl Log {
                     offset +=
                         batch.push_mut(self.start_lookup(self.buffers.location(job.buffer, offset))).bytes;
                 }
+                self.prefetch_cells(&batch);
                 turn.look_up(batch.len());
                 for lookup in batch.drain(..) {
                     if let Some(found) = self.find_live(lookup) {

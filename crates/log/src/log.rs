@@ -4,6 +4,7 @@ use crate::buffer::{BufferId, Buffers, Handle, Location};
 use crate::cleaner::Cleaner;
 use crate::entry::{Entry, SEQ_MAX};
 use crate::index::{Found, Index, KeyHash, SlotState, Tally};
+use crate::region::prefetch;
 use crate::replay::Replayed;
 use crate::revision::Revisions;
 use crate::roster::RosterPlace;
@@ -104,8 +105,11 @@ impl Log {
             let hashes: [_; PREFETCH_KEYS] =
                 std::array::from_fn(|at| keys.get(at).map(|key| self.index.hash(Slot::of(key), key)));
             hashes.iter().flatten().for_each(|&hash| self.index.prefetch(hash));
-            for found in hashes.iter().flatten().filter_map(|&hash| self.index.find(hash, |_| true)) {
-                self.buffers.prefetch(found.location);
+            let entries =
+                hashes.map(|hash| Some(self.buffers.bytes_at(self.index.find(hash?, |_| true)?.location)));
+            // Three cache lines are all of a small entry.
+            for line in [0, 64, 128] {
+                entries.iter().flatten().filter_map(|bytes| bytes.get(line)).for_each(prefetch);
             }
         }
     }

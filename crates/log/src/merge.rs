@@ -66,6 +66,7 @@ impl Log {
                 continue;
             }
             self.look_up_oldest(&mut job.cursors, &mut batch);
+            self.prefetch_cells(&batch);
             turn.look_up(batch.len());
             for lookup in batch.drain(..) {
                 if let Some(found) = self.find_live(lookup) {

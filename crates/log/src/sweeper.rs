@@ -163,6 +163,7 @@ impl Log {
             visit.offset += entry.len();
             walked += 1;
         }
+        self.prefetch_cells(&suspects);
         turn.look_up(walked + suspects.len());
         self.sweeper.credit = self.sweeper.credit.saturating_sub(walked);
         for lookup in suspects {

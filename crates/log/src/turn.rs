@@ -13,7 +13,7 @@ pub struct Turn {
     left_ns: usize,
 }
 
-/// An entry whose cell in the index is on its way into the cache, to be given to [`Log::find_live`].
+/// An entry to be given to [`Log::find_live`], best after [`Log::prefetch_cells`].
 #[derive(Clone, Copy)]
 pub struct Lookup {
     pub hash: KeyHash,
@@ -63,9 +63,12 @@ impl Log {
     #[inline]
     pub(crate) fn start_lookup(&self, location: Location) -> Lookup {
         let entry = self.buffers.entry(location);
-        let hash = self.index.hash(entry.slot(), entry.key());
-        self.index.prefetch(hash);
-        Lookup { hash, location, bytes: entry.len() }
+        Lookup { hash: self.index.hash(entry.slot(), entry.key()), location, bytes: entry.len() }
+    }
+
+    /// All together: a prefetch stalls while its page is looked up, and only neighbours' stalls overlap.
+    pub(crate) fn prefetch_cells(&self, batch: &[Lookup]) {
+        batch.iter().for_each(|lookup| self.index.prefetch(lookup.hash));
     }
 
     /// An entry is live if the index refers to it, so no keys need comparing.
