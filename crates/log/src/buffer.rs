@@ -1,10 +1,12 @@
 //! Buffers, the segments of the log in memory, and the locations of entries within them.
 
 use crate::entry::{Encoded, Kind};
-use crate::region::Region;
+use crate::region::{Region, prefetch};
 use scatterback_protocol::{Seq, checksum};
 use std::collections::BTreeMap;
 use std::ops::{Index, IndexMut, Range};
+
+const PREFETCH_BYTES: usize = 1024;
 
 /// Never used twice in one log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -97,6 +99,14 @@ impl Buffer {
         self.disk_bytes - self.live_bytes
     }
 
+    /// For a walk that has just passed these bytes. The processor's own guesses stop at each page's end, and lose
+    /// track of walks that take turns.
+    #[inline]
+    pub fn prefetch_after(&self, passed: Range<usize>) {
+        let ahead = self.region.get(passed.start + PREFETCH_BYTES..).unwrap_or_default();
+        ahead.iter().take(passed.len().min(PREFETCH_BYTES)).step_by(64).for_each(prefetch);
+    }
+
     /// Moves an entry towards the front, over garbage.
     pub fn slide(&mut self, entry: Range<usize>, to: usize) {
         self.region.copy_within(entry, to);
@@ -105,6 +115,7 @@ impl Buffer {
     #[inline]
     fn push(&mut self, bytes: usize, clock: u64, fill: impl FnOnce(&mut [u8])) -> usize {
         let offset = self.held.end;
+        self.prefetch_after(offset..offset + bytes);
         fill(self.region.fresh(offset..offset + bytes));
         let entry = self.entry(offset);
         let (seq, kind, expiry) = (entry.seq(), entry.kind(), entry.expires_at_ms());

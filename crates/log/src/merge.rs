@@ -97,6 +97,7 @@ impl Log {
             let lookup =
                 batch.push_mut(self.start_lookup(self.buffers.location(oldest.buffer, oldest.offset)));
             bytes += lookup.bytes;
+            self.buffers[oldest.buffer].prefetch_after(oldest.offset..oldest.offset + lookup.bytes);
             *oldest = self.cursor(oldest.buffer, oldest.offset + lookup.bytes);
         }
     }
