@@ -12,7 +12,7 @@ use scatterback_protocol::Time;
 use scatterback_protocol::machine::{ClientId, ClientPort};
 use slab::Slab;
 use std::collections::VecDeque;
-use std::io::{ErrorKind, Read, Write};
+use std::io::{ErrorKind, IoSlice, Read, Write};
 use std::rc::Rc;
 
 // A turn must stay far shorter than a lease, however many clients there are. The rest wait for the next.
@@ -146,7 +146,7 @@ impl Clients {
         if output.is_empty() || socket.readiness.full {
             return 0;
         }
-        let sent = socket.stream.write(output).unwrap_or_else(|error| {
+        let sent = socket.stream.write(&[IoSlice::new(output)], &[]).unwrap_or_else(|error| {
             socket.broken |= error.kind() != ErrorKind::WouldBlock;
             0
         });

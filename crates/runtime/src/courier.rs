@@ -9,6 +9,7 @@
 
 use crate::clock;
 use crate::cores::Cores;
+use bytes::Bytes;
 use mio::net::TcpStream;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
@@ -47,7 +48,7 @@ pub struct Socket {
 struct Parcel {
     tcp: Arc<TcpStream>,
     token: Token,
-    bytes: Vec<u8>,
+    parts: Vec<Bytes>,
     receipt: Receipt,
 }
 
@@ -83,7 +84,8 @@ impl Courier {
 
 impl Parcel {
     fn deliver(self, registry: &Registry) {
-        self.receipt.get_or_init(|| match (&*self.tcp).write(&self.bytes) {
+        let slices: Vec<_> = self.parts.iter().map(|part| IoSlice::new(part)).collect();
+        self.receipt.get_or_init(|| match write(&self.tcp, &slices) {
             Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(0),
             result => result.map_err(|error| error.kind()),
         });
@@ -93,39 +95,11 @@ impl Parcel {
 }
 
 impl Socket {
-    /// What the courier has sent of the present write.
-    fn take_receipt(&mut self) -> io::Result<usize> {
-        let Some(receipt) = &self.receipt else { return Ok(0) };
-        let result = *receipt.get().ok_or(ErrorKind::WouldBlock)?;
-        self.receipt = None;
-        Ok(result?)
-    }
-
-    fn send(&mut self, slices: &[IoSlice]) -> io::Result<usize> {
-        let Some(queue) = self.courier.queue() else {
-            return match slices {
-                [only] => (&*self.tcp).write(only),
-                _ => (&*self.tcp).write_vectored(slices),
-            };
-        };
-        let mut bytes = Vec::with_capacity(slices.iter().map(|slice| slice.len()).sum());
-        slices.iter().for_each(|slice| bytes.extend_from_slice(slice));
-        let receipt = self.receipt.insert(Receipt::default()).clone();
-        let parcel = Parcel { tcp: self.tcp.clone(), token: self.token, bytes, receipt };
-        queue.send(parcel).expect("the courier runs until it is dropped");
-        Err(ErrorKind::WouldBlock.into())
-    }
-}
-
-impl Write for Socket {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.write_vectored(&[IoSlice::new(bytes)])
-    }
-
-    fn write_vectored(&mut self, slices: &[IoSlice]) -> io::Result<usize> {
+    /// As `write_vectored`. The courier needs no copy of a slice that lies in one of `owners`.
+    pub fn write_shared(&mut self, slices: &[IoSlice], owners: &[Bytes]) -> io::Result<usize> {
         let sent = self.take_receipt()?;
         if sent == 0 {
-            return self.send(slices);
+            return self.send(slices, owners);
         }
         let offered = slices.iter().map(|slice| slice.len()).sum();
         if sent >= offered {
@@ -134,10 +108,42 @@ impl Write for Socket {
         // A short count tells the owner to wait for an event, so the rest has to be tried.
         let mut rest = &mut slices.to_vec()[..];
         IoSlice::advance_slices(&mut rest, sent);
-        match self.send(rest) {
+        match self.send(rest, owners) {
             Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(sent),
             more => Ok(sent + more?),
         }
+    }
+
+    /// What the courier has sent of the present write.
+    fn take_receipt(&mut self) -> io::Result<usize> {
+        let Some(receipt) = &self.receipt else { return Ok(0) };
+        let result = *receipt.get().ok_or(ErrorKind::WouldBlock)?;
+        self.receipt = None;
+        Ok(result?)
+    }
+
+    fn send(&mut self, slices: &[IoSlice], owners: &[Bytes]) -> io::Result<usize> {
+        let Some(queue) = self.courier.queue() else { return write(&self.tcp, slices) };
+        let keep =
+            |slice: &IoSlice| match owners.iter().find(|it| it.as_ptr_range().contains(&slice.as_ptr())) {
+                Some(owner) => owner.slice_ref(slice),
+                None => Bytes::copy_from_slice(slice),
+            };
+        let (parts, receipt) =
+            (slices.iter().map(keep).collect(), self.receipt.insert(Receipt::default()).clone());
+        let parcel = Parcel { tcp: self.tcp.clone(), token: self.token, parts, receipt };
+        queue.send(parcel).expect("the courier runs until it is dropped");
+        Err(ErrorKind::WouldBlock.into())
+    }
+}
+
+impl Write for Socket {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.write_shared(&[IoSlice::new(bytes)], &[])
+    }
+
+    fn write_vectored(&mut self, slices: &[IoSlice]) -> io::Result<usize> {
+        self.write_shared(slices, &[])
     }
 
     fn flush(&mut self) -> io::Result<()> {
@@ -167,5 +173,77 @@ impl Drop for Socket {
         if Arc::strong_count(&self.tcp) > 1 {
             drop(self.courier.registry.deregister(&mut SourceFd(&self.tcp.as_raw_fd())));
         }
+    }
+}
+
+/// The plain call is the cheaper one.
+fn write(mut tcp: &TcpStream, slices: &[IoSlice]) -> io::Result<usize> {
+    match slices {
+        [only] => tcp.write(only),
+        _ => tcp.write_vectored(slices),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use mio::{Events, Poll};
+    use std::net::{Ipv4Addr, TcpListener};
+    use std::os::unix::fs::FileExt;
+
+    /// A socket whose writes go to the courier unless its turn has just begun, and the other end.
+    fn connect(poll: &Poll) -> (Socket, std::net::TcpStream) {
+        let (courier, loadavg) =
+            (Courier::new(poll.registry().try_clone().unwrap()), tempfile::tempfile().unwrap());
+        loadavg.write_all_at(b"0 0 0 1/1 1", 0).unwrap();
+        let mut cores = Cores::with(32, Some(loadavg));
+        assert!((1..100).any(|tick| cores.are_spare(Time(tick * 10_000_000))));
+        courier.cores.replace(Some(cores));
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+        let far = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (near, _) = listener.accept().unwrap();
+        near.set_nonblocking(true).unwrap();
+        (courier.register(TcpStream::from_std(near), Token(7)).unwrap(), far)
+    }
+
+    #[test]
+    fn every_byte_arrives_once_and_in_order_whoever_sends_it() {
+        let (mut poll, mut events) = (Poll::new().unwrap(), Events::with_capacity(4));
+        let (mut socket, mut far) = connect(&poll);
+        let stream: Bytes = (0..20_000_000u32).map(|at| (at % 251) as u8).collect();
+        let reader = std::thread::spawn(move || {
+            let mut bytes = Vec::new();
+            far.read_to_end(&mut bytes).map(|_| bytes)
+        });
+        let (mut sent, mut offered) = (0, 0);
+        for step in 0.. {
+            offered = stream.len().min(offered + [1, 700, 300_000, 0, 3_000_000][step % 5]);
+            socket.courier.turn_began.set(if step % 3 == 0 { Time::NEVER } else { Time(0) });
+            let (front, back) = stream[sent..offered].split_at((offered - sent) / 2);
+            let owners = if step % 2 == 0 { std::slice::from_ref(&stream) } else { &[] };
+            match socket.write_shared(&[IoSlice::new(front), IoSlice::new(back)], owners) {
+                Ok(more) => sent += more,
+                Err(error) => assert_eq!(error.kind(), ErrorKind::WouldBlock),
+            }
+            if sent == stream.len() {
+                break;
+            }
+            if sent < offered {
+                poll.poll(&mut events, Some(Duration::from_secs(60))).unwrap();
+                assert!(!events.is_empty(), "no event says that the socket may go on");
+            }
+        }
+        assert!(socket.courier.queue.get().is_some());
+        drop(socket);
+        assert!(reader.join().unwrap().unwrap() == stream);
+    }
+
+    #[test]
+    fn a_parcel_outlives_its_socket() {
+        let poll = Poll::new().unwrap();
+        let (mut socket, mut far) = connect(&poll);
+        assert_eq!(socket.write(b"last words").unwrap_err().kind(), ErrorKind::WouldBlock);
+        drop(socket);
+        assert_eq!(io::read_to_string(&mut far).unwrap(), "last words");
     }
 }

@@ -1,6 +1,7 @@
 //! A socket that is plain or TLS, and behaves the same either way.
 
 use crate::courier::Socket;
+use bytes::Bytes;
 use rustls::Connection;
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
 
@@ -52,6 +53,15 @@ impl Stream {
     pub fn stopped_early(&self) -> bool {
         self.tls.as_ref().is_some_and(|tls| tls.stopped_early)
     }
+
+    /// See [`Socket::write_shared`].
+    #[inline]
+    pub fn write(&mut self, slices: &[IoSlice], owners: &[Bytes]) -> io::Result<usize> {
+        match &mut self.tls {
+            None => self.socket.write_shared(slices, owners),
+            Some(tls) => tls.write(&mut self.socket, slices),
+        }
+    }
 }
 
 impl Read for Stream {
@@ -59,30 +69,8 @@ impl Read for Stream {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         match &mut self.tls {
             None => self.socket.read(buffer),
-            Some(tls) => tls.read(&mut self.socket, buffer),
+            Some(tls) => tls.read(&mut &*self.socket, buffer),
         }
-    }
-}
-
-impl Write for Stream {
-    #[inline]
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        match &mut self.tls {
-            None => self.socket.write(bytes),
-            Some(tls) => tls.write(&mut self.socket, &[IoSlice::new(bytes)]),
-        }
-    }
-
-    #[inline]
-    fn write_vectored(&mut self, slices: &[IoSlice]) -> io::Result<usize> {
-        match &mut self.tls {
-            None => self.socket.write_vectored(slices),
-            Some(tls) => tls.write(&mut self.socket, slices),
-        }
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
     }
 }
 
@@ -134,7 +122,8 @@ impl Tls {
     }
 
     fn write(&mut self, socket: &mut Socket, slices: &[IoSlice]) -> io::Result<usize> {
-        self.flush(socket)?;
+        // The session's own messages bypass the courier, as they do in `read`, where nobody would try again.
+        if self.unreported == 0 { self.flush(&mut &**socket) } else { self.flush(socket) }?;
         if self.session.is_handshaking() {
             return Err(ErrorKind::WouldBlock.into());
         }

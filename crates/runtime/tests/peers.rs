@@ -51,9 +51,14 @@ impl Machine for Puppet {
 impl Peer {
     fn start(timing: Timing) -> Peer {
         let (addr, (orders, their_orders), (their_heard, heard)) = (unused_addr(), channel(), channel());
-        let driver =
-            Driver::new(Puppet { orders: their_orders, heard: their_heard }, addr, addr, timing).unwrap();
-        std::thread::spawn(|| driver.run().unwrap());
+        let (listens, is_listening) = channel();
+        std::thread::spawn(move || {
+            let driver =
+                Driver::new(Puppet { orders: their_orders, heard: their_heard }, addr, addr, timing).unwrap();
+            listens.send(()).unwrap();
+            driver.run().unwrap();
+        });
+        is_listening.recv().unwrap();
         Peer { addr, orders, heard }
     }
 

@@ -1,11 +1,12 @@
 //! What a connection has yet to send. Small messages are packed together, and large payloads are not copied.
 
 use super::wire;
+use crate::stream::Stream;
 use bytes::{Buf, Bytes};
 use scatterback_protocol::ClusterId;
 use scatterback_protocol::message::Message;
 use std::collections::VecDeque;
-use std::io::{self, IoSlice, Write};
+use std::io::{self, IoSlice};
 
 const COPIED_PAYLOAD_BYTES_MAX: usize = 2048;
 const SLICES_PER_WRITE_MAX: usize = 64;
@@ -35,7 +36,7 @@ impl SendQueue {
     }
 
     /// Makes one write, and returns how many bytes it offered and how many were taken.
-    pub fn write_to(&mut self, socket: &mut impl Write, bytes_max: usize) -> io::Result<(usize, usize)> {
+    pub fn write_to(&mut self, stream: &mut Stream, bytes_max: usize) -> io::Result<(usize, usize)> {
         let mut slices = [IoSlice::new(&[]); SLICES_PER_WRITE_MAX];
         let (mut count, mut offered) = (0, 0);
         for part in self.chunks.iter().map(|chunk| &chunk[..]).chain([&self.tail[..]]) {
@@ -46,10 +47,7 @@ impl SendQueue {
             offered += slices[count].len();
             count += 1;
         }
-        let taken = match &slices[..count] {
-            [only] => socket.write(only)?,
-            slices => socket.write_vectored(slices)?,
-        };
+        let taken = stream.write(&slices[..count], self.chunks.as_slices().0)?;
         self.advance(taken);
         Ok((offered, taken))
     }

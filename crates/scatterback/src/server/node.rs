@@ -54,7 +54,7 @@ pub struct Flags {
     /// Let clients use FLUSHALL and FLUSHDB
     #[arg(long)]
     allow_flush: bool,
-    /// Always sleep between requests: reads take longer, but a busy node no longer keeps a spare core awake
+    /// Never take spare cores, to wait awake or to send on a second thread: reads are slower, and fewer
     #[arg(long)]
     no_spin: bool,
     /// For a machine with many nodes for each core: let its clients and coordinators go first
