@@ -300,8 +300,18 @@ impl Master {
                 }
     }
 
+    /// With no coordinator the map may name the dead, and a head that fails on one of those could never be
+    /// left (rule 2). So a master then stays with the backups that it knows to be alive.
+    fn same_backups(&self, after_trouble: bool, turn: &Turn) -> Option<Vec<BackupId>> {
+        let head = self.chain.head.as_ref().filter(|head| head.takes_writes() && !after_trouble)?;
+        let are_eligible = head.backups().all(|backup| self.placement.is_still_eligible(backup, turn.map));
+        (turn.now >= self.supervised_until && are_eligible).then(|| head.backups().collect())
+    }
+
     fn change_head(&mut self, after_trouble: bool, turn: &mut Turn) {
-        let backups = self.placement.for_head(turn.map, turn.now);
+        let backups = self
+            .same_backups(after_trouble, turn)
+            .unwrap_or_else(|| self.placement.for_head(turn.map, turn.now));
         let mut follows = None;
         // From here on the old head renews nothing, so its last lease began before the new one was opened.
         // That is what lets recovery time the lease from any head that it takes for the end (rule 7).

@@ -56,6 +56,8 @@ pub struct Master {
     unsaved_bytes_max: usize,
     /// A backup or the coordinator has said that this log is dead, perhaps before the map does.
     is_sealed: bool,
+    /// After this, no coordinator has been heard for a while.
+    pub supervised_until: Time,
 }
 
 /// What every step of a master needs from its node.
@@ -93,6 +95,7 @@ impl Master {
             lending: Default::default(),
             unsaved_bytes_max: (memory_bytes / 16).min(4 << 20),
             is_sealed: false,
+            supervised_until: Time::NEVER,
             me,
         }
     }

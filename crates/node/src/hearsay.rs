@@ -17,6 +17,7 @@ impl Node {
     pub(crate) fn heard_of_map(&mut self, now: Time, version: u64) {
         if version >= self.map.version {
             self.ask_around_at = now + self.config.timing.heartbeat() * HEARTBEATS_OF_SILENCE;
+            self.master.iter_mut().for_each(|master| master.supervised_until = self.ask_around_at);
         }
     }
 

@@ -101,6 +101,18 @@ fn masters_keep_serving_without_coordinators() {
 }
 
 #[test]
+fn without_coordinators_a_crash_stops_no_master_whose_head_is_elsewhere() {
+    play(8, |world| {
+        world.coordinators().for_each(|id| world.kill(id));
+        world.run_for(SECOND * 2);
+        let subject = world.subject();
+        let bystander = world.nodes().find(|node| *node != subject.master && !subject.backups.contains(node));
+        world.kill(bystander.expect("there are more than four nodes"));
+        world.fill_heads(subject, 20);
+    });
+}
+
+#[test]
 fn a_crash_freezes_only_the_dead_masters_keys_and_not_for_long() {
     for is_silent in [false, true] {
         play(8, |world| {
