@@ -44,6 +44,9 @@ pub struct Witness {
     /// When to stop and check everything. Ctrl-C does so sooner
     #[arg(long, default_value_t = 600)]
     seconds: u64,
+    /// A request that waits longer fails the run. Allow for a restart of the whole cluster, if you will try one
+    #[arg(long, value_name = "SECONDS", default_value_t = 60, value_parser = clap::value_parser!(u32).range(1..))]
+    patience: u32,
     /// Threads that load, send and check
     #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u16).range(1..))]
     threads: u16,
@@ -76,6 +79,7 @@ impl Witness {
         block_on(async { Ok(Client::connect(&self.cluster, self.access.options()?).await?) })?;
         let mut crew = Crew::new(self.cluster.clone(), self.access.options()?);
         crew.threads = self.threads.into();
+        crew.options.timeout = Duration::from_secs(self.patience.into());
         let keys = Keys::weighing(self.prefix.clone().leak(), self.size, Sizes(100, 4000), Vec::new());
         let per_second = |sweep: fn(&Crew, &Keys) -> Result<()>| {
             let began = Instant::now();

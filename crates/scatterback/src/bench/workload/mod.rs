@@ -57,21 +57,18 @@ impl Workload<'_> {
     /// Sends requests until `over`, then reads everything and checks it all.
     pub fn run(self, over: &AtomicBool) -> Result<Totals> {
         block_on(async {
-            let connect = |seconds, exactly_once| {
+            let connect = |timeout, exactly_once| {
                 Client::connect(
                     &self.crew.seeds,
-                    Options {
-                        timeout: Duration::from_secs(seconds),
-                        exactly_once,
-                        ..self.crew.options.clone()
-                    },
+                    Options { timeout, exactly_once, ..self.crew.options.clone() },
                 )
             };
+            let haste = Duration::from_secs(2);
             let shared = Shared {
                 prefix: self.prefix.into(),
-                patient: connect(60, true).await?,
-                hasty: connect(2, false).await?,
-                stale: try_join_all((0..STALE_CLIENTS).map(|_| connect(2, false))).await?,
+                patient: connect(self.crew.options.timeout, true).await?,
+                hasty: connect(haste, false).await?,
+                stale: try_join_all((0..STALE_CLIENTS).map(|_| connect(haste, false))).await?,
                 totals: RefCell::default(),
             };
             let (registers, bank) = (Registers::new(&shared, self.began), Bank::new(&shared));
