@@ -44,6 +44,7 @@ Start with [the freeze](freeze.md).
 - [simulator.md](simulator.md): whole clusters in a seeded, hostile world
 - [fencing-model.md](fencing-model.md): every interleaving of a log's end and of fencing
 - [chaos.md](chaos.md): random faults on real processes: what they find, and what they miss
+- [flaky-tests.md](flaky-tests.md): tests that failed now and then, and the bugs behind them
 - [audit.md](audit.md): the promises, checked from outside
 - [comparison.md](comparison.md): the README's table: its method, and what is unfair to whom
 - [review.md](review.md): the changed tests and the last changes, read again
