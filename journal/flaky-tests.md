@@ -33,7 +33,7 @@ The first three have scripts in [drains.rs](../crates/sim/tests/simulation/drain
   the script for the half-told move then failed. It now refuses only once it is empty.
 - For etcd we first blamed a follower that lagged, and made a new member wait until all the others list it. It still
   failed 1 of 90. The wait stays, since the second to join asks the first, which has only just started.
-- go-redis's waits come in steps of 280 ms, and we feared a long tail. In 88 runs none was over 1.22 s.
+- go-redis's waits come in steps of 280 ms, and we feared a long tail. In 98 runs none was over 1.22 s.
 
 ## Afterwards
 At 40067c1 and 7921ca2, with no failure among the real tests:
