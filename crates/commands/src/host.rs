@@ -18,7 +18,7 @@ pub trait Host {
 
     fn writes(&self) -> Writes;
 
-    /// A request has been let through to this slot.
+    /// A request for this slot has been run.
     fn count_request(&mut self, _slot: Slot) {}
 
     /// A request is held for this key of a thawing slot.

@@ -84,6 +84,7 @@ fn a_backlog_delays_writes_without_errors() {
     assert_eq!([rig.read(0), rig.read(1)], ["", "$-1"]);
     rig.host.writes = Writes::Open;
     assert_eq!(rig.ask("GET a"), ":1 :2 $1 2");
+    assert_eq!(rig.host.requests, 4, "a request counts once, however often it was tried");
 }
 
 #[test]

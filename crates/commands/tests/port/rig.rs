@@ -23,6 +23,7 @@ pub struct Scripted {
     pub map: Option<ClusterMap>,
     pub access: Access<'static>,
     pub writes: Writes,
+    pub requests: u64,
     myself: Member,
     disk_rate: u64,
 }
@@ -38,7 +39,15 @@ impl Rig {
         map.apply(MapChange::Member(member(1)));
         map.apply(tenure(1, 0, 16_383));
         let (log, map, myself) = (new_log(TenureId(1)), Some(map), member(1));
-        let host = Scripted { log, map, myself, access: Access::Open, writes: Writes::Open, disk_rate: 0 };
+        let host = Scripted {
+            log,
+            map,
+            myself,
+            access: Access::Open,
+            writes: Writes::Open,
+            requests: 0,
+            disk_rate: 0,
+        };
         let mut clients = Clients::new(config);
         (0..4).for_each(|client| clients.open(ClientId(client)));
         Rig { clients, host, clock: Clock { now: Time(0), wall_ms: START_MS }, saved: Vec::new() }
@@ -192,6 +201,10 @@ fn new_log(tenure: TenureId) -> Log {
 impl Host for Scripted {
     fn log(&mut self) -> &mut Log {
         &mut self.log
+    }
+
+    fn count_request(&mut self, _: Slot) {
+        self.requests += 1;
     }
 
     fn map(&self) -> Option<&ClusterMap> {
