@@ -1,23 +1,29 @@
-//! Measures the log alone, with backups that answer at once. The figures are in `journal/cleaning.md`.
+//! Measures the log alone, with backups that answer at once. The figures are in `journal/cleaning.md` and
+//! `journal/replay.md`.
 //!
 //! ```text
 //! measure churn  MEMORY_MIB SEGMENT_KIB LIVE_PERCENT VALUE_BYTES ZIPF DELETE_PERCENT
 //! measure replay MEMORY_MIB SEGMENT_KIB SLOTS VALUE_BYTES
+//! measure inherit MEMORY_MIB SEGMENT_KIB LIVE_PERCENT VALUE_BYTES INHERITED_PERCENT
 //! ```
 #![allow(clippy::disallowed_methods)]
 
 use fastrand::Rng;
-use scatterback_log::{AppendError, BufferId, Config, Kind, Log, SlotState, Write};
+use scatterback_log::{AppendError, BufferId, Config, Kind, Log, ReplayError, SlotState, Write};
 use scatterback_protocol::{Seq, Slot, SlotRange, TenureId};
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+/// As in a master's turn of replay.
+const TURN_BYTES: usize = 512 << 10;
+const ENTRY_BYTES_MAX: usize = 16 << 10;
 const WRITES_PER_POLL: u64 = 16;
 /// Ten seconds of a server's writes.
 const RECENT_WRITES: u64 = 37_500;
 
 struct Master {
     log: Log,
+    first_slot: u64,
     slots: u64,
     start: Instant,
     /// The length and highest sequence number of each buffer on disk.
@@ -43,6 +49,9 @@ fn main() {
         (Some("replay"), &[memory, segment, slots, value]) => {
             replay(config(memory, segment), slots as u64, &vec![1; value as usize])
         }
+        (Some("inherit"), &[memory, segment, live, value, inherited]) => {
+            inherit(config(memory, segment), live / 100.0, &vec![1; value as usize], inherited / 100.0)
+        }
         _ => eprintln!("see the top of measure.rs for the arguments"),
     }
 }
@@ -61,9 +70,7 @@ fn churn(config: Config, live: f64, value: &[u8], zipf: f64, deletes: f64) {
             (start, master.appended_bytes, master.copied_bytes) = (Instant::now(), 0, 0);
             master.turns.clear();
         }
-        let spread = (count + 1.0).powf(1.0 - zipf) - 1.0;
-        let rank = (rng.f64() * spread + 1.0).powf(1.0 / (1.0 - zipf)) as usize - 1;
-        let key = &mut keys[rank.min(count as usize - 1)];
+        let key = &mut keys[draw_rank(&mut rng, count, zipf)];
         if rng.f64() < deletes {
             master.write(std::mem::replace(key, next_key), None);
             next_key += 1;
@@ -94,29 +101,40 @@ fn churn(config: Config, live: f64, value: &[u8], zipf: f64, deletes: f64) {
     );
 }
 
-fn replay(config: Config, slots: u64, value: &[u8]) {
-    let mut old = Master::new(config, slots);
-    let count = old.fill(0.9, value);
-    // The test machine's host takes back memory that has been free for a while, as after a quiet spell.
-    std::thread::sleep(Duration::from_secs(4));
-    let (mut new, mut worst) = (Master::new(config, slots), Duration::ZERO);
-    for (&buffer, &(length, _)) in old.disk.iter().rev() {
-        let mut piece = old.log.bytes(buffer, 0..length).expect("nothing was cleaned");
-        while !piece.is_empty() {
-            let start = Instant::now();
-            piece = &piece[new.log.replay(piece, 64 << 10).expect("it fits")..];
-            worst = worst.max(start.elapsed());
-        }
+fn draw_rank(rng: &mut Rng, count: f64, zipf: f64) -> usize {
+    let spread = (count + 1.0).powf(1.0 - zipf) - 1.0;
+    let rank = (rng.f64() * spread + 1.0).powf(1.0 / (1.0 - zipf)) as usize - 1;
+    rank.min(count as usize - 1)
+}
+
+/// Replays one slot into a master that has run for long enough to fill its memory with garbage.
+fn inherit(config: Config, live: f64, value: &[u8], inherited: f64) {
+    let (mut old, mut heir, mut rng) = (Master::new(config, 1), Master::new(config, 41), Rng::with_seed(1));
+    old.first_slot = 41;
+    old.fill(inherited, value);
+    let mut keys: Vec<u64> = (0..heir.fill(live, value)).collect();
+    rng.shuffle(&mut keys);
+    for _ in 0..keys.len() / 2 {
+        heir.write(keys[draw_rank(&mut rng, keys.len() as f64, 0.7)], Some(value));
+        // At a server's usual load, the cleaner has all the turns that it wants.
+        while heir.poll() {}
     }
-    let megabytes_per_second = old.appended_bytes as f64 / new.start.elapsed().as_micros() as f64;
+    let cleaning = heir.turns.iter().sum::<Duration>() / (keys.len() / 2) as u32;
+    let free = 100.0 - heir.log.usage().used_bytes as f64 / config.memory_bytes as f64 * 100.0;
+    println!("{}, {free:.1}% was free, cleaning took {cleaning:?} a write", heir.take_in(&old));
+}
+
+fn replay(config: Config, slots: u64, value: &[u8]) {
+    let (mut old, mut new) = (Master::new(config, slots), Master::new(config, slots));
+    let count = old.fill(0.9, value);
+    let speed = new.take_in(&old);
     let (start, mut rng) = (Instant::now(), Rng::with_seed(1));
     for _ in 0..1_000_000 {
         let (slot, key) = new.key(rng.u64(..count));
         assert_eq!(new.log.get(slot, &key).map(|entry| entry.value), Some(value));
     }
     println!(
-        "replay {megabytes_per_second:.0} MB/s (worst turn {} us), {} ns a read, {:.1} bytes a key",
-        worst.as_micros(),
+        "{speed}, {} ns a read, {:.1} bytes a key",
         start.elapsed().as_millis(),
         new.log.usage().used_bytes as f64 / count as f64 - (24 + value.len()) as f64,
     );
@@ -127,7 +145,16 @@ impl Master {
         let mut log = Log::new(config);
         log.adopt(SlotRange::ALL, TenureId(1), SlotState::Owned);
         let (start, disk) = (Instant::now(), BTreeMap::new());
-        Master { log, slots, start, disk, appended_bytes: 0, copied_bytes: 0, turns: Vec::new() }
+        Master {
+            log,
+            first_slot: 0,
+            slots,
+            start,
+            disk,
+            appended_bytes: 0,
+            copied_bytes: 0,
+            turns: Vec::new(),
+        }
     }
 
     fn fill(&mut self, live: f64, value: &[u8]) -> u64 {
@@ -144,7 +171,7 @@ impl Master {
     fn key(&self, number: u64) -> (Slot, [u8; 24]) {
         let mut key = [0; 24];
         key[..8].copy_from_slice(&number.to_le_bytes());
-        (Slot::at((number % self.slots) as usize), key)
+        (Slot::at((self.first_slot + number % self.slots) as usize), key)
     }
 
     fn write(&mut self, number: u64, value: Option<&[u8]>) {
@@ -152,22 +179,52 @@ impl Master {
         let set = |value| Write { kind: Kind::String, expires_at_ms: None, key, value };
         loop {
             match self.log.append(*slot, &[value.map_or(Write::tombstone(key), set)]) {
-                Ok(seq) if seq.0 % WRITES_PER_POLL == 0 => return self.poll(),
+                Ok(seq) if seq.0 % WRITES_PER_POLL == 0 => break,
                 Ok(_) => return,
-                Err(AppendError::CleanerBehind) => self.poll(),
+                Err(AppendError::CleanerBehind) => _ = self.poll(),
                 Err(error) => panic!("{error}"),
             }
         }
+        self.poll();
     }
 
-    fn poll(&mut self) {
+    /// Replays the other's log, newest first, and says how fast that was.
+    fn take_in(&mut self, old: &Master) -> String {
+        // The test machine's host takes back memory that has been free for a while, as after a quiet spell.
+        std::thread::sleep(Duration::from_secs(4));
+        let (mut turns, mut received) = (Vec::new(), Vec::new());
+        for (&buffer, &(length, _)) in old.disk.iter().rev() {
+            let mut unsent = old.log.bytes(buffer, 0..length).expect("nothing was cleaned");
+            while !(unsent.is_empty() && received.is_empty()) {
+                // Not timed: it stands for the read from a socket, which leaves the bytes in the cache.
+                let more = unsent.len().min(TURN_BYTES + ENTRY_BYTES_MAX - received.len());
+                received.extend_from_slice(unsent.split_off(..more).expect("there is that much"));
+                let start = Instant::now();
+                let consumed = match self.log.replay(&received, TURN_BYTES) {
+                    Err(ReplayError::CleanerBehind) => 0,
+                    other => other.expect("it fits"),
+                };
+                self.poll();
+                turns.push(start.elapsed());
+                received.drain(..consumed);
+            }
+        }
+        let rate = old.appended_bytes as u128 / turns.iter().sum::<Duration>().as_micros();
+        turns.sort_unstable();
+        let (median, worst) = (turns[turns.len() / 2].as_micros(), turns[turns.len() - 1].as_micros());
+        format!("replay {rate} MB/s (turns {median}/{worst} us)")
+    }
+
+    /// Returns whether the cleaner has more to do.
+    fn poll(&mut self) -> bool {
         while let Some(appended) = self.log.take_appended(usize::MAX) {
             self.appended_bytes += appended.range.len();
             self.disk.insert(appended.buffer, (appended.range.end, appended.last_seq));
             self.log.mark_saved(appended.last_seq);
         }
         let start = Instant::now();
-        if self.log.maintain((start - self.start).as_millis() as u64, true) {
+        let has_more = self.log.maintain((start - self.start).as_millis() as u64, true);
+        if has_more {
             self.turns.push(start.elapsed());
         }
         while let Some(revision) = self.log.take_revision() {
@@ -178,5 +235,6 @@ impl Master {
             revision.removed.iter().for_each(|buffer| _ = self.disk.remove(buffer));
             self.log.revision_done(revision.id);
         }
+        has_more
     }
 }
