@@ -17,6 +17,8 @@ use std::collections::BTreeSet;
 const DISK_GARBAGE_PERCENT: usize = 20;
 /// More would only queue up behind each other on the backups' disks.
 const MERGES_PENDING_MAX: usize = 4;
+/// The head and a merge's survivors hold about this many segments, whose garbage cannot be compacted yet.
+const OPEN_BUFFERS: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct Cleaner {
@@ -33,6 +35,8 @@ pub(crate) struct Cleaner {
     pub clock_max: Option<u64>,
     /// A tighter bound on the disk's garbage, while that keeps too many tombstones alive.
     disk_garbage_max: Option<usize>,
+    /// [`crate::buffer::Buffers::clock`] at the last turn.
+    last_clock: u64,
     /// A search for victims that finds none is not repeated in the same millisecond.
     no_compaction_at_ms: Option<u64>,
     no_merge_at_ms: Option<u64>,
@@ -85,13 +89,19 @@ impl Log {
         }
     }
 
-    /// Returns whether anything was done.
+    /// Returns whether a buffer is being compacted.
     fn compaction_turn(&mut self, wall_ms: u64, write_waits: bool) -> bool {
-        // Free memory is wasted, as more garbage makes cleaning cheaper. This is enough to ride out one job.
+        // More garbage makes cleaning cheaper, so under pressure only enough is kept free to ride out one job.
         let headroom =
             (self.slack_bytes() / 4).min(self.config.segment_bytes.max(self.config.memory_bytes / 200));
         let short = (self.used_bytes() + headroom).saturating_sub(self.ceiling_bytes());
-        let is_due = write_waits || (short > 0 && self.cleaner.no_compaction_at_ms != Some(wall_ms));
+        let is_quiet =
+            std::mem::replace(&mut self.cleaner.last_clock, self.buffers.clock) == self.buffers.clock;
+        if !(write_waits || short > 0 || is_quiet) {
+            return self.cleaner.compaction.is_some();
+        }
+        let wants_more = short > 0 || self.used_bytes() + self.heirs_headroom() > self.ceiling_bytes();
+        let is_due = write_waits || (wants_more && self.cleaner.no_compaction_at_ms != Some(wall_ms));
         if self.cleaner.compaction.is_none() && is_due {
             self.hand_over_open_buffers(self.slack_bytes() / 2);
             match self.compaction_victim(write_waits) {
@@ -103,6 +113,12 @@ impl Log {
         let behind = if write_waits { usize::MAX } else { short.saturating_sub(headroom / 2) };
         self.cleaner.compaction = self.compact(job, &mut Turn::new(behind, headroom / 2));
         true
+    }
+
+    /// What is kept free in turns without writes, so that a replay need not wait for compaction.
+    /// It is half the slack that is within the cleaner's reach. See `journal/replay.md`.
+    fn heirs_headroom(&self) -> usize {
+        self.slack_bytes().saturating_sub(OPEN_BUFFERS * self.config.segment_bytes) / 2
     }
 
     /// `last_resort`: a write waits, and compaction cannot help it.
