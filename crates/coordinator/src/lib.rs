@@ -210,7 +210,7 @@ impl Machine for Coordinator {
             },
             Input::Store(reply) => self.store_replied(reply, out),
             Input::Stop => out.exit = Some(Ok(())),
-            Input::Message { .. } | Input::Disk(_) => {}
+            Input::Message { .. } | Input::Disk(_) | Input::Pages(_) => {}
         }
     }
 

@@ -10,8 +10,10 @@
 
 use fastrand::Rng;
 use scatterback_log::{AppendError, BufferId, Config, Kind, Log, ReplayError, SlotState, Write};
+use scatterback_protocol::pages::PageOrder;
 use scatterback_protocol::{Seq, Slot, SlotRange, TenureId};
 use std::collections::BTreeMap;
+use std::sync::mpsc::channel;
 use std::time::{Duration, Instant};
 
 /// As in a master's turn of replay.
@@ -192,7 +194,13 @@ impl Master {
     fn take_in(&mut self, old: &Master) -> String {
         // The test machine's host takes back memory that has been free for a while, as after a quiet spell.
         std::thread::sleep(Duration::from_secs(4));
-        let (mut turns, mut received) = (Vec::new(), Vec::new());
+        let (mut turns, mut received, mut left) = (Vec::new(), Vec::new(), old.appended_bytes);
+        let ((order, orders), (deliver, delivered)) = (channel(), channel());
+        if std::thread::available_parallelism().is_ok_and(|cores| cores.get() > 1) {
+            std::thread::spawn(move || {
+                orders.iter().map(PageOrder::fill).try_for_each(|it| deliver.send(it))
+            });
+        }
         for (&buffer, &(length, _)) in old.disk.iter().rev() {
             let mut unsent = old.log.bytes(buffer, 0..length).expect("nothing was cleaned");
             while !(unsent.is_empty() && received.is_empty()) {
@@ -200,6 +208,8 @@ impl Master {
                 let more = unsent.len().min(TURN_BYTES + ENTRY_BYTES_MAX - received.len());
                 received.extend_from_slice(unsent.split_off(..more).expect("there is that much"));
                 let start = Instant::now();
+                delivered.try_iter().for_each(|pages| self.log.stock(pages));
+                self.log.order_pages(left as u64).for_each(|pages| _ = order.send(pages));
                 let consumed = match self.log.replay(&received, TURN_BYTES) {
                     Err(ReplayError::CleanerBehind) => 0,
                     other => other.expect("it fits"),
@@ -207,6 +217,7 @@ impl Master {
                 self.poll();
                 turns.push(start.elapsed());
                 received.drain(..consumed);
+                left -= consumed;
             }
         }
         let rate = old.appended_bytes as u128 / turns.iter().sum::<Duration>().as_micros();

@@ -55,6 +55,7 @@ impl Log {
     pub(crate) fn close_head(&mut self) {
         if let Some(head) = self.head.take() {
             self.buffers[head].stage = Stage::Settled;
+            self.buffers[head].trim();
         }
     }
 

@@ -2,6 +2,7 @@
 
 use crate::entry::{Encoded, Kind};
 use crate::region::{Region, prefetch};
+use scatterback_protocol::pages::Pages;
 use scatterback_protocol::{Seq, checksum};
 use std::collections::BTreeMap;
 use std::ops::{Index, IndexMut, Range};
@@ -70,6 +71,8 @@ pub struct Buffers {
     /// The memory of all buffers together: their entries, and their lists of graves.
     pub held_bytes: usize,
     pub grave_bytes: usize,
+    /// Segments' worth of memory for the next buffers. See [`crate::stock`].
+    pub stock: Vec<Pages>,
     /// The bytes ever appended to a head: the cleaner's measure of time.
     pub clock: u64,
 }
@@ -105,6 +108,17 @@ impl Buffer {
     pub fn prefetch_after(&self, passed: Range<usize>) {
         let ahead = self.region.get(passed.start + PREFETCH_BYTES..).unwrap_or_default();
         ahead.iter().take(passed.len().min(PREFETCH_BYTES)).step_by(64).for_each(prefetch);
+    }
+
+    /// Starts loading the place of these bytes, counted from its end, if writing there would miss the cache.
+    #[inline]
+    pub fn prefetch_room(&self, bytes: Range<usize>) {
+        self.region.prefetch_fresh(self.held.end + bytes.start..self.held.end + bytes.end);
+    }
+
+    /// Nothing more will be added.
+    pub fn trim(&mut self) {
+        self.region.trim(self.held.end);
     }
 
     /// Moves an entry towards the front, over garbage.
@@ -144,6 +158,7 @@ impl Buffers {
             handle_bits: handles.next_power_of_two().ilog2(),
             held_bytes: 0,
             grave_bytes: 0,
+            stock: Vec::new(),
             clock: 0,
         }
     }
@@ -187,10 +202,12 @@ impl Buffers {
         let id = self.next_id;
         self.next_id.0 += 1;
         self.handles.insert(id, handle);
+        let bytes = self.segment_bytes.max(first_entry_bytes);
+        let pages = self.stock.pop_if(|pages| pages.0.len() == bytes);
         self.places[handle.0] = Some(Buffer {
             id,
             stage,
-            region: Region::new(self.segment_bytes.max(first_entry_bytes)),
+            region: pages.map_or_else(|| Region::new(bytes), Region::from),
             held: 0..0,
             disk_bytes: 0,
             matches_disk: true,
@@ -219,6 +236,7 @@ impl Buffers {
                 return last;
             }
             self[last].checksum();
+            self[last].trim();
         }
         *sides.push_mut(self.open(Stage::Side, bytes))
     }

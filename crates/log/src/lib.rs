@@ -18,6 +18,7 @@
 //! | `append`, `unsaved` | writes, and their way to the backups |
 //! | `saved` | reading a key as it was before its unsaved writes |
 //! | `replay`, `export` | entries that come from another master, or go to one |
+//! | `stock` | memory that another thread makes ready |
 //! | `revision` | changing which buffers are on disk |
 //! | `memory` | what counts as full |
 //! | `cleaner`, `victims` | when to clean, and what |
@@ -41,6 +42,7 @@ mod replay;
 mod revision;
 mod roster;
 mod saved;
+mod stock;
 mod survey;
 mod sweeper;
 mod table;

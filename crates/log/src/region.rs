@@ -1,16 +1,21 @@
 //! The memory behind one buffer.
 
 use memmap2::{Advice, MmapMut, UncheckedAdvice};
+use scatterback_protocol::pages::Pages;
 use std::ops::{Deref, DerefMut, Range};
 
 /// Below this, system calls and rounding to pages cost more than the heap does.
-const MAPPED_BYTES_MIN: usize = 256 << 10;
+pub const MAPPED_BYTES_MIN: usize = 256 << 10;
 const POPULATE_BYTES: usize = 32 << 10;
 
 /// A large region is mapped by itself: its pages are taken when first touched, and really given back.
 pub enum Region {
     Heap(Vec<u8>),
-    Mapped(MmapMut),
+    Mapped {
+        map: MmapMut,
+        /// All its pages were taken beforehand.
+        is_populated: bool,
+    },
 }
 
 impl Region {
@@ -18,7 +23,8 @@ impl Region {
         if bytes < MAPPED_BYTES_MIN {
             return Region::Heap(vec![0; bytes]);
         }
-        Region::Mapped(MmapMut::map_anon(bytes).expect("the system has no memory left for the log"))
+        let map = MmapMut::map_anon(bytes).expect("the system has no memory left for the log");
+        Region::Mapped { map, is_populated: false }
     }
 
     /// The bytes to write next. Their pages are taken several at a time, which costs less than a fault
@@ -26,7 +32,7 @@ impl Region {
     #[inline]
     pub fn fresh(&mut self, range: Range<usize>) -> &mut [u8] {
         let ahead = range.start.next_multiple_of(POPULATE_BYTES);
-        if let Region::Mapped(map) = self
+        if let Region::Mapped { map, is_populated: false } = self
             && range.end > ahead
         {
             let end = range.end.next_multiple_of(POPULATE_BYTES).min(map.len());
@@ -34,6 +40,22 @@ impl Region {
             drop(map.advise_range(Advice::PopulateWrite, ahead, end - ahead));
         }
         &mut self[range]
+    }
+
+    /// Pages that [`Self::fresh`] takes come zeroed, and so in the cache. Those of another thread do not.
+    #[inline]
+    pub fn prefetch_fresh(&self, range: Range<usize>) {
+        if let Region::Mapped { map, is_populated: true } = self {
+            map.get(range).unwrap_or_default().chunks(64).for_each(|line| prefetch(&line[0]));
+        }
+    }
+
+    /// Gives back the pages that were taken beforehand, and lie beyond the first `used` bytes.
+    pub fn trim(&mut self, used: usize) {
+        if let Region::Mapped { is_populated: is_populated @ true, .. } = self {
+            *is_populated = false;
+            self.shrink(0..self.len(), 0..used);
+        }
     }
 
     /// Gives back what lies in `held` but not in `keep`, as far as pages and the heap allow.
@@ -45,7 +67,7 @@ impl Region {
                 bytes.truncate(keep.end);
                 bytes.shrink_to_fit();
             }
-            Region::Mapped(map) => {
+            Region::Mapped { map, .. } => {
                 let page = rustix::param::page_size();
                 let front = held.start / page * page..keep.start / page * page;
                 let back = keep.end.next_multiple_of(page)..held.end;
@@ -62,6 +84,12 @@ impl Region {
     }
 }
 
+impl From<Pages> for Region {
+    fn from(Pages(map): Pages) -> Region {
+        Region::Mapped { map, is_populated: true }
+    }
+}
+
 impl Deref for Region {
     type Target = [u8];
 
@@ -69,7 +97,7 @@ impl Deref for Region {
     fn deref(&self) -> &[u8] {
         match self {
             Region::Heap(bytes) => bytes,
-            Region::Mapped(map) => map,
+            Region::Mapped { map, .. } => map,
         }
     }
 }
@@ -79,7 +107,7 @@ impl DerefMut for Region {
     fn deref_mut(&mut self) -> &mut [u8] {
         match self {
             Region::Heap(bytes) => bytes,
-            Region::Mapped(map) => map,
+            Region::Mapped { map, .. } => map,
         }
     }
 }

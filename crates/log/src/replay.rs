@@ -82,10 +82,14 @@ impl Log {
                     Err(Corrupt) => break,
                 };
                 let hash = self.index.hash(entry.slot(), entry.key());
-                self.index.prefetch(hash);
+                if let Some(&open) = self.replayed.buffers.last() {
+                    self.buffers[open].prefetch_room(offset - *consumed..offset - *consumed + entry.len());
+                }
                 batch.push((entry, hash));
                 offset += entry.len();
             }
+            // A prefetch stalls while its page is looked up, and only neighbours' stalls overlap.
+            batch.iter().for_each(|&(_, hash)| self.index.prefetch(hash));
             for (entry, hash) in batch.drain(..) {
                 self.replay_entry(entry, hash)?;
                 *consumed += entry.len();

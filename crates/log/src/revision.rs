@@ -67,6 +67,7 @@ impl Log {
         let describe = |&handle: &Handle| {
             let buffer = &mut self.buffers[handle];
             let checksum = buffer.checksum();
+            buffer.trim();
             SideBuffer {
                 buffer: buffer.id,
                 length: buffer.disk_bytes,

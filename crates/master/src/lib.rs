@@ -52,6 +52,8 @@ pub struct Master {
     placement: placement::Placement,
     slots: slots::Slots,
     lending: lending::Lending,
+    /// What the log's entries will add up to when all that has been announced is replayed, or else 0.
+    expected_bytes: u64,
     /// Beyond this, writes are held until the backups catch up.
     unsaved_bytes_max: usize,
     /// A backup or the coordinator has said that this log is dead, perhaps before the map does.
@@ -93,6 +95,7 @@ impl Master {
             placement: placement::Placement::new(&me, config.timing, rng),
             slots: Default::default(),
             lending: Default::default(),
+            expected_bytes: 0,
             unsaved_bytes_max: (memory_bytes / 16).min(4 << 20),
             is_sealed: false,
             supervised_until: Time::NEVER,

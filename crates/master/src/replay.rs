@@ -313,6 +313,7 @@ impl Master {
     ) {
         let usage = self.log.usage();
         let is_tight = bytes > usage.capacity_bytes.saturating_sub(usage.live_bytes) / 4 * 3;
+        let expected_bytes = self.expected_bytes.max(usage.live_entry_bytes).saturating_add(bytes);
         for replay in self.slots.replays.values_mut() {
             let Some(source) = replay.sources.get_mut(&log) else { continue };
             source.blocked = None;
@@ -325,6 +326,7 @@ impl Master {
                 }
             } else if !source.has_sent_all() {
                 replay.is_tight |= is_tight;
+                self.expected_bytes = expected_bytes;
                 replay.unreplayed.extend(segments.iter().map(|&segment| (part(segment), None)));
                 if !Mutant::NoWaitForLease.is_on() {
                     replay.fence = replay.fence.max(turn.now + fence.saturating_add(drift(fence)));
@@ -390,6 +392,11 @@ impl Master {
             replay.replay_some(&mut self.log, &mut budget);
             self.slots.open.extend(replay.advance(&mut self.log, self.timing, turn).then_some(replay.slots));
         }
+        if !self.slots.replays.values().any(|replay| matches!(replay.stage, Stage::Replaying)) {
+            self.expected_bytes = 0;
+        }
+        let to_come = self.expected_bytes.saturating_sub(self.log.usage().live_entry_bytes);
+        turn.out.pages.extend(self.log.order_pages(to_come));
         if budget == 0 { turn.now } else { Time::NEVER }
     }
 

@@ -190,6 +190,11 @@ impl Machine for Node {
                 }
             }
             Input::Disk(done) => self.disk_done(now, done, out),
+            Input::Pages(pages) => {
+                if let Some(master) = &mut self.master {
+                    master.log().stock(pages);
+                }
+            }
             Input::Store(_) => {}
             Input::Stop => self.stop(now),
         }

@@ -10,6 +10,7 @@ pub mod ids;
 pub mod machine;
 pub mod map;
 pub mod message;
+pub mod pages;
 pub mod segment;
 pub mod slot;
 pub mod store;

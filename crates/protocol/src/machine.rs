@@ -2,6 +2,7 @@
 
 use crate::disk::{DiskDone, DiskJob};
 use crate::message::Message;
+use crate::pages::{PageOrder, Pages};
 use crate::store::{StoreReply, StoreRequest};
 use crate::{Addr, Clock, ClusterId, Time};
 
@@ -22,7 +23,7 @@ pub trait Machine {
     fn cluster(&self) -> ClusterId;
 }
 
-#[derive(Clone, Debug)]
+#[derive(Debug)]
 pub enum Input {
     Message {
         from: Addr,
@@ -37,6 +38,7 @@ pub enum Input {
     },
     Disk(DiskDone),
     Store(StoreReply),
+    Pages(Pages),
     /// The operator wants the process to end. The machine sets [`Outbox::exit`] when it is ready.
     Stop,
 }
@@ -50,6 +52,8 @@ pub struct Outbox {
     pub disk: Vec<DiskJob>,
     /// Each is answered by one [`Input::Store`], and no second is made before that.
     pub store: Vec<StoreRequest>,
+    /// Each is answered by one [`Input::Pages`], or never: only speed depends on it.
+    pub pages: Vec<PageOrder>,
     /// End the process: cleanly, or with this line for the operator.
     pub exit: Option<Result<(), String>>,
 }

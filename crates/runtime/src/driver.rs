@@ -15,6 +15,7 @@ use crate::{Error, clock, sys};
 use mio::{Events, Interest, Poll, Token, Waker};
 use scatterback_protocol::machine::{ClientPort, Input, Machine, Outbox};
 use scatterback_protocol::message::Lane;
+use scatterback_protocol::pages::PageOrder;
 use scatterback_protocol::store::StoreRequest;
 use scatterback_protocol::{Addr, Time, Timing};
 use signal_hook::consts::{SIGINT, SIGTERM};
@@ -45,6 +46,7 @@ pub struct Driver<M> {
     clients: Option<(Clients, PortOf<M>)>,
     disk: Option<Disk>,
     store: Option<Worker<StoreRequest>>,
+    pages: PageWorker,
     signals: Option<mio::net::UnixStream>,
     questions: Option<Receiver<Question<M>>>,
     results: Results,
@@ -54,6 +56,13 @@ pub struct Driver<M> {
 }
 
 type PortOf<M> = fn(&mut M) -> &mut dyn ClientPort;
+
+/// It is started when first needed, as the disk's workers are.
+enum PageWorker {
+    Unwanted,
+    Wanted,
+    Started(Worker<PageOrder>),
+}
 
 /// What an event is about.
 #[derive(Clone, Copy)]
@@ -89,6 +98,7 @@ impl<M: Machine> Driver<M> {
             clients: None,
             disk: None,
             store: None,
+            pages: PageWorker::Unwanted,
             signals: None,
             questions: None,
             results: Results { sender, waker },
@@ -117,6 +127,14 @@ impl<M: Machine> Driver<M> {
     pub fn with_spinning(mut self, is_allowed: bool) -> Self {
         self.spin = is_allowed.then(Cores::new).map(Spin::new);
         self.courier.cores.replace(is_allowed.then(Cores::new));
+        self
+    }
+
+    /// Lets another thread take the log's memory from the system, if it has a core to do that on.
+    pub fn with_page_worker(mut self, is_allowed: bool) -> Self {
+        if is_allowed && std::thread::available_parallelism().is_ok_and(|cores| cores.get() > 1) {
+            self.pages = PageWorker::Wanted;
+        }
         self
     }
 
@@ -230,6 +248,15 @@ impl<M: Machine> Driver<M> {
         for job in self.outbox.disk.drain(..) {
             let disk = self.disk.as_mut().expect("a machine that uses a disk was given one");
             self.inputs.extend(disk.start(job)?.map(Input::Disk));
+        }
+        for order in self.outbox.pages.drain(..) {
+            if let PageWorker::Wanted = self.pages {
+                let fill = |order: PageOrder| Input::Pages(order.fill());
+                self.pages = PageWorker::Started(Worker::start("pages", self.results.clone(), fill)?);
+            }
+            if let PageWorker::Started(worker) = &self.pages {
+                worker.give(order);
+            }
         }
         Ok(())
     }

@@ -112,7 +112,8 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
     let driver = Driver::new(node, common.peer_addr, profile.peer_addr, common.timing())?;
     let driver =
         driver.with_clients(flags.client_addr, |node| node.clients())?.with_disk(folder).with_signals()?;
-    let mut driver = driver.with_tls(peer_tls, client_tls).with_spinning(!flags.no_spin);
+    let driver = driver.with_tls(peer_tls, client_tls);
+    let mut driver = driver.with_spinning(!flags.no_spin).with_page_worker(!flags.yield_cpu);
     common.monitor.start(&mut driver, |node| node.report(clock::now()))?;
     let Profile { name, machine, peer_addr, client_addr, .. } = profile;
     tracing::info!(name, machine, %peer_addr, %client_addr, "node started");

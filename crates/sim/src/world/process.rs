@@ -246,7 +246,8 @@ impl World {
             (self.incarnation(id), self.setup.turn_time / 2 + self.rng.up_to(self.setup.turn_time / 2));
         let process = self.processes[id].process.as_mut().expect("a turn ends with its process");
         (process.step, process.busy_until) = (Step::Receive, self.now + busy);
-        let Outbox { disk, store, exit, .. } = &mut process.outbox;
+        let Outbox { disk, store, pages, exit, .. } = &mut process.outbox;
+        pages.clear();
         let (jobs, requests, exit, may_exit) =
             (std::mem::take(disk), std::mem::take(store), exit.take(), process.may_exit);
         jobs.into_iter().for_each(|job| self.start_job(incarnation, job));
