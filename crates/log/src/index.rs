@@ -197,6 +197,21 @@ impl Index {
         }
     }
 
+    /// Makes a slot's tables at once, as they would be with so many entries.
+    pub fn presize(&mut self, slot: Slot, entries: u64) {
+        let count = entries.div_ceil(ENTRIES_PER_TABLE).max(1) as usize;
+        let round = 1 << count.ilog2();
+        let table = |position: usize| {
+            let depth = count.ilog2() + u32::from(position < count - round || position >= round);
+            Table::sized(self.location_bits, depth, (entries >> depth) as u32)
+        };
+        let tables: Vec<Table> = (0..count).map(table).collect();
+        self.memory_bytes += tables[1..].iter().map(Table::memory_bytes).sum::<usize>();
+        self.memory_bytes += tables[0].memory_bytes() - size_of::<Table>();
+        let position = self.add_shard(slot);
+        self.shards[position].tables = tables;
+    }
+
     pub fn shard(&self, slot: Slot) -> Option<&Shard> {
         self.shard_position(slot).map(|position| &self.shards[position])
     }

@@ -47,6 +47,11 @@ impl Log {
         if consumed > 0 { Ok(consumed) } else { outcome.map(|()| 0) }
     }
 
+    /// An experiment: `measure` calls this, and no master does.
+    pub fn presize(&mut self, slot: scatterback_protocol::Slot, entries: u64) {
+        self.index.presize(slot, entries);
+    }
+
     /// Offers all that was replayed as revisions, and returns those that are not done yet. When they
     /// are, this log on disk no longer needs the logs that were replayed.
     pub fn finish_replay(&mut self) -> Vec<RevisionId> {

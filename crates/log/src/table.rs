@@ -29,6 +29,11 @@ impl Table {
         Table { cells: Vec::new(), homes: 0, count: 0, depth: 0, location_bits: location_bits.max(32) }
     }
 
+    /// An empty table for `count` hashes that begin with the same `depth` bits.
+    pub fn sized(location_bits: u32, depth: u32, count: u32) -> Table {
+        Table { count: 0, ..Table::new(location_bits).rebuilt(depth, &[], count) }
+    }
+
     pub fn memory_bytes(&self) -> usize {
         size_of::<Table>() + self.cells.capacity() * size_of::<u64>()
     }
