@@ -201,9 +201,7 @@ impl Master {
                 orders.iter().map(PageOrder::fill).try_for_each(|it| deliver.send(it))
             });
         }
-        let start = Instant::now();
-        old.log.slot_sizes().into_iter().for_each(|(slot, size)| self.log.presize(slot, size.entries));
-        turns.push(start.elapsed());
+        old.log.slot_sizes().into_iter().for_each(|(slot, size)| self.log.expect_entries(slot, size.entries));
         for (&buffer, &(length, _)) in old.disk.iter().rev() {
             let mut unsent = old.log.bytes(buffer, 0..length).expect("nothing was cleaned");
             while !(unsent.is_empty() && received.is_empty()) {

@@ -76,6 +76,8 @@ struct SlotInfo {
 pub struct Shard {
     slot: Slot,
     tables: Vec<Table>,
+    /// How many entries a replay will bring, or 0. The tables are split for them while that is still cheap.
+    expected: u32,
     tally: Tally,
 }
 
@@ -147,13 +149,14 @@ impl Index {
         let shard = &mut self.shards[position];
         shard.tally += entry;
         self.total += entry;
+        let expected = shard.expected;
         let table = shard.table_mut(key.hash);
         self.memory_bytes -= table.memory_bytes();
-        table.insert(key.hash, location);
+        table.insert(key.hash, location, expected);
         self.memory_bytes += table.memory_bytes();
 
         let count = shard.tables.len();
-        if shard.tally.entries > count as u64 * ENTRIES_PER_TABLE {
+        if shard.tally.entries.max(expected.into()) > count as u64 * ENTRIES_PER_TABLE {
             let next = &mut shard.tables[count - (1 << count.ilog2())];
             if next.can_split() {
                 self.memory_bytes -= next.memory_bytes();
@@ -162,6 +165,12 @@ impl Index {
                 shard.tables.push(upper);
             }
         }
+    }
+
+    pub fn expect(&mut self, slot: Slot, entries: u32) {
+        let position = self.shard_position(slot).unwrap_or_else(|| self.add_shard(slot));
+        let shard = &mut self.shards[position];
+        shard.expected = shard.expected.max(entries);
     }
 
     /// Points the key at a newer entry.
@@ -188,6 +197,8 @@ impl Index {
         let shard = &mut self.shards[position];
         shard.tally -= entry;
         self.total -= entry;
+        // Or a table would shrink at each removal, and grow again at the next insertion.
+        shard.expected = 0;
         let table = shard.table_mut(key.hash);
         self.memory_bytes -= table.memory_bytes();
         table.remove(found.position);
@@ -197,28 +208,14 @@ impl Index {
         }
     }
 
-    /// Makes a slot's tables at once, as they would be with so many entries.
-    pub fn presize(&mut self, slot: Slot, entries: u64) {
-        let count = entries.div_ceil(ENTRIES_PER_TABLE).max(1) as usize;
-        let round = 1 << count.ilog2();
-        let table = |position: usize| {
-            let depth = count.ilog2() + u32::from(position < count - round || position >= round);
-            Table::sized(self.location_bits, depth, (entries >> depth) as u32)
-        };
-        let tables: Vec<Table> = (0..count).map(table).collect();
-        self.memory_bytes += tables[1..].iter().map(Table::memory_bytes).sum::<usize>();
-        self.memory_bytes += tables[0].memory_bytes() - size_of::<Table>();
-        let position = self.add_shard(slot);
-        self.shards[position].tables = tables;
-    }
-
     pub fn shard(&self, slot: Slot) -> Option<&Shard> {
         self.shard_position(slot).map(|position| &self.shards[position])
     }
 
     pub fn slot_sizes(&self) -> Vec<(Slot, Size)> {
         let size = |tally: Tally| Size { bytes: tally.bytes, entries: tally.entries };
-        let mut sizes: Vec<_> = self.shards.iter().map(|shard| (shard.slot, size(shard.tally))).collect();
+        let filled = self.shards.iter().filter(|shard| shard.tally.entries > 0);
+        let mut sizes: Vec<_> = filled.map(|shard| (shard.slot, size(shard.tally))).collect();
         sizes.sort_unstable_by_key(|&(slot, _)| slot);
         sizes
     }
@@ -234,7 +231,12 @@ impl Index {
     }
 
     fn add_shard(&mut self, slot: Slot) -> usize {
-        let shard = Shard { slot, tables: vec![Table::new(self.location_bits)], tally: Tally::default() };
+        let shard = Shard {
+            slot,
+            tables: vec![Table::new(self.location_bits)],
+            expected: 0,
+            tally: Tally::default(),
+        };
         self.memory_bytes += shard.memory_bytes();
         self.shards.push(shard);
         self.slots[slot.index()].shard = self.shards.len() as u16;

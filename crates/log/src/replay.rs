@@ -6,6 +6,7 @@ use crate::entry::{Corrupt, Encoded, Kind};
 use crate::index::KeyHash;
 use crate::revision::RevisionId;
 use crate::turn::BATCH_ENTRIES;
+use scatterback_protocol::Slot;
 
 /// Each revision costs a change of head, but its buffers count for nothing until all are copied.
 const BUFFERS_PER_REVISION: usize = 8;
@@ -33,6 +34,13 @@ pub(crate) struct Replayed {
 }
 
 impl Log {
+    /// Says that a replay will bring the slot to about so many entries. Only speed depends on it.
+    pub fn expect_entries(&mut self, slot: Slot, entries: u64) {
+        if entries > 0 && self.index.tenure(slot).is_some() {
+            self.index.expect(slot, entries.try_into().unwrap_or(u32::MAX));
+        }
+    }
+
     /// Replays about `bytes_max` of `entries`, and returns how many bytes that was.
     ///
     /// An entry is kept, under its slot's present tenure, if it is newer than what the log has for its
@@ -45,11 +53,6 @@ impl Log {
             self.buffers[open].checksum();
         }
         if consumed > 0 { Ok(consumed) } else { outcome.map(|()| 0) }
-    }
-
-    /// An experiment: `measure` calls this, and no master does.
-    pub fn presize(&mut self, slot: scatterback_protocol::Slot, entries: u64) {
-        self.index.presize(slot, entries);
     }
 
     /// Offers all that was replayed as revisions, and returns those that are not done yet. When they

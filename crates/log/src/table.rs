@@ -29,11 +29,6 @@ impl Table {
         Table { cells: Vec::new(), homes: 0, count: 0, depth: 0, location_bits: location_bits.max(32) }
     }
 
-    /// An empty table for `count` hashes that begin with the same `depth` bits.
-    pub fn sized(location_bits: u32, depth: u32, count: u32) -> Table {
-        Table { count: 0, ..Table::new(location_bits).rebuilt(depth, &[], count) }
-    }
-
     pub fn memory_bytes(&self) -> usize {
         size_of::<Table>() + self.cells.capacity() * size_of::<u64>()
     }
@@ -61,10 +56,17 @@ impl Table {
         self.cells[position] = self.tag_of(self.cells[position]) | location.0;
     }
 
+    /// While its share of the `expected` hashes is still to come, it grows sooner and in larger steps.
+    /// Growing to that size at once would have all tables do so in the same turn.
     #[inline]
-    pub fn insert(&mut self, hash: u32, location: Location) {
-        if self.count >= self.homes - self.homes / 8 {
-            *self = Stopwatch::IndexGrowth.time(|| self.rebuilt(self.depth, &self.cells, self.count));
+    pub fn insert(&mut self, hash: u32, location: Location, expected: u32) {
+        let share = expected >> self.depth;
+        let is_early = self.homes < share.saturating_add(share / 4);
+        if self.count >= if is_early { self.homes / 2 } else { self.homes - self.homes / 8 } {
+            let room = share.min(self.count * 4).max(self.count);
+            let count = self.count;
+            *self = Stopwatch::IndexGrowth
+                .time(|| Table { count, ..self.rebuilt(self.depth, &self.cells, room) });
         }
         let tag = self.tag(hash);
         let mut carried = tag | location.0;
@@ -122,7 +124,7 @@ impl Table {
         (hash | u32::MAX >> self.depth).checked_add(1)
     }
 
-    /// A table about two thirds full of the `count` occupied `cells`.
+    /// A table of the occupied `cells`, which `count` of them make about two thirds full.
     fn rebuilt(&self, depth: u32, cells: &[u64], count: u32) -> Table {
         // Tables fill at the same rate, so they differ in size by chance, or all would grow at once.
         let chance = cells.iter().take(8).fold(0, |sum, cell| sum ^ (cell >> self.location_bits)) as u32 % 16;

@@ -84,6 +84,64 @@ fn a_scan_meets_every_key_once_while_the_index_grows() {
 }
 
 #[test]
+fn a_wrong_guess_at_a_slots_size_loses_no_key_and_little_memory() {
+    let mut old = log(64 << 20, 1 << 20);
+    let keys = || (0..20_000u32).map(u32::to_le_bytes);
+    keys().for_each(|key| _ = old.append(SLOT, &[set(&key, &key)]).unwrap());
+    let entries = save(&mut old, usize::MAX).concat();
+    for guess in [1, 3000, 20_000, 100_000, u64::MAX] {
+        let mut new = log(64 << 20, 1 << 20);
+        new.expect_entries(SLOT, guess);
+        assert_eq!((new.slot_sizes(), new.scan(SLOT, 0, 1, |_| panic!())), (Vec::new(), None));
+        assert_eq!(new.replay(&entries, usize::MAX), Ok(entries.len()));
+        assert!(keys().all(|key| new.get(SLOT, &key).is_some_and(|entry| entry.value == key)));
+        let mut seen = 0;
+        assert_eq!((new.scan(SLOT, 0, usize::MAX, |_| seen += 1), seen), (None, 20_000));
+        assert!(new.usage().used_bytes < old.usage().used_bytes * if guess <= 20_000 { 11 } else { 60 } / 10);
+    }
+}
+
+#[test]
+fn pages_from_the_driver_change_nothing_and_stay_within_the_free_memory() {
+    let mut old = log(64 << 20, 256 << 10);
+    (0..5000u32).for_each(|key| _ = old.append(SLOT, &[set(&key.to_le_bytes(), &[7; 1000])]).unwrap());
+    let pieces = save(&mut old, 100_000);
+    let replay = |has_worker: bool| {
+        let (mut new, mut filled) = (log(6 << 20, 256 << 10), 0);
+        for piece in &pieces {
+            for order in new.order_pages(1 << 30).filter(|_| has_worker) {
+                filled += order.bytes;
+                new.stock(order.fill());
+            }
+            assert_eq!(new.replay(piece, usize::MAX), Ok(piece.len()));
+        }
+        assert!(filled <= 6 << 20 && (filled > 4 << 20) == has_worker, "{filled}");
+        new.finish_replay();
+        let sides: Vec<_> = std::iter::from_fn(|| new.take_revision()).flat_map(|it| it.added).collect();
+        sides.iter().map(|side| new.bytes(side.buffer, 0..side.length).unwrap().to_vec()).collect::<Vec<_>>()
+    };
+    assert!(replay(true) == replay(false));
+}
+
+#[test]
+fn a_log_with_time_to_spare_has_room_for_a_replay() {
+    let mut log = log(4 << 20, 4096);
+    let mut rng = fastrand::Rng::with_seed(1);
+    for number in 0..80_000u32 {
+        let key = if number < 25_000 { number } else { rng.u32(..25_000) };
+        log.append(SLOT, &[set(&key.to_le_bytes(), &[0; 100])]).unwrap();
+        save(&mut log, usize::MAX);
+        while log.maintain(number.into(), true) {}
+        std::iter::from_fn(|| log.take_revision())
+            .collect::<Vec<_>>()
+            .iter()
+            .for_each(|it| log.revision_done(it.id));
+    }
+    let (usage, memory) = (log.usage(), 4 << 20);
+    assert!(memory - usage.used_bytes > (memory - usage.live_bytes) * 2 / 5, "{usage:?}");
+}
+
+#[test]
 fn a_full_log_refuses_only_growth() {
     let mut log = log(256 << 10, 4096);
     let refused = (0u32..).find_map(|key| log.append(SLOT, &[set(&key.to_le_bytes(), &[0; 100])]).err());

@@ -187,8 +187,8 @@ impl Master {
             ToMaster::Inventory(inventory) if is_mine(inventory.log) => self.reconcile(inventory, turn),
             ToMaster::Copy(report) if is_mine(report.log) => self.copy_reported(report, turn.now),
             ToMaster::Fetch(fetch) => self.serve_fetch(from, fetch, turn),
-            ToMaster::Manifest { source, segments, fence, bytes } => {
-                self.take_manifest(source, &segments, fence, bytes, turn)
+            ToMaster::Manifest { source, segments, fence, sizes } => {
+                self.take_manifest(source, &segments, fence, &sizes, turn)
             }
             ToMaster::Incomplete { source, why } => self.note_incomplete(source, &why),
             ToMaster::Piece { source, segment, tenure, entries } => {

@@ -16,6 +16,7 @@ use scatterback_log::{Log, ReplayError, RevisionId, SlotState};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::map::{ClusterMap, Tenure};
 use scatterback_protocol::message::{Lent, ToCoordinator};
+use scatterback_protocol::segment::Size;
 use scatterback_protocol::time::drift;
 use scatterback_protocol::{LogId, SegmentId, Seq, Slot, SlotRange, TenureId, Time, Timing};
 use std::collections::BTreeMap;
@@ -301,16 +302,17 @@ impl Source {
 }
 
 impl Master {
-    /// `fence` is how much longer the dead master may answer, and `bytes` how much of its data is to come
+    /// `fence` is how much longer the dead master may answer, and `sizes` how much of its data is to come
     /// here.
     pub(crate) fn take_manifest(
         &mut self,
         log: LogId,
         segments: &[(SegmentId, Seq)],
         fence: Duration,
-        bytes: u64,
+        sizes: &[(Slot, Size)],
         turn: &mut Turn,
     ) {
+        let bytes = sizes.iter().fold(0, |sum: u64, (_, size)| sum.saturating_add(size.bytes));
         let usage = self.log.usage();
         let is_tight = bytes > usage.capacity_bytes.saturating_sub(usage.live_bytes) / 4 * 3;
         let expected_bytes = self.expected_bytes.max(usage.live_entry_bytes).saturating_add(bytes);
@@ -327,6 +329,9 @@ impl Master {
             } else if !source.has_sent_all() {
                 replay.is_tight |= is_tight;
                 self.expected_bytes = expected_bytes;
+                for &(slot, size) in sizes.iter().filter(|&&(slot, _)| replay.slots.contains(slot)) {
+                    self.log.expect_entries(slot, size.entries);
+                }
                 replay.unreplayed.extend(segments.iter().map(|&segment| (part(segment), None)));
                 if !Mutant::NoWaitForLease.is_on() {
                     replay.fence = replay.fence.max(turn.now + fence.saturating_add(drift(fence)));

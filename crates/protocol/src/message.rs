@@ -4,7 +4,7 @@
 
 use crate::admin::{AdminReply, AdminRequest, Health};
 use crate::map::{Profile, Source};
-use crate::segment::{Inventory, Milestone, ReadOnly, SEGMENT_BYTES_MAX, SegmentInfo};
+use crate::segment::{Inventory, Milestone, ReadOnly, SEGMENT_BYTES_MAX, SegmentInfo, Size};
 use crate::{Addr, LogId, NodeId, SegmentId, Seq, Slot, SlotRange, TenureId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -106,8 +106,8 @@ pub enum ToMaster {
         source: LogId,
         segments: Vec<(SegmentId, Seq)>,
         fence: Duration,
-        /// About how much live data it has for this master.
-        bytes: u64,
+        /// About how much live data it has for each of this master's slots.
+        sizes: Vec<(Slot, Size)>,
     },
     /// A dead log cannot be completed yet, for this reason.
     Incomplete {

@@ -70,10 +70,9 @@ impl Recovery {
             .map(|segment| (segment.id, segment.highest_seq))
             .collect();
         let slots: Vec<Slot> = reading.slots_for(owner).flat_map(SlotRange::iter).collect();
-        let sizes = slots.into_iter().filter_map(|slot| self.size_of(slot));
-        let bytes = sizes.fold(0, |sum: u64, size| sum.saturating_add(size.bytes));
+        let sizes = slots.into_iter().filter_map(|slot| Some((slot, self.size_of(slot)?))).collect();
         turn.out
-            .send(owner, ToMaster::Manifest { source: self.log, segments, fence: fence - turn.now, bytes });
+            .send(owner, ToMaster::Manifest { source: self.log, segments, fence: fence - turn.now, sizes });
         self.heirs.insert(tenure, Heir::Told);
         self.report.fenced = Some(fence - self.declared);
     }
