@@ -19,12 +19,12 @@ impl Log {
         let is_large = segment >= HUGE_PAGE_BYTES && self.buffers.held_bytes >= LARGE_LOG_SEGMENTS * segment;
         let for_replay = if segment < MAPPED_BYTES_MIN { 0 } else { replay_bytes.min(REPLAY_STOCK_BYTES) };
         // The stock does not count as used, so it must stay well within what is free.
-        let allowed = self.ceiling_bytes().saturating_sub(self.used_bytes()) / (2 * segment);
-        let wanted = (for_replay as usize / segment).max(is_large.into()).min(allowed);
+        let free = self.ceiling_bytes().saturating_sub(self.used_bytes()) / segment;
+        let wanted = (for_replay as usize / segment).max(is_large.into()).min(free / 3);
 
         let stock = &mut self.buffers.stock;
         // One a turn, since giving it back takes a while.
-        if stock.len() > if replay_bytes > 0 { allowed } else { wanted } {
+        if stock.len() > if replay_bytes > 0 { free / 2 } else { wanted } {
             stock.pop();
         }
         let more = wanted.saturating_sub(stock.len() + self.pages_ordered);
