@@ -5,10 +5,13 @@ use scatterback_protocol::segment::Size;
 use std::cmp::Reverse;
 use std::ops::Range;
 
-/// A master replays about this much in 50 ms. More partitions than that only mean more, smaller pieces.
+/// A master takes in this much in 30 to 50 ms. More partitions than that only mean more, smaller pieces.
 const PARTITION_BYTES: u64 = 48 << 20;
-/// Even a small master's requests are worth spreading.
-const PARTITIONS_MIN: u64 = 4;
+/// On a slow machine that takes several times as long, so a small log is cut finer than that, within
+/// these counts. Even the smallest master's requests are worth spreading. See `journal/replay.md`.
+const SMALL_PARTITION_BYTES: u64 = 12 << 20;
+const SMALL_PARTITIONS_MIN: u128 = 4;
+const SMALL_PARTITIONS_MAX: u128 = 8;
 /// Indexing an entry takes about as long as receiving and copying this many bytes.
 const ENTRY_COST_BYTES: u64 = 100;
 /// If there are masters to spare, none gives up more than one part in this many of its free memory.
@@ -30,7 +33,9 @@ pub fn divide(slots: &[Size], mut candidates: Vec<Candidate>) -> Vec<(Range<usiz
     let (total_cost, total_bytes) = (slots.iter().map(cost).sum::<u128>(), bytes(&(0..slots.len())));
 
     candidates.sort_by_key(|candidate| Reverse(candidate.free_bytes));
-    let for_speed = (total_cost / u128::from(PARTITION_BYTES)).max(PARTITIONS_MIN.into());
+    let small =
+        (total_cost / u128::from(SMALL_PARTITION_BYTES)).clamp(SMALL_PARTITIONS_MIN, SMALL_PARTITIONS_MAX);
+    let for_speed = (total_cost / u128::from(PARTITION_BYTES)).max(small);
     let (mut count, mut room) = (0, 0);
     while count < candidates.len() && ((count as u128) < for_speed || room < total_bytes) {
         room = room.saturating_add(candidates[count].free_bytes / MEMORY_SLACK);
@@ -82,6 +87,12 @@ mod tests {
     #[test]
     fn masters_with_plenty_of_memory_get_equal_shares() {
         assert_eq!(shares(&[10; 40], &[9000, 2000, 3000, 4000]), [100; 4]);
+    }
+
+    #[test]
+    fn a_larger_log_gets_more_heirs() {
+        let heirs = |mb| shares(&vec![1; mb], &[9000; 50]).iter().filter(|&&share| share > 0).count();
+        assert_eq!([20, 80, 150, 400, 1000].map(heirs), [4, 6, 8, 8, 19]);
     }
 
     #[test]
