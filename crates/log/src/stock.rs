@@ -11,12 +11,14 @@ use scatterback_protocol::pages::{HUGE_PAGE_BYTES, PageOrder, Pages};
 const REPLAY_STOCK_BYTES: u64 = 32 << 20;
 /// A log of so many segments always has one more ready, in huge pages. A smaller one would waste too much.
 const LARGE_LOG_SEGMENTS: usize = 16;
+const LARGE_LOG_BYTES_MIN: usize = 128 << 20;
 
 impl Log {
     /// What to fill for [`Self::stock`], given how much the log is still to grow by replay.
     pub fn order_pages(&mut self, replay_bytes: u64) -> impl Iterator<Item = PageOrder> + use<> {
         let segment = self.config.segment_bytes;
-        let is_large = segment >= HUGE_PAGE_BYTES && self.buffers.held_bytes >= LARGE_LOG_SEGMENTS * segment;
+        let large = (LARGE_LOG_SEGMENTS * segment).max(LARGE_LOG_BYTES_MIN);
+        let is_large = segment >= HUGE_PAGE_BYTES && self.buffers.held_bytes >= large;
         let for_replay = if segment < MAPPED_BYTES_MIN { 0 } else { replay_bytes.min(REPLAY_STOCK_BYTES) };
         // The stock does not count as used, so it must stay well within what is free.
         let free = self.ceiling_bytes().saturating_sub(self.used_bytes()) / segment;

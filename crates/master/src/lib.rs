@@ -52,7 +52,7 @@ pub struct Master {
     placement: placement::Placement,
     slots: slots::Slots,
     lending: lending::Lending,
-    /// What the log's entries will add up to when all that has been announced is replayed, or else 0.
+    /// What the log's entries will add up to when a large share has been replayed, or else 0.
     expected_bytes: u64,
     /// Beyond this, writes are held until the backups catch up.
     unsaved_bytes_max: usize,

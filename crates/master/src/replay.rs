@@ -26,6 +26,8 @@ use std::time::Duration;
 const TURN_BYTES: usize = 512 << 10;
 /// A lender is asked for more only while fewer than this are waiting to be replayed.
 const LENT_PIECES_WAITING_MAX: usize = 2;
+/// A smaller share is replayed before the old lease ends. Another thread would only take a core from others.
+const LARGE_SHARE_BYTES: u64 = 96 << 20;
 const NO_MEMORY: &str = "its new master has no memory left for it";
 
 /// One tenure, from when it is assigned until its sources are dropped.
@@ -328,7 +330,9 @@ impl Master {
                 }
             } else if !source.has_sent_all() {
                 replay.is_tight |= is_tight;
-                self.expected_bytes = expected_bytes;
+                if bytes >= LARGE_SHARE_BYTES {
+                    self.expected_bytes = expected_bytes;
+                }
                 for &(slot, size) in sizes.iter().filter(|&&(slot, _)| replay.slots.contains(slot)) {
                     self.log.expect_entries(slot, size.entries);
                 }
