@@ -6,8 +6,9 @@ use std::time::Duration;
 pub const MB: f64 = 1e6;
 pub const GBIT: f64 = 1e9 / 8.0;
 
-/// What one thread does in a second: `measure replay` in the log crate, with the customer's entries.
-pub const REPLAY_RATE: f64 = 875.0 * MB;
+/// What an heir does in a second: `measure inherit` in the log crate, with the share that it gets among 400.
+/// The larger share among 1,000 takes nearly all of its free memory, and goes at 940.
+pub const REPLAY_RATE: f64 = 1280.0 * MB;
 /// Taking bytes out of a socket.
 pub const RECEIVE_RATE: f64 = 3000.0 * MB;
 /// Checking a segment, splitting it and sending the pieces.
