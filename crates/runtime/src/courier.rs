@@ -19,12 +19,17 @@ use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::ops::Deref;
 use std::os::fd::AsRawFd;
 use std::rc::Rc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::mpsc::{Sender, channel};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 /// About what waking the courier adds to a send. Whoever waits for a longer turn gains more than that.
 const LONG_TURN: Duration = Duration::from_micros(60);
+/// Renewals and confirmations wait behind clients' replies, so the courier may be only milliseconds behind.
+const BACKLOG_BYTES_MAX: usize = 4 << 20;
+/// What a send counts as in the backlog, beyond its length.
+const SEND_COST_BYTES: usize = 16 << 10;
 const INTEREST: Interest = Interest::READABLE.add(Interest::WRITABLE);
 
 pub struct Courier {
@@ -32,8 +37,9 @@ pub struct Courier {
     /// None if the node may not take a second core.
     pub cores: RefCell<Option<Cores>>,
     pub turn_began: Cell<Time>,
-    /// The thread is started when first needed. Its queue is bounded by one parcel for each socket.
+    /// The thread is started when first needed.
     queue: OnceCell<Option<Sender<Parcel>>>,
+    backlog_bytes: Arc<AtomicUsize>,
 }
 
 /// A socket that the poll reports on. After a write that would block, the next must begin with the same bytes.
@@ -41,6 +47,8 @@ pub struct Socket {
     tcp: Arc<TcpStream>,
     token: Token,
     courier: Rc<Courier>,
+    /// Only one call learns why a connection failed. If that were the courier's, a read would see a plain close.
+    is_connected: bool,
     /// For the write that the courier has taken.
     receipt: Option<Receipt>,
 }
@@ -50,6 +58,7 @@ struct Parcel {
     token: Token,
     parts: Vec<Bytes>,
     receipt: Receipt,
+    backlog_bytes: Arc<AtomicUsize>,
 }
 
 /// How many bytes were sent.
@@ -57,21 +66,23 @@ type Receipt = Arc<OnceLock<Result<usize, ErrorKind>>>;
 
 impl Courier {
     pub fn new(registry: Registry) -> Rc<Courier> {
-        let (cores, turn_began, queue) = Default::default();
-        Rc::new(Courier { registry: Arc::new(registry), cores, turn_began, queue })
+        let (cores, turn_began, queue, backlog_bytes) = Default::default();
+        Rc::new(Courier { registry: Arc::new(registry), cores, turn_began, queue, backlog_bytes })
     }
 
     /// Has the poll report on this socket from now on.
     pub fn register(self: &Rc<Self>, mut tcp: TcpStream, token: Token) -> io::Result<Socket> {
         self.registry.register(&mut tcp, token, INTEREST)?;
-        Ok(Socket { tcp: Arc::new(tcp), token, courier: self.clone(), receipt: None })
+        let is_connected = tcp.peer_addr().is_ok();
+        Ok(Socket { tcp: Arc::new(tcp), token, courier: self.clone(), is_connected, receipt: None })
     }
 
     /// None if a send is better made on the spot.
     fn queue(&self) -> Option<&Sender<Parcel>> {
         let now = clock::now();
-        let is_wanted =
-            now - self.turn_began.get() > LONG_TURN && self.cores.borrow_mut().as_mut()?.are_spare(now);
+        let is_wanted = now - self.turn_began.get() > LONG_TURN
+            && self.backlog_bytes.load(Relaxed) < BACKLOG_BYTES_MAX
+            && self.cores.borrow_mut().as_mut()?.are_spare(now);
         is_wanted.then(|| self.queue.get_or_init(|| self.start().ok()).as_ref())?
     }
 
@@ -83,12 +94,17 @@ impl Courier {
 }
 
 impl Parcel {
+    fn cost_bytes(&self) -> usize {
+        SEND_COST_BYTES + self.parts.iter().map(Bytes::len).sum::<usize>()
+    }
+
     fn deliver(self, registry: &Registry) {
         let slices: Vec<_> = self.parts.iter().map(|part| IoSlice::new(part)).collect();
         self.receipt.get_or_init(|| match write(&self.tcp, &slices) {
             Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(0),
             result => result.map_err(|error| error.kind()),
         });
+        self.backlog_bytes.fetch_sub(self.cost_bytes(), Relaxed);
         // This makes the poll report the socket anew. It fails if the socket has been dropped meanwhile.
         drop(registry.reregister(&mut SourceFd(&self.tcp.as_raw_fd()), self.token, INTEREST));
     }
@@ -123,15 +139,17 @@ impl Socket {
     }
 
     fn send(&mut self, slices: &[IoSlice], owners: &[Bytes]) -> io::Result<usize> {
-        let Some(queue) = self.courier.queue() else { return write(&self.tcp, slices) };
-        let keep =
-            |slice: &IoSlice| match owners.iter().find(|it| it.as_ptr_range().contains(&slice.as_ptr())) {
-                Some(owner) => owner.slice_ref(slice),
-                None => Bytes::copy_from_slice(slice),
-            };
-        let (parts, receipt) =
-            (slices.iter().map(keep).collect(), self.receipt.insert(Receipt::default()).clone());
-        let parcel = Parcel { tcp: self.tcp.clone(), token: self.token, parts, receipt };
+        let Some(queue) = self.is_connected.then(|| self.courier.queue()).flatten() else {
+            return write(&self.tcp, slices).inspect(|_| self.is_connected = true);
+        };
+        let parcel = Parcel {
+            tcp: self.tcp.clone(),
+            token: self.token,
+            parts: slices.iter().map(|slice| keep(slice, owners)).collect(),
+            receipt: self.receipt.insert(Receipt::default()).clone(),
+            backlog_bytes: self.courier.backlog_bytes.clone(),
+        };
+        parcel.backlog_bytes.fetch_add(parcel.cost_bytes(), Relaxed);
         queue.send(parcel).expect("the courier runs until it is dropped");
         Err(ErrorKind::WouldBlock.into())
     }
@@ -176,6 +194,13 @@ impl Drop for Socket {
     }
 }
 
+/// Copies the slice unless one of `owners` has all of it.
+fn keep(slice: &[u8], owners: &[Bytes]) -> Bytes {
+    let part = slice.as_ptr_range();
+    let has_all = |owner: &&Bytes| owner.as_ptr() <= part.start && part.end <= owner.as_ptr_range().end;
+    owners.iter().find(has_all).map_or_else(|| Bytes::copy_from_slice(slice), |owner| owner.slice_ref(slice))
+}
+
 /// The plain call is the cheaper one.
 fn write(mut tcp: &TcpStream, slices: &[IoSlice]) -> io::Result<usize> {
     match slices {
@@ -191,14 +216,19 @@ mod tests {
     use std::net::{Ipv4Addr, TcpListener};
     use std::os::unix::fs::FileExt;
 
-    /// A socket whose writes go to the courier unless its turn has just begun, and the other end.
-    fn connect(poll: &Poll) -> (Socket, std::net::TcpStream) {
+    /// It takes the writes of every turn that has not just begun.
+    fn eager_courier(poll: &Poll) -> Rc<Courier> {
         let (courier, loadavg) =
             (Courier::new(poll.registry().try_clone().unwrap()), tempfile::tempfile().unwrap());
         loadavg.write_all_at(b"0 0 0 1/1 1", 0).unwrap();
         let mut cores = Cores::with(32, Some(loadavg));
         assert!((1..100).any(|tick| cores.are_spare(Time(tick * 10_000_000))));
         courier.cores.replace(Some(cores));
+        courier
+    }
+
+    /// Also returns the other end.
+    fn connect(courier: &Rc<Courier>) -> (Socket, std::net::TcpStream) {
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
         let far = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         let (near, _) = listener.accept().unwrap();
@@ -209,7 +239,7 @@ mod tests {
     #[test]
     fn every_byte_arrives_once_and_in_order_whoever_sends_it() {
         let (mut poll, mut events) = (Poll::new().unwrap(), Events::with_capacity(4));
-        let (mut socket, mut far) = connect(&poll);
+        let (mut socket, mut far) = connect(&eager_courier(&poll));
         let stream: Bytes = (0..20_000_000u32).map(|at| (at % 251) as u8).collect();
         let reader = std::thread::spawn(move || {
             let mut bytes = Vec::new();
@@ -241,9 +271,42 @@ mod tests {
     #[test]
     fn a_parcel_outlives_its_socket() {
         let poll = Poll::new().unwrap();
-        let (mut socket, mut far) = connect(&poll);
+        let (mut socket, mut far) = connect(&eager_courier(&poll));
         assert_eq!(socket.write(b"last words").unwrap_err().kind(), ErrorKind::WouldBlock);
         drop(socket);
         assert_eq!(io::read_to_string(&mut far).unwrap(), "last words");
+    }
+
+    #[test]
+    fn a_send_does_not_queue_behind_those_of_every_other_socket() {
+        let poll = Poll::new().unwrap();
+        let (courier, (queue, parcels)) = (eager_courier(&poll), channel());
+        courier.queue.set(Some(queue)).unwrap();
+        let is_taken = || connect(&courier).0.write(&[0; 1000]).is_err();
+        for _ in 0..2 {
+            assert!((1..300).contains(&(0..300).take_while(|_| is_taken()).count()));
+            parcels.try_iter().for_each(|parcel| parcel.deliver(poll.registry()));
+        }
+    }
+
+    #[test]
+    fn a_refusal_is_not_taken_for_a_close() {
+        let (mut poll, mut events) = (Poll::new().unwrap(), Events::with_capacity(4));
+        let nobody = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None).unwrap();
+        nobody.bind(&std::net::SocketAddr::from((Ipv4Addr::LOCALHOST, 0)).into()).unwrap();
+        let tcp = TcpStream::connect(nobody.local_addr().unwrap().as_socket().unwrap()).unwrap();
+        let mut socket = eager_courier(&poll).register(tcp, Token(7)).unwrap();
+        poll.poll(&mut events, Some(Duration::from_secs(60))).unwrap();
+        assert_eq!(socket.write(b"hello").unwrap_err().kind(), ErrorKind::ConnectionRefused);
+    }
+
+    #[test]
+    fn owners_may_overlap() {
+        let (poll, whole) = (Poll::new().unwrap(), Bytes::from("one two"));
+        let (mut socket, mut far) = connect(&eager_courier(&poll));
+        let owners = [whole.slice(..3), whole];
+        drop(socket.write_shared(&owners.each_ref().map(|owner| IoSlice::new(owner)), &owners));
+        drop(socket);
+        assert_eq!(io::read_to_string(&mut far).unwrap(), "oneone two");
     }
 }
