@@ -24,6 +24,7 @@ The rest is for heads ([space.rs](../crates/backup/src/space.rs)).
 | copies that have begun are given up too | 62 MB free, reads served | 31 MB free, reads served |
 
 A flood writes the whole reserve within one heartbeat. So a master now holds its writes from the first acknowledgement
-that says *cramped* until the map tells it what to do. When the file system was enlarged, writes resumed by themselves.
+that says *cramped*. At first it then waited for the map, and the audit found writes hanging while no coordinator was up. Now
+it takes the backup's own word and changes heads. When the file system was enlarged, writes resumed by themselves.
 
 **What is left.** Deletes are refused along with other writes, so only more disk or more nodes end the state.

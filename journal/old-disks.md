@@ -24,6 +24,9 @@ rests on restarted backups must reach it. If not, the keys stay unavailable and 
 It costs a busy master five small messages a second, beside the sixty of its lease. It cannot make a sound log
 unavailable, since whatever was saved is in every true end.
 
+The audit found a gap: a coordinator that had just taken over heard nothing from an idle master for 3.2 s. It is now
+told at once.
+
 **What is left** is the time since the last report. Closing that would put the coordinator in the path of every write.
 
 **A surprise.** The mutant `FreeAboveFloor` escaped at once: the milestone now caught what its script does. The script

@@ -16,6 +16,8 @@ use std::ops::Range;
 /// In an outage, how long after the last node returned the others are still waited for.
 const HEARTBEATS_OF_OUTAGE: u32 = 6;
 const ORPHANED_LOGS_PER_TURN_MAX: usize = 16;
+/// Each handing on adds one, so slots cannot go round for ever.
+const LENDERS_MAX: usize = 3;
 /// About what an entry takes in an index, which the sizes in a digest leave out.
 const INDEX_BYTES_PER_ENTRY: u64 = 12;
 
@@ -123,11 +125,11 @@ impl Active {
             return;
         }
         let Some(tenure) = draft.map.tenures().find(|it| (it.log, it.id) == (log, tenure)) else { return };
-        let is_move = matches!(tenure.sources[..], [source] if draft.live_log(source.log).is_some());
-        let has_digest = |source: &Source| self.recoveries.get(&source.log).is_some_and(|it| it.has_digest());
-        let is_recovery = !tenure.sources.is_empty() && tenure.sources.iter().all(has_digest);
-        // What was handed on before is neither, so slots cannot go round for ever.
-        if !is_move && !is_recovery {
+        let (lenders, dead): (Vec<&Source>, Vec<_>) =
+            tenure.sources.iter().partition(|source| draft.live_log(source.log).is_some());
+        let has_digest =
+            |source: &&Source| self.recoveries.get(&source.log).is_some_and(|it| it.has_digest());
+        if tenure.sources.is_empty() || lenders.len() >= LENDERS_MAX || !dead.iter().all(has_digest) {
             return;
         }
         let is_fit = |member: &&Member| {
@@ -138,8 +140,8 @@ impl Active {
                 && self.detector.health(member.id).is_some_and(|health| health.takes_writes)
         };
         let mut candidates = self.with_free_bytes(draft.map.up().filter(is_fit).collect(), turn);
-        if is_move {
-            // Its size is not known, but it is small.
+        if !lenders.is_empty() {
+            // What the lenders have is not known, but a move is small.
             candidates = Vec::from_iter(candidates.into_iter().max_by_key(|candidate| candidate.free_bytes));
         }
         if candidates.is_empty() {

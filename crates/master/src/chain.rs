@@ -15,6 +15,7 @@ use crate::placement::BackupId;
 use crate::{Master, Turn};
 use scatterback_log::Appended;
 use scatterback_probes::{Mark, Mutant};
+use scatterback_protocol::map::{ClusterMap, Leader};
 use scatterback_protocol::message::{ToBackup, ToCoordinator, encode};
 use scatterback_protocol::segment::{Milestone, ReadOnly, SegmentInfo};
 use scatterback_protocol::time::drift;
@@ -46,6 +47,8 @@ pub struct Chain {
     lazy_floor_at: Time,
     /// How far the coordinator was last told that the log is saved, and when.
     milestone: (Milestone, Time),
+    /// Which coordinator that was.
+    coordinator: Option<Leader>,
     /// Earlier heads, to be closed once the present one is open.
     ended: VecDeque<(SegmentInfo, Vec<BackupId>)>,
     /// Records that the present head does not have yet.
@@ -93,6 +96,7 @@ impl Chain {
             last_writable: None,
             lazy_floor_at: now,
             milestone: (Milestone::default(), now),
+            coordinator: None,
             ended: VecDeque::new(),
             unsent: VecDeque::new(),
             last_appended: Seq(0),
@@ -110,6 +114,13 @@ impl Chain {
             || Mutant::FreeAboveFloor.is_on()
     }
 
+    /// A new coordinator knows only the milestone that was last recorded.
+    pub fn follow_coordinator(&mut self, map: &ClusterMap) {
+        if self.coordinator != map.coordinator {
+            (self.coordinator, self.milestone) = (map.coordinator.clone(), Default::default());
+        }
+    }
+
     fn head_if(&mut self, id: SegmentId) -> Option<&mut Head> {
         self.head.as_mut().filter(|head| head.id() == id)
     }
@@ -118,6 +129,9 @@ impl Chain {
 impl Master {
     pub(crate) fn acked(&mut self, from: Addr, segment: SegmentId, answer: Answer, turn: &mut Turn) {
         let Some(head) = self.chain.head_if(segment) else { return };
+        if let Some(backup) = head.backups().find(|backup| answer.is_cramped && backup.addr == from) {
+            self.placement.note_cramped(backup, turn);
+        }
         head.acked(from, answer, turn.now);
         let takes_writes = head.takes_writes();
         if head.is_open()
@@ -381,7 +395,7 @@ impl Master {
         }
     }
 
-    /// Often while writes are being saved. Seldom otherwise, for a coordinator that is new or missed it.
+    /// Often while writes are being saved. Seldom otherwise, for a coordinator that has restarted or missed it.
     fn tell_milestone(&mut self, turn: &mut Turn) {
         let Some(milestone) = self.chain.last_writable.map(Milestone::from) else { return };
         let (told, told_at) = self.chain.milestone;

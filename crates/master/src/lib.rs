@@ -172,6 +172,7 @@ impl Master {
         self.check_head_backups(turn);
         self.check_holders(turn.map);
         self.follow_tenures(turn);
+        self.chain.follow_coordinator(turn.map);
     }
 
     pub fn handle(&mut self, from: Addr, message: ToMaster, turn: &mut Turn) {
@@ -213,6 +214,7 @@ impl Master {
     pub fn finish(&mut self, clock: Clock, turn: &mut Turn) -> Time {
         let may_append = self.has_lease(turn.now) && self.takes_writes() && !self.is_backlogged();
         let has_more = self.log.maintain(clock.wall_ms, may_append);
+        self.placement.forget_cramped(turn);
         self.collect_appends();
         self.stage_revisions();
         self.free_retired(turn);

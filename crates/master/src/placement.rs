@@ -9,6 +9,7 @@ use std::time::Duration;
 
 /// How long a backup that was slow at a copy is chosen only if there is no other.
 const HEARTBEATS_SLOW: u32 = 8;
+const HEARTBEATS_CRAMPED: u32 = 4;
 
 /// One life of a backup. What it held in an earlier one has to be checked again (rule 15).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,6 +26,9 @@ pub struct Placement {
     /// The nodes that are up on other machines, and meet the standard.
     candidates: Vec<NodeId>,
     standard: Standard,
+    /// Backups that have told this master of a nearly full disk, and until when that is believed. The map says so
+    /// too, but later, and not at all without a coordinator.
+    cramped: BTreeMap<LogId, Time>,
     /// Backups that have lately failed this master, by their lives.
     shunned: BTreeMap<LogId, Shun>,
     /// Backups that work, but slowly, and until when others are preferred.
@@ -61,16 +65,6 @@ impl BackupId {
     }
 }
 
-impl Standard {
-    fn is_met_by(self, member: &Member) -> bool {
-        match self {
-            Standard::Staying => member.duty == Duty::Full && !member.is_cramped,
-            Standard::HasRoom => member.duty != Duty::Draining && !member.is_cramped,
-            Standard::Any => member.duty != Duty::Draining,
-        }
-    }
-}
-
 impl Placement {
     pub fn new(me: &Member, timing: Timing, rng: fastrand::Rng) -> Placement {
         let machine = me.profile.machine.clone();
@@ -80,6 +74,7 @@ impl Placement {
             rng,
             candidates: Vec::new(),
             standard: Standard::Staying,
+            cramped: BTreeMap::new(),
             shunned: BTreeMap::new(),
             slow: BTreeMap::new(),
             usual_copy_time: None,
@@ -90,13 +85,26 @@ impl Placement {
         let others = || map.up().filter(|member| member.profile.machine != self.machine);
         let leaves_enough = |standard: &Standard| {
             let mut machines = BTreeSet::new();
-            let mut fit = others().filter(|member| standard.is_met_by(member));
+            let mut fit = others().filter(|member| self.meets(*standard, member));
             fit.any(|member| machines.insert(&member.profile.machine) && machines.len() == COPIES)
         };
         self.standard =
             [Standard::Staying, Standard::HasRoom].into_iter().find(leaves_enough).unwrap_or(Standard::Any);
         self.candidates =
-            others().filter(|member| self.standard.is_met_by(member)).map(|member| member.id).collect();
+            others().filter(|member| self.meets(self.standard, member)).map(|member| member.id).collect();
+    }
+
+    pub fn note_cramped(&mut self, backup: BackupId, turn: &Turn) {
+        if self.cramped.insert(backup.life, turn.now + self.timing.heartbeat() * HEARTBEATS_CRAMPED).is_none()
+        {
+            self.follow_map(turn.map);
+        }
+    }
+
+    pub fn forget_cramped(&mut self, turn: &Turn) {
+        if self.cramped.extract_if(.., |_, until| turn.now >= *until).count() > 0 {
+            self.follow_map(turn.map);
+        }
     }
 
     /// Whether three other machines have disks that are not nearly full.
@@ -106,7 +114,7 @@ impl Placement {
 
     /// False once it is leaving or cramped, and can be done without.
     pub fn is_still_eligible(&self, backup: BackupId, map: &ClusterMap) -> bool {
-        map.members.get(&backup.node).is_some_and(|member| self.standard.is_met_by(member))
+        map.members.get(&backup.node).is_some_and(|member| self.meets(self.standard, member))
     }
 
     pub fn shun(&mut self, backup: BackupId, now: Time) {
@@ -164,6 +172,15 @@ impl Placement {
         // What a cramped backup holds already is as good as ever.
         let duty_max = if self.standard == Standard::Staying { Duty::Full } else { Duty::Leaving };
         *machine != self.machine && member.duty <= duty_max && !others.iter().any(shares_machine)
+    }
+
+    fn meets(&self, standard: Standard, member: &Member) -> bool {
+        let has_room = !member.is_cramped && !self.cramped.contains_key(&member.log);
+        match standard {
+            Standard::Staying => member.duty == Duty::Full && has_room,
+            Standard::HasRoom => member.duty != Duty::Draining && has_room,
+            Standard::Any => member.duty != Duty::Draining,
+        }
     }
 
     fn choose_all(&mut self, map: &ClusterMap, now: Time, strikes_max: u32) -> Vec<BackupId> {

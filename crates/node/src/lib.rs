@@ -25,7 +25,7 @@ use scatterback_backup::Backup;
 use scatterback_commands::Clients;
 use scatterback_master::{Master, Turn};
 use scatterback_probes::Mutant;
-use scatterback_protocol::disk::{DiskDone, Durability};
+use scatterback_protocol::disk::Durability;
 use scatterback_protocol::machine::{Input, Machine, Outbox};
 use scatterback_protocol::map::{ClusterMap, Profile};
 use scatterback_protocol::message::{Message, ToMaster, ToNode};
@@ -145,17 +145,6 @@ impl Node {
         }
     }
 
-    fn disk_done(&mut self, now: Time, done: DiskDone, out: &mut Outbox) {
-        let was_cramped = self.backup.disk_stats().is_cramped;
-        self.backup.disk_done(now, done, out);
-        // Masters hold their writes until the map tells them where else to go, so this cannot wait for a ping.
-        if self.backup.disk_stats().is_cramped != was_cramped
-            && let Some((master, coordinator)) = self.master.as_ref().zip(self.map.coordinator.as_ref())
-        {
-            self.answer_ping(now, coordinator.addr, master.member().id, 0, out);
-        }
-    }
-
     /// Commands run between the two halves of the master's turn, so that they see the latest
     /// confirmations and their writes leave at once.
     fn serve(&mut self, clock: Clock, out: &mut Outbox) -> Time {
@@ -189,7 +178,7 @@ impl Machine for Node {
                     self.checks.refused(peer, now);
                 }
             }
-            Input::Disk(done) => self.disk_done(now, done, out),
+            Input::Disk(done) => self.backup.disk_done(now, done, out),
             Input::Pages(pages) => {
                 if let Some(master) = &mut self.master {
                     master.log().stock(pages);

@@ -33,14 +33,16 @@ pub fn drain(admin: &mut Admin, name: &str, cancel: bool) -> anyhow::Result<&'st
     let wanted = if cancel { Duty::Full } else { Duty::Draining };
     let style = ProgressStyle::with_template("{bar:30} {msg}")?;
     let bar = ProgressBar::new(0).with_style(style);
-    let mut life = None;
+    let (mut life, mut has_begun) = (None, false);
     loop {
         let status = admin.status(PATIENCE)?;
         let node = status.nodes.iter().find(|node| node.member.profile.name == *name);
         let node = node.with_context(|| format!("there is no node named {name}"))?;
         let now = (node.member.log, node.member.up);
         ensure!(*life.get_or_insert(now) == now, "{name} has stopped or restarted, which ends a drain");
-        if node.member.duty != wanted {
+        ensure!(node.member.duty == wanted || !has_begun, "the drain of {name} has been cancelled");
+        has_begun = node.member.duty == wanted;
+        if !has_begun {
             // Asked until it shows, since a coordinator may fail before it has recorded the request.
             match admin.ask(&AdminRequest::Drain { node: name.into(), cancel }, PATIENCE)? {
                 AdminReply::Done => {}

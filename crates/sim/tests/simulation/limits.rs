@@ -93,6 +93,17 @@ fn a_disk_that_is_nearly_full_is_spared_and_holds_up_no_write() {
     });
 }
 
+#[test]
+fn a_disk_that_is_nearly_full_is_left_without_a_coordinator_too() {
+    play_with(races::setup, |world| {
+        world.coordinators().for_each(|id| world.kill(id));
+        let subject = world.subject();
+        give_room(world, subject.backups[0]..subject.backups[0] + 1, 30);
+        world.run_for(SECOND * 8);
+        world.fill_heads(subject, 5);
+    });
+}
+
 fn give_room(world: &mut World, nodes: Range<Id>, segments: u64) {
     for node in nodes {
         let disk = &mut world.processes[node].disk;

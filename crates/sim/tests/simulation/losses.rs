@@ -70,7 +70,8 @@ fn three_old_disks_do_not_pass_for_the_whole_log() {
     play(9, all_three_disks_of_a_head_go_back);
 }
 
-/// In every other world the coordinators restart too, and have only the store to go by.
+/// In some worlds the coordinators restart too, and have only the store to go by. In others a new one has just
+/// taken over.
 pub fn all_three_disks_of_a_head_go_back(world: &mut World) {
     let subject = world.subject();
     let old_disks = subject.backups.map(|backup| (backup, world.copy_disk(backup)));
@@ -78,6 +79,12 @@ pub fn all_three_disks_of_a_head_go_back(world: &mut World) {
     if world.setup.seed.is_multiple_of(2) {
         world.run_for(SECOND * 4);
         world.coordinators().for_each(|id| world.kill(id));
+    } else if world.setup.seed % 4 == 1 {
+        world.run_for(SECOND / 3);
+        let first = world.active_coordinator();
+        world.kill(first);
+        assert!(world.run_until(SECOND * 5, |world| world.active_coordinator() != first));
+        world.run_for(SECOND / 10);
     } else {
         world.run_for(SECOND / 3);
     }

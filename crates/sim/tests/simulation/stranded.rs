@@ -5,7 +5,7 @@ use crate::stage::{FOREVER, SECOND, Stage, play, play_with};
 use scatterback_protocol::message::{Message, ToBackup, ToMaster};
 use scatterback_sim::clients::{Command, KeyKind, Reply, Request};
 use scatterback_sim::world::Id;
-use scatterback_sim::world::network::Fate;
+use scatterback_sim::world::network::{Fate, Packet};
 use scatterback_sim::{Setup, World};
 
 #[test]
@@ -72,6 +72,25 @@ fn a_move_ends_although_its_two_sides_cannot_reach_each_other() {
         world.set(subject.key);
         world.read_keys(|_| true);
         assert_eq!(world.observer.deaths, []);
+    });
+}
+
+#[test]
+fn a_recovery_ends_although_the_heir_cannot_reach_the_dead_masters_lender() {
+    play(8, |world| {
+        let lender = world.subject();
+        let block_loans = move |packet: &Packet| matches!(packet.message, Message::Master(ToMaster::Lent(_)));
+        world.obstruct(Fate::Lost, FOREVER, block_loans);
+        world.drain(lender.master, false);
+        world.await_heir(lender);
+        let borrower = world.subject_of(lender.key);
+        world.kill(borrower.master);
+        let link = [lender.master, world.await_heir(borrower)];
+        world.heal_network();
+        world.obstruct(Fate::Lost, FOREVER, move |packet| {
+            link == [packet.from, packet.to] || link == [packet.to, packet.from]
+        });
+        world.read_keys(|_| true);
     });
 }
 
