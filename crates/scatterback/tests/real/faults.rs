@@ -6,6 +6,7 @@ use redis::{Cmd, Value};
 use scatterback::local::{Role, Settings, StoreKind};
 use scatterback_protocol::admin::IncompleteLog;
 use scatterback_protocol::slot::SLOT_COUNT;
+use std::collections::BTreeMap;
 
 #[test]
 fn a_killed_master_is_recovered_and_rejoins() {
@@ -54,7 +55,7 @@ fn a_paused_master_that_wakes_answers_nothing() {
 
 #[test]
 fn an_unreachable_tail_keeps_its_keys_unavailable_until_the_backups_return() {
-    let (mut fixture, backups, incomplete) = lose_a_tail();
+    let LostTail { mut fixture, backups, also_lost, incomplete } = lose_a_tail();
     let traffic = fixture.traffic();
     let (code, report) = fixture.home.run("status", "");
     assert_eq!(code, 3, "{report}");
@@ -67,7 +68,9 @@ fn an_unreachable_tail_keeps_its_keys_unavailable_until_the_backups_return() {
     let waiting = eventually("the log is back without its master", || {
         let status = fixture.cluster.status().unwrap();
         let is_back = status.recoveries.iter().any(|it| it.log == incomplete.log && it.copied.is_some());
-        let needs_node_0 = |other: &IncompleteLog| !other.end_proven && other.silent_backups == ["node-0"];
+        let needs_node_0 = |other: &IncompleteLog| {
+            also_lost.contains(&other.node) && !other.end_proven && other.silent_backups == ["node-0"]
+        };
         let is_settled = match &status.incomplete[..] {
             [] => status.slots_served == SLOT_COUNT,
             others => others.iter().all(needs_node_0),
@@ -85,7 +88,7 @@ fn an_unreachable_tail_keeps_its_keys_unavailable_until_the_backups_return() {
 
 #[test]
 fn a_loss_is_accepted_only_when_an_operator_confirms_it() {
-    let (mut fixture, _, IncompleteLog { log, .. }) = lose_a_tail();
+    let LostTail { mut fixture, incomplete: IncompleteLog { log, .. }, .. } = lose_a_tail();
     assert_eq!(fixture.home.run("accept-loss 999999 --yes", "").0, 1);
     let (code, warning) = fixture.home.run(&format!("accept-loss {log}"), "y\n");
     assert!(code == 1 && warning.contains("node-0"), "{warning}");
@@ -167,13 +170,29 @@ fn serve_without(role: Role, store: StoreKind) {
     fixture.check_data();
 }
 
+struct LostTail {
+    fixture: Fixture,
+    backups: Vec<String>,
+    /// Those of the backups whose own heads were only on nodes that died.
+    also_lost: Vec<String>,
+    incomplete: IncompleteLog,
+}
+
 /// Kills node-0 together with all the backups of its head, and sees its keys become unavailable.
-fn lose_a_tail() -> (Fixture, Vec<String>, IncompleteLog) {
+fn lose_a_tail() -> LostTail {
     let mut fixture = Fixture::start_with_fixed_slots(Settings { nodes: 9, ..Settings::default() });
     let (key, value) = fixture.key_on("node-0");
     fixture.ask::<()>("node-0", &Cmd::set(&key, value)).unwrap();
+    let heads: BTreeMap<_, _> = fixture
+        .names(Role::Node)
+        .into_iter()
+        .map(|node| (node.clone(), fixture.head_backups(&node)))
+        .collect();
     let backups = fixture.head_backups("node-0");
-    fixture.cluster.kill(&[&backups[..], &["node-0".into()]].concat()).unwrap();
+    let dead = [&backups[..], &["node-0".into()]].concat();
+    fixture.cluster.kill(&dead).unwrap();
+    let also_lost =
+        backups.iter().filter(|&node| heads[node].iter().all(|it| dead.contains(it))).cloned().collect();
 
     let survivors = fixture.names(Role::Node).into_iter().skip(1).filter(|node| !backups.contains(node));
     let survivors: Vec<_> = survivors.collect();
@@ -193,5 +212,5 @@ fn lose_a_tail() -> (Fixture, Vec<String>, IncompleteLog) {
             .ok_or(status.incomplete)
     });
     assert!(!incomplete.end_proven);
-    (fixture, backups, incomplete)
+    LostTail { fixture, backups, also_lost, incomplete }
 }
