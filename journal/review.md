@@ -72,3 +72,57 @@ In the rest I found nothing. This was by reading, and these are the things that 
   only if it matches a digest. Taking version 255 for damage (340acca) costs only that number.
 - **Reads of replayed keys** (d4dd059) tell an unsaved entry by its place. That holds because an unsaved buffer is never
   compacted.
+
+## A second review
+
+### Tests that were changed
+
+Where a verdict says that a test still fails, the system was broken by hand for that run.
+
+| change | verdict |
+|---|---|
+| A second log may wait for the master that the test keeps down (357eae1) | **The old test was wrong, but the new one was weaker.** It excused any unproven log while that node was down, and passed with a coordinator that waits for every node. Now only a log whose head was on the dead nodes is excused, and that coordinator fails it. 40 runs of 40 pass, three of them with such a log. |
+| Tests that pin a key to a node run without the balancer (40067c1) | **Right**, and the assertions are the same. With a master that ignores its lease, the paused master's test fails 3 times of 3. With an unproven log taken for empty, the lost tail's test fails. `bench chaos` still has faults with the balancer on. |
+| Tests with a time limit have the machine alone (d4b75e4) | **As strict:** the same limits, loads and faults. They no longer meet other tests' load, which was never part of them. |
+| The wire's golden bytes (7921ca2) | **Right.** Only the version changed, and on purpose. |
+| `bench recovery` does not wait for side segments (c74abb8) | **Right.** It still waits until the dead log's sources are dropped, which needs the heirs' side segments, and until no segment lacks a copy. |
+| Unexpected errors fail two checks (6af47e9) | **Stricter.** |
+| The nemesis's odds saturate (c0017c4) | **The same** draws, short of the overflow. |
+| `bench witness --patience` (6035778) | **The same** 60 s, unless asked. No test asks. |
+
+No other limit, timing, workload or seed was loosened in the tests, the simulator or the benchmarks' checks since 258e71f.
+
+### The courier could fall behind by a whole lease
+
+Its queue held one parcel for each socket, and that was taken for a bound. But a turn's limits on writes exist so that
+renewals and confirmations never wait long, and those now queued behind a reply for every client. Since 6673177 the courier
+may be 4 MB or about 250 sends behind, and the rest are made on the spot.
+
+10,000 clients read one key from one master for 9 s, twice for each row. The machine was busy, so the courier was forced on.
+
+| value | backlog | longest wait of a parcel | heads given up | requests served |
+|---|---|---|---|---|
+| 100 B | unbounded | 139, 159 ms | 14, 5 | 179,000, 60,000 |
+| 100 B | bounded | 26, 31 ms | 0, 0 | 462,000, 438,000 |
+| 32 kB | unbounded | 165, 213 ms | 5, 6 | 32,000, 32,000 |
+| 32 kB | bounded | 14, 19 ms | 0, 0 | 255,000, 374,000 |
+
+Two smaller faults went with it. A socket tells its error only once, so when the courier made a dial's first write, a
+refusal looked like a close, and a witness would wait out its deadline. And two payloads that overlap in memory would have
+been a panic, though no message has such yet. Each of the three has a test that failed first.
+
+One race is left: if the courier's write is what learns that a connection timed out, the peer is reported as having closed
+it. That is only a hint, and the simulator gives false ones.
+
+### Where I found nothing
+
+- **The courier's bytes.** A receipt is set before the socket is reported, so no wake-up is lost. What an owner offers can
+  only grow until it has its count, and an evicted client never writes again. A TLS session's own messages go out directly
+  only when no parcel is under way. A parcel that is lost at exit is a closed connection, which rule 8 allows.
+- **Keeping a head's backups** (3d6c8ac). A dead or restarted backup is trouble, and after trouble backups are drawn anew.
+  The price is that what a master writes meanwhile lies on three disks, so its recovery would be slower.
+- **Pages and the index, made ready for a replay.** A manifest's numbers only steer growth. An insertion splits one table at
+  most and enlarges one about sixfold at most, and the stock is at most 32 MiB. Peak resident memory rose a little: from 268-270 to 272-273 MiB in
+  `bench churn --live 80` with 256 MiB, and from 586-598 to 601-613 MiB for four heirs with 600 MiB, filled to 91% by a recovery.
+- **Slots going home.** A claim ends when its move is recorded, so moves end too. While one of them is stuck (limit 9),
+  memory is not balanced anywhere.

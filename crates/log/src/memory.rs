@@ -11,8 +11,7 @@
 //! there can be a merge's lead over its victims, half a segment at most, a survey of one byte for each dead
 //! value on disk, and the unused end of each buffer's last pages, 32 KiB at most. An open buffer that
 //! came from the [`crate::stock`] has all its pages, but there is a stock only while two segments are free.
-//! The index is on the
-//! heap, which may keep what the index gave up when the keys became fewer.
+//! The index is on the heap, which may keep what the index gave up when the keys became fewer.
 
 use crate::Log;
 use scatterback_probes::Mark;
