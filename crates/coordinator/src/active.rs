@@ -166,6 +166,7 @@ impl Active {
         if !map_changes.is_empty() {
             self.publish(if was_formed { since } else { 0 }, map_changes, turn);
             self.detector.follow_map(&self.ledger.committed, turn);
+            self.balancer.homes.follow_map(&self.ledger.committed.map, turn.now);
             self.ping_movers(turn);
             self.follow_dead_logs(turn);
         }

@@ -1,4 +1,5 @@
-//! Deciding which slots should move: off nodes that are leaving, and from full or busy nodes to others.
+//! Deciding which slots should move: off nodes that are leaving, back to those that return, and from full or
+//! busy nodes to others.
 //!
 //! The coordinator knows only each node's totals. It picks a *donor* by those, asks it for the load of
 //! each slot, and decides when the answer comes. A node takes one move at a time, and a move
@@ -6,6 +7,7 @@
 
 use crate::Turn;
 use crate::active::Active;
+use crate::homes::Homes;
 use crate::selection::{Holdings, SLOT_WEIGHT};
 use crate::shares::{MOVE_BYTES_MAX, Reason, Share, Survey};
 use crate::state::Change;
@@ -20,6 +22,7 @@ const MOVES_MAX: usize = 16;
 
 #[derive(Default)]
 pub struct Balancer {
+    pub homes: Homes,
     /// A node's figures count only once it has seen this version of the map, in which its last move ended.
     stale_before: BTreeMap<NodeId, u64>,
     /// A donor that was asked, or had nothing to give, is left alone until then.
@@ -31,6 +34,11 @@ pub struct Balancer {
 impl Balancer {
     pub fn move_ends(&mut self, nodes: impl Iterator<Item = NodeId>, map_version: u64) {
         self.stale_before.extend(nodes.map(|node| (node, map_version)));
+    }
+
+    fn requests_shift(&mut self, nodes: [NodeId; 2], turn: &Turn) {
+        let until = turn.now + turn.config.timing.traffic_window() * 2 + turn.config.timing.heartbeat();
+        self.requests_stale_until.extend(nodes.map(|node| (node, until)));
     }
 }
 
@@ -71,21 +79,48 @@ impl Active {
             && let Some(donor) = survey.shares.iter().find(|share| share.node == node)
             && let Some(reason) = survey.reason(donor)
         {
-            if matches!(reason, Reason::Requests) {
-                return self.spread_requests(donor, log, loads, &survey, turn);
+            match reason {
+                Reason::Home(home) => return self.send_home(node, log, loads, home, turn),
+                Reason::Requests => return self.spread_requests(donor, log, loads, &survey, turn),
+                Reason::Leaving | Reason::Memory => {}
             }
             let takers = survey.shares.iter().filter(|share| share.can_take && share.node != node);
             let Some(taker) = takers.min_by(|one, other| one.excess().total_cmp(&other.excess())) else {
                 return;
             };
-            let holdings = Holdings::new(&self.ledger.draft.map, log, loads, taker.node);
-            let ranges = holdings.edges(survey.quota(donor, taker));
+            // Guests go first: they will move again anyway, and leave no scar.
+            let edges = |free: Vec<SlotRange>| {
+                Holdings::new(&self.ledger.draft.map, &free, loads, taker.node)
+                    .edges(survey.quota(donor, taker))
+            };
+            let mut ranges = edges(self.guests(log, |_| true));
+            if ranges.is_empty() {
+                ranges = edges(self.free_slots(log));
+            }
             if ranges.is_empty() {
                 return;
             }
             self.balancer.resting.remove(&node);
             self.start_move(log, &ranges, taker.node);
         }
+        // Another donor may have been quicker, which says nothing against this one.
+        self.balancer.resting.remove(&node);
+    }
+
+    /// Busy slots go too: they were spread well enough before.
+    fn send_home(&mut self, donor: NodeId, log: LogId, loads: &[SlotLoad], home: Share, turn: &Turn) {
+        let guests = self.guests(log, |node| node == home.node);
+        let map = &self.ledger.draft.map;
+        let has_guests = !self.guests(map.members[&home.node].log, |_| true).is_empty();
+        let ranges = Holdings::new(map, &guests, loads, home.node).front(home.welcome(has_guests));
+        if ranges.is_empty() {
+            // They do not fit, and other moves must not wait for them.
+            return guests.into_iter().for_each(|slots| self.balancer.homes.forget(slots, home.node));
+        }
+        Mark::SlotsWentHome.hit();
+        self.balancer.resting.remove(&donor);
+        self.balancer.requests_shift([donor, home.node], turn);
+        self.start_move(log, &ranges, home.node);
     }
 
     /// Rates are slow to show the effect of a move, so a hot node gives to all the coolest at once.
@@ -105,7 +140,7 @@ impl Active {
             if left <= survey.mean_requests + f64::from(hot) {
                 return;
             }
-            let holdings = Holdings::new(&self.ledger.draft.map, log, loads, taker.node);
+            let holdings = Holdings::new(&self.ledger.draft.map, &self.free_slots(log), loads, taker.node);
             let hottest =
                 |most: f64| holdings.hottest(most as u32, hot / 2, taker.room().min(MOVE_BYTES_MAX));
             // Up to the mean. Failing that, one slot that is hotter still, if that brings the two closer.
@@ -116,14 +151,26 @@ impl Active {
             }
             if !slots.is_empty() {
                 left -= slots.iter().map(|load| f64::from(load.requests_per_second)).sum::<f64>();
-                let until =
-                    turn.now + turn.config.timing.traffic_window() * 2 + turn.config.timing.heartbeat();
-                self.balancer.requests_stale_until.extend([(donor.node, until), (taker.node, until)]);
+                self.balancer.requests_shift([donor.node, taker.node], turn);
                 let ranges: Vec<_> =
                     slots.iter().map(|it| SlotRange { first: it.slot, last: it.slot }).collect();
                 self.start_move(log, &ranges, taker.node);
             }
         }
+    }
+
+    fn free_tenures(&self, donor: LogId) -> impl Iterator<Item = &Tenure> {
+        self.ledger.draft.map.tenures().filter(move |tenure| tenure.log == donor && tenure.sources.is_empty())
+    }
+
+    fn free_slots(&self, donor: LogId) -> Vec<SlotRange> {
+        self.free_tenures(donor).map(|tenure| tenure.slots).collect()
+    }
+
+    /// Those of the free slots that belong to other nodes.
+    fn guests(&self, donor: LogId, is_wanted: impl Fn(NodeId) -> bool) -> Vec<SlotRange> {
+        let guests = self.free_tenures(donor).flat_map(|tenure| self.balancer.homes.guests(tenure));
+        guests.filter_map(|(slots, home)| is_wanted(home).then_some(slots)).collect()
     }
 
     fn start_move(&mut self, from: LogId, ranges: &[SlotRange], node: NodeId) {
@@ -198,6 +245,22 @@ impl Active {
         shares.iter_mut().for_each(|share| share.fair *= weight_per_capacity);
         is_calm &= moves.len() / 2 < MOVES_MAX
             && shares.iter().all(|share| !share.is_leaving || share.weight == 0.0);
-        (masters > 0.0 && shares.len() > COPIES).then_some(Survey { shares, mean_requests, is_calm })
+        let hosts = self.hosts(&shares);
+        (masters > 0.0 && shares.len() > COPIES).then_some(Survey { shares, mean_requests, is_calm, hosts })
+    }
+
+    /// Other moves wait for these, so it leaves out whatever could take long: a home that cannot take its
+    /// slots now, and all of them while a recovery is stuck.
+    fn hosts(&self, shares: &[Share]) -> BTreeMap<NodeId, BTreeSet<NodeId>> {
+        let takes_writes = |node: &NodeId| self.detector.health(*node).is_some_and(|it| it.takes_writes);
+        let open: BTreeSet<NodeId> =
+            shares.iter().filter(|it| !it.is_crowded()).map(|it| it.node).filter(takes_writes).collect();
+        let mut hosts = BTreeMap::<_, BTreeSet<_>>::new();
+        for tenure in self.ledger.draft.map.tenures().filter(|_| self.recoveries.is_empty()) {
+            for (_, home) in self.balancer.homes.guests(tenure).filter(|(_, home)| open.contains(home)) {
+                hosts.entry(home).or_default().insert(tenure.node);
+            }
+        }
+        hosts
     }
 }

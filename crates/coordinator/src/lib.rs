@@ -22,6 +22,7 @@ mod balance;
 mod cut_off;
 mod detector;
 mod growth;
+mod homes;
 mod ledger;
 mod membership;
 mod milestones;

@@ -1,8 +1,10 @@
 //! Choosing which of a donor's slots to move, so that the map keeps few ranges.
 
+use crate::shares::MOVE_BYTES_MAX;
 use scatterback_protocol::map::ClusterMap;
 use scatterback_protocol::message::SlotLoad;
-use scatterback_protocol::{LogId, NodeId, Slot, SlotRange};
+use scatterback_protocol::slot::SLOT_COUNT;
+use scatterback_protocol::{NodeId, Slot, SlotRange};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
@@ -34,17 +36,16 @@ struct Run {
 }
 
 impl Holdings {
-    pub fn new(map: &ClusterMap, donor: LogId, loads: &[SlotLoad], taker: NodeId) -> Holdings {
-        let tenures: Vec<_> = map.tenures().collect();
-        let is_free = |place: &usize| tenures[*place].log == donor && tenures[*place].sources.is_empty();
-        let free: Vec<usize> = (0..tenures.len()).filter(is_free).collect();
-        let is_takers = |place: Option<usize>| {
-            place.and_then(|place| tenures.get(place)).is_some_and(|tenure| tenure.node == taker)
+    /// `free` is in the order of its slots.
+    pub fn new(map: &ClusterMap, free: &[SlotRange], loads: &[SlotLoad], taker: NodeId) -> Holdings {
+        let is_takers = |index: Option<usize>| {
+            let slot = index.filter(|&index| index < SLOT_COUNT).map(Slot::at);
+            slot.and_then(|slot| map.tenure_of(slot)).is_some_and(|tenure| tenure.node == taker)
         };
-        let runs = free.chunk_by(|one, next| one + 1 == *next).map(|run| {
-            let (first, last) = (run[0], run[run.len() - 1]);
-            let slots = SlotRange { first: tenures[first].slots.first, last: tenures[last].slots.last };
-            Run { slots, borders_taker: (is_takers(first.checked_sub(1)), is_takers(Some(last + 1))) }
+        let runs = free.chunk_by(|one, next| one.last.index() + 1 == next.first.index()).map(|run| {
+            let (first, last) = (run[0].first, run[run.len() - 1].last);
+            let borders_taker = (is_takers(first.index().checked_sub(1)), is_takers(Some(last.index() + 1)));
+            Run { slots: SlotRange { first, last }, borders_taker }
         });
         Holdings { runs: runs.collect(), loads: loads.iter().map(|load| (load.slot, *load)).collect() }
     }
@@ -86,6 +87,24 @@ impl Holdings {
         if taken >= least { ranges } else { Vec::new() }
     }
 
+    /// As many slots, in order, as weigh `most` and make one move.
+    pub fn front(&self, most: u64) -> Vec<SlotRange> {
+        let (mut taken, mut front) = (0, Vec::new());
+        for range in self.runs.iter().map(|run| run.slots) {
+            let fits = |slot: &Slot| {
+                let most = if taken == 0 { most } else { most.min(MOVE_BYTES_MAX) };
+                taken += self.weight(*slot);
+                taken <= most
+            };
+            let last = range.iter().take_while(fits).last();
+            front.extend(last.map(|last| SlotRange { last, ..range }));
+            if last != Some(range.last) {
+                break;
+            }
+        }
+        front
+    }
+
     /// The busiest slots that have `least` requests a second each, `most` together, and fit in `room` bytes.
     pub fn hottest(&self, mut most: u32, least: u32, mut room: u64) -> Vec<SlotLoad> {
         let is_free = |load: &&SlotLoad| self.runs.iter().any(|run| run.slots.contains(load.slot));
@@ -111,8 +130,8 @@ impl Holdings {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use scatterback_protocol::TenureId;
     use scatterback_protocol::map::{MapChange, Tenure};
+    use scatterback_protocol::{LogId, TenureId};
 
     /// Node 1 has slots 0-99 and 200-209, node 2 has 100-199, and node 3 the rest. Slot 50 is busy.
     fn holdings(taker: u32) -> Holdings {
@@ -136,7 +155,8 @@ mod tests {
             bytes: 1000 - SLOT_WEIGHT,
             requests_per_second: if slot == 50 { 900 } else { 1 },
         };
-        Holdings::new(&map, LogId(1), &(0..100).chain(200..210).map(load).collect::<Vec<_>>(), NodeId(taker))
+        let free: Vec<_> = map.tenures().filter(|it| it.log == LogId(1)).map(|it| it.slots).collect();
+        Holdings::new(&map, &free, &(0..100).chain(200..210).map(load).collect::<Vec<_>>(), NodeId(taker))
     }
 
     fn quota(wanted: u64) -> Quota {
@@ -158,6 +178,13 @@ mod tests {
         assert_eq!(text(holdings(2).edges(quota(90_000))), ["200-209", "51-99"]);
         assert!(matches!(holdings(2).hottest(1000, 50, u64::MAX)[..], [load] if load.slot == Slot::at(50)));
         assert!(holdings(2).hottest(800, 50, u64::MAX).is_empty());
+    }
+
+    #[test]
+    fn slots_go_home_in_order_for_as_long_as_they_fit() {
+        assert_eq!(text(holdings(2).front(u64::MAX)), ["0-99", "200-209"]);
+        assert_eq!(text(holdings(2).front(102_500)), ["0-99", "200-201"]);
+        assert!(holdings(2).front(900).is_empty());
     }
 
     #[test]

@@ -2,9 +2,14 @@
 
 use crate::selection::Quota;
 use scatterback_protocol::NodeId;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Memory is left alone while every node is this near its fair share.
 const MEMORY_TOLERANCE: f64 = 0.04;
+/// A node gets its own slots back until it is this far above its share. The margin spares the map slivers.
+const HOME_TOLERANCE: f64 = 2.0 * MEMORY_TOLERANCE;
+/// If it has guests it may go further, but from here on it must wait until some have left.
+const CROWDED: f64 = 0.5;
 /// Requests are noisy, so a node must be this far above the mean, and by this many a second.
 const REQUEST_TOLERANCE: f64 = 0.25;
 const REQUEST_EXCESS_MIN: f64 = 200.0;
@@ -36,11 +41,15 @@ pub struct Survey {
     pub mean_requests: f64,
     /// Balancing is on, and nothing more urgent or uncertain is going on.
     pub is_calm: bool,
+    /// Nodes that have returned, and who has slots of theirs.
+    pub hosts: BTreeMap<NodeId, BTreeSet<NodeId>>,
 }
 
 /// Why a node should give slots away.
 pub enum Reason {
     Leaving,
+    /// They belong to this node.
+    Home(Share),
     Memory,
     Requests,
 }
@@ -53,11 +62,15 @@ impl Survey {
         if !self.is_calm || donor.moves > 0 {
             return None;
         }
+        if let Some(home) = self.home_awaiting(donor) {
+            return home.can_take.then_some(Reason::Home(*home));
+        }
         let is_uneven = |share: &Share| share.excess().abs() > share.fair * MEMORY_TOLERANCE;
         let is_wanting =
             |share: &Share| share.can_take && share.excess() < 0.0 && (is_uneven(share) || is_uneven(donor));
         let too_many = (self.mean_requests * REQUEST_TOLERANCE).max(REQUEST_EXCESS_MIN);
-        if donor.excess() > 0.0 && self.shares.iter().any(is_wanting) {
+        // Slots that are going home will even memory out, and any other move would only have to be undone.
+        if self.hosts.is_empty() && donor.excess() > 0.0 && self.shares.iter().any(is_wanting) {
             Some(Reason::Memory)
         } else {
             (donor.knows_requests && donor.requests > self.mean_requests + too_many)
@@ -89,12 +102,29 @@ impl Survey {
     pub fn hot_slot(&self) -> u32 {
         ((self.mean_requests * REQUEST_TOLERANCE).max(REQUEST_EXCESS_MIN) / 4.0) as u32
     }
+
+    /// A node whose slots the donor has: one that is free to take them, if there is any.
+    fn home_awaiting(&self, donor: &Share) -> Option<&Share> {
+        let awaits = |home: &&Share| self.hosts.get(&home.node).is_some_and(|it| it.contains(&donor.node));
+        self.shares.iter().filter(awaits).max_by_key(|home| home.can_take)
+    }
 }
 
 impl Share {
     /// The most that one move may bring it.
     pub fn room(&self) -> u64 {
         self.free_bytes / 2
+    }
+
+    /// The most that one move home may bring it. Its guests, if it has any, will make more room later.
+    pub fn welcome(&self, has_guests: bool) -> u64 {
+        let lacking = (self.fair * HOME_TOLERANCE - self.excess()) as u64;
+        if has_guests { self.room() } else { self.room().min(lacking) }
+    }
+
+    /// Also true of a node that wants no slots.
+    pub fn is_crowded(&self) -> bool {
+        self.excess() >= self.fair * CROWDED
     }
 
     pub fn excess(&self) -> f64 {

@@ -27,6 +27,7 @@ listed_enum! {
         JournalFull,
         JournalReplayed,
         SlotsMoved,
+        SlotsWentHome,
         MapShared,
         KeyLentOutOfTurn,
         LenderDied,

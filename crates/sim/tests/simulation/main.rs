@@ -8,6 +8,7 @@ mod losses;
 mod mutants;
 mod once;
 mod races;
+mod ranges;
 mod stage;
 mod stranded;
 

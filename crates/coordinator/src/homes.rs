@@ -1,0 +1,189 @@
+//! Where slots belong. A node that returns gets back the very slots that it lost, so that a crash or a
+//! restart leaves the map with the ranges that it had. See `journal/slot-ranges.md`.
+//!
+//! This is only a hint, and is not stored. Without it a node is filled with whatever others can spare.
+
+use rangemap::RangeMap;
+use scatterback_protocol::map::{ClusterMap, Duty, Tenure};
+use scatterback_protocol::{NodeId, Slot, SlotRange, Time};
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::time::Duration;
+
+/// After this long away from home, slots belong where they are.
+const CLAIM_LASTS: Duration = Duration::from_secs(3600);
+
+/// Only a death or a departure makes a claim, and a move home ends it. So such moves come to an end.
+#[derive(Default)]
+pub struct Homes {
+    claims: RangeMap<usize, Claim>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Claim {
+    home: NodeId,
+    until: Time,
+}
+
+impl Homes {
+    pub fn follow_map(&mut self, map: &ClusterMap, now: Time) {
+        let claims = std::mem::take(&mut self.claims).into_iter();
+        self.claims = claims.filter(|(_, claim)| now < claim.until).collect();
+        for tenure in map.tenures() {
+            if map.owner(tenure).is_some_and(|owner| owner.duty == Duty::Full) {
+                self.forget(tenure.slots, tenure.node);
+            } else {
+                // What it had only inherited still belongs to the first owner.
+                for gap in self.claims.gaps(&indices(tenure.slots)).collect::<Vec<_>>() {
+                    self.claims.insert(gap, Claim { home: tenure.node, until: now + CLAIM_LASTS });
+                }
+            }
+        }
+        self.adopt(map);
+    }
+
+    /// The parts of a tenure that belong elsewhere, and where.
+    pub fn guests(&self, tenure: &Tenure) -> impl Iterator<Item = (SlotRange, NodeId)> {
+        let claims = self.claims.overlapping(indices(tenure.slots));
+        claims.filter(|(_, claim)| claim.home != tenure.node).map(|(claimed, claim)| {
+            let (first, last) = (Slot::at(claimed.start), Slot::at(claimed.end - 1));
+            (
+                SlotRange { first: first.max(tenure.slots.first), last: last.min(tenure.slots.last) },
+                claim.home,
+            )
+        })
+    }
+
+    /// Ends a node's claims on these slots.
+    pub fn forget(&mut self, slots: SlotRange, home: NodeId) {
+        let slots = indices(slots);
+        let claims = self.claims.overlapping(&slots).filter(|(_, claim)| claim.home == home);
+        for claimed in claims.map(|(claimed, _)| claimed.clone()).collect::<Vec<_>>() {
+            self.claims.remove(claimed.start.max(slots.start)..claimed.end.min(slots.end));
+        }
+    }
+
+    /// A new node takes the place of one that is away.
+    fn adopt(&mut self, map: &ClusterMap) {
+        let staying = || map.up().filter(|member| member.duty == Duty::Full);
+        let homes: BTreeSet<NodeId> = self.claims.iter().map(|(_, claim)| claim.home).collect();
+        let absent = &homes - &staying().map(|member| member.id).collect();
+        if absent.is_empty() {
+            return;
+        }
+        let placed: BTreeSet<NodeId> = map.tenures().map(|tenure| tenure.node).chain(homes).collect();
+        let new = staying().filter(|member| !member.profile.starts_empty && !placed.contains(&member.id));
+        for (absent, new) in absent.into_iter().zip(new) {
+            for (slots, claim) in self.claims.clone().into_iter().filter(|(_, claim)| claim.home == absent) {
+                self.claims.insert(slots, Claim { home: new.id, ..claim });
+            }
+        }
+    }
+}
+
+fn indices(slots: SlotRange) -> Range<usize> {
+    slots.first.index()..slots.last.index() + 1
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use scatterback_protocol::map::{MapChange, Member, Profile};
+    use scatterback_protocol::{LogId, TenureId};
+
+    #[derive(Default)]
+    struct Story {
+        map: ClusterMap,
+        homes: Homes,
+        now: Time,
+    }
+
+    impl Story {
+        /// Nodes 1, 2 and 3 have a hundred slots each. Then node 1 dies, and node 2 inherits.
+        fn new() -> Story {
+            let mut story = Story::default();
+            for node in 1..=3 {
+                story.set(node, true);
+                story.give(node, node as usize * 100..node as usize * 100 + 100);
+            }
+            story.set(1, false);
+            story.give(2, 100..200);
+            story
+        }
+
+        fn set(&mut self, node: u32, up: bool) {
+            let addr = ([127, 0, 0, 1], 1).into();
+            let (name, machine) = Default::default();
+            let profile = Profile {
+                name,
+                machine,
+                peer_addr: addr,
+                client_addr: addr,
+                memory_bytes: 0,
+                starts_empty: false,
+            };
+            let (id, log) = (NodeId(node), LogId(node.into()));
+            self.apply(MapChange::Member(Member {
+                id,
+                profile,
+                nonce: 0,
+                log,
+                up,
+                duty: Duty::Full,
+                is_cramped: false,
+            }));
+        }
+
+        fn give(&mut self, node: u32, slots: Range<usize>) {
+            let slots = SlotRange { first: Slot::at(slots.start), last: Slot::at(slots.end - 1) };
+            let (id, log) = (TenureId(1), LogId(node.into()));
+            self.apply(MapChange::Tenure(Tenure {
+                id,
+                batch: id,
+                slots,
+                node: NodeId(node),
+                log,
+                sources: vec![],
+            }));
+        }
+
+        fn apply(&mut self, change: MapChange) {
+            self.map.apply(change);
+            self.homes.follow_map(&self.map, self.now);
+        }
+
+        fn guests(&self) -> Vec<String> {
+            let guests = self.map.tenures().flat_map(|tenure| self.homes.guests(tenure));
+            guests.map(|(slots, home)| format!("{slots} of {home}")).collect()
+        }
+    }
+
+    #[test]
+    fn the_first_owner_keeps_its_claim_until_the_slots_are_back() {
+        let mut story = Story::new();
+        story.set(2, false);
+        story.give(3, 100..300);
+        assert_eq!(story.guests(), ["100-199 of 1", "200-299 of 2"]);
+        story.set(1, true);
+        story.give(1, 100..150);
+        story.give(3, 100..150);
+        assert_eq!(story.guests(), ["150-199 of 1", "200-299 of 2"]);
+    }
+
+    #[test]
+    fn one_new_node_takes_the_place_of_one_that_is_away() {
+        let mut story = Story::new();
+        story.set(4, true);
+        story.set(5, true);
+        story.set(1, true);
+        assert_eq!(story.guests(), ["100-199 of 4"]);
+    }
+
+    #[test]
+    fn claims_lapse() {
+        let mut story = Story::new();
+        story.now = story.now + CLAIM_LASTS;
+        story.set(1, true);
+        assert!(story.guests().is_empty());
+    }
+}
