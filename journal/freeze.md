@@ -43,7 +43,7 @@ last 10 s. One run each, on 21 nodes:
 | the old lease | until 250 after the fault | this alone holds recent keys back after a crash |
 | reading | the disks' floor, and 6% more on deep | the last segments cannot be spread evenly |
 
-At the size of 60 GB a master, replay on one thread becomes the limit instead: see [full-size.md](full-size.md).
+With masters of 60 GB among 1,000, [replay](replay.md) becomes the limit instead: see [full-size.md](full-size.md).
 
 ## The three ideas, one at a time
 

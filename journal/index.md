@@ -34,4 +34,4 @@ thread for milliseconds, and compaction could no longer give back part of a buff
 
 Taking small pages eight at a time (45076dc) raised replay of 1 kB values from 519-691 to 697-854 MB/s (four runs
 each, load 40). It did nothing measurable for 100 B values, which are bound by cache misses; nor did taking 32 at a
-time, or keeping tables emptier. Tables are not presized for a replay: rebuilding them was under a tenth of a profile.
+time, or keeping tables emptier. Sizing the tables for a replay seemed not worth it, but [later was](replay.md).
