@@ -10,6 +10,7 @@ Start with [the freeze](freeze.md).
 - [core-protocol.md](core-protocol.md): where the protocol departs from RAMCloud's, and why
 - [old-disks.md](old-disks.md): finding out disks that have gone back in time
 - [moving-slots.md](moving-slots.md): a move is a recovery whose source is alive
+- [slot-ranges.md](slot-ranges.md): a node that returns gets its own slots back, so the map stays small
 - [replay.md](replay.md): how fast an heir takes in its share, and how many heirs there are
 - [full-size.md](full-size.md): masters of 60 GB among 400 and 1,000, simulated; more tables are in [full-size-runs.txt](full-size-runs.txt)
 - [separate-machines.md](separate-machines.md): faults on 10, 56 and 100 real machines

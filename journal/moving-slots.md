@@ -60,9 +60,8 @@ three files for each segment. On six to nine nodes, `local down` and Ctrl-C took
 
 ## What is left
 
-- **Ranges are fewer than slots, but not few.** Nothing moves a slot just to tidy up. On 16 nodes there were 146,
-  206, 254, 283, 308 and 301 after each 50 crashes. That levels off near the square of the number of nodes, which on
-  hundreds of nodes would be no bound at all. It has not been measured there.
+- Ranges kept multiplying: on 16 nodes there were 146, 206, 254, 283, 308 and 301 after each 50 crashes.
+  [slot-ranges.md](slot-ranges.md) has what stopped that.
 - Only slots with a 32nd of the mean node's requests, or more, move for their requests. A node that is hot through
   very many lukewarm slots stays so.
 - A stopping node waits 32 s for a slot to be copied, and 2.4 s for anyone to take one. After that it exits, and
