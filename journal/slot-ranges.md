@@ -76,7 +76,7 @@ With `--nodes 16 --steps crash,crash`, 50 and 100 crashes left 162 and 225 range
 
 ## What is left
 
-- **Nothing joins ranges.** Those that growth, uneven data or hot slots have made stay. Tidying would take a quarter
+- **Nothing joins ranges.** Those that growth, uneven data or hot slots have made stay. Tidying would take up to 30%
   off on 16 nodes, and more on 400 with skewed data and long absences (889, not 2,074; 4,181 before), but there it moves 2.9 shares for
   each crash and not 1.8. We left it out.
 - Claims are not stored, and last an hour. A node that is away for longer, or across a change of coordinator, is filled
