@@ -7,7 +7,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use scatterback_protocol::admin::{AdminReply, AdminRequest};
 use scatterback_protocol::map::Duty;
 use scatterback_runtime::admin::Admin;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 const PATIENCE: Duration = Duration::from_secs(5);
 const POLL: Duration = Duration::from_millis(200);
@@ -33,7 +33,7 @@ pub fn drain(admin: &mut Admin, name: &str, cancel: bool) -> anyhow::Result<&'st
     let wanted = if cancel { Duty::Full } else { Duty::Draining };
     let style = ProgressStyle::with_template("{bar:30} {msg}")?;
     let bar = ProgressBar::new(0).with_style(style);
-    let (mut life, mut has_begun) = (None, false);
+    let (mut life, mut has_begun, mut ask_at) = (None, false, Instant::now());
     loop {
         let status = admin.status(PATIENCE)?;
         let node = status.nodes.iter().find(|node| node.member.profile.name == *name);
@@ -42,8 +42,11 @@ pub fn drain(admin: &mut Admin, name: &str, cancel: bool) -> anyhow::Result<&'st
         ensure!(*life.get_or_insert(now) == now, "{name} has stopped or restarted, which ends a drain");
         ensure!(node.member.duty == wanted || !has_begun, "the drain of {name} has been cancelled");
         has_begun = node.member.duty == wanted;
-        if !has_begun {
+        if !has_begun && Instant::now() < ask_at {
+            // Asking again at once would undo a cancellation that we have not seen.
+        } else if !has_begun {
             // Asked until it shows, since a coordinator may fail before it has recorded the request.
+            ask_at = Instant::now() + PATIENCE;
             match admin.ask(&AdminRequest::Drain { node: name.into(), cancel }, PATIENCE)? {
                 AdminReply::Done => {}
                 AdminReply::Refused(why) => bail!("the coordinator refused: {why}"),
@@ -67,6 +70,6 @@ pub fn drain(admin: &mut Admin, name: &str, cancel: bool) -> anyhow::Result<&'st
             bar.set_position(bar.length().unwrap_or(left) - left);
             bar.set_message(format!("{slots} slots and {} replicas left on {name}", health.replicas));
         }
-        std::thread::sleep(POLL);
+        std::thread::sleep(if has_begun { POLL } else { POLL / 20 });
     }
 }
