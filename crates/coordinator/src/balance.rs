@@ -98,6 +98,10 @@ impl Active {
                 ranges = edges(self.free_slots(log));
             }
             if ranges.is_empty() {
+                // Busy slots do not move for the sake of memory, and it may have no others.
+                if matches!(reason, Reason::Memory) && survey.is_too_busy(donor) {
+                    self.spread_requests(donor, log, loads, &survey, turn);
+                }
                 return;
             }
             self.balancer.resting.remove(&node);

@@ -68,14 +68,17 @@ impl Survey {
         let is_uneven = |share: &Share| share.excess().abs() > share.fair * MEMORY_TOLERANCE;
         let is_wanting =
             |share: &Share| share.can_take && share.excess() < 0.0 && (is_uneven(share) || is_uneven(donor));
-        let too_many = (self.mean_requests * REQUEST_TOLERANCE).max(REQUEST_EXCESS_MIN);
         // Slots that are going home will even memory out, and any other move would only have to be undone.
         if self.hosts.is_empty() && donor.excess() > 0.0 && self.shares.iter().any(is_wanting) {
             Some(Reason::Memory)
         } else {
-            (donor.knows_requests && donor.requests > self.mean_requests + too_many)
-                .then_some(Reason::Requests)
+            self.is_too_busy(donor).then_some(Reason::Requests)
         }
+    }
+
+    pub fn is_too_busy(&self, share: &Share) -> bool {
+        let too_many = (self.mean_requests * REQUEST_TOLERANCE).max(REQUEST_EXCESS_MIN);
+        share.knows_requests && share.requests > self.mean_requests + too_many
     }
 
     pub fn quota(&self, donor: &Share, taker: &Share) -> Quota {

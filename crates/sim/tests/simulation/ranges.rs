@@ -1,9 +1,13 @@
 //! Slots go back to the node that lost them, so the map does not crumble, and then they stay put.
 
-use crate::stage::{SECOND, Stage, play_with};
+use crate::stage::{FOREVER, SECOND, Stage, play_with};
+use scatterback_protocol::message::{Message, ToCoordinator};
 use scatterback_protocol::{NodeId, Slot};
+use scatterback_sim::clients::{Command, KeyKind, Request};
 use scatterback_sim::world::Id;
+use scatterback_sim::world::network::Fate;
 use scatterback_sim::{Setup, World};
+use std::collections::BTreeMap;
 
 const NODES: usize = 8;
 
@@ -65,6 +69,40 @@ fn a_node_whose_share_has_shrunk_gets_only_part_of_its_slots_back() {
         assert!(!world.run_until(SECOND * 5, |world| slots_of(world, 3) > 2400));
         await_rest(world);
         (0..NODES).for_each(|node| assert!((1800..2300).contains(&slots_of(world, node))));
+    });
+}
+
+#[test]
+fn a_node_that_is_too_full_of_busy_slots_gives_some_away() {
+    let setup =
+        |seed| Setup { absorb: 0, cold_keys: 1200, slots_used: 80, value_bytes_max: 8, ..setup(seed) };
+    play_with(setup, |world| {
+        world.obstruct(Fate::Lost, FOREVER, |packet| {
+            matches!(packet.message, Message::Coordinator(ToCoordinator::Loads { .. }))
+        });
+        await_rest(world);
+        let owner = |world: &World, key: usize| world.observer.owner(world.workload.keys[key].slot);
+        let cold = world.keys(|key| key.kind == KeyKind::Cold);
+        let keys_of = |node| cold.iter().copied().filter(|&key| owner(world, key) == Some(node)).collect();
+        let keys = world.nodes().map(keys_of).max_by_key(Vec::len).expect("there are nodes");
+        let (node, mut busy) = (owner(world, keys[0]), BTreeMap::new());
+        for key in keys.into_iter().take(180) {
+            let command = Command::Set(world.workload.values.issue(800));
+            let client = world.begin(&[Request { key, command }]);
+            world.finish(client, SECOND * 20);
+            busy.insert(world.workload.keys[key].slot, key);
+        }
+        let reader = world.begin(&[]);
+        let moves_within = |world: &mut World, seconds: u32| {
+            (0..seconds * 100).any(|_| {
+                busy.values().for_each(|&key| world.go_on(reader, world.workload.read(key)));
+                world.run_for(SECOND / 100);
+                busy.values().any(|&key| owner(world, key) != node)
+            })
+        };
+        assert!(!moves_within(world, 5));
+        world.heal_network();
+        assert!(moves_within(world, 20));
     });
 }
 
