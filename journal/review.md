@@ -114,6 +114,14 @@ been a panic, though no message has such yet. Each of the three has a test that 
 One race is left: if the courier's write is what learns that a connection timed out, the peer is reported as having closed
 it. That is only a hint, and the simulator gives false ones.
 
+### A hot node was never relieved
+
+`bench operations`, with the flags of its test, failed once in five runs on a busy machine: after 120 s a node still had 4.75 times the
+mean of requests. The store showed that it had given away all but 24 slots, all of them busy. Memory comes first as a reason to give,
+but busy slots never move for memory. So a node that was still above its share gave nothing, and was never asked about its requests.
+Now it is (d74d365). A script builds that state and fails without the fix. Afterwards 16 runs of 16 passed, in 14 to 28 s. That alone
+says little, since eight more runs without the fix had passed too. This may also be some of what [flaky-tests.md](flaky-tests.md) put down to a saturated disk.
+
 ### Where I found nothing
 
 - **The courier's bytes.** A receipt is set before the socket is reported, so no wake-up is lost. What an owner offers can
@@ -126,3 +134,5 @@ it. That is only a hint, and the simulator gives false ones.
   `bench churn --live 80` with 256 MiB, and from 586-598 to 601-613 MiB for four heirs with 600 MiB, filled to 91% by a recovery.
 - **Slots going home.** A claim ends when its move is recorded, so moves end too. While one of them is stuck (limit 9),
   memory is not balanced anywhere.
+- **Handing slots on more than once** (f22bcdb). A tenure with a live source after its first never thaws early, however many it has,
+  and no source can be its heir. The old-disk script gave half of its odd seeds to a new case, and keeps the old one in the rest.
