@@ -17,7 +17,7 @@ use std::ops::Range;
 const HEARTBEATS_OF_OUTAGE: u32 = 6;
 const ORPHANED_LOGS_PER_TURN_MAX: usize = 16;
 /// Each handing on adds one, so slots cannot go round for ever.
-const LENDERS_MAX: usize = 3;
+const LENDERS_MAX: usize = 6;
 /// About what an entry takes in an index, which the sizes in a digest leave out.
 const INDEX_BYTES_PER_ENTRY: u64 = 12;
 

@@ -240,6 +240,7 @@ impl Active {
                 is_leaving,
                 moves,
                 can_take: wants_slots && moves == 0 && health.takes_writes,
+                takes_writes: health.takes_writes,
             });
         }
         let sum = |of: fn(&Share) -> f64| shares.iter().map(of).sum::<f64>();

@@ -33,6 +33,8 @@ pub struct Share {
     /// How many other logs it is taking slots from or lending them to.
     pub moves: usize,
     pub can_take: bool,
+    /// If not, it may be cut off from some nodes, and a move to one of those would freeze the slots.
+    pub takes_writes: bool,
 }
 
 /// All the nodes that answer, at one moment.
@@ -59,7 +61,7 @@ impl Survey {
         if donor.is_leaving {
             return (donor.weight > 0.0 && donor.moves < MOVES_PER_LEAVER_MAX).then_some(Reason::Leaving);
         }
-        if !self.is_calm || donor.moves > 0 {
+        if !self.is_calm || donor.moves > 0 || !donor.takes_writes {
             return None;
         }
         if let Some(home) = self.home_awaiting(donor) {
