@@ -52,7 +52,9 @@ port's for up to 300,000 inputs or 10 minutes each. They found nothing.
 - **On a saturated disk the balancer does not come to rest.** With ten nodes sharing 3,000 operations a second,
   `bench operations` failed 4 times of 4: once in `grow`, and three times in `heat`, where slots were still moving after
   120 s. The cleaner is always behind there, and the rates of requests swing by half. (A write that waited for the cleaner
-  was counted at each retry. That is fixed, but it has not been tried on such a disk.) At 15,000 operations `heat` takes
+  was counted at each retry. Fixing that did not cure it: with eight such runs at once on one disk, 11 of 16 failed in `heat`,
+  and the rest took 97 to 163 s. Giving that test the machine to itself was proposed, and turned down in review: it would
+  only hide this.) At 15,000 operations `heat` takes
   21 to 25 s, and at worst it took 39 s, on two cores beside two busy loops.
 - The examples' limit of 2 s is the promise itself, by the clock. A machine that is busy with other things can still
   break it: one run took 2.54 s at a load of 70 on 32 cores.

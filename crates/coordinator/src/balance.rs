@@ -255,13 +255,14 @@ impl Active {
     }
 
     /// Other moves wait for these, so it leaves out whatever could take long: a home that cannot take its
-    /// slots now, and all of them while a recovery is stuck.
+    /// slots now, a host that cannot give them, and all of them while a recovery is stuck.
     fn hosts(&self, shares: &[Share]) -> BTreeMap<NodeId, BTreeSet<NodeId>> {
         let takes_writes = |node: &NodeId| self.detector.health(*node).is_some_and(|it| it.takes_writes);
         let open: BTreeSet<NodeId> =
             shares.iter().filter(|it| !it.is_crowded()).map(|it| it.node).filter(takes_writes).collect();
         let mut hosts = BTreeMap::<_, BTreeSet<_>>::new();
-        for tenure in self.ledger.draft.map.tenures().filter(|_| self.recoveries.is_empty()) {
+        let may_give = |tenure: &&Tenure| self.recoveries.is_empty() && takes_writes(&tenure.node);
+        for tenure in self.ledger.draft.map.tenures().filter(may_give) {
             for (_, home) in self.balancer.homes.guests(tenure).filter(|(_, home)| open.contains(home)) {
                 hosts.entry(home).or_default().insert(tenure.node);
             }

@@ -70,24 +70,37 @@ fn three_old_disks_do_not_pass_for_the_whole_log() {
     play(9, all_three_disks_of_a_head_go_back);
 }
 
-/// In some worlds the coordinators restart too, and have only the store to go by. In others a new one has just
-/// taken over.
+#[test]
+fn three_old_disks_are_found_out_by_a_coordinator_that_has_just_taken_over() {
+    play(9, |world| {
+        disks_go_back_after(world, |world| {
+            world.run_for(SECOND / 3);
+            let first = world.active_coordinator();
+            world.kill(first);
+            assert!(world.run_until(SECOND * 5, |world| world.active_coordinator() != first));
+            world.run_for(SECOND / 10);
+        })
+    });
+}
+
+/// In every other world the coordinators restart too, and have only the store to go by.
 pub fn all_three_disks_of_a_head_go_back(world: &mut World) {
+    disks_go_back_after(world, |world| {
+        if world.setup.seed.is_multiple_of(2) {
+            world.run_for(SECOND * 4);
+            world.coordinators().for_each(|id| world.kill(id));
+        } else {
+            world.run_for(SECOND / 3);
+        }
+    });
+}
+
+/// `meanwhile` comes between a master's last write and its death.
+fn disks_go_back_after(world: &mut World, meanwhile: impl FnOnce(&mut World)) {
     let subject = world.subject();
     let old_disks = subject.backups.map(|backup| (backup, world.copy_disk(backup)));
     world.set(subject.key);
-    if world.setup.seed.is_multiple_of(2) {
-        world.run_for(SECOND * 4);
-        world.coordinators().for_each(|id| world.kill(id));
-    } else if world.setup.seed % 4 == 1 {
-        world.run_for(SECOND / 3);
-        let first = world.active_coordinator();
-        world.kill(first);
-        assert!(world.run_until(SECOND * 5, |world| world.active_coordinator() != first));
-        world.run_for(SECOND / 10);
-    } else {
-        world.run_for(SECOND / 3);
-    }
+    meanwhile(world);
     world.kill(subject.master);
     old_disks.into_iter().for_each(|(backup, disk)| world.replace_disk(backup, disk));
     world.end_faults();
