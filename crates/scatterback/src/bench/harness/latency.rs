@@ -52,6 +52,6 @@ impl fmt::Display for Percentiles {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         [self.p50_us, self.p99_us, self.p999_us, self.max_us]
             .iter()
-            .try_for_each(|us| write!(f, "{us:>10.1}"))
+            .try_for_each(|us| write!(f, " {us:>9.1}"))
     }
 }
