@@ -34,7 +34,7 @@ in one direction with `nft`, for 2 to 4 s. The table has the longest wait after 
 | one attempt at a time | 6, 4, **581**, 4, **628**, 9, 1, 2, 34, 12, 4, 4 | **397**, **123**, 10, **566**, 7, **374**, 4, **197**, **480**, **780**, 14, 22 |
 | another every 100 ms, beside the first (76201c9) | 7, 3, 4, 3, 1, 7, 4, 6, 17, 10, 5, 4 | 20, 8, 8, 7, 8, 14, 4, 6, 10, 11, 12, 7 |
 
-That is a cause, and it fits. The separate machines have not been tried again, so it may not be the only one.
+That is a cause, and it fits. In eight later cuts [between machines](separate-machines.md#what-went-wrong), no such wait was seen.
 
 ## Checks that let something pass
 

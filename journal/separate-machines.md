@@ -4,63 +4,104 @@ Everything else in this journal ran on one computer, where a killed process's wr
 no packet is ever late. These runs used rented virtual machines, with etcd, TLS on every port, a password,
 `--durability disk` and the default `--failure-timeout` of 350 ms. A power cut there drops all unsynced writes.
 
-**With one node on each of 10, 56 and 100 machines, no answer was wrong, no saved write was lost, and no living node was
-declared dead. 400 machines have not been tried:** too few could be had, until our time had run out.
+- **With one node on each of 7, 10, 45, 56 and 100 machines, no answer was wrong, no saved write was lost, and no
+  living node was declared dead.**
+- From 45 machines on, the freeze was under 1 s in the median, and 1.4 s at worst. **At 7 and 10 it missed the 2 s**, by far at 7.
+- The floor is CPU, and the largest part of that goes to the tunnelled network.
+- **400 machines have not been tried.** Twice we could not get them, and the second time not even 100.
 
-**The network** was tunnelled, at the cost of the machines' own cores. Between two nodes a round trip took 0.7 to
-1.0 ms (p99 up to 3.2), and one TCP stream carried 144 to 203 MB/s. Speeds vary between runs, and processors by up
-to a factor of 2 between machines. The disks that we timed wrote 300 MB/s, and synced in about 1 ms.
+## The set-up
+A node had one core, `--memory 1GiB` and `--disk-rate 100MB`. At 7 and 10, three of the machines also ran a coordinator and
+etcd; the larger runs gave those three machines of their own. At 27005ba each machine was installed by step 5 of
+[operations.md](../docs/operations.md), with a stand-in for `ssh`. **The machines had no running systemd**, so a loop ran each
+unit's command as its user, and restarted it after 2 s. The units' sandboxing is untried.
 
-**The load** was `bench witness`, from a machine of its own. A *freeze* is the longest time for which some request
-for the dead master's slots had waited over 50 ms. It includes reads of absent keys, which wait for a whole slot.
+The network was tunnelled, at the cost of the machines' own cores. Speeds vary between runs, and processors by up to a
+factor of 2 between machines. The disks that we timed wrote 300 to 420 MB/s, and synced in 0.5 to 1 ms.
 
-## One node a machine
-All at a14fb53, one run each. A node had one core, `--memory 1GiB` and `--disk-rate 100MB`. The settings were those of
-[operations.md](../docs/operations.md), but started by a script: its ssh and systemd steps were not tried here. At 10,
-three of the machines also ran a coordinator and etcd, as it describes. The larger runs gave them three of their own.
+The load was `bench witness`, from machines of its own. A *freeze* is the longest time for which some request for the dead
+master's slots had waited over 50 ms. It includes reads of absent keys, which wait for a whole slot.
 
-Every 5 to 14 s a master was killed, lost its power, was paused, or was cut off in one direction for 3 or 4 s.
-Twice in each run two failed together: once by one cut, and once by power cuts 0.5 to 1.4 s apart.
+A master was killed, lost its power, was paused, or was cut off in one direction for 3 or 4 s. Twice in each run two failed
+together: by one cut, and by power cuts about a second apart. Then a disk was slowed, and at last all lost their power.
 
-| machines | 10 | 56 | 100 |
-|---|---|---|---|
-| round trip, ms | 0.7, 0.9 | 0.8, 1.0 | 1.0 |
-| one stream, MB/s | 177, 203 | 144, 188 | 181 |
-| requests a second | 6,500 | 11,500 | 19,000 |
-| the dead logs, MB | 166 to 233 | 126 to 156 | 137 to 161 |
-| faults that killed a master | 20 | 19 | 19 |
-| **freeze, median** | **1.74 s** | **0.89 s** | **0.96 s** |
-| **freeze, worst** | **2.60 s** | **1.22 s** | **1.35 s** |
-| longest wait for other keys: read, write | 1.18 s, 0.49 s | 0.25 s, 0.25 s | 0.52 s, 0.23 s |
-| longest wait when a disk fell to 20 operations a second | 0.35 s | 0.32 s | 0.23 s |
-| false deaths | 0 | 0 | 0 |
-| power cut of all, etcd too: longest wait, with 2 to 7 s switched off | 13 s | 16 s | 19 s |
-| history checked: writes saved, reads | 255,000, 106,000 | 154,000, 66,000 | 257,000, 125,000 |
-| keys read back at the end | 1.4 M | 5.6 M | 11.2 M |
+## Faults
+One run each, but see below for 7.
 
-At 10 machines **four freezes missed the 2 s**: 2.2, 2.2, 2.4 and 2.6 s, the last a double failure. Three faults there took
-the active coordinator with its node, and froze for 1.3 to 1.8 s. Other machines were joining the network during part of
-that run. In most faults of the larger runs, other keys waited 0.1 to 0.2 s, about the time it takes to leave a silent backup.
-Even between faults some requests waited 50 to 100 ms, and the median read of the whole run took 6 to 9 ms.
+| machines | 7 | 45 | 10 | 56 | 100 |
+|---|---|---|---|---|---|
+| commit | 27005ba | 27005ba | a14fb53 | a14fb53 | a14fb53 |
+| round trip, ms | 1.0 to 1.7 | 1.2 to 1.4 | 0.7, 0.9 | 0.8, 1.0 | 1.0 |
+| one stream, MB/s | 60 to 71 | 62, 63, 153 | 177, 203 | 144, 188 | 181 |
+| requests a second | 6,500 | 13,000 | 6,500 | 11,500 | 19,000 |
+| the dead logs, MB | 91 to 423 | 115 to 132 | 166 to 233 | 126 to 156 | 137 to 161 |
+| faults that killed a master | 20 | 20 | 20 | 19 | 19 |
+| seconds between them | 10 to 16 | 7 | 5 to 14 | 5 to 14 | 5 to 14 |
+| **freeze, median** | **2.6 s** | **0.83 s** | **1.74 s** | **0.89 s** | **0.96 s** |
+| **freeze, worst** | **5.0 s** | **1.37 s** | **2.60 s** | **1.22 s** | **1.35 s** |
+| freezes over 2 s | 13 | 0 | 4 | 0 | 0 |
+| longest wait for other keys: read, write, s | 4.6, 0.55 | 0.23, 0.30 | 1.18, 0.49 | 0.25, 0.25 | 0.52, 0.23 |
+| longest wait when a disk fell to 20 operations a second | 0.33 s | 0.44 s | 0.35 s | 0.32 s | 0.23 s |
+| false deaths | 0 | 0 | 0 | 0 | 0 |
+| power cut of all, etcd too: longest wait, with 2 to 7 s switched off | 13 s | 12 s | 13 s | 16 s | 19 s |
+| history checked: writes saved | 239,000 | 316,000 | 255,000 | 154,000 | 257,000 |
+| keys read back at the end | 0.9 M | 4.7 M | 1.4 M | 5.6 M | 11.2 M |
 
-**What sets the floor.** A silent master is declared dead after about 0.37 s, and a killed one at once, though its lease
-lasts 0.2 s more. Replay then took 0.7 to 1.7 s at 10 machines, and 0.3 to 0.9 s at 56 and 100. Disks explain at most 0.26 s
-of that at 10, and 0.03 s beyond. Each log went to only four heirs, which need 0.2 to 0.3 s to take in their quarters.
-We put the rest down to **CPU**, by elimination and not by a profile: an heir's one core also runs the tunnel and TLS, and
-at 100 machines the median one was half busy. That would be why 100 machines are no faster than 56. More heirs for
-logs this small is the thing to try.
+At 45 two witnesses watched, and each fault counts with the worse figure. Even between faults some requests waited
+50 to 100 ms. In most faults other keys waited 0.1 to 0.2 s, about the time it takes to leave a silent backup.
+
+**At 7, the faults came faster than the cluster healed.** Making three new copies took 7 to 9 s. A returning node was still
+filling up at the next fault, so the others' logs grew. Then heirs began to die before they had made their copies, and their
+own heirs had to read several logs: the last twelve freezes took 1.7 to 4.8 s, where the first five had taken 1.0 to 2.0 s.
+Three kills 14 s apart froze for at most 1.34 s. We have not cured this. Twice, reads of keys that the witness took for
+another master's waited about as long as the freeze (1.3 and 4.6 s). We think that those slots were moving off the dead node.
+
+That column is the second of two runs with the same faults. **The first was as right, and its worst freeze was 5.9 s.** It has
+no median, because the witness ends an outage only after half a second without a slow request, and keeps one figure
+for each master in it. So for the second we also started a short witness around each fault.
+
+## What sets the floor
+A silent master is declared dead after about 0.37 s, and a killed one at once, though its lease lasts 0.2 s more. The rest is
+replay. At 27005ba we read each machine's counters every 50 ms. These are the heirs' means during a replay:
+
+| | 7 machines, 3 kills | 45 machines, 22 deaths |
+|---|---|---|
+| the replay, s | 1.1 to 1.2 | 0.27 to 1.07 |
+| **the core was busy** | **95 to 96%** | **71 to 95%** |
+| of all time, withheld by the host | 22 to 23% | 12 to 25% |
+| the serving thread ran | 18 to 22% | 10 to 20% |
+| **it was ready, and waited for the core** | **57 to 62%** | **30 to 62%** |
+| received, sent, MB/s | 34 to 40, 34 to 41 | 29 to 91, 10 to 31 |
+| the disk was busy | 9% | 4 to 14% |
+
+So it is **CPU, and not the disk**. But CPU and network are not apart here. In a `perf` profile of those three kills (13,000 samples),
+the tunnel's process took 27% and the serving thread 33%, of which 14 were in the kernel. The disk threads took 8%. TLS's ciphers took under 2%.
+Our own largest function was not replay but the sweep, with 5%: holding that back during a replay is worth a try.
+At 45 the slowest replays had the least busy heirs, so those also waited for something else, which we did not find.
+
+At a14fb53 a log of this size had four heirs, and we guessed that more would help. It now has eight (088febe). The median freeze at 45 is about
+what it was at 56, on a network half as fast: that fits the guess, and does not prove it.
 
 ## Throughput
-Three machines of 8 cores each ran `bench traffic --mix game --keys 100000 --threads 6 --seconds 5`, with its own `--prefix`.
+**How it grows with the machines has not been measured properly.** The load was `bench traffic --mix game --keys 100000`.
 
-| nodes | at 150,000 a second: median read, by sender | answered a second, of 900,000 offered |
+At 27005ba, 7 nodes (1.0 to 1.7 ms, 60 to 71 MB/s) answered all that one sender of four cores offered. The sender itself was 9 to 18 ms late at p99.
+
+| offered a second | 5,000 | 15,000 | 40,000 |
+|---|---|---|---|
+| read: median, p99, ms | 2.6, 18 | 6.3, 30 | 11, 49 |
+| write: median, p99, ms | 11, 34 | 16, 51 | 32, 88 |
+
+We offered 45 nodes the same load for each node, but gave the machines back before we had saved the senders' reports.
+
+At a14fb53, three senders of 8 cores offered 900,000 a second for 5 s. These are an overloaded system's figures, with waits of seconds.
+
+| nodes | at 150,000 a second: median read, by sender | answered a second, of 900,000 |
 |---|---|---|
 | 10, still rebalancing after the power cut | 94 to 109 ms | 287,000 |
 | 56 | 21 to 42 ms | 278,000 and 286,000 by two senders; in a second run 289,000 and 255,000 |
-| 100 | 24 to 77 ms | 679,000 |
+| 100 | 24 to 77 ms | 679,000, but the senders were 0.7 s late |
 
-So it grows from 10 to 56, and **we did not measure growth beyond that**: at 100 the senders themselves were 0.7 s late.
-These are an overloaded system's figures, with waits of seconds, and the senders' five seconds did not overlap exactly.
 At 56 one sender ended with an error in both runs. The first message was lost; the second was a connection that timed out.
 
 ## Two machines first
@@ -79,9 +120,11 @@ Two more double faults found the nodes still empty, and are left out. No answer 
 **A healed cut cost a second outage.** After each of four one-way cuts of 4 s, the node came back, slots moved to it,
 and requests for them waited 1.7 to 2.2 s. The servers drop a connection that has gone dumb
 ([peer-connections.md](peer-connections.md)), but our client kept its own, and waited for TCP's next retransmission.
-It now leaves the connections of a node that has left the map (123fd61). After the same four cuts had healed, no
-request waited over 0.2 s. Waits of about 1.1 s were still seen three times in later runs. The likely cause,
-found afterwards on one machine, was [an attempt to connect that began during the cut](reading-the-rest.md#the-wait-after-a-healed-cut).
+It now leaves the connections of a node that has left the map (123fd61). Waits of about 1.1 s were still seen three times at
+a14fb53. The likely cause was [an attempt to connect that began during the cut](reading-the-rest.md#the-wait-after-a-healed-cut) (76201c9).
+
+At 27005ba we made eight more such cuts on 7 machines, with only 100 MB, so that a long freeze could not hide such a wait.
+The freezes took 0.7 to 1.06 s, no single request waited over 0.93 s, and **no wait of 1.1 s was seen**.
 
 **The first witness mismeasured.** It took a master's first and last slow request in an outage, and so counted 6 s
 of unrelated slow writes into one freeze of "7.3 s". It now takes the longest unbroken stretch (14a8e2e). It can still
@@ -95,5 +138,4 @@ head, so none had a lease, and reads stopped too. The witness gave up after a mi
 
 Nothing frees space in that state, and it lasted five minutes, until we moved three nodes' folders to another disk. Within
 8 s every slot was served, and within 24 s the old logs were gone. The sizing rule, twice the space in use, had allowed for one
-restart and not for two in a row. It now says so. Two real cures are left to try: backups keep some room for heads alone,
-and a dead log's copies that are in no digest are deleted as soon as its end is recorded.
+restart and not for two in a row. It now says so.
