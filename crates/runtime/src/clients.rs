@@ -85,6 +85,7 @@ impl Clients {
         while let Some(ClientId(key)) = port.next_ready() {
             self.plan_write(key);
         }
+        self.courier.note_waiting(self.to_write.len());
         let (mut bytes, mut poll_again) = (0, false);
         for _ in 0..self.to_write.len().min(connections_max).min(WRITES_PER_TURN_MAX) {
             let Some(key) = self.to_write.pop_front_if(|_| bytes < BYTES_PER_TURN_MAX) else { break };

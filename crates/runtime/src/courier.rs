@@ -1,8 +1,8 @@
 //! A second thread that makes the serving thread's sends while that is overloaded.
 //!
 //! A send costs as much as sixteen pipelined reads, and needs nothing of the node's. But waking a thread for one
-//! takes longer than making it. So the courier gets only those of a turn that has run long, and only while the
-//! computer has cores to spare.
+//! takes longer than making it. So the courier gets sends only while many clients are waiting for theirs, or if
+//! they are very large, and only while the computer has cores to spare.
 //!
 //! To its owner, a write that the courier has taken is one that would block. When it is done the socket is
 //! reported writable, and the same write then says how much was sent.
@@ -24,8 +24,11 @@ use std::sync::mpsc::{Sender, channel};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-/// About what waking the courier adds to a send. Whoever waits for a longer turn gains more than that.
-const LONG_TURN: Duration = Duration::from_micros(60);
+/// When a turn has replies for this many connections, the courier makes all sends for a while.
+const CROWD: usize = 16;
+const CROWD_LASTS: Duration = Duration::from_millis(10);
+/// Such a send takes longer than waking the courier does, and holds up every read.
+const LARGE_BYTES: usize = 256 << 10;
 /// Renewals and confirmations wait behind clients' replies, so the courier may be only milliseconds behind.
 const BACKLOG_BYTES_MAX: usize = 4 << 20;
 /// What a send counts as in the backlog, beyond its length.
@@ -36,7 +39,7 @@ pub struct Courier {
     registry: Arc<Registry>,
     /// None if the node may not take a second core.
     pub cores: RefCell<Option<Cores>>,
-    pub turn_began: Cell<Time>,
+    crowded_until: Cell<Time>,
     /// The thread is started when first needed.
     queue: OnceCell<Option<Sender<Parcel>>>,
     backlog_bytes: Arc<AtomicUsize>,
@@ -66,8 +69,8 @@ type Receipt = Arc<OnceLock<Result<usize, ErrorKind>>>;
 
 impl Courier {
     pub fn new(registry: Registry) -> Rc<Courier> {
-        let (cores, turn_began, queue, backlog_bytes) = Default::default();
-        Rc::new(Courier { registry: Arc::new(registry), cores, turn_began, queue, backlog_bytes })
+        let (cores, crowded_until, queue, backlog_bytes) = Default::default();
+        Rc::new(Courier { registry: Arc::new(registry), cores, crowded_until, queue, backlog_bytes })
     }
 
     /// Has the poll report on this socket from now on.
@@ -77,10 +80,17 @@ impl Courier {
         Ok(Socket { tcp: Arc::new(tcp), token, courier: self.clone(), is_connected, receipt: None })
     }
 
+    /// So many connections have replies waiting.
+    pub fn note_waiting(&self, connections: usize) {
+        if connections >= CROWD {
+            self.crowded_until.set(clock::now() + CROWD_LASTS);
+        }
+    }
+
     /// None if a send is better made on the spot.
-    fn queue(&self) -> Option<&Sender<Parcel>> {
-        let now = clock::now();
-        let is_wanted = now - self.turn_began.get() > LONG_TURN
+    fn queue(&self, slices: &[IoSlice]) -> Option<&Sender<Parcel>> {
+        let (now, bytes) = (clock::now(), slices.iter().map(|slice| slice.len()).sum::<usize>());
+        let is_wanted = (now < self.crowded_until.get() || bytes >= LARGE_BYTES)
             && self.backlog_bytes.load(Relaxed) < BACKLOG_BYTES_MAX
             && self.cores.borrow_mut().as_mut()?.are_spare(now);
         is_wanted.then(|| self.queue.get_or_init(|| self.start().ok()).as_ref())?
@@ -139,7 +149,7 @@ impl Socket {
     }
 
     fn send(&mut self, slices: &[IoSlice], owners: &[Bytes]) -> io::Result<usize> {
-        let Some(queue) = self.is_connected.then(|| self.courier.queue()).flatten() else {
+        let Some(queue) = self.is_connected.then(|| self.courier.queue(slices)).flatten() else {
             return write(&self.tcp, slices).inspect(|_| self.is_connected = true);
         };
         let parcel = Parcel {
@@ -224,6 +234,7 @@ mod tests {
         let mut cores = Cores::with(32, Some(loadavg));
         assert!((1..100).any(|tick| cores.are_spare(Time(tick * 10_000_000))));
         courier.cores.replace(Some(cores));
+        courier.crowded_until.set(Time::NEVER);
         courier
     }
 
@@ -248,7 +259,7 @@ mod tests {
         let (mut sent, mut offered) = (0, 0);
         for step in 0.. {
             offered = stream.len().min(offered + [1, 700, 300_000, 0, 3_000_000][step % 5]);
-            socket.courier.turn_began.set(if step % 3 == 0 { Time::NEVER } else { Time(0) });
+            socket.courier.crowded_until.set(if step % 3 == 0 { Time(0) } else { Time::NEVER });
             let (front, back) = stream[sent..offered].split_at((offered - sent) / 2);
             let owners = if step % 2 == 0 { std::slice::from_ref(&stream) } else { &[] };
             match socket.write_shared(&[IoSlice::new(front), IoSlice::new(back)], owners) {
