@@ -27,6 +27,8 @@ use std::time::Duration;
 /// When a turn has replies for this many connections, the courier makes all sends for a while.
 const CROWD: usize = 16;
 const CROWD_LASTS: Duration = Duration::from_millis(10);
+/// Those of a turn's first moments stay with the serving thread, or the courier would be the busier of the two.
+const OWN_SENDS_FOR: Duration = Duration::from_micros(60);
 /// Such a send takes longer than waking the courier does, and holds up every read.
 const LARGE_BYTES: usize = 256 << 10;
 /// Renewals and confirmations wait behind clients' replies, so the courier may be only milliseconds behind.
@@ -40,6 +42,7 @@ pub struct Courier {
     /// None if the node may not take a second core.
     pub cores: RefCell<Option<Cores>>,
     crowded_until: Cell<Time>,
+    pub turn_began: Cell<Time>,
     /// The thread is started when first needed.
     queue: OnceCell<Option<Sender<Parcel>>>,
     backlog_bytes: Arc<AtomicUsize>,
@@ -69,8 +72,15 @@ type Receipt = Arc<OnceLock<Result<usize, ErrorKind>>>;
 
 impl Courier {
     pub fn new(registry: Registry) -> Rc<Courier> {
-        let (cores, crowded_until, queue, backlog_bytes) = Default::default();
-        Rc::new(Courier { registry: Arc::new(registry), cores, crowded_until, queue, backlog_bytes })
+        let (cores, crowded_until, turn_began, queue, backlog_bytes) = Default::default();
+        Rc::new(Courier {
+            registry: Arc::new(registry),
+            cores,
+            crowded_until,
+            turn_began,
+            queue,
+            backlog_bytes,
+        })
     }
 
     /// Has the poll report on this socket from now on.
@@ -90,7 +100,8 @@ impl Courier {
     /// None if a send is better made on the spot.
     fn queue(&self, slices: &[IoSlice]) -> Option<&Sender<Parcel>> {
         let (now, bytes) = (clock::now(), slices.iter().map(|slice| slice.len()).sum::<usize>());
-        let is_wanted = (now < self.crowded_until.get() || bytes >= LARGE_BYTES)
+        let is_crowded = now < self.crowded_until.get() && now - self.turn_began.get() > OWN_SENDS_FOR;
+        let is_wanted = (is_crowded || bytes >= LARGE_BYTES)
             && self.backlog_bytes.load(Relaxed) < BACKLOG_BYTES_MAX
             && self.cores.borrow_mut().as_mut()?.are_spare(now);
         is_wanted.then(|| self.queue.get_or_init(|| self.start().ok()).as_ref())?

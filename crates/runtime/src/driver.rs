@@ -184,7 +184,7 @@ impl<M: Machine> Driver<M> {
     /// and other nodes' clients wait for it.
     fn turn(&mut self) -> io::Result<Time> {
         let now = clock::now();
-
+        self.courier.turn_began.set(now);
         self.inputs.extend(self.finished.try_iter());
         self.peers.maintain(now);
         self.peers.receive(Lane::Urgent, now, &mut self.scratch, &mut self.inputs);
