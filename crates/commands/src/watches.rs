@@ -78,10 +78,6 @@ impl Watched {
         self.keys.keys().map(|key| Slot::of(key))
     }
 
-    pub fn has_changed_owner(&self, tenure_of: impl Fn(Slot) -> Option<TenureId>) -> bool {
-        self.keys.iter().any(|(key, seen)| seen.tenure != tenure_of(Slot::of(key)))
-    }
-
     /// Each key, and whether it existed. The log expires keys by itself, uncounted, so the caller must
     /// see that this has not changed.
     pub fn keys(&self) -> impl Iterator<Item = (&[u8], bool)> {

@@ -137,15 +137,9 @@ impl Transaction {
             return Err(error("EXECABORT Transaction discarded because of previous errors."));
         }
         let (watched, arena) = (&request.session.watched, request.arena);
-        let (slots, log) = (|| self.queued.iter().filter_map(|queued| queued.slot), request.host.log());
-        let slot = match common_slot(slots().chain(watched.slots())) {
-            // A client that was redirected after its `WATCH` has left that behind. It fails, as any such watch does.
-            Err(_) if watched.has_changed_owner(|slot| log.tenure(slot)) => common_slot(slots()),
-            slot => slot,
-        }?;
+        let slot = common_slot(self.queued.iter().filter_map(|queued| queued.slot).chain(watched.slots()))?;
         let tenure = slot.and_then(|slot| request.host.log().tenure(slot));
-        let is_in_slot = watched.slots().all(|watched| Some(watched) == slot);
-        let mut untouched = is_in_slot && watched.is_untouched(&request.shared.watches, tenure);
+        let mut untouched = watched.is_untouched(&request.shared.watches, tenure);
         let keys: Vec<_> =
             watched.keys().map(|(key, existed)| (&*arena.alloc_slice_copy(key), existed)).collect();
         request.tally.work += self.bytes;

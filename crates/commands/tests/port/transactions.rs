@@ -79,17 +79,6 @@ fn a_watch_fails_after_its_slot_was_away() {
 }
 
 #[test]
-fn a_watch_on_a_slot_that_has_left_fails_a_transaction_on_another() {
-    let mut rig = Rig::new();
-    rig.ask("WATCH elsewhere");
-    assert!(rig.ask(GUARDED).contains("-CROSSSLOT"));
-    rig.ask("WATCH elsewhere");
-    let slot = scatterback_protocol::Slot::of(b"elsewhere");
-    rig.host.log.drop_slots(SlotRange { first: slot, last: slot });
-    assert_eq!(rig.ask(GUARDED), FAILED);
-}
-
-#[test]
 fn a_transaction_does_not_run_unguarded_because_its_watch_was_refused() {
     let mut rig = Rig::new();
     rig.host.access = Access::Wait;

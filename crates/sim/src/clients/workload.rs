@@ -197,11 +197,13 @@ impl Workload {
                 return 3;
             }
             Command::Transfer => {
+                // A refused `GET` leaves its `WATCH` behind, perhaps on another slot.
+                encode(&[b"UNWATCH"], out);
                 encode(&[b"MULTI"], out);
                 encode(&[b"INCRBY", key, b"1"], out);
                 encode(&[b"DECRBY", format!("{name}-").as_bytes(), b"1"], out);
                 encode(&[b"EXEC"], out);
-                return 4;
+                return 5;
             }
         }
         1
@@ -306,8 +308,8 @@ impl Workload {
 impl Request {
     /// Whether this reply says that the request had no effect, and never will.
     pub fn is_refused_by(self, reply: &Reply) -> bool {
-        let is_transaction = matches!(self.command, Command::Transfer | Command::SetIfUntouched(_));
-        reply.is_refusal() || is_transaction && *reply == Reply::Nil
+        let is_guarded = matches!(self.command, Command::SetIfUntouched(_));
+        reply.is_refusal() || is_guarded && *reply == Reply::Nil
     }
 
     /// The value that this reply confirms as written.
