@@ -33,6 +33,8 @@ Start with [the freeze](freeze.md).
 
 ## Speed and the network
 - [speed.md](speed.md): where the time goes, and the aims that we miss
+- [saved-reads.md](saved-reads.md): a read need not wait for another connection's write
+- [courier.md](courier.md): a second thread for sends, and when it does harm
 - [waiting-awake.md](waiting-awake.md): when a node polls instead of sleeping
 - [epoll-or-io-uring.md](epoll-or-io-uring.md): both were built and measured
 - [peer-connections.md](peer-connections.md): healing after a partition, bulk, and idling

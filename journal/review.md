@@ -136,3 +136,16 @@ says little, since eight more runs without the fix had passed too. This may also
   memory is not balanced anywhere.
 - **Handing slots on more than once** (f22bcdb). A tenure with a live source after its first never thaws early, however many it has,
   and no source can be its heir. The old-disk script gave half of its odd seeds to a new case, and keeps the old one in the rest.
+
+### The last changes
+
+Two more readers, who wrote none of it, read the last changes to tests without running them.
+
+| change | verdict |
+|---|---|
+| 6ca254e, the unreachable tail | Accepted. |
+| giving the test of operations the machine to itself | **Turned down**, and never landed: it hides what a saturated disk does to the balancer. |
+| f22bcdb, three old disks | Weaker, since it took worlds from the old script. 0375130 gives them back. |
+| 13322e2 | A bug: a host that took no writes held up all balancing of memory. Fixed in 0375130. Neither has a test of its own. |
+| 452c9f5, the simulator's transfers | The old client was wrong: in seed 44957 it left a `WATCH` behind, and `-CROSSSLOT` was the right answer. The new one is stricter. We first blamed `EXEC`, changed it (cc72f12), and found that the seed still failed. |
+| the audit's own corrections | Sound, but one had dropped a wait, which is back. `drain-cancelled` does not confirm that the drain is still waiting. |

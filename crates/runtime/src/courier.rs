@@ -24,7 +24,7 @@ use std::sync::mpsc::{Sender, channel};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-/// When a turn has replies for this many connections, the courier makes all sends for a while.
+/// When a turn has replies for this many connections, the courier helps for a while.
 const CROWD: usize = 16;
 const CROWD_LASTS: Duration = Duration::from_millis(10);
 /// Those of a turn's first moments stay with the serving thread, or the courier would be the busier of the two.
@@ -270,12 +270,15 @@ mod tests {
         let (mut sent, mut offered) = (0, 0);
         for step in 0.. {
             offered = stream.len().min(offered + [1, 700, 300_000, 0, 3_000_000][step % 5]);
-            socket.courier.crowded_until.set(if step % 3 == 0 { Time(0) } else { Time::NEVER });
+            let cores = socket.courier.cores.borrow_mut().take_if(|_| step % 3 == 0);
             let (front, back) = stream[sent..offered].split_at((offered - sent) / 2);
             let owners = if step % 2 == 0 { std::slice::from_ref(&stream) } else { &[] };
             match socket.write_shared(&[IoSlice::new(front), IoSlice::new(back)], owners) {
                 Ok(more) => sent += more,
                 Err(error) => assert_eq!(error.kind(), ErrorKind::WouldBlock),
+            }
+            if cores.is_some() {
+                socket.courier.cores.replace(cores);
             }
             if sent == stream.len() {
                 break;
@@ -288,6 +291,22 @@ mod tests {
         assert!(socket.courier.queue.get().is_some());
         drop(socket);
         assert!(reader.join().unwrap().unwrap() == stream);
+    }
+
+    #[test]
+    fn it_takes_small_sends_only_late_in_the_turns_of_a_crowd() {
+        let poll = Poll::new().unwrap();
+        let (socket, _far) = connect(&eager_courier(&poll));
+        let takes = |bytes| socket.courier.queue(&[IoSlice::new(&vec![0; bytes])]).is_some();
+        assert!(takes(1));
+        socket.courier.turn_began.set(Time::NEVER);
+        assert!(!takes(1) && takes(LARGE_BYTES));
+        socket.courier.turn_began.set(Time(0));
+        socket.courier.crowded_until.set(Time(0));
+        socket.courier.note_waiting(CROWD - 1);
+        assert!(!takes(1));
+        socket.courier.note_waiting(CROWD);
+        assert!(socket.courier.crowded_until.get() > Time(0));
     }
 
     #[test]
