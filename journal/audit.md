@@ -1,13 +1,12 @@
 # An audit from outside
 
 The promises were listed from the README, ARCHITECTURE.md and docs/, and checked without reading the source or using
-the project's own checkers. **Last audited: 7cd51ce**, in one run; before that f22bcdb, eaf2743 and 38de973, and with
-the first 27 scenarios 7086c37 and four older commits.
+the project's own checkers. **Last audited: 452c9f5**, in one run of the auditor's program. Before that 0375130 (53 passed), 7cd51ce (51), f22bcdb,
+eaf2743 and 38de973, and with the first 27 scenarios 7086c37 and four older commits.
 
-**51 of 57 scenarios passed**, with 5,816,434 answers, 951,558 refusals and 5,311 unknown outcomes. No answer was wrong
-in that run. One failure was a hang of `drain --cancel`, fixed since. The other five lose time and no data, and are
-stated as limits. In an earlier run three disks that were cut short gave **wrong answers**, which is also a stated limit and
-not fixed. In no run was an answer wrong while at most two disks were harmed.
+**52 of 57 scenarios passed**, with 5,884,093 answers. No answer was wrong in that run. The five failures lose time and no
+data, and are stated as limits: they are findings 2 to 5 below. In an earlier run three disks that were cut short gave **wrong
+answers**, which is also a stated limit and not fixed. In no run was an answer wrong while at most two disks were harmed.
 
 ## How
 
@@ -93,7 +92,9 @@ so 3, 4 and 5 fail in every run, and 1 and 2 in some.
    the cuts are random, so a pass is no fix. The limit then spoke only of old disks, and was widened.
 2. **Slots are moved off a master that reaches only two machines, to those that it cannot reach** (23; limits 9 and 10). In three
    runs of four, 1, 9 and 102 keys could not be read until the links were mended 8 s later. In the last, the slots went to each
-   of the three unreachable nodes in turn, 4 s apart, although two others could have taken them.
+   of the three unreachable nodes in turn, 4 s apart, although two others could have taken them. Since 13322e2 no move begins once the
+   coordinator knows, but the scenario still failed four runs of five: moves begin before it knows, and in some runs reads
+   hang on keys with unsaved writes, probably because the cleaner has moved their saved values.
 3. **With no coordinator, one crash can stop every master** (22; limit 7). None of 994 keys of the five survivors could be
    read for 10 s. The crash comes 10 ms after the coordinators', before the masters have missed them, and segments are small.
 4. **Two wiped members of etcd do not rejoin** until the third is restarted (15; limit 8). Nothing is lost.
@@ -134,7 +135,7 @@ A second auditor read these. The first and third were wrong as they stood, and l
 and now reads more keys. The fourth is **less strict**: the promise was weakened to fit the system, and the check with
 it. It does now check that the request runs at most once.
 
-Among the later ones, after their first runs. Nobody else has read these changes yet:
+Among the later ones, after their first runs. Another reader has checked them ([review.md](review.md)):
 
 - The floods misread their own key names, and took `QUIT` for a write. Two scenarios asked for too large a segment.
 - Two hung in `drain --cancel`. They now interrupt the drain before they cancel it, and the hang has a scenario of its own.
