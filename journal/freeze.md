@@ -20,6 +20,18 @@ each workload, in ms. None had a wrong answer or a false death.
 In thousand, about 850 backups read in one recovery. Timed alternately with the [baseline](baseline.md) on another such
 machine, deep took 1,712, 1,715 and 1,713 ms against 24,226, 12,204 and 11,306.
 
+Since then the code has changed, [replay](replay.md) above all. These are all runs made afterwards on a quiet machine, three at 13322e2
+and two at 452c9f5. All passed, and so did one run each of four of them on a very busy machine.
+
+| workload | recent keys | every key | worst wait of other keys |
+|---|---|---|---|
+| crash | 300, 299, 307, 285, 308 | 384, 348, 367, 364, 364 | 129, 124, 136, 114, 148 |
+| silent | 558, 592, 582, 603, 562 | 690, 709, 742, 718, 698 | 114, 150, 177, 164, 158 |
+| deep | 272, 269, 259, 241, 265 | 1,708, 1,706, 1,708, 1,704, 1,706 | 45, 55, 62, 46, 60 |
+| straggler | 251, 280, 270, 266, 260 | 496, 504, 506, 498, 497 | 56, 46, 48, 53, 46 |
+| game-day | 429, 437, 425, 432, 454 | 498, 506, 514, 522, 524 | 334, 330, 221, 245, 209 |
+| thousand | 426, 435, 443, 396, 512 | 426, 435, 443, 397, 512 | 118, 128, 123, 102, 137 |
+
 `scatterback bench recovery --overwrite --size SIZE` runs the cleaner too, and counts as recent every key written in the
 last 10 s. One run each, on 21 nodes:
 

@@ -4,11 +4,11 @@ Everything else in this journal ran on one computer, where a killed process's wr
 no packet is ever late. These runs used rented virtual machines, with etcd, TLS on every port, a password,
 `--durability disk` and the default `--failure-timeout` of 350 ms. A power cut there drops all unsynced writes.
 
-- **With one node on each of 7, 10, 45, 56 and 100 machines, no answer was wrong, no saved write was lost, and no
-  living node was declared dead.**
+- **With one node on each of 7, 10, 45, 56, 100 and 159 machines, no answer was wrong and no saved write was lost.** One living
+  node was declared dead, [among 159](#159-machines).
 - From 45 machines on, the freeze was under 1 s in the median, and 1.4 s at worst. **At 7 and 10 it missed the 2 s**, by far at 7.
 - The floor is CPU, and the largest part of that goes to the tunnelled network.
-- **400 machines have not been tried.** Twice we could not get them, and the second time not even 100.
+- **400 machines have not been tried.** Three times we could not get them; 159 servers were the most.
 
 ## The set-up
 A node had one core, `--memory 1GiB` and `--disk-rate 100MB`. At 7 and 10, three of the machines also ran a coordinator and
@@ -59,6 +59,24 @@ another master's waited about as long as the freeze (1.3 and 4.6 s). We think th
 That column is the second of two runs with the same faults. **The first was as right, and its worst freeze was 5.9 s.** It has
 no median, because the witness ends an outage only after half a second without a slow request, and keeps one figure
 for each master in it. So for the second we also started a short witness around each fault.
+
+## 159 machines
+One brief run at 452c9f5, with each fault once. A round trip took 1.0 to 1.6 ms, and one stream carried 136 to 164 MB/s. The load
+was 11,500 requests a second, and the dead logs had 53 to 61 MB. The 120,615 saved writes in the history were linearizable, and
+7.5 million keys were read back.
+
+| fault | freeze, s |
+|---|---|
+| a master is killed | 0.38 |
+| its machine loses power | 0.57 |
+| it is paused | 0.61 |
+| it is cut off one way | 0.67 |
+| two are cut off together | 0.78, 0.88 |
+| a slow disk | none; waits of up to 0.39 |
+| all lose power, for about 4 s | 11.8 |
+
+**There was one false death**, while the keys were being loaded and before any fault. The node was silent to its peers for about
+0.4 s, and we do not know why. Its keys were back within a second.
 
 ## What sets the floor
 A silent master is declared dead after about 0.37 s, and a killed one at once, though its lease lasts 0.2 s more. The rest is
