@@ -60,8 +60,19 @@ on a busy machine both we and Valkey have had runs of 15 µs.
 
 ## Runs
 
-The README's figures are three rounds at 803c844, the systems in turn, on cores 16 to 31 of 32. Builds and tests ran on the
+The README's times for us and for Valkey with replicas are three rounds in turn at 452c9f5, on 32 quiet cores. Its other
+figures are three rounds at 803c844, the systems in turn, on cores 16 to 31 of 32. Builds and tests ran on the
 same cores: the load was 35 to 70 during `freeze`, and 16 to 30 during `speed`. The runs of `loss` and `memory` ran side by side.
+
+The times that the quiet rounds replaced were:
+
+| | ours | Valkey |
+|---|---|---|
+| a master of 3 GB among 21 is killed: recent keys back, s | 0.45, 0.41, 0.43 | 1.52, 1.07, 0.96 |
+| every key back, s (our disks' floor is 1.5) | 3.80, 2.28, 2.45 | 1.60, 1.07, 0.96 |
+| a lone `GET`, median µs | 15, 39, 47 | 71, 79, 71 |
+| pipelined `GET`s, thousands a second | 797, 1,090, 999 | 499, 666, 666 |
+| pipelined `SET`s, thousands a second | 386, 413, 399 | 413, 461, 444 |
 
 There was one trial before, at a load of 20 to 33, with five million keys for `memory`:
 
