@@ -47,7 +47,7 @@ pub struct Shared {
     pub patient: Client,
     /// Sends a write once, and soon gives up on it, like a stock client with its retries off.
     pub hasty: Client,
-    /// Hasty too. A read at a cut-off master hangs if its key has an unsaved write, and on one connection it
+    /// Hasty too. A read at a cut-off master may hang on an unsaved write to its key, and on one connection it
     /// would keep all later reads from tempting that master. So each of these serves a few slots.
     pub stale: Vec<Client>,
     pub totals: RefCell<Totals>,

@@ -1,0 +1,17 @@
+# A crash while no coordinator is up
+
+**The problem.** A head that fails on a dead backup can be left only by raising the floor (rule 2), and without a coordinator
+the map goes on naming the dead. So every master that wrote would draw that backup sooner or later, and stop. The
+[audit](audit.md) found this.
+
+| option | verdict |
+|---|---|
+| let two of a head's three backups close it | not built: one unbroken replica could then no longer prove a log's end |
+| ask the next head's backups first whether they are alive | not built: a new message, and a round trip for each head |
+| **keep the present three while no coordinator is heard** | 3d6c8ac |
+
+In its script a master fills 20 heads after a bystander's death. Without the change, its writes stop.
+
+**What it costs, and leaves.** What is written meanwhile lies on three disks, so its recovery would be slower; we did not time that.
+Masters whose heads were on the dead node still stop, and a master takes 1.6 s to miss the coordinator. The audit's scenario
+crashes a node within that time, and still fails.
