@@ -75,8 +75,9 @@ was 11,500 requests a second, and the dead logs had 53 to 61 MB. The 120,615 sav
 | a slow disk | none; waits of up to 0.39 |
 | all lose power, for about 4 s | 11.8 |
 
-**There was one false death**, while the keys were being loaded and before any fault. The node was silent to its peers for about
-0.4 s, and we do not know why. Its keys were back within a second.
+**There was one false death**, while the keys were being loaded and before any fault. The node itself was running: its log shows it
+giving up on all three of its backups in the same instant, and hearing again 0.35 s after the silence began. So its machine was off the
+network for just the `failure-timeout`, and the verdict was by the book. We do not know what stopped the tunnel. Its keys were back within a second.
 
 ## What sets the floor
 A silent master is declared dead after about 0.37 s, and a killed one at once, though its lease lasts 0.2 s more. The rest is
@@ -101,26 +102,31 @@ At a14fb53 a log of this size had four heirs, and we guessed that more would hel
 what it was at 56, on a network half as fast: that fits the guess, and does not prove it.
 
 ## Throughput
-**How it grows with the machines has not been measured properly.** The load was `bench traffic --mix game --keys 100000`.
+Clusters of 8 to 64 nodes at 452c9f5, one run each, on the same machines: 1.3 to 2.4 ms a round trip, 141 to 164 MB/s a stream.
+For every eight nodes, a machine of eight cores sent `bench traffic --mix game --keys 50000` for 10 s at each rate.
 
-At 27005ba, 7 nodes (1.0 to 1.7 ms, 60 to 71 MB/s) answered all that one sender of four cores offered. The sender itself was 9 to 18 ms late at p99.
+| offered, for each node | 8 nodes | 16 | 32 | 64 |
+|---|---|---|---|---|
+| 2,500 a second: answered, in all | 20,000 | 40,000 | 80,000 | 160,000 |
+| median read, write, ms | 3, 22 | 4, 28 | 5, 38 | 9, 50 |
+| 5,000: answered | 40,000 | 80,000 | 160,000 | 319,000 |
+| median read, write, ms | 7, 40 | 10, 61 | 15, 71 | 24, 89 |
+| 10,000: answered | 80,000 | 160,000 | 320,000 | 626,000 |
+| median read, write, ms | 10, 63 | 18, 81 | 31, 116 | 58, 200 |
+| the worst sender's p99 of reads, ms | 110 | 457 | 668 | 4,941 |
+| 20,000: answered | 157,000 | 300,000 | 574,000 | 1,039,000 |
+| 30,000: answered | 229,000 | 370,000 | 683,000 | 1,188,000 |
 
-| offered a second | 5,000 | 15,000 | 40,000 |
-|---|---|---|---|
-| read: median, p99, ms | 2.6, 18 | 6.3, 30 | 11, 49 |
-| write: median, p99, ms | 11, 34 | 16, 51 | 32, 88 |
+**Eight times the machines answered 5.2 times the requests**, at most. The last two rows are overload, with waits of seconds and
+late senders. No request failed, no answer was wrong, and nobody was declared dead.
 
-We offered 45 nodes the same load for each node, but gave the machines back before we had saved the senders' reports.
+The nodes' cores were 84% busy at the lowest rate and 91 to 97% from 10,000 up, with a fifth to a quarter withheld by the host.
+So again the floor is CPU, and it is spent by the packet rather than by the request. Our reading of why it grows less than
+in proportion: each sender talks to every node, so in a larger cluster fewer requests share a packet. Skew adds to it. At 64 the
+hottest node had 2.3 times the mean, and the balancer was still moving slots.
 
-At a14fb53, three senders of 8 cores offered 900,000 a second for 5 s. These are an overloaded system's figures, with waits of seconds.
-
-| nodes | at 150,000 a second: median read, by sender | answered a second, of 900,000 |
-|---|---|---|
-| 10, still rebalancing after the power cut | 94 to 109 ms | 287,000 |
-| 56 | 21 to 42 ms | 278,000 and 286,000 by two senders; in a second run 289,000 and 255,000 |
-| 100 | 24 to 77 ms | 679,000, but the senders were 0.7 s late |
-
-At 56 one sender ended with an error in both runs. The first message was lost; the second was a connection that timed out.
+Two earlier tries told us little. In one, three senders offered the same 900,000 a second to 10, 56 and 100 nodes, and were
+themselves the limit. In the other we gave the machines back before we had saved the reports.
 
 ## Two machines first
 At first we could have only two, of 8 cores each (2.1 ms, 176 MB/s). One had eight nodes on one disk
