@@ -25,13 +25,23 @@ pub struct Reading {
     census_revision: Option<u64>,
     /// The live tenures that have this log as a source.
     partitions: Vec<Partition>,
-    /// Those that have said what they lack, and how many segments that was the last time.
-    answered: BTreeMap<TenureId, usize>,
+    /// Those that have said what they lack.
+    answered: BTreeMap<TenureId, Answer>,
     /// Those that are about to. Reading waits a moment for them, so that one read serves all.
     expected: BTreeMap<TenureId, Time>,
     have_read: BTreeSet<Addr>,
     /// The bytes of the reads that have finished, and their times added up.
     finished: (u64, Duration),
+    /// How long the last few pieces were on their way, at the least.
+    usual_trip: Duration,
+}
+
+/// What a tenure last said.
+struct Answer {
+    at: Time,
+    lacking: usize,
+    /// Those of the segments whose pieces had set out, and when.
+    under_way: Vec<(SegmentId, Time)>,
 }
 
 struct Segment {
@@ -96,6 +106,7 @@ impl Reading {
             expected: BTreeMap::new(),
             have_read: BTreeSet::new(),
             finished: (0, Duration::ZERO),
+            usual_trip: Duration::ZERO,
         };
         reading.follow_map(view);
         reading
@@ -176,12 +187,14 @@ impl Reading {
     /// Takes note of the segments that a tenure lacks. Returns false if one of them is not part of the
     /// log, so that its manifest must be out of date.
     ///
-    /// Disks can outrun a master, whose pieces then queue up for seconds. Sending them again would only
-    /// lengthen the queue. So a piece counts as lost when much later ones have come, or none at all do.
+    /// Disks can outrun a master or the network, and pieces then queue up for seconds. Sending them again would
+    /// only lengthen the queue. So a piece counts as lost when much later ones have come, or none at all do. The
+    /// longer the queues, the more they differ from each other, and the later is "much later".
     pub fn want(&mut self, tenure: TenureId, mut lacking: Vec<SegmentId>, turn: &Turn) -> bool {
         self.expected.remove(&tenure);
-        let lacked = self.answered.insert(tenure, lacking.len());
         lacking.sort_unstable();
+        let last = self.answered.remove(&tenure);
+        let lacked = last.inspect(|last| self.time_trips(last, &lacking)).map(|last| last.lacking);
         // Each master says this ten times a second, of thousands of segments: too many to look up.
         let (mut ids, mut lacked_now, mut last_to_come) = (lacking.iter().peekable(), Vec::new(), None);
         for (id, segment) in &mut self.segments {
@@ -193,7 +206,10 @@ impl Reading {
         }
         let is_receiving = lacked.is_some_and(|before| lacking.len() < before);
         let horizon = last_to_come.filter(|_| is_receiving).unwrap_or(turn.now);
-        let is_lost = |sent_at| sent_at + turn.config.timing.failure_timeout <= horizon;
+        let patience = turn.config.timing.failure_timeout + self.usual_trip * 2;
+        let is_lost = |sent_at| sent_at + patience <= horizon;
+        let under_way = lacked_now.iter().filter_map(|it| Some((it.info.id, it.sent_at?))).collect();
+        self.answered.insert(tenure, Answer { at: turn.now, lacking: lacking.len(), under_way });
         let knows_all = lacked_now.len() == lacking.len();
         for segment in lacked_now {
             if (lacked.is_none() || segment.sent_at.is_none_or(is_lost))
@@ -270,6 +286,13 @@ impl Reading {
                 let (segment, partitions) = (self.segments[&order.segment].info, order.partitions.clone());
                 turn.out.send(addr, ToBackup::Split { log: self.log, segment, partitions });
             }
+        }
+    }
+
+    /// Learns from the pieces that have come since a tenure's `last` answer.
+    fn time_trips(&mut self, last: &Answer, lacking: &[SegmentId]) {
+        for &(_, sent_at) in last.under_way.iter().filter(|(id, _)| lacking.binary_search(id).is_err()) {
+            self.usual_trip = (self.usual_trip * 3 + (last.at - sent_at)) / 4;
         }
     }
 

@@ -44,3 +44,13 @@ fn nothing_is_read_again_for_masters_that_are_only_behind() {
     assert!(outcome.every_key > scenario.floor() * 4);
     assert!(outcome.bytes_read < scenario.layout.bytes() / 20 * 21, "{outcome:?}");
 }
+
+#[test]
+fn nothing_is_read_again_for_links_that_are_only_slow() {
+    let log = Layout::appended(300_000_000, figures::SEGMENT_BYTES, 1_000_000);
+    let base = figures::customer(7, &log, 1.0);
+    let scenario = Scenario { live_bytes: log.bytes(), layout: log, link_rate: 10.0 * MB, ..base };
+    let outcome = recover(&scenario);
+    assert!(outcome.every_key > scenario.floor() * 3);
+    assert!(outcome.bytes_read < scenario.layout.bytes() / 20 * 21, "{outcome:?}");
+}
