@@ -52,7 +52,11 @@ impl Log {
         if let Some(&open) = self.replayed.buffers.last() {
             self.buffers[open].checksum();
         }
-        if consumed > 0 { Ok(consumed) } else { outcome.map(|()| 0) }
+        if consumed == 0 {
+            return outcome.map(|()| 0);
+        }
+        self.sweeper.give_way_to_replay();
+        Ok(consumed)
     }
 
     /// Offers all that was replayed as revisions, and returns those that are not done yet. When they

@@ -16,6 +16,8 @@ const SWEEP_INTERVAL_MS: u64 = 100;
 const CREDIT_PER_MS: usize = 200;
 /// Earned by each sign that sweeping pays: a tombstone written or dropped, a write to a nearly full log.
 const CREDIT_PER_SIGN: usize = 24;
+/// Time earns nothing for this long after a turn of replay, for which clients are waiting.
+const REST_AFTER_REPLAY_MS: u64 = 200;
 const CREDIT_MAX: usize = 1 << 18;
 
 #[derive(Default)]
@@ -26,6 +28,7 @@ pub(crate) struct Sweeper {
     /// How many more entries it may look at.
     credit: usize,
     credited_at_ms: u64,
+    rest_ms: u64,
     started_at_ms: u64,
     /// Whether a tombstone may have come free since the last survey began.
     pub has_news: bool,
@@ -55,6 +58,10 @@ impl Sweeper {
         self.credit = (self.credit + CREDIT_PER_SIGN).min(CREDIT_MAX);
     }
 
+    pub fn give_way_to_replay(&mut self) {
+        self.rest_ms = REST_AFTER_REPLAY_MS;
+    }
+
     /// The buffer whose entries must stay where they are.
     pub fn visiting(&self) -> Option<Handle> {
         Some(self.sweep.as_ref()?.visit.as_ref()?.buffer)
@@ -74,6 +81,9 @@ impl Log {
     pub(crate) fn sweep(&mut self, wall_ms: u64, may_append: bool, write_waits: bool) -> bool {
         let sweeper = &mut self.sweeper;
         let elapsed_ms = wall_ms.abs_diff(std::mem::replace(&mut sweeper.credited_at_ms, wall_ms));
+        let rested_ms = elapsed_ms.min(sweeper.rest_ms);
+        sweeper.rest_ms -= rested_ms;
+        let elapsed_ms = elapsed_ms - rested_ms;
         let earned = if write_waits { BATCH_ENTRIES * CREDIT_PER_SIGN } else { 0 };
         sweeper.credit =
             (sweeper.credit + earned + elapsed_ms.min(1000) as usize * CREDIT_PER_MS).min(CREDIT_MAX);
