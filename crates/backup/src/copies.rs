@@ -128,6 +128,14 @@ impl Backup {
         let (mut deadline, mut failed) = (Time::NEVER, Vec::new());
         for (&key, job) in &mut self.copies.jobs {
             if let Stage::Fetching { again_at, tries } = &mut job.stage {
+                if *tries == 0
+                    && job.order.purpose != Purpose::End
+                    && let Err(later) = self.courtesy.admit_fetch(now, self.config.timing)
+                {
+                    Mark::CopyGaveWayToReplay.hit();
+                    deadline = deadline.min(later);
+                    continue;
+                }
                 if now >= *again_at {
                     (*again_at, *tries) = (now + self.config.timing.silence(), *tries + 1);
                     let CopyOrder { log, segment, purpose, .. } = job.order;

@@ -1,11 +1,14 @@
-//! Background work gives way when the disk is slower than its limit says.
+//! Background work gives way where the disk limit is not what holds work back.
 //!
 //! The limit decides who goes first only while it is what holds work back. A disk that others use too, or
 //! that takes long over a deletion, fills up below the limit, and then clients' writes queue behind
 //! copies. So background work rests in proportion to how long it, and the heads' batches, are taking.
+//!
+//! Nor does the limit know of a slow processor or network. A death brings three times as many bytes to repair
+//! as to replay, and clients wait only for the replay. So a node that has a part in one fetches next to nothing.
 
-use scatterback_protocol::Time;
 use scatterback_protocol::disk::{DiskJob, DiskLane};
+use scatterback_protocol::{Time, Timing};
 use std::time::Duration;
 
 /// Copies do not rest while a batch of the heads takes no longer than this.
@@ -23,6 +26,9 @@ pub struct Courtesy {
     /// When the next piece of a copy may be written, and the next file deleted.
     pub copy_at: Time,
     pub delete_at: Time,
+    /// Until then, a replay is taken to need this node. One that is stuck sends nothing, and so holds up nothing.
+    replay_until: Time,
+    last_fetch: Time,
 }
 
 impl Courtesy {
@@ -49,6 +55,20 @@ impl Courtesy {
 
     pub fn deleted(&mut self, now: Time) {
         self.delete_at = self.after_rest(now, REST_FACTOR_MAX);
+    }
+
+    pub fn replay_goes_on(&mut self, now: Time, timing: Timing) {
+        self.replay_until = now + timing.failure_timeout;
+    }
+
+    /// Says whether a piece of a copy may be asked for now, or else when. No replay stops them altogether.
+    pub fn admit_fetch(&mut self, now: Time, timing: Timing) -> Result<(), Time> {
+        let at = self.replay_until.min(self.last_fetch + timing.retry());
+        if now < at {
+            return Err(at);
+        }
+        self.last_fetch = now;
+        Ok(())
     }
 
     fn after_rest(&self, now: Time, factor: f64) -> Time {

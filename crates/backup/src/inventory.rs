@@ -52,6 +52,7 @@ impl Backup {
                 self.give_up_heads(|key| key.log == log);
             }
             self.cancel_copies(log);
+            self.give_way_to_replay(now);
         }
         out.send(coordinator, ToCoordinator::Inventory(self.inventory(now, log, me)));
     }

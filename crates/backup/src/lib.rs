@@ -157,7 +157,10 @@ impl Backup {
             ToBackup::Verify { log, segment } => self.verify(log, &segment),
             ToBackup::Seal { log } => self.seal(now, from, log, me, out),
             ToBackup::ReadDigest { log, segment } => self.read_digest(from, log, segment, out),
-            ToBackup::Split { log, segment, partitions } => self.split(from, log, segment, partitions, out),
+            ToBackup::Split { log, segment, partitions } => {
+                self.give_way_to_replay(now);
+                self.split(from, log, segment, partitions, out)
+            }
             ToBackup::CancelSplit { log, segment } => self.reads.cancel_split(log, segment),
             ToBackup::Retired { log } => self.retire(log),
         }
@@ -197,6 +200,11 @@ impl Backup {
         ];
         self.courtesy.started(now, &out.disk[jobs_before..]);
         deadlines.into_iter().fold(Time::NEVER, Time::min)
+    }
+
+    /// This node has work to do for a recovery, from which copies would take the processor and the network.
+    pub fn give_way_to_replay(&mut self, now: Time) {
+        self.courtesy.replay_goes_on(now, self.config.timing);
     }
 
     /// Confirms nothing more, and syncs all that it has confirmed.

@@ -133,8 +133,10 @@ impl Node {
                 }
             }
             Message::Master(message) => {
-                if let ToMaster::FloorRaised { counter, .. } = message {
-                    self.backup.remember_counter(counter);
+                match message {
+                    ToMaster::FloorRaised { counter, .. } => self.backup.remember_counter(counter),
+                    ToMaster::Piece { .. } => self.backup.give_way_to_replay(now),
+                    _ => {}
                 }
                 if let Some(master) = &mut self.master {
                     master.handle(from, message, &mut Turn { now, map: &self.map, out });

@@ -33,6 +33,7 @@ listed_enum! {
         LenderDied,
         ReadRepeatedElsewhere,
         OldReplicaChecked,
+        CopyGaveWayToReplay,
         FetchedDamage,
         ReadFailed,
         ScrubberFoundDamage,

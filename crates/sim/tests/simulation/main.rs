@@ -3,6 +3,7 @@
 mod calm;
 mod drains;
 mod full_size;
+mod giving_way;
 mod limits;
 mod losses;
 mod mutants;

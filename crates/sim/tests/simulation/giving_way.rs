@@ -1,0 +1,54 @@
+//! Copies give way to a replay, but are not stopped by one.
+
+use crate::stage::{FOREVER, SECOND, Stage, play_with};
+use scatterback_protocol::message::{Fetch, Message, Purpose, ToBackup, ToMaster};
+use scatterback_sim::world::network::{Fate, Packet};
+use scatterback_sim::{Setup, World};
+
+/// Each node has some dozens of replicas.
+fn loaded(seed: u64) -> Setup {
+    Setup { cold_keys: 1000, slots_used: 200, memory_bytes: 1 << 20, ..Setup::plain(seed, 6) }
+}
+
+/// The most pieces that one node asks for, to repair lost replicas, in this many milliseconds.
+fn repair_fetches(world: &mut World, milliseconds: u32) -> usize {
+    let mut counts = vec![0; world.setup.nodes];
+    world.run_until_sent(SECOND / 1000 * milliseconds, |packet| {
+        if let Message::Master(ToMaster::Fetch(fetch)) | Message::Backup(ToBackup::Fetch(fetch)) =
+            packet.message
+            && matches!(fetch, Fetch { purpose: Purpose::Repair, .. })
+        {
+            counts[packet.from] += 1;
+        }
+        false
+    });
+    counts.into_iter().max().expect("there are nodes")
+}
+
+fn is_piece(packet: &Packet) -> bool {
+    matches!(packet.message, Message::Master(ToMaster::Piece { .. }))
+}
+
+#[test]
+fn repairs_trickle_during_a_replay_and_catch_up_after_it() {
+    play_with(loaded, |world| {
+        let victim = world.subject().master;
+        world.kill(victim);
+        world.await_sent(is_piece);
+        let during = repair_fetches(world, 300);
+        assert!((1..=3).contains(&during), "{during}");
+        assert!(repair_fetches(world, 200) > 3);
+    });
+}
+
+#[test]
+fn a_replay_that_never_ends_does_not_stop_repairs() {
+    play_with(loaded, |world| {
+        let victim = world.subject().master;
+        world.obstruct(Fate::Lost, FOREVER, is_piece);
+        world.kill(victim);
+        assert!(repair_fetches(world, 8000) > 3);
+        assert_eq!(repair_fetches(world, 2000), 0);
+        world.heal_network();
+    });
+}
