@@ -72,8 +72,22 @@ impl<'a> Request<'a> {
         slot: Option<Slot>,
         body: impl FnOnce(&mut Call<'a, '_>) -> Outcome<T>,
     ) -> Outcome<T> {
+        let result = self.on_slot_uncounted(slot, body)?;
+        // Only now, or a write that is held and tried again every millisecond would make its slot look hot.
+        if let Some(slot) = slot {
+            self.host.count_request(slot);
+        }
+        Ok(result)
+    }
+
+    /// The same for the node's own work, which the balancer must not take for clients' demand.
+    pub fn on_slot_uncounted<T>(
+        &mut self,
+        slot: Option<Slot>,
+        body: impl FnOnce(&mut Call<'a, '_>) -> Outcome<T>,
+    ) -> Outcome<T> {
         let final_above = slot.map_or(Ok(None), |slot| self.admit(slot))?;
-        let (has_keys, slot) = (slot.is_some(), slot.unwrap_or_default());
+        let slot = slot.unwrap_or_default();
         let seed = self.seed();
         let keys = View::new(self.host.log(), slot, final_above, self.clock.wall_ms, seed, self.arena);
         let mut call = Call { args: self.args, keys, reply: self.reply };
@@ -88,10 +102,6 @@ impl<'a> Request<'a> {
         }
         let appended = if effects.writes.is_empty() { Seq(0) } else { self.append(slot, &effects.writes)? };
         self.tally.shown = self.tally.shown.max(effects.newest_seen).max(appended);
-        // Only now, or a write that is held and tried again every millisecond would make its slot look hot.
-        if has_keys {
-            self.host.count_request(slot);
-        }
         Ok(result)
     }
 

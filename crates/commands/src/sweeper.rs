@@ -71,7 +71,7 @@ fn sweep_entry(context: &mut Context, place: RosterPlace, key: &[u8], work: &mut
         is_first_in_line: true,
         tally: Tally::default(),
     };
-    let outcome = request.on_slot(Some(place.slot), |call| visit(call, kept_ms));
+    let outcome = request.on_slot_uncounted(Some(place.slot), |call| visit(call, kept_ms));
     *work += request.tally.work;
     outcome.unwrap_or(false)
 }

@@ -126,3 +126,12 @@ fn a_request_that_is_new_in_this_tenure_does_not_wait_for_older_receipts() {
     thaw(&mut rig);
     assert!(rig.ask(&request(2, 1, tenure)).starts_with("-TRYAGAIN"), "it may have run in the last tenure");
 }
+
+#[test]
+fn the_sweeper_does_not_make_a_slot_look_busy() {
+    let mut rig = Rig::new();
+    rig.ask(&once("c", 1, 0, START_MS, "INCR k"));
+    rig.wait_ms(610_000);
+    rig.save();
+    assert_eq!((rig.count(Kind::Receipts), rig.host.requests), (0, 1));
+}
