@@ -28,7 +28,8 @@ use std::collections::BTreeSet;
 
 const FILE: &str = "journal";
 const HEADER_BYTES: usize = 16;
-const HALF_BYTES_MAX: usize = 1 << 20;
+/// The most, and what a real node has. Settling one half must take far less time than filling the other.
+pub const JOURNAL_BYTES_MAX: usize = 2 << 20;
 /// A larger write is worth a sync of its own, rather than being written twice.
 pub const WRITE_BYTES_MAX: usize = 32 << 10;
 
@@ -69,9 +70,9 @@ pub struct Write {
 }
 
 impl Journal {
-    pub fn new(segment_bytes: usize, seed: u64) -> Journal {
+    pub fn new(bytes: usize, seed: u64) -> Journal {
         let mut rng = fastrand::Rng::with_seed(seed);
-        let (file, half_bytes, pass) = (FILE.into(), segment_bytes.min(HALF_BYTES_MAX), rng.u64(..));
+        let (file, half_bytes, pass) = (FILE.into(), bytes.min(JOURNAL_BYTES_MAX) / 2, rng.u64(..));
         Journal {
             file,
             stage: Stage::Unread,
@@ -141,7 +142,7 @@ impl Backup {
             Some(&(_, length)) => {
                 self.journal.stage =
                     Stage::Reading(files.iter().filter_map(|(name, _)| Key::from_file_name(name)).collect());
-                let length = length.min(2 * HALF_BYTES_MAX as u64) as usize;
+                let length = length.min(JOURNAL_BYTES_MAX as u64) as usize;
                 self.reads.add(self.journal.file.clone(), 0..length, Urgency::Proof, Goal::Journal);
             }
             None => self.create_journal(now, out),
@@ -239,7 +240,7 @@ mod tests {
 
     #[test]
     fn a_half_is_reused_only_when_settled_and_its_old_records_are_gone() {
-        let (mut journal, mut disk) = (Journal { stage: Stage::InUse, ..Journal::new(100, 1) }, [0; 200]);
+        let (mut journal, mut disk) = (Journal { stage: Stage::InUse, ..Journal::new(200, 1) }, [0; 200]);
         let appended = (1..=5).map(|number| append(&mut journal, &mut disk, number, &[7; 29]));
         assert_eq!(appended.collect::<Vec<_>>(), [true, true, true, true, false]);
         assert_eq!((numbers(&disk[..100]), numbers(&disk[100..])), (vec![1, 2], vec![3, 4]));

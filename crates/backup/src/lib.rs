@@ -32,6 +32,7 @@ mod syncs;
 mod throttle;
 mod upkeep;
 
+pub use journal::JOURNAL_BYTES_MAX;
 pub use syncs::Syncs;
 
 use scatterback_protocol::disk::{DiskDone, DiskLane, Durability};
@@ -50,6 +51,8 @@ pub struct Config {
     pub durability: Durability,
     /// Of this node's own master. Other masters' segments may differ.
     pub segment_bytes: usize,
+    /// Tests make it small, so that it is often reused.
+    pub journal_bytes: usize,
     /// Must be new for each process.
     pub seed: u64,
     pub timing: Timing,
@@ -110,7 +113,7 @@ impl Backup {
     pub fn new(config: Config) -> Backup {
         Backup {
             throttle: throttle::Throttle::new(config.disk_rate),
-            journal: journal::Journal::new(config.segment_bytes, config.seed),
+            journal: journal::Journal::new(config.journal_bytes, config.seed),
             space: space::Space::new(config.segment_bytes),
             config,
             identity: Identity::default(),

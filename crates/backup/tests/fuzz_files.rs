@@ -300,6 +300,7 @@ impl Rig {
         let (timing, scrub_interval) = (Timing::default(), Duration::from_secs(2));
         let config = Config {
             segment_bytes: 4096,
+            journal_bytes: 8192,
             seed: 1,
             disk_rate: 0,
             durability: Durability::Disk,

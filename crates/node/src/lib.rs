@@ -37,6 +37,8 @@ pub struct Config {
     pub profile: Profile,
     pub coordinators: Vec<Addr>,
     pub segment_bytes: usize,
+    /// Tests make it small, so that it is often reused.
+    pub journal_bytes: usize,
     /// Bytes a second, reads and writes together. 0 is no limit.
     pub disk_rate: u64,
     pub durability: Durability,
@@ -78,6 +80,7 @@ impl Node {
             master: None,
             backup: Backup::new(scatterback_backup::Config {
                 segment_bytes,
+                journal_bytes: config.journal_bytes,
                 seed: rng.u64(..),
                 disk_rate,
                 durability,

@@ -98,6 +98,7 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
         profile: profile.clone(),
         coordinators: flags.coordinators,
         segment_bytes: flags.segment_size as usize,
+        journal_bytes: scatterback_backup::JOURNAL_BYTES_MAX,
         disk_rate: flags.disk_rate,
         durability: match flags.durability {
             Durability::Disk => disk::Durability::Disk,

@@ -137,6 +137,7 @@ impl World {
             },
             coordinators: self.coordinators().map(peer_addr).collect(),
             segment_bytes: setup.segment_bytes,
+            journal_bytes: 2 * setup.segment_bytes,
             disk_rate: setup.disk_rate,
             durability: setup.durability,
             timing,
