@@ -11,11 +11,14 @@ use scatterback_protocol::Time;
 use scatterback_protocol::disk::{DiskLane, DiskOp, DiskResult, DiskValue};
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::segment::{Custody, ReplicaState};
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
-/// Freeing a file's blocks can hold up a whole disk, so files go one at a time. But they must not pile
-/// up, so a job takes one more for each so many that are waiting.
+/// Freeing a file's blocks can hold up a whole disk, so a job deletes about this much, or one larger file.
+const DELETION_BYTES: usize = 1 << 20;
+/// What even the smallest file counts for.
+const FILE_BYTES_MIN: usize = DELETION_BYTES / 16;
+/// Files must not pile up, so a job does that once more for each so many that are waiting.
 const BACKLOG_PER_DELETION: usize = 128;
 /// Under `Durability::Memory`, this bounds how long a saved write stays unsynced.
 const HEARTBEATS_PER_SETTLING: u32 = 3;
@@ -24,7 +27,8 @@ const HEARTBEATS_PER_IDENTITY: u32 = 8;
 
 #[derive(Default)]
 pub struct Upkeep {
-    deletions: BTreeSet<Key>,
+    /// With their sizes.
+    deletions: BTreeMap<Key, usize>,
     unsettled: BTreeSet<Key>,
     settle_at: Time,
     /// What the identity file holds, if it exists.
@@ -74,7 +78,7 @@ impl Upkeep {
     }
 
     pub fn will_delete(&self, key: Key) -> bool {
-        self.deletions.contains(&key)
+        self.deletions.contains_key(&key)
     }
 
     pub fn files_to_delete(&self) -> usize {
@@ -90,10 +94,10 @@ impl Backup {
     }
 
     pub(crate) fn delete(&mut self, key: Key) {
+        self.upkeep.deletions.insert(key, self.shelf.get(key).map_or(0, |stored| stored.file_bytes));
         self.shelf.remove(key);
         self.heads.forget(key);
         self.copies.forget(key);
-        self.upkeep.deletions.insert(key);
     }
 
     pub(crate) fn do_upkeep(&mut self, now: Time, out: &mut Outbox) -> Time {
@@ -125,17 +129,7 @@ impl Backup {
             self.save_identity(&mut ops);
             chores.push((Chore::SaveIdentity, first..ops.len()));
         }
-        while let Some((_, key)) = self.upkeep.undeleted.pop_front_if(|(at, _)| *at <= now) {
-            // The file may have been written anew since.
-            self.upkeep.deletions.extend(self.shelf.get(key).is_none().then_some(key));
-        }
-        let count = if now >= self.courtesy.delete_at {
-            1 + self.upkeep.deletions.len() / BACKLOG_PER_DELETION
-        } else {
-            0
-        };
-        // Lanes do not wait for each other, so a deletion could overtake its file's creation.
-        for key in self.upkeep.deletions.extract_if(.., |&key| !self.heads.is_in_batch(key)).take(count) {
+        for key in self.take_deletions(now) {
             chores.push((Chore::Delete(key), ops.len()..ops.len() + 1));
             ops.push(DiskOp::Delete(key.file_name()));
         }
@@ -148,7 +142,7 @@ impl Backup {
         if ops.is_empty() {
             let settle_at =
                 if self.upkeep.unsettled.is_empty() { Time::NEVER } else { self.upkeep.settle_at };
-            return if count == 0 && !self.upkeep.deletions.is_empty() {
+            return if now < self.courtesy.delete_at && !self.upkeep.deletions.is_empty() {
                 settle_at.min(self.courtesy.delete_at)
             } else {
                 settle_at
@@ -179,6 +173,27 @@ impl Backup {
                 }
             }
         }
+    }
+
+    /// The files to delete now.
+    fn take_deletions(&mut self, now: Time) -> Vec<Key> {
+        let Upkeep { deletions, undeleted, .. } = &mut self.upkeep;
+        while let Some((_, key)) = undeleted.pop_front_if(|(at, _)| *at <= now) {
+            // The file may have been written anew since.
+            deletions.extend(self.shelf.get(key).is_none().then_some((key, DELETION_BYTES)));
+        }
+        let mut room = DELETION_BYTES * (1 + deletions.len() / BACKLOG_PER_DELETION);
+        // Lanes do not wait for each other, so a deletion could overtake its file's creation.
+        let mut due = deletions.extract_if(.., |&key, _| !self.heads.is_in_batch(key));
+        let mut taken = Vec::new();
+        while now >= self.courtesy.delete_at
+            && room >= FILE_BYTES_MIN
+            && let Some((key, bytes)) = due.next()
+        {
+            room = room.saturating_sub(bytes.clamp(FILE_BYTES_MIN, DELETION_BYTES));
+            taken.push(key);
+        }
+        taken
     }
 
     fn settle(&self, key: Key, ops: &mut Vec<DiskOp>) {
