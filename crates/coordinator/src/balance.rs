@@ -79,9 +79,15 @@ impl Active {
             && let Some(donor) = survey.shares.iter().find(|share| share.node == node)
             && let Some(reason) = survey.reason(donor)
         {
+            // Heat goes before memory. Busy slots take their memory along, and while they stay they may grow faster
+            // than cold ones can be moved out of their way.
+            let is_hot = matches!(reason, Reason::Memory | Reason::Requests) && survey.is_too_busy(donor);
+            if is_hot && self.spread_requests(donor, log, loads, &survey, turn) {
+                return;
+            }
             match reason {
                 Reason::Home(home) => return self.send_home(node, log, loads, home, turn),
-                Reason::Requests => return self.spread_requests(donor, log, loads, &survey, turn),
+                Reason::Requests => return,
                 Reason::Leaving | Reason::Memory => {}
             }
             let takers = survey.shares.iter().filter(|share| share.can_take && share.node != node);
@@ -98,10 +104,6 @@ impl Active {
                 ranges = edges(self.free_slots(log));
             }
             if ranges.is_empty() {
-                // Busy slots do not move for the sake of memory, and it may have no others.
-                if matches!(reason, Reason::Memory) && survey.is_too_busy(donor) {
-                    self.spread_requests(donor, log, loads, &survey, turn);
-                }
                 return;
             }
             self.balancer.resting.remove(&node);
@@ -128,6 +130,7 @@ impl Active {
     }
 
     /// Rates are slow to show the effect of a move, so a hot node gives to all the coolest at once.
+    /// Returns whether anything moves.
     fn spread_requests(
         &mut self,
         donor: &Share,
@@ -135,14 +138,14 @@ impl Active {
         loads: &[SlotLoad],
         survey: &Survey,
         turn: &Turn,
-    ) {
+    ) -> bool {
         let is_taker = |share: &&Share| share.can_take && share.knows_requests && share.node != donor.node;
         let mut takers: Vec<_> = survey.shares.iter().filter(is_taker).collect();
         takers.sort_by(|one, other| one.requests.total_cmp(&other.requests));
         let (mut left, hot) = (donor.requests, survey.hot_slot());
         for taker in takers.into_iter().take(MOVES_MAX) {
             if left <= survey.mean_requests + f64::from(hot) {
-                return;
+                break;
             }
             let holdings = Holdings::new(&self.ledger.draft.map, &self.free_slots(log), loads, taker.node);
             let hottest =
@@ -161,6 +164,7 @@ impl Active {
                 self.start_move(log, &ranges, taker.node);
             }
         }
+        left < donor.requests
     }
 
     fn free_tenures(&self, donor: LogId) -> impl Iterator<Item = &Tenure> {
