@@ -29,7 +29,6 @@ pub struct Copies {
     jobs: BTreeMap<Key, Job>,
     /// The job whose piece is on the disk's background lane. The inner None: it has been dropped since.
     writing: Option<Option<Key>>,
-    arrivals: u64,
 }
 
 struct Job {
@@ -37,7 +36,8 @@ struct Job {
     requester: Addr,
     /// Orders are repeated for as long as they stand.
     expires: Time,
-    arrival: u64,
+    /// Among jobs of one rank, the lowest goes first.
+    turn: u64,
     received: u32,
     checksum: u32,
     stage: Stage,
@@ -67,6 +67,14 @@ impl Copies {
         if self.writing == Some(Some(key)) {
             self.writing = Some(None);
         }
+    }
+
+    /// Each purpose has a line of its own, and an empty one starts level with the front of its equal's.
+    /// So a move does not wait behind all that the cleaners have queued, nor they behind a whole recovery.
+    fn next_turn(&self, purpose: Purpose) -> u64 {
+        let equals = || self.jobs.values().filter(|job| job.order.purpose.rank() == purpose.rank());
+        let last_own = equals().filter(|job| job.order.purpose == purpose).map(|job| job.turn + 1).max();
+        last_own.or_else(|| equals().map(|job| job.turn).min()).unwrap_or(0)
     }
 }
 
@@ -102,11 +110,11 @@ impl Backup {
                 CopyOutcome::Working
             }
             (None, None) => {
-                self.copies.arrivals += 1;
-                let (order, arrival, stage) = (order.clone(), self.copies.arrivals, Stage::Queued);
+                let (order, turn, stage) =
+                    (order.clone(), self.copies.next_turn(order.purpose), Stage::Queued);
                 self.copies
                     .jobs
-                    .insert(key, Job { order, requester, expires, arrival, received: 0, checksum: 0, stage });
+                    .insert(key, Job { order, requester, expires, turn, received: 0, checksum: 0, stage });
                 CopyOutcome::Working
             }
         };
@@ -194,13 +202,13 @@ impl Backup {
             .iter_mut()
             .filter(|(_, job)| matches!(job.stage, Stage::Fetched(_) | Stage::Complete));
         let mut ready: Vec<_> = ready.collect();
-        ready.sort_by_key(|(_, job)| (job.order.purpose, job.arrival));
+        ready.sort_by_key(|(_, job)| (job.order.purpose.rank(), job.turn));
         let mut deadline = Time::NEVER;
         for (&key, job) in ready {
             let class = match job.order.purpose {
                 Purpose::End => Class::Recovery,
                 Purpose::Repair => Class::Repair,
-                Purpose::New => Class::Other,
+                Purpose::Replayed | Purpose::Merged => Class::Other,
             };
             if class != Class::Recovery && now < self.courtesy.copy_at {
                 return deadline.min(self.courtesy.copy_at);
@@ -268,7 +276,7 @@ impl Backup {
             self.copies.jobs.iter_mut().partition(|(_, job)| matches!(job.stage, Stage::Queued));
         // A file that is about to be deleted cannot be written yet.
         queued.retain(|(key, job)| now < job.expires && !self.upkeep.will_delete(**key));
-        queued.sort_by_key(|(_, job)| (job.order.purpose, job.arrival));
+        queued.sort_by_key(|(_, job)| (job.order.purpose.rank(), job.turn));
         for (ahead, (&key, job)) in (running.len()..).zip(queued) {
             if ahead >= RUNNING_MAX && job.order.purpose != Purpose::End {
                 break;

@@ -11,16 +11,15 @@ use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::map::ClusterMap;
 use scatterback_protocol::message::{CopyOrder, CopyOutcome, CopyReport, Fetch, Origin, Purpose, ToBackup};
 use scatterback_protocol::{Addr, COPIES, SegmentId, Time};
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-/// Segments being copied at once, for each purpose, so that a long repair cannot hold up the cleaner.
+/// Segments being copied at once, for each purpose, so that repairs, moves and the cleaner cannot hold each other up.
 const RUNNING_MAX: usize = 4;
 
 /// The segments that lack a copy.
 #[derive(Default)]
 pub struct Copying {
-    repairs: Queue,
-    new: Queue,
+    queues: BTreeMap<Purpose, Queue>,
 }
 
 #[derive(Default)]
@@ -51,16 +50,12 @@ pub struct Transfer {
 
 impl Copying {
     pub fn count(&self, purpose: Purpose) -> u64 {
-        let queue = if purpose == Purpose::New { &self.new } else { &self.repairs };
-        (queue.waiting.len() + queue.running.len()) as u64
+        self.queues.get(&purpose).map_or(0, |queue| queue.waiting.len() + queue.running.len()) as u64
     }
 
     pub fn enqueue(&mut self, segment: &Segment) {
         let id = segment.info.id;
-        if ![&self.repairs, &self.new]
-            .iter()
-            .any(|queue| queue.running.contains(&id) || queue.waiting.contains(&id))
-        {
+        if !self.queues.values().any(|queue| queue.running.contains(&id) || queue.waiting.contains(&id)) {
             self.queue(purpose(segment)).waiting.push_back(id);
         }
     }
@@ -73,14 +68,14 @@ impl Copying {
     }
 
     pub fn forget(&mut self, id: SegmentId) {
-        for queue in [&mut self.repairs, &mut self.new] {
+        for queue in self.queues.values_mut() {
             queue.running.remove(&id);
             queue.waiting.retain(|&other| other != id);
         }
     }
 
     fn queue(&mut self, purpose: Purpose) -> &mut Queue {
-        if purpose == Purpose::New { &mut self.new } else { &mut self.repairs }
+        self.queues.entry(purpose).or_default()
     }
 }
 
@@ -109,7 +104,7 @@ impl Master {
 
     pub(crate) fn copy_segments(&mut self, turn: &mut Turn) -> Time {
         let mut deadline = Time::NEVER;
-        for purpose in [Purpose::Repair, Purpose::New] {
+        for purpose in [Purpose::Repair, Purpose::Replayed, Purpose::Merged] {
             let queue = self.copying.queue(purpose);
             while queue.running.len() < RUNNING_MAX
                 && turn.now >= queue.paused_until
@@ -226,5 +221,5 @@ impl Transfer {
 }
 
 fn purpose(segment: &Segment) -> Purpose {
-    if segment.kind == Kind::Staged { Purpose::New } else { Purpose::Repair }
+    if let Kind::Staged(purpose) = segment.kind { purpose } else { Purpose::Repair }
 }

@@ -161,7 +161,7 @@ impl Master {
             segments: (self.segments.all.len() + self.chain.head.iter().len()) as u64,
             heads_abandoned: self.chain.heads_abandoned,
             segments_short: self.copying.count(Purpose::Repair),
-            segments_staged: self.copying.count(Purpose::New),
+            segments_staged: self.copying.count(Purpose::Replayed) + self.copying.count(Purpose::Merged),
             ..Health::default()
         }
     }

@@ -9,7 +9,7 @@ use crate::{Master, Turn};
 use scatterback_log::{BufferId, Log, RevisionId};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::map::ClusterMap;
-use scatterback_protocol::message::ToBackup;
+use scatterback_protocol::message::{Purpose, ToBackup};
 use scatterback_protocol::segment::{Digest, SegmentInfo, Size};
 use scatterback_protocol::{COPIES, SegmentId, Seq, Slot};
 use std::collections::{BTreeMap, VecDeque};
@@ -39,7 +39,7 @@ pub struct Segment {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Kind {
     EndedHead,
-    Staged,
+    Staged(Purpose),
     Published,
 }
 
@@ -66,7 +66,7 @@ impl Segments {
     }
 
     pub fn digest(&self, slots: Vec<(Slot, Size)>) -> Digest {
-        let in_log = self.all.values().filter(|segment| segment.kind != Kind::Staged);
+        let in_log = self.all.values().filter(|segment| !matches!(segment.kind, Kind::Staged(_)));
         Digest { segments: in_log.map(|segment| segment.info).collect(), slots }
     }
 
@@ -113,6 +113,8 @@ impl Master {
     /// Gives the log's new side buffers their segment ids, and has them copied.
     pub(crate) fn stage_revisions(&mut self) {
         while let Some(revision) = self.log.take_revision() {
+            let kind =
+                Kind::Staged(if revision.removed.is_empty() { Purpose::Replayed } else { Purpose::Merged });
             let mut added = Vec::new();
             for side in revision.added.iter().filter(|side| side.length > 0) {
                 let id = self.segments.new_id();
@@ -123,8 +125,7 @@ impl Master {
                     highest_seq: side.highest_seq,
                 };
                 let (holders, transfers) = (Vec::new(), Vec::new());
-                let segment =
-                    Segment { info, buffer: side.buffer, start: 0, kind: Kind::Staged, holders, transfers };
+                let segment = Segment { info, buffer: side.buffer, start: 0, kind, holders, transfers };
                 self.copying.enqueue(&segment);
                 self.segments.all.insert(id, segment);
                 added.push(id);

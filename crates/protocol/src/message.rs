@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 /// Peers exchange this when they connect. It changes whenever an existing message does.
-pub const WIRE_VERSION: u16 = 2;
+pub const WIRE_VERSION: u16 = 3;
 
 /// The largest message is a whole segment.
 pub const MESSAGE_BYTES_MAX: usize = SEGMENT_BYTES_MAX + (1 << 20);
@@ -304,8 +304,17 @@ pub enum Purpose {
     End,
     /// It has lost a replica.
     Repair,
-    /// It is about to join its log.
-    New,
+    /// It is about to join its log, which ends a move or a recovery.
+    Replayed,
+    /// The same from the cleaner, which writes may come to wait for.
+    Merged,
+}
+
+impl Purpose {
+    /// Lower goes first. The last two are equals, and take turns.
+    pub fn rank(self) -> Purpose {
+        self.min(Purpose::Replayed)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
