@@ -10,6 +10,7 @@ mod mutants;
 mod once;
 mod races;
 mod ranges;
+mod saturated;
 mod stage;
 mod stranded;
 

@@ -1,0 +1,102 @@
+//! Every disk is slow, and the cleaners never catch up. Moves still end soon, and files do not pile up.
+
+use crate::stage::{FOREVER, SECOND, Stage, Subject, play_with};
+use scatterback_protocol::COPIES;
+use scatterback_protocol::admin::Health;
+use scatterback_protocol::map::Tenure;
+use scatterback_protocol::message::{Message, ToNode};
+use scatterback_sim::clients::{Command, Habits, KeyKind, Request};
+use scatterback_sim::world::network::Fate;
+use scatterback_sim::{Setup, World};
+
+const NODES: usize = 6;
+
+#[test]
+fn a_move_does_not_queue_behind_the_cleaners() {
+    saturated(|world| {
+        let healths = healths(world);
+        assert!(healths.iter().map(|health| health.segments_staged).sum::<u64>() > 2 * NODES as u64);
+        let log = world.observer.log_of(0);
+        let began = world.now;
+        world.stop(0);
+        assert!(world.run_until(SECOND * 60, |world| !world.is_running(0)));
+        assert!(
+            world.observer.map.tenures().all(|tenure| Some(tenure.log) != log && tenure.sources.is_empty())
+        );
+        assert!(world.now - began < SECOND * 9, "it took {:?}", world.now - began);
+    });
+}
+
+#[test]
+fn small_files_are_deleted_as_fast_as_they_are_made() {
+    saturated(|world| {
+        let healths = healths(world);
+        let needed = healths.iter().map(|health| health.segments).sum::<u64>() * COPIES as u64;
+        let files: u64 = healths.iter().map(|health| health.replicas).sum();
+        assert!(files < needed + needed / 5, "{files} files, and {needed} are needed");
+    });
+}
+
+#[test]
+fn a_node_that_is_hot_and_full_gives_its_heat_away_first() {
+    let setup = |seed| Setup { rebalance: true, slots_used: 60, cold_keys: 120, ..Setup::plain(seed, NODES) };
+    play_with(setup, |world| {
+        // The balancer is kept waiting until the node is both.
+        world.obstruct(Fate::Lost, FOREVER, |packet| {
+            matches!(packet.message, Message::Node(ToNode::WantLoads))
+        });
+        world.run_for(SECOND * 5);
+        let Subject { master: node, log, .. } = world.subject();
+        let is_given = move |tenure: &&Tenure| tenure.sources.iter().any(|source| source.log == log);
+        let mut keys =
+            world.keys(|key| key.kind == KeyKind::Cold && world.observer.owner(key.slot) == Some(node));
+        for &key in &keys {
+            let command = Command::Set(world.workload.values.issue(800));
+            let client = world.begin(&[Request { key, command }]);
+            world.finish(client, SECOND);
+        }
+        keys.truncate(6);
+        let reads: Vec<_> = keys.iter().map(|&key| world.workload.read(key)).collect();
+        let is_moving = |world: &World| world.observer.map.tenures().any(|it| is_given(&it));
+        for tick in 0.. {
+            assert!(tick < 100, "nothing moves");
+            world.begin(&reads.iter().cycle().take(60).cloned().collect::<Vec<_>>());
+            if tick == 50 {
+                world.heal_network();
+            }
+            if world.run_until(SECOND / 10, is_moving) {
+                break;
+            }
+        }
+        let hot: Vec<_> = keys.iter().map(|&key| world.workload.keys[key].slot).collect();
+        for tenure in world.observer.map.tenures().filter(is_given) {
+            assert!(tenure.slots.iter().all(|slot| hot.contains(&slot)), "{tenure:?} is not hot");
+        }
+    });
+}
+
+/// The script begins when the queues have had time to fill.
+fn saturated(script: impl Fn(&mut World)) {
+    let setup = |seed| Setup {
+        disk_latency: SECOND / 10,
+        slots_used: 200,
+        hot_keys: 12,
+        ..Setup::plain(seed, NODES)
+    };
+    play_with(setup, |world| {
+        for _ in 0..24 {
+            world.add_load(Habits {
+                pause_max: SECOND / 100,
+                patience: SECOND * 5,
+                pipeline_max: 8,
+                stubborn: false,
+            });
+        }
+        world.run_for(SECOND * 20);
+        script(world);
+    });
+}
+
+fn healths(world: &mut World) -> Vec<Health> {
+    world.status().expect("a coordinator answers").nodes.iter().filter_map(|node| node.health).collect()
+}
