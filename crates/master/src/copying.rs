@@ -53,6 +53,13 @@ impl Copying {
         self.queues.get(&purpose).map_or(0, |queue| queue.waiting.len() + queue.running.len()) as u64
     }
 
+    /// The oldest and the newest side segment that has yet to get its copies.
+    pub fn staged(&self) -> Option<(SegmentId, SegmentId)> {
+        let queues = self.queues.range(Purpose::Replayed..);
+        let ids = queues.flat_map(|(_, queue)| queue.waiting.iter().chain(&queue.running)).copied();
+        ids.clone().min().zip(ids.max())
+    }
+
     pub fn enqueue(&mut self, segment: &Segment) {
         let id = segment.info.id;
         if !self.queues.values().any(|queue| queue.running.contains(&id) || queue.waiting.contains(&id)) {

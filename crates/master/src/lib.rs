@@ -162,6 +162,7 @@ impl Master {
             heads_abandoned: self.chain.heads_abandoned,
             segments_short: self.copying.count(Purpose::Repair),
             segments_staged: self.copying.count(Purpose::Replayed) + self.copying.count(Purpose::Merged),
+            staged: self.copying.staged(),
             ..Health::default()
         }
     }

@@ -77,6 +77,8 @@ pub struct Health {
     pub segments_short: u64,
     /// New side segments, which join its log once they have their copies. Nothing depends on them yet.
     pub segments_staged: u64,
+    /// The oldest and the newest of those. A busy cleaner always has some, so only this shows that they finish.
+    pub staged: Option<(SegmentId, SegmentId)>,
     /// Heads that it has left in this life because a backup was silent or slow.
     pub heads_abandoned: u64,
     /// The files that it has as a backup, with those that it has yet to delete.

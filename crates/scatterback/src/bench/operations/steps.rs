@@ -1,6 +1,6 @@
 //! The things that are done to the cluster.
 
-use super::survey::{self, await_even, is_served, is_whole, until};
+use super::survey::{self, await_even, await_whole, is_served, until};
 use super::{Operations, Outcome, SIZES, waits};
 use crate::bench::harness::{Crew, Keys, block_on};
 use crate::drain::drain;
@@ -146,9 +146,7 @@ impl Operator<'_> {
 
     fn bring_back_without_recovery(&mut self, name: &str, life: LogId) -> Result<()> {
         self.bring_back(name, life)?;
-        let status = until(self.cluster, Duration::ZERO, |cluster, status| {
-            is_whole(cluster, status).map(|()| status.clone())
-        })?;
+        let status = await_whole(self.cluster, Duration::ZERO, |_| Ok(()))?;
         ensure!(status.recoveries.iter().all(|recovery| recovery.log != life), "{name} had to be recovered");
         Ok(())
     }

@@ -4,8 +4,9 @@ use crate::local::{Cluster, Process};
 use anyhow::{Result, bail, ensure};
 use scatterback_backup::file::Key;
 use scatterback_protocol::COPIES;
-use scatterback_protocol::admin::{Health, Status};
+use scatterback_protocol::admin::{Health, NodeStatus, Status};
 use scatterback_protocol::slot::SLOT_COUNT;
+use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -25,9 +26,19 @@ pub struct Shape {
 pub fn until<T>(
     cluster: &mut Cluster,
     steady: Duration,
+    check: impl FnMut(&Cluster, &Status) -> Result<T>,
+) -> Result<T> {
+    until_from(Instant::now(), cluster, steady, check)
+}
+
+/// The same for a wait that `began` earlier.
+fn until_from<T>(
+    began: Instant,
+    cluster: &mut Cluster,
+    steady: Duration,
     mut check: impl FnMut(&Cluster, &Status) -> Result<T>,
 ) -> Result<T> {
-    let (began, mut since) = (Instant::now(), None);
+    let mut since = None;
     loop {
         if let Some(death) = cluster.unasked_death() {
             bail!(death);
@@ -48,29 +59,54 @@ pub fn is_served(status: &Status) -> Result<()> {
     Ok(())
 }
 
-/// Every node is up, every slot is served, and every segment has its copies.
-pub fn is_whole(cluster: &Cluster, status: &Status) -> Result<()> {
+/// Waits until the cluster has been whole, and `check` has passed, for so long. Then waits, with the same patience,
+/// for all the side segments that were being copied. Under load the cleaners need never be idle all at once.
+pub fn await_whole(
+    cluster: &mut Cluster,
+    steady: Duration,
+    mut check: impl FnMut(&Status) -> Result<()>,
+) -> Result<Status> {
+    let began = Instant::now();
+    let whole = until_from(began, cluster, steady, |cluster, status| {
+        check(status).and_then(|()| is_whole(cluster, status)).map(|()| status.clone())
+    })?;
+    let staged = |node: &NodeStatus| Some((node.member.log, node.health?.staged?));
+    let then: HashMap<_, _> = whole.nodes.iter().filter_map(staged).collect();
+    until_from(began, cluster, Duration::ZERO, |cluster, status| {
+        for (log, (oldest, _)) in status.nodes.iter().filter_map(staged) {
+            let is_new = then.get(&log).is_none_or(|&(_, newest)| oldest > newest);
+            ensure!(is_new, "segment {oldest} of log {log} does not get its copies");
+        }
+        is_whole(cluster, status)
+    })?;
+    Ok(whole)
+}
+
+/// Every node is up, every slot is served, and every segment of every log has its copies.
+fn is_whole(cluster: &Cluster, status: &Status) -> Result<()> {
     is_served(status)?;
-    let sound = healths(status).filter(|health| health.takes_writes && !health.is_copying()).count();
+    let sound = healths(status).filter(|health| health.takes_writes && health.segments_short == 0).count();
     ensure!(sound == cluster.nodes().len(), "only {sound} nodes take writes and have all their copies");
     Ok(())
 }
 
 pub fn await_even(cluster: &mut Cluster) -> Result<Shape> {
     let mut slots_before = Vec::new();
-    until(cluster, REST, |cluster, status| {
+    let status = await_whole(cluster, REST, |status| {
         let slots: Vec<usize> = status.nodes.iter().map(|node| node.slots).collect();
         let has_rested = std::mem::replace(&mut slots_before, slots) == slots_before;
         let shape = shape(status);
         ensure!(shape.uneven_percent <= UNEVEN_PERCENT_MAX, "a node is {}% from even", shape.uneven_percent);
         ensure!(has_rested && status.slots_moving == 0, "slots keep moving");
-        is_whole(cluster, status).map(|()| shape)
-    })
+        Ok(())
+    })?;
+    Ok(shape(&status))
 }
 
 /// Counts the files themselves, and not what the backups say of them. Returns the segments and the files.
 pub fn await_no_leaks(cluster: &mut Cluster) -> Result<(u64, u64)> {
     until(cluster, Duration::ZERO, |cluster, status| {
+        ensure!(!healths(status).any(|health| health.is_copying()), "copying goes on without any load");
         let segments: u64 = healths(status).map(|health| health.segments).sum();
         let files = cluster.nodes().iter().map(replica_files).sum::<Result<u64>>()?;
         ensure!(files == segments * COPIES as u64, "the disks hold {files} files for {segments} segments");
