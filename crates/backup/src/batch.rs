@@ -1,6 +1,6 @@
 //! One job of the disk's head lane: what has come for several heads, written and then synced together.
 
-use crate::file::Key;
+use crate::file::{Block, Key, Watermark};
 use crate::journal::{self, Journal};
 use scatterback_protocol::disk::DiskOp;
 use scatterback_protocol::segment::SegmentInfo;
@@ -53,6 +53,17 @@ impl Batch {
             ops.push(DiskOp::Sync(share.key.file_name()));
             ops.extend(share.is_new.then_some(DiskOp::SyncFolder));
             share.syncs = first..ops.len();
+        }
+    }
+
+    /// Notes in each head how much of it is about to be confirmed, so that a file which later loses its end does
+    /// not pass for a shorter head (rule 4). These writes cost no sync: only a loss of power can take them.
+    pub fn add_watermarks(&self, ops: &mut Vec<DiskOp>) {
+        ops.push(DiskOp::StopOnFailure);
+        for share in &self.shares {
+            if let Some(Achievement::Holds(segment)) = share.achieves {
+                ops.push(Watermark { segment, is_final: false }.write_to(&share.key.file_name()));
+            }
         }
     }
 }

@@ -72,8 +72,8 @@ pub struct HeadHeader {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Closing(pub SegmentInfo);
 
-/// How far an open head has been synced, which tells damage from a write that was cut short. Its checksum
-/// also catches sound entries in the wrong place, which their own checksums do not.
+/// How far an open head is synced, itself or in the journal, which tells damage from a write that was cut short.
+/// Its checksum also catches sound entries in the wrong place, which their own checksums do not.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Watermark {
     pub segment: SegmentInfo,

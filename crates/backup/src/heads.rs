@@ -226,6 +226,9 @@ impl Backup {
         }
         if self.config.durability == Durability::Disk && !Mutant::HeldBeforeSync.is_on() {
             batch.add_syncs(&mut ops, &mut self.journal);
+            if !Mutant::LateWatermark.is_on() {
+                batch.add_watermarks(&mut ops);
+            }
         }
         heads.writing = Some(batch);
         heads.syncs.begin(now);

@@ -8,7 +8,7 @@ use crate::file::{Block, IDENTITY_FILE, Key, Watermark};
 use crate::shelf::Stored;
 use crate::{Backup, Identity};
 use scatterback_protocol::Time;
-use scatterback_protocol::disk::{DiskLane, DiskOp, DiskResult, DiskValue};
+use scatterback_protocol::disk::{DiskLane, DiskOp, DiskResult, DiskValue, Durability};
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::segment::{Custody, ReplicaState};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -200,6 +200,10 @@ impl Backup {
         let Some(Stored { replica, .. }) = self.shelf.get(key) else { return };
         let file = key.file_name();
         ops.push(DiskOp::Sync(file.clone()));
+        // Its batches keep its watermark up to date, and one from here could overtake a later one.
+        if self.config.durability == Durability::Disk && self.heads.is_open(key) {
+            return;
+        }
         // Only now: a watermark that reached the disk before its records would look like damage.
         if let Some(replica) = replica
             && let ReplicaState::Open(head) = &replica.state

@@ -371,7 +371,7 @@ impl Rig {
             DiskOp::FreeSpace => return Ok(DiskValue::FreeSpace(u64::MAX)),
             DiskOp::Create(file) => drop(self.files.insert(file.clone(), Vec::new())),
             DiskOp::Delete(file) => drop(self.files.remove(file)),
-            DiskOp::Sync(_) | DiskOp::SyncFolder => {}
+            DiskOp::Sync(_) | DiskOp::SyncFolder | DiskOp::StopOnFailure => {}
         }
         Ok(DiskValue::Done)
     }

@@ -64,6 +64,8 @@ listed_enum! {
         TrustRestartedReplica,
         /// Rule 4: old disks are believed although their master had saved more.
         IgnoreMilestone,
+        /// Rule 4: a head is confirmed beyond its watermark, so that a cut can pass for its end.
+        LateWatermark,
         /// Rule 4: an unsynced head is believed after a reboot.
         TrustHeadAfterReboot,
         /// Rule 4: the newest head that can be found is the end, although it is closed.

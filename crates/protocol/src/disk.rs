@@ -14,7 +14,7 @@ pub enum DiskLane {
     Background,
 }
 
-/// Operations to do in order. One that fails does not stop the rest.
+/// Operations to do in order. One that fails does not stop the rest, up to a [`DiskOp::StopOnFailure`].
 #[derive(Clone, Debug)]
 pub struct DiskJob {
     pub lane: DiskLane,
@@ -47,6 +47,21 @@ pub enum DiskOp {
     SyncFolder,
     /// Succeeds too if there is no such file.
     Delete(FileName),
+    /// If an earlier operation of the job has failed, the later ones fail too, without being tried.
+    StopOnFailure,
+}
+
+/// Does a job's operations in order, each with `perform`.
+pub fn run(ops: &[DiskOp], mut perform: impl FnMut(&DiskOp) -> DiskResult) -> Vec<DiskResult> {
+    let mut results: Vec<DiskResult> = Vec::with_capacity(ops.len());
+    for op in ops {
+        if matches!(op, DiskOp::StopOnFailure) && results.iter().any(Result::is_err) {
+            break;
+        }
+        results.push(perform(op));
+    }
+    results.resize(ops.len(), Err(std::io::ErrorKind::Interrupted));
+    results
 }
 
 /// One result for each operation of the lane's job.

@@ -7,7 +7,9 @@ use crate::worker::{Results, Worker};
 use crate::{Error, clock, sys};
 use bytes::Bytes;
 use rustix::buffer::spare_capacity;
-use scatterback_protocol::disk::{DiskDone, DiskJob, DiskLane, DiskOp, DiskResult, DiskValue, FileName};
+use scatterback_protocol::disk::{
+    self, DiskDone, DiskJob, DiskLane, DiskOp, DiskResult, DiskValue, FileName,
+};
 use scatterback_protocol::machine::Input;
 use std::collections::VecDeque;
 use std::collections::btree_map::{BTreeMap, Entry};
@@ -113,19 +115,21 @@ impl DataDir {
     }
 
     fn run(&self, ops: &[DiskOp]) -> Vec<DiskResult> {
-        let mut results = Vec::with_capacity(ops.len());
-        for group in ops.chunk_by(|a, b| matches!((a, b), (DiskOp::Sync(_), DiskOp::Sync(_)))) {
-            // The disk works on all of these while we wait for the first.
-            for op in &group[1..] {
-                if let DiskOp::Sync(name) = op
-                    && let Ok(file) = self.open(name)
-                {
-                    sys::start_writeback(&file);
-                }
+        let (mut rest, mut is_syncing) = (ops, false);
+        disk::run(ops, |op| {
+            rest = &rest[1..];
+            let was_syncing = std::mem::replace(&mut is_syncing, matches!(op, DiskOp::Sync(_)));
+            if is_syncing && !was_syncing {
+                self.start_syncs(rest);
             }
-            results.extend(group.iter().map(|op| self.apply(op).map_err(|error| error.kind())));
-        }
-        results
+            self.apply(op).map_err(|error| error.kind())
+        })
+    }
+
+    /// The disk works on the syncs that come next while we wait for the one before them.
+    fn start_syncs(&self, ops: &[DiskOp]) {
+        let names = ops.iter().map_while(|op| if let DiskOp::Sync(name) = op { Some(name) } else { None });
+        names.filter_map(|name| self.open(name).ok()).for_each(|file| sys::start_writeback(&file));
     }
 
     fn apply(&self, op: &DiskOp) -> io::Result<DiskValue> {
@@ -146,6 +150,7 @@ impl DataDir {
             DiskOp::Sync(name) => self.open(name)?.sync_data()?,
             DiskOp::SyncFolder => self.handle.sync_all()?,
             DiskOp::Delete(name) => self.delete(name)?,
+            DiskOp::StopOnFailure => {}
         }
         Ok(DiskValue::Done)
     }
@@ -276,6 +281,17 @@ mod tests {
         assert_eq!(contents(&folder, "a").unwrap(), &b"\0\0y"[..]);
         let mode = |path: &str| fs::metadata(temp.path().join(path)).unwrap().permissions().mode() & 0o777;
         assert_eq!((mode("new"), mode("new/a")), (0o700, 0o600));
+    }
+
+    #[test]
+    fn nothing_is_tried_beyond_a_stop_once_something_has_failed() {
+        let temp = tempfile::tempdir().unwrap();
+        let folder = DataDir::lock(temp.path()).unwrap();
+        let (create, stop) = (DiskOp::Create("a".into()), DiskOp::StopOnFailure);
+        let ops = [create, stop.clone(), write("a", 0, b"x"), write("b", 0, b"x"), stop, write("a", 1, b"y")];
+        let succeeded: Vec<bool> = folder.run(&ops).iter().map(Result::is_ok).collect();
+        assert_eq!(succeeded, [true, true, true, false, false, false]);
+        assert_eq!(contents(&folder, "a").unwrap(), &b"x"[..]);
     }
 
     #[test]

@@ -102,6 +102,7 @@ impl Disk {
                 }
             }
             DiskOp::Delete(name) => self.remove(name),
+            DiskOp::StopOnFailure => {}
         }
         Ok(DiskValue::Done)
     }
@@ -142,6 +143,13 @@ impl Disk {
         if file.flipped.extract_if(.., |other| *other == (offset, bit)).count() == 0 {
             file.flipped.push((offset, bit));
         }
+    }
+
+    pub fn truncate(&mut self, name: &FileName, length: usize) {
+        let Some(file) = self.files.get_mut(name) else { return };
+        file.sync();
+        file.cached.truncate(length);
+        file.durable.truncate(length);
     }
 
     pub fn files(&self) -> impl Iterator<Item = (&FileName, &[u8])> {

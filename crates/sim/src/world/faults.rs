@@ -133,7 +133,7 @@ impl World {
         self.open_sockets[id].clear();
         for job in process.jobs {
             let done = self.rng.usize(..=job.ops.len());
-            job.ops[..done].iter().for_each(|op| drop(self.execute(id, op)));
+            scatterback_protocol::disk::run(&job.ops[..done], |op| self.execute(id, op));
         }
     }
 }

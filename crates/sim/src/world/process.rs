@@ -281,7 +281,7 @@ impl World {
     pub(super) fn finish_job(&mut self, incarnation: Incarnation, lane: DiskLane) {
         let Some(process) = self.process(incarnation) else { return };
         let job = process.jobs.extract_if(.., |job| job.lane == lane).next().expect("it was started");
-        let results = job.ops.iter().map(|op| self.execute(incarnation.id, op)).collect();
+        let results = scatterback_protocol::disk::run(&job.ops, |op| self.execute(incarnation.id, op));
         self.deliver(incarnation, Input::Disk(DiskDone { lane, results }));
     }
 

@@ -83,6 +83,28 @@ fn three_old_disks_are_found_out_by_a_coordinator_that_has_just_taken_over() {
     });
 }
 
+#[test]
+fn three_disks_that_are_cut_short_do_not_pass_for_the_whole_log() {
+    play(9, all_three_disks_of_a_head_are_cut_short);
+}
+
+/// They lose only the very last write, of which no coordinator has heard.
+pub fn all_three_disks_of_a_head_are_cut_short(world: &mut World) {
+    let subject = world.subject();
+    let before = subject.backups.map(|backup| (backup, world.copy_disk(backup)));
+    world.coordinators().for_each(|id| world.kill(id));
+    world.set(subject.key);
+    world.kill(subject.master);
+    for (backup, before) in before {
+        let mut disk = world.copy_disk(backup);
+        for (name, bytes) in before.files() {
+            disk.truncate(name, if **name == *"journal" { 0 } else { bytes.len() });
+        }
+        world.replace_disk(backup, disk);
+    }
+    is_whole_or_unavailable(world, subject);
+}
+
 /// In every other world the coordinators restart too, and have only the store to go by.
 pub fn all_three_disks_of_a_head_go_back(world: &mut World) {
     disks_go_back_after(world, |world| {
@@ -103,6 +125,10 @@ fn disks_go_back_after(world: &mut World, meanwhile: impl FnOnce(&mut World)) {
     meanwhile(world);
     world.kill(subject.master);
     old_disks.into_iter().for_each(|(backup, disk)| world.replace_disk(backup, disk));
+    is_whole_or_unavailable(world, subject);
+}
+
+fn is_whole_or_unavailable(world: &mut World, subject: Subject) {
     world.end_faults();
     world.run_for(SECOND * 10);
 

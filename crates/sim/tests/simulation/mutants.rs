@@ -46,6 +46,7 @@ fn script(mutant: Mutant) -> Option<Script> {
         StopWithoutSettling => return Some((losses::in_memory, losses::power_is_lost_after_a_clean_stop)),
         ThawBeforeLent => return Some((stranded::crowdable, stranded::first_heir_is_slow_to_lend)),
         IgnoreMilestone => losses::all_three_disks_of_a_head_go_back,
+        LateWatermark => losses::all_three_disks_of_a_head_are_cut_short,
         IgnoreOldStore => losses::store_goes_back,
         TrustHeadAfterReboot => return Some((setup_in_memory, races::power_is_lost_everywhere)),
         _ => return None,
