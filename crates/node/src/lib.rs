@@ -178,6 +178,9 @@ impl Machine for Node {
                 self.backup.disconnected(now, peer);
                 if let Some(master) = &mut self.master {
                     master.disconnected(peer, now);
+                    if self.map.coordinator.as_ref().is_some_and(|coordinator| coordinator.addr == peer) {
+                        master.supervised_until = now;
+                    }
                 }
                 if refused {
                     self.checks.refused(peer, now);

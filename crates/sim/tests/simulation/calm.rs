@@ -102,14 +102,20 @@ fn masters_keep_serving_without_coordinators() {
 
 #[test]
 fn without_coordinators_a_crash_stops_no_master_whose_head_is_elsewhere() {
-    play(8, |world| {
-        world.coordinators().for_each(|id| world.kill(id));
-        world.run_for(SECOND * 2);
-        let subject = world.subject();
-        let bystander = world.nodes().find(|node| *node != subject.master && !subject.backups.contains(node));
-        world.kill(bystander.expect("there are more than four nodes"));
-        world.fill_heads(subject, 20);
-    });
+    // Those that fall silent take longer to be missed than those whose connections close.
+    for (is_silent, missed_after) in [(false, SECOND / 100), (true, SECOND * 2)] {
+        play(8, |world| {
+            for id in world.coordinators() {
+                if is_silent { world.cut_power(world.processes[id].machine) } else { world.kill(id) }
+            }
+            world.run_for(missed_after);
+            let subject = world.subject();
+            let bystander =
+                world.nodes().find(|node| *node != subject.master && !subject.backups.contains(node));
+            world.kill(bystander.expect("there are more than four nodes"));
+            world.fill_heads(subject, 20);
+        });
+    }
 }
 
 #[test]
