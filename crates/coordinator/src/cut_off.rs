@@ -1,8 +1,8 @@
-//! Masters that answer the coordinator, but reach no backups.
+//! Masters that answer the coordinator, but reach too few backups.
 //!
-//! Such a master has no lease and serves nothing, yet the [detector](crate::detector) finds it alive. So it
-//! is declared dead here, once it has said for a while that it is cut off and most others have said that
-//! they are not. Without that majority the fault is the network's, and an heir would fare no better.
+//! Such a master takes no writes, and with no backups serves nothing at all, yet the [detector](crate::detector)
+//! finds it alive. So it is declared dead here, once it has said for a while that it is cut off and most others
+//! have said that they are not. Without that majority the fault is the network's, and an heir would fare no better.
 
 use crate::active::Active;
 use crate::{Ticks, Turn};
@@ -15,7 +15,7 @@ const HEARTBEATS_CUT_OFF: Ticks = 3;
 #[derive(Default)]
 pub struct CutOff {
     since: BTreeMap<LogId, Ticks>,
-    /// Nodes that were declared dead for it, and have reached no backup since. They rejoin at once, and
+    /// Nodes that were declared dead for it, and have not reached enough backups since. They rejoin at once, and
     /// would otherwise inherit their own slots.
     declared: BTreeSet<NodeId>,
 }
@@ -48,7 +48,7 @@ impl Active {
             let since = earlier.get(&log).copied().unwrap_or(turn.ticks);
             self.cut_off.since.insert(log, since);
             if turn.ticks - since >= turn.config.ticks_in(Timing::heartbeat) * HEARTBEATS_CUT_OFF {
-                tracing::warn!(%log, "its master answers, but reaches no backups");
+                tracing::warn!(%log, "its master answers, but reaches too few backups");
                 self.cut_off.declared.insert(node);
                 self.declare_dead(log);
             }

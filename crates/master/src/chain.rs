@@ -36,6 +36,8 @@ pub struct Chain {
     pub head: Option<Head>,
     stage: Stage,
     pub lease_until: Time,
+    /// When it was last answered by as many backups as the map offers, up to three.
+    pub answered_in_full: Time,
     /// As the coordinator has recorded it. Until there is one, recovery takes the log to be empty.
     floor: SegmentId,
     /// Nothing waits for this floor but the freeing of replicas, so it is asked for at leisure.
@@ -91,6 +93,7 @@ impl Chain {
             head: None,
             stage: Stage::Opening { follows: None, after_trouble: false },
             lease_until: now,
+            answered_in_full: Time(0),
             floor: SegmentId(0),
             floor_wanted: SegmentId(0),
             last_writable: None,
@@ -187,6 +190,9 @@ impl Master {
     pub(crate) fn count_confirmations(&mut self) {
         let chain = &mut self.chain;
         let Some(head) = &mut chain.head else { return };
+        if head.takes_writes() || !self.placement.has_room() {
+            chain.answered_in_full = chain.answered_in_full.max(head.granted());
+        }
         if let Stage::Fencing { follows, .. } = &chain.stage {
             let all_closed = follows.as_ref().is_some_and(|old| old.unclosed.is_empty());
             let hasty = Mutant::HeadCountsAtOnce.is_on() && chain.floor > SegmentId(0);

@@ -147,14 +147,14 @@ impl Master {
 
     pub fn health(&self, now: Time) -> Health {
         let (usage, has_lease) = (self.log.usage(), self.has_lease(now));
+        // A head that is only waiting for the floor or for a disk is answered all the same.
+        let is_cut_off = now >= self.chain.answered_in_full + self.timing.lease();
         Health {
             slots_served: if has_lease { self.slots.served_count() } else { 0 },
             slots_waiting: self.slots.waiting_count(),
             slots_kept: self.slots_kept(),
-            takes_writes: has_lease && self.takes_writes() && self.has_disk_room(),
-            // A head that is only waiting for the floor or for a disk is answered all the same.
-            is_cut_off: !has_lease
-                && self.chain.head.as_ref().is_none_or(|head| now >= head.granted() + self.timing.lease()),
+            takes_writes: has_lease && !is_cut_off && self.takes_writes() && self.has_disk_room(),
+            is_cut_off,
             live_bytes: usage.live_bytes,
             capacity_bytes: usage.capacity_bytes,
             log_bytes: usage.disk_bytes,

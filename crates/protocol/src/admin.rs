@@ -65,7 +65,7 @@ pub struct Health {
     /// Slots that it owns, or has lent to a new owner that has yet to copy them.
     pub slots_kept: usize,
     pub takes_writes: bool,
-    /// It has no lease, and no head whose backups all answer.
+    /// Too few backups answer it, although the map has enough.
     pub is_cut_off: bool,
     /// Memory that live entries and the index need, and how much of that there is room for.
     pub live_bytes: u64,

@@ -10,20 +10,27 @@ use scatterback_sim::{Setup, World};
 
 #[test]
 fn a_master_that_reaches_no_backup_loses_its_slots_for_good() {
-    play(6, |world| {
-        let subject = world.subject();
-        let (master, nodes) = (subject.master, world.nodes());
-        world.add_traffic();
-        world.obstruct(Fate::Lost, FOREVER, move |packet| {
-            nodes.contains(&packet.from)
-                && nodes.contains(&packet.to)
-                && (packet.from == master) != (packet.to == master)
-        });
-        world.set(subject.key);
-        world.read_keys(|_| true);
-        world.run_for(SECOND * 10);
-        assert_eq!(world.observer.deaths, [subject.log]);
+    play(6, |world| master_reaches_only(0, world));
+}
+
+#[test]
+fn a_master_that_reaches_only_two_backups_loses_its_slots_for_good() {
+    play(6, |world| master_reaches_only(2, world));
+}
+
+fn master_reaches_only(count: usize, world: &mut World) {
+    let subject = world.subject();
+    let master = subject.master;
+    let unreached: Vec<Id> = world.nodes().filter(|&node| node != master).skip(count).collect();
+    world.add_traffic();
+    world.obstruct(Fate::Lost, FOREVER, move |packet| {
+        packet.from == master && unreached.contains(&packet.to)
+            || packet.to == master && unreached.contains(&packet.from)
     });
+    world.set(subject.key);
+    world.read_keys(|_| true);
+    world.run_for(SECOND * 10);
+    assert_eq!(world.observer.deaths, [subject.log]);
 }
 
 #[test]
