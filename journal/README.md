@@ -30,6 +30,7 @@ Start with [the freeze](freeze.md).
 - [exactly-once.md](exactly-once.md): how a server may forget saved replies
 - [rust-client.md](rust-client.md): where a request waits during a recovery, and `WATCH`
 - [stock-clients.md](stock-clients.md): what four stock clients need to ride out a failure
+- [horizon.md](horizon.md): how a key expires while writes are refused
 - [greedy-clients.md](greedy-clients.md): keeping a lone reader quick beside a flood
 
 ## Speed and the network

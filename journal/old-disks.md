@@ -31,3 +31,21 @@ told at once.
 
 **A surprise.** The mutant `FreeAboveFloor` escaped at once: the milestone now caught what its script does. The script
 already kept the master's floors from the coordinator, and now keeps its milestones too.
+
+## Files that are cut short
+The audit then truncated the files of two of the three disks, and zeroed their ends on the third. In one run of three, 30 keys were
+served without their last 0.15 s. A head's *watermark* says how much it holds, but was written only every 2.4 s. We wrote that
+down as part of the limit. But a cut is not a snapshot: it leaves the start of the file as it was, so the start can tell.
+
+| option | verdict |
+|---|---|
+| give each file a fixed length | catches cuts, but not zeros |
+| put the length in the journal's first sector, with each sync | a second place for the disk to write, on every write's path |
+| pass milestones to other nodes in the answers that a master sends as a backup | free, but whether any witness survives is chance |
+| **write the watermark after each sync, before the answer, and do not sync it** | chosen, and the only one built |
+
+The watermark may name bytes that are synced only in the journal, since those are put back before any head is judged. It must not
+be written if the sync failed, or a full disk would make a sound head look damaged: hence `DiskOp::StopOnFailure`. It costs
+one more write of 64 bytes to the page cache, on the disk's thread, for each head in a batch.
+
+A loss of power can still take the last watermarks, and under `--durability memory` they are as late as they were.

@@ -13,5 +13,9 @@ the map goes on naming the dead. So every master that wrote would draw that back
 In its script a master fills 20 heads after a bystander's death. Without the change, its writes stop.
 
 **What it costs, and leaves.** What is written meanwhile lies on three disks, so its recovery would be slower; we did not time that.
-Masters whose heads were on the dead node still stop, and a master takes 1.6 s to miss the coordinator. The audit's scenario
-crashes a node within that time, and still fails.
+A master misses a coordinator at once if its connection closes, and after 1.6 s if it falls silent.
+
+Masters whose heads were on the dead node still stop, and we think that they must. For all that such a master can tell, the
+backup is alive and only cut off, together with a coordinator. That backup alone can prove the log's end, and new owners wait only
+for the lease that it last granted (rule 7). So a lease from the other two would allow stale reads. A refused connection does
+not settle it either: a firewall sends the same packet.

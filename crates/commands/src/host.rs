@@ -18,6 +18,14 @@ pub trait Host {
 
     fn writes(&self) -> Writes;
 
+    /// A wall time that has passed for every later owner of any slot, whatever its clock says.
+    fn horizon_ms(&self) -> u64 {
+        0
+    }
+
+    /// A request is held until the horizon has come up to the present.
+    fn await_horizon(&mut self) {}
+
     /// A request for this slot has been run.
     fn count_request(&mut self, _slot: Slot) {}
 
@@ -67,6 +75,7 @@ pub enum Writes {
 pub struct Conditions {
     access: Access<'static>,
     writes: Writes,
+    horizon_ms: u64,
 }
 
 impl Conditions {
@@ -81,6 +90,6 @@ impl Conditions {
             Access::Unavailable(_) => Access::Unavailable(""),
             Access::Moved(addr) => Access::Moved(addr),
         };
-        Conditions { access, writes: host.writes() }
+        Conditions { access, writes: host.writes(), horizon_ms: host.horizon_ms() }
     }
 }

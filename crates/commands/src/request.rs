@@ -100,7 +100,13 @@ impl<'a> Request<'a> {
         if self.reply.overflowed() {
             return Err(TOO_MUCH);
         }
-        let appended = if effects.writes.is_empty() { Seq(0) } else { self.append(slot, &effects.writes)? };
+        let appended = match effects.only_expiries {
+            _ if effects.writes.is_empty() => Seq(0),
+            Some(at_ms) if matches!(self.host.writes(), Writes::Refused(_)) => {
+                self.expire_unwritten(slot, at_ms)?
+            }
+            _ => self.append(slot, &effects.writes)?,
+        };
         self.tally.shown = self.tally.shown.max(effects.newest_seen).max(appended);
         Ok(result)
     }
@@ -177,6 +183,16 @@ impl<'a> Request<'a> {
             Access::Thawing { blocked: Some(why), .. } => unavailable(why),
             _ => stop,
         }
+    }
+
+    /// Keys have expired by `at_ms`, and can get no tombstones. The horizon stands in for those.
+    #[cold]
+    fn expire_unwritten(&mut self, slot: Slot, at_ms: u64) -> Outcome<Seq> {
+        if at_ms > self.host.horizon_ms() {
+            self.host.await_horizon();
+            return Err(Stop::Held(slot, Cause::NotReady));
+        }
+        Ok(Seq(0))
     }
 
     fn append(&mut self, slot: Slot, writes: &[Write]) -> Outcome<Seq> {

@@ -40,6 +40,8 @@ pub struct View<'a: 'log, 'log> {
 pub struct Effects<'a> {
     /// At most one for each key.
     pub writes: ArenaVec<'a, Write<'a>>,
+    /// If all that it has written is tombstones for expired keys: when the last of those expired.
+    pub only_expiries: Option<u64>,
     /// Of the unsaved entries that it has read.
     pub newest_seen: Seq,
     /// The key that was not final.
@@ -63,8 +65,13 @@ impl<'a, 'log> View<'a, 'log> {
         seed: u64,
         arena: &'a Bump,
     ) -> Self {
-        let effects =
-            Effects { writes: ArenaVec::new_in(arena), newest_seen: Seq(0), awaited: None, work: 0 };
+        let effects = Effects {
+            writes: ArenaVec::new_in(arena),
+            only_expiries: None,
+            newest_seen: Seq(0),
+            awaited: None,
+            work: 0,
+        };
         View {
             slot,
             wall_ms,
@@ -88,11 +95,16 @@ impl<'a, 'log> View<'a, 'log> {
             None => self.look_up(key)?,
         };
         let value = value.filter(|value| value.kind != Kind::Tombstone);
-        if value.is_some_and(|value| self.is_past(value.expires_at_ms)) {
+        if let Some(Value { expires_at_ms, .. }) = value
+            && self.is_past(expires_at_ms)
+        {
             // The next owner's clock may be slower, so the key is gone only once the log says so.
             if !Mutant::ExpiryWithoutWrite.is_on() {
                 Mark::ExpiredOnAccess.hit();
+                let earlier =
+                    if self.effects.writes.is_empty() { Some(0) } else { self.effects.only_expiries };
                 self.delete(key);
+                self.effects.only_expiries = earlier.and(earlier.max(expires_at_ms));
             }
             return Ok(None);
         }
@@ -119,6 +131,7 @@ impl<'a, 'log> View<'a, 'log> {
             return self.delete(key);
         }
         let write = Write { kind, expires_at_ms, key, value };
+        self.effects.only_expiries = None;
         if let Some(position) = self.position(key) {
             self.effects.writes[position] = write;
             return;

@@ -1,6 +1,7 @@
 //! What commands see of the node, at one instant.
 
 use crate::Config;
+use crate::horizon::Horizon;
 use crate::traffic::Traffic;
 use scatterback_backup::Backup;
 use scatterback_commands::{Access, Host, Writes};
@@ -18,6 +19,7 @@ pub struct NodeHost<'a> {
     pub backup: &'a mut Backup,
     pub no_log: &'a mut Log,
     pub traffic: &'a mut Traffic,
+    pub horizon: &'a mut Horizon,
 }
 
 impl NodeHost<'_> {
@@ -75,6 +77,14 @@ impl Host for NodeHost<'_> {
             Some(master) if master.takes_writes() => Writes::Open,
             _ => Writes::Refused("a write needs backups on three other machines, and there are too few"),
         }
+    }
+
+    fn horizon_ms(&self) -> u64 {
+        self.map.horizon_ms
+    }
+
+    fn await_horizon(&mut self) {
+        self.horizon.is_behind = true;
     }
 
     fn count_request(&mut self, slot: Slot) {

@@ -17,6 +17,8 @@ listed_enum! {
         ServeBeforeFinal,
         /// A key is shown as expired without a tombstone, so a slower clock can revive it.
         ExpiryWithoutWrite,
+        /// A key that expired without a write is left to its next owner's own clock.
+        IgnoreHorizon,
         /// A `WATCH` passes although its slot has been with another owner.
         WatchOutlivesTenure,
         /// `ONCE` runs a request again although it has a receipt.

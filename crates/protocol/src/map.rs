@@ -10,6 +10,8 @@ pub struct ClusterMap {
     pub version: u64,
     pub coordinator: Option<Leader>,
     pub members: BTreeMap<NodeId, Member>,
+    /// A wall time that has passed for every node, whatever its own clock says.
+    pub horizon_ms: u64,
     /// By first slot. Empty until the cluster has formed; from then on every slot is in exactly one.
     tenures: BTreeMap<Slot, Tenure>,
 }
@@ -87,6 +89,9 @@ pub enum MapChange {
     Member(Member),
     /// Takes its slots from whichever tenures had them.
     Tenure(Tenure),
+    Horizon {
+        wall_ms: u64,
+    },
 }
 
 impl ClusterMap {
@@ -127,6 +132,7 @@ impl ClusterMap {
             MapChange::Coordinator(leader) => self.coordinator = Some(leader),
             MapChange::Member(member) => drop(self.members.insert(member.id, member)),
             MapChange::Tenure(tenure) => self.assign(tenure),
+            MapChange::Horizon { wall_ms } => self.horizon_ms = wall_ms,
         }
     }
 
@@ -134,7 +140,12 @@ impl ClusterMap {
     pub fn to_changes(&self) -> Vec<MapChange> {
         let coordinator = self.coordinator.iter().cloned().map(MapChange::Coordinator);
         let members = self.members.values().cloned().map(MapChange::Member);
-        coordinator.chain(members).chain(self.tenures().cloned().map(MapChange::Tenure)).collect()
+        let tenures = self.tenures().cloned().map(MapChange::Tenure);
+        coordinator
+            .chain(members)
+            .chain(tenures)
+            .chain([MapChange::Horizon { wall_ms: self.horizon_ms }])
+            .collect()
     }
 
     /// Tenures that it overlaps are cut short, cut in two or removed. Both parts of one that is cut keep

@@ -216,7 +216,7 @@ mod tests {
 
     #[test]
     fn the_format_stays_as_it_is() {
-        let hello = b"SCBK\x02\0\x01\0\0\0\0\0\0\0\0\0\0\xff\xff\x0a\0\0\x07\x28\x23";
+        let hello = b"SCBK\x03\0\x01\0\0\0\0\0\0\0\0\0\0\xff\xff\x0a\0\0\x07\x28\x23";
         let bytes = stream(&[piece(2)]);
         assert_eq!(&bytes[..HELLO_BYTES], hello);
         assert_eq!(&bytes[HELLO_BYTES..][..HEADER_BYTES], b"\x06\0\0\0\x02\0\0\0\x09\0\0\0\0\0\0\0");

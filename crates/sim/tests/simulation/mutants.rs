@@ -27,6 +27,7 @@ fn script(mutant: Mutant) -> Option<Script> {
             races::recovery_master_deletes_a_key_and_dies_before_dropping_its_source
         }
         ExpiryWithoutWrite => races::key_expires_and_its_next_master_has_a_slower_clock,
+        IgnoreHorizon => races::key_expires_while_writes_are_refused_and_the_clocks_go_back,
         WatchOutlivesTenure => races::watched_slot_leaves_and_returns,
         ReplayOtherTenures => {
             return Some((races::setup_nearly_empty, races::slot_moves_away_loses_keys_and_returns));

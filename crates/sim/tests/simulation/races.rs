@@ -49,6 +49,7 @@ tests!(
     recovery_master_deletes_a_key_and_dies_before_dropping_its_source,
     recovery_masters_die_one_after_another,
     key_expires_and_its_next_master_has_a_slower_clock,
+    key_expires_while_writes_are_refused_and_the_clocks_go_back,
     watched_slot_leaves_and_returns,
     source_loses_one_disk_after_another,
     power_is_lost_while_only_the_journal_is_synced,
@@ -271,6 +272,19 @@ pub fn key_expires_and_its_next_master_has_a_slower_clock(world: &mut World) {
     world.run_for(SECOND / 100);
     world.set_wall_clock(master, 120_000);
     world.try_get_at(master, key);
+    world.kill(master);
+}
+
+pub fn key_expires_while_writes_are_refused_and_the_clocks_go_back(world: &mut World) {
+    let Subject { key, master, .. } = world.subject();
+    let command = Command::SetExpiring(world.workload.values.issue(0), 60_000);
+    world.try_at(master, Request { key, command });
+    for node in world.nodes().filter(|&node| node != master).skip(2) {
+        world.kill(node);
+    }
+    world.run_for(SECOND * 3);
+    world.everyone().for_each(|id| world.set_wall_clock(world.processes[id].machine, 120_000));
+    assert_eq!(world.try_get_at(master, key), Some(Reply::Nil));
     world.kill(master);
 }
 
