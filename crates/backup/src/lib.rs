@@ -33,6 +33,7 @@ mod throttle;
 mod upkeep;
 
 pub use journal::JOURNAL_BYTES_MAX;
+pub use split::Splitter;
 pub use syncs::Syncs;
 
 use scatterback_protocol::disk::{DiskDone, DiskLane, Durability};
