@@ -134,20 +134,27 @@ impl Peers {
     }
 
     /// Reads once from each of the lane's connections that has something, as far as one turn allows.
+    ///
+    /// A bulk message is read to its end, if that has arrived, before another connection gets its turn. Otherwise
+    /// hundreds of pieces would be half read at once, and each would have left the cache when it is replayed.
     pub fn receive(&mut self, lane: Lane, now: Time, scratch: &mut [u8], inputs: &mut Vec<Input>) {
-        let mut bytes = 0;
-        for _ in 0..self.to_read[lane as usize].len() {
-            let queue = &mut self.to_read[lane as usize];
-            let Some(key) = queue.pop_front_if(|_| bytes < bytes_per_turn_max(lane)) else { break };
+        let (mut bytes, mut unvisited) = (0, self.to_read[lane as usize].len());
+        while unvisited > 0 && bytes < bytes_per_turn_max(lane) {
+            let Some(key) = self.to_read[lane as usize].pop_front() else { break };
+            unvisited -= 1;
             let Some(connection) = self.connections.get_mut(key) else { continue };
             connection.last_used = now;
             let was_handshaking = connection.stream.is_handshaking();
             let result = connection.read(scratch, &mut self.items);
+            let goes_on = lane == Lane::Bulk && self.items.is_empty();
             match self.deliver(key, inputs).and(result) {
                 Ok(length) => {
                     bytes += length + usize::from(was_handshaking) * HANDSHAKE_STEP_BYTES;
                     let connection = &self.connections[key];
-                    if connection.readiness.readable {
+                    if connection.readiness.readable && goes_on && length > 0 {
+                        self.to_read[lane as usize].push_front(key);
+                        unvisited += 1;
+                    } else if connection.readiness.readable {
                         self.to_read[connection.lane as usize].push_back(key);
                     }
                     if was_handshaking {
