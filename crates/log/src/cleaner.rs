@@ -95,8 +95,8 @@ impl Log {
         let headroom =
             (self.slack_bytes() / 4).min(self.config.segment_bytes.max(self.config.memory_bytes / 200));
         let short = (self.used_bytes() + headroom).saturating_sub(self.ceiling_bytes());
-        let is_quiet =
-            std::mem::replace(&mut self.cleaner.last_clock, self.buffers.clock) == self.buffers.clock;
+        let last_clock = std::mem::replace(&mut self.cleaner.last_clock, self.buffers.clock);
+        let is_quiet = !std::mem::take(&mut self.replayed.is_busy) && last_clock == self.buffers.clock;
         if !(write_waits || short > 0 || is_quiet) {
             return self.cleaner.compaction.is_some();
         }
@@ -115,7 +115,7 @@ impl Log {
         true
     }
 
-    /// What is kept free in turns without writes, so that a replay need not wait for compaction.
+    /// What is kept free in turns without writes or replay, so that a replay need not wait for compaction.
     /// It is half the slack that is within the cleaner's reach. See `journal/replay.md`.
     fn heirs_headroom(&self) -> usize {
         self.slack_bytes().saturating_sub(OPEN_BUFFERS * self.config.segment_bytes) / 2

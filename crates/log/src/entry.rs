@@ -174,9 +174,12 @@ impl<'a> Encoded<'a> {
     /// As [`Self::parse`], for bytes from outside.
     #[inline]
     pub fn checked(bytes: &'a [u8]) -> Result<Encoded<'a>, Corrupt> {
-        let entry = Encoded::parse(bytes)?;
-        Kind::from_byte(entry.header[KIND_AT]).ok_or(Corrupt)?;
-        if entry.crc() == checksum(&entry.bytes[KIND_AT..]) { Ok(entry) } else { Err(Corrupt) }
+        Encoded::parse(bytes).ok().filter(|entry| entry.is_sound()).ok_or(Corrupt)
+    }
+
+    #[inline]
+    pub fn is_sound(self) -> bool {
+        Kind::from_byte(self.header[KIND_AT]).is_some() && self.crc() == checksum(&self.bytes[KIND_AT..])
     }
 
     #[inline]

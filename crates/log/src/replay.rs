@@ -29,6 +29,8 @@ pub(crate) struct Replayed {
     pub buffers: Vec<Handle>,
     /// Whether there has been a replay since the last [`Log::finish_replay`].
     unfinished: bool,
+    /// Whether there has been one since the cleaner's last turn.
+    pub is_busy: bool,
     /// Those that have offered replayed buffers, and may not be done yet.
     revisions: Vec<RevisionId>,
 }
@@ -46,7 +48,7 @@ impl Log {
     /// An entry is kept, under its slot's present tenure, if it is newer than what the log has for its
     /// key. Entries of slots that are not adopted are skipped.
     pub fn replay(&mut self, entries: &[u8], bytes_max: usize) -> Result<usize, ReplayError> {
-        self.replayed.unfinished = true;
+        (self.replayed.unfinished, self.replayed.is_busy) = (true, true);
         let mut consumed = 0;
         let outcome = self.replay_batches(entries, bytes_max.max(1).min(entries.len()), &mut consumed);
         if let Some(&open) = self.replayed.buffers.last() {
@@ -88,24 +90,33 @@ impl Log {
         while *consumed < goal {
             let mut offset = *consumed;
             while offset < goal && batch.len() < BATCH_ENTRIES {
-                let entry = match Encoded::checked(&entries[offset..]) {
+                let entry = match Encoded::parse(&entries[offset..]) {
                     Ok(entry) => entry,
                     Err(Corrupt) if batch.is_empty() => return Err(ReplayError::Corrupt),
                     Err(Corrupt) => break,
                 };
-                let hash = self.index.hash(entry.slot(), entry.key());
-                if let Some(&open) = self.replayed.buffers.last() {
-                    self.buffers[open].prefetch_room(offset - *consumed..offset - *consumed + entry.len());
-                }
-                batch.push((entry, hash));
+                batch.push((entry, self.index.hash(entry.slot(), entry.key())));
                 offset += entry.len();
             }
             // A prefetch stalls while its page is looked up, and only neighbours' stalls overlap.
             batch.iter().for_each(|&(_, hash)| self.index.prefetch(hash));
-            for (entry, hash) in batch.drain(..) {
+            // The checksums are worked out while memory answers.
+            let mut room = 0;
+            let sound = batch.iter().take_while(|(entry, _)| {
+                if let Some(&open) = self.replayed.buffers.last() {
+                    self.buffers[open].prefetch_room(room..room + entry.len());
+                }
+                room += entry.len();
+                entry.is_sound()
+            });
+            for &(entry, hash) in &batch[..sound.count()] {
                 self.replay_entry(entry, hash)?;
                 *consumed += entry.len();
             }
+            if *consumed < offset {
+                return Err(ReplayError::Corrupt);
+            }
+            batch.clear();
         }
         Ok(())
     }
