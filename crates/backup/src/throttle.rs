@@ -8,6 +8,7 @@ use scatterback_probes::Mutant;
 use scatterback_protocol::Time;
 use scatterback_protocol::disk::{DiskJob, DiskLane, DiskOp};
 use scatterback_protocol::machine::Outbox;
+use std::ops::Range;
 use std::time::Duration;
 
 /// The bucket holds this much of the disk's time, which forgives a thread that wakes late.
@@ -16,6 +17,10 @@ const PIECE_BYTES_MAX: u64 = 256_000;
 const PIECE_BYTES_MIN: u64 = 4096;
 /// Work that has waited this long gets one piece regardless.
 const PATIENCE: Duration = Duration::from_millis(100);
+/// Those pieces would cost a recovery a twentieth of the disk, while keys are frozen. So for the first
+/// `RUSH_MAX` of its reads, what is below it waits this long instead. A fetch outlasts that.
+const PATIENCE_IN_RUSH: Duration = Duration::from_millis(800);
+const RUSH_MAX: Duration = Duration::from_secs(5);
 
 /// Most urgent first. Each one's level is a quarter of the bucket above that of the one before.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,14 +37,24 @@ pub struct Throttle {
     balance: f64,
     refilled: Time,
     waiting_since: [Option<Time>; 4],
+    /// Since when recovery has been asking without a pause, and when that pause will have come.
+    rush: Range<Time>,
     pub bytes_read: u64,
     pub bytes_written: u64,
 }
 
 impl Throttle {
     pub fn new(rate: u64) -> Throttle {
-        let waiting_since = [None; 4];
-        Throttle { rate, balance: 0.0, refilled: Time(0), waiting_since, bytes_read: 0, bytes_written: 0 }
+        let (waiting_since, rush) = ([None; 4], Time(0)..Time(0));
+        Throttle {
+            rate,
+            balance: 0.0,
+            refilled: Time(0),
+            waiting_since,
+            rush,
+            bytes_read: 0,
+            bytes_written: 0,
+        }
     }
 
     pub fn rate(&self) -> u64 {
@@ -67,10 +82,18 @@ impl Throttle {
         self.balance = (self.balance + (now - self.refilled).as_secs_f64()).min(BURST.as_secs_f64());
         self.refilled = now;
         let lacking = BURST.as_secs_f64() * f64::from(class as u8) / 4.0 - self.balance;
+        if class == Class::Recovery {
+            self.rush = if now < self.rush.end { self.rush.start } else { now }..now + PATIENCE;
+        }
+        let rush_ends = self.rush.end.min(self.rush.start + RUSH_MAX);
         let waiting_since = &mut self.waiting_since[class as usize];
         let starves_at = match class {
             Class::Head => Time::NEVER,
-            _ => *waiting_since.get_or_insert(now) + PATIENCE,
+            Class::Recovery => *waiting_since.get_or_insert(now) + PATIENCE,
+            Class::Repair | Class::Other => {
+                let since = *waiting_since.get_or_insert(now);
+                rush_ends.clamp(since + PATIENCE, since + PATIENCE_IN_RUSH)
+            }
         };
         let in_debt = self.balance < -PATIENCE.as_secs_f64();
         if self.rate == 0 || lacking <= 0.0 || (now >= starves_at && !in_debt) {
@@ -102,10 +125,13 @@ impl Throttle {
 mod tests {
     use super::*;
 
-    /// The bytes that each of these classes gets in a second, if they all want as much as they can have.
-    fn shares<const N: usize>(classes: [Class; N]) -> [usize; N] {
+    /// The bytes that each of these classes gets in that second, if they all want as much as they can have.
+    fn shares<const N: usize>(classes: [Class; N], second: u64) -> [usize; N] {
         let (mut throttle, mut shares) = (Throttle::new(100_000_000), [0; N]);
-        for millisecond in 0..1000 {
+        for millisecond in 0..(second + 1) * 1000 {
+            if millisecond % 1000 == 0 {
+                shares = [0; N];
+            }
             for (share, class) in shares.iter_mut().zip(classes) {
                 while throttle.admit(Time(millisecond * 1_000_000), class).is_ok() {
                     let read = DiskOp::Read { file: "".into(), offset: 0, length: throttle.piece_bytes() };
@@ -119,7 +145,7 @@ mod tests {
 
     #[test]
     fn one_class_gets_the_whole_rate_and_no_more() {
-        assert!((98_000_000..=100_250_000).contains(&shares([Class::Other])[0]));
+        assert!((98_000_000..=100_250_000).contains(&shares([Class::Other], 0)[0]));
     }
 
     #[test]
@@ -133,8 +159,14 @@ mod tests {
 
     #[test]
     fn urgent_work_goes_first_but_nothing_starves() {
-        let [repair, recovery] = shares([Class::Repair, Class::Recovery]);
+        let [repair, recovery] = shares([Class::Repair, Class::Recovery], RUSH_MAX.as_secs() + 1);
         assert!(recovery > 95_000_000 && repair > 2_000_000);
         assert!(recovery + repair <= 100_250_000);
+    }
+
+    #[test]
+    fn a_recovery_has_nearly_all_of_the_disk_for_its_first_seconds() {
+        let [repair, other, recovery] = shares([Class::Repair, Class::Other, Class::Recovery], 1);
+        assert!(recovery > 99_000_000 && repair > 0 && other > 0);
     }
 }

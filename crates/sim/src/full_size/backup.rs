@@ -12,6 +12,8 @@ use std::time::Duration;
 /// As in the backup's throttle (rule 16).
 const PIECES_PER_SECOND: f64 = 400.0;
 const PATIENCE: Duration = Duration::from_millis(100);
+const PATIENCE_IN_RUSH: Duration = Duration::from_millis(800);
+const RUSH_MAX: Duration = Duration::from_secs(5);
 
 /// What all the backups of a dead log know of it.
 pub struct DeadLog {
@@ -37,6 +39,7 @@ pub struct Backup {
     spent_until: Time,
     /// When the classes that wait behind recovery next get a piece each.
     starves_at: Time,
+    first_read_at: Option<Time>,
     pub bytes_read: u64,
 }
 
@@ -60,6 +63,7 @@ impl Backup {
             is_busy: false,
             spent_until: Time(0),
             starves_at: Time(0),
+            first_read_at: None,
             bytes_read: 0,
         }
     }
@@ -132,8 +136,9 @@ impl Backup {
         let mut bytes = read.unread.min(piece);
         read.unread -= bytes;
         self.bytes_read += bytes;
+        let rush_ends = *self.first_read_at.get_or_insert(now) + RUSH_MAX;
         if now >= self.starves_at {
-            self.starves_at = now + PATIENCE;
+            self.starves_at = rush_ends.clamp(now + PATIENCE, now + PATIENCE_IN_RUSH);
             bytes += piece * u64::from(disk.waiting_classes);
         }
         let idle_since = Time(now.0.saturating_sub(disk.burst.as_nanos() as u64));
