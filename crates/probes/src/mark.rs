@@ -32,6 +32,7 @@ listed_enum! {
         KeyLentOutOfTurn,
         LenderDied,
         ReadRepeatedElsewhere,
+        ReadOvertaken,
         OldReplicaChecked,
         CopyGaveWayToReplay,
         FetchedDamage,

@@ -2,7 +2,7 @@
 //!
 //! Each backup reads one segment at a time: the newest that it holds and nobody else is reading. So all
 //! disks stay busy to the end, however the replicas happen to be spread. A read that is overdue is
-//! repeated elsewhere, so a slow disk does not set the time.
+//! repeated elsewhere, so a slow disk does not set the time. `journal/full-size.md` has what each finer point gains.
 
 use super::View;
 use super::census::Census;
@@ -13,6 +13,12 @@ use scatterback_protocol::segment::SegmentInfo;
 use scatterback_protocol::{Addr, LogId, SegmentId, Seq, SlotRange, TenureId, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
+
+/// Reading runs no further ahead of an heir than this. It is about what one replays while a read is ordered, done
+/// and reported. Any more would only be a queue, in which a late piece of a new segment would have to wait too.
+const WINDOW_BYTES: u64 = 384 << 20;
+/// A backup with this many segments left to read is not about to run out.
+const PLENTY: usize = 4;
 
 pub struct Reading {
     log: LogId,
@@ -30,6 +36,10 @@ pub struct Reading {
     /// Those that are about to. Reading waits a moment for them, so that one read serves all.
     expected: BTreeMap<TenureId, Time>,
     have_read: BTreeSet<Addr>,
+    /// Older segments are outside every heir's window so far.
+    reach: Seq,
+    /// The oldest eighth of the segments ends here.
+    old_up_to: Seq,
     /// The bytes of the reads that have finished, and their times added up.
     finished: (u64, Duration),
     /// How long the last few pieces were on their way, at the least.
@@ -62,8 +72,8 @@ struct Segment {
 /// A backup that holds some of the segments.
 #[derive(Default)]
 struct Reader {
-    /// Each with its highest sequence number, the newest first.
-    holds: Vec<(Seq, SegmentId)>,
+    /// Those of them that are wanted, the newest last.
+    holds: BTreeSet<(Seq, SegmentId)>,
     order: Option<Order>,
     /// Its last read was overdue, or another finished it sooner.
     is_slow: bool,
@@ -77,6 +87,10 @@ struct Order {
 }
 
 impl Segment {
+    fn rank(&self) -> (Seq, SegmentId) {
+        (self.info.highest_seq, self.info.id)
+    }
+
     fn passes_over(&self, holder: Addr, now: Time) -> bool {
         self.failures.iter().any(|&(failed, until)| failed == holder && now < until)
             || now < self.others_until && self.senders.contains(&holder)
@@ -94,6 +108,8 @@ impl Reading {
             senders: Vec::new(),
             others_until: Time(0),
         };
+        let mut seqs: Vec<Seq> = segments.iter().map(|info| info.highest_seq).collect();
+        seqs.sort_unstable();
         let mut reading = Reading {
             log,
             missing: segments.clone(),
@@ -105,6 +121,8 @@ impl Reading {
             answered: BTreeMap::new(),
             expected: BTreeMap::new(),
             have_read: BTreeSet::new(),
+            reach: Seq(u64::MAX),
+            old_up_to: seqs.get(seqs.len() / 8).copied().unwrap_or_default(),
             finished: (0, Duration::ZERO),
             usual_trip: Duration::ZERO,
         };
@@ -159,17 +177,17 @@ impl Reading {
             return;
         }
         self.readers.values_mut().for_each(|reader| reader.holds.clear());
-        for (&id, segment) in &mut self.segments {
+        for segment in self.segments.values_mut() {
             segment.holders = census.holders(segment.info).map(|(answer, _)| answer.addr).collect();
             segment.holders.dedup();
             for &holder in &segment.holders {
-                self.readers.entry(holder).or_default().holds.push((segment.info.highest_seq, id));
+                let holds = &mut self.readers.entry(holder).or_default().holds;
+                holds.extend((!segment.wanted_by.is_empty()).then(|| segment.rank()));
             }
         }
         let unheld = self.segments.values().filter(|segment| segment.holders.is_empty());
         self.missing = unheld.map(|segment| segment.info).collect();
         for (addr, reader) in &mut self.readers {
-            reader.holds.sort_by(|one, other| other.cmp(one));
             reader.order.take_if(|order| {
                 self.segments.get(&order.segment).is_none_or(|segment| !segment.holders.contains(addr))
             });
@@ -211,10 +229,14 @@ impl Reading {
         let under_way = lacked_now.iter().filter_map(|it| Some((it.info.id, it.sent_at?))).collect();
         self.answered.insert(tenure, Answer { at: turn.now, lacking: lacking.len(), under_way });
         let knows_all = lacked_now.len() == lacking.len();
+        self.reach = self.reach.min(window_end(&lacked_now, self.partitions.len()));
         for segment in lacked_now {
             if (lacked.is_none() || segment.sent_at.is_none_or(is_lost))
                 && !segment.wanted_by.contains(&tenure)
             {
+                for &holder in segment.holders.iter().filter(|_| segment.wanted_by.is_empty()) {
+                    self.readers.entry(holder).or_default().holds.insert(segment.rank());
+                }
                 segment.wanted_by.push(tenure);
                 if lacked.is_some() {
                     segment.others_until = turn.now + turn.config.timing.renewal();
@@ -256,11 +278,10 @@ impl Reading {
             segment.senders.clear();
         }
         segment.senders.push(backup);
-        for &holder in &segment.holders {
+        for &holder in segment.holders.iter().filter(|_| segment.wanted_by.is_empty()) {
             let rival = self.readers.entry(holder).or_default();
-            if let Some(lost) =
-                rival.order.take_if(|other| other.segment == id && segment.wanted_by.is_empty())
-            {
+            rival.holds.remove(&segment.rank());
+            if let Some(lost) = rival.order.take_if(|other| other.segment == id) {
                 rival.is_slow |= lost.given < order.given;
                 self.ready.insert(holder);
                 turn.out.send(holder, ToBackup::CancelSplit { log: self.log, segment: id });
@@ -273,6 +294,7 @@ impl Reading {
             return;
         }
         if is_tick {
+            self.overtake_first_reads(turn);
             self.ready.extend(self.readers.keys());
         }
         for addr in std::mem::take(&mut self.ready) {
@@ -296,6 +318,43 @@ impl Reading {
         }
     }
 
+    /// The first reads are of the newest segments, and are given before anyone is known to be slow. Until the last
+    /// of them is done, older keys cannot thaw. So once most are, other holders drop what they have begun.
+    fn overtake_first_reads(&mut self, turn: &mut Turn) {
+        let beginners = self.readers.iter().filter(|(addr, _)| !self.have_read.contains(addr));
+        let first_reads: Vec<&Order> = beginners.filter_map(|(_, reader)| reader.order.as_ref()).collect();
+        if first_reads.len() * 4 > self.have_read.len() {
+            return;
+        }
+        let is_late = |order: &&Order| {
+            turn.now >= order.given + self.usual_time(order, turn) * 9 / 8
+                && self.orders_for(&self.segments[&order.segment]).count() == 1
+        };
+        for id in first_reads.into_iter().filter(is_late).map(|order| order.segment).collect::<Vec<_>>() {
+            let Some(helper) = self.helper_for(&self.segments[&id], turn.now) else { continue };
+            let Some(order) = self.order(id, turn.now) else { continue };
+            Mark::ReadOvertaken.hit();
+            if let Some(dropped) = self.readers.entry(helper).or_default().order.replace(order) {
+                turn.out.send(helper, ToBackup::CancelSplit { log: self.log, segment: dropped.segment });
+            }
+        }
+    }
+
+    /// The holder that has proven quick, and loses least by turning to this segment.
+    fn helper_for(&self, segment: &Segment, now: Time) -> Option<Addr> {
+        let is_older =
+            |order: &Order| self.segments[&order.segment].info.highest_seq < segment.info.highest_seq;
+        let holders = segment.holders.iter().map(|&addr| (addr, &self.readers[&addr]));
+        let able = holders.filter(|&(addr, reader)| {
+            self.have_read.contains(&addr)
+                && !reader.is_slow
+                && !segment.passes_over(addr, now)
+                && reader.order.as_ref().is_none_or(is_older)
+        });
+        let begun = |reader: &Reader| reader.order.as_ref().map_or(Time::NEVER, |order| order.given);
+        able.max_by_key(|(_, reader)| begun(reader)).map(|(addr, _)| addr)
+    }
+
     /// The segment that this backup should read next.
     fn choose(&self, addr: Addr, turn: &Turn) -> Option<SegmentId> {
         let reader = &self.readers[&addr];
@@ -303,7 +362,8 @@ impl Reading {
         let may_race = |(rival, order): (&Reader, &Order)| {
             rival.is_slow && !reader.is_slow || self.is_overdue(order, turn)
         };
-        let mut open = reader.holds.iter().map(|(_, id)| &self.segments[id]).filter(|segment| {
+        let holds = reader.holds.iter().rev().filter(|(seq, _)| *seq >= self.reach || reader.is_slow);
+        let mut open = holds.map(|(_, id)| &self.segments[id]).filter(|segment| {
             !segment.wanted_by.is_empty()
                 && !segment.passes_over(addr, turn.now)
                 && self.orders_for(segment).all(may_race)
@@ -312,13 +372,33 @@ impl Reading {
         let is_only_on_slow =
             |segment: &&Segment| segment.holders.iter().all(|holder| self.readers[holder].is_slow);
         let is_unread = |segment: &&Segment| self.orders_for(segment).next().is_none();
-        let mut unread = open.clone().filter(|segment| reader.is_slow && is_unread(segment));
-        let chosen = unread.clone().find(is_only_on_slow).or_else(|| unread.next_back());
-        let chosen = chosen.or_else(|| open.next())?;
+        let mut unread = open.clone().filter(is_unread);
+        let first = open.next()?;
+        let chosen = if reader.is_slow {
+            unread.clone().find(is_only_on_slow).or_else(|| unread.next_back())
+        } else if first.info.highest_seq < self.old_up_to && is_unread(&first) {
+            // Near the end it leaves to others those segments without which they would soon be idle.
+            unread.min_by_key(|segment| self.need_for(segment, addr))
+        } else {
+            None
+        };
+        let chosen = chosen.unwrap_or(first);
         if !is_unread(&chosen) {
             Mark::ReadRepeatedElsewhere.hit();
         }
         Some(chosen.info.id)
+    }
+
+    /// How much the segment's other holders need it in order to keep busy.
+    fn need_for(&self, segment: &Segment, taker: Addr) -> usize {
+        let others = segment.holders.iter().filter(|&&holder| holder != taker);
+        let fast = others.map(|holder| &self.readers[holder]).filter(|other| !other.is_slow);
+        let need = |other: &Reader| {
+            let unread =
+                other.holds.iter().filter(|(_, id)| self.orders_for(&self.segments[id]).next().is_none());
+            1 << (2 * (PLENTY - unread.take(PLENTY).count()))
+        };
+        fast.map(need).sum()
     }
 
     fn orders_for(&self, segment: &Segment) -> impl Iterator<Item = (&Reader, &Order)> {
@@ -329,13 +409,16 @@ impl Reading {
 
     /// It has taken twice as long as such a read usually does.
     fn is_overdue(&self, order: &Order, turn: &Turn) -> bool {
+        turn.now >= order.given + self.usual_time(order, turn) * 2 + turn.config.tick()
+    }
+
+    fn usual_time(&self, order: &Order, turn: &Turn) -> Duration {
         let (length, (bytes, time)) = (self.segments[&order.segment].info.length, self.finished);
-        let usual = if bytes > u64::from(length) {
+        if bytes > u64::from(length) {
             time.mul_f64(f64::from(length) / bytes as f64)
         } else {
             turn.config.timing.stall()
-        };
-        turn.now >= order.given + usual * 2 + turn.config.tick()
+        }
     }
 
     fn order(&mut self, id: SegmentId, now: Time) -> Option<Order> {
@@ -350,4 +433,16 @@ impl Reading {
         *wanted_by = partitions.iter().map(|partition| partition.tenure).collect();
         (!partitions.is_empty()).then_some(Order { segment: id, partitions, given: now, repeat_at: now })
     }
+}
+
+/// The oldest segment in the window of an heir that lacks these.
+fn window_end(lacked: &[&mut Segment], heirs: usize) -> Seq {
+    let bytes: u64 = lacked.iter().map(|segment| u64::from(segment.info.length)).sum();
+    let window = WINDOW_BYTES * heirs as u64;
+    if bytes <= window {
+        return Seq(0);
+    }
+    let mut seqs: Vec<Seq> = lacked.iter().map(|segment| segment.info.highest_seq).collect();
+    let outside = (seqs.len() - 1) as f64 * (1.0 - window as f64 / bytes as f64);
+    *seqs.select_nth_unstable(outside as usize).1
 }

@@ -141,7 +141,11 @@ impl<'a> Cluster<'a> {
         let mut segments: Vec<_> = self.scenario.layout.segments().collect();
         let head = segments.pop().expect("a log has a head");
         for &segment in &segments {
-            for place in self.draw_backups(victim) {
+            let places = self.draw_backups(victim);
+            let is_slow = |&place: &Place| self.nodes[place].backup.disk.rate < self.scenario.disk.rate;
+            let is_recent = segment.highest_seq > self.scenario.layout.recent_above;
+            self.outcome.recent_only_on_slow += usize::from(is_recent && places.iter().all(is_slow));
+            for place in places {
                 let replica = Replica { segment, state: ReplicaState::Closed, has_digest: true };
                 self.nodes[place].backup.replicas.entry(log).or_default().push(replica);
             }

@@ -70,6 +70,8 @@ pub struct Outcome {
     pub recent_keys: Duration,
     pub every_key: Duration,
     pub recovery_masters: usize,
+    /// Closed segments with recent keys, of which chance has put all three replicas on slow disks.
+    pub recent_only_on_slow: usize,
     /// Those of reads that were repeated or cancelled too.
     pub bytes_read: u64,
     pub coordinator_busy: Duration,

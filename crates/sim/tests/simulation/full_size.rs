@@ -2,6 +2,7 @@
 
 use scatterback_sim::full_size::figures::{self, MB};
 use scatterback_sim::full_size::{Fault, Layout, Outcome, Scenario};
+use std::time::Duration;
 
 /// A master of 6 GB among 41, so each disk has as much to read as at full size.
 fn small() -> Scenario {
@@ -53,4 +54,26 @@ fn nothing_is_read_again_for_links_that_are_only_slow() {
     let outcome = recover(&scenario);
     assert!(outcome.every_key > scenario.floor() * 3);
     assert!(outcome.bytes_read < scenario.layout.bytes() / 20 * 21, "{outcome:?}");
+}
+
+#[test]
+fn a_slow_disk_does_not_hold_up_recent_keys() {
+    // One read of a segment takes a tenth of a second. Waiting for a read to be overdue would take four.
+    let scenario = Scenario { fault: Fault::Dark, slow_disks: (4, 10.0 * MB), ..small() };
+    for seed in 0..10 {
+        let outcome = scenario.run(seed).expect("every key comes back");
+        // Such a segment takes a whole second, whoever reads it.
+        let unavoidable = Duration::from_secs(outcome.recent_only_on_slow as u64);
+        let limit = Duration::from_millis(330).max(unavoidable + Duration::from_millis(100));
+        assert!(outcome.recent_keys - outcome.declared < limit, "{outcome:?}");
+    }
+}
+
+#[test]
+fn recent_keys_do_not_queue_behind_all_that_fast_disks_can_read() {
+    let log = Layout::appended(30_000_000_000, figures::SEGMENT_BYTES, 600_000_000);
+    let base =
+        Scenario { live_bytes: log.bytes(), layout: log.clone(), ..figures::customer(1000, &log, 1.0) };
+    let outcome = recover(&Scenario { slow_disks: (20, 10.0 * MB), replay_rate: 400.0 * MB, ..base });
+    assert!(outcome.recent_keys < outcome.every_key / 3, "{outcome:?}");
 }
