@@ -3,6 +3,7 @@
 use crate::flags;
 use anyhow::{Context, ensure};
 use clap::Args;
+use scatterback_protocol::Addr;
 use scatterback_runtime::store::member::{Launcher, Member};
 use scatterback_runtime::tls::StoreTls;
 use std::path::PathBuf;
@@ -17,6 +18,9 @@ pub struct Flags {
     #[arg(long = "member", required = true, value_name = "NAME=HOST:PORT,HOST:PORT", value_parser = member)]
     #[arg(value_delimiter = ' ')]
     members: Vec<Member>,
+    /// Every coordinator's peer address. On their word, two members that lost their disks rejoin the third
+    #[arg(long, value_delimiter = ',', value_name = "HOST:PORT,...", value_parser = flags::address)]
+    coordinators: Vec<Addr>,
     /// etcd's folder. It is emptied whenever the other members can fill it again
     #[arg(long, value_name = "DIR")]
     data_dir: PathBuf,
@@ -35,8 +39,16 @@ pub struct Flags {
 }
 
 pub fn run(flags: Flags) -> anyhow::Result<()> {
-    let Flags { name, members, data_dir, election_timeout, tls_dir, allow_unauthenticated, etcd_flags } =
-        flags;
+    let Flags {
+        name,
+        members,
+        coordinators,
+        data_dir,
+        election_timeout,
+        tls_dir,
+        allow_unauthenticated,
+        etcd_flags,
+    } = flags;
     ensure!(members.len() % 2 == 1, "give an odd number of --member flags, usually three");
     let (mut mine, others): (Vec<_>, _) = members.into_iter().partition(|member| member.name == name);
     let myself =
@@ -46,7 +58,8 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
     }
     let tls = tls_dir.as_deref().map(StoreTls::load).transpose()?;
     let Err(error) =
-        Launcher { myself, others, data_dir, election_timeout, tls, extra_flags: etcd_flags }.run();
+        Launcher { myself, others, coordinators, data_dir, election_timeout, tls, extra_flags: etcd_flags }
+            .run();
     Err(error.into())
 }
 

@@ -7,11 +7,14 @@
 
 use super::Store;
 use super::gateway::{self, Gateway, to_base64};
+use super::member::STILL_WAITING;
+use super::testimony::Testimony;
 use crate::tls::StoreTls;
 use bytes::Bytes;
 use scatterback_protocol::store::{StoreReply, StoreRequest};
 use scatterback_protocol::{Addr, Timing};
 use serde_json::{Value, json};
+use std::collections::BTreeSet;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::sync::mpsc::channel;
@@ -32,6 +35,11 @@ pub struct Etcd {
     /// The same for large records. It doubles each time that it passes, until one of them gets through.
     large_interval: Duration,
     patience: Duration,
+    coordinator: Addr,
+    /// The highest counter in any answer, from the first load on.
+    seen: Option<u64>,
+    /// The members that turned this request away because they have yet to start.
+    waiting: BTreeSet<Addr>,
 }
 
 struct Answer {
@@ -42,7 +50,8 @@ struct Answer {
 
 impl Etcd {
     /// Takes the members' client addresses. Nothing else may use this etcd, because its history is discarded.
-    pub fn new(members: Vec<Addr>, timing: Timing, tls: Option<&StoreTls>) -> Etcd {
+    /// They know the `coordinator` that uses this by its peer address.
+    pub fn new(members: Vec<Addr>, coordinator: Addr, timing: Timing, tls: Option<&StoreTls>) -> Etcd {
         assert!(!members.is_empty());
         let patience = (timing.failure_timeout * 5).max(Duration::from_secs(2));
         Etcd {
@@ -52,6 +61,9 @@ impl Etcd {
             interval: timing.retry(),
             large_interval: timing.retry(),
             patience,
+            coordinator,
+            seen: None,
+            waiting: BTreeSet::new(),
         }
     }
 
@@ -61,7 +73,8 @@ impl Etcd {
             json!({ "requestRange": records_below(u64::MAX) }),
         ];
         let answer = self.transact(json!({ "success": reads }), false)?;
-        let counter = found(&answer, 0).first().map_or(0, |entry| gateway::number(&entry["version"]));
+        let counter = counter_in(&answer.body["responses"][0]["response_range"]);
+        self.seen = self.seen.max(Some(counter));
         let untag = |entry: &Value| {
             let tagged = Bytes::from(gateway::bytes(&entry["value"])?);
             (tagged.len() >= TAG_BYTES).then(|| tagged.slice(TAG_BYTES..))
@@ -96,6 +109,7 @@ impl Etcd {
                 _ => return Ok(StoreReply::Conflict),
             }
         }
+        self.seen = self.seen.map(|seen| seen.max(expected + 1));
         if snapshot {
             self.compact(&answer.body["header"]["revision"]);
         }
@@ -107,6 +121,13 @@ impl Etcd {
         let (gateway, member) = (self.gateway.clone(), self.members[self.favourite]);
         let body = json!({ "revision": revision });
         drop(std::thread::Builder::new().spawn(move || gateway.post(member, "/v3/kv/compaction", &body)));
+    }
+
+    /// Only between requests, when no answer is on its way that could make it untrue.
+    fn testify(&self, member: Addr) {
+        if let Some(counter) = self.seen {
+            drop(self.gateway.get(member, &Testimony { coordinator: self.coordinator, counter }.to_path()));
+        }
     }
 
     /// Goes round the members until one answers. That includes asking the same one again, since a request
@@ -135,7 +156,10 @@ impl Etcd {
                         return Ok(Answer { body, attempts });
                     }
                     Ok(_) => problem = format!("{} is not etcd", self.members[index]),
-                    Err(error) => problem = error,
+                    Err(error) => {
+                        self.waiting.extend(error.ends_with(STILL_WAITING).then_some(self.members[index]));
+                        problem = error;
+                    }
                 }
                 // A refusal moves us on at once, but only through the first round.
                 if attempts < self.members.len() {
@@ -157,8 +181,22 @@ impl Store for Etcd {
             StoreRequest::Load => self.load(),
             StoreRequest::Append { expected, record, snapshot } => self.append(expected, &record, snapshot),
         };
-        result.unwrap_or_else(|problem| StoreReply::Failed(format!("etcd: {problem}")))
+        let waiting = std::mem::take(&mut self.waiting);
+        result.unwrap_or_else(|problem| {
+            waiting.into_iter().for_each(|member| self.testify(member));
+            StoreReply::Failed(format!("etcd: {problem}"))
+        })
     }
+}
+
+/// The counter as far as this one member has applied its log. That needs no quorum.
+pub(super) fn counter_at(gateway: &Gateway, member: Addr) -> Result<u64, String> {
+    let read = json!({ "key": to_base64(COUNTER_KEY), "serializable": true });
+    Ok(counter_in(&gateway.post(member, "/v3/kv/range", &read)?))
+}
+
+fn counter_in(range: &Value) -> u64 {
+    gateway::number(&range["kvs"][0]["version"])
 }
 
 /// The entries that the transaction's operation number `index` read.

@@ -7,8 +7,12 @@
 //! - If not, it waits until every member is running or waiting, and they compare logs. Just enough start to
 //!   make a quorum, the most advanced first. That quorum includes the best log there is, so Raft elects it.
 //!   The rest then join as new members, in the order of their names.
+//! - If two have no log and the third is running, one starts empty and elects it, but only once the
+//!   coordinators have [shown](super::testimony) that it missed nothing.
 
+use super::etcd::counter_at;
 use super::gateway::{self, Gateway, to_base64};
+use super::testimony::{Testimonies, Testimony};
 use super::wal::{LogEnd, Wal};
 use crate::tls::{Realm, StoreTls};
 use crate::{DataDir, Error};
@@ -26,6 +30,8 @@ const ROUND_PAUSE: Duration = Duration::from_millis(50);
 /// How long a new member waits for the others to hear of it.
 const LISTING_PATIENCE: Duration = Duration::from_secs(5);
 const WAITING_PATH: &str = "/scatterback/waiting";
+/// What a coordinator is told before etcd runs.
+pub(super) const STILL_WAITING: &str = "it is waiting for the other members";
 
 #[derive(Clone, Debug)]
 pub struct Member {
@@ -37,6 +43,8 @@ pub struct Member {
 pub struct Launcher {
     pub myself: Member,
     pub others: Vec<Member>,
+    /// Every coordinator's peer address, or none.
+    pub coordinators: Vec<Addr>,
     pub data_dir: PathBuf,
     pub election_timeout: Duration,
     pub tls: Option<StoreTls>,
@@ -61,6 +69,8 @@ enum Decision {
     Start,
     /// No other member has a log, so no quorum can form around this one.
     StartAlone,
+    /// Of three members, only one has a log, and it is running.
+    ElectSurvivor,
     Wait(&'static str),
 }
 
@@ -74,14 +84,15 @@ impl Launcher {
         let addr = self.myself.client_addr;
         let listener = TcpListener::bind(addr).map_err(|error| Error::Listen(addr, error))?;
         // The thread and its socket end with the exec.
-        let tls = self.tls.clone();
-        let answer = move |caller| drop(answer(caller, tls.as_ref(), end));
+        let (tls, testimonies) = (self.tls.clone(), Testimonies::new(&self.coordinators));
+        let heard = testimonies.clone();
+        let answer = move |caller| drop(answer(caller, tls.as_ref(), end, &heard));
         std::thread::spawn(move || listener.incoming().flatten().for_each(answer));
-        let error = self.await_turn(&wal)?.args(&self.extra_flags).exec();
+        let error = self.await_turn(&wal, &testimonies)?.args(&self.extra_flags).exec();
         Err(io::Error::new(error.kind(), format!("cannot run etcd, which must be on PATH: {error}")).into())
     }
 
-    fn await_turn(&self, wal: &Wal) -> Result<Command, Error> {
+    fn await_turn(&self, wal: &Wal, testimonies: &Testimonies) -> Result<Command, Error> {
         let gateway = Gateway::new(CALL_TIMEOUT, self.tls.as_ref());
         let (mut last, mut since) = (Decision::Wait(""), Instant::now());
         loop {
@@ -99,7 +110,13 @@ impl Launcher {
                     return Ok(command);
                 }
             }
-            let decision = decide(&self.myself.name, wal.end, &seen);
+            let mut decision = decide(&self.myself.name, wal.end, &seen);
+            if decision == Decision::ElectSurvivor {
+                match self.elect(&gateway, running[0], testimonies) {
+                    Ok(command) => return self.wipe().map(|()| command),
+                    Err(why) => decision = Decision::Wait(why),
+                }
+            }
             if decision != last {
                 tracing::info!(?seen, ?decision, "the other members have no quorum");
                 (last, since) = (decision, Instant::now());
@@ -123,6 +140,36 @@ impl Launcher {
                 _ => std::thread::sleep(ROUND_PAUSE),
             }
         }
+    }
+
+    /// Starts empty under the identity that the survivor knows, whose log then wins. Or says why not yet.
+    fn elect(
+        &self,
+        gateway: &Gateway,
+        survivor: &Member,
+        testimonies: &Testimonies,
+    ) -> Result<Command, &'static str> {
+        let silent = |_| "the only member with a log does not answer; if that lasts, restart it";
+        let members = gateway.get(survivor.peer_addr, "/members").map_err(silent)?;
+        let listed = || self.everyone().filter(|member| self.find(&members, member).is_some());
+        let first = listed().map(|member| &member.name).filter(|name| **name != survivor.name).min();
+        if first != Some(&self.myself.name) {
+            return Err("the other member without a log goes first");
+        }
+        let seen = testimonies.highest_counter().ok_or(
+            "the only member with a log may have missed commits, and not every coordinator has said how far it \
+             saw; restarting that member takes the risk",
+        )?;
+        if counter_at(gateway, survivor.client_addr).map_err(silent)? < seen {
+            return Err("the only member with a log is behind a coordinator; bring back another's disk");
+        }
+        let status =
+            gateway.post(survivor.client_addr, "/v3/maintenance/status", &json!({})).map_err(silent)?;
+        if gateway::number(&status["leader"]) != 0 {
+            return Err("a leader without a quorum must first step down");
+        }
+        tracing::info!(seen, "the only member with a log has all that any coordinator saw; electing it");
+        Ok(self.etcd(listed(), "existing"))
     }
 
     /// None unless `via` is part of a quorum.
@@ -231,10 +278,13 @@ fn decide(name: &str, end: LogEnd, others: &[(&str, Seen)]) -> Decision {
     };
     let blank = count(&|_, seen| seen == Seen::Waiting(LogEnd::default()));
     let founding = count(&|_, seen| seen == Seen::Running { has_served: false });
+    let serving = count(&|_, seen| seen == Seen::Running { has_served: true });
     let behind = count(&|other, seen| matches!(seen, Seen::Waiting(theirs) if (theirs, name) < (end, other)));
     let (ahead, quorum) = (others.len() - behind, others.len().div_ceil(2) + 1);
     if count(&|_, seen| seen == Seen::Nothing) > 0 {
         Decision::Wait("a member that does not answer may have the only copy of a commit")
+    } else if end.is_empty() && (others.len(), blank, serving) == (2, 1, 1) {
+        Decision::ElectSurvivor
     } else if ahead >= quorum {
         Decision::Wait("members with better logs go first")
     } else if end.is_empty() && blank + founding < others.len() {
@@ -261,22 +311,30 @@ fn has_served(listed: &Value) -> bool {
     !gateway::list(&listed["clientURLs"]).is_empty()
 }
 
-fn answer(caller: TcpStream, tls: Option<&StoreTls>, end: LogEnd) -> io::Result<()> {
+fn answer(
+    caller: TcpStream,
+    tls: Option<&StoreTls>,
+    end: LogEnd,
+    testimonies: &Testimonies,
+) -> io::Result<()> {
     caller.set_read_timeout(Some(CALL_TIMEOUT / 4))?;
     caller.set_nodelay(true)?;
     match tls {
-        Some(tls) => tell(rustls::StreamOwned::new(tls.acceptor.accept()?, caller), end),
-        None => tell(caller, end),
+        Some(tls) => tell(rustls::StreamOwned::new(tls.acceptor.accept()?, caller), end, testimonies),
+        None => tell(caller, end, testimonies),
     }
 }
 
-/// Tells another waiting member about our log, and sends coordinators away.
-fn tell(mut caller: impl Read + Write, end: LogEnd) -> io::Result<()> {
+/// Tells another waiting member about our log, takes testimony, and otherwise sends coordinators away.
+fn tell(mut caller: impl Read + Write, end: LogEnd, testimonies: &Testimonies) -> io::Result<()> {
     let lines = BufReader::new((&mut caller).take(8192)).lines().map_while(Result::ok);
     let head: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
-    let (status, body) = match head.first() {
-        Some(line) if line.contains(WAITING_PATH) => ("200 OK", json!(end)),
-        _ => ("503 Service Unavailable", json!({ "error": "it is waiting for the other members" })),
+    // Testimony counts only from a whole line, which goes on after the path.
+    let path = head.first().and_then(|line| Some(line.split_once(' ')?.1.split_once(' ')?.0));
+    path.and_then(Testimony::from_path).into_iter().for_each(|testimony| testimonies.hear(testimony));
+    let (status, body) = match path {
+        Some(WAITING_PATH) => ("200 OK", json!(end)),
+        _ => ("503 Service Unavailable", json!({ "error": STILL_WAITING })),
     };
     let body = body.to_string();
     let reply =

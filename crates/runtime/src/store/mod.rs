@@ -5,6 +5,7 @@ mod etcd;
 mod gateway;
 pub mod member;
 mod sqlite;
+mod testimony;
 mod wal;
 
 pub use child::{ChildStore, serve_parent};

@@ -50,7 +50,7 @@ impl Plan<'_> {
         node.machine = format!("m{}", index % settings.machine_count());
         node.flag("machine", node.machine.clone());
         node.flag("client-addr", client_addr);
-        node.flag("coordinators", list(settings.coordinators, |index| self.addr(COORDINATOR_NET, index)));
+        node.flag("coordinators", self.coordinators());
         node.flag("memory", settings.memory_bytes);
         node.flag("segment-size", settings.segment_bytes);
         node.flag("disk-rate", settings.disk_rate);
@@ -95,7 +95,12 @@ impl Plan<'_> {
             let (peer, client) = (self.addr(STORE_PEER_NET, other), self.addr(STORE_CLIENT_NET, other));
             member.flag("member", format!("store-{other}={peer},{client}"));
         }
+        member.flag("coordinators", self.coordinators());
         member
+    }
+
+    fn coordinators(&self) -> String {
+        list(self.settings.coordinators, |index| self.addr(COORDINATOR_NET, index))
     }
 
     fn process(&self, role: Role, index: usize, net: u8) -> Process {

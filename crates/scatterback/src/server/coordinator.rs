@@ -51,7 +51,7 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
         }
         None => {
             let tls = common.tls_dir.as_deref().map(StoreTls::load).transpose()?;
-            Box::new(Etcd::new(flags.etcd, timing, tls.as_ref()))
+            Box::new(Etcd::new(flags.etcd, addr, timing, tls.as_ref()))
         }
     };
     let coordinator = Coordinator::new(Config {

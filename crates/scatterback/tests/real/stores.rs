@@ -1,8 +1,10 @@
 //! One suite for both stores, and then the faults that only one of them can have.
 
+use crate::fixture::Fixture;
 use crate::harness::{PROGRAM, Ports, eventually};
 use bytes::Bytes;
 use rustix::process::{Pid, Signal, kill_process};
+use scatterback::local::{Role, Settings, StoreKind};
 use scatterback_protocol::store::{StoreReply, StoreRequest};
 use scatterback_protocol::{Addr, Timing};
 use scatterback_runtime::store::{ChildStore, Etcd, Store};
@@ -98,6 +100,87 @@ fn a_lone_disk_keeps_a_commit_that_it_had_applied_but_not_recorded() {
     members.expect_everywhere(&written);
 }
 
+#[test]
+fn two_empty_members_rejoin_a_running_one_on_the_coordinators_word() {
+    let (mut members, mut written) = (Members::start(), Vec::new());
+    let mut coordinators = COORDINATORS.map(|name| members.store_for(name, &ALL));
+    load(&mut *coordinators[1]);
+    // Whoever survives is elected, so this has both a leader and a follower survive.
+    for lost in [[0, 1], [0, 1], [1, 2]] {
+        load(&mut *coordinators[0]);
+        write_more(&mut *coordinators[0], &mut written);
+        members.expect_everywhere(&written);
+        members.wipe(&lost);
+        eventually("both coordinators read the store", || {
+            let replies = coordinators.each_mut().map(|store| store.answer(StoreRequest::Load));
+            if replies.iter().any(|reply| matches!(reply, StoreReply::Failed(_))) {
+                Err(replies)
+            } else {
+                Ok(())
+            }
+        });
+        members.expect_everywhere(&written);
+    }
+}
+
+#[test]
+fn a_crash_is_recovered_although_two_members_lose_their_disks_with_it() {
+    let mut fixture =
+        Fixture::start(Settings { store: StoreKind::Etcd, coordinators: 1, ..Settings::default() });
+    let members: Vec<_> =
+        fixture.cluster.processes().iter().filter(|it| it.role == Role::Store).cloned().collect();
+    let survivor = members[2].argv.iter().find_map(|word| word.split_once("store-2=")?.1.split_once(','));
+    let survivor = vec![survivor.unwrap().1.parse().unwrap()];
+    let mut survivor = Etcd::new(survivor, STRANGER.parse().unwrap(), Timing::default(), None);
+    // A survivor that lags is rightly left to the operator, so this one may catch up.
+    fixture.cluster.pause("coordinator-0").unwrap();
+    eventually("the store is at rest", || {
+        let before = load(&mut survivor).0;
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        (load(&mut survivor).0 == before).then_some(()).ok_or(before)
+    });
+    let lost = ["store-0", "store-1", "node-0"];
+    fixture.cluster.kill(&lost).unwrap();
+    members[..2].iter().for_each(|member| fs::remove_dir_all(&member.data_dir).unwrap());
+    fixture.cluster.resume("coordinator-0").unwrap();
+    fixture.restart(&lost);
+    fixture.wait_until_ready();
+    fixture.check_data();
+}
+
+#[test]
+fn a_running_member_that_missed_a_commit_is_not_elected() {
+    let (mut members, mut written) = (Members::start(), Vec::new());
+    let mut coordinators = COORDINATORS.map(|name| members.store_for(name, &ALL));
+    coordinators.iter_mut().for_each(|store| drop(load(&mut **store)));
+    write_more(&mut *coordinators[0], &mut written);
+    members.expect_everywhere(&written);
+
+    // A paused member would still find the commit in its sockets, so it is taken away by an old disk.
+    let (kept, copy) = (written.clone(), members.dir.path().join("copy"));
+    members.kill(&ALL);
+    assert!(Command::new("cp").arg("-a").arg(members.data_dir(2)).arg(&copy).status().unwrap().success());
+    members.spawn(&ALL);
+    write_more(&mut *coordinators[0], &mut written);
+    members.kill(&ALL);
+    ALL.into_iter().for_each(|member| drop(fs::remove_dir_all(members.data_dir(member))));
+    fs::rename(copy, members.data_dir(2)).unwrap();
+    members.spawn(&ALL);
+    members.expect_everywhere(&kept);
+
+    members.wipe(&[0, 1]);
+    // The one that wrote the commit has restarted and cannot say, or is there and says so.
+    let [writer, mut other] = coordinators;
+    for mut writer in [members.store_for(COORDINATORS[0], &ALL), writer] {
+        for _ in 0..2 {
+            for store in [&mut writer, &mut other] {
+                let reply = store.answer(StoreRequest::Load);
+                assert!(matches!(reply, StoreReply::Failed(_)), "a store that went back answered {reply:?}");
+            }
+        }
+    }
+}
+
 /// Members 0 and 1 commit without member 2. Then 1 forgets, and returns with 2 while 0 is still away.
 fn outvote(forget: impl Fn(&Members, usize)) {
     let (mut members, mut written) = (Members::start(), Vec::new());
@@ -185,6 +268,9 @@ fn write_more(store: &mut dyn Store, written: &mut Vec<Bytes>) {
 }
 
 const ALL: [usize; 3] = [0, 1, 2];
+/// Only their names matter: nothing listens there.
+const COORDINATORS: [&str; 2] = ["127.0.0.1:1", "127.0.0.1:2"];
+const STRANGER: &str = "127.0.0.1:3";
 
 struct Members {
     children: [Option<Child>; 3],
@@ -210,8 +296,13 @@ impl Members {
     }
 
     fn store(&self, members: &[usize]) -> Box<dyn Store> {
+        self.store_for(STRANGER, members)
+    }
+
+    fn store_for(&self, coordinator: &str, members: &[usize]) -> Box<dyn Store> {
         Box::new(Etcd::new(
             members.iter().map(|&member| self.addr(member)).collect(),
+            coordinator.parse().unwrap(),
             Timing::default(),
             None,
         ))
@@ -228,6 +319,7 @@ impl Members {
             command.args(
                 ALL.map(|other| format!("--member=m{other}={},{}", self.addr(3 + other), self.addr(other))),
             );
+            command.arg("--coordinators").arg(COORDINATORS.join(","));
             self.children[member] = Some(command.stderr(log.unwrap()).spawn().unwrap());
         }
     }
@@ -241,6 +333,13 @@ impl Members {
             members.iter().filter_map(|&member| self.children[member].take()).collect();
         children.iter_mut().for_each(|child| drop(child.kill()));
         children.iter_mut().for_each(|child| drop(child.wait()));
+    }
+
+    /// Restarts them with empty disks.
+    fn wipe(&mut self, members: &[usize]) {
+        self.kill(members);
+        members.iter().for_each(|&member| fs::remove_dir_all(self.data_dir(member)).unwrap());
+        self.spawn(members);
     }
 
     fn expect_everywhere(&self, written: &[Bytes]) {
