@@ -36,6 +36,38 @@ in 24: etcd records commits lazily, `--force-new-cluster` dropped the last entry
 applied it, and the members then gave different answers. Now a record that commits the whole log is added
 first (6324c51), and a test forces that case (a172f2e).
 
+## Two empty members
+With two disks wiped and the third member still running, the store stayed down until an operator restarted that one. The
+[audit](audit.md) failed on it in every run.
+
+**The obvious fix, restarting it automatically, is not safe.** The two may have committed without it, and it cannot tell that from their
+having died when it last heard them. We cut one member off, let the others record a recovery (6 commits), and took their disks:
+
+| then | result |
+|---|---|
+| the third is restarted, with the coordinators alive or restarted | the store goes back, and the coordinators stop for good: "its counter is 10, but has been 16" |
+| everything waits, and one disk comes back after 15 s | all is served |
+
+After a restart a returning disk is no use, since it is wiped on joining. And the nodes' counter is only a second guard. From reading the
+code: a standby takes over once *one* node answers, and its own writes then raise the counter past the gap. A raised
+floor is told to one master only, so the loss of that record can go unnoticed.
+
+**So it heals only on proof.** Only coordinators use the store. One whose request is turned away by a waiting member tells it
+the highest counter that it has seen ([`testimony.rs`](../crates/runtime/src/store/testimony.rs)). If all have, and the
+survivor has applied that much, whatever it lacks was never acted on. One empty member then starts under the identity
+that the survivor knows, and elects it; the other joins anew. Nothing is restarted, and no second cluster is founded.
+
+On an idle cluster with TLS, where a node died with them, a coordinator was active again after 5 s. Most of that is two
+requests running out of patience. The new tests passed 62 runs of 62, 32 of them four at a time on two cores, at a load of
+up to 120. `a_running_member_that_missed_a_commit_is_not_elected` fails without the comparison, and also if a silent coordinator is passed over.
+
+**What is left to the operator, and why.** A coordinator that has restarted since it last read the store cannot say what it acted on, and
+keeps nothing on disk. It may have taken over, written to the two lost members alone, and acted. That includes the usual
+layout, in which two lost *machines* take two coordinators with them. No survivor need then know of the last commit. To
+close that, each commit would have to reach three machines before it is acted on, even while a member is down: five members,
+or nodes as a second record of the counter.
+
 ## Limits
-- With two disks empty and the third member still running, an operator must restart that one too.
+- A member that *restarts* while the other two have lost or old disks is believed without proof, as after a power cut,
+  when no coordinator could give any. If it had missed a commit, only the nodes' counter is left.
 - Only the WAL is checked. Damage to etcd's database file alone goes unnoticed in a member that starts on it.
