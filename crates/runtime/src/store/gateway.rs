@@ -21,6 +21,8 @@ impl Gateway {
     pub fn new(timeout: Duration, tls: Option<&StoreTls>) -> Gateway {
         let config = Agent::config_builder().timeout_global(Some(timeout)).http_status_as_error(false);
         let config = config.tls_config(tls.map(|tls| tls.caller.clone()).unwrap_or_default());
+        // Over TLS, etcd logs a warning for each request that has an `Accept` header.
+        let config = config.accept("");
         Gateway { agent: config.proxy(None).build().into(), is_tls: tls.is_some() }
     }
 
