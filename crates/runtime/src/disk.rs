@@ -7,6 +7,7 @@ use crate::worker::{Results, Worker};
 use crate::{Error, clock, sys};
 use bytes::Bytes;
 use rustix::buffer::spare_capacity;
+use rustix::fs::Access;
 use scatterback_protocol::disk::{
     self, DiskDone, DiskJob, DiskLane, DiskOp, DiskResult, DiskValue, FileName,
 };
@@ -88,6 +89,8 @@ impl DataDir {
             DirBuilder::new().recursive(true).mode(0o700).create(path).map_err(failed)?;
             File::open(path.join("..")).and_then(|parent| parent.sync_all()).map_err(failed)?;
         }
+        // Otherwise a node would join, look well, and store nothing.
+        rustix::fs::access(path, Access::WRITE_OK).map_err(|error| failed(error.into()))?;
         let handle = File::open(path).map_err(failed)?;
         let began = Instant::now();
         loop {
@@ -322,6 +325,12 @@ mod tests {
         assert!(!folder.is_quick(&[write("a", 0, &[0; ON_THE_SPOT_BYTES_MAX]), append.clone()]));
         folder.note_write(1, Duration::from_secs(1));
         assert!(!folder.is_quick(&[append]));
+    }
+
+    #[test]
+    fn a_folder_that_cannot_be_written_is_refused() {
+        // Not even root may write there.
+        assert!(matches!(DataDir::lock(Path::new("/proc/sys")), Err(Error::Folder(..))));
     }
 
     #[test]
