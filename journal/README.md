@@ -52,6 +52,7 @@ Start with [the freeze](freeze.md).
 - [chaos.md](chaos.md): random faults on real processes: what they find, and what they miss
 - [flaky-tests.md](flaky-tests.md): tests that failed now and then, and the bugs behind them
 - [audit.md](audit.md): the promises, checked from outside
+- [bare-machine.md](bare-machine.md): the README on a bare Debian, and the units under a real systemd
 - [comparison.md](comparison.md): the README's table: its method, and what is unfair to whom
 - [review.md](review.md): the changed tests and the last changes, read again
 - [reading-the-core.md](reading-the-core.md): what a full read of the core found, and four ways to stay frozen

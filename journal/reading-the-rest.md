@@ -45,7 +45,8 @@ not expect, and both still pass.
 ## Following the manuals
 
 Every block of [operations.md](../docs/operations.md) but the one that installs etcd was run in order, on loopback
-addresses, with a stand-in for `ssh` and `systemctl`. They worked. **The units have still not met a real systemd here.**
+addresses, with a stand-in for `ssh` and `systemctl`. They worked. A real systemd
+[came later](bare-machine.md).
 
 - A node that reached no coordinator, the likeliest mistake, logged nothing. A coordinator without its store logged
   ten lines a second.
@@ -55,7 +56,7 @@ addresses, with a stand-in for `ssh` and `systemctl`. They worked. **The units h
 
 The tests run these programs. `etcd`, `promtool` and `java` come from Debian's packages. Valkey, and Go and Node if they
 are missing or old, come from Python's. `cp`, `cat`, `bash` and, for all but root, `sudo` are assumed. The script was run
-with Go and Node hidden, but not on a bare machine.
+with Go and Node hidden, and later [on a bare machine](bare-machine.md).
 
 ## A test that failed
 
