@@ -199,30 +199,24 @@ impl Active {
         }
     }
 
-    /// One recovery is left, and no client waits for it. Slots may go home meanwhile.
-    fn is_only_copying(&self) -> bool {
-        self.recoveries.len() == 1 && self.recoveries.values().all(|recovery| recovery.is_replayed())
-    }
-
     /// None while no move could be finished.
     fn survey(&self, turn: &Turn) -> Option<Survey> {
         let map = &self.ledger.draft.map;
         if !turn.config.rebalance && map.up().all(|member| member.duty == Duty::Full) {
             return None;
         }
-        let is_copying = self.is_only_copying();
         // Each move is in the set twice, once under either log.
         let (mut slots, mut moves) = (BTreeMap::<LogId, usize>::new(), BTreeSet::new());
         for tenure in map.tenures() {
             *slots.entry(tenure.log).or_default() += tenure.slots.count();
-            let is_move = |source: &&Source| !is_copying || self.ledger.draft.live_log(source.log).is_some();
-            let sources = tenure.sources.iter().filter(is_move);
-            moves.extend(sources.flat_map(|source| [(tenure.log, source.log), (source.log, tenure.log)]));
+            moves.extend(
+                tenure.sources.iter().flat_map(|source| [(tenure.log, source.log), (source.log, tenure.log)]),
+            );
         }
         let any_starts_full =
             map.up().any(|member| member.duty == Duty::Full && !member.profile.starts_empty);
-        let mut is_calm = turn.config.rebalance
-            && (is_copying || self.recoveries.values().all(|recovery| recovery.is_stuck()));
+        let mut is_calm =
+            turn.config.rebalance && self.recoveries.values().all(|recovery| recovery.is_stuck());
         let mut shares = Vec::new();
         for member in map.up() {
             let Some(health) = self.detector.health(member.id).filter(|_| self.is_available(member)) else {
@@ -261,13 +255,7 @@ impl Active {
         is_calm &= moves.len() / 2 < MOVES_MAX
             && shares.iter().all(|share| !share.is_leaving || share.weight == 0.0);
         let hosts = self.hosts(&shares);
-        (masters > 0.0 && shares.len() > COPIES).then_some(Survey {
-            shares,
-            mean_requests,
-            is_calm,
-            is_copying,
-            hosts,
-        })
+        (masters > 0.0 && shares.len() > COPIES).then_some(Survey { shares, mean_requests, is_calm, hosts })
     }
 
     /// Other moves wait for these, so it leaves out whatever could take long: a home that cannot take its
@@ -277,10 +265,7 @@ impl Active {
         let open: BTreeSet<NodeId> =
             shares.iter().filter(|it| !it.is_crowded()).map(|it| it.node).filter(takes_writes).collect();
         let mut hosts = BTreeMap::<_, BTreeSet<_>>::new();
-        let may_give = |tenure: &&Tenure| {
-            (self.recoveries.is_empty() || self.is_only_copying() && tenure.sources.is_empty())
-                && takes_writes(&tenure.node)
-        };
+        let may_give = |tenure: &&Tenure| self.recoveries.is_empty() && takes_writes(&tenure.node);
         for tenure in self.ledger.draft.map.tenures().filter(may_give) {
             for (_, home) in self.balancer.homes.guests(tenure).filter(|(_, home)| open.contains(home)) {
                 hosts.entry(home).or_default().insert(tenure.node);

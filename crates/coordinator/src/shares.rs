@@ -43,8 +43,6 @@ pub struct Survey {
     pub mean_requests: f64,
     /// Balancing is on, and nothing more urgent or uncertain is going on.
     pub is_calm: bool,
-    /// A recovery's heirs are making their copies, so slots move only to go home.
-    pub is_copying: bool,
     /// Nodes that have returned, and who has slots of theirs.
     pub hosts: BTreeMap<NodeId, BTreeSet<NodeId>>,
 }
@@ -68,9 +66,6 @@ impl Survey {
         }
         if let Some(home) = self.home_awaiting(donor) {
             return home.can_take.then_some(Reason::Home(*home));
-        }
-        if self.is_copying {
-            return None;
         }
         let is_uneven = |share: &Share| share.excess().abs() > share.fair * MEMORY_TOLERANCE;
         let is_wanting =

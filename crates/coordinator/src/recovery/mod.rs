@@ -110,11 +110,6 @@ impl Recovery {
         !self.heirs.is_empty() && self.heirs.values().all(|&heir| heir == Heir::ToldIncomplete)
     }
 
-    /// All its slots are served, and only their new copies are owed.
-    pub fn is_replayed(&self) -> bool {
-        !self.heirs.is_empty() && self.heirs.values().all(|&heir| heir == Heir::Replayed)
-    }
-
     /// A backup that has not answered within a heartbeat is probably not about to.
     pub fn seals_awaited(&self, turn: &Turn) -> usize {
         if turn.now < self.declared + turn.config.timing.heartbeat() {
