@@ -197,7 +197,7 @@ impl Master {
                 self.take_piece(tenure, source, segment, entries)
             }
             ToMaster::Borrow(borrow) if is_mine(borrow.source) => self.queue_borrow(from, borrow, turn.now),
-            ToMaster::Lent(lent) => self.take_lent(lent),
+            ToMaster::Lent(lent) => self.take_lent(lent, turn.now),
             // Meant for an earlier life of this node.
             _ => {}
         }

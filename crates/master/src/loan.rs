@@ -8,10 +8,11 @@ use bytes::Bytes;
 use scatterback_protocol::message::{Borrow, Cursor, LoanPart, ToMaster};
 use scatterback_protocol::{Addr, LogId, Slot, SlotRange, TenureId, Time, Timing};
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 const KEYS_PER_REQUEST_MAX: usize = 64;
-/// Requests for one chunk, a renewal apart. This outlasts the verdict on a lender that is dead or cut off.
-const ASKS_MAX: u32 = 80;
+/// How long one chunk is asked for. This outlasts the verdict on a lender that is dead or cut off.
+const HEARTBEATS_UNANSWERED_MAX: u32 = 5;
 
 pub struct Loan {
     /// None once it is dead. What is still lacking must then come from its disks.
@@ -21,8 +22,11 @@ pub struct Loan {
     /// Where the next chunk begins. None when everything has come.
     next: Option<Cursor>,
     ask_at: Time,
-    /// How often that chunk has been asked for.
-    asks: u32,
+    /// When that chunk was first asked for, and how long the one before it took.
+    first_asked: Option<Time>,
+    last_trip: Duration,
+    /// The waits that have been allowed for that chunk, added up.
+    unanswered: Duration,
     /// Keys that clients are waiting for, and that have not been asked for yet.
     wanted: BTreeSet<(Slot, Bytes)>,
 }
@@ -35,7 +39,9 @@ impl Loan {
             has_answered: false,
             next,
             ask_at: Time(0),
-            asks: 0,
+            first_asked: None,
+            last_trip: Duration::ZERO,
+            unanswered: Duration::ZERO,
             wanted: BTreeSet::new(),
         }
     }
@@ -45,8 +51,13 @@ impl Loan {
     }
 
     /// The lender is alive, but the link to it seems to be broken.
-    pub fn is_stuck(&self) -> bool {
-        self.lender.is_some() && self.asks > ASKS_MAX
+    pub fn is_stuck(&self, timing: Timing) -> bool {
+        self.lender.is_some() && self.unanswered > timing.heartbeat() * HEARTBEATS_UNANSWERED_MAX
+    }
+
+    /// Pieces of a dead log are arriving, and the chunk may only be queued behind more of them.
+    pub fn excuse_delay(&mut self) {
+        self.unanswered = Duration::ZERO;
     }
 
     pub fn start_again(&mut self, slots: SlotRange) {
@@ -60,12 +71,13 @@ impl Loan {
     }
 
     /// Returns whether the answer is news.
-    pub fn answered(&mut self, span: Option<(Cursor, Option<Cursor>)>) -> bool {
+    pub fn answered(&mut self, span: Option<(Cursor, Option<Cursor>)>, now: Time) -> bool {
         self.has_answered = true;
         match span {
             None => !self.is_complete(),
             Some((start, next)) if self.next == Some(start) => {
-                (self.next, self.ask_at, self.asks) = (next, Time(0), 0);
+                (self.next, self.ask_at, self.unanswered) = (next, Time(0), Duration::ZERO);
+                self.last_trip = now - self.first_asked.take().unwrap_or(now);
                 true
             }
             Some(_) => false,
@@ -90,7 +102,10 @@ impl Loan {
             return Time::NEVER;
         }
         if turn.now >= self.ask_at {
-            (self.ask_at, self.asks) = (turn.now + timing.renewal(), self.asks.saturating_add(1));
+            // Each repeat brings a whole chunk, so on a slow link haste would fill the queue with repeats.
+            let waited = turn.now - *self.first_asked.get_or_insert(turn.now);
+            let wait = (timing.renewal() + self.last_trip * 2 + waited / 2).min(timing.failure_timeout);
+            (self.ask_at, self.unanswered) = (turn.now + wait, self.unanswered + wait);
             borrow(LoanPart::From(next));
         }
         self.ask_at

@@ -248,7 +248,7 @@ impl Replay {
                 Stage::Replaying => {
                     self.report_lacking(turn, false);
                     let mut loans = self.sources.values().filter_map(|source| source.loan.as_ref());
-                    if self.is_out_of_memory || loans.any(Loan::is_stuck) {
+                    if self.is_out_of_memory || loans.any(|loan| loan.is_stuck(timing)) {
                         turn.tell_coordinator(ToCoordinator::CannotReplay {
                             log: own_log,
                             tenure: self.tenure,
@@ -365,15 +365,17 @@ impl Master {
             source.blocked = None;
         }
         replay.receive(Part { highest_seq, source: log, segment }, entries);
+        let sources = self.slots.replays.values_mut().flat_map(|replay| replay.sources.values_mut());
+        sources.filter_map(|source| source.loan.as_mut()).for_each(Loan::excuse_delay);
     }
 
-    pub(crate) fn take_lent(&mut self, Lent { source, tenure, highest_seq, span, entries }: Lent) {
+    pub(crate) fn take_lent(&mut self, Lent { source, tenure, highest_seq, span, entries }: Lent, now: Time) {
         let Some(replay) = self.slots.replays.get_mut(&tenure) else { return };
         let Some(loan) = replay.sources.get_mut(&source).and_then(|source| source.loan.as_mut()) else {
             return;
         };
         self.log.skip_past(highest_seq);
-        if loan.answered(span) {
+        if loan.answered(span, now) {
             replay.pieces_lent += 1;
             replay.receive(
                 Part { highest_seq: Seq(0), source, segment: SegmentId(replay.pieces_lent) },

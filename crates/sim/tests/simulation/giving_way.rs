@@ -1,7 +1,7 @@
-//! Copies give way to a replay, but are not stopped by one.
+//! Copies give way to a replay, but are not stopped by one. Nor does a loan crowd itself out.
 
 use crate::stage::{FOREVER, SECOND, Stage, play_with};
-use scatterback_protocol::message::{Fetch, Message, Purpose, ToBackup, ToMaster};
+use scatterback_protocol::message::{Borrow, Fetch, LoanPart, Message, Purpose, ToBackup, ToMaster};
 use scatterback_sim::world::network::{Fate, Packet};
 use scatterback_sim::{Setup, World};
 
@@ -50,5 +50,28 @@ fn a_replay_that_never_ends_does_not_stop_repairs() {
         assert!(repair_fetches(world, 8000) > 3);
         assert_eq!(repair_fetches(world, 2000), 0);
         world.heal_network();
+    });
+}
+
+#[test]
+fn a_late_chunk_of_a_loan_is_asked_for_ever_more_rarely() {
+    play_with(loaded, |world| {
+        let is_lent = |packet: &Packet| matches!(packet.message, Message::Master(ToMaster::Lent(_)));
+        let chunk_asked = |packet: &Packet| match packet.message {
+            Message::Master(ToMaster::Borrow(Borrow { tenure, part: LoanPart::From(_), .. })) => Some(tenure),
+            _ => None,
+        };
+        world.obstruct(Fate::Held, FOREVER, is_lent);
+        let lender = world.subject().master;
+        world.drain(lender, false);
+        let tenure = chunk_asked(&world.await_sent(|packet| chunk_asked(packet).is_some()));
+        let mut repeats = 0;
+        world.run_until_sent(SECOND * 2, |packet| {
+            repeats += usize::from(chunk_asked(packet) == tenure);
+            false
+        });
+        assert!((5..=10).contains(&repeats), "{repeats}");
+        world.heal_network();
+        world.drain(lender, true);
     });
 }
