@@ -23,8 +23,8 @@ pub trait Host {
         0
     }
 
-    /// A request is held until the horizon has come up to the present.
-    fn await_horizon(&mut self) {}
+    /// A request is held until the horizon has reached this time.
+    fn await_horizon(&mut self, _wall_ms: u64) {}
 
     /// A request for this slot has been run.
     fn count_request(&mut self, _slot: Slot) {}

@@ -189,7 +189,7 @@ impl<'a> Request<'a> {
     #[cold]
     fn expire_unwritten(&mut self, slot: Slot, at_ms: u64) -> Outcome<Seq> {
         if at_ms > self.host.horizon_ms() {
-            self.host.await_horizon();
+            self.host.await_horizon(at_ms);
             return Err(Stop::Held(slot, Cause::NotReady));
         }
         Ok(Seq(0))

@@ -80,7 +80,7 @@ impl Active {
                 self.raise_floor(from, log, floor, read_only, turn)
             }
             ToCoordinator::Reached { log, milestone } => self.milestones.heard(log, milestone),
-            ToCoordinator::AdvanceHorizon { wall_ms } => self.advance_horizon(wall_ms, turn),
+
             ToCoordinator::DropSources { log, tenure } => {
                 self.sources_to_drop.insert((log, tenure));
             }
@@ -117,6 +117,7 @@ impl Active {
                 self.declare_cut_off_masters(turn);
                 self.drop_sources();
                 self.note_cramped();
+                self.advance_horizon();
                 self.ask_donors(turn);
             }
             if turn.ticks.is_multiple_of(turn.config.ticks_in(Timing::heartbeat) * HEARTBEATS_PER_RECORDING) {
@@ -178,14 +179,6 @@ impl Active {
         let encode_all =
             || ToNode::Map { since: 0, version: map.version, changes: encode(&map.to_changes()) };
         self.whole_map.get_or_init(encode_all).clone()
-    }
-
-    /// It never goes back, so it takes two clocks that agree to move it.
-    fn advance_horizon(&mut self, masters_ms: u64, turn: &Turn) {
-        let wall_ms = masters_ms.min(turn.wall_ms);
-        if wall_ms > self.ledger.draft.map.horizon_ms {
-            self.ledger.propose(Change::Map(MapChange::Horizon { wall_ms }));
-        }
     }
 
     fn poll_recoveries(&mut self, is_tick: bool, turn: &mut Turn) {

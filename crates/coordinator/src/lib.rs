@@ -13,6 +13,8 @@
 //! | `assignment`, `partition` | new owners for a dead master's slots |
 //! | `recovery` | proving a dead log complete, and having it read |
 //! | `balance`, `shares`, `selection` | moving slots between live masters: when, how many, and which |
+//! | `homes` | whose slots they were, for when a node returns |
+//! | `horizon` | letting keys expire while writes are refused |
 //! | `growth` | keeping room for dead masters' data |
 //! | `status` | what operators see |
 
@@ -23,6 +25,7 @@ mod cut_off;
 mod detector;
 mod growth;
 mod homes;
+mod horizon;
 mod ledger;
 mod membership;
 mod milestones;

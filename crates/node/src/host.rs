@@ -1,7 +1,6 @@
 //! What commands see of the node, at one instant.
 
 use crate::Config;
-use crate::horizon::Horizon;
 use crate::traffic::Traffic;
 use scatterback_backup::Backup;
 use scatterback_commands::{Access, Host, Writes};
@@ -19,7 +18,7 @@ pub struct NodeHost<'a> {
     pub backup: &'a mut Backup,
     pub no_log: &'a mut Log,
     pub traffic: &'a mut Traffic,
-    pub horizon: &'a mut Horizon,
+    pub horizon_wanted_ms: &'a mut u64,
 }
 
 impl NodeHost<'_> {
@@ -83,8 +82,8 @@ impl Host for NodeHost<'_> {
         self.map.horizon_ms
     }
 
-    fn await_horizon(&mut self) {
-        self.horizon.is_behind = true;
+    fn await_horizon(&mut self, wall_ms: u64) {
+        *self.horizon_wanted_ms = wall_ms;
     }
 
     fn count_request(&mut self, slot: Slot) {

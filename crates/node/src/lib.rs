@@ -8,12 +8,10 @@
 //! | `host` | what commands see of the node |
 //! | `membership`, `leaving` | joining, following the map, and stopping cleanly |
 //! | `hearsay` | getting the map while no coordinator is heard |
-//! | `horizon` | letting keys expire while writes are refused |
 //! | `second_opinion` | checking on a peer for the coordinator |
 //! | `report`, `traffic` | figures for the coordinator and for operators |
 
 mod hearsay;
-mod horizon;
 mod host;
 mod leaving;
 mod membership;
@@ -60,7 +58,10 @@ pub struct Node {
     rng: fastrand::Rng,
     map: ClusterMap,
     ask_around_at: Time,
-    horizon: horizon::Horizon,
+    /// The wall clock at the last poll.
+    wall_ms: u64,
+    /// The expiry that a request last had to wait for, because writes were refused.
+    horizon_wanted_ms: u64,
     joining: membership::Joining,
     master: Option<Master>,
     backup: Backup,
@@ -80,7 +81,8 @@ impl Node {
         Node {
             map: ClusterMap::default(),
             ask_around_at: Time::NEVER,
-            horizon: Default::default(),
+            wall_ms: 0,
+            horizon_wanted_ms: 0,
             joining: membership::Joining::new(&mut rng),
             master: None,
             backup: Backup::new(scatterback_backup::Config {
@@ -158,7 +160,9 @@ impl Node {
     /// Commands run between the two halves of the master's turn, so that they see the latest
     /// confirmations and their writes leave at once.
     fn serve(&mut self, clock: Clock, out: &mut Outbox) -> Time {
-        let clock = if Mutant::IgnoreHorizon.is_on() { clock } else { self.not_before_horizon(clock) };
+        self.wall_ms = clock.wall_ms;
+        let horizon_ms = if Mutant::IgnoreHorizon.is_on() { 0 } else { self.map.horizon_ms };
+        let clock = Clock { wall_ms: clock.wall_ms.max(horizon_ms), ..clock };
         let turn = &mut Turn { now: clock.now, map: &self.map, out };
         let replay = self.master.as_mut().map_or(Time::NEVER, |master| master.prepare(turn));
         let mut host = host::NodeHost {
@@ -169,11 +173,11 @@ impl Node {
             backup: &mut self.backup,
             no_log: &mut self.no_log,
             traffic: &mut self.traffic,
-            horizon: &mut self.horizon,
+            horizon_wanted_ms: &mut self.horizon_wanted_ms,
         };
         let commands = self.clients.serve(clock, &mut host);
         let replication = self.master.as_mut().map_or(Time::NEVER, |master| master.finish(clock, turn));
-        replay.min(commands).min(replication).min(self.push_horizon(clock, out))
+        replay.min(commands).min(replication)
     }
 }
 

@@ -94,6 +94,10 @@ pub struct Health {
     pub requests_per_second: u64,
     /// Its busiest slot, and that slot's requests a second.
     pub hottest: Option<(Slot, u32)>,
+    /// Its own wall clock, a moment ago.
+    pub wall_ms: u64,
+    /// It can write no tombstones, and a key that was asked for has expired since the map's horizon.
+    pub awaits_horizon: bool,
     /// The map that these figures go with.
     pub map_version: u64,
 }

@@ -210,10 +210,6 @@ pub enum ToCoordinator {
         log: LogId,
         milestone: Milestone,
     },
-    /// Keys have expired by this time of a master's, which can write no tombstones.
-    AdvanceHorizon {
-        wall_ms: u64,
-    },
     Inventory(Inventory),
     /// None if it could not be read.
     Digest {

@@ -50,6 +50,7 @@ tests!(
     recovery_masters_die_one_after_another,
     key_expires_and_its_next_master_has_a_slower_clock,
     key_expires_while_writes_are_refused_and_the_clocks_go_back,
+    all_clocks_but_one_run_ahead_while_writes_are_refused,
     watched_slot_leaves_and_returns,
     source_loses_one_disk_after_another,
     power_is_lost_while_only_the_journal_is_synced,
@@ -276,16 +277,34 @@ pub fn key_expires_and_its_next_master_has_a_slower_clock(world: &mut World) {
 }
 
 pub fn key_expires_while_writes_are_refused_and_the_clocks_go_back(world: &mut World) {
-    let Subject { key, master, .. } = world.subject();
+    let Subject { key, master, .. } = expiring_key_on_three_machines(world);
+    world.everyone().for_each(|id| world.set_wall_clock(world.processes[id].machine, 120_000));
+    assert_eq!(world.try_get_at(master, key), Some(Reply::Nil));
+    world.kill(master);
+}
+
+pub fn all_clocks_but_one_run_ahead_while_writes_are_refused(world: &mut World) {
+    let Subject { key, master, .. } = expiring_key_on_three_machines(world);
+    let is_right = world.nodes().find(|&node| node != master);
+    for id in world.everyone().filter(|&id| Some(id) != is_right) {
+        world.set_wall_clock(world.processes[id].machine, 120_000);
+    }
+    assert!(world.try_get_at(master, key).is_none_or(|reply| reply.is_refusal()));
+    world.end_faults();
+    world.run_for(SECOND * 3);
+    assert!(matches!(world.try_get_at(master, key), Some(Reply::Bulk(_))));
+}
+
+/// It has a minute to live.
+fn expiring_key_on_three_machines(world: &mut World) -> Subject {
+    let subject @ Subject { key, master, .. } = world.subject();
     let command = Command::SetExpiring(world.workload.values.issue(0), 60_000);
     world.try_at(master, Request { key, command });
     for node in world.nodes().filter(|&node| node != master).skip(2) {
         world.kill(node);
     }
     world.run_for(SECOND * 3);
-    world.everyone().for_each(|id| world.set_wall_clock(world.processes[id].machine, 120_000));
-    assert_eq!(world.try_get_at(master, key), Some(Reply::Nil));
-    world.kill(master);
+    subject
 }
 
 pub fn watched_slot_leaves_and_returns(world: &mut World) {
