@@ -263,6 +263,9 @@ impl Recovery {
         let lease = turn.config.timing.lease();
         let proven = match proof::prove(&self.census, record, turn.now) {
             None if self.accepts_loss => proof::best_guess(&self.census, turn.now, lease),
+            Some(newest) if turn.now >= self.declared + turn.config.timing.failure_timeout => {
+                Some(proof::with_most_copies(&self.census, record, newest))
+            }
             proven => proven,
         };
         let Some(proven) = proven else {

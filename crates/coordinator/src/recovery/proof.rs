@@ -24,7 +24,17 @@ pub struct Proven {
 pub fn prove(census: &Census, record: &LogRecord, now: Time) -> Option<Proven> {
     // The record comes first: the head that it names has three replicas already.
     let recorded = record.read_only.as_ref().and_then(|read_only| by_record(census, read_only, now));
-    recorded.or_else(|| by_open_head(census, record))
+    recorded.or_else(|| by_open_heads(census, record).next())
+}
+
+/// For when the newest end cannot be copied. A master that was being cut off may have opened its last head only
+/// on nodes that are cut off with it.
+pub fn with_most_copies(census: &Census, record: &LogRecord, newest: Proven) -> Proven {
+    let copies = |proven: &Proven| {
+        proven.head.map_or(COPIES, |head| census.holders(head).filter(|(_, it)| it.has_digest).count())
+    };
+    by_open_heads(census, record)
+        .fold(newest, |best, next| if copies(&next) > copies(&best) { next } else { best })
 }
 
 /// Only the floor ever passes a head that takes no writes, so nothing was saved after the one before it.
@@ -39,25 +49,18 @@ fn by_record(census: &Census, read_only: &ReadOnly, now: Time) -> Option<Proven>
     })
 }
 
-fn by_open_head(census: &Census, record: &LogRecord) -> Option<Proven> {
+/// The newest first.
+fn by_open_heads(census: &Census, record: &LogRecord) -> impl Iterator<Item = Proven> {
     let floor = if Mutant::IgnoreFloor.is_on() { SegmentId(0) } else { record.floor };
-    for (_, replica) in census.replicas().take_while(|(_, replica)| replica.segment.id >= floor) {
-        match &replica.state {
-            ReplicaState::Open(terms) => {
-                let id = replica.segment.id;
-                if let Some(proven) = by_unbroken_replica(census, id, terms)
-                    .or_else(|| by_all_backups(census, id, terms, record.milestone))
-                {
-                    return Some(proven);
-                }
-            }
-            ReplicaState::Closed if Mutant::ClosedHeadIsEnd.is_on() => {
-                return best_guess(census, Time(0), Duration::ZERO);
-            }
-            _ => {}
+    let replicas = census.replicas().take_while(move |(_, replica)| replica.segment.id >= floor);
+    replicas.filter_map(|(_, replica)| match &replica.state {
+        ReplicaState::Open(terms) => by_unbroken_replica(census, replica.segment.id, terms)
+            .or_else(|| by_all_backups(census, replica.segment.id, terms, record.milestone)),
+        ReplicaState::Closed if Mutant::ClosedHeadIsEnd.is_on() => {
+            best_guess(census, Time(0), Duration::ZERO)
         }
-    }
-    None
+        _ => None,
+    })
 }
 
 /// The most that can be had, for an operator who accepts that it may not be all.
