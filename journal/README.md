@@ -10,6 +10,7 @@ Start with [the freeze](freeze.md).
 - [core-protocol.md](core-protocol.md): where the protocol departs from RAMCloud's, and why
 - [old-disks.md](old-disks.md): finding out disks that have gone back in time
 - [without-a-coordinator.md](without-a-coordinator.md): one crash should not stop every master
+- [partial-partitions.md](partial-partitions.md): nodes that reach the coordinator, but not each other
 - [moving-slots.md](moving-slots.md): a move is a recovery whose source is alive
 - [slot-ranges.md](slot-ranges.md): a node that returns gets its own slots back, so the map stays small
 - [replay.md](replay.md): how fast an heir takes in its share, and how many heirs there are

@@ -18,7 +18,7 @@ else has to know how far the log had got.
 | **a milestone every 0.2 s while writes are saved** | disks older than 0.2 s | chosen |
 
 Only the last was built. A milestone is a head and its saved length. The coordinator keeps the newest in memory, and
-writes it to the store every 3.2 s and together with the master's death, so a death costs no further write. An end that
+writes it to the store every 0.8 s (at first every 3.2 s) and together with the master's death, so a death costs no further write. An end that
 rests on restarted backups must reach it. If not, the keys stay unavailable and `accept-loss` is the way on.
 
 It costs a busy master five small messages a second, beside the sixty of its lease. It cannot make a sound log

@@ -14,7 +14,7 @@ no packet is ever late. These runs used rented virtual machines, with etcd, TLS 
 A node had one core, `--memory 1GiB` and `--disk-rate 100MB`. At 7 and 10, three of the machines also ran a coordinator and
 etcd; the larger runs gave those three machines of their own. At 27005ba each machine was installed by step 5 of
 [operations.md](../docs/operations.md), with a stand-in for `ssh`. **The machines had no running systemd**, so a loop ran each
-unit's command as its user, and restarted it after 2 s. The units' sandboxing is untried.
+unit's command as its user, and restarted it after 2 s. The units themselves were [tried later](bare-machine.md).
 
 The network was tunnelled, at the cost of the machines' own cores. Speeds vary between runs, and processors by up to a
 factor of 2 between machines. The disks that we timed wrote 300 to 420 MB/s, and synced in 0.5 to 1 ms.

@@ -14,6 +14,8 @@ In its script a master fills 20 heads after a bystander's death. Without the cha
 
 **What it costs, and leaves.** What is written meanwhile lies on three disks, so its recovery would be slower; we did not time that.
 A master misses a coordinator at once if its connection closes, and after 1.6 s if it falls silent.
+A coordinator without its store is as useless, but went on talking, and the audit found that too. It now writes milestones once a heartbeat, so
+it soon notices if anyone is writing, and its pings say so.
 
 Masters whose heads were on the dead node still stop, and we think that they must. For all that such a master can tell, the
 backup is alive and only cut off, together with a coordinator. That backup alone can prove the log's end, and new owners wait only

@@ -6,7 +6,7 @@ use crate::balance::Balancer;
 use crate::cut_off::CutOff;
 use crate::detector::Detector;
 use crate::ledger::Ledger;
-use crate::milestones::{HEARTBEATS_PER_RECORDING, Milestones};
+use crate::milestones::Milestones;
 use crate::recovery::{Decision, Recovery, View};
 use crate::state::{Change, LogRecord};
 use scatterback_probes::Mutant;
@@ -24,6 +24,8 @@ const SEALS_AWAITED_MAX: usize = 16_384;
 
 pub struct Active {
     pub ledger: Ledger,
+    /// When no write was last under way.
+    store_idle_at: Time,
     pub detector: Detector,
     pub cut_off: CutOff,
     pub assigner: Assigner,
@@ -46,6 +48,7 @@ impl Active {
     pub fn new(ledger: Ledger, turn: &mut Turn) -> Active {
         let mut active = Active {
             ledger,
+            store_idle_at: turn.now,
             detector: Detector::new(turn.ticks),
             cut_off: CutOff::default(),
             assigner: Assigner::default(),
@@ -73,7 +76,7 @@ impl Active {
             }
             ToCoordinator::Pong { node, life, .. } => self.detector.ponged(node, life, turn),
             ToCoordinator::Leave { log } => self.let_leave(log),
-            ToCoordinator::Loads { log, slots } => self.plan_moves(log, &slots, turn),
+            ToCoordinator::Loads { log, slots, reached } => self.plan_moves(log, &slots, &reached, turn),
             ToCoordinator::CannotReplay { log, tenure } => self.hand_on(log, tenure, turn),
             ToCoordinator::Suspect { log } => self.detector.suspect(log, state, turn),
             ToCoordinator::RaiseFloor { log, floor, read_only } => {
@@ -120,7 +123,7 @@ impl Active {
                 self.advance_horizon();
                 self.ask_donors(turn);
             }
-            if turn.ticks.is_multiple_of(turn.config.ticks_in(Timing::heartbeat) * HEARTBEATS_PER_RECORDING) {
+            if turn.ticks.is_multiple_of(turn.config.ticks_in(Timing::heartbeat)) {
                 self.milestones.record_all(&mut self.ledger);
             }
         }
@@ -129,6 +132,10 @@ impl Active {
         }
         self.poll_recoveries(is_tick, turn);
         self.assign_orphans(is_tick, turn);
+        if !self.ledger.is_writing() {
+            self.store_idle_at = turn.now;
+        }
+        self.detector.can_record = turn.now < self.store_idle_at + turn.config.timing.failure_timeout;
         self.ledger.write(turn.out);
         Time::NEVER
     }

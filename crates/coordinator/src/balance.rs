@@ -1,8 +1,8 @@
 //! Deciding which slots should move: off nodes that are leaving, back to those that return, and from full or
 //! busy nodes to others.
 //!
-//! The coordinator knows only each node's totals. It picks a *donor* by those, asks it for the load of
-//! each slot, and decides when the answer comes. A node takes one move at a time, and a move
+//! The coordinator knows only each node's totals. It picks a *donor* by those, asks it for the load of each
+//! slot and whom it reaches, and decides when the answer comes. A node takes one move at a time, and a move
 //! lasts until its entries have three new copies, so the disks' lowest priority sets the pace.
 
 use crate::Turn;
@@ -54,7 +54,7 @@ impl Active {
 
     /// Asks the nodes that have most to give for the load of each of their slots.
     pub fn ask_donors(&mut self, turn: &mut Turn) {
-        let Some(survey) = self.survey(turn) else { return };
+        let Some(survey) = self.survey(turn, |_| true) else { return };
         let is_rested =
             |share: &&Share| self.balancer.resting.get(&share.node).is_none_or(|&until| turn.now >= until);
         let mut donors: Vec<&Share> =
@@ -63,19 +63,22 @@ impl Active {
         let takers = survey.shares.iter().filter(|share| share.can_take && share.excess() < 0.0).count();
         for donor in donors.into_iter().take(takers.clamp(1, MOVES_MAX)) {
             self.balancer.resting.insert(donor.node, turn.now + turn.config.timing.heartbeat());
-            turn.out.send(self.ledger.draft.map.members[&donor.node].profile.peer_addr, ToNode::WantLoads);
+            let members = &self.ledger.draft.map.members;
+            let takers = survey.likely_takers(donor, MOVES_MAX).into_iter();
+            let takers = takers.map(|node| (members[&node].log, members[&node].profile.peer_addr)).collect();
+            turn.out.send(members[&donor.node].profile.peer_addr, ToNode::WantLoads { takers });
         }
     }
 
     /// A donor has answered. One whose log has no floor yet cannot be a source.
-    pub fn plan_moves(&mut self, log: LogId, loads: &[SlotLoad], turn: &mut Turn) {
+    pub fn plan_moves(&mut self, log: LogId, loads: &[SlotLoad], reached: &[LogId], turn: &mut Turn) {
         let Some(node) =
             self.ledger.draft.live_log(log).filter(|record| record.has_floor()).map(|record| record.node)
         else {
             return;
         };
         // The donor's figures are those of before these moves, so only a leaver can go round again.
-        while let Some(survey) = self.survey(turn)
+        while let Some(survey) = self.survey(turn, |taker| reached.contains(&taker))
             && let Some(donor) = survey.shares.iter().find(|share| share.node == node)
             && let Some(reason) = survey.reason(donor)
         {
@@ -200,7 +203,7 @@ impl Active {
     }
 
     /// None while no move could be finished.
-    fn survey(&self, turn: &Turn) -> Option<Survey> {
+    fn survey(&self, turn: &Turn, is_reached: impl Fn(LogId) -> bool) -> Option<Survey> {
         let map = &self.ledger.draft.map;
         if !turn.config.rebalance && map.up().all(|member| member.duty == Duty::Full) {
             return None;
@@ -243,7 +246,7 @@ impl Active {
                 free_bytes: health.free_bytes(),
                 is_leaving,
                 moves,
-                can_take: wants_slots && moves == 0 && health.takes_writes,
+                can_take: wants_slots && moves == 0 && health.takes_writes && is_reached(member.log),
                 takes_writes: health.takes_writes,
             });
         }

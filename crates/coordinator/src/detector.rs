@@ -40,6 +40,8 @@ pub struct Detector {
     slow_answers: BTreeMap<NodeId, (Ticks, Ticks)>,
     /// Each ping tells its node how far it may grow. None while some node's figures are still to come.
     reserve: Option<Reserve>,
+    /// And whether the store answers.
+    pub can_record: bool,
 }
 
 #[derive(Default)]
@@ -73,6 +75,7 @@ impl Detector {
             answers: 0,
             slow_answers: BTreeMap::new(),
             reserve: None,
+            can_record: true,
         }
     }
 
@@ -243,8 +246,8 @@ impl Detector {
         contact.asked.get_or_insert(turn.ticks);
         let growth_limit =
             self.reserve.zip(contact.health).map(|(reserve, health)| reserve.growth_limit(health));
-        let ping =
-            ToNode::Ping { node, counter: state.counter, map_version: state.map.version, growth_limit };
+        let (counter, map_version, can_record) = (state.counter, state.map.version, self.can_record);
+        let ping = ToNode::Ping { node, counter, map_version, growth_limit, can_record };
         turn.out.send(state.map.members[&node].profile.peer_addr, ping);
     }
 
@@ -261,7 +264,8 @@ fn ping_the_dead(state: &State, turn: &mut Turn) {
     let is_due = |node: NodeId| (turn.ticks + u64::from(node.0)).is_multiple_of(heartbeat);
     let (counter, map_version) = (state.counter, state.map.version);
     for dead in state.map.members.values().filter(|member| !member.up && is_due(member.id)) {
-        let ping = ToNode::Ping { node: dead.id, counter, map_version, growth_limit: None };
+        let ping =
+            ToNode::Ping { node: dead.id, counter, map_version, growth_limit: None, can_record: false };
         turn.out.send(dead.profile.peer_addr, ping);
     }
 }

@@ -2,15 +2,13 @@
 //!
 //! After a restart of all of a head's backups, their disks are the only witnesses of where the log
 //! ends (rule 4), and three old ones would agree. So masters say how far they have got. That is too
-//! frequent for the store, which gets it every few seconds, and together with a master's death.
+//! frequent for the store, which gets it once a heartbeat, and together with a master's death.
 
 use crate::ledger::Ledger;
 use crate::state::Change;
 use scatterback_protocol::LogId;
 use scatterback_protocol::segment::Milestone;
 use std::collections::BTreeMap;
-
-pub const HEARTBEATS_PER_RECORDING: u64 = 4;
 
 /// Those that have been heard since they were last recorded.
 #[derive(Default)]

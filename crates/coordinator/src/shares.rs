@@ -78,6 +78,20 @@ impl Survey {
         }
     }
 
+    /// Those that the donor may be told to give to: its guests' homes, the `count` emptiest, and the coolest.
+    pub fn likely_takers(&self, donor: &Share, count: usize) -> BTreeSet<NodeId> {
+        let lowest = |figure: fn(&Share) -> f64| {
+            let mut others: Vec<_> = self.shares.iter().filter(|share| share.node != donor.node).collect();
+            others.sort_by(|one, other| {
+                other.can_take.cmp(&one.can_take).then(figure(one).total_cmp(&figure(other)))
+            });
+            others.into_iter().take(count).map(|share| share.node)
+        };
+        let homes = self.hosts.iter().filter(|(_, hosts)| hosts.contains(&donor.node)).map(|(&home, _)| home);
+        let coolest = self.is_too_busy(donor).then(|| lowest(|share| share.requests));
+        homes.chain(lowest(Share::excess)).chain(coolest.into_iter().flatten()).collect()
+    }
+
     pub fn is_too_busy(&self, share: &Share) -> bool {
         let too_many = (self.mean_requests * REQUEST_TOLERANCE).max(REQUEST_EXCESS_MIN);
         share.knows_requests && share.requests > self.mean_requests + too_many

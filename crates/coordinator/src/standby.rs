@@ -174,8 +174,13 @@ impl Standby {
 
 fn canvass(state: &State, leader: Option<Addr>, turn: &mut Turn) {
     for member in turn.rng.choose_multiple(state.map.members.values(), NODES_CANVASSED) {
-        let ping =
-            ToNode::Ping { node: member.id, counter: state.counter, map_version: 0, growth_limit: None };
+        let ping = ToNode::Ping {
+            node: member.id,
+            counter: state.counter,
+            map_version: 0,
+            growth_limit: None,
+            can_record: false,
+        };
         turn.out.send(member.profile.peer_addr, ping);
     }
     leader

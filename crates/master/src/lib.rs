@@ -58,7 +58,7 @@ pub struct Master {
     unsaved_bytes_max: usize,
     /// A backup or the coordinator has said that this log is dead, perhaps before the map does.
     is_sealed: bool,
-    /// After this, no coordinator has been heard for a while, or since its connection closed.
+    /// After this, no coordinator could be expected to raise its floor.
     pub supervised_until: Time,
 }
 

@@ -14,10 +14,11 @@ use scatterback_protocol::{Addr, Time};
 const HEARTBEATS_OF_SILENCE: u32 = 2;
 
 impl Node {
-    pub(crate) fn heard_of_map(&mut self, now: Time, version: u64) {
+    pub(crate) fn heard_of_map(&mut self, now: Time, version: u64, can_record: bool) {
         if version >= self.map.version {
             self.ask_around_at = now + self.config.timing.heartbeat() * HEARTBEATS_OF_SILENCE;
-            self.master.iter_mut().for_each(|master| master.supervised_until = self.ask_around_at);
+            let until = if can_record { self.ask_around_at } else { now };
+            self.master.iter_mut().for_each(|master| master.supervised_until = until);
         }
     }
 

@@ -8,6 +8,7 @@
 //! | `host` | what commands see of the node |
 //! | `membership`, `leaving` | joining, following the map, and stopping cleanly |
 //! | `hearsay` | getting the map while no coordinator is heard |
+//! | `offer` | what it could give away, and to whom |
 //! | `second_opinion` | checking on a peer for the coordinator |
 //! | `report`, `traffic` | figures for the coordinator and for operators |
 
@@ -15,6 +16,7 @@ mod hearsay;
 mod host;
 mod leaving;
 mod membership;
+mod offer;
 mod report;
 mod second_opinion;
 mod traffic;
@@ -69,6 +71,7 @@ pub struct Node {
     /// Stands in for the master's log between lives, when no slot is served.
     no_log: scatterback_log::Log,
     checks: second_opinion::Checks,
+    offer: Option<offer::Offer>,
     traffic: traffic::Traffic,
     leaving: Leaving,
 }
@@ -102,6 +105,7 @@ impl Node {
                 hash_seed: [0; 2],
             }),
             checks: Default::default(),
+            offer: None,
             traffic: traffic::Traffic::new(),
             leaving: Leaving::No,
             rng,
@@ -123,9 +127,9 @@ impl Node {
                 self.update_map(now, (from, cluster), since..version, &changes, out)
             }
             _ if cluster != self.cluster() || cluster == ClusterId::UNKNOWN => {}
-            Message::Node(ToNode::Ping { node, counter, map_version, growth_limit }) => {
+            Message::Node(ToNode::Ping { node, counter, map_version, growth_limit, can_record }) => {
                 self.backup.remember_counter(counter);
-                self.heard_of_map(now, map_version);
+                self.heard_of_map(now, map_version, can_record);
                 self.answer_ping(now, from, node, map_version, out);
                 if let Some((master, limit)) = self.master.as_mut().zip(growth_limit) {
                     master.log().set_growth_limit(Some(limit).filter(|_| !Mutant::IgnoreGrowthLimit.is_on()));
@@ -134,9 +138,14 @@ impl Node {
             Message::Node(ToNode::Check { log, addr }) => {
                 self.checks.start(log, addr, from, now + self.config.timing.silence(), out)
             }
-            Message::Node(ToNode::KnockAnswered { log }) => self.checks.answered(log),
+            Message::Node(ToNode::KnockAnswered { log }) => {
+                self.checks.answered(log);
+                self.offer.iter_mut().for_each(|offer| offer.answered(log));
+            }
             Message::Node(ToNode::ShareMap { have }) => self.share_map(from, have, out),
-            Message::Node(ToNode::WantLoads) => self.send_loads(from, out),
+            Message::Node(ToNode::WantLoads { takers }) => {
+                self.offer = Some(offer::Offer::start(from, &takers, now + self.config.timing.silence(), out))
+            }
             Message::Node(ToNode::Knock) => {
                 if let Some(master) = &self.master {
                     out.send(from, ToNode::KnockAnswered { log: master.member().log });
@@ -218,7 +227,12 @@ impl Machine for Node {
             Leaving::No => self.stay_joined(clock.now, out),
             _ => self.leave(clock.now, out),
         };
-        deadline.min(membership).min(self.checks.poll(clock.now, out)).min(self.ask_around(clock.now, out))
+        let errands = [
+            self.checks.poll(clock.now, out),
+            self.ask_around(clock.now, out),
+            self.finish_offer(clock.now, out),
+        ];
+        errands.into_iter().fold(deadline.min(membership), Time::min)
     }
 
     fn cluster(&self) -> ClusterId {

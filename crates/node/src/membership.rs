@@ -6,9 +6,8 @@ use scatterback_master::{Master, Turn};
 use scatterback_probes::Mark;
 use scatterback_protocol::machine::{Machine, Outbox};
 use scatterback_protocol::map::{ClusterMap, MapChange, Member};
-use scatterback_protocol::message::{SlotLoad, ToCoordinator, decode};
+use scatterback_protocol::message::{ToCoordinator, decode};
 use scatterback_protocol::{Addr, ClusterId, NodeId, Time};
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 /// A refusal may be about an earlier process that is not yet known to be dead.
@@ -140,17 +139,6 @@ impl Node {
         out.send(coordinator, ToCoordinator::Pong { node, counter, life });
     }
 
-    pub(crate) fn send_loads(&mut self, coordinator: Addr, out: &mut Outbox) {
-        let Some(master) = &mut self.master else { return };
-        let rates: BTreeMap<_, _> = self.traffic.rates.iter().copied().collect();
-        let slots = master.log().slot_sizes().into_iter().map(|(slot, size)| SlotLoad {
-            slot,
-            bytes: size.bytes,
-            requests_per_second: rates.get(&slot).copied().unwrap_or(0),
-        });
-        out.send(coordinator, ToCoordinator::Loads { slots: slots.collect(), log: master.member().log });
-    }
-
     /// Drops the keys. As a backup the node keeps its replicas, which may be the last there are.
     pub(crate) fn end_life(&mut self) {
         if let Some(master) = self.master.take() {
@@ -177,7 +165,7 @@ impl Node {
 
     fn begin_life(&mut self, now: Time, cluster: ClusterId, me: Member) {
         tracing::info!(node = %me.id, log = %me.log, "joined");
-        self.heard_of_map(now, self.map.version);
+        self.heard_of_map(now, self.map.version, true);
         self.backup.admit(now, cluster, me.id, me.log);
         let config = scatterback_master::Config {
             segment_bytes: self.config.segment_bytes,

@@ -47,20 +47,24 @@ pub enum ToNode {
         counter: u64,
         map_version: u64,
         growth_limit: Option<u64>,
+        /// It is the active one, and its store answers.
+        can_record: bool,
     },
     /// The coordinator cannot reach this peer, and wants a second opinion.
     Check {
         log: LogId,
         addr: Addr,
     },
-    /// Asks a node whether it is there, after a [`ToNode::Check`].
+    /// Asks a node whether it is there, after a [`ToNode::Check`] or before a move.
     Knock,
     KnockAnswered {
         log: LogId,
     },
     JoinRefused(String),
-    /// The coordinator is thinking of moving some of this node's slots.
-    WantLoads,
+    /// The coordinator is thinking of moving some of this node's slots, to some of these.
+    WantLoads {
+        takers: Vec<(LogId, Addr)>,
+    },
     /// From another node that hears no coordinator. It is answered only with a newer `Map`.
     ShareMap {
         have: u64,
@@ -248,6 +252,8 @@ pub enum ToCoordinator {
     Loads {
         log: LogId,
         slots: Vec<SlotLoad>,
+        /// Those of the takers that have answered its knock.
+        reached: Vec<LogId>,
     },
     /// The tenure's owner has no memory left for it, or gets no answer from its lender.
     CannotReplay {

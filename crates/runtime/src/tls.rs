@@ -128,8 +128,8 @@ impl Acceptor {
     ) -> Result<Acceptor, Error> {
         let (chain, key) = read_identity(dir, realm)?;
         let configure = || {
-            let builder =
-                ServerConfig::builder_with_provider(provider()).with_protocol_versions(&[&rustls::version::TLS13])?;
+            let builder = ServerConfig::builder_with_provider(provider())
+                .with_protocol_versions(&[&rustls::version::TLS13])?;
             let mut config = builder.with_client_cert_verifier(callers).with_single_cert(chain, key)?;
             config.ticketer = aws_lc_rs::Ticketer::new()?;
             config.ignore_client_order = true;

@@ -119,6 +119,20 @@ fn without_coordinators_a_crash_stops_no_master_whose_head_is_elsewhere() {
 }
 
 #[test]
+fn without_the_store_a_crash_stops_no_master_whose_head_is_elsewhere() {
+    play(8, |world| {
+        let latency = std::mem::replace(&mut world.setup.store_latency, FOREVER);
+        let subject = world.subject();
+        world.run_for(SECOND * 3);
+        let bystander = world.nodes().find(|node| *node != subject.master && !subject.backups.contains(node));
+        world.kill(bystander.expect("there are more than four nodes"));
+        world.fill_heads(subject, 20);
+        world.setup.store_latency = latency;
+        world.coordinators().for_each(|id| world.kill(id));
+    });
+}
+
+#[test]
 fn a_crash_freezes_only_the_dead_masters_keys_and_not_for_long() {
     for is_silent in [false, true] {
         play(8, |world| {

@@ -43,7 +43,7 @@ fn a_node_that_is_hot_and_full_gives_its_heat_away_first() {
     play_with(setup, |world| {
         // The balancer is kept waiting until the node is both.
         world.obstruct(Fate::Lost, FOREVER, |packet| {
-            matches!(packet.message, Message::Node(ToNode::WantLoads))
+            matches!(packet.message, Message::Node(ToNode::WantLoads { .. }))
         });
         world.run_for(SECOND * 5);
         let Subject { master: node, log, .. } = world.subject();

@@ -33,6 +33,52 @@ fn master_reaches_only(count: usize, world: &mut World) {
     assert_eq!(world.observer.deaths, [subject.log]);
 }
 
+/// Each opens its last heads on the other alone, from where they cannot be copied.
+#[test]
+fn two_masters_that_reach_only_each_other_are_recovered() {
+    play(8, |world| {
+        let subject = world.subject();
+        let other = world.nodes().find(|node| *node != subject.master && !subject.backups.contains(node));
+        let (master, other, nodes) =
+            (subject.master, other.expect("there are more than four nodes"), world.nodes());
+        // One is cut off sooner, and so is back in its next life to answer for the other's log.
+        world.obstruct(Fate::Lost, FOREVER, move |packet| {
+            packet.from == other && nodes.contains(&packet.to) && packet.to != master
+        });
+        world.run_for(SECOND);
+        split(world, vec![master, other]);
+        world.add_traffic();
+        world.set(subject.key);
+        world.read_keys(|_| true);
+    });
+}
+
+#[test]
+fn no_slots_are_moved_between_nodes_that_do_not_reach_each_other() {
+    play(10, |world| {
+        split(world, world.nodes().take(5).collect());
+        world.add_traffic();
+        world.run_for(SECOND * 3);
+        world.drain(0, false);
+        world.run_for(SECOND * 10);
+        assert!(
+            world.observer.map.tenures().all(|tenure| world.observer.owner(tenure.slots.first) != Some(0))
+        );
+        world.read_keys(|_| true);
+        assert_eq!(world.observer.deaths, []);
+    });
+}
+
+/// Cuts these nodes off from the others. All still reach the coordinators.
+fn split(world: &mut World, side: Vec<Id>) {
+    let nodes = world.nodes();
+    world.obstruct(Fate::Lost, FOREVER, move |packet| {
+        nodes.contains(&packet.from)
+            && nodes.contains(&packet.to)
+            && side.contains(&packet.from) != side.contains(&packet.to)
+    });
+}
+
 #[test]
 fn no_master_is_declared_dead_when_none_reaches_a_backup() {
     play(6, |world| {
