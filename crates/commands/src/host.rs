@@ -18,13 +18,11 @@ pub trait Host {
 
     fn writes(&self) -> Writes;
 
-    /// A wall time that has passed for every later owner of any slot, whatever its clock says.
-    fn horizon_ms(&self) -> u64 {
-        0
+    /// Whether this wall time has passed for every later owner of any slot, whatever its clock says. If not,
+    /// the node sees to it that it will.
+    fn reach_horizon(&mut self, _wall_ms: u64) -> bool {
+        false
     }
-
-    /// A request is held until the horizon has reached this time.
-    fn await_horizon(&mut self, _wall_ms: u64) {}
 
     /// A request for this slot has been run.
     fn count_request(&mut self, _slot: Slot) {}
@@ -75,7 +73,6 @@ pub enum Writes {
 pub struct Conditions {
     access: Access<'static>,
     writes: Writes,
-    horizon_ms: u64,
 }
 
 impl Conditions {
@@ -90,6 +87,6 @@ impl Conditions {
             Access::Unavailable(_) => Access::Unavailable(""),
             Access::Moved(addr) => Access::Moved(addr),
         };
-        Conditions { access, writes: host.writes(), horizon_ms: host.horizon_ms() }
+        Conditions { access, writes: host.writes() }
     }
 }

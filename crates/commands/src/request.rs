@@ -100,13 +100,9 @@ impl<'a> Request<'a> {
         if self.reply.overflowed() {
             return Err(TOO_MUCH);
         }
-        let appended = match effects.only_expiries {
-            _ if effects.writes.is_empty() => Seq(0),
-            Some(at_ms) if matches!(self.host.writes(), Writes::Refused(_)) => {
-                self.expire_unwritten(slot, at_ms)?
-            }
-            _ => self.append(slot, &effects.writes)?,
-        };
+        let needs_no_append = effects.writes.is_empty()
+            || effects.only_expiries.is_some_and(|at_ms| self.may_expire_unwritten(at_ms));
+        let appended = if needs_no_append { Seq(0) } else { self.append(slot, &effects.writes)? };
         self.tally.shown = self.tally.shown.max(effects.newest_seen).max(appended);
         Ok(result)
     }
@@ -185,14 +181,11 @@ impl<'a> Request<'a> {
         }
     }
 
-    /// Keys have expired by `at_ms`, and can get no tombstones. The horizon stands in for those.
+    /// Whether keys that had expired by `at_ms` need no tombstones, because none can be written and the horizon
+    /// has passed them. If it has not, it soon will. Holding the request would hold up its whole connection.
     #[cold]
-    fn expire_unwritten(&mut self, slot: Slot, at_ms: u64) -> Outcome<Seq> {
-        if at_ms > self.host.horizon_ms() {
-            self.host.await_horizon(at_ms);
-            return Err(Stop::Held(slot, Cause::NotReady));
-        }
-        Ok(Seq(0))
+    fn may_expire_unwritten(&mut self, at_ms: u64) -> bool {
+        matches!(self.host.writes(), Writes::Refused(_)) && self.host.reach_horizon(at_ms)
     }
 
     fn append(&mut self, slot: Slot, writes: &[Write]) -> Outcome<Seq> {

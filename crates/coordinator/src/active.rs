@@ -74,7 +74,9 @@ impl Active {
             ToCoordinator::WantMap { have } if have < state.map.version => {
                 turn.out.send(from, self.whole_map())
             }
-            ToCoordinator::Pong { node, life, .. } => self.detector.ponged(node, life, turn),
+            ToCoordinator::Pong { node, life, .. } => {
+                self.detector.ponged(node, life.map(|life| *life), turn)
+            }
             ToCoordinator::Leave { log } => self.let_leave(log),
             ToCoordinator::Loads { log, slots, reached } => self.plan_moves(log, &slots, &reached, turn),
             ToCoordinator::CannotReplay { log, tenure } => self.hand_on(log, tenure, turn),

@@ -78,12 +78,12 @@ impl Host for NodeHost<'_> {
         }
     }
 
-    fn horizon_ms(&self) -> u64 {
-        self.map.horizon_ms
-    }
-
-    fn await_horizon(&mut self, wall_ms: u64) {
-        *self.horizon_wanted_ms = wall_ms;
+    fn reach_horizon(&mut self, wall_ms: u64) -> bool {
+        let is_reached = wall_ms <= self.map.horizon_ms;
+        if !is_reached {
+            *self.horizon_wanted_ms = wall_ms;
+        }
+        is_reached
     }
 
     fn count_request(&mut self, slot: Slot) {

@@ -62,7 +62,7 @@ pub struct Node {
     ask_around_at: Time,
     /// The wall clock at the last poll.
     wall_ms: u64,
-    /// The expiry that a request last had to wait for, because writes were refused.
+    /// The last expiry that could neither be written nor be left to the horizon.
     horizon_wanted_ms: u64,
     joining: membership::Joining,
     master: Option<Master>,

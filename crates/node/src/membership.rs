@@ -135,7 +135,8 @@ impl Node {
             out.send(coordinator, ToCoordinator::WantMap { have: self.map.version });
         }
         let counter = self.backup.identity().counter;
-        let life = self.master.as_ref().map(|master| (master.member().log, self.health(master, now)));
+        let life =
+            self.master.as_ref().map(|master| Box::new((master.member().log, self.health(master, now))));
         out.send(coordinator, ToCoordinator::Pong { node, counter, life });
     }
 

@@ -199,7 +199,7 @@ pub enum ToCoordinator {
     Pong {
         node: NodeId,
         counter: u64,
-        life: Option<(LogId, Health)>,
+        life: Option<Box<(LogId, Health)>>,
     },
     /// A node has lost touch with the master of this log.
     Suspect {

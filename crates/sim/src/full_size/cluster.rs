@@ -234,7 +234,11 @@ impl<'a> Cluster<'a> {
                 let health = Health { takes_writes: true, capacity_bytes, ..Health::default() };
                 self.tell(
                     to,
-                    ToCoordinator::Pong { node, counter, life: Some((self.nodes[to].life.1, health)) },
+                    ToCoordinator::Pong {
+                        node,
+                        counter,
+                        life: Some(Box::new((self.nodes[to].life.1, health))),
+                    },
                 );
             }
             Message::Node(_) | Message::Operator(_) => {}

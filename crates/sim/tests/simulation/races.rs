@@ -279,6 +279,8 @@ pub fn key_expires_and_its_next_master_has_a_slower_clock(world: &mut World) {
 pub fn key_expires_while_writes_are_refused_and_the_clocks_go_back(world: &mut World) {
     let Subject { key, master, .. } = expiring_key_on_three_machines(world);
     world.everyone().for_each(|id| world.set_wall_clock(world.processes[id].machine, 120_000));
+    assert!(world.try_get_at(master, key).is_some_and(|reply| reply.is_error("TRYAGAIN")));
+    world.run_for(SECOND / 2);
     assert_eq!(world.try_get_at(master, key), Some(Reply::Nil));
     world.kill(master);
 }
@@ -289,7 +291,10 @@ pub fn all_clocks_but_one_run_ahead_while_writes_are_refused(world: &mut World) 
     for id in world.everyone().filter(|&id| Some(id) != is_right) {
         world.set_wall_clock(world.processes[id].machine, 120_000);
     }
-    assert!(world.try_get_at(master, key).is_none_or(|reply| reply.is_refusal()));
+    for _ in 0..3 {
+        assert!(world.try_get_at(master, key).is_some_and(|reply| reply.is_error("TRYAGAIN")));
+        world.run_for(SECOND);
+    }
     world.end_faults();
     world.run_for(SECOND * 3);
     assert!(matches!(world.try_get_at(master, key), Some(Reply::Bulk(_))));
