@@ -25,6 +25,7 @@ Start with [the freeze](freeze.md).
 - [large-hashes.md](large-hashes.md): whole values or pieces
 - [head-journal.md](head-journal.md): one sync for all of a backup's heads
 - [full-disks.md](full-disks.md): a full disk should cost writes, and never reads
+- [saturated-disks.md](saturated-disks.md): why the balancer did not come to rest on a slow disk
 
 ## Clients
 - [client-port.md](client-port.md): how some eighty commands keep the rules without knowing them

@@ -48,13 +48,12 @@ The whole suite takes 9 minutes on two cores, and under 5 on eight. Giving six t
 minute. The fuzz tests draw new inputs in each run, so we ran them at length: the files' for 3 minutes, and the client
 port's for up to 300,000 inputs or 10 minutes each. They found nothing.
 
+## Fixed later
+On a saturated disk the balancer did not come to rest. With ten nodes sharing 3,000 operations a second,
+`bench operations` failed 4 times of 4, and with eight runs at once on one disk, 11 of 16. (A write that waited for the cleaner
+was counted at each retry, but fixing that did not cure it. Giving the test the machine to itself was turned down in
+review: it would only have hidden this.) [saturated-disks.md](saturated-disks.md) has the causes.
+
 ## Not fixed
-- **On a saturated disk the balancer does not come to rest.** With ten nodes sharing 3,000 operations a second,
-  `bench operations` failed 4 times of 4: once in `grow`, and three times in `heat`, where slots were still moving after
-  120 s. The cleaner is always behind there, and the rates of requests swing by half. (A write that waited for the cleaner
-  was counted at each retry. Fixing that did not cure it: with eight such runs at once on one disk, 11 of 16 failed in `heat`,
-  and the rest took 97 to 163 s. Giving that test the machine to itself was proposed, and turned down in review: it would
-  only hide this.) At 15,000 operations `heat` takes
-  21 to 25 s, and at worst it took 39 s, on two cores beside two busy loops.
 - The examples' limit of 2 s is the promise itself, by the clock. A machine that is busy with other things can still
   break it: one run took 2.54 s at a load of 70 on 32 cores.
