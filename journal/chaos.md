@@ -43,6 +43,9 @@ wrong answer. All were on the real disk while a cluster of 1,000 nodes saturated
 
 At 7086c37, six more runs of 150 s (seeds 901 to 906) were clean, with 2.7 M writes saved and 1.6 M exact increments.
 
+At a240a67, four of 150 s (seeds 1101 to 1104, on tmpfs, one with etcd) were clean, with 1.8 M writes saved and 1.1 M exact
+increments. The slowest healing took 3.4 s. [saturated-disks.md](saturated-disks.md) has more on slow disks.
+
 ## Not covered
 Power loss (a killed process's writes survive in the page cache), clock jumps, full or failing disks, and several
 nodes on one machine.

@@ -90,6 +90,24 @@ The p99 of reads while cleaning was 1.03, 2.35, 1.05, 1.08 and 1.07 times that a
 index grew 0.85, 0.87, 2.69, 0.88 and 0.83 times. At rest it was already 4.8 ms or more, so these say little either
 way. They need repeating on a quiet machine.
 
+Again at eb8b853, after the cleaner began to keep room for heirs. Two cases ran at a time, on four cores each, at a load of
+35 to 90. No request failed and every value was right.
+
+| values, keys | writes/s at 50% | at 90% | ratio | disk / live | turns under 1 ms at 90% | longest | peak resident MiB |
+|---|---|---|---|---|---|---|---|
+| 100 B, even | 362,724 | 271,584 | 0.75 | 1.22 | 99.88% | 6.0 ms | 269 |
+| 100 B, Zipf | 367,095 | 343,404 | 0.94 | 1.21 | 99.95% | 9.1 ms | 269 |
+| 1 kB, even | 106,222 | 76,732 | 0.72 | 1.32 | 99.54% | 6.3 ms | 268 |
+| 1 kB, Zipf | 103,088 | 85,166 | 0.83 | 1.30 | 99.34% | 12 ms | 268 |
+| shifting, even | 297,134 | 241,899 | 0.81 | 1.36 | 99.98% | 3.0 ms | 282 |
+| shifting, Zipf | 305,859 | 268,317 | 0.88 | 1.31 | 99.97% | 4.3 ms | 282 |
+| 1 kB, even, alone on eight cores (a240a67) | 135,767 | 92,461 | 0.68 | 1.34 | 99.86% | 2.8 ms | 268 |
+
+In the steady case, run both ways, a backup wrote 14.7 and 15.3 MB/s, and the disk log was 1.20 at most. The p99 of reads was
+1.04 and 1.24 times that at rest while cleaning, and 1.00 and 0.97 times while the index grew. But only 99.74% and 99.70% of
+the turns were under 1 ms, against 99.98% at 9fcd9c7. **So that aim is missed on a busy machine**, and we have not shown whether it
+holds on a quiet one. All the cases together take eleven minutes.
+
 Twenty nodes, 70% full, were sent 120,000 requests a second by an outside checker, and one was killed. No answer
 was wrong in four runs, but only the last one met its aims of keeping up and of recovering within 2 s:
 

@@ -58,6 +58,10 @@ more about the machine than we would like. "Uneven" is the farthest that a node'
 In every run the history was linearizable, no restart or drain started a recovery, and the disks ended with exactly
 three files for each segment. On six to nine nodes, `local down` and Ctrl-C took 0.4 to 0.6 s.
 
+Three later runs with SQLite (one at eb8b853, two at a240a67; load 100 to 110) ended within 2.3% of even, with 67 to 93 ranges.
+The longest waits were 101 ms while growing, 35 with hot slots, 53 in the restarts, 20 in the drain and 295 in the crashes.
+A wait of 6.4 s, seen once on a loaded machine, did not come again and is not explained.
+
 ## What is left
 
 - Ranges kept multiplying: on 16 nodes there were 146, 206, 254, 283, 308 and 301 after each 50 crashes.

@@ -31,8 +31,14 @@ Four at a time on eight cores of a busy machine, each with its own disk.
 | before, with a check that ignores side segments altogether | 0 of 8 | |
 | after (eb8b853, before a rebase) | 8 of 8 | 22, 24, 27, 28, 31, 31, 35, 36 |
 | after (eb8b853), all five steps of the test | 4 of 4 | 26, 29, 32, 33 |
+| later (a240a67), all five steps | 8 of 8 | 22, 24, 27, 30, 30, 30, 31, 41 |
+| the same at 1,500 writes a second, two steps | **0 of 2** | |
 
-Three of the sixteen failures were of a request that got no answer. In the twelve runs after, the longest wait was 1.1 s.
+In three of the sixteen failures before, a request got no answer. In the twenty passes, the longest wait in `heat` was 2.4 s.
+Both chaos tests passed on the disk of 3,000 too, once each.
+
+At 1,500, `grow` now passes (it failed in the one run before), but the disk seems unable to carry the load of `heat` at all. The logs reach
+the size at which writes wait for the cleaner, masters leave five heads a second, and in the end a request gets no answer.
 
 The cleaners are still behind on such a disk: the logs held up to three times their live entries.
 
