@@ -77,8 +77,6 @@ impl Connection {
     /// Makes one read, and returns its length.
     pub fn read(&mut self, scratch: &mut [u8], items: &mut Vec<Item>) -> Result<usize, End> {
         let (is_plain, was_handshaking) = (self.stream.session().is_none(), self.stream.is_handshaking());
-        let is_direct_likely = is_plain && self.lane == Lane::Bulk && self.decoder.is_between_frames();
-        let scratch = if is_direct_likely { &mut scratch[..DIRECT_READ_BYTES_MIN] } else { scratch };
         let large_frame = self.decoder.large_frame(DIRECT_READ_BYTES_MIN).filter(|_| is_plain);
         let is_direct = large_frame.is_some();
         let room = large_frame.as_ref().map_or(scratch.len(), |frame| frame.capacity() - frame.len());

@@ -120,10 +120,6 @@ impl Decoder {
         (self.partial.capacity() <= length).then_some(&mut self.partial)
     }
 
-    pub fn is_between_frames(&self) -> bool {
-        self.partial.is_empty()
-    }
-
     fn make_room(&mut self, needed: usize, length: usize) {
         if self.partial.capacity() < needed {
             self.partial.reserve_exact(length.min(needed * TRUST_FACTOR) - self.partial.len());
