@@ -6,13 +6,13 @@ use std::time::Duration;
 pub const MB: f64 = 1e6;
 pub const GBIT: f64 = 1e9 / 8.0;
 
-/// What an heir does in a second: `measure inherit` in the log crate, with the share that it gets among 400.
-/// The larger share among 1,000 takes nearly all of its free memory, and goes at 940.
-pub const REPLAY_RATE: f64 = 1280.0 * MB;
-/// Taking bytes out of a socket.
-pub const RECEIVE_RATE: f64 = 3000.0 * MB;
-/// Checking a segment, splitting it and sending the pieces.
-pub const SPLIT_RATE: f64 = 1500.0 * MB;
+/// What an heir does in a second, with the share that it gets among 400: the lower of `measure inherit` in the log
+/// crate and `pieces receive` in the runtime. The larger share among 1,000 takes all of its free memory, and goes at 1,120.
+pub const REPLAY_RATE: f64 = 1640.0 * MB;
+/// Taking bytes out of sockets: `pieces receive`.
+pub const RECEIVE_RATE: f64 = 3550.0 * MB;
+/// Checking a segment, splitting it and sending the pieces: `pieces split`.
+pub const SPLIT_RATE: f64 = 820.0 * MB;
 /// The part of the serving thread that goes to clients and to other masters' heads.
 pub const SERVING_SHARE: f64 = 0.1;
 /// What the coordinator's driver spends on each message, in or out.
@@ -27,6 +27,8 @@ const WRITES_PER_SECOND: u64 = 3750;
 const RECENT_SECONDS: u64 = 300;
 /// Each write goes to three backups, and there to both the journal and the head's file.
 const DISK_WRITES_PER_WRITE: u64 = 6;
+/// At most: each backup notes how much it holds once a batch, and a batch may have only one write.
+const WATERMARK_BYTES_PER_WRITE: u64 = 3 * 64;
 
 /// A run of the real system, on one quiet machine with 32 cores. Times are from the fault.
 pub struct Measured {
@@ -73,7 +75,7 @@ pub fn customer_log() -> Layout {
 /// One process crashes among healthy masters of 60 GB, whose logs on disk are `on_disk` times that.
 pub fn customer(nodes: usize, log: &Layout, on_disk: f64) -> Scenario {
     let rate = 100.0 * MB;
-    let head_share = (WRITES_PER_SECOND * ENTRY_BYTES * DISK_WRITES_PER_WRITE) as f64 / rate;
+    let head_share = (WRITES_PER_SECOND * (ENTRY_BYTES * DISK_WRITES_PER_WRITE + WATERMARK_BYTES_PER_WRITE)) as f64 / rate;
     Scenario {
         nodes,
         free_bytes: (64 << 30) / 20 * 19 - LIVE_BYTES,
