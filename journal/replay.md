@@ -4,7 +4,7 @@
 for 875 MB/s. That was into an empty log. **A master that has run for a while, 89% live, managed about 340**: only 1% of
 its memory was free, and the rest was garbage that it had to compact while the keys were frozen.
 
-## Where it stands
+## The first round
 
 `measure` in the log crate, in MB/s, with entries of 590 B unless it says otherwise. Old (de74d62) and new (088febe)
 ran alternately on one machine, whose host withheld 3 to 10% of the CPU. The last four rows ran at the same time.
@@ -49,6 +49,31 @@ cores, other keys then waited 257, 198 and 228 ms, against 173 to 178, and the f
 missed its rate of requests, while the host withheld most. Now only a share of 96 MiB gets the thread (ab438c6). Waits
 were then 168, 174 and 173 ms against 190, 161 and 168, and every key was back in 445 to 462 against 484 to 751.
 
+## With sockets
+
+The model had assumed 3,000 MB/s for receiving and 1,500 for splitting. `pieces` in the runtime's examples (8155a3d) measures
+both in the serving thread's CPU time, on loopback and without TLS. **Splitting and sending makes only 820** (759, 823, 931).
+`pieces receive 41 1500` has 400 backups send an heir 1.5 GB. The machine was very busy, and equal runs differ by a
+quarter, so versions ran side by side, four times. In MB/s, for receiving and replay together:
+
+| | without | with | |
+|---|---|---|---|
+| a piece is read to its end before the next connection's (dd87a18) | 1,125, 1,001, 862, 975 | 1,199, 1,160, 1,359, 1,102 | kept |
+| entries are checked while the index is fetched (48bb357) | 1,178, 1,238, 1,111, 1,114 | 1,241, 1,303, 1,134, 1,190 | kept |
+| a short first read, so that more is read in place (6763b68) | 1,299, 1,230, 1,086, 1,099 | 1,463, 1,019, 1,035, 1,212 | removed |
+| the buffer's room is zeroed, not prefetched | 1,054, 1,103, 1,146, 1,206 | 1,126, 1,068, 1,097, 1,089 | not committed |
+| the piece is prefetched too | 1,287, 1,123, 1,058, 1,177 | 1,348, 1,141, 1,234, 1,115 | not committed |
+| huge pages for the heap, and so the index | 965, 1,056, 1,174, 1,123 | 991, 1,304, 1,027, 1,062 | not committed |
+
+The first was the find: each connection got one read a turn, so 400 pieces were half read at once, and a fifth of the
+thread's time went to the checksums that first touched them again. Sixteen runs of the final code have medians of **3,550 for
+receiving** (3,322 to 4,055) and **1,640 for replay** (1,348 to 1,997). What is left is mostly misses in the index. Splitting without
+first copying each read (5bb19db) made 754, 764 and 924, and was removed.
+
+An heir also went on compacting during its replay, to keep free the memory that was kept free for that replay. Now it
+does not (48bb357). `measure inherit` made 1,752, 1,439 and 2,058 before, and 2,101, 2,783 and 1,570 after. The share among 1,000
+needs the compaction anyway, and gained nothing that shows: 1,081, 1,061 and 1,350 before, and 1,121, 863 and 1,417 after.
+
 ## How many heirs a small log gets
 
 [On weak machines](separate-machines.md) four were too few. `bench recovery --nodes 21 --size 135MB --segment-size 8MiB
@@ -65,6 +90,9 @@ again, for little more. So a log of about 100 to 400 MB gets eight (088febe). It
 ## Not done
 
 - **Keeping a piece as a buffer** would spare one copy, but make segments of 200 kB, forty times as many.
+- **Receiving on another thread** would spare the heir a third of its time. Among 400 the disks are the limit, and among 1,000
+  it would be far from enough.
+- **Telling the allocator to keep 64 MB** gained 7 to 24% in `pieces`, but would cost every node that memory.
 - **One checksum for a piece** is cheaper than one for each entry, but would not cover the way from the first write.
 - **Writing heads once during a recovery** would give it 6.6% more of each disk. Deferring the files' writes needs a
   journal a dozen times as large, and doing without the journal was [far worse](head-journal.md).

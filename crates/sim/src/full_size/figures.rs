@@ -75,7 +75,8 @@ pub fn customer_log() -> Layout {
 /// One process crashes among healthy masters of 60 GB, whose logs on disk are `on_disk` times that.
 pub fn customer(nodes: usize, log: &Layout, on_disk: f64) -> Scenario {
     let rate = 100.0 * MB;
-    let head_share = (WRITES_PER_SECOND * (ENTRY_BYTES * DISK_WRITES_PER_WRITE + WATERMARK_BYTES_PER_WRITE)) as f64 / rate;
+    let head_share =
+        (WRITES_PER_SECOND * (ENTRY_BYTES * DISK_WRITES_PER_WRITE + WATERMARK_BYTES_PER_WRITE)) as f64 / rate;
     Scenario {
         nodes,
         free_bytes: (64 << 30) / 20 * 19 - LIVE_BYTES,
