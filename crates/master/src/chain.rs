@@ -31,6 +31,7 @@ const ENDED_MAX: usize = 4;
 /// When this many heads in a row have failed, the next must wait. Each costs its backups a file.
 const QUICK_CHANGES_MAX: u32 = 3;
 const HEARTBEATS_PER_REMINDER: u32 = 4;
+const HEARTBEATS_BEFORE_LONE_BACKUP: u32 = 6;
 
 pub struct Chain {
     pub head: Option<Head>,
@@ -38,6 +39,7 @@ pub struct Chain {
     pub lease_until: Time,
     /// When it was last answered by as many backups as the map offers, up to three.
     pub answered_in_full: Time,
+    began: Time,
     /// As the coordinator has recorded it. Until there is one, recovery takes the log to be empty.
     floor: SegmentId,
     /// Nothing waits for this floor but the freeing of replicas, so it is asked for at leisure.
@@ -94,6 +96,7 @@ impl Chain {
             stage: Stage::Opening { follows: None, after_trouble: false },
             lease_until: now,
             answered_in_full: Time(0),
+            began: now,
             floor: SegmentId(0),
             floor_wanted: SegmentId(0),
             last_writable: None,
@@ -240,6 +243,9 @@ impl Master {
         if let Some(successor) = self.chain.head.as_ref().filter(may_close).map(Head::id) {
             self.close_ended_heads(successor, turn);
         }
+        if !self.takes_writes() {
+            self.placement.knock_on_shunned(turn);
+        }
         let may_change =
             self.chain.changes < QUICK_CHANGES_MAX || turn.now >= self.chain.changed + self.timing.renewal();
         let is_in_trouble = may_change && self.shun_troublemakers(turn);
@@ -309,8 +315,9 @@ impl Master {
         // A change holds up writes for two round trips, so those that can wait are spaced out.
         let has_rested = turn.now >= self.chain.changed + self.timing.retry();
         let is_deserted = head.backups().any(|backup| !self.placement.is_still_eligible(backup, turn.map));
+        let one_will_do = self.one_backup_will_do(turn.now);
         let mut could_be_stronger =
-            || self.placement.for_head(turn.map, turn.now).len() > head.backups().count();
+            || self.placement.for_head(turn.map, turn.now, one_will_do).len() > head.backups().count();
         is_full
             || has_rested
                 && if head.takes_writes() {
@@ -328,10 +335,18 @@ impl Master {
         (turn.now >= self.supervised_until && are_eligible).then(|| head.backups().collect())
     }
 
+    /// Were a lone backup lost with its master, nobody could fence the log. So that is risked only once the
+    /// coordinator has had time to give the slots to a better connected node, and has found none.
+    fn one_backup_will_do(&self, now: Time) -> bool {
+        now >= self.chain.answered_in_full.max(self.chain.began)
+            + self.timing.heartbeat() * HEARTBEATS_BEFORE_LONE_BACKUP
+    }
+
     fn change_head(&mut self, after_trouble: bool, turn: &mut Turn) {
+        let one_will_do = self.one_backup_will_do(turn.now);
         let backups = self
             .same_backups(after_trouble, turn)
-            .unwrap_or_else(|| self.placement.for_head(turn.map, turn.now));
+            .unwrap_or_else(|| self.placement.for_head(turn.map, turn.now, one_will_do));
         let mut follows = None;
         // From here on the old head renews nothing, so its last lease began before the new one was opened.
         // That is what lets recovery time the lease from any head that it takes for the end (rule 7).

@@ -203,6 +203,10 @@ impl Master {
         }
     }
 
+    pub fn knock_answered(&mut self, life: LogId) {
+        self.placement.knock_answered(life);
+    }
+
     /// The first half of a turn, before commands run: take in what the backups have confirmed, and replay.
     /// Both halves return when they want the next turn.
     pub fn prepare(&mut self, turn: &mut Turn) -> Time {

@@ -3,6 +3,7 @@
 use crate::Turn;
 use scatterback_probes::Mutant;
 use scatterback_protocol::map::{ClusterMap, Duty, Member};
+use scatterback_protocol::message::ToNode;
 use scatterback_protocol::{Addr, COPIES, LogId, NodeId, Time, Timing};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -10,6 +11,7 @@ use std::time::Duration;
 /// How long a backup that was slow at a copy is chosen only if there is no other.
 const HEARTBEATS_SLOW: u32 = 8;
 const HEARTBEATS_CRAMPED: u32 = 4;
+const HEARTBEATS_SHUNNED: u32 = 2;
 
 /// One life of a backup. What it held in an earlier one has to be checked again (rule 15).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,6 +33,7 @@ pub struct Placement {
     cramped: BTreeMap<LogId, Time>,
     /// Backups that have lately failed this master, by their lives.
     shunned: BTreeMap<LogId, Shun>,
+    knock_at: Time,
     /// Backups that work, but slowly, and until when others are preferred.
     slow: BTreeMap<LogId, Time>,
     usual_copy_time: Option<Duration>,
@@ -44,10 +47,11 @@ enum Standard {
     Any,
 }
 
-#[derive(Default)]
 struct Shun {
+    backup: BackupId,
     until: Time,
     strikes: u32,
+    owes_answer: bool,
 }
 
 impl BackupId {
@@ -76,6 +80,7 @@ impl Placement {
             standard: Standard::Staying,
             cramped: BTreeMap::new(),
             shunned: BTreeMap::new(),
+            knock_at: Time(0),
             slow: BTreeMap::new(),
             usual_copy_time: None,
         }
@@ -119,8 +124,30 @@ impl Placement {
 
     pub fn shun(&mut self, backup: BackupId, now: Time) {
         self.shunned.retain(|_, shun| now < shun.until);
-        let shun = self.shunned.entry(backup.life).or_default();
-        *shun = Shun { until: now + self.timing.heartbeat() * 2, strikes: shun.strikes + 1 };
+        let strikes = self.shunned.get(&backup.life).map_or(0, |shun| shun.strikes) + 1;
+        let until = now + self.timing.heartbeat() * HEARTBEATS_SHUNNED;
+        self.shunned.insert(backup.life, Shun { backup, until, strikes, owes_answer: false });
+    }
+
+    /// For a master that lacks backups. Trying a silent one with a head would cost it its lease, so those stay
+    /// shunned until they answer a knock.
+    pub fn knock_on_shunned(&mut self, turn: &mut Turn) {
+        if turn.now < self.knock_at {
+            return;
+        }
+        self.knock_at = turn.now + self.timing.silence();
+        for shun in
+            self.shunned.values_mut().filter(|shun| turn.now < shun.until && shun.backup.is_alive(turn.map))
+        {
+            if std::mem::replace(&mut shun.owes_answer, true) {
+                shun.until = shun.until.max(turn.now + self.timing.heartbeat());
+            }
+            turn.out.send(shun.backup.addr, ToNode::Knock);
+        }
+    }
+
+    pub fn knock_answered(&mut self, life: LogId) {
+        self.shunned.entry(life).and_modify(|shun| shun.owes_answer = false);
     }
 
     pub fn note_copy(&mut self, took: Duration) {
@@ -145,10 +172,10 @@ impl Placement {
     }
 
     /// Three backups if at all possible. With fewer, the head takes no writes (rule 9).
-    pub fn for_head(&mut self, map: &ClusterMap, now: Time) -> Vec<BackupId> {
-        // In a small cluster a backup gets a second chance. After that two that work are better than
-        // three that do not, since they keep reads going. One alone would put the log's end at risk.
-        for (strikes_max, enough) in [(0, COPIES), (1, COPIES - 1)] {
+    pub fn for_head(&mut self, map: &ClusterMap, now: Time, one_will_do: bool) -> Vec<BackupId> {
+        // In a small cluster a backup gets a second chance. After that a few that work are better than
+        // three that do not, since they keep reads going.
+        for (strikes_max, enough) in [(0, COPIES), (1, if one_will_do { 1 } else { COPIES - 1 })] {
             let chosen = self.choose_all(map, now, strikes_max);
             if chosen.len() >= enough {
                 return chosen;

@@ -140,6 +140,7 @@ impl Node {
             }
             Message::Node(ToNode::KnockAnswered { log }) => {
                 self.checks.answered(log);
+                self.master.iter_mut().for_each(|master| master.knock_answered(log));
                 self.offer.iter_mut().for_each(|offer| offer.answered(log));
             }
             Message::Node(ToNode::ShareMap { have }) => self.share_map(from, have, out),

@@ -55,7 +55,7 @@ pub enum ToNode {
         log: LogId,
         addr: Addr,
     },
-    /// Asks a node whether it is there, after a [`ToNode::Check`] or before a move.
+    /// Asks a node whether it is there.
     Knock,
     KnockAnswered {
         log: LogId,

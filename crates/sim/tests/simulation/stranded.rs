@@ -69,6 +69,22 @@ fn no_slots_are_moved_between_nodes_that_do_not_reach_each_other() {
     });
 }
 
+#[test]
+fn reads_go_on_without_a_break_when_no_master_reaches_three_backups() {
+    for side in [2, 3] {
+        play(side * 2, |world| {
+            let subject = world.subject();
+            split(world, world.nodes().take(side).collect());
+            world.run_for(SECOND * 6);
+            for _ in 0..100 {
+                assert!(matches!(world.try_get_at(subject.master, subject.key), Some(Reply::Bulk(_))));
+                world.run_for(SECOND / 20);
+            }
+            assert_eq!(world.observer.deaths, []);
+        });
+    }
+}
+
 /// Cuts these nodes off from the others. All still reach the coordinators.
 fn split(world: &mut World, side: Vec<Id>) {
     let nodes = world.nodes();
