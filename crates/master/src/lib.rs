@@ -130,6 +130,11 @@ impl Master {
         self.chain.head.as_ref().is_some_and(head::Head::takes_writes)
     }
 
+    /// Its backups have all answered within a stall. The coordinator learns only later when they have not.
+    pub fn is_in_touch(&self, now: Time) -> bool {
+        now < self.chain.answered_in_full + self.timing.stall()
+    }
+
     /// False while too many disks are nearly full. Their last room is for the heads that keep reads going.
     pub fn has_disk_room(&self) -> bool {
         self.placement.has_room()

@@ -32,9 +32,13 @@ impl Node {
     /// Sends it once all have answered, or have had their time.
     pub(crate) fn finish_offer(&mut self, now: Time, out: &mut Outbox) -> Time {
         let is_due = |offer: &mut Offer| offer.silent.is_empty() || now >= offer.deadline;
-        if let Some(Offer { coordinator, reached, .. }) = self.offer.take_if(is_due)
+        if let Some(Offer { coordinator, mut reached, .. }) = self.offer.take_if(is_due)
             && let Some(master) = &mut self.master
         {
+            // Slots cannot be lent until their last writes are saved.
+            if !master.is_in_touch(now) {
+                reached.clear();
+            }
             let rates: BTreeMap<_, _> = self.traffic.rates.iter().copied().collect();
             let slots = master.log().slot_sizes().into_iter().map(|(slot, size)| SlotLoad {
                 slot,

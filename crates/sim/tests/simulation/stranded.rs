@@ -69,6 +69,21 @@ fn no_slots_are_moved_between_nodes_that_do_not_reach_each_other() {
     });
 }
 
+/// The coordinator still thinks that it takes writes.
+#[test]
+fn no_slots_are_moved_off_a_master_that_has_just_lost_its_backups() {
+    play(6, |world| {
+        let subject = world.subject();
+        let side = world.nodes().filter(|node| !subject.backups.contains(node));
+        split(world, side.collect());
+        let write = world.new_value(subject.key);
+        world.begin_at(subject.master, write);
+        world.drain(subject.master, false);
+        world.run_for(SECOND * 3);
+        assert!(matches!(world.try_get_at(subject.master, subject.key), Some(Reply::Bulk(_))));
+    });
+}
+
 #[test]
 fn reads_go_on_without_a_break_when_no_master_reaches_three_backups() {
     for side in [2, 3] {
