@@ -80,6 +80,7 @@ fn no_slots_are_moved_off_a_master_that_has_just_lost_its_backups() {
         world.begin_at(subject.master, write);
         world.drain(subject.master, false);
         world.run_for(SECOND * 3);
+        assert!(world.observer.map.tenures().all(|tenure| tenure.sources.is_empty()));
         assert!(matches!(world.try_get_at(subject.master, subject.key), Some(Reply::Bulk(_))));
     });
 }
