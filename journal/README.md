@@ -16,6 +16,7 @@ Start with [the freeze](freeze.md).
 - [replay.md](replay.md): how fast an heir takes in its share, and how many heirs there are
 - [full-size.md](full-size.md): masters of 60 GB among 400 and 1,000, simulated; more tables are in [full-size-runs.txt](full-size-runs.txt)
 - [separate-machines.md](separate-machines.md): faults on 7 to 159 real machines, and what sets their floor
+- [repeated-faults.md](repeated-faults.md): a fault every 10 s on slow machines, and what was sent twice
 - [starting-a-thousand-nodes.md](starting-a-thousand-nodes.md): 1,000 nodes on one machine
 
 ## Memory and disks
