@@ -2,7 +2,7 @@
 
 use crate::limits::small_memories;
 use crate::stage::{FOREVER, SECOND, Stage, play, play_with};
-use scatterback_protocol::message::{Message, ToBackup, ToMaster};
+use scatterback_protocol::message::{Message, ToBackup, ToMaster, ToNode};
 use scatterback_sim::clients::{Command, KeyKind, Reply, Request};
 use scatterback_sim::world::Id;
 use scatterback_sim::world::network::{Fate, Packet};
@@ -74,11 +74,12 @@ fn no_slots_are_moved_between_nodes_that_do_not_reach_each_other() {
 fn no_slots_are_moved_off_a_master_that_has_just_lost_its_backups() {
     play(6, |world| {
         let subject = world.subject();
+        world.drain(subject.master, false);
+        world.await_sent(|packet| matches!(packet.message, Message::Node(ToNode::WantLoads { .. })));
         let side = world.nodes().filter(|node| !subject.backups.contains(node));
         split(world, side.collect());
         let write = world.new_value(subject.key);
         world.begin_at(subject.master, write);
-        world.drain(subject.master, false);
         world.run_for(SECOND * 3);
         assert!(world.observer.map.tenures().all(|tenure| tenure.sources.is_empty()));
         assert!(matches!(world.try_get_at(subject.master, subject.key), Some(Reply::Bulk(_))));
