@@ -44,7 +44,7 @@ builds and tests. Each node held 200 MB.
 only restarted backups, that machine among them, so their keys got `-UNAVAILABLE` until it answered. That is
 [the fourth limit](../docs/guarantees.md), and they came back by themselves. But the witness takes that answer for a failure,
 and ends without checking its history. Afterwards all 931,098 keys were there; their values were not checked.
-The witness is unchanged and the run was not repeated. The guide now says both things.
+The run was not repeated. The witness is as strict as it was, unless it is given the new `--allow-unavailable`.
 
 At the 60 MB/s of these hand-overs, a node of 60 GB would need 17 of the unit's 30 minutes. That is arithmetic.
 

@@ -24,6 +24,9 @@ pub struct Options {
     /// each slot that this client writes to. Turn it off for Redis and Valkey, which lack the command; a write
     /// whose answer is lost then ends in [`Error::Unknown`].
     pub exactly_once: bool,
+    /// Whether `-UNAVAILABLE` is tried again until the timeout. By default it is reported at once, since it lasts
+    /// until some machine is brought back.
+    pub outwait_unavailable: bool,
     /// For a cluster that has users.
     pub login: Option<Login>,
     /// For a cluster whose client ports speak TLS.
@@ -41,7 +44,13 @@ pub struct Client {
 
 impl Default for Options {
     fn default() -> Options {
-        Options { timeout: Duration::from_secs(5), exactly_once: true, login: None, tls: None }
+        Options {
+            timeout: Duration::from_secs(5),
+            exactly_once: true,
+            outwait_unavailable: false,
+            login: None,
+            tls: None,
+        }
     }
 }
 

@@ -21,9 +21,6 @@ const PAUSE_MAX_PER_WAITER: Duration = Duration::from_micros(50);
 /// The errors after which a command has had no effect, and never will have.
 const REFUSALS: [&str; 7] = ["MOVED", "ASK", "TRYAGAIN", "LOADING", "CLUSTERDOWN", "OOM", "UNAVAILABLE"];
 
-/// Refusals that say something is wrong for longer than a caller would want to wait unawares.
-const LASTING_REFUSALS: [&str; 2] = ["OOM", "UNAVAILABLE"];
-
 pub struct Request<'a> {
     /// What is sent ahead of the command, to no effect of its own.
     pub before: &'a [Command],
@@ -67,7 +64,7 @@ impl<'a> Request<'a> {
             let (why, may_retry) = match result_of(outcome, writes) {
                 Err(Error::NoEffect(why)) => {
                     self.note_tenure(&why);
-                    let lasting = is_lasting(&why);
+                    let lasting = is_lasting(&why, map);
                     (why, self.in_doubt || !lasting)
                 }
                 Err(Error::Unknown(why)) => {
@@ -149,8 +146,9 @@ pub fn result_of(outcome: Outcome, writes: bool) -> Result<Reply, Error> {
     }
 }
 
-pub fn is_lasting(refusal: &str) -> bool {
-    LASTING_REFUSALS.contains(&code(refusal))
+/// Whether it says that something is wrong for longer than a caller would want to wait unawares.
+pub fn is_lasting(refusal: &str, map: &Map) -> bool {
+    code(refusal) == "OOM" || code(refusal) == "UNAVAILABLE" && !map.dialer.options.outwait_unavailable
 }
 
 /// Before a request that has waited so long is sent again.

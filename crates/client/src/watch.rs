@@ -60,7 +60,7 @@ impl<'a> Watch<'a> {
         }
         match (result_of(outcome, exec.command.writes), exec.ticket) {
             (Ok(reply), _) => Ok(Verdict::of(reply)),
-            (Err(Error::NoEffect(why)), _) if !is_lasting(&why) => Ok(Verdict::TryAgain(why)),
+            (Err(Error::NoEffect(why)), _) if !is_lasting(&why, self.map) => Ok(Verdict::TryAgain(why)),
             (Err(Error::Unknown(_)), Some(ticket)) => self.settle(ticket).await,
             (Err(error), _) => Err(error),
         }

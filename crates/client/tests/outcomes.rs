@@ -26,6 +26,13 @@ async fn a_lasting_refusal_is_reported_as_having_no_effect() {
 }
 
 #[tokio::test]
+async fn unavailable_keys_are_waited_for_on_request() {
+    let (options, script) =
+        (Options { outwait_unavailable: true, ..Options::default() }, ["-UNAVAILABLE for now", ":1"]);
+    assert_eq!(against(options, &script, async |client| client.incr_by("coins", 1).await).await.0, Ok(1));
+}
+
+#[tokio::test]
 async fn a_plain_write_whose_answer_is_lost_is_never_sent_again() {
     let (result, seen) = increment(false, &[HANG_UP, ":2"]).await;
     assert!(matches!(result, Err(Error::Unknown(_))));
@@ -107,17 +114,24 @@ async fn a_watched_commit_says_whether_it_may_have_happened() {
 #[tokio::test]
 async fn a_transaction_across_slots_is_never_sent() {
     let commands = [Command::write("INCR", "a"), Command::write("INCR", "b")];
-    let (result, seen) = against(true, &["*0"], async |client| client.transaction(&commands).await).await;
+    let (result, seen) =
+        against(Options::default(), &["*0"], async |client| client.transaction(&commands).await).await;
     assert!(matches!(result, Err(Error::NoEffect(_))) && seen.is_empty());
 }
 
 async fn increment(exactly_once: bool, script: &[&'static str]) -> (Result<i64, Error>, Vec<Words>) {
-    against(exactly_once, script, async |client| client.incr_by("coins", 1).await).await
+    against(Options { exactly_once, ..Options::default() }, script, async |client| {
+        client.incr_by("coins", 1).await
+    })
+    .await
 }
 
 async fn trade(exactly_once: bool, script: &[&'static str]) -> (Result<Vec<Reply>, Error>, Vec<Words>) {
     let decide = || async { Ok(vec![Command::write("DECR", "coins")]) };
-    against(exactly_once, script, async |client| client.watch(&["coins"], decide).await).await
+    against(Options { exactly_once, ..Options::default() }, script, async |client| {
+        client.watch(&["coins"], decide).await
+    })
+    .await
 }
 
 /// The name of each, or of the one that it wraps.
@@ -130,7 +144,7 @@ fn commands(seen: &[Words]) -> Vec<&str> {
 /// The node gives the script's answers in turn, and the last for ever. Also returns what it answered so, and
 /// each `WATCH`.
 async fn against<T>(
-    exactly_once: bool,
+    options: Options,
     script: &[&'static str],
     act: impl AsyncFnOnce(Client) -> T,
 ) -> (T, Vec<Words>) {
@@ -149,11 +163,7 @@ async fn against<T>(
             }
         })
     });
-    let client = Client::connect(
-        &[addr],
-        Options { timeout: Duration::from_secs(2), exactly_once, ..Options::default() },
-    )
-    .await;
+    let client = Client::connect(&[addr], Options { timeout: Duration::from_secs(2), ..options }).await;
     let result = act(client.unwrap()).await;
     (result, seen.lock().unwrap().clone())
 }

@@ -47,6 +47,9 @@ pub struct Witness {
     /// A request that waits longer fails the run. Allow for a restart of the whole cluster, if you will try one
     #[arg(long, value_name = "SECONDS", default_value_t = 60, value_parser = clap::value_parser!(u32).range(1..))]
     patience: u32,
+    /// Count -UNAVAILABLE as waiting, and not as a failure. It is to be expected when all machines restart at once
+    #[arg(long)]
+    allow_unavailable: bool,
     /// Threads that load, send and check
     #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u16).range(1..))]
     threads: u16,
@@ -80,6 +83,7 @@ impl Witness {
         let mut crew = Crew::new(self.cluster.clone(), self.access.options()?);
         crew.threads = self.threads.into();
         crew.options.timeout = Duration::from_secs(self.patience.into());
+        crew.options.outwait_unavailable = self.allow_unavailable;
         let keys = Keys::weighing(self.prefix.clone().leak(), self.size, Sizes(100, 4000), Vec::new());
         let per_second = |sweep: fn(&Crew, &Keys) -> Result<()>| {
             let began = Instant::now();
