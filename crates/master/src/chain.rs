@@ -193,7 +193,7 @@ impl Master {
     pub(crate) fn count_confirmations(&mut self) {
         let chain = &mut self.chain;
         let Some(head) = &mut chain.head else { return };
-        if head.takes_writes() || !self.placement.has_room() {
+        if head.takes_writes() || self.placement.can_expect_no_more_than(head.backups().count()) {
             chain.answered_in_full = chain.answered_in_full.max(head.granted());
         }
         if let Stage::Fencing { follows, .. } = &chain.stage {

@@ -27,6 +27,8 @@ pub struct Placement {
     pub rng: fastrand::Rng,
     /// The nodes that are up on other machines, and meet the standard.
     candidates: Vec<NodeId>,
+    /// They are on more than one machine.
+    has_choice: bool,
     standard: Standard,
     /// Backups that have told this master of a nearly full disk, and until when that is believed. The map says so
     /// too, but later, and not at all without a coordinator.
@@ -77,6 +79,7 @@ impl Placement {
             timing,
             rng,
             candidates: Vec::new(),
+            has_choice: false,
             standard: Standard::Staying,
             cramped: BTreeMap::new(),
             shunned: BTreeMap::new(),
@@ -97,6 +100,8 @@ impl Placement {
             [Standard::Staying, Standard::HasRoom].into_iter().find(leaves_enough).unwrap_or(Standard::Any);
         self.candidates =
             others().filter(|member| self.meets(self.standard, member)).map(|member| member.id).collect();
+        let mut machines = self.candidates.iter().map(|node| &map.members[node].profile.machine);
+        self.has_choice = machines.next().is_some_and(|first| machines.any(|other| other != first));
     }
 
     pub fn note_cramped(&mut self, backup: BackupId, turn: &Turn) {
@@ -115,6 +120,11 @@ impl Placement {
     /// Whether three other machines have disks that are not nearly full.
     pub fn has_room(&self) -> bool {
         self.standard != Standard::Any
+    }
+
+    /// Whether the map itself explains a head with so few backups, rather than the network.
+    pub fn can_expect_no_more_than(&self, backups: usize) -> bool {
+        !self.has_room() && (backups > 1 || !self.has_choice)
     }
 
     /// False once it is leaving or cramped, and can be done without.

@@ -1,7 +1,7 @@
 //! Slots whose master is alive and answers the coordinator, but will never be able to serve them.
 
 use crate::limits::small_memories;
-use crate::stage::{FOREVER, SECOND, Stage, play, play_with};
+use crate::stage::{FOREVER, SECOND, Stage, Subject, play, play_with};
 use scatterback_protocol::message::{Message, ToBackup, ToMaster, ToNode};
 use scatterback_sim::clients::{Command, KeyKind, Reply, Request};
 use scatterback_sim::world::Id;
@@ -92,13 +92,28 @@ fn reads_go_on_without_a_break_when_no_master_reaches_three_backups() {
         play(side * 2, |world| {
             let subject = world.subject();
             split(world, world.nodes().take(side).collect());
-            world.run_for(SECOND * 6);
-            for _ in 0..100 {
-                assert!(matches!(world.try_get_at(subject.master, subject.key), Some(Reply::Bulk(_))));
-                world.run_for(SECOND / 20);
-            }
+            serves_reads_without_a_break(world, subject);
             assert_eq!(world.observer.deaths, []);
         });
+    }
+}
+
+#[test]
+fn reads_go_on_without_a_break_when_three_machines_are_left_and_a_link_fails() {
+    play(4, |world| {
+        let subject @ Subject { master, backups: [dead, near, _], .. } = world.subject();
+        world.kill(dead);
+        world.run_for(SECOND * 3);
+        split(world, vec![master, near]);
+        serves_reads_without_a_break(world, subject);
+    });
+}
+
+fn serves_reads_without_a_break(world: &mut World, subject: Subject) {
+    world.run_for(SECOND * 6);
+    for _ in 0..100 {
+        assert!(matches!(world.try_get_at(subject.master, subject.key), Some(Reply::Bulk(_))));
+        world.run_for(SECOND / 20);
     }
 }
 
