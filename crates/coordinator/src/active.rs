@@ -85,7 +85,6 @@ impl Active {
                 self.raise_floor(from, log, floor, read_only, turn)
             }
             ToCoordinator::Reached { log, milestone } => self.milestones.heard(log, milestone),
-
             ToCoordinator::DropSources { log, tenure } => {
                 self.sources_to_drop.insert((log, tenure));
             }

@@ -9,7 +9,7 @@ use crate::Turn;
 use crate::active::Active;
 use crate::homes::Homes;
 use crate::selection::{Holdings, SLOT_WEIGHT};
-use crate::shares::{MOVE_BYTES_MAX, Reason, Share, Survey};
+use crate::shares::{MOVE_BYTES_MAX, MOVES_PER_LEAVER_MAX, Reason, Share, Survey};
 use crate::state::Change;
 use scatterback_probes::Mark;
 use scatterback_protocol::map::{Duty, MapChange, Source, Tenure};
@@ -61,10 +61,14 @@ impl Active {
             survey.shares.iter().filter(is_rested).filter(|share| survey.reason(share).is_some()).collect();
         donors.sort_by(|one, other| other.excess().total_cmp(&one.excess()));
         let takers = survey.shares.iter().filter(|share| share.can_take && share.excess() < 0.0).count();
-        for donor in donors.into_iter().take(takers.clamp(1, MOVES_MAX)) {
+        donors.truncate(takers.clamp(1, MOVES_MAX));
+        // All are told of the same takers, so there must be enough for the last that answers.
+        let leavers = donors.iter().filter(|donor| donor.is_leaving).count();
+        let count = MOVES_MAX.max(leavers * MOVES_PER_LEAVER_MAX);
+        for donor in donors {
             self.balancer.resting.insert(donor.node, turn.now + turn.config.timing.heartbeat());
             let members = &self.ledger.draft.map.members;
-            let takers = survey.likely_takers(donor, MOVES_MAX).into_iter();
+            let takers = survey.likely_takers(donor, count).into_iter();
             let takers = takers.map(|node| (members[&node].log, members[&node].profile.peer_addr)).collect();
             turn.out.send(members[&donor.node].profile.peer_addr, ToNode::WantLoads { takers });
         }

@@ -15,7 +15,7 @@ const REQUEST_TOLERANCE: f64 = 0.25;
 const REQUEST_EXCESS_MIN: f64 = 200.0;
 /// Scans and large hashes wait for a whole move, so it is kept short unless one slot is larger.
 pub const MOVE_BYTES_MAX: u64 = 32 << 20;
-const MOVES_PER_LEAVER_MAX: usize = 8;
+pub const MOVES_PER_LEAVER_MAX: usize = 8;
 
 /// One node, as the balancer sees it.
 #[derive(Clone, Copy)]

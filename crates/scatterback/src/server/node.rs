@@ -48,7 +48,7 @@ pub struct Flags {
     /// How long one pass over all its replicas, looking for damage, should take
     #[arg(long, value_name = "TIME", default_value = "10m", value_parser = humantime::parse_duration)]
     scrub_interval: Duration,
-    /// Take no slots until some master dies or leaves
+    /// Take no slots until some master dies, or the last that started with slots leaves
     #[arg(long)]
     start_empty: bool,
     /// Let clients use FLUSHALL and FLUSHDB

@@ -1,13 +1,13 @@
 //! When an operator is told that a node is drained, its disk is empty and stays so. And a drain that is
 //! cut short harms nobody.
 
-use crate::stage::{FOREVER, SECOND, Stage, play};
+use crate::stage::{FOREVER, SECOND, Stage, play, play_with};
 use scatterback_protocol::disk::DiskLane;
 use scatterback_protocol::message::{Message, ToNode};
-use scatterback_sim::World;
 use scatterback_sim::world::Id;
 use scatterback_sim::world::disk::DiskTrouble;
 use scatterback_sim::world::network::{Fate, Packet, peer_addr};
+use scatterback_sim::{Setup, World};
 
 #[test]
 fn files_that_wait_to_be_deleted_still_count() {
@@ -113,4 +113,36 @@ fn demand_empty(world: &mut World, node: Id) {
         world.processes[node].disk.files().any(|(name, _)| !["identity", "journal"].contains(&&**name))
     };
     assert!(!has_replicas(world) && !world.run_until(SECOND * 2, has_replicas), "it has replicas");
+}
+
+#[test]
+fn nodes_that_stop_together_do_not_all_offer_their_slots_to_the_same_few() {
+    play(28, |world| {
+        let mut waiting: Vec<_> = (0..3).filter_map(|node| world.observer.log_of(node)).collect();
+        (0..3).for_each(|node| world.stop(node));
+        // One that finds no taker is not asked again for a heartbeat.
+        for _ in 0..500 {
+            world.run_for(SECOND / 1000);
+            let sources = || world.observer.map.tenures().flat_map(|tenure| &tenure.sources);
+            waiting.retain(|&log| sources().all(|source| source.log != log));
+        }
+        assert_eq!(waiting, []);
+    });
+}
+
+#[test]
+fn nodes_that_start_empty_get_slots_from_a_death_and_not_from_a_drain() {
+    let setup = |seed| Setup { masters: 3, rebalance: true, ..Setup::plain(seed, 7) };
+    play_with(setup, |world| {
+        let owns_slots = |world: &World, node| {
+            world.observer.map.tenures().any(|tenure| world.observer.owner(tenure.slots.first) == Some(node))
+        };
+        world.drain(0, false);
+        world.run_for(SECOND * 10);
+        assert_eq!(world.nodes().filter(|&node| owns_slots(world, node)).collect::<Vec<_>>(), [1, 2]);
+        world.kill(1);
+        world.run_for(SECOND * 3);
+        assert!((3..7).any(|node| owns_slots(world, node)));
+        world.drain(0, true);
+    });
 }
