@@ -60,13 +60,16 @@ fn nothing_is_read_again_for_links_that_are_only_slow() {
 fn a_slow_disk_does_not_hold_up_recent_keys() {
     // One read of a segment takes a tenth of a second. Waiting for a read to be overdue would take four.
     let scenario = Scenario { fault: Fault::Dark, slow_disks: (4, 10.0 * MB), ..small() };
+    let mut excused = 0;
     for seed in 0..10 {
         let outcome = scenario.run(seed).expect("every key comes back");
+        excused += outcome.recent_only_on_slow;
         // Such a segment takes a whole second, whoever reads it.
         let unavoidable = Duration::from_secs(outcome.recent_only_on_slow as u64);
         let limit = Duration::from_millis(330).max(unavoidable + Duration::from_millis(100));
         assert!(outcome.recent_keys - outcome.declared < limit, "{outcome:?}");
     }
+    assert!(excused <= 1, "the bound was lifted for {excused} segments");
 }
 
 #[test]
