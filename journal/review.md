@@ -149,3 +149,28 @@ Two more readers, who wrote none of it, read the last changes to tests without r
 | 13322e2 | A bug: a host that took no writes held up all balancing of memory. Fixed in 0375130. Neither has a test of its own. |
 | 452c9f5, the simulator's transfers | The old client was wrong: in seed 44957 it left a `WATCH` behind, and `-CROSSSLOT` was the right answer. The new one is stricter. We first blamed `EXEC`, changed it (cc72f12), and found that the seed still failed. |
 | the audit's own corrections | Sound, but one had dropped a wait, which is back. `drain-cancelled` does not confirm that the drain is still waiting. |
+
+### After the horizon, the prompt watermark and the knocks
+
+| change | verdict |
+|---|---|
+| `await_whole` (eb8b853) | **The old test was wrong:** it wanted every cleaner idle at once under load, which nothing promises. The new one has the same patience, and every copy that was under way must end within it. Without load all copying must stop, which is new. |
+| `a_slow_disk_does_not_hold_up_recent_keys` allows for a segment that is only on slow disks | **Right:** no reader can beat a second then. But nothing kept the excuse from covering every seed. Now it may cover one segment in all. |
+| The audit's `headless` | **The old one was wrong:** it demanded what limit 7 rules out. The new one keeps the crash just after the coordinators', adds writes, and also fails if a master without a lease answers. |
+| The audit's `balance-empty` was removed | **It was wrong**, since the balancer leaves such nodes out on purpose. But nothing replaced it, and the new help was untrue too: a drain gives them nothing. `nodes_that_start_empty_get_slots_from_a_death_and_not_from_a_drain` now tests that. |
+| A read ahead of the horizon is refused, not held (5370860) | **The old test was not wrong; the behaviour was changed**, and is a stated limit. The new one is as strict: exactly `-TRYAGAIN`, then "not found" within 0.5 s, where a second was allowed. |
+| A crash without coordinators; a master that reaches no backup | **Stricter.** The crash comes after 10 ms, not 2 s, silent coordinators are added, and the old partition is kept as it was. |
+| `urgent_work_goes_first_but_nothing_starves` looks at the seventh second | **Weaker for a recovery's first five seconds, on purpose.** Its bounds are the same after them, and a new test demands that nothing starves before. |
+| The journal's size in tests, and the wire's version | **The same** sizes as before. |
+
+Two bugs, each shown by a script before it was fixed:
+
+- **A lone backup passed for all that could be expected** once only three machines were left. With a link down too, its master went
+  back to the silent one, and lost its reads for five seconds at a time. My first fix, to keep a lone backup once it had one, failed the same
+  script: the two that reached each other still counted as well connected, so the third was declared dead, and its next life was tried anew.
+- **Nodes that left together all knocked on the same sixteen takers**, which the first two used up. The rest waited 800 ms for
+  each further try, and a clean stop gives up after three.
+
+In the rest I found nothing, by reading. A watermark follows the sync that covers it, and the journal is restored before any file is
+judged. An older open head on a sealed backup shows that no later one counted, so its lease is the last. `EXEC` looks at
+each watched key, so an expiry without a write still fails it. An heir's window always holds the newest segment that it lacks.
