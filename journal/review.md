@@ -161,6 +161,8 @@ Two more readers, who wrote none of it, read the last changes to tests without r
 | A read ahead of the horizon is refused, not held (5370860) | **The old test was not wrong; the behaviour was changed**, and is a stated limit. The new one is as strict: exactly `-TRYAGAIN`, then "not found" within 0.5 s, where a second was allowed. |
 | A crash without coordinators; a master that reaches no backup | **Stricter.** The crash comes after 10 ms, not 2 s, silent coordinators are added, and the old partition is kept as it was. |
 | `urgent_work_goes_first_but_nothing_starves` looks at the seventh second | **Weaker for a recovery's first five seconds, on purpose.** Its bounds are the same after them, and a new test demands that nothing starves before. |
+| `bench witness --allow-unavailable` (47459ca) | **As strict by default.** With it, that answer counts as waiting, so the patience still bounds it and every value is still checked. But it excuses `-UNAVAILABLE` for the whole run, so use it only for a restart of everything. The run that failed stays failed. |
+| The script for a master that has just lost its backups (0a12d6b) | **Stricter:** it cuts the links at the moment that matters. |
 | The journal's size in tests, and the wire's version | **The same** sizes as before. |
 
 Two bugs, each shown by a script before it was fixed:
