@@ -113,10 +113,13 @@ held up no move in two of three.
 Among the newest scenarios, after their first runs:
 
 - The one for scrubbing had not set the interval. One planted fault was put in a key that it could not affect.
-- The one for recent keys gave the oldest 10 s, which nothing promises: the load took most of the disks' time. They now have 30.
+- The one for recent keys gave the oldest 10 s, which nothing promises: the load probably took most of the disks' time. They now have 30.
 - The one for wiped etcd members was written before limit 8, and killed a coordinator too. That round now restarts the third, as the manual says.
 - One that wanted `--start-empty` nodes balanced was dropped when the text was changed. The same check runs without that flag.
 - The one for expiry was tightened with the second horizon: only an owner's clock may expire a key.
+
+These were [read by another](review.md#the-audits-last-changes), who found three weaker than before and tightened them: the one for recent keys,
+the one for wiped members, and one for partitions that had been divided in two. That added two scenarios, which the run above did not have.
 
 Earlier changes were read by others ([review.md](review.md)). They put right the scenarios' own mistakes, but for one that is **less strict**:
 `ONCE` from a slow clock may now be refused, because the promise was weakened to fit the system.

@@ -176,3 +176,19 @@ Two bugs, each shown by a script before it was fixed:
 In the rest I found nothing, by reading. A watermark follows the sync that covers it, and the journal is restored before any file is
 judged. An older open head on a sealed backup shows that no later one counted, so its lease is the last. `EXEC` looks at
 each watched key, so an expiry without a write still fails it. An heir's window always holds the newest segment that it lacks.
+
+### The audit's last changes
+
+Read by one more who wrote none of them, with the records of their runs. What was tightened here was built, but not run by that reader.
+
+| change | verdict |
+|---|---|
+| `lender-link` | **The old one was wrong:** it waited for a move that rightly no longer begins. The new one is **as strict**: only the setup differs. Neither confirms that the heir was held up. It was in four of the new one's five runs. |
+| `recent` gives the oldest keys 30 s | **The old 10 s were not promised, but the new one was weaker.** That the load took the disks' time was not measured, and the newest keys' bound, half of the oldest's, had grown from 5 s to 15. It is 5 again, and `recent-quiet` demands the 10 s while the load rests. |
+| `etcd-wiped` follows limit 8 | **The old one was wrong:** it wanted no restart after a coordinator had failed too. **The new one was weaker** by two faults. Both are back: the active coordinator dies with a second wipe, and in `etcd-behind` all die before the wiped members return to one that is behind. The store must also stay down after the coordinators restart. |
+| `scrub` sets its interval | **Right, and as strict.** With the default it fails. It judges only that the data survive: 58 of 205 rotten files were still on disk after 2.5 intervals. |
+| The planted expiry fault | **Right.** A key whose reprieve got no answer may be found late, so that fault was none. Real reads are judged as before. |
+| `split` in two halves | **The old one was not wrong.** It was slow because the system failed it, and the second half lost its draws and its history. It is whole again, and the half runs too. |
+| Only an owner's clock may expire a key | **Stricter:** an excuse was removed, and none added. |
+| The test in place of `balance-empty` | **Right for what the flag's help now says**, but for its last clause, which has no test. `balance` keeps the bounds without the flag. The manual's "every node's memory" still names no exception. |
+| `no_slots_are_moved_off_a_master_that_has_just_lost_its_backups` | **Stricter.** It was changed because it passed without the fix. A move that is stuck shows in the map, and one that ended shows in the read. No mutant keeps it honest. |
