@@ -1,8 +1,10 @@
 //! Slots whose master is alive and answers the coordinator, but will never be able to serve them.
 
 use crate::limits::small_memories;
+use crate::races;
 use crate::stage::{FOREVER, SECOND, Stage, Subject, play, play_with};
-use scatterback_protocol::message::{Message, ToBackup, ToMaster, ToNode};
+use scatterback_protocol::message::{Message, ToBackup, ToCoordinator, ToMaster, ToNode};
+use scatterback_protocol::slot::SLOT_COUNT;
 use scatterback_sim::clients::{Command, KeyKind, Reply, Request};
 use scatterback_sim::world::Id;
 use scatterback_sim::world::network::{Fate, Packet};
@@ -152,6 +154,30 @@ fn a_replay_ends_although_only_one_holder_of_a_segment_reaches_the_heirs() {
         });
         world.kill(subject.master);
         world.read_keys(|_| true);
+    });
+}
+
+/// The source's segments were last sent long ago, to the first heir. That says nothing about the network.
+#[test]
+fn a_lost_piece_is_soon_sent_again_when_a_source_is_read_a_second_time() {
+    play_with(races::setup, |world| {
+        let first = world.subject();
+        world.obstruct(Fate::Lost, FOREVER, |packet| {
+            matches!(packet.message, Message::Coordinator(ToCoordinator::DropSources { .. }))
+        });
+        world.kill(first.master);
+        world.read_keys(|_| true);
+        world.run_for(SECOND * 10);
+        let segments = world.observer.digest(first.log).expect("it has a head").segments;
+        let lost = segments.first().expect("the log is long").id;
+        world.obstruct(Fate::Lost, SECOND / 2, move |packet| {
+            matches!(packet.message, Message::Master(ToMaster::Piece { source, segment, .. }) if (source, segment) == (first.log, lost))
+        });
+        let heir = world.subject_of(first.key).master;
+        world.kill(heir);
+        world.run_for(SECOND * 2);
+        let status = world.status().expect("a coordinator answers");
+        assert_eq!(status.nodes.iter().map(|node| node.slots_served).sum::<usize>(), SLOT_COUNT);
     });
 }
 

@@ -226,8 +226,7 @@ impl Reading {
         let horizon = last_to_come.filter(|_| is_receiving).unwrap_or(turn.now);
         let patience = turn.config.timing.failure_timeout + self.usual_trip * 2;
         let is_lost = |sent_at| sent_at + patience <= horizon;
-        let under_way = lacked_now.iter().filter_map(|it| Some((it.info.id, it.sent_at?))).collect();
-        self.answered.insert(tenure, Answer { at: turn.now, lacking: lacking.len(), under_way });
+        let mut under_way = Vec::new();
         let knows_all = lacked_now.len() == lacking.len();
         self.reach = self.reach.min(window_end(&lacked_now, self.partitions.len()));
         for segment in lacked_now {
@@ -242,7 +241,11 @@ impl Reading {
                     segment.others_until = turn.now + turn.config.timing.renewal();
                 }
             }
+            // While it is wanted, its last sending was to others, perhaps long ago, or is taken for lost.
+            let sent_at = segment.sent_at.filter(|_| !segment.wanted_by.contains(&tenure));
+            under_way.extend(sent_at.map(|at| (segment.info.id, at)));
         }
+        self.answered.insert(tenure, Answer { at: turn.now, lacking: lacking.len(), under_way });
         if lacked.is_none() {
             self.ready.extend(self.readers.keys());
         }
