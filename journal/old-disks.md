@@ -46,6 +46,7 @@ down as part of the limit. But a cut is not a snapshot: it leaves the start of t
 
 The watermark may name bytes that are synced only in the journal, since those are put back before any head is judged. It must not
 be written if the sync failed, or a full disk would make a sound head look damaged: hence `DiskOp::StopOnFailure`. It costs
-one more write of 64 bytes to the page cache, on the disk's thread, for each head in a batch.
+one more write of 64 bytes to the page cache, on the disk's thread, for each head in a batch. In alternating runs a lone `SET` took
+487, 481 and 534 µs with it, and 524, 568 and 585 before, so that is lost in the noise.
 
 A loss of power can still take the last watermarks, and under `--durability memory` they are as late as they were.

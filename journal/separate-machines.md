@@ -8,7 +8,8 @@ no packet is ever late. These runs used rented virtual machines, with etcd, TLS 
   node was declared dead, [among 159](#159-machines).
 - From 45 machines on, the freeze was under 1 s in the median, and 1.4 s at worst. **At 7 and 10 it missed the 2 s**, by far at 7.
 - The floor is CPU, and the largest part of that goes to the tunnelled network.
-- **400 machines have not been tried.** Three times we could not get them; 159 servers were the most.
+- **400 machines have not been tried.** We could not get them, and 159 servers were the most. [400 nodes on 16 machines](#400-nodes-on-16-machines)
+  gave right answers, and froze for 0.2 to 1.4 s.
 
 ## The set-up
 A node had one core, `--memory 1GiB` and `--disk-rate 100MB`. At 7 and 10, three of the machines also ran a coordinator and
@@ -78,6 +79,25 @@ was 11,500 requests a second, and the dead logs had 53 to 61 MB. The 120,615 sav
 **There was one false death**, while the keys were being loaded and before any fault. The node itself was running: its log shows it
 giving up on all three of its backups in the same instant, and hearing again 0.35 s after the silence began. So its machine was off the
 network for just the `failure-timeout`, and the verdict was by the book. We do not know what stopped the tunnel. Its keys were back within a second.
+
+## 400 nodes on 16 machines
+This is no substitute for 400 machines, but it has their map, coordinator and connections on a real network. Each machine had eight
+cores and 25 nodes, and three of them also a coordinator and etcd. One run at 9c362b3, with the default timeout: 1.5 to 2.8 ms a round trip,
+153 to 285 MB/s a stream, 10,000 requests a second, and logs of only 11 MB.
+
+| fault | masters lost | freeze, s | longest wait for other keys, s |
+|---|---|---|---|
+| a master is killed, twice | 1 | 0.22, 0.26 | under 0.05 |
+| a machine loses power | 25 | 0.73 | 0.34 |
+| it is paused | 25 | 0.84 | 0.27 |
+| it is cut off one way | 25 | 0.82 | 0.32 |
+| its disk falls to 20 operations a second | 0 | none | 0.83 |
+| two are cut off together | 50 | 1.38 | 1.01 |
+| the active coordinator's machine loses power | 25 | 1.44 | 0.47 |
+| all lose power, for about 4 s | 400 | 17.7 | |
+
+There was no false death. The 238,523 saved writes in the history were linearizable, and 3.7 million keys were read back. With logs so small,
+the lease and the detection set the floor. The machines were under half busy.
 
 ## What sets the floor
 A silent master is declared dead after about 0.37 s, and a killed one at once, though its lease lasts 0.2 s more. The rest is
