@@ -105,8 +105,8 @@ Again at eb8b853, after the cleaner began to keep room for heirs. Two cases ran 
 
 In the steady case, run both ways, a backup wrote 14.7 and 15.3 MB/s, and the disk log was 1.20 at most. The p99 of reads was
 1.04 and 1.24 times that at rest while cleaning, and 1.00 and 0.97 times while the index grew. But only 99.74% and 99.70% of
-the turns were under 1 ms, against 99.98% at 9fcd9c7. **So that aim is missed on a busy machine**, and we have not shown whether it
-holds on a quiet one. All the cases together take eleven minutes.
+the turns were under 1 ms, against 99.98% at 9fcd9c7. **So that aim is missed on a busy machine.** On a quiet one, at 9c362b3,
+all were, and the longest took 0.5 ms. All the cases together take eleven minutes.
 
 Twenty nodes, 70% full, were sent 120,000 requests a second by an outside checker, and one was killed. No answer
 was wrong in four runs, but only the last one met its aims of keeping up and of recovering within 2 s:

@@ -60,8 +60,26 @@ on a busy machine both we and Valkey have had runs of 15 µs.
 
 ## Runs
 
-The README's times for us and for Valkey with replicas are three rounds in turn at 452c9f5, on 32 quiet cores. Its other
-figures are three rounds at 803c844, the systems in turn, on cores 16 to 31 of 32. Builds and tests ran on the
+The README's table is three rounds at 9c362b3, the systems in turn, on 32 quiet cores. Our pipelined `SET`s are lower there than in the
+table below, so we then ran old and new alternately: 631, 665, 749 and 665 thousand at 452c9f5, and 666, 705, 666 and 571 at 109db1a. It is noise.
+
+This was the table before:
+
+| | command | Scatterback | baseline | Valkey 9 Cluster, two replicas |
+|---|---|---|---|---|
+| a master of 3 GB among 21 is killed: recent keys back, s | `freeze` | 0.29, 0.28, 0.29 | 18.3, 25.9, 17.3 | 0.79, 0.94, 0.95 |
+| every key back, s (our disks' floor is 1.5) | `freeze` | 1.64, 1.67, 1.68 | 18.3, 25.9, 17.3 | 0.79, 0.94, 0.95 |
+| a master is cut off, at 5,000 writes a second: writes lost after OK | `loss` | 0, 0, 0 | 0, 0, 0 | 2,703, 2,873, 3,839 |
+| a master is paused: the same | `loss --fault pause` | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 |
+| master's bytes a key, beyond its 124 of key and value | `memory` | 35, 35, 35 | 35, 35, 35 | 69, 69, 69 |
+| cluster's memory for each byte of data | `memory` | 1.36, 1.34, 1.36 | 1.29, 1.29, 1.29 | 4.71, 4.71, 4.71 |
+| a lone `GET`, median µs | `speed` | 39, 39, 39 | 23, 63, 71 | 71, 71, 71 |
+| pipelined `GET`s, thousands a second | `speed` | 1,713, 1,713, 1,332 | 544, 665, 666 | 705, 666, 599 |
+| pipelined `SET`s, thousands a second | `speed` | 666, 599, 545 | 307, 307, 352 | 443, 333, 444 |
+| the same, Valkey without replicas | `speed --replicas 0` | | | 570, 571, 499 |
+
+Its times for us and for Valkey with replicas were three rounds in turn at 452c9f5, on 32 quiet cores. Its other
+figures were three rounds at 803c844, the systems in turn, on cores 16 to 31 of 32. Builds and tests ran on the
 same cores: the load was 35 to 70 during `freeze`, and 16 to 30 during `speed`. The runs of `loss` and `memory` ran side by side.
 
 The times that the quiet rounds replaced were:
