@@ -160,7 +160,11 @@ impl<'a: 'log, 'log> Hash<'a, 'log> {
     fn piece_at(&self, keys: &mut View<'a, 'log>, position: impl Fn() -> u32) -> Outcome<(Node, &'log [u8])> {
         let (node, piece) = match self.shape {
             Shape::Whole(bytes) => (Node::ROOT, bytes),
-            Shape::Large(large) => large.leaf(keys, position())?.ok_or(CORRUPT)?,
+            Shape::Large(large) => {
+                // A piece is missing only once an operator has accepted a loss. What is left should be readable.
+                let position = position();
+                large.leaf(keys, position)?.unwrap_or((Node::around(position, large.depth), &[]))
+            }
         };
         keys.charge(piece.len().min(PIECE_BYTES_MAX))?;
         Ok((node, piece))

@@ -2,7 +2,8 @@
 
 use crate::rig::Rig;
 use scatterback_commands::Access;
-use scatterback_log::Kind;
+use scatterback_log::{Kind, Write};
+use scatterback_protocol::Slot;
 use std::collections::BTreeSet;
 
 fn fill(rig: &mut Rig, key: &str, fields: usize) {
@@ -32,6 +33,23 @@ fn no_change_to_one_field_appends_more_than_4_kb() {
         }
         assert_eq!((rig.ask("EXISTS h"), sweep(&mut rig)), (":0".into(), [0, 0]));
     }
+}
+
+#[test]
+fn a_hash_that_has_lost_a_piece_can_still_be_read_and_mended() {
+    let (mut rig, slot) = (Rig::new(), Slot::of(b"h"));
+    fill(&mut rig, "h", 500);
+    let (whole, mut pieces) = (rig.ask("HGETALL h"), Vec::new());
+    rig.host.log.scan(slot, 0, usize::MAX, |entry| {
+        pieces.extend((entry.kind == Kind::Piece).then(|| entry.key.to_vec()))
+    });
+    let loss = Write { kind: Kind::Tombstone, expires_at_ms: None, key: &pieces[0], value: &[] };
+    rig.host.log.append(slot, &[loss]).unwrap();
+    rig.save();
+    let left = rig.ask("HGETALL h").matches("item:").count();
+    assert!((400..500).contains(&left), "{left} fields are left");
+    fill(&mut rig, "h", 500);
+    assert_eq!(rig.ask("HGETALL h").len(), whole.len());
 }
 
 #[test]
