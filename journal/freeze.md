@@ -32,6 +32,19 @@ and two at 452c9f5. All passed, and so did one run each of four of them on a ver
 | game-day | 429, 437, 425, 432, 454 | 498, 506, 514, 522, 524 | 334, 330, 221, 245, 209 |
 | thousand | 426, 435, 443, 396, 512 | 426, 435, 443, 397, 512 | 118, 128, 123, 102, 137 |
 
+After the work on [repeated faults](repeated-faults.md) and on [reading](full-size.md), one run at 9c362b3 and one at e530daf:
+
+| workload | recent keys | every key | worst wait of other keys |
+|---|---|---|---|
+| crash | 300, 301 | 317, 358 | 177, 154 |
+| silent | 563, 578 | 668, 757 | 173, 155 |
+| deep | 270, 267 | 1,692, 1,684 | 82, 30 |
+| straggler | 275, 272 | 568, 505 | 52, 60 |
+| game-day | 425, 414 | 478, 452 | 253, 255 |
+| thousand | 424, 465 | 424, 466 | 92, 147 |
+
+Timed alternately on another machine, deep took 1,713, 1,703 and 1,709 ms before it, and 1,709, 1,698 and 1,690 after: no real change.
+
 `scatterback bench recovery --overwrite --size SIZE` runs the cleaner too, and counts as recent every key written in the
 last 10 s. One run each, on 21 nodes:
 

@@ -6,6 +6,7 @@ In a copy of that set-up on one computer:
 - **The median fell from 3.3 to 4.0 s, to 1.8 to 2.0 s.** The worst, a double fault, fell from 8 to 12 s, to 4.1 to 4.7 s.
 - The largest cause was none of our guesses: **what was only late was sent again**, which made it later.
 - **It still misses the 2 s**, in 4 to 6 faults of 12. A lone fault takes 0.9 s, or about 1.3 s if it is silent.
+- On real machines it helped only with the first faults: [see below](#back-on-real-machines-the-gain-was-mostly-gone).
 - The price: after a lone fault, lost replicas are made again about 1.4 s later.
 
 ## The copy
@@ -70,6 +71,23 @@ not stuck while pieces are arriving (8246738). The case is rare, so three runs w
 ## Reads of other masters' keys
 They were slots that were moving off the dead master. In 143 faults such reads waited over 0.8 s 21 times. Each time a move from that master had
 begun in the last 2 s, and in the 84 faults without such a move they never did. The witness counts those slots for their new owner.
+
+## Back on real machines, the gain was mostly gone
+Seven one-core machines again, with 20 faults in the same order as the first time. These machines were slower than the first seven:
+they loaded 39,000 to 47,000 keys a second, against 50,000. One run each. No answer was wrong, and nobody was falsely declared dead.
+
+| | round trip, one stream | median of the first eight, s | of all 20 | worst | over 2 s |
+|---|---|---|---|---|---|
+| 9c362b3 | 0.8 ms, 161 MB/s | 2.1 | 4.4 | **20.7** | 16 |
+| 109db1a, on another seven | 1.0 ms, 218 MB/s | 1.5 | 3.9 | 7.6 | 14 |
+| 452c9f5, from before all this, on those same seven | the same | 2.0 | 3.6 | 7.7 | 17 |
+
+So the changes help until the first double fault. **After it the cluster never catches up, with them or without**, and our copy of
+the set-up was too kind. The floor is CPU: the median core was 94% busy when we looked.
+
+**The 20 s were probably our own doing.** When a source was read again for new heirs, its first sending, 9 s before, was taken
+for a piece's trip. A lost piece was then waited for twice as long. A script shows that, and 109db1a fixes it. We have no trace
+from the run itself, but the figures fit.
 
 ## What is left
 The dead logs grow to twice their size, because a returning node is not refilled before the next fault. For each byte of a dead master the

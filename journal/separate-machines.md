@@ -54,7 +54,7 @@ At 45 two witnesses watched, and each fault counts with the worse figure. Even b
 **At 7, the faults came faster than the cluster healed.** Making three new copies took 7 to 9 s. A returning node was still
 filling up at the next fault, so the others' logs grew. Then heirs began to die before they had made their copies, and their
 own heirs had to read several logs: the last twelve freezes took 1.7 to 4.8 s, where the first five had taken 1.0 to 2.0 s.
-Three kills 14 s apart froze for at most 1.34 s. We have not cured this. Twice, reads of keys that the witness took for
+Three kills 14 s apart froze for at most 1.34 s. We have [tried to cure this](repeated-faults.md), and have not: on slower machines it still reached 7.6 s. Twice, reads of keys that the witness took for
 another master's waited about as long as the freeze (1.3 and 4.6 s). We think that those slots were moving off the dead node.
 
 That column is the second of two runs with the same faults. **The first was as right, and its worst freeze was 5.9 s.** It has
