@@ -1,8 +1,13 @@
 # An audit from outside
 
 The promises were listed from the README, ARCHITECTURE.md and docs/, and checked without reading the source or using
-the project's own checkers. **Last audited: 9c362b3**, in one run: **85 of 86 scenarios passed, and none of 12,134,351 answers was wrong.**
-The other could no longer set up its fault, and [was replaced](#checks-that-were-themselves-changed). The run takes under eight minutes.
+the project's own checkers. **Last audited: e530daf**, in one run of eight minutes: **all 88 scenarios passed, and none of
+12,935,321 answers was wrong.** All 653 planted faults were caught.
+
+The run before, at 109db1a, failed two, although 9c362b3 had passed them by luck. After `accept-loss`, a large hash that had lost a piece
+could not be read at all, which e530daf fixes. And `lender-link` could not set up its fault, since it probed too few keys. Another reader
+confirmed that and made the new set-up stricter, and the author of the first change read theirs. The figures below are from the auditor's own run at 9c362b3, where 85 of 86
+passed, and the other [was replaced](#checks-that-were-themselves-changed).
 
 ## How
 

@@ -39,3 +39,6 @@ hash, with values of 1, 100 and 1,000 bytes, and no record exceeds 4,000 bytes.
   time. The price is that memory comes back a second or more later.
 - *No expiry of single fields* (`HEXPIRE`). It would make each read of a piece a possible write, and needs a
   schedule of its own.
+
+**After an accepted loss** a piece may be missing. It then counts as empty, so that the rest can be read (e530daf), and `HLEN` is too high.
+When such a hash is deleted, the sweeper stops at the gap, and the pieces beyond it are never freed.

@@ -186,7 +186,7 @@ Read by one more who wrote none of them, with the records of their runs. What wa
 | `lender-link` | **The old one was wrong:** it waited for a move that rightly no longer begins. The new one is **as strict**: only the setup differs. Neither confirms that the heir was held up. It was in four of the new one's five runs. |
 | `recent` gives the oldest keys 30 s | **The old 10 s were not promised, but the new one was weaker.** That the load took the disks' time was not measured, and the newest keys' bound, half of the oldest's, had grown from 5 s to 15. It is 5 again, and `recent-quiet` demands the 10 s while the load rests. |
 | `etcd-wiped` follows limit 8 | **The old one was wrong:** it wanted no restart after a coordinator had failed too. **The new one was weaker** by two faults. Both are back: the active coordinator dies with a second wipe, and in `etcd-behind` all die before the wiped members return to one that is behind. The store must also stay down after the coordinators restart. |
-| `scrub` sets its interval | **Right, and as strict.** With the default it fails. It judges only that the data survive: 58 of 205 rotten files were still on disk after 2.5 intervals. |
+| `scrub` sets its interval | **Right, and as strict.** With the default it fails. It judges only that the data survive: 58 of 205 rotten files were still on disk after 2.5 intervals, probably because a backup scrubs at most 20 files a second. |
 | The planted expiry fault | **Right.** A key whose reprieve got no answer may be found late, so that fault was none. Real reads are judged as before. |
 | `split` in two halves | **The old one was not wrong.** It was slow because the system failed it, and the second half lost its draws and its history. It is whole again, and the half runs too. |
 | Only an owner's clock may expire a key | **Stricter:** an excuse was removed, and none added. |

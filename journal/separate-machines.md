@@ -80,6 +80,24 @@ was 11,500 requests a second, and the dead logs had 53 to 61 MB. The 120,615 sav
 giving up on all three of its backups in the same instant, and hearing again 0.35 s after the silence began. So its machine was off the
 network for just the `failure-timeout`, and the verdict was by the book. We do not know what stopped the tunnel. Its keys were back within a second.
 
+## 100 machines, on the last code
+One run at e530daf, with two witnesses: 0.9 ms a round trip, 157 MB/s a stream, 19,000 requests a second, and 60 MB of data a node. Twenty faults
+came 6 to 8 s apart, and each counts with the worse witness's figure.
+
+| fault | freeze, s |
+|---|---|
+| a master is killed | 0.42, 0.36, 0.27, 0.33, 0.31 |
+| its machine loses power | 0.74, 0.61, 0.63, 0.61, 0.64 |
+| it is paused | 1.50, 0.89, 1.17, 1.25, 0.96 |
+| it is cut off one way | 0.62, 1.33, 0.74 |
+| two are cut off together | 0.95, 0.78 |
+| a slow disk | none; waits of up to 0.42 |
+| all lose power, for about 5 s | 11.9 |
+
+**The median was 0.69 s, and the worst 1.50 s.** Other keys waited at most 0.3 s, and there was no false death. The 295,797 saved writes in
+the histories were linearizable, and 5.6 million keys were read back. Detection and the lease set the floor here; the median core was under half busy. We have
+not found out why pauses took longer than power cuts. (A first start of this run was ended by mistake after one fault, with nothing wrong.)
+
 ## 400 nodes on 16 machines
 This is no substitute for 400 machines, but it has their map, coordinator and connections on a real network. Each machine had eight
 cores and 25 nodes, and three of them also a coordinator and etcd. One run at 9c362b3, with the default timeout: 1.5 to 2.8 ms a round trip,
