@@ -6,7 +6,7 @@ no packet is ever late. These runs used rented virtual machines, with etcd, TLS 
 
 - **With one node on each of 7, 10, 45, 56, 100 and 159 machines, no answer was wrong and no saved write was lost.** One living
   node was declared dead, [among 159](#159-machines).
-- From 45 machines on, the freeze was under 1 s in the median, and 1.4 s at worst. **At 7 and 10 it missed the 2 s**, by far at 7.
+- From 45 machines on, the freeze was under 1 s in the median, and 1.5 s at worst. **At 7 and 10 it missed the 2 s**, by far at 7.
 - The floor is CPU, and the largest part of that goes to the tunnelled network.
 - **400 machines have not been tried.** We could not get them, and 159 servers were the most. [400 nodes on 16 machines](#400-nodes-on-16-machines)
   gave right answers, and froze for 0.2 to 1.4 s.
