@@ -45,10 +45,16 @@ impl Batch {
         if let Some(record) = journal.append(&writes) {
             let range = ops.len()..ops.len() + record.len();
             ops.extend(record);
-            small.into_iter().for_each(|share| share.syncs = range.clone());
+            small
+                .into_iter()
+                .for_each(|share| share.syncs = range.clone());
             self.journal_record = Some(range);
         }
-        for share in self.shares.iter_mut().filter(|share| share.syncs.is_empty()) {
+        for share in self
+            .shares
+            .iter_mut()
+            .filter(|share| share.syncs.is_empty())
+        {
             let first = ops.len();
             ops.push(DiskOp::Sync(share.key.file_name()));
             ops.extend(share.is_new.then_some(DiskOp::SyncFolder));
@@ -62,7 +68,13 @@ impl Batch {
         ops.push(DiskOp::StopOnFailure);
         for share in &self.shares {
             if let Some(Achievement::Holds(segment)) = share.achieves {
-                ops.push(Watermark { segment, is_final: false }.write_to(&share.key.file_name()));
+                ops.push(
+                    Watermark {
+                        segment,
+                        is_final: false,
+                    }
+                    .write_to(&share.key.file_name()),
+                );
             }
         }
     }
@@ -73,14 +85,18 @@ impl Share {
     fn for_journal(&self, ops: &[DiskOp]) -> Option<Vec<journal::Write>> {
         let Key { log, segment, .. } = self.key;
         let writes = ops[self.writes.clone()].iter().map(|op| match op {
-            DiskOp::Write { offset, bytes, .. } => {
-                Some(journal::Write { log, segment, offset: *offset as u32, bytes: bytes.clone() })
-            }
+            DiskOp::Write { offset, bytes, .. } => Some(journal::Write {
+                log,
+                segment,
+                offset: *offset as u32,
+                bytes: bytes.clone(),
+            }),
             _ => None,
         });
         let writes: Vec<journal::Write> = writes.collect::<Option<_>>()?;
         (!self.is_large
-            && writes.iter().map(|write| write.bytes.len()).sum::<usize>() <= journal::WRITE_BYTES_MAX)
+            && writes.iter().map(|write| write.bytes.len()).sum::<usize>()
+                <= journal::WRITE_BYTES_MAX)
             .then_some(writes)
     }
 }

@@ -72,21 +72,37 @@ impl Copies {
     /// Each purpose has a line of its own, and an empty one starts level with the front of its equal's.
     /// So a move does not wait behind all that the cleaners have queued, nor they behind a whole recovery.
     fn next_turn(&self, purpose: Purpose) -> u64 {
-        let equals = || self.jobs.values().filter(|job| job.order.purpose.rank() == purpose.rank());
-        let last_own = equals().filter(|job| job.order.purpose == purpose).map(|job| job.turn + 1).max();
-        last_own.or_else(|| equals().map(|job| job.turn).min()).unwrap_or(0)
+        let equals = || {
+            self.jobs
+                .values()
+                .filter(|job| job.order.purpose.rank() == purpose.rank())
+        };
+        let last_own = equals()
+            .filter(|job| job.order.purpose == purpose)
+            .map(|job| job.turn + 1)
+            .max();
+        last_own
+            .or_else(|| equals().map(|job| job.turn).min())
+            .unwrap_or(0)
     }
 }
 
 impl Backup {
     pub(crate) fn copy(&mut self, now: Time, requester: Addr, order: CopyOrder, out: &mut Outbox) {
-        let (key, stamp) =
-            (Key::copy(order.log, order.segment, !order.digest.is_empty()), self.inventories.stamp);
+        let (key, stamp) = (
+            Key::copy(order.log, order.segment, !order.digest.is_empty()),
+            self.inventories.stamp,
+        );
         let expires = now + self.config.timing.heartbeat() * 2;
-        let existing = self.shelf.of_segment(order.log, order.segment.id).find_map(|(key, stored)| {
-            let replica = stored.replica.as_ref()?;
-            (replica.covers(&order.segment) && (replica.has_digest || order.digest.is_empty())).then_some(key)
-        });
+        let existing =
+            self.shelf
+                .of_segment(order.log, order.segment.id)
+                .find_map(|(key, stored)| {
+                    let replica = stored.replica.as_ref()?;
+                    (replica.covers(&order.segment)
+                        && (replica.has_digest || order.digest.is_empty()))
+                    .then_some(key)
+                });
         if let Some(stored) = self.shelf.get_mut(existing.unwrap_or(key)) {
             stored.wanted_at = stamp;
         }
@@ -110,11 +126,23 @@ impl Backup {
                 CopyOutcome::Working
             }
             (None, None) => {
-                let (order, turn, stage) =
-                    (order.clone(), self.copies.next_turn(order.purpose), Stage::Queued);
-                self.copies
-                    .jobs
-                    .insert(key, Job { order, requester, expires, turn, received: 0, checksum: 0, stage });
+                let (order, turn, stage) = (
+                    order.clone(),
+                    self.copies.next_turn(order.purpose),
+                    Stage::Queued,
+                );
+                self.copies.jobs.insert(
+                    key,
+                    Job {
+                        order,
+                        requester,
+                        expires,
+                        turn,
+                        received: 0,
+                        checksum: 0,
+                        stage,
+                    },
+                );
                 CopyOutcome::Working
             }
         };
@@ -123,7 +151,13 @@ impl Backup {
 
     /// A dead master's orders are void, and nothing can be fetched from it.
     pub(crate) fn cancel_copies(&mut self, log: LogId) {
-        let void: Vec<Key> = self.copies.jobs.keys().copied().filter(|key| key.log == log).collect();
+        let void: Vec<Key> = self
+            .copies
+            .jobs
+            .keys()
+            .copied()
+            .filter(|key| key.log == log)
+            .collect();
         void.into_iter().for_each(|key| self.drop_job(key));
     }
 
@@ -146,9 +180,21 @@ impl Backup {
                 }
                 if now >= *again_at {
                     (*again_at, *tries) = (now + self.config.timing.silence(), *tries + 1);
-                    let CopyOrder { log, segment, purpose, .. } = job.order;
-                    let length = (segment.length - job.received).min(self.throttle.piece_bytes() as u32);
-                    let fetch = Fetch { log, segment, offset: job.received, length, purpose };
+                    let CopyOrder {
+                        log,
+                        segment,
+                        purpose,
+                        ..
+                    } = job.order;
+                    let length =
+                        (segment.length - job.received).min(self.throttle.piece_bytes() as u32);
+                    let fetch = Fetch {
+                        log,
+                        segment,
+                        offset: job.received,
+                        length,
+                        purpose,
+                    };
                     match job.order.from {
                         _ if *tries > TRIES_MAX => failed.push(key),
                         Origin::Master(master) => out.send(master, ToMaster::Fetch(fetch)),
@@ -163,21 +209,33 @@ impl Backup {
         if !failed.is_empty() {
             deadline = now;
         }
-        failed.into_iter().for_each(|key| self.fail(key, CopyOutcome::CannotFetch, out));
+        failed
+            .into_iter()
+            .for_each(|key| self.fail(key, CopyOutcome::CannotFetch, out));
         deadline
     }
 
-    pub(crate) fn fetched(&mut self, from: Addr, fetch: Fetch, bytes: Option<Bytes>, out: &mut Outbox) {
+    pub(crate) fn fetched(
+        &mut self,
+        from: Addr,
+        fetch: Fetch,
+        bytes: Option<Bytes>,
+        out: &mut Outbox,
+    ) {
         let keys = [false, true].map(|has_digest| Key::copy(fetch.log, fetch.segment, has_digest));
         let awaits_it =
             |job: &Job| matches!(job.stage, Stage::Fetching { .. }) && job.received == fetch.offset;
-        let Some((&key, job)) =
-            self.copies.jobs.iter_mut().find(|(key, job)| keys.contains(key) && awaits_it(job))
+        let Some((&key, job)) = self
+            .copies
+            .jobs
+            .iter_mut()
+            .find(|(key, job)| keys.contains(key) && awaits_it(job))
         else {
             return;
         };
         let segment = job.order.segment;
-        let Some(bytes) = bytes.filter(|bytes| bytes.len() <= (segment.length - job.received) as usize)
+        let Some(bytes) =
+            bytes.filter(|bytes| bytes.len() <= (segment.length - job.received) as usize)
         else {
             return self.fail(key, CopyOutcome::CannotFetch, out);
         };
@@ -186,7 +244,13 @@ impl Backup {
         job.stage = Stage::Fetched(bytes);
         if job.received == segment.length && job.checksum != segment.checksum {
             Mark::FetchedDamage.hit();
-            out.send(from, ToBackup::Verify { log: fetch.log, segment });
+            out.send(
+                from,
+                ToBackup::Verify {
+                    log: fetch.log,
+                    segment,
+                },
+            );
             self.fail(key, CopyOutcome::CannotFetch, out);
         }
     }
@@ -215,7 +279,10 @@ impl Backup {
             }
             match self.throttle.admit(now, class) {
                 Ok(()) => {
-                    let header = self.shelf.get(key).and_then(|stored| stored.header.as_ref());
+                    let header = self
+                        .shelf
+                        .get(key)
+                        .and_then(|stored| stored.header.as_ref());
                     let ops = job.next_write(key, header.expect("a running copy is on the shelf"));
                     self.copies.writing = Some(Some(key));
                     self.throttle.start(DiskLane::Background, ops, out);
@@ -228,15 +295,32 @@ impl Backup {
     }
 
     pub(crate) fn copy_written(&mut self, results: &[DiskResult], out: &mut Outbox) {
-        let Some(key) = self.copies.writing.take().expect("the background lane had a job") else { return };
+        let Some(key) = self
+            .copies
+            .writing
+            .take()
+            .expect("the background lane had a job")
+        else {
+            return;
+        };
         if results.iter().any(Result::is_err) {
             return self.fail(key, CopyOutcome::CannotStore, out);
         }
-        let job = self.copies.jobs.get_mut(&key).expect("it would have been forgotten");
+        let job = self
+            .copies
+            .jobs
+            .get_mut(&key)
+            .expect("it would have been forgotten");
         if !matches!(job.stage, Stage::Writing { closes: true }) {
             let is_complete = job.received == job.order.segment.length;
-            job.stage =
-                if is_complete { Stage::Complete } else { Stage::Fetching { again_at: Time(0), tries: 0 } };
+            job.stage = if is_complete {
+                Stage::Complete
+            } else {
+                Stage::Fetching {
+                    again_at: Time(0),
+                    tries: 0,
+                }
+            };
             return;
         }
         let job = self.copies.jobs.remove(&key).expect("it is there");
@@ -245,7 +329,10 @@ impl Backup {
             .expect("a running copy is on the shelf")
             .advance(job.order.segment, ReplicaState::Copy);
         self.report(job.requester, &job.order, CopyOutcome::Held, out);
-        let damaged = self.shelf.of_segment(key.log, key.segment).filter(|(_, stored)| stored.is_damaged());
+        let damaged = self
+            .shelf
+            .of_segment(key.log, key.segment)
+            .filter(|(_, stored)| stored.is_damaged());
         for replaced in damaged.map(|(key, _)| key).collect::<Vec<_>>() {
             self.delete(replaced);
         }
@@ -262,18 +349,30 @@ impl Backup {
             return;
         }
         let jobs = self.copies.jobs.iter();
-        let refused = jobs
-            .filter(|(_, job)| job.received < job.order.segment.length && job.order.purpose != Purpose::End);
+        let refused = jobs.filter(|(_, job)| {
+            job.received < job.order.segment.length && job.order.purpose != Purpose::End
+        });
         for key in refused.map(|(key, _)| *key).collect::<Vec<_>>() {
             self.fail(key, CopyOutcome::CannotStore, out);
         }
     }
 
     fn start_copies(&mut self, now: Time) {
-        let unwelcome = self.copies.jobs.keys().copied().filter(|key| self.is_unwelcome(key.log));
-        unwelcome.collect::<Vec<_>>().into_iter().for_each(|key| self.drop_job(key));
-        let (mut queued, running): (Vec<_>, Vec<_>) =
-            self.copies.jobs.iter_mut().partition(|(_, job)| matches!(job.stage, Stage::Queued));
+        let unwelcome = self
+            .copies
+            .jobs
+            .keys()
+            .copied()
+            .filter(|key| self.is_unwelcome(key.log));
+        unwelcome
+            .collect::<Vec<_>>()
+            .into_iter()
+            .for_each(|key| self.drop_job(key));
+        let (mut queued, running): (Vec<_>, Vec<_>) = self
+            .copies
+            .jobs
+            .iter_mut()
+            .partition(|(_, job)| matches!(job.stage, Stage::Queued));
         // A file that is about to be deleted cannot be written yet.
         queued.retain(|(key, job)| now < job.expires && !self.upkeep.will_delete(**key));
         queued.sort_by_key(|(_, job)| (job.order.purpose.rank(), job.turn));
@@ -282,8 +381,12 @@ impl Backup {
                 break;
             }
             let header = Header::new(self.identity.cluster, key, &job.order.digest, None);
-            self.shelf.insert(key, Stored::being_written(header, self.inventories.stamp));
-            job.stage = Stage::Fetching { again_at: now, tries: 0 };
+            self.shelf
+                .insert(key, Stored::being_written(header, self.inventories.stamp));
+            job.stage = Stage::Fetching {
+                again_at: now,
+                tries: 0,
+            };
         }
     }
 
@@ -296,7 +399,11 @@ impl Backup {
 
     fn drop_job(&mut self, key: Key) {
         self.copies.forget(key);
-        if self.shelf.get(key).is_some_and(|stored| stored.replica.is_none()) {
+        if self
+            .shelf
+            .get(key)
+            .is_some_and(|stored| stored.replica.is_none())
+        {
             self.delete(key);
         }
     }
@@ -304,7 +411,14 @@ impl Backup {
     fn report(&self, requester: Addr, order: &CopyOrder, outcome: CopyOutcome, out: &mut Outbox) {
         let Some(me) = self.membership else { return };
         let (log, segment, stamp) = (order.log, order.segment, self.inventories.stamp);
-        let report = CopyReport { log, segment, backup: me.node, life: me.life, stamp, outcome };
+        let report = CopyReport {
+            log,
+            segment,
+            backup: me.node,
+            life: me.life,
+            stamp,
+            outcome,
+        };
         // Once a log is sealed, the coordinator looks after its replicas.
         if self.sealed.contains(&log) {
             out.send(requester, ToCoordinator::Copy(report));
@@ -318,17 +432,33 @@ impl Job {
     fn next_write(&mut self, key: Key, header: &Header) -> Vec<DiskOp> {
         let file = key.file_name();
         let closes = matches!(self.stage, Stage::Complete);
-        let Stage::Fetched(bytes) = std::mem::replace(&mut self.stage, Stage::Writing { closes }) else {
-            return vec![Closing(self.order.segment).write_to(&file), DiskOp::Sync(file), DiskOp::SyncFolder];
+        let Stage::Fetched(bytes) = std::mem::replace(&mut self.stage, Stage::Writing { closes })
+        else {
+            return vec![
+                Closing(self.order.segment).write_to(&file),
+                DiskOp::Sync(file),
+                DiskOp::SyncFolder,
+            ];
         };
         let (mut ops, start) = (Vec::new(), self.received as usize - bytes.len());
         if start == 0 {
             ops.extend(header.create(&file));
             let digest = self.order.digest.clone();
-            ops.push(DiskOp::Write { file: file.clone(), offset: BLOCKS_BYTES as u64, bytes: digest });
+            ops.push(DiskOp::Write {
+                file: file.clone(),
+                offset: BLOCKS_BYTES as u64,
+                bytes: digest,
+            });
         }
         let offset = (header.records_start() + start) as u64;
-        ops.extend([DiskOp::Write { file: file.clone(), offset, bytes }, DiskOp::Sync(file)]);
+        ops.extend([
+            DiskOp::Write {
+                file: file.clone(),
+                offset,
+                bytes,
+            },
+            DiskOp::Sync(file),
+        ]);
         ops
     }
 }

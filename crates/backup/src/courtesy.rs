@@ -48,8 +48,11 @@ impl Courtesy {
 
     pub fn copied(&mut self, now: Time) {
         let (head_time, ended) = self.head_time;
-        let lateness =
-            if now < ended + REST_MAX { head_time.div_duration_f64(HEAD_TIME_AIM) - 1.0 } else { 0.0 };
+        let lateness = if now < ended + REST_MAX {
+            head_time.div_duration_f64(HEAD_TIME_AIM) - 1.0
+        } else {
+            0.0
+        };
         self.copy_at = self.after_rest(now, lateness * 4.0);
     }
 
@@ -72,6 +75,8 @@ impl Courtesy {
     }
 
     fn after_rest(&self, now: Time, factor: f64) -> Time {
-        now + (now - self.background_started).mul_f64(factor.clamp(0.0, REST_FACTOR_MAX)).min(REST_MAX)
+        now + (now - self.background_started)
+            .mul_f64(factor.clamp(0.0, REST_FACTOR_MAX))
+            .min(REST_MAX)
     }
 }

@@ -63,7 +63,12 @@ impl Backup {
         self.examiner.stage == Stage::Loaded
     }
 
-    pub(crate) fn listed(&mut self, now: Time, files: Option<Vec<(FileName, u64)>>, out: &mut Outbox) {
+    pub(crate) fn listed(
+        &mut self,
+        now: Time,
+        files: Option<Vec<(FileName, u64)>>,
+        out: &mut Outbox,
+    ) {
         let Some(files) = files else {
             tracing::warn!("cannot list the data folder; trying again");
             return self.examiner.list_at(now + self.config.timing.heartbeat());
@@ -75,10 +80,17 @@ impl Backup {
         self.examiner.stage = Stage::Loading;
         self.upkeep.has_new_files = true;
         if files.iter().any(|(name, _)| **name == *IDENTITY_FILE) {
-            self.reads.add(IDENTITY_FILE.into(), Identity::PLACE, Urgency::Proof, Goal::Identity);
+            self.reads.add(
+                IDENTITY_FILE.into(),
+                Identity::PLACE,
+                Urgency::Proof,
+                Goal::Identity,
+            );
         }
         for (name, length) in files {
-            let Some(key) = Key::from_file_name(&name) else { continue };
+            let Some(key) = Key::from_file_name(&name) else {
+                continue;
+            };
             let file_bytes =
                 usize::try_from(length).map_or(FILE_BYTES_MAX, |length| length.min(FILE_BYTES_MAX));
             let stored = Stored {
@@ -90,13 +102,20 @@ impl Backup {
                 lease_until: now,
             };
             self.shelf.insert(key, stored);
-            self.reads.add(name, 0..BLOCKS_BYTES, Urgency::Proof, Goal::Examine { key, whole: false });
+            self.reads.add(
+                name,
+                0..BLOCKS_BYTES,
+                Urgency::Proof,
+                Goal::Examine { key, whole: false },
+            );
         }
     }
 
     pub(crate) fn identity_read(&mut self, read: Result<Vec<u8>, ReadFailed>, out: &mut Outbox) {
         match read.map(|bytes| Identity::read_from(&bytes)) {
-            Ok(Ok(identity)) => (self.identity, self.upkeep.saved_identity) = (identity, Some(identity)),
+            Ok(Ok(identity)) => {
+                (self.identity, self.upkeep.saved_identity) = (identity, Some(identity))
+            }
             Ok(Err(Unread::OtherVersion(version))) => refuse_format(IDENTITY_FILE, version, out),
             _ => {}
         }
@@ -118,7 +137,11 @@ impl Backup {
         if now >= self.scrub_at() {
             self.scrub_one(now);
         }
-        self.examiner.unreadable.front().map_or(Time::NEVER, |(at, _)| *at).min(self.scrub_at())
+        self.examiner
+            .unreadable
+            .front()
+            .map_or(Time::NEVER, |(at, _)| *at)
+            .min(self.scrub_at())
     }
 
     /// Another backup has fetched this segment from here, and found it wrong.
@@ -130,10 +153,16 @@ impl Backup {
 
     /// Checks a replica that is thought to be sound.
     pub(crate) fn scrub(&mut self, key: Key, urgency: Urgency) {
-        let Some(stored) = self.shelf.get(key).filter(|stored| !stored.is_damaged()) else { return };
+        let Some(stored) = self.shelf.get(key).filter(|stored| !stored.is_damaged()) else {
+            return;
+        };
         if let Some(replica) = &stored.replica {
-            let goal = Goal::Scrub { key, segment: replica.segment };
-            self.reads.add_unless_present(key.file_name(), 0..stored.file_bytes, urgency, goal);
+            let goal = Goal::Scrub {
+                key,
+                segment: replica.segment,
+            };
+            self.reads
+                .add_unless_present(key.file_name(), 0..stored.file_bytes, urgency, goal);
         }
     }
 
@@ -146,7 +175,9 @@ impl Backup {
         out: &mut Outbox,
     ) {
         let is_believed = |stored: &&mut Stored| stored.replica.is_some() && !stored.is_damaged();
-        let Some(stored) = self.shelf.get_mut(key).filter(is_believed) else { return };
+        let Some(stored) = self.shelf.get_mut(key).filter(is_believed) else {
+            return;
+        };
         stored.verified = stored
             .header
             .as_ref()
@@ -160,7 +191,11 @@ impl Backup {
             Ok(_) => Mark::ScrubberFoundDamage.hit(),
             Err(ReadFailed) => self.read_later(now, key),
         }
-        if self.heads.is_open(key) { self.condemn(key, out) } else { self.mark_damaged(key) }
+        if self.heads.is_open(key) {
+            self.condemn(key, out)
+        } else {
+            self.mark_damaged(key)
+        }
     }
 
     pub(crate) fn examined(
@@ -173,12 +208,20 @@ impl Backup {
     ) {
         // It may have been deleted since, and written anew.
         let is_unknown = |stored: &&mut Stored| stored.header.is_none() || stored.is_damaged();
-        let Some(stored) = self.shelf.get_mut(key).filter(is_unknown) else { return };
+        let Some(stored) = self.shelf.get_mut(key).filter(is_unknown) else {
+            return;
+        };
         let Ok(bytes) = read else {
             self.read_later(now, key);
             return self.mark_damaged(key);
         };
-        match find_out(key, &bytes, whole, self.identity.cluster, self.config.boot_id) {
+        match find_out(
+            key,
+            &bytes,
+            whole,
+            self.identity.cluster,
+            self.config.boot_id,
+        ) {
             Finding::Holds(header, segment, state) => {
                 self.identity.cluster = header.cluster;
                 (stored.header, stored.verified) = (Some(header), whole);
@@ -198,8 +241,15 @@ impl Backup {
     }
 
     pub(crate) fn mark_damaged(&mut self, key: Key) {
-        if let Some(stored) = self.shelf.get_mut(key).filter(|stored| !stored.is_damaged()) {
-            tracing::warn!(file = &*key.file_name(), "a replica is damaged or incomplete");
+        if let Some(stored) = self
+            .shelf
+            .get_mut(key)
+            .filter(|stored| !stored.is_damaged())
+        {
+            tracing::warn!(
+                file = &*key.file_name(),
+                "a replica is damaged or incomplete"
+            );
             stored.mark_damaged(key.segment);
             self.inventories.announce(key.log, Time(0));
         }
@@ -207,19 +257,30 @@ impl Backup {
 
     fn read_later(&mut self, now: Time, key: Key) {
         Mark::ReadFailed.hit();
-        self.examiner.unreadable.push_back((now + self.config.timing.heartbeat(), key));
+        self.examiner
+            .unreadable
+            .push_back((now + self.config.timing.heartbeat(), key));
     }
 
     /// Worked out each time: the pace of an empty shelf is far too slow for a full one.
     fn scrub_at(&self) -> Time {
         let pause = self.config.scrub_interval / self.shelf.len().max(1) as u32;
-        let Examiner { scrubbed_at, rest, hurried, .. } = self.examiner;
+        let Examiner {
+            scrubbed_at,
+            rest,
+            hurried,
+            ..
+        } = self.examiner;
         scrubbed_at + if hurried > 0 { rest } else { pause.max(rest) }
     }
 
     fn scrub_one(&mut self, now: Time) {
         let mut pause = self.config.timing.renewal();
-        if let Some(key) = self.shelf.after(self.examiner.last_scrubbed).filter(|_| self.reads.is_idle()) {
+        if let Some(key) = self
+            .shelf
+            .after(self.examiner.last_scrubbed)
+            .filter(|_| self.reads.is_idle())
+        {
             self.examiner.last_scrubbed = Some(key);
             self.examiner.hurried = self.examiner.hurried.saturating_sub(1);
             if !Mutant::NoScrubbing.is_on() {
@@ -227,8 +288,9 @@ impl Backup {
             }
             let bytes = self.shelf.get(key).map_or(0, |stored| stored.file_bytes);
             if self.throttle.rate() != 0 {
-                pause = pause
-                    .max(Duration::from_secs_f64(bytes as f64 * SCRUB_SHARE / self.throttle.rate() as f64));
+                pause = pause.max(Duration::from_secs_f64(
+                    bytes as f64 * SCRUB_SHARE / self.throttle.rate() as f64,
+                ));
             }
         }
         (self.examiner.scrubbed_at, self.examiner.rest) = (now, pause);
@@ -247,5 +309,7 @@ impl Backup {
 }
 
 fn refuse_format(file: &str, version: u8, out: &mut Outbox) {
-    out.exit = Some(Err(format!("the file {file} is in format {version}, which this version cannot read")));
+    out.exit = Some(Err(format!(
+        "the file {file} is in format {version}, which this version cannot read"
+    )));
 }

@@ -93,7 +93,11 @@ pub trait Block: Serialize + DeserializeOwned {
     const PLACE: Range<usize>;
 
     fn write_to(&self, file: &FileName) -> DiskOp {
-        DiskOp::Write { file: file.clone(), offset: Self::PLACE.start as u64, bytes: self.to_bytes().into() }
+        DiskOp::Write {
+            file: file.clone(),
+            offset: Self::PLACE.start as u64,
+            bytes: self.to_bytes().into(),
+        }
     }
 
     fn to_bytes(&self) -> Vec<u8> {
@@ -126,8 +130,20 @@ impl Closing {
     /// One write brings the watermark up to date too, which vouches for the records if this block is damaged.
     pub fn write_to_head(&self, file: &FileName) -> DiskOp {
         const { assert!(Closing::PLACE.end == Watermark::PLACE.start) };
-        let bytes = [self.to_bytes(), Watermark { segment: self.0, is_final: false }.to_bytes()].concat();
-        DiskOp::Write { file: file.clone(), offset: Closing::PLACE.start as u64, bytes: bytes.into() }
+        let bytes = [
+            self.to_bytes(),
+            Watermark {
+                segment: self.0,
+                is_final: false,
+            }
+            .to_bytes(),
+        ]
+        .concat();
+        DiskOp::Write {
+            file: file.clone(),
+            offset: Closing::PLACE.start as u64,
+            bytes: bytes.into(),
+        }
     }
 }
 
@@ -150,16 +166,32 @@ impl Block for crate::Identity {
 
 impl Key {
     pub fn head(log: LogId, segment: SegmentId) -> Key {
-        Key { log, segment, kind: Kind::Head }
+        Key {
+            log,
+            segment,
+            kind: Kind::Head,
+        }
     }
 
     pub fn copy(log: LogId, SegmentInfo { id, length, .. }: SegmentInfo, has_digest: bool) -> Key {
-        Key { log, segment: id, kind: if has_digest { Kind::End { length } } else { Kind::Copy { length } } }
+        Key {
+            log,
+            segment: id,
+            kind: if has_digest {
+                Kind::End { length }
+            } else {
+                Kind::Copy { length }
+            },
+        }
     }
 
     /// No other key of the segment is greater.
     pub fn last(log: LogId, segment: SegmentId) -> Key {
-        Key { log, segment, kind: Kind::End { length: u32::MAX } }
+        Key {
+            log,
+            segment,
+            kind: Kind::End { length: u32::MAX },
+        }
     }
 
     pub fn file_name(self) -> FileName {
@@ -173,10 +205,19 @@ impl Key {
 
     pub fn from_file_name(name: &str) -> Option<Key> {
         let mut numbers = name.split_once('.')?.0.split('-');
-        let (log, segment) = (LogId(numbers.next()?.parse().ok()?), SegmentId(numbers.next()?.parse().ok()?));
-        let length = numbers.next().and_then(|length| length.parse().ok()).unwrap_or_default();
-        let keys =
-            [Kind::Head, Kind::Copy { length }, Kind::End { length }].map(|kind| Key { log, segment, kind });
+        let (log, segment) = (
+            LogId(numbers.next()?.parse().ok()?),
+            SegmentId(numbers.next()?.parse().ok()?),
+        );
+        let length = numbers
+            .next()
+            .and_then(|length| length.parse().ok())
+            .unwrap_or_default();
+        let keys = [Kind::Head, Kind::Copy { length }, Kind::End { length }].map(|kind| Key {
+            log,
+            segment,
+            kind,
+        });
         keys.into_iter().find(|key| *key.file_name() == *name)
     }
 }
@@ -205,7 +246,11 @@ impl Header {
     /// Makes the file, with all its blocks but the header blank.
     pub fn create(&self, file: &FileName) -> [DiskOp; 3] {
         let blank = Bytes::from_static(&[0; BLOCKS_BYTES]);
-        let reserve = DiskOp::Write { file: file.clone(), offset: 0, bytes: blank };
+        let reserve = DiskOp::Write {
+            file: file.clone(),
+            offset: 0,
+            bytes: blank,
+        };
         [DiskOp::Create(file.clone()), reserve, self.write_to(file)]
     }
 }
@@ -215,13 +260,19 @@ mod tests {
     use super::*;
 
     fn written(block: &impl Block) -> Bytes {
-        let DiskOp::Write { bytes, .. } = block.write_to(&"".into()) else { panic!("not a write") };
+        let DiskOp::Write { bytes, .. } = block.write_to(&"".into()) else {
+            panic!("not a write")
+        };
         bytes
     }
 
     #[test]
     fn the_largest_header_fits_and_any_flipped_bit_is_noticed() {
-        let head = HeadHeader { backups: vec![NodeId(!0); 3], lease: Duration::MAX, boot_id: Some(!0) };
+        let head = HeadHeader {
+            backups: vec![NodeId(!0); 3],
+            lease: Duration::MAX,
+            boot_id: Some(!0),
+        };
         let key = Key::head(LogId(!0), SegmentId(!0));
         let header = Header::new(ClusterId(!0), key, b"digest", Some(head));
         let bytes = written(&header);
@@ -238,7 +289,13 @@ mod tests {
         for name in ["7-12.head", "7-12-4096.copy"] {
             assert_eq!(&*Key::from_file_name(name).unwrap().file_name(), name);
         }
-        for name in ["identity", "7-12.copy", "07-12.head", "7-12-1.head", "7-12.head.bak"] {
+        for name in [
+            "identity",
+            "7-12.copy",
+            "07-12.head",
+            "7-12-1.head",
+            "7-12.head.bak",
+        ] {
             assert_eq!(Key::from_file_name(name), None);
         }
     }

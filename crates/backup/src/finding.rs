@@ -18,7 +18,11 @@ pub enum Finding {
 pub fn find_out(key: Key, file: &[u8], whole: bool, cluster: ClusterId, boot_id: u64) -> Finding {
     let header = match Header::read_from(file) {
         Ok(header) if header.entry_format == scatterback_log::FORMAT_VERSION => header,
-        Ok(Header { entry_format: version, .. }) | Err(Unread::OtherVersion(version)) => {
+        Ok(Header {
+            entry_format: version,
+            ..
+        })
+        | Err(Unread::OtherVersion(version)) => {
             return Finding::OtherVersion(version);
         }
         Err(_) => return Finding::Damaged,
@@ -35,7 +39,11 @@ pub fn find_out(key: Key, file: &[u8], whole: bool, cluster: ClusterId, boot_id:
             if segment.id != key.segment || whole && !has_its_records(&header, segment, file) {
                 return Finding::Damaged;
             }
-            let state = if head.is_some() { ReplicaState::Closed } else { ReplicaState::Copy };
+            let state = if head.is_some() {
+                ReplicaState::Closed
+            } else {
+                ReplicaState::Copy
+            };
             Finding::Holds(header, segment, state)
         }
         (Err(_), None) => Finding::Damaged,
@@ -58,12 +66,22 @@ fn unclosed_head(
     let (id, watermark) = (header.segment, Watermark::read_from(file).ok());
     if watermark.is_some_and(|watermark| !has_its_records(header, watermark.segment, file)) {
         // Nothing says which records are right, but the digest is.
-        return (SegmentInfo { id, ..SegmentInfo::default() }, ReplicaState::Copy);
+        return (
+            SegmentInfo {
+                id,
+                ..SegmentInfo::default()
+            },
+            ReplicaState::Copy,
+        );
     }
     let records = file.get(header.records_start()..).unwrap_or_default();
     let (length, highest_seq) = scatterback_log::whole_records(records);
-    let segment =
-        SegmentInfo { id, length: length as u32, checksum: checksum(&records[..length]), highest_seq };
+    let segment = SegmentInfo {
+        id,
+        length: length as u32,
+        checksum: checksum(&records[..length]),
+        highest_seq,
+    };
     if !matches!(closing, Unread::Blank) {
         // It may have been closed, so it says nothing about the end.
         return (segment, ReplicaState::Copy);
@@ -71,8 +89,19 @@ fn unclosed_head(
     let lost_unsynced = head.boot_id.is_some_and(|boot| boot != boot_id)
         && !watermark.is_some_and(|watermark| watermark.is_final)
         && !Mutant::TrustHeadAfterReboot.is_on();
-    let custody = if lost_unsynced { Custody::Rebooted } else { Custody::Restarted };
-    (segment, ReplicaState::Open(OpenHead { backups: head.backups.clone(), lease: head.lease, custody }))
+    let custody = if lost_unsynced {
+        Custody::Rebooted
+    } else {
+        Custody::Restarted
+    };
+    (
+        segment,
+        ReplicaState::Open(OpenHead {
+            backups: head.backups.clone(),
+            lease: head.lease,
+            custody,
+        }),
+    )
 }
 
 /// Judges the whole of a file that is thought to hold this.
@@ -83,10 +112,12 @@ pub fn still_holds(header: &Header, segment: SegmentInfo, file: &[u8]) -> bool {
 }
 
 fn has_its_digest(header: &Header, file: &[u8]) -> bool {
-    file.get(header.digest_range()).is_some_and(|digest| checksum(digest) == header.digest_checksum)
+    file.get(header.digest_range())
+        .is_some_and(|digest| checksum(digest) == header.digest_checksum)
 }
 
 fn has_its_records(header: &Header, segment: SegmentInfo, file: &[u8]) -> bool {
-    let records = file.get(header.records_start()..header.records_start() + segment.length as usize);
+    let records =
+        file.get(header.records_start()..header.records_start() + segment.length as usize);
     records.is_some_and(|records| checksum(records) == segment.checksum)
 }

@@ -73,7 +73,10 @@ impl Heads {
     }
 
     pub fn is_in_batch(&self, key: Key) -> bool {
-        self.writing.iter().flat_map(|batch| &batch.shares).any(|share| share.key == key)
+        self.writing
+            .iter()
+            .flat_map(|batch| &batch.shares)
+            .any(|share| share.key == key)
     }
 
     pub fn forget(&mut self, key: Key) {
@@ -82,7 +85,14 @@ impl Heads {
 }
 
 impl Backup {
-    pub(crate) fn open(&mut self, now: Time, master: Addr, open: Open, me: Membership, out: &mut Outbox) {
+    pub(crate) fn open(
+        &mut self,
+        now: Time,
+        master: Addr,
+        open: Open,
+        me: Membership,
+        out: &mut Outbox,
+    ) {
         let (key, is_cramped) = (Key::head(open.log, open.segment), self.space.is_cramped);
         if let Some(head) = self.heads.open.get(&key) {
             return head.acknowledge(key, is_cramped, out);
@@ -90,8 +100,8 @@ impl Backup {
         // A repeat of an open that was carried out before, by this process or an earlier one, would make
         // an empty replica that looks unbroken.
         let highest = self.heads.highest.entry(key.log).or_default();
-        let is_late =
-            key.segment <= *highest || open.life < me.first_life && !Mutant::OpenFromEarlierLife.is_on();
+        let is_late = key.segment <= *highest
+            || open.life < me.first_life && !Mutant::OpenFromEarlierLife.is_on();
         *highest = key.segment.max(*highest);
         // Not sooner, since a master that is refused needs a coordinator to move on (rule 2).
         let is_drained = me.is_draining && self.shelf.len() == 0;
@@ -104,23 +114,43 @@ impl Backup {
             return self.refuse(master, key, out);
         }
         let boot_id = (self.config.durability == Durability::Memory).then_some(self.config.boot_id);
-        let head_header = HeadHeader { backups: open.backups.clone(), lease: open.lease, boot_id };
+        let head_header = HeadHeader {
+            backups: open.backups.clone(),
+            lease: open.lease,
+            boot_id,
+        };
         let header = Header::new(self.identity.cluster, key, &open.digest, Some(head_header));
         let mut head = Head::new(master, key, &header, open.backups, open.lease);
-        head.unwritten.extend(header.create(&head.file).map(|op| Step { op, achieves: None }));
+        head.unwritten.extend(
+            header
+                .create(&head.file)
+                .map(|op| Step { op, achieves: None }),
+        );
         head.queue(BLOCKS_BYTES as u64, open.digest, head.received);
-        self.shelf.insert(key, Stored::being_written(header, self.inventories.stamp));
+        self.shelf
+            .insert(key, Stored::being_written(header, self.inventories.stamp));
         self.heads.open.insert(key, head);
-        self.grant(now, key, open.ticket).acknowledge(key, is_cramped, out);
+        self.grant(now, key, open.ticket)
+            .acknowledge(key, is_cramped, out);
     }
 
     pub(crate) fn append(&mut self, now: Time, master: Addr, append: Append, out: &mut Outbox) {
-        let Append { log, segment, ticket, records } = append;
+        let Append {
+            log,
+            segment,
+            ticket,
+            records,
+        } = append;
         let (key, is_cramped) = (Key::head(log, segment.id), self.space.is_cramped);
         if Mutant::AppendAfterRestart.is_on() {
             self.revive_head(master, key);
         }
-        let Some(head) = self.heads.open.get_mut(&key).filter(|head| head.closing.is_none()) else {
+        let Some(head) = self
+            .heads
+            .open
+            .get_mut(&key)
+            .filter(|head| head.closing.is_none())
+        else {
             return self.refuse(master, key, out);
         };
         let is_news = segment.length > head.received.length;
@@ -130,7 +160,11 @@ impl Backup {
                 Mark::AppendOutOfOrder.hit();
                 return self.refuse(master, key, out);
             }
-            head.queue(head.records_start + u64::from(head.received.length), records, segment);
+            head.queue(
+                head.records_start + u64::from(head.received.length),
+                records,
+                segment,
+            );
             head.received = segment;
         }
         let head = self.grant(now, key, ticket);
@@ -140,13 +174,22 @@ impl Backup {
         }
     }
 
-    pub(crate) fn close(&mut self, master: Addr, log: LogId, segment: SegmentInfo, out: &mut Outbox) {
+    pub(crate) fn close(
+        &mut self,
+        master: Addr,
+        log: LogId,
+        segment: SegmentInfo,
+        out: &mut Outbox,
+    ) {
         let key = Key::head(log, segment.id);
         match self.heads.open.get_mut(&key) {
             Some(head) if head.closing.is_some() => {}
             Some(head) if segment.length <= head.received.length => {
                 let op = Closing(segment).write_to_head(&head.file);
-                head.unwritten.push_back(Step { op, achieves: Some(Achievement::Closed(segment)) });
+                head.unwritten.push_back(Step {
+                    op,
+                    achieves: Some(Achievement::Closed(segment)),
+                });
                 head.closing = Some(segment);
             }
             _ => self.refuse(master, key, out),
@@ -157,9 +200,13 @@ impl Backup {
     pub(crate) fn give_up_heads(&mut self, chosen: impl Fn(Key) -> bool) {
         for (key, head) in self.heads.open.extract_if(.., |key, _| chosen(*key)) {
             // A close that is on its way to the disk may still land, so nothing beyond it can be counted on.
-            let replica = self.shelf.get_mut(key).and_then(|stored| stored.replica.as_mut());
-            if let Some((replica, closed)) =
-                replica.zip(head.closing).filter(|(replica, closed)| closed.length < replica.segment.length)
+            let replica = self
+                .shelf
+                .get_mut(key)
+                .and_then(|stored| stored.replica.as_mut());
+            if let Some((replica, closed)) = replica
+                .zip(head.closing)
+                .filter(|(replica, closed)| closed.length < replica.segment.length)
             {
                 replica.segment = closed;
             }
@@ -169,14 +216,29 @@ impl Backup {
 
     /// A master whose connection closes is reported at once.
     pub fn disconnected(&mut self, now: Time, peer: Addr) {
-        for head in self.heads.open.values_mut().filter(|head| head.master == peer && head.reports == 0) {
+        for head in self
+            .heads
+            .open
+            .values_mut()
+            .filter(|head| head.master == peer && head.reports == 0)
+        {
             head.report_at = now;
         }
     }
 
-    pub(crate) fn report_silent_masters(&mut self, now: Time, map: &ClusterMap, out: &mut Outbox) -> Time {
+    pub(crate) fn report_silent_masters(
+        &mut self,
+        now: Time,
+        map: &ClusterMap,
+        out: &mut Outbox,
+    ) -> Time {
         let mut abandoned = Vec::new();
-        for (key, head) in self.heads.open.iter_mut().filter(|(_, head)| head.report_at <= now) {
+        for (key, head) in self
+            .heads
+            .open
+            .iter_mut()
+            .filter(|(_, head)| head.report_at <= now)
+        {
             if let Some(coordinator) = &map.coordinator {
                 out.send(coordinator.addr, ToCoordinator::Suspect { log: key.log });
             }
@@ -189,7 +251,11 @@ impl Backup {
         if !abandoned.is_empty() {
             self.give_up_heads(|key| abandoned.contains(&key));
         }
-        self.heads.open.values().map(|head| head.report_at).fold(Time::NEVER, Time::min)
+        self.heads
+            .open
+            .values()
+            .map(|head| head.report_at)
+            .fold(Time::NEVER, Time::min)
     }
 
     /// Starts one batch with what has arrived for all heads while the last was being written.
@@ -201,16 +267,23 @@ impl Backup {
         if let Err(later) = self.throttle.admit(now, Class::Head) {
             return later;
         }
-        let mut waiting: Vec<_> =
-            heads.open.iter_mut().filter(|(_, head)| !head.unwritten.is_empty()).collect();
+        let mut waiting: Vec<_> = heads
+            .open
+            .iter_mut()
+            .filter(|(_, head)| !head.unwritten.is_empty())
+            .collect();
         let served = waiting.partition_point(|(key, _)| Some(**key) <= heads.last_served);
         waiting.rotate_left(served);
 
-        let (mut batch, mut ops, mut room) = (Batch::default(), Vec::new(), self.throttle.piece_bytes());
+        let (mut batch, mut ops, mut room) =
+            (Batch::default(), Vec::new(), self.throttle.piece_bytes());
         for (&key, head) in waiting {
             let (first, was_split) = (ops.len(), head.is_split);
             let achieves = head.take_steps(&mut room, &mut ops);
-            let (is_new, is_large) = (matches!(ops[first], DiskOp::Create(_)), was_split || head.is_split);
+            let (is_new, is_large) = (
+                matches!(ops[first], DiskOp::Create(_)),
+                was_split || head.is_split,
+            );
             batch.shares.push(Share {
                 key,
                 writes: first..ops.len(),
@@ -243,7 +316,15 @@ impl Backup {
         if let Some(record) = batch.journal_record.clone() {
             self.journal.appended(!has_failed(record));
         }
-        for Share { key, writes, syncs, achieves, is_new, .. } in batch.shares {
+        for Share {
+            key,
+            writes,
+            syncs,
+            achieves,
+            is_new,
+            ..
+        } in batch.shares
+        {
             let is_journalled = batch.journal_record.as_ref() == Some(&syncs);
             self.upkeep.has_new_files |= is_new && self.config.durability == Durability::Memory;
             if is_journalled || self.config.durability == Durability::Memory {
@@ -261,7 +342,11 @@ impl Backup {
 
     /// A write has failed, perhaps on a full disk. What was held before is unharmed, and may be all there is.
     fn end_early(&mut self, key: Key, out: &mut Outbox) {
-        if self.shelf.get(key).is_some_and(|stored| stored.replica.is_none()) {
+        if self
+            .shelf
+            .get(key)
+            .is_some_and(|stored| stored.replica.is_none())
+        {
             self.condemn(key, out);
         } else if let Some(head) = self.heads.open.get(&key) {
             Mark::WriteFailed.hit();
@@ -281,7 +366,8 @@ impl Backup {
 
     fn confirm(&mut self, key: Key, achievement: Achievement, out: &mut Outbox) {
         // If the log was sealed while the disk was busy, the master must hear nothing.
-        let (Some(head), Some(stored)) = (self.heads.open.get_mut(&key), self.shelf.get_mut(key)) else {
+        let (Some(head), Some(stored)) = (self.heads.open.get_mut(&key), self.shelf.get_mut(key))
+        else {
             return;
         };
         match achievement {
@@ -293,7 +379,13 @@ impl Backup {
             }
             Achievement::Closed(segment) => {
                 stored.advance(segment, ReplicaState::Closed);
-                out.send(head.master, ToMaster::Closed { log: key.log, segment: key.segment });
+                out.send(
+                    head.master,
+                    ToMaster::Closed {
+                        log: key.log,
+                        segment: key.segment,
+                    },
+                );
                 self.heads.open.remove(&key);
             }
         }
@@ -302,7 +394,10 @@ impl Backup {
     /// Notes a request from an open head's master. The lease that it asks for began before now.
     fn grant(&mut self, now: Time, key: Key, ticket: u64) -> &Head {
         let head = self.heads.open.get_mut(&key).expect("the head is open");
-        self.shelf.get_mut(key).expect("an open head is on the shelf").lease_until = now + head.terms.lease;
+        self.shelf
+            .get_mut(key)
+            .expect("an open head is on the shelf")
+            .lease_until = now + head.terms.lease;
         head.ticket = head.ticket.max(ticket);
         (head.report_at, head.reports) = (now + self.config.timing.silence(), 0);
         head
@@ -319,7 +414,11 @@ impl Backup {
 
     /// Only for the mutant: takes up a head of an earlier process, which rule 6 forbids.
     fn revive_head(&mut self, master: Addr, key: Key) {
-        if let Some(Stored { header: Some(header), replica: Some(replica), .. }) = self.shelf.get(key)
+        if let Some(Stored {
+            header: Some(header),
+            replica: Some(replica),
+            ..
+        }) = self.shelf.get(key)
             && let ReplicaState::Open(terms) = &replica.state
             && !self.heads.is_open(key)
             && !self.sealed.contains(&key.log)
@@ -337,8 +436,15 @@ impl Head {
             master,
             file: key.file_name(),
             records_start: header.records_start() as u64,
-            terms: OpenHead { backups, lease, custody: Custody::Unbroken },
-            received: SegmentInfo { id: key.segment, ..SegmentInfo::default() },
+            terms: OpenHead {
+                backups,
+                lease,
+                custody: Custody::Unbroken,
+            },
+            received: SegmentInfo {
+                id: key.segment,
+                ..SegmentInfo::default()
+            },
             held: None,
             ticket: 0,
             unwritten: VecDeque::new(),
@@ -350,20 +456,36 @@ impl Head {
     }
 
     fn queue(&mut self, offset: u64, bytes: Bytes, then_holds: SegmentInfo) {
-        let op = DiskOp::Write { file: self.file.clone(), offset, bytes };
-        self.unwritten.push_back(Step { op, achieves: Some(Achievement::Holds(then_holds)) });
+        let op = DiskOp::Write {
+            file: self.file.clone(),
+            offset,
+            bytes,
+        };
+        self.unwritten.push_back(Step {
+            op,
+            achieves: Some(Achievement::Holds(then_holds)),
+        });
     }
 
     /// Moves up to `room` bytes of steps to `ops`, and returns what they achieve.
     fn take_steps(&mut self, room: &mut usize, ops: &mut Vec<DiskOp>) -> Option<Achievement> {
         let mut achieved = None;
         while let Some(mut step) = self.unwritten.pop_front() {
-            if let DiskOp::Write { file, offset, bytes } = &mut step.op {
+            if let DiskOp::Write {
+                file,
+                offset,
+                bytes,
+            } = &mut step.op
+            {
                 // A block is never split: half of one would look like damage.
                 if bytes.len() > (*room).max(BLOCKS_BYTES) {
                     let part = bytes.split_to((*room).max(BLOCKS_BYTES));
                     let part_offset = std::mem::replace(offset, *offset + part.len() as u64);
-                    ops.push(DiskOp::Write { file: file.clone(), offset: part_offset, bytes: part });
+                    ops.push(DiskOp::Write {
+                        file: file.clone(),
+                        offset: part_offset,
+                        bytes: part,
+                    });
                     self.unwritten.push_front(step);
                     (*room, self.is_split) = (0, true);
                     break;
@@ -383,7 +505,13 @@ impl Head {
     fn acknowledge(&self, Key { log, segment, .. }: Key, is_cramped: bool, out: &mut Outbox) {
         out.send(
             self.master,
-            ToMaster::Ack { log, segment, ticket: self.ticket, held: self.held, is_cramped },
+            ToMaster::Ack {
+                log,
+                segment,
+                ticket: self.ticket,
+                held: self.held,
+                is_cramped,
+            },
         );
     }
 }

@@ -27,7 +27,11 @@ pub struct Inventories {
 
 impl Inventories {
     pub fn announce(&mut self, log: LogId, at: Time) {
-        if !self.due.iter().any(|&(earlier, other)| other == log && earlier <= at) {
+        if !self
+            .due
+            .iter()
+            .any(|&(earlier, other)| other == log && earlier <= at)
+        {
             self.due.insert((at, log));
         }
     }
@@ -54,7 +58,10 @@ impl Backup {
             self.cancel_copies(log);
             self.give_way_to_replay(now);
         }
-        out.send(coordinator, ToCoordinator::Inventory(self.inventory(now, log, me)));
+        out.send(
+            coordinator,
+            ToCoordinator::Inventory(self.inventory(now, log, me)),
+        );
     }
 
     pub(crate) fn free(
@@ -68,7 +75,9 @@ impl Backup {
         if self.sealed.contains(&log) {
             return;
         }
-        let files = segments.iter().flat_map(|&segment| self.shelf.of_segment(log, segment));
+        let files = segments
+            .iter()
+            .flat_map(|&segment| self.shelf.of_segment(log, segment));
         let unwanted = files.filter(|(_, stored)| {
             stamp.is_none_or(|(life, stamp)| life == me.life && stored.wanted_at < stamp)
         });
@@ -79,13 +88,25 @@ impl Backup {
 
     pub(crate) fn retire(&mut self, log: LogId) {
         self.cancel_copies(log);
-        for key in self.shelf.of_log(log).map(|(key, _)| key).collect::<Vec<Key>>() {
+        for key in self
+            .shelf
+            .of_log(log)
+            .map(|(key, _)| key)
+            .collect::<Vec<Key>>()
+        {
             self.delete(key);
         }
     }
 
-    pub(crate) fn send_inventories(&mut self, now: Time, map: &ClusterMap, out: &mut Outbox) -> Time {
-        let Some(me) = self.membership else { return Time::NEVER };
+    pub(crate) fn send_inventories(
+        &mut self,
+        now: Time,
+        map: &ClusterMap,
+        out: &mut Outbox,
+    ) -> Time {
+        let Some(me) = self.membership else {
+            return Time::NEVER;
+        };
         let heartbeat = self.config.timing.heartbeat();
         if now >= self.inventories.round_at {
             self.inventories.round_at = now + heartbeat;
@@ -97,7 +118,9 @@ impl Backup {
             }
         }
         for _ in 0..INVENTORIES_PER_TURN {
-            let Some(&(at, log)) = self.inventories.due.first().filter(|(at, _)| *at <= now) else { break };
+            let Some(&(at, log)) = self.inventories.due.first().filter(|(at, _)| *at <= now) else {
+                break;
+            };
             self.inventories.due.remove(&(at, log));
             let inventory = self.inventory(now, log, me);
             if let Some(master) = map.master_of(log).filter(|_| inventory.sealed.is_none()) {
@@ -107,23 +130,40 @@ impl Backup {
             } else if let Some(coordinator) = &map.coordinator {
                 out.send(coordinator.addr, ToCoordinator::Inventory(inventory));
             }
-            if self.shelf.of_log(log).any(|(_, stored)| stored.is_damaged()) {
+            if self
+                .shelf
+                .of_log(log)
+                .any(|(_, stored)| stored.is_damaged())
+            {
                 self.inventories.announce(log, now + heartbeat);
             }
         }
-        self.inventories.due.first().map_or(Time::NEVER, |(at, _)| *at).min(self.inventories.round_at)
+        self.inventories
+            .due
+            .first()
+            .map_or(Time::NEVER, |(at, _)| *at)
+            .min(self.inventories.round_at)
     }
 
     fn inventory(&mut self, now: Time, log: LogId, me: Membership) -> Inventory {
         self.inventories.stamp += 1;
-        let lease_until = self.shelf.of_log(log).map(|(_, stored)| stored.lease_until).max().unwrap_or(now);
+        let lease_until = self
+            .shelf
+            .of_log(log)
+            .map(|(_, stored)| stored.lease_until)
+            .max()
+            .unwrap_or(now);
         Inventory {
             log,
             backup: me.node,
             life: me.life,
             stamp: self.inventories.stamp,
             sealed: self.sealed.contains(&log).then_some(lease_until - now),
-            replicas: self.shelf.of_log(log).filter_map(|(_, stored)| stored.replica.clone()).collect(),
+            replicas: self
+                .shelf
+                .of_log(log)
+                .filter_map(|(_, stored)| stored.replica.clone())
+                .collect(),
         }
     }
 }

@@ -121,7 +121,11 @@ impl Journal {
         let offset = (self.half * self.half_bytes + self.offset) as u64;
         self.offset += record.len();
         Some([
-            DiskOp::Write { file: self.file.clone(), offset, bytes: record.into() },
+            DiskOp::Write {
+                file: self.file.clone(),
+                offset,
+                bytes: record.into(),
+            },
             DiskOp::Sync(self.file.clone()),
         ])
     }
@@ -140,25 +144,49 @@ impl Backup {
     pub(crate) fn start_journal(&mut self, now: Time, files: &[(FileName, u64)], out: &mut Outbox) {
         match files.iter().find(|(name, _)| **name == *FILE) {
             Some(&(_, length)) => {
-                self.journal.stage =
-                    Stage::Reading(files.iter().filter_map(|(name, _)| Key::from_file_name(name)).collect());
+                self.journal.stage = Stage::Reading(
+                    files
+                        .iter()
+                        .filter_map(|(name, _)| Key::from_file_name(name))
+                        .collect(),
+                );
                 let length = length.min(JOURNAL_BYTES_MAX as u64) as usize;
-                self.reads.add(self.journal.file.clone(), 0..length, Urgency::Proof, Goal::Journal);
+                self.reads.add(
+                    self.journal.file.clone(),
+                    0..length,
+                    Urgency::Proof,
+                    Goal::Journal,
+                );
             }
             None => self.create_journal(now, out),
         }
     }
 
-    pub(crate) fn journal_read(&mut self, now: Time, read: Result<Vec<u8>, ReadFailed>, out: &mut Outbox) {
+    pub(crate) fn journal_read(
+        &mut self,
+        now: Time,
+        read: Result<Vec<u8>, ReadFailed>,
+        out: &mut Outbox,
+    ) {
         let (Stage::Reading(present), Ok(bytes)) = (&self.journal.stage, read) else {
             return self.retry_journal(now);
         };
         let (first, second) = bytes.split_at(bytes.len() / 2);
         let (mut ops, mut touched) = (Vec::new(), BTreeSet::new());
-        for Write { log, segment, offset, bytes } in records(first).chain(records(second)).flatten() {
+        for Write {
+            log,
+            segment,
+            offset,
+            bytes,
+        } in records(first).chain(records(second)).flatten()
+        {
             let key = Key::head(log, segment);
             if present.contains(&key) {
-                ops.push(DiskOp::Write { file: key.file_name(), offset: offset.into(), bytes });
+                ops.push(DiskOp::Write {
+                    file: key.file_name(),
+                    offset: offset.into(),
+                    bytes,
+                });
                 touched.insert(key);
             }
         }
@@ -177,7 +205,11 @@ impl Backup {
             (Stage::Restoring, true) => self.create_journal(now, out),
             (Stage::Restoring, false) => self.retry_journal(now),
             (_, succeeded) => {
-                self.journal.stage = if succeeded { Stage::InUse } else { Stage::Unused };
+                self.journal.stage = if succeeded {
+                    Stage::InUse
+                } else {
+                    Stage::Unused
+                };
                 self.examiner.list_at(now);
             }
         }
@@ -195,12 +227,24 @@ impl Backup {
             self.journal.stage = Stage::Unused;
             return self.examiner.list_at(now);
         }
-        let (file, bytes) = (self.journal.file.clone(), vec![0; 2 * self.journal.half_bytes].into());
-        let fill = DiskOp::Write { file: file.clone(), offset: 0, bytes };
+        let (file, bytes) = (
+            self.journal.file.clone(),
+            vec![0; 2 * self.journal.half_bytes].into(),
+        );
+        let fill = DiskOp::Write {
+            file: file.clone(),
+            offset: 0,
+            bytes,
+        };
         self.journal.stage = Stage::Creating;
         self.throttle.start(
             DiskLane::Head,
-            vec![DiskOp::Create(file.clone()), fill, DiskOp::Sync(file), DiskOp::SyncFolder],
+            vec![
+                DiskOp::Create(file.clone()),
+                fill,
+                DiskOp::Sync(file),
+                DiskOp::SyncFolder,
+            ],
             out,
         );
     }
@@ -211,7 +255,11 @@ fn records(mut half: &[u8]) -> impl Iterator<Item = Vec<Write>> {
     let mut first_pass = None;
     std::iter::from_fn(move || {
         let mut header = half.get(..HEADER_BYTES)?;
-        let (sum, length, pass) = (header.get_u32_le(), header.get_u32_le(), header.get_u64_le());
+        let (sum, length, pass) = (
+            header.get_u32_le(),
+            header.get_u32_le(),
+            header.get_u64_le(),
+        );
         let (record, rest) = half.split_at_checked(HEADER_BYTES + length as usize)?;
         half = rest;
         let is_sound = sum == checksum(&record[4..]) && pass == *first_pass.get_or_insert(pass);
@@ -226,9 +274,15 @@ mod tests {
 
     /// Appends a record of one write, and returns whether there was room.
     fn append(journal: &mut Journal, disk: &mut [u8], number: u32, bytes: &[u8]) -> bool {
-        let write =
-            Write { log: LogId(1), segment: SegmentId(1), offset: number, bytes: bytes.to_vec().into() };
-        let Some([DiskOp::Write { offset, bytes, .. }, _]) = journal.append(&[write]) else { return false };
+        let write = Write {
+            log: LogId(1),
+            segment: SegmentId(1),
+            offset: number,
+            bytes: bytes.to_vec().into(),
+        };
+        let Some([DiskOp::Write { offset, bytes, .. }, _]) = journal.append(&[write]) else {
+            return false;
+        };
         disk[offset as usize..][..bytes.len()].copy_from_slice(&bytes);
         journal.appended(true);
         true
@@ -240,10 +294,22 @@ mod tests {
 
     #[test]
     fn a_half_is_reused_only_when_settled_and_its_old_records_are_gone() {
-        let (mut journal, mut disk) = (Journal { stage: Stage::InUse, ..Journal::new(200, 1) }, [0; 200]);
+        let (mut journal, mut disk) = (
+            Journal {
+                stage: Stage::InUse,
+                ..Journal::new(200, 1)
+            },
+            [0; 200],
+        );
         let appended = (1..=5).map(|number| append(&mut journal, &mut disk, number, &[7; 29]));
-        assert_eq!(appended.collect::<Vec<_>>(), [true, true, true, true, false]);
-        assert_eq!((numbers(&disk[..100]), numbers(&disk[100..])), (vec![1, 2], vec![3, 4]));
+        assert_eq!(
+            appended.collect::<Vec<_>>(),
+            [true, true, true, true, false]
+        );
+        assert_eq!(
+            (numbers(&disk[..100]), numbers(&disk[100..])),
+            (vec![1, 2], vec![3, 4])
+        );
         journal.settled = 2;
         assert!(append(&mut journal, &mut disk, 5, &[7; 29]));
         assert_eq!(numbers(&disk[..100]), [5]);

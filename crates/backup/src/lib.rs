@@ -137,8 +137,15 @@ impl Backup {
 
     /// Called each time the node has joined.
     pub fn admit(&mut self, now: Time, cluster: ClusterId, node: NodeId, life: LogId) {
-        let first_life = self.membership.map_or(life, |membership| membership.first_life);
-        self.membership = Some(Membership { node, life, first_life, is_draining: false });
+        let first_life = self
+            .membership
+            .map_or(life, |membership| membership.first_life);
+        self.membership = Some(Membership {
+            node,
+            life,
+            first_life,
+            is_draining: false,
+        });
         self.identity.cluster = cluster;
         // Rule 15. The masters need a moment to hear of this life from the coordinator.
         self.announce_everything(now + self.config.timing.retry());
@@ -154,14 +161,22 @@ impl Backup {
             ToBackup::Open(open) => self.open(now, from, open, me, out),
             ToBackup::Append(append) => self.append(now, from, append, out),
             ToBackup::Close { log, segment } => self.close(from, log, segment, out),
-            ToBackup::Free { log, segments, stamp } => self.free(log, &segments, stamp, me),
+            ToBackup::Free {
+                log,
+                segments,
+                stamp,
+            } => self.free(log, &segments, stamp, me),
             ToBackup::Copy(order) => self.copy(now, from, order, out),
             ToBackup::Fetch(fetch) => self.serve_fetch(from, fetch, out),
             ToBackup::Fetched { fetch, bytes } => self.fetched(from, fetch, bytes, out),
             ToBackup::Verify { log, segment } => self.verify(log, &segment),
             ToBackup::Seal { log } => self.seal(now, from, log, me, out),
             ToBackup::ReadDigest { log, segment } => self.read_digest(from, log, segment, out),
-            ToBackup::Split { log, segment, partitions } => {
+            ToBackup::Split {
+                log,
+                segment,
+                partitions,
+            } => {
                 self.give_way_to_replay(now);
                 self.split(from, log, segment, partitions, out)
             }
@@ -172,13 +187,17 @@ impl Backup {
 
     pub fn disk_done(&mut self, now: Time, done: DiskDone, out: &mut Outbox) {
         match done.lane {
-            DiskLane::Head if !self.journal.is_started() => self.journal_started(now, &done.results, out),
+            DiskLane::Head if !self.journal.is_started() => {
+                self.journal_started(now, &done.results, out)
+            }
             DiskLane::Head => {
                 self.courtesy.heads_written(now);
                 self.heads_written(now, &done.results, out);
             }
             DiskLane::Read => self.read_done(now, done.results, out),
-            DiskLane::Background if self.upkeep.is_busy() => self.upkeep_done(now, &done.results, out),
+            DiskLane::Background if self.upkeep.is_busy() => {
+                self.upkeep_done(now, &done.results, out)
+            }
             DiskLane::Background => {
                 self.courtesy.copied(now);
                 self.copy_written(&done.results, out);
@@ -189,7 +208,9 @@ impl Backup {
     /// Starts whatever the disk has room for, and returns when to be called again.
     pub fn poll(&mut self, now: Time, map: &ClusterMap, out: &mut Outbox) -> Time {
         if let Some(me) = &mut self.membership {
-            me.is_draining = map.alive(me.node, me.life).is_some_and(|member| member.duty == Duty::Draining);
+            me.is_draining = map
+                .alive(me.node, me.life)
+                .is_some_and(|member| member.duty == Duty::Draining);
         }
         let jobs_before = out.disk.len();
         let deadlines = [

@@ -26,7 +26,12 @@ pub enum Urgency {
 }
 
 /// What each [`Urgency`] is to the disk limit.
-const CLASSES: [Class; 4] = [Class::Recovery, Class::Recovery, Class::Repair, Class::Other];
+const CLASSES: [Class; 4] = [
+    Class::Recovery,
+    Class::Recovery,
+    Class::Repair,
+    Class::Other,
+];
 
 #[derive(Default)]
 pub struct Reads {
@@ -98,9 +103,25 @@ impl Reads {
     }
 
     /// Requests are repeated until they are answered, so the same one is often under way already.
-    pub fn add_unless_present(&mut self, file: FileName, range: Range<usize>, urgency: Urgency, goal: Goal) {
-        let running = if let Lane::Reading(task) = &self.lane { Some(&**task) } else { None };
-        if !self.waiting.iter().flatten().chain(running).any(|task| task.goal.repeats(&goal)) {
+    pub fn add_unless_present(
+        &mut self,
+        file: FileName,
+        range: Range<usize>,
+        urgency: Urgency,
+        goal: Goal,
+    ) {
+        let running = if let Lane::Reading(task) = &self.lane {
+            Some(&**task)
+        } else {
+            None
+        };
+        if !self
+            .waiting
+            .iter()
+            .flatten()
+            .chain(running)
+            .any(|task| task.goal.repeats(&goal))
+        {
             self.add(file, range, urgency, goal);
         }
     }
@@ -126,15 +147,36 @@ impl Goal {
         use Goal::{Digest, Fetch, Scrub, Split};
         match (self, other) {
             (Scrub { key, .. }, Scrub { key: other, .. }) => key == other,
-            (Digest { key, coordinator, .. }, Digest { key: other, coordinator: to, .. }) => {
-                key == other && coordinator == to
-            }
-            (Fetch { fetch, backup, .. }, Fetch { fetch: other, backup: to, .. }) => {
-                fetch == other && backup == to
-            }
-            (Split { splitter, coordinator, .. }, Split { splitter: other, coordinator: to, .. }) => {
-                splitter.does_same_as(other) && coordinator == to
-            }
+            (
+                Digest {
+                    key, coordinator, ..
+                },
+                Digest {
+                    key: other,
+                    coordinator: to,
+                    ..
+                },
+            ) => key == other && coordinator == to,
+            (
+                Fetch { fetch, backup, .. },
+                Fetch {
+                    fetch: other,
+                    backup: to,
+                    ..
+                },
+            ) => fetch == other && backup == to,
+            (
+                Split {
+                    splitter,
+                    coordinator,
+                    ..
+                },
+                Split {
+                    splitter: other,
+                    coordinator: to,
+                    ..
+                },
+            ) => splitter.does_same_as(other) && coordinator == to,
             _ => false,
         }
     }
@@ -148,25 +190,54 @@ impl Backup {
         segment: SegmentId,
         out: &mut Outbox,
     ) {
-        let found = self.shelf.of_segment(log, segment).find_map(|(key, stored)| {
-            stored.replica.as_ref()?.has_digest.then_some((key, stored.header.as_ref()?))
-        });
+        let found = self
+            .shelf
+            .of_segment(log, segment)
+            .find_map(|(key, stored)| {
+                stored
+                    .replica
+                    .as_ref()?
+                    .has_digest
+                    .then_some((key, stored.header.as_ref()?))
+            });
         let Some((key, header)) = found else {
-            return out.send(coordinator, ToCoordinator::Digest { log, segment, digest: None });
+            return out.send(
+                coordinator,
+                ToCoordinator::Digest {
+                    log,
+                    segment,
+                    digest: None,
+                },
+            );
         };
-        let goal = Goal::Digest { key, coordinator, checksum: header.digest_checksum };
-        self.reads.add_unless_present(key.file_name(), header.digest_range(), Urgency::Proof, goal);
+        let goal = Goal::Digest {
+            key,
+            coordinator,
+            checksum: header.digest_checksum,
+        };
+        self.reads
+            .add_unless_present(key.file_name(), header.digest_range(), Urgency::Proof, goal);
     }
 
     pub(crate) fn serve_fetch(&mut self, backup: Addr, fetch: Fetch, out: &mut Outbox) {
-        let (Some((key, start)), Some(range)) =
-            (self.shelf.covering(fetch.log, &fetch.segment), fetch.range())
-        else {
+        let (Some((key, start)), Some(range)) = (
+            self.shelf.covering(fetch.log, &fetch.segment),
+            fetch.range(),
+        ) else {
             return out.send(backup, ToBackup::Fetched { fetch, bytes: None });
         };
-        let urgency = if fetch.purpose == Purpose::End { Urgency::Proof } else { Urgency::Repair };
+        let urgency = if fetch.purpose == Purpose::End {
+            Urgency::Proof
+        } else {
+            Urgency::Repair
+        };
         let goal = Goal::Fetch { key, backup, fetch };
-        self.reads.add_unless_present(key.file_name(), start + range.start..start + range.end, urgency, goal);
+        self.reads.add_unless_present(
+            key.file_name(),
+            start + range.start..start + range.end,
+            urgency,
+            goal,
+        );
     }
 
     pub(crate) fn split(
@@ -178,11 +249,23 @@ impl Backup {
         out: &mut Outbox,
     ) {
         let Some((key, start)) = self.shelf.covering(log, &segment) else {
-            return out.send(coordinator, ToCoordinator::SplitDone { log, segment: segment.id, sent: false });
+            return out.send(
+                coordinator,
+                ToCoordinator::SplitDone {
+                    log,
+                    segment: segment.id,
+                    sent: false,
+                },
+            );
         };
-        let goal = Goal::Split { key, coordinator, splitter: Splitter::new(log, segment, partitions) };
+        let goal = Goal::Split {
+            key,
+            coordinator,
+            splitter: Splitter::new(log, segment, partitions),
+        };
         let range = start..start + segment.length as usize;
-        self.reads.add_unless_present(key.file_name(), range, Urgency::Split, goal);
+        self.reads
+            .add_unless_present(key.file_name(), range, Urgency::Split, goal);
     }
 
     pub(crate) fn read_next(&mut self, now: Time, out: &mut Outbox) -> Time {
@@ -195,8 +278,12 @@ impl Backup {
             return Time::NEVER;
         }
         let mut deadline = Time::NEVER;
-        for (queue, class) in
-            self.reads.waiting.iter_mut().zip(CLASSES).filter(|(queue, _)| !queue.is_empty())
+        for (queue, class) in self
+            .reads
+            .waiting
+            .iter_mut()
+            .zip(CLASSES)
+            .filter(|(queue, _)| !queue.is_empty())
         {
             if let Err(later) = self.throttle.admit(now, class) {
                 deadline = deadline.min(later);
@@ -204,7 +291,11 @@ impl Backup {
             }
             let task = queue.pop_front().expect("it is not empty");
             let length = task.unread.len().min(self.throttle.piece_bytes());
-            let read = DiskOp::Read { file: task.file.clone(), offset: task.unread.start as u64, length };
+            let read = DiskOp::Read {
+                file: task.file.clone(),
+                offset: task.unread.start as u64,
+                length,
+            };
             self.reads.lane = Lane::Reading(Box::new(task));
             self.throttle.start(DiskLane::Read, vec![read], out);
             return Time::NEVER;
@@ -214,7 +305,9 @@ impl Backup {
 
     pub(crate) fn read_done(&mut self, now: Time, mut results: Vec<DiskResult>, out: &mut Outbox) {
         match (std::mem::take(&mut self.reads.lane), results.pop()) {
-            (Lane::Listing, Some(Ok(DiskValue::Files(files)))) => self.listed(now, Some(files), out),
+            (Lane::Listing, Some(Ok(DiskValue::Files(files)))) => {
+                self.listed(now, Some(files), out)
+            }
             (Lane::Listing, _) => self.listed(now, None, out),
             (Lane::Reading(mut task), Some(Ok(DiskValue::Bytes(piece)))) => {
                 task.unread.start += piece.len();
@@ -234,27 +327,61 @@ impl Backup {
     }
 
     /// `read` is short if the file was.
-    fn finish(&mut self, now: Time, goal: Goal, read: Result<Vec<u8>, ReadFailed>, out: &mut Outbox) {
+    fn finish(
+        &mut self,
+        now: Time,
+        goal: Goal,
+        read: Result<Vec<u8>, ReadFailed>,
+        out: &mut Outbox,
+    ) {
         let (key, is_sound) = match goal {
             Goal::Journal => return self.journal_read(now, read, out),
             Goal::Identity => return self.identity_read(read, out),
             Goal::Scrub { key, segment } => return self.scrubbed(now, key, segment, read, out),
             Goal::Examine { key, whole } => return self.examined(now, key, whole, read, out),
-            Goal::Digest { key, coordinator, checksum: expected } => {
-                let digest = read.ok().filter(|bytes| checksum(bytes) == expected).map(Bytes::from);
+            Goal::Digest {
+                key,
+                coordinator,
+                checksum: expected,
+            } => {
+                let digest = read
+                    .ok()
+                    .filter(|bytes| checksum(bytes) == expected)
+                    .map(Bytes::from);
                 let is_sound = digest.is_some();
-                out.send(coordinator, ToCoordinator::Digest { log: key.log, segment: key.segment, digest });
+                out.send(
+                    coordinator,
+                    ToCoordinator::Digest {
+                        log: key.log,
+                        segment: key.segment,
+                        digest,
+                    },
+                );
                 (key, is_sound)
             }
             Goal::Fetch { key, backup, fetch } => {
-                let bytes = read.ok().filter(|bytes| bytes.len() == fetch.length as usize).map(Bytes::from);
+                let bytes = read
+                    .ok()
+                    .filter(|bytes| bytes.len() == fetch.length as usize)
+                    .map(Bytes::from);
                 let is_sound = bytes.is_some();
                 out.send(backup, ToBackup::Fetched { fetch, bytes });
                 (key, is_sound)
             }
-            Goal::Split { key, coordinator, splitter } => {
+            Goal::Split {
+                key,
+                coordinator,
+                splitter,
+            } => {
                 let sent = read.is_ok() && splitter.send_if_sound(out);
-                out.send(coordinator, ToCoordinator::SplitDone { log: key.log, segment: key.segment, sent });
+                out.send(
+                    coordinator,
+                    ToCoordinator::SplitDone {
+                        log: key.log,
+                        segment: key.segment,
+                        sent,
+                    },
+                );
                 (key, sent)
             }
         };

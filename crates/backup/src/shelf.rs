@@ -27,24 +27,49 @@ pub struct Stored {
 impl Stored {
     pub fn being_written(header: Header, wanted_at: u64) -> Stored {
         let header = Some(header);
-        Stored { header, replica: None, file_bytes: 0, verified: true, wanted_at, lease_until: Time(0) }
+        Stored {
+            header,
+            replica: None,
+            file_bytes: 0,
+            verified: true,
+            wanted_at,
+            lease_until: Time(0),
+        }
     }
 
     /// Records how much of the segment the file holds now.
     pub fn advance(&mut self, segment: SegmentInfo, state: ReplicaState) {
-        let header = self.header.as_ref().expect("only a file with a header has records");
-        self.file_bytes = self.file_bytes.max(header.records_start() + segment.length as usize);
+        let header = self
+            .header
+            .as_ref()
+            .expect("only a file with a header has records");
+        self.file_bytes = self
+            .file_bytes
+            .max(header.records_start() + segment.length as usize);
         let has_digest = header.digest_length > 0;
-        self.replica = Some(Replica { segment, state, has_digest });
+        self.replica = Some(Replica {
+            segment,
+            state,
+            has_digest,
+        });
     }
 
     pub fn mark_damaged(&mut self, id: SegmentId) {
-        let segment = SegmentInfo { id, ..SegmentInfo::default() };
-        self.replica = Some(Replica { segment, state: ReplicaState::Damaged, has_digest: false });
+        let segment = SegmentInfo {
+            id,
+            ..SegmentInfo::default()
+        };
+        self.replica = Some(Replica {
+            segment,
+            state: ReplicaState::Damaged,
+            has_digest: false,
+        });
     }
 
     pub fn is_damaged(&self) -> bool {
-        self.replica.as_ref().is_some_and(|replica| replica.state == ReplicaState::Damaged)
+        self.replica
+            .as_ref()
+            .is_some_and(|replica| replica.state == ReplicaState::Damaged)
     }
 }
 
@@ -73,7 +98,11 @@ impl Shelf {
         self.within(log, SegmentId(0)..=SegmentId(u64::MAX))
     }
 
-    pub fn of_segment(&self, log: LogId, segment: SegmentId) -> impl Iterator<Item = (Key, &Stored)> {
+    pub fn of_segment(
+        &self,
+        log: LogId,
+        segment: SegmentId,
+    ) -> impl Iterator<Item = (Key, &Stored)> {
         self.within(log, segment..=segment)
     }
 
@@ -87,13 +116,18 @@ impl Shelf {
 
     /// The key after this one, going round.
     pub fn after(&self, key: Option<Key>) -> Option<Key> {
-        let later = key.and_then(|key| self.0.range((Bound::Excluded(key), Bound::Unbounded)).next());
+        let later = key.and_then(|key| {
+            self.0
+                .range((Bound::Excluded(key), Bound::Unbounded))
+                .next()
+        });
         later.or(self.0.first_key_value()).map(|(key, _)| *key)
     }
 
     /// The log after this one, going round.
     pub fn log_after(&self, log: LogId) -> Option<LogId> {
-        self.after(Some(Key::last(log, SegmentId(u64::MAX)))).map(|key| key.log)
+        self.after(Some(Key::last(log, SegmentId(u64::MAX))))
+            .map(|key| key.log)
     }
 
     pub fn logs(&self) -> impl Iterator<Item = LogId> {
@@ -107,6 +141,8 @@ impl Shelf {
         segments: RangeInclusive<SegmentId>,
     ) -> impl Iterator<Item = (Key, &Stored)> {
         let last = Key::last(log, *segments.end());
-        self.0.range(Key::head(log, *segments.start())..=last).map(|(key, stored)| (*key, stored))
+        self.0
+            .range(Key::head(log, *segments.start())..=last)
+            .map(|(key, stored)| (*key, stored))
     }
 }

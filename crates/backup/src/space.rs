@@ -27,16 +27,21 @@ pub struct Space {
 
 impl Space {
     pub fn new(segment_bytes: usize) -> Space {
-        Space { segment_bytes: segment_bytes as u64, is_cramped: false, takes_copies: true, measured: None }
+        Space {
+            segment_bytes: segment_bytes as u64,
+            is_cramped: false,
+            takes_copies: true,
+            measured: None,
+        }
     }
 
     /// Says whether to measure now: after each segment's worth of writes, and after `pause`, because
     /// others may use or free the same disk.
     pub fn start_measuring(&mut self, now: Time, bytes_written: u64, pause: Duration) -> bool {
         let pause = if self.is_cramped { pause } else { pause * 8 };
-        let is_due = self
-            .measured
-            .is_none_or(|(at, written)| now >= at + pause || bytes_written >= written + self.segment_bytes);
+        let is_due = self.measured.is_none_or(|(at, written)| {
+            now >= at + pause || bytes_written >= written + self.segment_bytes
+        });
         if is_due {
             self.measured = Some((now, bytes_written));
         }
@@ -45,9 +50,17 @@ impl Space {
 
     pub fn found(&mut self, free_bytes: u64) {
         let free = free_bytes / self.segment_bytes;
-        let is_cramped = free < if self.is_cramped { ROOMY_FROM_SEGMENTS } else { CRAMPED_BELOW_SEGMENTS };
+        let is_cramped = free
+            < if self.is_cramped {
+                ROOMY_FROM_SEGMENTS
+            } else {
+                CRAMPED_BELOW_SEGMENTS
+            };
         if is_cramped && !self.is_cramped {
-            tracing::warn!(free_bytes, "the disk is nearly full; asking masters to use other backups");
+            tracing::warn!(
+                free_bytes,
+                "the disk is nearly full; asking masters to use other backups"
+            );
         }
         (self.is_cramped, self.takes_copies) = (is_cramped, free >= HEADS_ONLY_BELOW_SEGMENTS);
     }

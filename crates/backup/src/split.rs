@@ -24,14 +24,26 @@ impl Splitter {
     pub fn new(log: LogId, expected: SegmentInfo, mut partitions: Vec<Partition>) -> Splitter {
         partitions.sort_by_key(|partition| partition.slots);
         // Partitions are about even, and growing a piece would copy it.
-        let usual =
-            (expected.length as usize / partitions.len().max(1) * 9 / 8).min(expected.length as usize);
-        let pieces = partitions.iter().map(|_| Vec::with_capacity(usual)).collect();
-        Splitter { log, expected, partitions, pieces, length: 0, checksum: 0, unsplit: Vec::new() }
+        let usual = (expected.length as usize / partitions.len().max(1) * 9 / 8)
+            .min(expected.length as usize);
+        let pieces = partitions
+            .iter()
+            .map(|_| Vec::with_capacity(usual))
+            .collect();
+        Splitter {
+            log,
+            expected,
+            partitions,
+            pieces,
+            length: 0,
+            checksum: 0,
+            unsplit: Vec::new(),
+        }
     }
 
     pub fn does_same_as(&self, other: &Splitter) -> bool {
-        (self.log, self.expected, &self.partitions) == (other.log, other.expected, &other.partitions)
+        (self.log, self.expected, &self.partitions)
+            == (other.log, other.expected, &other.partitions)
     }
 
     pub fn feed(&mut self, bytes: &[u8]) {
@@ -41,8 +53,12 @@ impl Splitter {
         let mut split = 0;
         for entry in scatterback_log::entries(&self.unsplit).map_while(Result::ok) {
             split += entry.bytes.len();
-            let first = self.partitions.partition_point(|partition| partition.slots.last < entry.slot);
-            let candidates = self.partitions[first..].iter().zip(&mut self.pieces[first..]);
+            let first = self
+                .partitions
+                .partition_point(|partition| partition.slots.last < entry.slot);
+            let candidates = self.partitions[first..]
+                .iter()
+                .zip(&mut self.pieces[first..]);
             for (partition, piece) in
                 candidates.take_while(|(partition, _)| partition.slots.contains(entry.slot))
             {
@@ -57,11 +73,14 @@ impl Splitter {
 
     /// An empty piece is sent too: its master has to know that this segment holds nothing for it.
     pub fn send_if_sound(self, out: &mut Outbox) -> bool {
-        let matches = (self.length, self.checksum) == (self.expected.length as usize, self.expected.checksum);
+        let matches =
+            (self.length, self.checksum) == (self.expected.length as usize, self.expected.checksum);
         if !(matches && self.unsplit.is_empty() || Mutant::BelieveAnyReplica.is_on()) {
             return false;
         }
-        for (Partition { master, tenure, .. }, piece) in self.partitions.into_iter().zip(self.pieces) {
+        for (Partition { master, tenure, .. }, piece) in
+            self.partitions.into_iter().zip(self.pieces)
+        {
             out.send(
                 master,
                 ToMaster::Piece {

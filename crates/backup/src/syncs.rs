@@ -20,7 +20,11 @@ pub struct Syncs {
 impl Syncs {
     /// A batch that hangs counts before it ends.
     pub fn recent(&self, now: Time) -> Duration {
-        let finished = if now < self.ended + FORGOTTEN_AFTER { self.smoothed } else { Duration::ZERO };
+        let finished = if now < self.ended + FORGOTTEN_AFTER {
+            self.smoothed
+        } else {
+            Duration::ZERO
+        };
         finished.max(self.began.map_or(Duration::ZERO, |began| now - began))
     }
 

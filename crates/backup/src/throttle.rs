@@ -65,25 +65,37 @@ impl Throttle {
     /// for hours.
     pub fn set_rate(&mut self, rate: u64) {
         if self.balance < 0.0 {
-            self.balance =
-                if rate == 0 { 0.0 } else { self.balance * self.rate.min(rate) as f64 / rate as f64 };
+            self.balance = if rate == 0 {
+                0.0
+            } else {
+                self.balance * self.rate.min(rate) as f64 / rate as f64
+            };
         }
         self.rate = rate;
     }
 
     /// Small enough that a slow disk, too, gets to urgent work within a few milliseconds.
     pub fn piece_bytes(&self) -> usize {
-        let bytes = if self.rate == 0 { PIECE_BYTES_MAX } else { self.rate / 400 };
+        let bytes = if self.rate == 0 {
+            PIECE_BYTES_MAX
+        } else {
+            self.rate / 400
+        };
         bytes.clamp(PIECE_BYTES_MIN, PIECE_BYTES_MAX) as usize
     }
 
     /// Says whether one piece may go now, or else when to ask again.
     pub fn admit(&mut self, now: Time, class: Class) -> Result<(), Time> {
-        self.balance = (self.balance + (now - self.refilled).as_secs_f64()).min(BURST.as_secs_f64());
+        self.balance =
+            (self.balance + (now - self.refilled).as_secs_f64()).min(BURST.as_secs_f64());
         self.refilled = now;
         let lacking = BURST.as_secs_f64() * f64::from(class as u8) / 4.0 - self.balance;
         if class == Class::Recovery {
-            self.rush = if now < self.rush.end { self.rush.start } else { now }..now + PATIENCE;
+            self.rush = if now < self.rush.end {
+                self.rush.start
+            } else {
+                now
+            }..now + PATIENCE;
         }
         let rush_ends = self.rush.end.min(self.rush.start + RUSH_MAX);
         let waiting_since = &mut self.waiting_since[class as usize];
@@ -101,7 +113,11 @@ impl Throttle {
             return Ok(());
         }
         let refills_at = now + Duration::from_secs_f64(lacking) + Duration::from_micros(1);
-        Err(if starves_at > now { refills_at.min(starves_at) } else { refills_at.min(now + PATIENCE) })
+        Err(if starves_at > now {
+            refills_at.min(starves_at)
+        } else {
+            refills_at.min(now + PATIENCE)
+        })
     }
 
     /// The only way to the disk.
@@ -115,7 +131,8 @@ impl Throttle {
             }
         }
         if self.rate != 0 && !Mutant::IgnoreDiskLimit.is_on() {
-            self.balance -= (self.bytes_read + self.bytes_written - before) as f64 / self.rate as f64;
+            self.balance -=
+                (self.bytes_read + self.bytes_written - before) as f64 / self.rate as f64;
         }
         out.disk.push(DiskJob { lane, ops });
     }
@@ -134,7 +151,11 @@ mod tests {
             }
             for (share, class) in shares.iter_mut().zip(classes) {
                 while throttle.admit(Time(millisecond * 1_000_000), class).is_ok() {
-                    let read = DiskOp::Read { file: "".into(), offset: 0, length: throttle.piece_bytes() };
+                    let read = DiskOp::Read {
+                        file: "".into(),
+                        offset: 0,
+                        length: throttle.piece_bytes(),
+                    };
                     throttle.start(DiskLane::Read, vec![read], &mut Outbox::default());
                     *share += throttle.piece_bytes();
                 }
@@ -151,7 +172,11 @@ mod tests {
     #[test]
     fn raising_a_rate_that_was_far_too_low_takes_effect_at_once() {
         let mut throttle = Throttle::new(100);
-        let read = DiskOp::Read { file: "".into(), offset: 0, length: throttle.piece_bytes() };
+        let read = DiskOp::Read {
+            file: "".into(),
+            offset: 0,
+            length: throttle.piece_bytes(),
+        };
         throttle.start(DiskLane::Read, vec![read], &mut Outbox::default());
         throttle.set_rate(100_000_000);
         assert_eq!(throttle.admit(Time(1_000_000), Class::Head), Ok(()));

@@ -74,7 +74,11 @@ impl Upkeep {
 
     pub fn will_settle(&self, key: Key) -> bool {
         self.unsettled.contains(&key)
-            || self.running.iter().flatten().any(|(chore, _)| *chore == Chore::Settle(key))
+            || self
+                .running
+                .iter()
+                .flatten()
+                .any(|(chore, _)| *chore == Chore::Settle(key))
     }
 
     pub fn will_delete(&self, key: Key) -> bool {
@@ -82,7 +86,11 @@ impl Upkeep {
     }
 
     pub fn files_to_delete(&self) -> usize {
-        let running = self.running.iter().flatten().filter(|(chore, _)| matches!(chore, Chore::Delete(_)));
+        let running = self
+            .running
+            .iter()
+            .flatten()
+            .filter(|(chore, _)| matches!(chore, Chore::Delete(_)));
         self.deletions.len() + running.count() + self.undeleted.len()
     }
 }
@@ -94,7 +102,10 @@ impl Backup {
     }
 
     pub(crate) fn delete(&mut self, key: Key) {
-        self.upkeep.deletions.insert(key, self.shelf.get(key).map_or(0, |stored| stored.file_bytes));
+        self.upkeep.deletions.insert(
+            key,
+            self.shelf.get(key).map_or(0, |stored| stored.file_bytes),
+        );
         self.shelf.remove(key);
         self.heads.forget(key);
         self.copies.forget(key);
@@ -106,7 +117,8 @@ impl Backup {
         }
         let heartbeat = self.config.timing.heartbeat();
         let (mut ops, mut chores) = (Vec::new(), Vec::new());
-        let urgent = self.upkeep.hurried || self.membership.is_none() || self.journal.wants_settling();
+        let urgent =
+            self.upkeep.hurried || self.membership.is_none() || self.journal.wants_settling();
         if !self.upkeep.unsettled.is_empty() && (urgent || now >= self.upkeep.settle_at) {
             self.upkeep.settle_at = now + heartbeat * HEARTBEATS_PER_SETTLING;
             for key in std::mem::take(&mut self.upkeep.unsettled) {
@@ -116,8 +128,15 @@ impl Backup {
                 let syncs = (first..ops.len()).filter(|&op| matches!(ops[op], DiskOp::Sync(_)));
                 chores.extend(syncs.map(|op| (Chore::Settle(key), op..op + 1)));
             }
-            chores.push((Chore::ReleaseJournal { records: self.journal.records }, 0..0));
-            ops.extend(std::mem::take(&mut self.upkeep.has_new_files).then_some(DiskOp::SyncFolder));
+            chores.push((
+                Chore::ReleaseJournal {
+                    records: self.journal.records,
+                },
+                0..0,
+            ));
+            ops.extend(
+                std::mem::take(&mut self.upkeep.has_new_files).then_some(DiskOp::SyncFolder),
+            );
         }
         let identity_is_due = now >= self.upkeep.identity_at;
         if identity_is_due
@@ -134,14 +153,19 @@ impl Backup {
             ops.push(DiskOp::Delete(key.file_name()));
         }
         if self.membership.is_some()
-            && self.space.start_measuring(now, self.throttle.bytes_written, heartbeat)
+            && self
+                .space
+                .start_measuring(now, self.throttle.bytes_written, heartbeat)
         {
             chores.push((Chore::MeasureSpace, ops.len()..ops.len() + 1));
             ops.push(DiskOp::FreeSpace);
         }
         if ops.is_empty() {
-            let settle_at =
-                if self.upkeep.unsettled.is_empty() { Time::NEVER } else { self.upkeep.settle_at };
+            let settle_at = if self.upkeep.unsettled.is_empty() {
+                Time::NEVER
+            } else {
+                self.upkeep.settle_at
+            };
             return if now < self.courtesy.delete_at && !self.upkeep.deletions.is_empty() {
                 settle_at.min(self.courtesy.delete_at)
             } else {
@@ -168,19 +192,29 @@ impl Backup {
                 _ if results[ops].iter().all(Result::is_ok) => {}
                 Chore::Settle(key) => self.condemn(key, out),
                 Chore::SaveIdentity => self.upkeep.saved_identity = None,
-                Chore::Delete(key) => {
-                    self.upkeep.undeleted.push_back((now + self.config.timing.heartbeat(), key))
-                }
+                Chore::Delete(key) => self
+                    .upkeep
+                    .undeleted
+                    .push_back((now + self.config.timing.heartbeat(), key)),
             }
         }
     }
 
     /// The files to delete now.
     fn take_deletions(&mut self, now: Time) -> Vec<Key> {
-        let Upkeep { deletions, undeleted, .. } = &mut self.upkeep;
+        let Upkeep {
+            deletions,
+            undeleted,
+            ..
+        } = &mut self.upkeep;
         while let Some((_, key)) = undeleted.pop_front_if(|(at, _)| *at <= now) {
             // The file may have been written anew since.
-            deletions.extend(self.shelf.get(key).is_none().then_some((key, DELETION_BYTES)));
+            deletions.extend(
+                self.shelf
+                    .get(key)
+                    .is_none()
+                    .then_some((key, DELETION_BYTES)),
+            );
         }
         let mut room = DELETION_BYTES * (1 + deletions.len() / BACKLOG_PER_DELETION);
         // Lanes do not wait for each other, so a deletion could overtake its file's creation.
@@ -197,7 +231,9 @@ impl Backup {
     }
 
     fn settle(&self, key: Key, ops: &mut Vec<DiskOp>) {
-        let Some(Stored { replica, .. }) = self.shelf.get(key) else { return };
+        let Some(Stored { replica, .. }) = self.shelf.get(key) else {
+            return;
+        };
         let file = key.file_name();
         ops.push(DiskOp::Sync(file.clone()));
         // Its batches keep its watermark up to date, and one from here could overtake a later one.
@@ -209,7 +245,10 @@ impl Backup {
             && let ReplicaState::Open(head) = &replica.state
             && head.custody != Custody::Rebooted
         {
-            let watermark = Watermark { segment: replica.segment, is_final: !self.heads.is_open(key) };
+            let watermark = Watermark {
+                segment: replica.segment,
+                is_final: !self.heads.is_open(key),
+            };
             ops.push(watermark.write_to(&file));
             ops.extend(watermark.is_final.then_some(DiskOp::Sync(file)));
         }

@@ -40,7 +40,10 @@ fn sound_files_are_believed() {
         let seen = start_on(name, bytes);
         assert!(seen.is_held && seen.piece.is_some(), "{name}");
         assert_eq!(seen.digest.is_some(), !name.ends_with(".copy"));
-        assert_eq!(seen.scrubbed.map(|replica| replica.segment), Some(TRUTH.whole()));
+        assert_eq!(
+            seen.scrubbed.map(|replica| replica.segment),
+            Some(TRUTH.whole())
+        );
     }
 }
 
@@ -65,61 +68,92 @@ fn sound_entries_in_the_wrong_place_are_not_believed() {
     let mut misdirected = sound.clone();
     misdirected.copy_within(entry(4)..entry(5), entry(0));
     check_damaged(name, sound, &misdirected);
-    check_damaged(name, sound, &[&sound[..entry(1)], &sound[entry(6)..]].concat());
+    check_damaged(
+        name,
+        sound,
+        &[&sound[..entry(1)], &sound[entry(6)..]].concat(),
+    );
 }
 
 #[test]
 fn fuzz_damaged_files() {
-    bolero::check!().with_type::<(u8, Vec<Mutation>)>().for_each(|(which, mutations)| {
-        let (name, sound) = &TRUTH.files[usize::from(*which) % TRUTH.files.len()];
-        check_damaged(name, sound, &mutate(sound, mutations));
-    });
+    bolero::check!()
+        .with_type::<(u8, Vec<Mutation>)>()
+        .for_each(|(which, mutations)| {
+            let (name, sound) = &TRUTH.files[usize::from(*which) % TRUTH.files.len()];
+            check_damaged(name, sound, &mutate(sound, mutations));
+        });
 }
 
 /// Blocks with good checksums and any contents. They may be believed, so only harm is looked for.
 #[test]
 fn fuzz_forged_blocks() {
-    bolero::check!().with_type::<(u8, Vec<(u8, u8, u8)>)>().for_each(|(which, edits)| {
-        let (name, sound) = &TRUTH.files[usize::from(*which) % TRUTH.files.len()];
-        let mut bytes = sound.clone();
-        for &(block, place, byte) in edits.iter().take(3) {
-            let block =
-                &mut bytes[[Header::PLACE, Closing::PLACE, Watermark::PLACE][usize::from(block) % 3].clone()];
-            // Four more bytes of ones make a number of gigabytes.
-            let (place, length) = (5 + usize::from(place) % 24, if byte % 2 == 0 { 0 } else { 4 });
-            block[place..].rotate_right(length);
-            block[place..place + length].fill(0xff);
-            block[place + length] = byte >> 4;
-            let sum = checksum(&block[4..]);
-            block[..4].copy_from_slice(&sum.to_le_bytes());
-        }
-        start_on(name, &bytes);
-    });
+    bolero::check!()
+        .with_type::<(u8, Vec<(u8, u8, u8)>)>()
+        .for_each(|(which, edits)| {
+            let (name, sound) = &TRUTH.files[usize::from(*which) % TRUTH.files.len()];
+            let mut bytes = sound.clone();
+            for &(block, place, byte) in edits.iter().take(3) {
+                let block = &mut bytes[[Header::PLACE, Closing::PLACE, Watermark::PLACE]
+                    [usize::from(block) % 3]
+                    .clone()];
+                // Four more bytes of ones make a number of gigabytes.
+                let (place, length) = (
+                    5 + usize::from(place) % 24,
+                    if byte % 2 == 0 { 0 } else { 4 },
+                );
+                block[place..].rotate_right(length);
+                block[place..place + length].fill(0xff);
+                block[place + length] = byte >> 4;
+                let sum = checksum(&block[4..]);
+                block[..4].copy_from_slice(&sum.to_le_bytes());
+            }
+            start_on(name, &bytes);
+        });
 }
 
 #[test]
 fn fuzz_arbitrary_files() {
-    bolero::check!().with_type::<(u8, Vec<u8>, u8)>().for_each(|(which, bytes, repeats)| {
-        let (name, _) = &TRUTH.files[usize::from(*which) % TRUTH.files.len()];
-        let bytes: Vec<u8> = bytes.iter().copied().cycle().take(usize::from(*repeats) * 8).collect();
-        let seen = start_on(name, &bytes);
-        assert!(seen.loaded.is_some_and(|replica| replica.state == ReplicaState::Damaged));
-        assert!(!seen.is_held && seen.piece.is_none() && seen.digest.is_none());
-        start_on(&IDENTITY_FILE.into(), &bytes);
-    });
+    bolero::check!()
+        .with_type::<(u8, Vec<u8>, u8)>()
+        .for_each(|(which, bytes, repeats)| {
+            let (name, _) = &TRUTH.files[usize::from(*which) % TRUTH.files.len()];
+            let bytes: Vec<u8> = bytes
+                .iter()
+                .copied()
+                .cycle()
+                .take(usize::from(*repeats) * 8)
+                .collect();
+            let seen = start_on(name, &bytes);
+            assert!(
+                seen.loaded
+                    .is_some_and(|replica| replica.state == ReplicaState::Damaged)
+            );
+            assert!(!seen.is_held && seen.piece.is_none() && seen.digest.is_none());
+            start_on(&IDENTITY_FILE.into(), &bytes);
+        });
 }
 
 fn check_damaged(name: &FileName, sound: &[u8], damaged: &[u8]) {
     let seen = start_on(name, damaged);
-    let start = if name.ends_with(".copy") { BLOCKS_BYTES } else { RECORDS_START };
+    let start = if name.ends_with(".copy") {
+        BLOCKS_BYTES
+    } else {
+        RECORDS_START
+    };
     let is_intact = |range: Range<usize>| damaged.get(range.clone()) == Some(&sound[range]);
-    let holds = |length: u32| is_intact(Header::PLACE) && is_intact(BLOCKS_BYTES..start + length as usize);
+    let holds =
+        |length: u32| is_intact(Header::PLACE) && is_intact(BLOCKS_BYTES..start + length as usize);
 
     assert!(!seen.exits, "damage was taken for another version");
     assert!(seen.piece.is_none_or(|piece| piece == TRUTH.records));
     assert!(seen.digest.is_none_or(|digest| digest == DIGEST));
     assert!(!seen.is_held || holds(TRUTH.whole().length));
-    if let Some(Replica { state: ReplicaState::Open(head), .. }) = &seen.loaded {
+    if let Some(Replica {
+        state: ReplicaState::Open(head),
+        ..
+    }) = &seen.loaded
+    {
         // It may prove the log's end. Only a block wiped clean, as on an old disk, may go unnoticed.
         assert!(head.custody != Custody::Unbroken);
         assert!(damaged[Closing::PLACE].iter().all(|&byte| byte == 0));
@@ -128,9 +162,18 @@ fn check_damaged(name: &FileName, sound: &[u8], damaged: &[u8]) {
         return;
     }
     let believed = |replica: &Replica| replica.state != ReplicaState::Damaged;
-    assert!(seen.scrubbed.filter(believed).is_none_or(|replica| holds(replica.segment.length)));
-    let Some(replica) = seen.loaded.filter(believed) else { return };
-    assert!(TRUTH.prefixes.contains(&replica.segment), "{replica:?} was never written");
+    assert!(
+        seen.scrubbed
+            .filter(believed)
+            .is_none_or(|replica| holds(replica.segment.length))
+    );
+    let Some(replica) = seen.loaded.filter(believed) else {
+        return;
+    };
+    assert!(
+        TRUTH.prefixes.contains(&replica.segment),
+        "{replica:?} was never written"
+    );
     if matches!(replica.state, ReplicaState::Open(_)) {
         assert!(holds(replica.segment.length));
         let has_watermark = Watermark::read_from(sound).is_ok() && is_intact(Watermark::PLACE);
@@ -188,11 +231,29 @@ fn start_on(name: &FileName, bytes: &[u8]) -> Seen {
         seen.scrubbed = rig.inventory();
 
         let source = Source { log, batch: TENURE };
-        let partitions = vec![Partition { master: PEER, tenure: TenureId(2), slots: SlotRange::ALL, source }];
-        let fetch = Fetch { log, segment, offset: 0, length: segment.length, purpose: Purpose::Repair };
+        let partitions = vec![Partition {
+            master: PEER,
+            tenure: TenureId(2),
+            slots: SlotRange::ALL,
+            source,
+        }];
+        let fetch = Fetch {
+            log,
+            segment,
+            offset: 0,
+            length: segment.length,
+            purpose: Purpose::Repair,
+        };
         let questions = [
-            ToBackup::Split { log, segment, partitions },
-            ToBackup::ReadDigest { log, segment: SEGMENT },
+            ToBackup::Split {
+                log,
+                segment,
+                partitions,
+            },
+            ToBackup::ReadDigest {
+                log,
+                segment: SEGMENT,
+            },
             ToBackup::Fetch(fetch),
             ToBackup::Copy(copy_order(segment, b"")),
         ];
@@ -204,15 +265,20 @@ fn start_on(name: &FileName, bytes: &[u8]) -> Seen {
                     Message::Master(ToMaster::Copy(report)) => {
                         seen.is_held |= report.outcome == CopyOutcome::Held
                     }
-                    Message::Coordinator(ToCoordinator::Digest { digest: Some(digest), .. }) => {
-                        seen.digest = Some(digest)
-                    }
+                    Message::Coordinator(ToCoordinator::Digest {
+                        digest: Some(digest),
+                        ..
+                    }) => seen.digest = Some(digest),
                     _ => {}
                 }
             }
         }
     });
-    assert!(allocated.bytes_max < ALLOCATED_BYTES_MAX, "{} bytes were allocated", allocated.bytes_max);
+    assert!(
+        allocated.bytes_max < ALLOCATED_BYTES_MAX,
+        "{} bytes were allocated",
+        allocated.bytes_max
+    );
     seen
 }
 
@@ -231,17 +297,40 @@ static TRUTH: LazyLock<Truth> = LazyLock::new(|| {
         hash_seed: [1, 2],
     });
     log.adopt(SlotRange::ALL, TENURE, SlotState::Owned);
-    let (mut records, mut prefixes) =
-        (Vec::new(), vec![SegmentInfo { id: SEGMENT, ..SegmentInfo::default() }]);
+    let (mut records, mut prefixes) = (
+        Vec::new(),
+        vec![SegmentInfo {
+            id: SEGMENT,
+            ..SegmentInfo::default()
+        }],
+    );
     for count in [1, 3, 1, 2] {
-        let write = |key| Write { kind: Kind::String, expires_at_ms: None, key, value: b"some value" };
-        log.append(Slot::at(count), &[b"a", b"b", b"c"].map(|key| write(key))[..count]).unwrap();
+        let write = |key| Write {
+            kind: Kind::String,
+            expires_at_ms: None,
+            key,
+            value: b"some value",
+        };
+        log.append(
+            Slot::at(count),
+            &[b"a", b"b", b"c"].map(|key| write(key))[..count],
+        )
+        .unwrap();
         let appended = log.take_appended(usize::MAX).unwrap();
         records.extend(log.bytes(appended.buffer, appended.range).unwrap());
         let (length, highest_seq) = (records.len() as u32, appended.last_seq);
-        prefixes.push(SegmentInfo { id: SEGMENT, length, checksum: checksum(&records), highest_seq });
+        prefixes.push(SegmentInfo {
+            id: SEGMENT,
+            length,
+            checksum: checksum(&records),
+            highest_seq,
+        });
     }
-    let mut truth = Truth { records: records.into(), prefixes, files: Vec::new() };
+    let mut truth = Truth {
+        records: records.into(),
+        prefixes,
+        files: Vec::new(),
+    };
     truth.files = truth.histories().into_iter().map(file_after).collect();
     truth
 });
@@ -255,17 +344,46 @@ impl Truth {
     fn histories(&self) -> [Vec<ToBackup>; 4] {
         let (log, segment, records) = (LOG, self.whole(), self.records.clone());
         let (backups, lease) = ([1, 2, 3].map(NodeId).to_vec(), Timing::default().lease());
-        let open =
-            Open { log, segment: SEGMENT, life: LogId(9), backups, lease, ticket: 1, digest: DIGEST.into() };
-        let head = vec![ToBackup::Open(open), ToBackup::Append(Append { log, segment, ticket: 2, records })];
-        let fetch = Fetch { log, segment, offset: 0, length: segment.length, purpose: Purpose::Repair };
+        let open = Open {
+            log,
+            segment: SEGMENT,
+            life: LogId(9),
+            backups,
+            lease,
+            ticket: 1,
+            digest: DIGEST.into(),
+        };
+        let head = vec![
+            ToBackup::Open(open),
+            ToBackup::Append(Append {
+                log,
+                segment,
+                ticket: 2,
+                records,
+            }),
+        ];
+        let fetch = Fetch {
+            log,
+            segment,
+            offset: 0,
+            length: segment.length,
+            purpose: Purpose::Repair,
+        };
         let copy = |digest| {
             vec![
                 ToBackup::Copy(copy_order(segment, digest)),
-                ToBackup::Fetched { fetch, bytes: Some(self.records.clone()) },
+                ToBackup::Fetched {
+                    fetch,
+                    bytes: Some(self.records.clone()),
+                },
             ]
         };
-        [head.clone(), [head, vec![ToBackup::Close { log, segment }]].concat(), copy(b""), copy(DIGEST)]
+        [
+            head.clone(),
+            [head, vec![ToBackup::Close { log, segment }]].concat(),
+            copy(b""),
+            copy(DIGEST),
+        ]
     }
 }
 
@@ -281,9 +399,14 @@ fn copy_order(segment: SegmentInfo, digest: &'static [u8]) -> CopyOrder {
 
 fn file_after(history: Vec<ToBackup>) -> (FileName, Vec<u8>) {
     let mut rig = Rig::start(BTreeMap::new());
-    history.into_iter().for_each(|message| drop(rig.ask(message)));
+    history
+        .into_iter()
+        .for_each(|message| drop(rig.ask(message)));
     rig.wait(Duration::from_secs(3));
-    rig.files.into_iter().find(|(name, _)| **name != *IDENTITY_FILE).expect("it has made a replica")
+    rig.files
+        .into_iter()
+        .find(|(name, _)| **name != *IDENTITY_FILE)
+        .expect("it has made a replica")
 }
 
 /// A backup on a disk that is instant and never fails.
@@ -308,10 +431,18 @@ impl Rig {
             boot_id: 1,
             scrub_interval,
         };
-        let mut rig =
-            Rig { backup: Backup::new(config), files, now: Time(0), out: Outbox::default(), exits: false };
+        let mut rig = Rig {
+            backup: Backup::new(config),
+            files,
+            now: Time(0),
+            out: Outbox::default(),
+            exits: false,
+        };
         while !rig.backup.is_loaded() {
-            assert!(rig.turn() || rig.backup.is_loaded(), "it never finishes loading");
+            assert!(
+                rig.turn() || rig.backup.is_loaded(),
+                "it never finishes loading"
+            );
         }
         rig.backup.admit(rig.now, ClusterId(5), NodeId(1), LogId(9));
         rig
@@ -320,31 +451,50 @@ impl Rig {
     fn ask(&mut self, message: ToBackup) -> Vec<Message> {
         self.backup.handle(self.now, PEER, message, &mut self.out);
         self.wait(Duration::from_millis(600));
-        self.out.messages.drain(..).map(|(_, message)| message).collect()
+        self.out
+            .messages
+            .drain(..)
+            .map(|(_, message)| message)
+            .collect()
     }
 
     fn inventory(&mut self) -> Option<Replica> {
-        self.ask(ToBackup::Seal { log: LOG }).into_iter().find_map(|message| match message {
-            Message::Coordinator(ToCoordinator::Inventory(mut inventory)) => inventory.replicas.pop(),
-            _ => None,
-        })
+        self.ask(ToBackup::Seal { log: LOG })
+            .into_iter()
+            .find_map(|message| match message {
+                Message::Coordinator(ToCoordinator::Inventory(mut inventory)) => {
+                    inventory.replicas.pop()
+                }
+                _ => None,
+            })
     }
 
     fn wait(&mut self, duration: Duration) {
         let until = self.now + duration;
         while self.now < until {
-            assert!((0..100).any(|_| !self.turn()), "it never stops using its disk");
+            assert!(
+                (0..100).any(|_| !self.turn()),
+                "it never stops using its disk"
+            );
             self.now = self.now + Duration::from_millis(200);
         }
     }
 
     /// Returns whether the disk had anything to do.
     fn turn(&mut self) -> bool {
-        self.backup.poll(self.now, &ClusterMap::default(), &mut self.out);
+        self.backup
+            .poll(self.now, &ClusterMap::default(), &mut self.out);
         let jobs = std::mem::take(&mut self.out.disk);
         for job in &jobs {
             let results = job.ops.iter().map(|op| self.perform(op)).collect();
-            self.backup.disk_done(self.now, DiskDone { lane: job.lane, results }, &mut self.out);
+            self.backup.disk_done(
+                self.now,
+                DiskDone {
+                    lane: job.lane,
+                    results,
+                },
+                &mut self.out,
+            );
         }
         self.exits |= self.out.exit.is_some();
         !jobs.is_empty()
@@ -354,17 +504,38 @@ impl Rig {
         let missing = std::io::ErrorKind::NotFound;
         match op {
             DiskOp::List => {
-                let files = self.files.iter().map(|(name, bytes)| (name.clone(), bytes.len() as u64));
+                let files = self
+                    .files
+                    .iter()
+                    .map(|(name, bytes)| (name.clone(), bytes.len() as u64));
                 return Ok(DiskValue::Files(files.collect()));
             }
-            DiskOp::Read { file, offset, length } => {
+            DiskOp::Read {
+                file,
+                offset,
+                length,
+            } => {
                 // A real disk makes room for what is asked before it knows how much there is.
                 assert!((*length as u64) < ALLOCATED_BYTES_MAX);
-                let rest = self.files.get(file).ok_or(missing)?.get(*offset as usize..).unwrap_or_default();
-                return Ok(DiskValue::Bytes(Bytes::copy_from_slice(&rest[..rest.len().min(*length)])));
+                let rest = self
+                    .files
+                    .get(file)
+                    .ok_or(missing)?
+                    .get(*offset as usize..)
+                    .unwrap_or_default();
+                return Ok(DiskValue::Bytes(Bytes::copy_from_slice(
+                    &rest[..rest.len().min(*length)],
+                )));
             }
-            DiskOp::Write { file, offset, bytes } => {
-                let (file, end) = (self.files.get_mut(file).ok_or(missing)?, *offset as usize + bytes.len());
+            DiskOp::Write {
+                file,
+                offset,
+                bytes,
+            } => {
+                let (file, end) = (
+                    self.files.get_mut(file).ok_or(missing)?,
+                    *offset as usize + bytes.len(),
+                );
                 file.resize(file.len().max(end), 0);
                 file[*offset as usize..end].copy_from_slice(bytes);
             }

@@ -50,14 +50,22 @@ impl Tls {
         node: SocketAddr,
         socket: TcpStream,
     ) -> io::Result<TlsStream<TcpStream>> {
-        let connected = TlsConnector::from(self.0.clone()).connect(node.ip().into(), socket).await;
-        connected.map_err(|error| error.downcast::<rustls::Error>().map_or_else(|other| other, denied))
+        let connected = TlsConnector::from(self.0.clone())
+            .connect(node.ip().into(), socket)
+            .await;
+        connected.map_err(|error| {
+            error
+                .downcast::<rustls::Error>()
+                .map_or_else(|other| other, denied)
+        })
     }
 }
 
 impl std::fmt::Debug for Login {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.debug_struct("Login").field("user", &self.user).finish_non_exhaustive()
+        f.debug_struct("Login")
+            .field("user", &self.user)
+            .finish_non_exhaustive()
     }
 }
 

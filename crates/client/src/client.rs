@@ -57,18 +57,38 @@ impl Default for Options {
 impl Client {
     /// Reads the cluster's map from any of these nodes. A refused login or certificate is reported at once.
     pub async fn connect(seeds: &[SocketAddr], options: Options) -> Result<Client, Error> {
-        let first = seeds.first().ok_or_else(|| Error::NoEffect("no address to connect to".into()))?;
-        let options = Options { timeout: options.timeout.min(TIMEOUT_MAX), ..options };
+        let first = seeds
+            .first()
+            .ok_or_else(|| Error::NoEffect("no address to connect to".into()))?;
+        let options = Options {
+            timeout: options.timeout.min(TIMEOUT_MAX),
+            ..options
+        };
         let map = Arc::new(Map::new(seeds, options.clone()));
         let mut map_reader = JoinSet::new();
         map_reader.spawn(map.clone().keep_fresh());
-        let read = timeout(options.timeout, map.first_read()).await.unwrap_or_else(|_| {
-            let failure = map.dialer.failure.borrow().as_ref().map(|why| format!(" ({why})"));
-            Err(format!("no cluster is serving at {first}{}", failure.unwrap_or_default()))
-        });
+        let read = timeout(options.timeout, map.first_read())
+            .await
+            .unwrap_or_else(|_| {
+                let failure = map
+                    .dialer
+                    .failure
+                    .borrow()
+                    .as_ref()
+                    .map(|why| format!(" ({why})"));
+                Err(format!(
+                    "no cluster is serving at {first}{}",
+                    failure.unwrap_or_default()
+                ))
+            });
         read.map_err(Error::NoEffect)?;
         let senders = Arc::new(Senders::new().map_err(|error| Error::NoEffect(error.to_string()))?);
-        Ok(Client { map, senders, options, _map_reader: Arc::new(map_reader) })
+        Ok(Client {
+            map,
+            senders,
+            options,
+            _map_reader: Arc::new(map_reader),
+        })
     }
 
     /// Runs a command at its key's owner, through redirections and failovers.
@@ -78,12 +98,19 @@ impl Client {
 
     /// Sends a command once, and hands back a redirection or any other refusal as [`Error::NoEffect`].
     pub async fn try_call(&self, command: Command) -> Result<Reply, Error> {
-        Request { retries: false, ..self.request(&[], command) }.run(&self.map).await
+        Request {
+            retries: false,
+            ..self.request(&[], command)
+        }
+        .run(&self.map)
+        .await
     }
 
     /// Runs commands on one slot, all or none, and returns the reply to each.
     pub async fn transaction(&self, commands: &[Command]) -> Result<Vec<Reply>, Error> {
-        let Some(first) = commands.first() else { return Ok(Vec::new()) };
+        let Some(first) = commands.first() else {
+            return Ok(Vec::new());
+        };
         let (before, exec) = multi_and_exec(first.slot, commands)?;
         match self.request(&before, exec).run(&self.map).await? {
             Reply::Array(replies) => Ok(replies),
@@ -115,7 +142,9 @@ impl Client {
         keys: &[impl AsRef<[u8]>],
         mut decide: impl FnMut() -> F,
     ) -> Result<Vec<Reply>, Error> {
-        let (first, more) = keys.split_first().ok_or_else(|| Error::NoEffect("no key to watch".into()))?;
+        let (first, more) = keys
+            .split_first()
+            .ok_or_else(|| Error::NoEffect("no key to watch".into()))?;
         let mut watch = Watch::new(&self.map, first.as_ref(), more);
         loop {
             watch.begin().await?;
@@ -129,12 +158,16 @@ impl Client {
 
     /// `GET key`
     pub async fn get(&self, key: impl AsRef<[u8]>) -> Result<Option<Vec<u8>>, Error> {
-        self.call(Command::read("GET", key)).await.map(Reply::into_bytes)
+        self.call(Command::read("GET", key))
+            .await
+            .map(Reply::into_bytes)
     }
 
     /// `SET key value`
     pub async fn set(&self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Result<(), Error> {
-        self.call(Command::write("SET", key).arg(value)).await.map(drop)
+        self.call(Command::write("SET", key).arg(value))
+            .await
+            .map(drop)
     }
 
     /// `DEL key`. Says whether the key existed.
@@ -144,15 +177,22 @@ impl Client {
 
     /// `INCRBY key amount`. Returns the new value.
     pub async fn incr_by(&self, key: impl AsRef<[u8]>, amount: i64) -> Result<i64, Error> {
-        let reply = self.call(Command::write("INCRBY", key).number(amount)).await?;
+        let reply = self
+            .call(Command::write("INCRBY", key).number(amount))
+            .await?;
         reply.as_integer().ok_or_else(|| unexpected(reply))
     }
 
     /// Sends a command once to one node, wherever its key may belong. It is meant for `INFO` and the like.
     pub async fn call_node(&self, node: SocketAddr, command: Command) -> Result<Reply, Error> {
-        let answer = self.map.send(node, Lane::of(command.writes), Frames::new([&command]));
+        let answer = self
+            .map
+            .send(node, Lane::of(command.writes), Frames::new([&command]));
         let outcome = timeout(self.options.timeout, answer).await;
-        result_of(outcome.unwrap_or_else(|_| Outcome::Lost(format!("{node} did not answer"))), command.writes)
+        result_of(
+            outcome.unwrap_or_else(|_| Outcome::Lost(format!("{node} did not answer"))),
+            command.writes,
+        )
     }
 
     /// The nodes that own slots, by the last map that was read.
@@ -166,7 +206,8 @@ impl Client {
     }
 
     fn request<'a>(&'a self, before: &'a [Command], command: Command) -> Request<'a> {
-        let ticket = (command.writes && self.options.exactly_once).then(|| self.senders.ticket(command.slot));
+        let ticket = (command.writes && self.options.exactly_once)
+            .then(|| self.senders.ticket(command.slot));
         Request::new(before, command, ticket)
     }
 }
@@ -175,7 +216,9 @@ impl Client {
 fn multi_and_exec(slot: Slot, commands: &[Command]) -> Result<(Vec<Command>, Command), Error> {
     // A server would answer `MOVED` for the stray key, and we would follow that to and fro until the timeout.
     if commands.iter().any(|command| command.slot != slot) {
-        return Err(Error::NoEffect("CROSSSLOT the keys of a transaction must share a slot".into()));
+        return Err(Error::NoEffect(
+            "CROSSSLOT the keys of a transaction must share a slot".into(),
+        ));
     }
     let mut exec = Command::keyless("EXEC");
     (exec.slot, exec.writes) = (slot, commands.iter().any(|command| command.writes));

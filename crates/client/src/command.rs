@@ -15,18 +15,29 @@ pub struct Command {
 impl Command {
     /// A command that changes nothing, and whose first argument is `key`.
     pub fn read(name: &str, key: impl AsRef<[u8]>) -> Command {
-        Command { slot: Slot::of(key.as_ref()), ..Command::keyless(name).arg(key) }
+        Command {
+            slot: Slot::of(key.as_ref()),
+            ..Command::keyless(name).arg(key)
+        }
     }
 
     /// A command that may change something, and whose first argument is `key`.
     pub fn write(name: &str, key: impl AsRef<[u8]>) -> Command {
-        Command { writes: true, ..Command::read(name, key) }
+        Command {
+            writes: true,
+            ..Command::read(name, key)
+        }
     }
 
     /// A command about a node and not a key, for [`Client::call_node`](crate::Client::call_node).
     pub fn keyless(name: &str) -> Command {
-        Command { slot: Slot::default(), writes: false, word_count: 0, words: Vec::with_capacity(64) }
-            .arg(name)
+        Command {
+            slot: Slot::default(),
+            writes: false,
+            word_count: 0,
+            words: Vec::with_capacity(64),
+        }
+        .arg(name)
     }
 
     /// Adds an argument. Any further key must be in the same slot as the first.

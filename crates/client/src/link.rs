@@ -76,12 +76,18 @@ struct Pipeline {
 impl Frames {
     pub fn new<'a>(commands: impl IntoIterator<Item = &'a Command>) -> Frames {
         let mut wire = Vec::new();
-        let count = commands.into_iter().map(|command| command.encode(&mut wire)).count();
+        let count = commands
+            .into_iter()
+            .map(|command| command.encode(&mut wire))
+            .count();
         Frames { wire, count }
     }
 
     pub fn after(&self, first: &Command) -> Frames {
-        Frames { wire: [&Frames::new([first]).wire[..], &self.wire].concat(), count: self.count + 1 }
+        Frames {
+            wire: [&Frames::new([first]).wire[..], &self.wire].concat(),
+            count: self.count + 1,
+        }
     }
 }
 
@@ -119,7 +125,12 @@ impl Link {
 
 async fn run(addr: SocketAddr, dialer: Arc<Dialer>, mut jobs: mpsc::UnboundedReceiver<Job>) {
     let mut pipeline = Pipeline::default();
-    let Err(error) = pipeline.connect_and_serve(addr, &dialer.options, &mut jobs).await else { return };
+    let Err(error) = pipeline
+        .connect_and_serve(addr, &dialer.options, &mut jobs)
+        .await
+    else {
+        return;
+    };
     let why = format!("{addr}: {error}");
     dialer.failure.send_replace(Some(why.clone()));
     if is_denial(&error) {
@@ -162,7 +173,10 @@ impl Pipeline {
             timeout(options.timeout, log_in(&mut reader, &mut writer, login)).await??;
         }
         // Nobody waits for this reply: Redis and Valkey refuse the command, and hold nothing anyway.
-        self.push(Frames::new([&Command::keyless("CLIENT").arg("NO-HOLD").arg("ON")]), oneshot::channel().0);
+        self.push(
+            Frames::new([&Command::keyless("CLIENT").arg("NO-HOLD").arg("ON")]),
+            oneshot::channel().0,
+        );
         let mut seconds = interval(Duration::from_secs(1));
         seconds.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut silent_seconds, mut is_dropped) = (0, false);
@@ -207,7 +221,11 @@ impl Pipeline {
     fn push(&mut self, frames: Frames, answer: oneshot::Sender<Outcome>) {
         self.unsent.extend_from_slice(&frames.wire);
         self.is_sending = true;
-        self.owed.push_back(Owed { replies: frames.count, first_error: None, answer });
+        self.owed.push_back(Owed {
+            replies: frames.count,
+            first_error: None,
+            answer,
+        });
     }
 
     fn hand_out_replies(&mut self) -> io::Result<()> {
@@ -215,7 +233,10 @@ impl Pipeline {
             if matches!(&reply, Reply::Error(text) if text.starts_with("NOAUTH")) {
                 return Err(denied("NOAUTH it wants a user and a password"));
             }
-            let mut owed = self.owed.pop_front().ok_or_else(|| io::Error::other("it spoke unasked"))?;
+            let mut owed = self
+                .owed
+                .pop_front()
+                .ok_or_else(|| io::Error::other("it spoke unasked"))?;
             owed.replies -= 1;
             let reply = match reply {
                 Reply::Error(_) => owed.first_error.get_or_insert(reply).clone(),
@@ -243,7 +264,9 @@ async fn log_in(
     writer: &mut (impl AsyncWrite + Unpin),
     login: &Login,
 ) -> io::Result<()> {
-    let auth = Frames::new([&Command::keyless("AUTH").arg(&login.user).arg(&login.password)]);
+    let auth = Frames::new([&Command::keyless("AUTH")
+        .arg(&login.user)
+        .arg(&login.password)]);
     let mut bytes = BytesMut::from(&auth.wire[..]);
     send(writer, &mut bytes).await?;
     let mut parser = Parser::default();

@@ -69,8 +69,15 @@ impl Map {
     /// `seeds` must not be empty. Until a map has been read, the first stands for the owner of every slot.
     pub fn new(seeds: &[SocketAddr], options: Options) -> Map {
         Map {
-            dialer: Arc::new(Dialer { options, denial: Default::default(), failure: Default::default() }),
-            owners: watch::Sender::new(Owners { by_slot: vec![seeds[0]; SLOT_COUNT], nodes: Vec::new() }),
+            dialer: Arc::new(Dialer {
+                options,
+                denial: Default::default(),
+                failure: Default::default(),
+            }),
+            owners: watch::Sender::new(Owners {
+                by_slot: vec![seeds[0]; SLOT_COUNT],
+                nodes: Vec::new(),
+            }),
             worries: watch::Sender::new(0),
             links: Mutex::default(),
             seeds: seeds.to_vec(),
@@ -87,7 +94,9 @@ impl Map {
     }
 
     pub fn redirect(&self, slot: Slot, to: SocketAddr) {
-        self.owners.send_if_modified(|owners| std::mem::replace(&mut owners.by_slot[slot.index()], to) != to);
+        self.owners.send_if_modified(|owners| {
+            std::mem::replace(&mut owners.by_slot[slot.index()], to) != to
+        });
     }
 
     /// Fails if a node does not let us in.
@@ -102,7 +111,11 @@ impl Map {
 
     /// Returns when the slot belongs to another node.
     pub async fn moved_from(&self, slot: Slot, node: SocketAddr) {
-        let _ = self.owners.subscribe().wait_for(|owners| owners.by_slot[slot.index()] != node).await;
+        let _ = self
+            .owners
+            .subscribe()
+            .wait_for(|owners| owners.by_slot[slot.index()] != node)
+            .await;
     }
 
     /// Returns when the slot belongs to another node, and this one has left the map. A redirection is not enough:
@@ -132,13 +145,19 @@ impl Map {
         let mut links = self.links();
         let link = &mut links.entry(node).or_default().by_lane[lane as usize];
         link.take_if(|link| link.is_closed());
-        link.get_or_insert_with(|| Link::open(node, self.dialer.clone())).send(frames)
+        link.get_or_insert_with(|| Link::open(node, self.dialer.clone()))
+            .send(frames)
     }
 
     /// A connection that the caller has to itself.
     pub fn take_spare(&self, node: SocketAddr) -> Link {
-        let spare = self.links().get_mut(&node).and_then(|links| links.spares.pop());
-        spare.filter(|link| !link.is_closed()).unwrap_or_else(|| Link::open(node, self.dialer.clone()))
+        let spare = self
+            .links()
+            .get_mut(&node)
+            .and_then(|links| links.spares.pop());
+        spare
+            .filter(|link| !link.is_closed())
+            .unwrap_or_else(|| Link::open(node, self.dialer.clone()))
     }
 
     pub fn keep_spare(&self, node: SocketAddr, link: Link) {
@@ -163,8 +182,11 @@ impl Map {
             }
             worries.mark_unchanged();
             let (node, asked) = (self.informant(turn / POLLS_PER_NODE), Instant::now());
-            let answer =
-                self.send(node, Lane::Reads, Frames::new([&Command::keyless("CLUSTER").arg("SLOTS")]));
+            let answer = self.send(
+                node,
+                Lane::Reads,
+                Frames::new([&Command::keyless("CLUSTER").arg("SLOTS")]),
+            );
             polls.spawn(async move { (asked, Owners::parse(answer.await, node)) });
             let answered = loop {
                 let (started, owners) = tokio::select! {
@@ -188,10 +210,15 @@ impl Map {
     /// A node that has left gets new connections if it returns. If it was cut off, TCP would keep the old ones
     /// dumb for up to as long again as the cut lasted.
     fn adopt(&self, owners: Owners) {
-        for left in self.nodes().iter().filter(|node| owners.nodes.binary_search(node).is_err()) {
+        for left in self
+            .nodes()
+            .iter()
+            .filter(|node| owners.nodes.binary_search(node).is_err())
+        {
             self.links().remove(left);
         }
-        self.owners.send_if_modified(|old| std::mem::replace(old, owners) != *old);
+        self.owners
+            .send_if_modified(|old| std::mem::replace(old, owners) != *old);
     }
 
     fn links(&self) -> MutexGuard<'_, HashMap<SocketAddr, Links>> {
@@ -202,7 +229,10 @@ impl Map {
     fn informant(&self, number: usize) -> SocketAddr {
         let nodes = &self.owners.borrow().nodes;
         let number = number % (nodes.len() + self.seeds.len());
-        nodes.get(number).copied().unwrap_or_else(|| self.seeds[number - nodes.len()])
+        nodes
+            .get(number)
+            .copied()
+            .unwrap_or_else(|| self.seeds[number - nodes.len()])
     }
 }
 
@@ -219,29 +249,48 @@ impl Drop for Worry<'_> {
 impl Owners {
     /// A slot that the reply leaves out goes to its author, who will say what is wrong with it.
     fn parse(outcome: Outcome, author: SocketAddr) -> Option<Owners> {
-        let Outcome::Answered(Reply::Array(ranges)) = outcome else { return None };
+        let Outcome::Answered(Reply::Array(ranges)) = outcome else {
+            return None;
+        };
         let (mut by_slot, mut nodes) = (vec![author; SLOT_COUNT], BTreeSet::new());
         for range in &ranges {
             let (slots, owner) = parse_range(range, author)?;
             by_slot.get_mut(slots)?.fill(owner);
             nodes.insert(owner);
         }
-        (!nodes.is_empty()).then(|| Owners { by_slot, nodes: nodes.into_iter().collect() })
+        (!nodes.is_empty()).then(|| Owners {
+            by_slot,
+            nodes: nodes.into_iter().collect(),
+        })
     }
 }
 
 fn parse_range(range: &Reply, author: SocketAddr) -> Option<(RangeInclusive<usize>, SocketAddr)> {
-    let Reply::Array(range) = range else { return None };
-    let [Reply::Integer(first), Reply::Integer(last), Reply::Array(owner), ..] = &range[..] else {
+    let Reply::Array(range) = range else {
         return None;
     };
-    let [Reply::Bytes(host), Reply::Integer(port), ..] = &owner[..] else { return None };
+    let [
+        Reply::Integer(first),
+        Reply::Integer(last),
+        Reply::Array(owner),
+        ..,
+    ] = &range[..]
+    else {
+        return None;
+    };
+    let [Reply::Bytes(host), Reply::Integer(port), ..] = &owner[..] else {
+        return None;
+    };
     let owner = address(str::from_utf8(host).ok()?, (*port).try_into().ok()?, author)?;
     Some(((*first).try_into().ok()?..=(*last).try_into().ok()?, owner))
 }
 
 /// An empty host stands for that of the node which named it.
 pub fn address(host: &str, port: u16, author: SocketAddr) -> Option<SocketAddr> {
-    let ip = if host.is_empty() { author.ip() } else { host.trim_matches(['[', ']']).parse().ok()? };
+    let ip = if host.is_empty() {
+        author.ip()
+    } else {
+        host.trim_matches(['[', ']']).parse().ok()?
+    };
     Some(SocketAddr::new(ip, port))
 }

@@ -42,7 +42,10 @@ impl Senders {
     pub fn new() -> std::io::Result<Senders> {
         let mut identity = [0; 12];
         getrandom::fill(&mut identity)?;
-        Ok(Senders { identity, slots: Mutex::default() })
+        Ok(Senders {
+            identity,
+            slots: Mutex::default(),
+        })
     }
 
     pub fn ticket(&self, slot: Slot) -> Ticket<'_> {
@@ -51,7 +54,10 @@ impl Senders {
         let sender = senders.idle.pop().unwrap_or(senders.count);
         senders.count = senders.count.max(sender + 1);
         senders.last_seq += 1;
-        let sent_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis();
+        let sent_ms = SystemTime::now()
+            .duration_since(UNIX_EPOCH)
+            .unwrap_or_default()
+            .as_millis();
         senders.latest_ms = senders.latest_ms.max(sent_ms);
         let is_latest = sent_ms == senders.latest_ms;
         Ticket {
@@ -77,7 +83,10 @@ impl Ticket<'_> {
         let mut name = [0; 16];
         name[..12].copy_from_slice(&self.senders.identity);
         name[12..].copy_from_slice(&self.sender.to_le_bytes());
-        let once = Command::keyless("ONCE").arg(name).number(self.seq).number(self.seq - 1);
+        let once = Command::keyless("ONCE")
+            .arg(name)
+            .number(self.seq)
+            .number(self.seq - 1);
         match self.untried_before.filter(|_| self.is_latest) {
             Some(tenure) => once.arg(format!("{}@{tenure}", self.sent_ms)).then(command),
             None => once.number(self.sent_ms as i64).then(command),
@@ -87,6 +96,11 @@ impl Ticket<'_> {
 
 impl Drop for Ticket<'_> {
     fn drop(&mut self) {
-        self.senders.lock().entry(self.slot).or_default().idle.push(self.sender);
+        self.senders
+            .lock()
+            .entry(self.slot)
+            .or_default()
+            .idle
+            .push(self.sender);
     }
 }

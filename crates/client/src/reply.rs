@@ -43,7 +43,11 @@ const DEPTH_MAX: usize = 16;
 impl Reply {
     /// The value, if this is one.
     pub fn into_bytes(self) -> Option<Vec<u8>> {
-        if let Reply::Bytes(bytes) = self { Some(bytes) } else { None }
+        if let Reply::Bytes(bytes) = self {
+            Some(bytes)
+        } else {
+            None
+        }
     }
 
     /// The number, whether it came as an integer or as a counter's value.
@@ -66,9 +70,14 @@ impl Parser {
                 None => match take_piece(wire)? {
                     None => return Ok(None),
                     Some(Piece::Whole(reply)) => reply,
-                    Some(Piece::ArrayOf(_)) if self.open.len() == DEPTH_MAX => return Err(malformed()),
+                    Some(Piece::ArrayOf(_)) if self.open.len() == DEPTH_MAX => {
+                        return Err(malformed());
+                    }
                     Some(Piece::ArrayOf(length)) => {
-                        self.open.push(OpenArray { length, items: Vec::new() });
+                        self.open.push(OpenArray {
+                            length,
+                            items: Vec::new(),
+                        });
                         continue;
                     }
                 },
@@ -83,9 +92,15 @@ impl Parser {
 
 /// Takes nothing unless all of the piece has arrived.
 fn take_piece(wire: &mut BytesMut) -> io::Result<Option<Piece>> {
-    let Some(end) = wire.windows(2).position(|pair| pair == b"\r\n") else { return Ok(None) };
+    let Some(end) = wire.windows(2).position(|pair| pair == b"\r\n") else {
+        return Ok(None);
+    };
     let (&kind, line) = wire[..end].split_first().ok_or_else(malformed)?;
-    let count = || number(line).and_then(|count| usize::try_from(count).ok()).ok_or_else(malformed);
+    let count = || {
+        number(line)
+            .and_then(|count| usize::try_from(count).ok())
+            .ok_or_else(malformed)
+    };
     let mut length = end + 2;
     let piece = match kind {
         b'+' => Piece::Whole(Reply::Status(String::from_utf8_lossy(line).into())),
@@ -93,7 +108,9 @@ fn take_piece(wire: &mut BytesMut) -> io::Result<Option<Piece>> {
         b':' => Piece::Whole(Reply::Integer(number(line).ok_or_else(malformed)?)),
         b'$' | b'*' if line == b"-1" => Piece::Whole(Reply::Nil),
         b'$' => {
-            let Some([value @ .., _, _]) = wire[length..].get(..count()? + 2) else { return Ok(None) };
+            let Some([value @ .., _, _]) = wire[length..].get(..count()? + 2) else {
+                return Ok(None);
+            };
             length += value.len() + 2;
             Piece::Whole(Reply::Bytes(value.to_vec()))
         }
@@ -119,22 +136,40 @@ mod tests {
     #[test]
     fn replies_may_be_cut_anywhere() {
         let bytes = b"*5\r\n$4\r\na\r\nb\r\n:-7\r\n$-1\r\n*0\r\n*1\r\n-ERR no\r\n+OK\r\n";
-        let (empty, error) = (Reply::Array(Vec::new()), Reply::Array(vec![Reply::Error("ERR no".into())]));
-        let items = vec![Reply::Bytes(b"a\r\nb".into()), Reply::Integer(-7), Reply::Nil, empty, error];
+        let (empty, error) = (
+            Reply::Array(Vec::new()),
+            Reply::Array(vec![Reply::Error("ERR no".into())]),
+        );
+        let items = vec![
+            Reply::Bytes(b"a\r\nb".into()),
+            Reply::Integer(-7),
+            Reply::Nil,
+            empty,
+            error,
+        ];
         for step in 1..=bytes.len() {
-            let (mut parser, mut wire, mut replies) = (Parser::default(), BytesMut::new(), Vec::new());
+            let (mut parser, mut wire, mut replies) =
+                (Parser::default(), BytesMut::new(), Vec::new());
             for chunk in bytes.chunks(step) {
                 wire.extend_from_slice(chunk);
                 replies.extend(std::iter::from_fn(|| parser.next(&mut wire).unwrap()));
             }
-            assert_eq!(replies, [Reply::Array(items.clone()), Reply::Status("OK".into())]);
+            assert_eq!(
+                replies,
+                [Reply::Array(items.clone()), Reply::Status("OK".into())]
+            );
             assert!(wire.is_empty());
         }
     }
 
     #[test]
     fn nonsense_is_an_error() {
-        for wire in [b"\r\n".to_vec(), b"$-2\r\n".to_vec(), b"?\r\n".to_vec(), b"*1\r\n".repeat(100_000)] {
+        for wire in [
+            b"\r\n".to_vec(),
+            b"$-2\r\n".to_vec(),
+            b"?\r\n".to_vec(),
+            b"*1\r\n".repeat(100_000),
+        ] {
             assert!(Parser::default().next(&mut wire[..].into()).is_err());
         }
     }

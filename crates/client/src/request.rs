@@ -19,7 +19,15 @@ const PAUSE_MAX: Duration = Duration::from_millis(25);
 const PAUSE_MAX_PER_WAITER: Duration = Duration::from_micros(50);
 
 /// The errors after which a command has had no effect, and never will have.
-const REFUSALS: [&str; 7] = ["MOVED", "ASK", "TRYAGAIN", "LOADING", "CLUSTERDOWN", "OOM", "UNAVAILABLE"];
+const REFUSALS: [&str; 7] = [
+    "MOVED",
+    "ASK",
+    "TRYAGAIN",
+    "LOADING",
+    "CLUSTERDOWN",
+    "OOM",
+    "UNAVAILABLE",
+];
 
 pub struct Request<'a> {
     /// What is sent ahead of the command, to no effect of its own.
@@ -34,13 +42,20 @@ pub struct Request<'a> {
 
 impl<'a> Request<'a> {
     pub fn new(before: &'a [Command], command: Command, ticket: Option<Ticket<'a>>) -> Request<'a> {
-        Request { before, command, ticket, in_doubt: false, retries: true }
+        Request {
+            before,
+            command,
+            ticket,
+            in_doubt: false,
+            retries: true,
+        }
     }
 
     /// Uses the connections that all requests share.
     pub async fn run(self, map: &Map) -> Result<Reply, Error> {
         let lane = Lane::of(self.command.writes);
-        self.run_over(map, |node, frames| map.send(node, lane, frames)).await
+        self.run_over(map, |node, frames| map.send(node, lane, frames))
+            .await
     }
 
     pub async fn run_over<F: Future<Output = Outcome>>(
@@ -60,7 +75,9 @@ impl<'a> Request<'a> {
                 Some(node) => (node, self.frames().after(&Command::keyless("ASKING"))),
                 None => (owner, self.frames()),
             };
-            let outcome = self.await_answer(send(node, frames), map, owner, deadline, &mut worry).await;
+            let outcome = self
+                .await_answer(send(node, frames), map, owner, deadline, &mut worry)
+                .await;
             let (why, may_retry) = match result_of(outcome, writes) {
                 Err(Error::NoEffect(why)) => {
                     self.note_tenure(&why);
@@ -77,7 +94,11 @@ impl<'a> Request<'a> {
             worry.get_or_insert_with(|| map.worry());
             let now = Instant::now();
             if !(may_retry && self.retries && now < deadline) {
-                return Err(if self.in_doubt { Error::Unknown(why) } else { Error::NoEffect(why) });
+                return Err(if self.in_doubt {
+                    Error::Unknown(why)
+                } else {
+                    Error::NoEffect(why)
+                });
             }
             let pause_end = deadline.min(now + pause(now - began, map));
             let Some(target) = redirection(&why, node) else {
@@ -98,14 +119,27 @@ impl<'a> Request<'a> {
     }
 
     pub fn frames(&self) -> Frames {
-        let wrapped = self.ticket.as_ref().map(|ticket| ticket.wrap(&self.command));
-        Frames::new(self.before.iter().chain([wrapped.as_ref().unwrap_or(&self.command)]))
+        let wrapped = self
+            .ticket
+            .as_ref()
+            .map(|ticket| ticket.wrap(&self.command));
+        Frames::new(
+            self.before
+                .iter()
+                .chain([wrapped.as_ref().unwrap_or(&self.command)]),
+        )
     }
 
     /// A slot that is being replayed refuses with `TRYAGAIN ... @tenure`.
     fn note_tenure(&mut self, refusal: &str) {
-        if let Some(ticket) = self.ticket.as_mut().filter(|_| !self.in_doubt && code(refusal) == "TRYAGAIN") {
-            ticket.untried_before = refusal.rsplit_once(" @").and_then(|(_, tenure)| tenure.parse().ok());
+        if let Some(ticket) = self
+            .ticket
+            .as_mut()
+            .filter(|_| !self.in_doubt && code(refusal) == "TRYAGAIN")
+        {
+            ticket.untried_before = refusal
+                .rsplit_once(" @")
+                .and_then(|(_, tenure)| tenure.parse().ok());
         }
     }
 
@@ -138,7 +172,9 @@ pub fn result_of(outcome: Outcome, writes: bool) -> Result<Reply, Error> {
         Outcome::Answered(Reply::Error(text)) if REFUSALS.contains(&code(&text)) => {
             Err(Error::NoEffect(text))
         }
-        Outcome::Answered(Reply::Error(text)) if code(&text) == "FORGOTTEN" => Err(Error::Unknown(text)),
+        Outcome::Answered(Reply::Error(text)) if code(&text) == "FORGOTTEN" => {
+            Err(Error::Unknown(text))
+        }
         Outcome::Answered(Reply::Error(text)) => Err(Error::Server(text)),
         Outcome::Answered(reply) => Ok(reply),
         Outcome::Lost(why) if writes => Err(Error::Unknown(why)),
@@ -148,12 +184,16 @@ pub fn result_of(outcome: Outcome, writes: bool) -> Result<Reply, Error> {
 
 /// Whether it says that something is wrong for longer than a caller would want to wait unawares.
 pub fn is_lasting(refusal: &str, map: &Map) -> bool {
-    code(refusal) == "OOM" || code(refusal) == "UNAVAILABLE" && !map.dialer.options.outwait_unavailable
+    code(refusal) == "OOM"
+        || code(refusal) == "UNAVAILABLE" && !map.dialer.options.outwait_unavailable
 }
 
 /// Before a request that has waited so long is sent again.
 pub fn pause(waited: Duration, map: &Map) -> Duration {
-    (waited / 8).clamp(PAUSE_MIN, PAUSE_MAX.max(PAUSE_MAX_PER_WAITER * map.worries() as u32))
+    (waited / 8).clamp(
+        PAUSE_MIN,
+        PAUSE_MAX.max(PAUSE_MAX_PER_WAITER * map.worries() as u32),
+    )
 }
 
 fn code(error: &str) -> &str {
@@ -162,7 +202,10 @@ fn code(error: &str) -> &str {
 
 /// Where `MOVED slot host:port` or `ASK slot host:port` points.
 fn redirection(error: &str, author: SocketAddr) -> Option<SocketAddr> {
-    let (_slot, target) = error.strip_prefix("MOVED ").or(error.strip_prefix("ASK "))?.split_once(' ')?;
+    let (_slot, target) = error
+        .strip_prefix("MOVED ")
+        .or(error.strip_prefix("ASK "))?
+        .split_once(' ')?;
     let (host, port) = target.rsplit_once(':')?;
     address(host, port.parse().ok()?, author)
 }

@@ -31,8 +31,16 @@ pub enum Verdict {
 
 impl<'a> Watch<'a> {
     pub fn new(map: &'a Map, first_key: &[u8], more_keys: &[impl AsRef<[u8]>]) -> Watch<'a> {
-        let watch = more_keys.iter().fold(Command::read("WATCH", first_key), Command::arg);
-        Watch { map, watch, harmless: Command::write("EXISTS", first_key), link: None, began: Instant::now() }
+        let watch = more_keys
+            .iter()
+            .fold(Command::read("WATCH", first_key), Command::arg);
+        Watch {
+            map,
+            watch,
+            harmless: Command::write("EXISTS", first_key),
+            link: None,
+            began: Instant::now(),
+        }
     }
 
     /// Returns once the keys are watched at their owner.
@@ -42,9 +50,14 @@ impl<'a> Watch<'a> {
         let (map, link) = (self.map, &mut self.link);
         let send = |node, frames| {
             link.take_if(|(at, link)| *at != node || link.is_closed());
-            link.get_or_insert_with(|| (node, map.take_spare(node))).1.send(frames)
+            link.get_or_insert_with(|| (node, map.take_spare(node)))
+                .1
+                .send(frames)
         };
-        Request::new(&before, self.watch.clone(), None).run_over(map, send).await.map(drop)
+        Request::new(&before, self.watch.clone(), None)
+            .run_over(map, send)
+            .await
+            .map(drop)
     }
 
     /// `exec` is a transaction's request. It must follow a [`begin`](Self::begin) that succeeded.
@@ -54,13 +67,23 @@ impl<'a> Watch<'a> {
             return Ok(Verdict::TryAgain("the watched keys have moved".into()));
         }
         let deadline = Instant::now() + self.map.dialer.options.timeout;
-        let outcome = exec.await_answer(link.send(exec.frames()), self.map, node, deadline, &mut None).await;
+        let outcome = exec
+            .await_answer(
+                link.send(exec.frames()),
+                self.map,
+                node,
+                deadline,
+                &mut None,
+            )
+            .await;
         if outcome.is_answered() {
             self.map.keep_spare(node, link);
         }
         match (result_of(outcome, exec.command.writes), exec.ticket) {
             (Ok(reply), _) => Ok(Verdict::of(reply)),
-            (Err(Error::NoEffect(why)), _) if !is_lasting(&why, self.map) => Ok(Verdict::TryAgain(why)),
+            (Err(Error::NoEffect(why)), _) if !is_lasting(&why, self.map) => {
+                Ok(Verdict::TryAgain(why))
+            }
             (Err(Error::Unknown(_)), Some(ticket)) => self.settle(ticket).await,
             (Err(error), _) => Err(error),
         }
@@ -77,10 +100,15 @@ impl<'a> Watch<'a> {
     }
 
     async fn settle(&self, ticket: Ticket<'_>) -> Result<Verdict, Error> {
-        let request = Request { in_doubt: true, ..Request::new(&[], self.harmless.clone(), Some(ticket)) };
+        let request = Request {
+            in_doubt: true,
+            ..Request::new(&[], self.harmless.clone(), Some(ticket))
+        };
         match request.run(self.map).await {
             Ok(reply) => Ok(Verdict::of(reply)),
-            Err(Error::NoEffect(why) | Error::Unknown(why) | Error::Server(why)) => Err(Error::Unknown(why)),
+            Err(Error::NoEffect(why) | Error::Unknown(why) | Error::Server(why)) => {
+                Err(Error::Unknown(why))
+            }
         }
     }
 }

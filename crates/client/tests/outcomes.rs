@@ -21,15 +21,30 @@ async fn a_refused_write_is_sent_again() {
 #[tokio::test]
 async fn a_lasting_refusal_is_reported_as_having_no_effect() {
     for refusal in ["-OOM full", "-UNAVAILABLE a segment is missing"] {
-        assert_eq!(increment(true, &[refusal, ":1"]).await.0, Err(Error::NoEffect(refusal[1..].into())));
+        assert_eq!(
+            increment(true, &[refusal, ":1"]).await.0,
+            Err(Error::NoEffect(refusal[1..].into()))
+        );
     }
 }
 
 #[tokio::test]
 async fn unavailable_keys_are_waited_for_on_request() {
-    let (options, script) =
-        (Options { outwait_unavailable: true, ..Options::default() }, ["-UNAVAILABLE for now", ":1"]);
-    assert_eq!(against(options, &script, async |client| client.incr_by("coins", 1).await).await.0, Ok(1));
+    let (options, script) = (
+        Options {
+            outwait_unavailable: true,
+            ..Options::default()
+        },
+        ["-UNAVAILABLE for now", ":1"],
+    );
+    assert_eq!(
+        against(options, &script, async |client| client
+            .incr_by("coins", 1)
+            .await)
+        .await
+        .0,
+        Ok(1)
+    );
 }
 
 #[tokio::test]
@@ -49,21 +64,33 @@ async fn a_wrapped_write_whose_answer_is_lost_is_sent_again_unchanged() {
 #[tokio::test]
 async fn a_refusal_does_not_settle_an_earlier_sending() {
     for refusal in ["-OOM full", "-TRYAGAIN soon", "-FORGOTTEN"] {
-        assert!(matches!(increment(true, &[HANG_UP, refusal]).await.0, Err(Error::Unknown(_))));
+        assert!(matches!(
+            increment(true, &[HANG_UP, refusal]).await.0,
+            Err(Error::Unknown(_))
+        ));
     }
 }
 
 #[tokio::test]
 async fn a_write_vouches_for_a_tenure_only_if_it_cannot_have_run_before() {
-    let (_, seen) = increment(true, &["-TRYAGAIN soon @7", HANG_UP, "-TRYAGAIN soon @8", ":1"]).await;
-    let tenures: Vec<_> = seen.iter().map(|words| words[4].split(|&byte| byte == b'@').nth(1)).collect();
+    let (_, seen) = increment(
+        true,
+        &["-TRYAGAIN soon @7", HANG_UP, "-TRYAGAIN soon @8", ":1"],
+    )
+    .await;
+    let tenures: Vec<_> = seen
+        .iter()
+        .map(|words| words[4].split(|&byte| byte == b'@').nth(1))
+        .collect();
     assert_eq!(tenures, [None, Some(&b"7"[..]), Some(b"7"), Some(b"7")]);
 }
 
 #[tokio::test]
 async fn a_node_that_returns_after_a_cut_gets_new_connections() {
     let listeners = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-    let addrs = listeners.each_ref().map(|listener| listener.local_addr().unwrap());
+    let addrs = listeners
+        .each_ref()
+        .map(|listener| listener.local_addr().unwrap());
     // In stage 1 the first node is cut off, and the second owns the slots. A connection that was cut stays dumb.
     let stage = Arc::new(AtomicUsize::new(0));
     for (node, listener) in listeners.into_iter().enumerate() {
@@ -99,38 +126,70 @@ async fn a_watched_commit_whose_answer_is_lost_is_asked_about_and_never_sent_aga
 async fn a_watched_commit_that_had_no_effect_is_decided_anew() {
     let (result, seen) = trade(true, &["*-1", "-TRYAGAIN", HANG_UP, ":1", "*1\r\n:7"]).await;
     assert_eq!(result, Ok(vec![Reply::Integer(7)]));
-    let expected = ["WATCH", "EXEC", "WATCH", "EXEC", "WATCH", "EXEC", "EXISTS", "WATCH", "EXEC"];
+    let expected = [
+        "WATCH", "EXEC", "WATCH", "EXEC", "WATCH", "EXEC", "EXISTS", "WATCH", "EXEC",
+    ];
     assert_eq!(commands(&seen), expected);
 }
 
 #[tokio::test]
 async fn a_watched_commit_says_whether_it_may_have_happened() {
-    assert!(matches!(trade(true, &["*-1"]).await.0, Err(Error::NoEffect(_))));
-    assert!(matches!(trade(true, &["-OOM full", "*0"]).await.0, Err(Error::NoEffect(_))));
-    assert!(matches!(trade(true, &[HANG_UP, "-OOM full"]).await.0, Err(Error::Unknown(_))));
-    assert!(matches!(trade(false, &[HANG_UP, "*0"]).await.0, Err(Error::Unknown(_))));
+    assert!(matches!(
+        trade(true, &["*-1"]).await.0,
+        Err(Error::NoEffect(_))
+    ));
+    assert!(matches!(
+        trade(true, &["-OOM full", "*0"]).await.0,
+        Err(Error::NoEffect(_))
+    ));
+    assert!(matches!(
+        trade(true, &[HANG_UP, "-OOM full"]).await.0,
+        Err(Error::Unknown(_))
+    ));
+    assert!(matches!(
+        trade(false, &[HANG_UP, "*0"]).await.0,
+        Err(Error::Unknown(_))
+    ));
 }
 
 #[tokio::test]
 async fn a_transaction_across_slots_is_never_sent() {
     let commands = [Command::write("INCR", "a"), Command::write("INCR", "b")];
-    let (result, seen) =
-        against(Options::default(), &["*0"], async |client| client.transaction(&commands).await).await;
+    let (result, seen) = against(Options::default(), &["*0"], async |client| {
+        client.transaction(&commands).await
+    })
+    .await;
     assert!(matches!(result, Err(Error::NoEffect(_))) && seen.is_empty());
 }
 
-async fn increment(exactly_once: bool, script: &[&'static str]) -> (Result<i64, Error>, Vec<Words>) {
-    against(Options { exactly_once, ..Options::default() }, script, async |client| {
-        client.incr_by("coins", 1).await
-    })
+async fn increment(
+    exactly_once: bool,
+    script: &[&'static str],
+) -> (Result<i64, Error>, Vec<Words>) {
+    against(
+        Options {
+            exactly_once,
+            ..Options::default()
+        },
+        script,
+        async |client| client.incr_by("coins", 1).await,
+    )
     .await
 }
 
-async fn trade(exactly_once: bool, script: &[&'static str]) -> (Result<Vec<Reply>, Error>, Vec<Words>) {
+async fn trade(
+    exactly_once: bool,
+    script: &[&'static str],
+) -> (Result<Vec<Reply>, Error>, Vec<Words>) {
     let decide = || async { Ok(vec![Command::write("DECR", "coins")]) };
-    against(Options { exactly_once, ..Options::default() }, script, async |client| {
-        client.watch(&["coins"], decide).await
-    })
+    against(
+        Options {
+            exactly_once,
+            ..Options::default()
+        },
+        script,
+        async |client| client.watch(&["coins"], decide).await,
+    )
     .await
 }
 
@@ -149,7 +208,10 @@ async fn against<T>(
     act: impl AsyncFnOnce(Client) -> T,
 ) -> (T, Vec<Words>) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let (addr, seen) = (listener.local_addr().unwrap(), Arc::new(Mutex::new(Vec::new())));
+    let (addr, seen) = (
+        listener.local_addr().unwrap(),
+        Arc::new(Mutex::new(Vec::new())),
+    );
     let (script, requests) = (script.to_vec(), seen.clone());
     accept(listener, move |stream| {
         converse(stream, |words| match &words[0][..] {
@@ -157,13 +219,28 @@ async fn against<T>(
             b"UNWATCH" | b"MULTI" | b"DECR" => "+OK".into(),
             name => {
                 let mut requests = requests.lock().unwrap();
-                let turn = requests.iter().filter(|words: &&Words| words[0] != b"WATCH").count();
+                let turn = requests
+                    .iter()
+                    .filter(|words: &&Words| words[0] != b"WATCH")
+                    .count();
                 requests.push(words.clone());
-                if name == b"WATCH" { "+OK" } else { script[turn.min(script.len() - 1)] }.into()
+                if name == b"WATCH" {
+                    "+OK"
+                } else {
+                    script[turn.min(script.len() - 1)]
+                }
+                .into()
             }
         })
     });
-    let client = Client::connect(&[addr], Options { timeout: Duration::from_secs(2), ..options }).await;
+    let client = Client::connect(
+        &[addr],
+        Options {
+            timeout: Duration::from_secs(2),
+            ..options
+        },
+    )
+    .await;
     let result = act(client.unwrap()).await;
     (result, seen.lock().unwrap().clone())
 }
@@ -184,13 +261,20 @@ fn accept(listener: TcpListener, serve: impl Fn(TcpStream) -> Option<()> + Clone
 fn converse(stream: TcpStream, answer_to: impl Fn(Words) -> String) -> Option<()> {
     let mut reader = BufReader::new(&stream);
     loop {
-        let words: Words =
-            (0..read_count(&mut reader)?).map(|_| read_word(&mut reader)).collect::<Option<_>>()?;
-        let answer = if words[0] == b"CLIENT" { "+OK".into() } else { answer_to(words) };
+        let words: Words = (0..read_count(&mut reader)?)
+            .map(|_| read_word(&mut reader))
+            .collect::<Option<_>>()?;
+        let answer = if words[0] == b"CLIENT" {
+            "+OK".into()
+        } else {
+            answer_to(words)
+        };
         if answer == HANG_UP {
             return None;
         }
-        (&stream).write_all(format!("{answer}\r\n").as_bytes()).ok()?;
+        (&stream)
+            .write_all(format!("{answer}\r\n").as_bytes())
+            .ok()?;
     }
 }
 

@@ -16,36 +16,92 @@ fn main() {
     let (mut random, value) = (Rng::with_seed(1), "v".repeat(100));
     println!("{:<44} {:>10} {:>14}", "", "ns each", "bytes appended");
     let mut rig = Rig::new();
-    run(&mut rig, "SET of a new key, 16 at a time", KEYS, 16, |key| format!("SET key:{key} {value}"));
+    run(
+        &mut rig,
+        "SET of a new key, 16 at a time",
+        KEYS,
+        16,
+        |key| format!("SET key:{key} {value}"),
+    );
     for depth in [1, 16] {
         let mut key = || random.usize(..KEYS);
-        run(&mut rig, &format!("GET, {depth} at a time"), REQUESTS, depth, |_| format!("GET key:{}", key()));
-        run(&mut rig, &format!("SET, {depth} at a time"), REQUESTS, depth, |_| {
-            format!("SET key:{} {value}", key())
-        });
+        run(
+            &mut rig,
+            &format!("GET, {depth} at a time"),
+            REQUESTS,
+            depth,
+            |_| format!("GET key:{}", key()),
+        );
+        run(
+            &mut rig,
+            &format!("SET, {depth} at a time"),
+            REQUESTS,
+            depth,
+            |_| format!("SET key:{} {value}", key()),
+        );
     }
-    run(&mut rig, "GET of one key, 16 at a time", REQUESTS, 16, |_| "GET key:1".into());
-    let once =
-        |seq| format!("ONCE client {} {seq} {START_MS} SET key:{} {value}", seq + 1, random.usize(..KEYS));
-    run(&mut rig, "SET within ONCE, 16 at a time", REQUESTS, 16, once);
+    run(
+        &mut rig,
+        "GET of one key, 16 at a time",
+        REQUESTS,
+        16,
+        |_| "GET key:1".into(),
+    );
+    let once = |seq| {
+        format!(
+            "ONCE client {} {seq} {START_MS} SET key:{} {value}",
+            seq + 1,
+            random.usize(..KEYS)
+        )
+    };
+    run(
+        &mut rig,
+        "SET within ONCE, 16 at a time",
+        REQUESTS,
+        16,
+        once,
+    );
 
     for fields in [16, 100, 1000, 10_000] {
         let (mut rig, value) = (Rig::new(), &value[..40]);
         let title = |what: &str| format!("{what}, hash of {fields} fields");
-        run(&mut rig, &title("HSET of a new field"), fields, 1, |field| {
-            format!("HSET h item:{field} {value}")
+        run(
+            &mut rig,
+            &title("HSET of a new field"),
+            fields,
+            1,
+            |field| format!("HSET h item:{field} {value}"),
+        );
+        println!(
+            "{:<44} {:>25}",
+            title("all entries"),
+            rig.host.log.slot_sizes()[0].1.bytes
+        );
+        run(&mut rig, &title("HSET"), 5000, 1, |_| {
+            format!("HSET h item:{} {value}", random.usize(..fields))
         });
-        println!("{:<44} {:>25}", title("all entries"), rig.host.log.slot_sizes()[0].1.bytes);
-        run(&mut rig, &title("HSET"), 5000, 1, |_| format!("HSET h item:{} {value}", random.usize(..fields)));
-        run(&mut rig, &title("HGET"), 5000, 1, |_| format!("HGET h item:{}", random.usize(..fields)));
+        run(&mut rig, &title("HGET"), 5000, 1, |_| {
+            format!("HGET h item:{}", random.usize(..fields))
+        });
         run(&mut rig, &title("HGETALL"), 500, 1, |_| "HGETALL h".into());
     }
 }
 
-#[expect(clippy::disallowed_methods, reason = "a benchmark needs the real clock")]
-fn run(rig: &mut Rig, title: &str, count: usize, depth: usize, request: impl FnMut(usize) -> String) {
-    let requests: Vec<_> =
-        (0..count).map(request).map(|line| encode(&line.split(' ').collect::<Vec<_>>())).collect();
+#[expect(
+    clippy::disallowed_methods,
+    reason = "a benchmark needs the real clock"
+)]
+fn run(
+    rig: &mut Rig,
+    title: &str,
+    count: usize,
+    depth: usize,
+    request: impl FnMut(usize) -> String,
+) {
+    let requests: Vec<_> = (0..count)
+        .map(request)
+        .map(|line| encode(&line.split(' ').collect::<Vec<_>>()))
+        .collect();
     let (mut spent, mut appended) = (Duration::ZERO, 0);
     for batch in requests.chunks(depth).map(<[_]>::concat) {
         rig.clients.receive(ClientId(0), &batch);
@@ -61,9 +117,16 @@ fn run(rig: &mut Rig, title: &str, count: usize, depth: usize, request: impl FnM
                 rig.host.log.revision_done(revision.id);
             }
         }
-        assert!(!matches!(rig.clients.output(ClientId(0)), [b'-', ..] | [b'$', b'-', ..]));
+        assert!(!matches!(
+            rig.clients.output(ClientId(0)),
+            [b'-', ..] | [b'$', b'-', ..]
+        ));
         rig.discard_output(0);
         rig.saved.clear();
     }
-    println!("{title:<44} {:>10} {:>14}", spent.as_nanos() / count as u128, appended / count);
+    println!(
+        "{title:<44} {:>10} {:>14}",
+        spent.as_nanos() / count as u128,
+        appended / count
+    );
 }

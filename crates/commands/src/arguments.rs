@@ -16,8 +16,9 @@ impl Keyword {
             return Keyword([0; 16]);
         }
         // Gathered in registers: reading back as one number what was stored bytewise stalls the processor.
-        let letters =
-            word.iter().fold(0, |letters, byte| letters << 8 | u128::from(byte.to_ascii_lowercase()));
+        let letters = word.iter().fold(0, |letters, byte| {
+            letters << 8 | u128::from(byte.to_ascii_lowercase())
+        });
         Keyword((letters << (8 * (16 - word.len()))).to_be_bytes())
     }
 
@@ -58,5 +59,7 @@ pub fn pairs(args: Args<'_>, first: usize) -> Outcome<&[[&[u8]; 2]]> {
 
 pub fn unknown_subcommand(args: Args) -> Stop {
     let (command, subcommand) = (excerpt(args[0]).to_uppercase(), excerpt(args[1]));
-    error_from(format!("ERR unknown subcommand or wrong number of arguments for {command} '{subcommand}'"))
+    error_from(format!(
+        "ERR unknown subcommand or wrong number of arguments for {command} '{subcommand}'"
+    ))
 }

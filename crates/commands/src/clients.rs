@@ -124,9 +124,16 @@ impl Clients {
             held: BTreeMap::new(),
             gated: BTreeSet::new(),
             overdue_at: Time::NEVER,
-            strangers_due: if config.users.is_empty() { Time::NEVER } else { Time(0) },
+            strangers_due: if config.users.is_empty() {
+                Time::NEVER
+            } else {
+                Time(0)
+            },
             last_served: (ClientId(0), Time(0)),
-            shared: Shared { config, ..Shared::default() },
+            shared: Shared {
+                config,
+                ..Shared::default()
+            },
             sweeper: Sweeper::default(),
             arena: Bump::new(),
         }
@@ -142,24 +149,47 @@ impl Clients {
         }
         let mut wake = self.retry_held(clock.now, host).min(self.strangers_due);
         wake = wake.min(self.take_turns(clock, host));
-        let mut context = Context { clock, host, shared: &mut self.shared, arena: &mut self.arena };
+        let mut context = Context {
+            clock,
+            host,
+            shared: &mut self.shared,
+            arena: &mut self.arena,
+        };
         wake = wake.min(self.sweeper.sweep(&mut context));
         if self.arena.allocated_bytes() > ARENA_SPARE_BYTES {
             self.arena = Bump::new();
         }
-        if self.runnable.is_empty() { wake.min(self.overdue_at) } else { clock.now }
+        if self.runnable.is_empty() {
+            wake.min(self.overdue_at)
+        } else {
+            clock.now
+        }
     }
 
     pub fn stats(&self) -> ClientStats {
-        let Shared { connections, connections_held, requests, buffer_bytes, .. } = self.shared;
+        let Shared {
+            connections,
+            connections_held,
+            requests,
+            buffer_bytes,
+            ..
+        } = self.shared;
         let slow_requests = self.shared.slowlog.count;
-        ClientStats { connections, connections_held, requests, slow_requests, buffer_bytes }
+        ClientStats {
+            connections,
+            connections_held,
+            requests,
+            slow_requests,
+            buffer_bytes,
+        }
     }
 
     /// The log is dead and about to be replaced, so what it has not saved will never be known.
     pub fn abandon_log(&mut self) {
         for client in (0..self.seats.len()).map(ClientId) {
-            let Some(seat) = self.seat_mut(client) else { continue };
+            let Some(seat) = self.seat_mut(client) else {
+                continue;
+            };
             seat.connection.session.watched.spoil();
             if seat.connection.is_in_doubt() {
                 Mark::ReplyAbandoned.hit();
@@ -182,7 +212,9 @@ impl Clients {
         }
         self.overdue_at = Time::NEVER;
         for (_, client) in self.gated.clone() {
-            let gate = self.connection(client).and_then(|connection| connection.output.first_gate());
+            let gate = self
+                .connection(client)
+                .and_then(|connection| connection.output.first_gate());
             let overdue_at = gate.map_or(Time::NEVER, |gate| gate.since + UNSAVED_MAX);
             if overdue_at <= now {
                 self.abort(client);
@@ -197,9 +229,12 @@ impl Clients {
     fn close_strangers(&mut self, now: Time) {
         self.strangers_due = now + STRANGER_PATIENCE;
         for client in (0..self.seats.len()).map(ClientId) {
-            let Some(seat) = self.seat_mut(client) else { continue };
+            let Some(seat) = self.seat_mut(client) else {
+                continue;
+            };
             let session = &mut seat.connection.session;
-            if session.role.is_none() && std::mem::replace(&mut session.was_seen_as_stranger, true) {
+            if session.role.is_none() && std::mem::replace(&mut session.was_seen_as_stranger, true)
+            {
                 self.abort(client);
             }
         }
@@ -232,12 +267,17 @@ impl Clients {
             if turn % PREVIEW_CONNECTIONS == 0 && self.runnable.len() > 1 {
                 self.prefetch_first_keys(host);
             }
-            let Some(client) = self.runnable.pop_front() else { break };
+            let Some(client) = self.runnable.pop_front() else {
+                break;
+            };
             if client != self.last_served.0 {
                 self.last_served = (client, clock.now);
             }
             work += self.take_turn(client, clock, host);
-            wake = self.held.get(&client).map_or(wake, |hold| wake.min(hold.until));
+            wake = self
+                .held
+                .get(&client)
+                .map_or(wake, |hold| wake.min(hold.until));
         }
         wake
     }
@@ -247,7 +287,9 @@ impl Clients {
         self.arena.reset();
         let mut keys = ArenaVec::with_capacity_in(PREVIEW_CONNECTIONS, &self.arena);
         for client in self.runnable.iter().take(PREVIEW_CONNECTIONS) {
-            let Some(Some(seat)) = self.seats.get_mut(client.0) else { continue };
+            let Some(Some(seat)) = self.seats.get_mut(client.0) else {
+                continue;
+            };
             let key = seat.connection.input.lone_key(&mut self.shared.scout);
             keys.extend(key.map(|key| &*self.arena.alloc_slice_copy(key)));
         }
@@ -256,12 +298,19 @@ impl Clients {
 
     /// Runs a connection's requests until it is idle, held or out of time, and returns the work done.
     fn take_turn(&mut self, client: ClientId, clock: Clock, host: &mut dyn Host) -> usize {
-        let Some(Some(seat)) = self.seats.get_mut(client.0) else { return 0 };
+        let Some(Some(seat)) = self.seats.get_mut(client.0) else {
+            return 0;
+        };
         if !std::mem::take(&mut seat.is_runnable) {
             return 0;
         }
         let before = Visible::of(&seat.connection);
-        let mut context = Context { clock, host, shared: &mut self.shared, arena: &mut self.arena };
+        let mut context = Context {
+            clock,
+            host,
+            shared: &mut self.shared,
+            arena: &mut self.arena,
+        };
         let mut work = 0;
         loop {
             match seat.connection.step(&mut context) {
@@ -285,7 +334,10 @@ impl Clients {
 
     fn schedule(&mut self, client: ClientId) {
         self.held.remove(&client);
-        if self.seat_mut(client).is_some_and(|seat| !std::mem::replace(&mut seat.is_runnable, true)) {
+        if self
+            .seat_mut(client)
+            .is_some_and(|seat| !std::mem::replace(&mut seat.is_runnable, true))
+        {
             self.runnable.push_back(client);
         }
     }
@@ -297,8 +349,13 @@ impl Clients {
 
     /// Changes a connection and the books together. Returns whether that gave it room to go on.
     fn update(&mut self, client: ClientId, change: impl FnOnce(&mut Connection)) -> bool {
-        let Some(seat) = self.seat_mut(client) else { return false };
-        let (before, had_room) = (Visible::of(&seat.connection), seat.connection.output.has_room());
+        let Some(seat) = self.seat_mut(client) else {
+            return false;
+        };
+        let (before, had_room) = (
+            Visible::of(&seat.connection),
+            seat.connection.output.has_room(),
+        );
         change(&mut seat.connection);
         let got_room = !had_room && seat.connection.output.has_room();
         if got_room {
@@ -310,8 +367,12 @@ impl Clients {
 
     /// Brings the books up to date with a connection that has changed.
     fn update_books(&mut self, client: ClientId, before: Visible) {
-        let Some(Some(seat)) = self.seats.get_mut(client.0) else { return };
-        if Visible::of(&seat.connection).is_news(before) && !std::mem::replace(&mut seat.is_ready, true) {
+        let Some(Some(seat)) = self.seats.get_mut(client.0) else {
+            return;
+        };
+        if Visible::of(&seat.connection).is_news(before)
+            && !std::mem::replace(&mut seat.is_ready, true)
+        {
             self.ready.push_back(client);
         }
 
@@ -327,8 +388,15 @@ impl Clients {
             }
         }
 
-        let (total, most) = (&mut self.shared.buffer_bytes, self.shared.config.buffer_bytes_max);
-        let spare_bytes = if *total < most / 16 { SPARE_BYTES_PLENTY } else { SPARE_BYTES_SCARCE };
+        let (total, most) = (
+            &mut self.shared.buffer_bytes,
+            self.shared.config.buffer_bytes_max,
+        );
+        let spare_bytes = if *total < most / 16 {
+            SPARE_BYTES_PLENTY
+        } else {
+            SPARE_BYTES_SCARCE
+        };
         seat.connection.input.trim(spare_bytes);
         seat.connection.output.trim(spare_bytes);
         let before = std::mem::replace(&mut seat.footprint, seat.connection.footprint());
@@ -342,9 +410,18 @@ impl Clients {
     /// keep them.
     fn evict_largest(&mut self) {
         let footprint = |seat: &Option<Box<Seat>>| seat.as_ref().map_or(0, |seat| seat.footprint);
-        let largest = self.seats.iter_mut().enumerate().max_by_key(|(_, seat)| footprint(seat));
-        let Some((index, Some(seat))) = largest else { return };
-        seat.connection.session.watched.clear(&mut self.shared.watches);
+        let largest = self
+            .seats
+            .iter_mut()
+            .enumerate()
+            .max_by_key(|(_, seat)| footprint(seat));
+        let Some((index, Some(seat))) = largest else {
+            return;
+        };
+        seat.connection
+            .session
+            .watched
+            .clear(&mut self.shared.watches);
         seat.connection.output = Output::default();
         self.abort(ClientId(index));
     }
@@ -367,19 +444,30 @@ impl ClientPort for Clients {
         self.shared.connections += 1;
         self.shared.connections_ever += 1;
         let session = Session::new(self.shared.connections_ever, &self.shared.config);
-        self.seats[client.0].insert(Box::default()).connection.session = session;
+        self.seats[client.0]
+            .insert(Box::default())
+            .connection
+            .session = session;
     }
 
     fn receive(&mut self, client: ClientId, bytes: &[u8]) {
-        if self.connection(client).is_some_and(|connection| !connection.session.quitting) {
+        if self
+            .connection(client)
+            .is_some_and(|connection| !connection.session.quitting)
+        {
             self.update(client, |connection| connection.input.push(bytes));
             self.schedule(client);
         }
     }
 
     fn close(&mut self, client: ClientId) {
-        let Some(mut seat) = self.seats.get_mut(client.0).and_then(Option::take) else { return };
-        seat.connection.session.watched.clear(&mut self.shared.watches);
+        let Some(mut seat) = self.seats.get_mut(client.0).and_then(Option::take) else {
+            return;
+        };
+        seat.connection
+            .session
+            .watched
+            .clear(&mut self.shared.watches);
         self.held.remove(&client);
         if let Some(seq) = seat.gated_at {
             self.gated.remove(&(seq, client));
@@ -395,14 +483,18 @@ impl ClientPort for Clients {
     fn next_ready(&mut self) -> Option<ClientId> {
         loop {
             let client = self.ready.pop_front()?;
-            if self.seat_mut(client).is_some_and(|seat| std::mem::take(&mut seat.is_ready)) {
+            if self
+                .seat_mut(client)
+                .is_some_and(|seat| std::mem::take(&mut seat.is_ready))
+            {
                 return Some(client);
             }
         }
     }
 
     fn output(&self, client: ClientId) -> &[u8] {
-        self.connection(client).map_or(&[], |connection| connection.output.released())
+        self.connection(client)
+            .map_or(&[], |connection| connection.output.released())
     }
 
     fn advance(&mut self, client: ClientId, sent: usize) -> bool {

@@ -87,7 +87,11 @@ pub struct Hold {
 
 impl Session {
     pub fn new(id: u64, config: &Config) -> Session {
-        Session { id, role: config.users.is_empty().then_some(Role::Admin), ..Session::default() }
+        Session {
+            id,
+            role: config.users.is_empty().then_some(Role::Admin),
+            ..Session::default()
+        }
     }
 }
 
@@ -99,8 +103,12 @@ impl Connection {
         }
         self.output.reply.begin();
         let parsed = self.input.parse();
-        if self.session.role.is_none() && !self.admit_stranger(matches!(parsed, Ok(Parsed::Incomplete))) {
-            self.output.reply.error("NOAUTH too much was sent before authentication");
+        if self.session.role.is_none()
+            && !self.admit_stranger(matches!(parsed, Ok(Parsed::Incomplete)))
+        {
+            self.output
+                .reply
+                .error("NOAUTH too much was sent before authentication");
             self.session.quitting = true;
             return Step::Idle;
         }
@@ -109,10 +117,15 @@ impl Connection {
             Ok(Parsed::Request) => self.run(context),
             Ok(Parsed::Oversized) => {
                 transactions::spoil(&mut self.session);
-                (Err(refused("ERR the request is too large")), Tally::default())
+                (
+                    Err(refused("ERR the request is too large")),
+                    Tally::default(),
+                )
             }
             Err(malformed) => {
-                self.output.reply.error(&format!("ERR Protocol error: {malformed}"));
+                self.output
+                    .reply
+                    .error(&format!("ERR Protocol error: {malformed}"));
                 self.session.quitting = true;
                 return Step::Idle;
             }
@@ -134,9 +147,16 @@ impl Connection {
                     Mark::RequestHeld.hit();
                     self.began.get_or_insert(context.clock.now);
                     let conditions = Conditions::of(slot, context.host);
-                    return Step::Held(Hold { slot, conditions, until, work });
+                    return Step::Held(Hold {
+                        slot,
+                        conditions,
+                        until,
+                        work,
+                    });
                 }
-                None if cause != Cause::NotReady => self.refuse("TRYAGAIN writes are backed up", context),
+                None if cause != Cause::NotReady => {
+                    self.refuse("TRYAGAIN writes are backed up", context)
+                }
                 None => self.refuse(&not_ready(slot, context.host), context),
             },
         }
@@ -148,7 +168,10 @@ impl Connection {
         }
         if work >= slowlog::WORK_TIMED_MIN || self.began.is_some() {
             let args = self.input.args(context.arena);
-            context.shared.slowlog.consider(args, &self.session, self.began.take(), context.clock);
+            context
+                .shared
+                .slowlog
+                .consider(args, &self.session, self.began.take(), context.clock);
         }
         context.shared.requests += 1;
         Step::Worked(work + self.input.pop())
@@ -182,7 +205,11 @@ impl Connection {
 
     /// The memory that counts against [`Config::buffer_bytes_max`].
     pub fn footprint(&self) -> usize {
-        let queued = self.session.transaction.as_ref().map_or(0, Transaction::footprint);
+        let queued = self
+            .session
+            .transaction
+            .as_ref()
+            .map_or(0, Transaction::footprint);
         self.input.footprint() + self.output.footprint() + queued + self.session.watched.footprint()
     }
 
@@ -195,8 +222,12 @@ impl Connection {
 
     fn run(&mut self, context: &mut Context) -> (Outcome, Tally) {
         context.arena.reset();
-        context.host.log().prefetch(self.input.upcoming_keys(&mut context.shared.scout, context.arena));
-        let is_first_in_line = self.output.first_gate().is_none() || Mutant::SavedReadPassesOwnWrite.is_on();
+        context.host.log().prefetch(
+            self.input
+                .upcoming_keys(&mut context.shared.scout, context.arena),
+        );
+        let is_first_in_line =
+            self.output.first_gate().is_none() || Mutant::SavedReadPassesOwnWrite.is_on();
         let mut request = Request {
             args: self.input.args(context.arena),
             clock: context.clock,
@@ -208,7 +239,11 @@ impl Connection {
             is_first_in_line,
             tally: Tally::default(),
         };
-        let outcome = if request.args.is_empty() { Ok(()) } else { request.run() };
+        let outcome = if request.args.is_empty() {
+            Ok(())
+        } else {
+            request.run()
+        };
         (outcome, request.tally)
     }
 
@@ -217,7 +252,11 @@ impl Connection {
         if self.session.flush_cursor.is_some() {
             return self.abort();
         }
-        transactions::note_refusal(self.input.args(context.arena), &mut self.session, context.shared);
+        transactions::note_refusal(
+            self.input.args(context.arena),
+            &mut self.session,
+            context.shared,
+        );
         self.output.reply.error(text);
     }
 
@@ -235,7 +274,11 @@ impl Connection {
         if self.shedding {
             Mark::HoldGivenUp.hit();
         }
-        let retry = if cause == Cause::Cleaner { now + RETRY_FOR_CLEANER } else { until };
+        let retry = if cause == Cause::Cleaner {
+            now + RETRY_FOR_CLEANER
+        } else {
+            until
+        };
         (!self.shedding).then_some(retry)
     }
 }
@@ -244,7 +287,9 @@ impl Connection {
 /// spare its `ONCE` request the wait for old receipts: see `receipts`.
 fn not_ready(slot: Slot, host: &mut dyn Host) -> String {
     match (host.log().tenure(slot), host.access(slot)) {
-        (Some(tenure), Access::Thawing { .. }) => format!("TRYAGAIN slot {slot} is not ready yet @{tenure}"),
+        (Some(tenure), Access::Thawing { .. }) => {
+            format!("TRYAGAIN slot {slot} is not ready yet @{tenure}")
+        }
         _ => format!("TRYAGAIN slot {slot} is not ready yet"),
     }
 }

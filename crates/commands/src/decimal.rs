@@ -20,7 +20,9 @@ impl Decimal {
         let Some(Ok(text)) = (text.len() < TEXT_BYTES_MAX).then(|| str::from_utf8(text)) else {
             return Ok(None);
         };
-        let exponent = text.split_once(['e', 'E']).and_then(|(_, exponent)| exponent.parse::<i16>().ok());
+        let exponent = text
+            .split_once(['e', 'E'])
+            .and_then(|(_, exponent)| exponent.parse::<i16>().ok());
         keys.charge((text.len() + usize::from(exponent.unwrap_or(0).unsigned_abs())) * DIGIT_WORK)?;
         Ok(Decimal::parse(text))
     }
@@ -51,7 +53,11 @@ impl Decimal {
             Ok(exponent) => print_whole(mantissa, exponent),
             Err(_) => print_fraction(mantissa, exponent.unsigned_abs()),
         };
-        Ok(if sum.is_negative() && digits != "0" { format!("-{digits}") } else { digits })
+        Ok(if sum.is_negative() && digits != "0" {
+            format!("-{digits}")
+        } else {
+            digits
+        })
     }
 }
 
@@ -69,7 +75,11 @@ fn print_whole(mantissa: u64, mut exponent: u32) -> String {
         limbs.extend((carry > 0).then_some(carry));
         exponent -= shift;
     }
-    let digits: String = limbs.iter().rev().map(|limb| format!("{limb:018}")).collect();
+    let digits: String = limbs
+        .iter()
+        .rev()
+        .map(|limb| format!("{limb:018}"))
+        .collect();
     digits.trim_start_matches('0').to_owned()
 }
 
@@ -80,5 +90,8 @@ fn print_fraction(mantissa: u64, shift: u32) -> String {
     let (below, rest, half) = (exact >> shift, exact & ((1 << shift) - 1), 1 << (shift - 1));
     let scaled = below + u128::from(rest > half || rest == half && below % 2 == 1);
     let digits = format!("{}.{:0DECIMALS$}", scaled / SCALE, scaled % SCALE);
-    digits.trim_end_matches('0').trim_end_matches('.').to_owned()
+    digits
+        .trim_end_matches('0')
+        .trim_end_matches('.')
+        .to_owned()
 }

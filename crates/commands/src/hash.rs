@@ -66,11 +66,23 @@ impl<'a: 'log, 'log> Hash<'a, 'log> {
         let value = keys.get(key)?;
         let shape = match value {
             None => Shape::Whole(&[]),
-            Some(Value { kind: Kind::Hash, bytes, .. }) => Shape::Whole(bytes),
-            Some(Value { kind: Kind::LargeHash, bytes, .. }) => Shape::Large(Large::decode(bytes)?),
+            Some(Value {
+                kind: Kind::Hash,
+                bytes,
+                ..
+            }) => Shape::Whole(bytes),
+            Some(Value {
+                kind: Kind::LargeHash,
+                bytes,
+                ..
+            }) => Shape::Large(Large::decode(bytes)?),
             Some(_) => return Err(WRONG_TYPE),
         };
-        Ok(Hash { key, expires_at_ms: value.and_then(|value| value.expires_at_ms), shape })
+        Ok(Hash {
+            key,
+            expires_at_ms: value.and_then(|value| value.expires_at_ms),
+            shape,
+        })
     }
 
     pub fn len(&self) -> u64 {
@@ -92,12 +104,22 @@ impl<'a: 'log, 'log> Hash<'a, 'log> {
         let place = old.clone().unwrap_or(piece.len()..piece.len());
         let mut lengths = [0; 20];
         let lengths = encode_lengths([name.len(), value.len()], &mut lengths);
-        let piece = keys.join(&[&piece[..place.start], lengths, name, value, &piece[place.end..]]);
+        let piece = keys.join(&[
+            &piece[..place.start],
+            lengths,
+            name,
+            value,
+            &piece[place.end..],
+        ]);
         match self.shape {
             Shape::Whole(_) if !is_too_large(keys, piece) => self.store_whole(keys, piece),
             Shape::Whole(_) => {
                 Mark::HashCutIntoPieces.hit();
-                let mut large = Large { id: new_id(keys)?, fields: fields(piece).count() as u64, depth: 0 };
+                let mut large = Large {
+                    id: new_id(keys)?,
+                    fields: fields(piece).count() as u64,
+                    depth: 0,
+                };
                 put_anchor(keys, large.id, 0, self.key);
                 large.split(keys, node, piece);
                 self.store_large(keys, large);
@@ -115,14 +137,26 @@ impl<'a: 'log, 'log> Hash<'a, 'log> {
     }
 
     /// Returns the value that the field had.
-    pub fn remove(&mut self, keys: &mut View<'a, 'log>, name: &[u8]) -> Outcome<Option<&'log [u8]>> {
+    pub fn remove(
+        &mut self,
+        keys: &mut View<'a, 'log>,
+        name: &[u8],
+    ) -> Outcome<Option<&'log [u8]>> {
         let (node, piece) = self.piece_of(keys, name)?;
-        let Some((place, field)) = find(piece, name) else { return Ok(None) };
+        let Some((place, field)) = find(piece, name) else {
+            return Ok(None);
+        };
         let piece = keys.join(&[&piece[..place.start], &piece[place.end..]]);
         match self.shape {
             Shape::Large(large) if large.fields > 1 => match large.merge(keys, node, piece)? {
                 Some(whole) => self.store_whole(keys, whole),
-                None => self.store_large(keys, Large { fields: large.fields - 1, ..large }),
+                None => self.store_large(
+                    keys,
+                    Large {
+                        fields: large.fields - 1,
+                        ..large
+                    },
+                ),
             },
             _ => self.store_whole(keys, piece),
         }
@@ -157,13 +191,19 @@ impl<'a: 'log, 'log> Hash<'a, 'log> {
         self.piece_at(keys, || position(name))
     }
 
-    fn piece_at(&self, keys: &mut View<'a, 'log>, position: impl Fn() -> u32) -> Outcome<(Node, &'log [u8])> {
+    fn piece_at(
+        &self,
+        keys: &mut View<'a, 'log>,
+        position: impl Fn() -> u32,
+    ) -> Outcome<(Node, &'log [u8])> {
         let (node, piece) = match self.shape {
             Shape::Whole(bytes) => (Node::ROOT, bytes),
             Shape::Large(large) => {
                 // A piece is missing only once an operator has accepted a loss. What is left should be readable.
                 let position = position();
-                large.leaf(keys, position)?.unwrap_or((Node::around(position, large.depth), &[]))
+                large
+                    .leaf(keys, position)?
+                    .unwrap_or((Node::around(position, large.depth), &[]))
             }
         };
         keys.charge(piece.len().min(PIECE_BYTES_MAX))?;
@@ -182,7 +222,11 @@ impl<'a: 'log, 'log> Hash<'a, 'log> {
     /// Done on every change, so that watching the key is enough to notice any.
     fn store_large(&mut self, keys: &mut View<'a, 'log>, large: Large) {
         self.shape = Shape::Large(large);
-        let bytes = keys.join(&[&large.id.to_le_bytes(), &large.fields.to_le_bytes(), &[large.depth]]);
+        let bytes = keys.join(&[
+            &large.id.to_le_bytes(),
+            &large.fields.to_le_bytes(),
+            &[large.depth],
+        ]);
         keys.put(self.key, Kind::LargeHash, self.expires_at_ms, bytes);
     }
 }
@@ -201,17 +245,26 @@ pub fn sweep<'a>(keys: &mut View<'a, '_>, anchor_key: &'a [u8], anchor: &[u8]) -
     let id = u64::from_le_bytes(*anchor_key.last_chunk().ok_or(CORRUPT)?);
     let (&swept, key) = anchor.split_first_chunk().ok_or(CORRUPT)?;
     let key = keys.keep(key);
-    if let Some(Value { kind: Kind::LargeHash, bytes, .. }) = keys.get(key)?
+    if let Some(Value {
+        kind: Kind::LargeHash,
+        bytes,
+        ..
+    }) = keys.get(key)?
         && Large::decode(bytes)?.id == id
     {
         return Ok(false);
     }
     Mark::HashPiecesSwept.hit();
-    let gone = Large { id, fields: 0, depth: DEPTH_MAX };
+    let gone = Large {
+        id,
+        fields: 0,
+        depth: DEPTH_MAX,
+    };
     let mut swept = u32::from_le_bytes(swept);
     for _ in 0..PIECES_PER_SWEEP {
         let node = gone.leaf(keys, swept)?.map(|(node, _)| node);
-        node.into_iter().for_each(|node| gone.delete_piece(keys, node));
+        node.into_iter()
+            .for_each(|node| gone.delete_piece(keys, node));
         let Some(next) = node.and_then(Node::end) else {
             keys.delete(anchor_key);
             return Ok(false);
@@ -224,14 +277,27 @@ pub fn sweep<'a>(keys: &mut View<'a, '_>, anchor_key: &'a [u8], anchor: &[u8]) -
 
 impl Large {
     fn decode(bytes: &[u8]) -> Outcome<Large> {
-        let ([id, fields], &[depth @ ..=DEPTH_MAX]) = bytes.as_chunks() else { return Err(CORRUPT) };
-        Ok(Large { id: u64::from_le_bytes(*id), fields: u64::from_le_bytes(*fields), depth })
+        let ([id, fields], &[depth @ ..=DEPTH_MAX]) = bytes.as_chunks() else {
+            return Err(CORRUPT);
+        };
+        Ok(Large {
+            id: u64::from_le_bytes(*id),
+            fields: u64::from_le_bytes(*fields),
+            depth,
+        })
     }
 
     /// The piece that covers a position. Leaves lie at nearly the same depth, so this takes few lookups.
-    fn leaf<'log>(self, keys: &mut View<'_, 'log>, position: u32) -> Outcome<Option<(Node, &'log [u8])>> {
+    fn leaf<'log>(
+        self,
+        keys: &mut View<'_, 'log>,
+        position: u32,
+    ) -> Outcome<Option<(Node, &'log [u8])>> {
         keys.require_whole_slot()?;
-        for node in (0..=self.depth).rev().map(|depth| Node::around(position, depth)) {
+        for node in (0..=self.depth)
+            .rev()
+            .map(|depth| Node::around(position, depth))
+        {
             if let Some(piece) = self.piece(keys, node)? {
                 return Ok(Some((node, piece)));
             }
@@ -247,8 +313,10 @@ impl Large {
         }
         for child in node.children() {
             let inside = |field: &Field| Node::around(position(field.name), child.depth) == child;
-            let parts: Vec<_> =
-                walk(piece).filter(|(_, field)| inside(field)).map(|(at, _)| &piece[at]).collect();
+            let parts: Vec<_> = walk(piece)
+                .filter(|(_, field)| inside(field))
+                .map(|(at, _)| &piece[at])
+                .collect();
             let half = keys.join(&parts);
             self.split(keys, child, half);
         }
@@ -309,7 +377,10 @@ impl Node {
     const ROOT: Node = Node { first: 0, depth: 0 };
 
     fn around(position: u32, depth: u8) -> Node {
-        Node { first: position & !u32::MAX.unbounded_shr(depth.into()), depth }
+        Node {
+            first: position & !u32::MAX.unbounded_shr(depth.into()),
+            depth,
+        }
     }
 
     fn last(self) -> u32 {
@@ -354,7 +425,10 @@ fn anchor_key<'a>(keys: &mut View<'a, '_>, id: u64) -> &'a [u8] {
 }
 
 fn put_anchor(keys: &mut View, id: u64, swept: u32, key: &[u8]) {
-    let (anchor_key, anchor) = (anchor_key(keys, id), keys.join(&[&swept.to_le_bytes(), key]));
+    let (anchor_key, anchor) = (
+        anchor_key(keys, id),
+        keys.join(&[&swept.to_le_bytes(), key]),
+    );
     keys.put(anchor_key, Kind::Anchor, None, anchor);
 }
 
@@ -381,7 +455,10 @@ fn walk(piece: &[u8]) -> impl Iterator<Item = (Range<usize>, Field<'_>)> {
     std::iter::from_fn(move || {
         let start = piece.len() - rest.len();
         let (name, value) = (decode_length(&mut rest)?, decode_length(&mut rest)?);
-        let field = Field { name: rest.split_off(..name)?, value: rest.split_off(..value)? };
+        let field = Field {
+            name: rest.split_off(..name)?,
+            value: rest.split_off(..value)?,
+        };
         Some((start..piece.len() - rest.len(), field))
     })
 }

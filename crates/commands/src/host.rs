@@ -80,13 +80,22 @@ impl Conditions {
     pub fn of(slot: Slot, host: &dyn Host) -> Conditions {
         let access = match host.access(slot) {
             Access::Open => Access::Open,
-            Access::Thawing { final_above, progress, blocked } => {
-                Access::Thawing { final_above, progress, blocked: blocked.map(|_| "") }
-            }
+            Access::Thawing {
+                final_above,
+                progress,
+                blocked,
+            } => Access::Thawing {
+                final_above,
+                progress,
+                blocked: blocked.map(|_| ""),
+            },
             Access::Wait => Access::Wait,
             Access::Unavailable(_) => Access::Unavailable(""),
             Access::Moved(addr) => Access::Moved(addr),
         };
-        Conditions { access, writes: host.writes() }
+        Conditions {
+            access,
+            writes: host.writes(),
+        }
     }
 }

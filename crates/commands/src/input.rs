@@ -61,7 +61,12 @@ impl Input {
 
     pub fn args<'a>(&'a self, arena: &'a Bump) -> Args<'a> {
         let request = &self.bytes[self.start..];
-        arena.alloc_slice_fill_iter(self.parser.arguments().iter().map(|range| &request[range.clone()]))
+        arena.alloc_slice_fill_iter(
+            self.parser
+                .arguments()
+                .iter()
+                .map(|range| &request[range.clone()]),
+        )
     }
 
     /// Whether the front request is known to be longer than this.
@@ -79,7 +84,9 @@ impl Input {
         let window = self.len().min(AHEAD_BYTES_MAX);
         let mut rest = &mut self.bytes[self.start..][..window];
         for _ in 0..PREVIEW_REQUESTS {
-            let Some((length, key)) = scout_request(rest, scout) else { break };
+            let Some((length, key)) = scout_request(rest, scout) else {
+                break;
+            };
             let request;
             (request, rest) = rest.split_at_mut(length);
             let request = &*request;
@@ -91,7 +98,8 @@ impl Input {
 
     /// What is probably the key, if there is just one small request.
     pub fn lone_key(&mut self, scout: &mut Parser) -> Option<&[u8]> {
-        let bytes = Some(&mut self.bytes[self.start..]).filter(|bytes| bytes.len() <= LONE_BYTES_MAX)?;
+        let bytes =
+            Some(&mut self.bytes[self.start..]).filter(|bytes| bytes.len() <= LONE_BYTES_MAX)?;
         let (_, key) = scout_request(bytes, scout).filter(|(length, _)| *length == bytes.len())?;
         Some(&bytes[key?])
     }
@@ -110,8 +118,16 @@ impl Input {
             Some((reached, at)) if *reached == end || now - *at < ARRIVAL_GRAIN => *reached = end,
             _ => self.arrivals.push_back((end, now)),
         }
-        let reached = |offset| self.arrivals.iter().find(|&&(end, _)| end >= offset).map(|&(_, at)| at);
-        Waiting { front: reached(front_end).unwrap_or(now), next: reached(front_end + 1) }
+        let reached = |offset| {
+            self.arrivals
+                .iter()
+                .find(|&&(end, _)| end >= offset)
+                .map(|&(_, at)| at)
+        };
+        Waiting {
+            front: reached(front_end).unwrap_or(now),
+            next: reached(front_end + 1),
+        }
     }
 
     pub fn footprint(&self) -> usize {
@@ -132,7 +148,11 @@ impl Input {
     fn consume(&mut self, length: usize) {
         self.start += length;
         self.offset += length;
-        while self.arrivals.pop_front_if(|(end, _)| *end <= self.offset).is_some() {}
+        while self
+            .arrivals
+            .pop_front_if(|(end, _)| *end <= self.offset)
+            .is_some()
+        {}
     }
 }
 
@@ -141,8 +161,12 @@ fn scout_request(bytes: &mut [u8], scout: &mut Parser) -> Option<(usize, Option<
     // Parsing a typed line would change it.
     let is_whole = bytes.starts_with(b"*") && matches!(scout.parse(bytes), Ok(Parsed::Request));
     let arguments = scout.arguments();
-    let is_wrapped = arguments.first().is_some_and(|name| bytes[name.clone()].eq_ignore_ascii_case(b"once"));
-    let key = arguments.get(if is_wrapped { PREFIX_ARGS + 1 } else { 1 }).cloned();
+    let is_wrapped = arguments
+        .first()
+        .is_some_and(|name| bytes[name.clone()].eq_ignore_ascii_case(b"once"));
+    let key = arguments
+        .get(if is_wrapped { PREFIX_ARGS + 1 } else { 1 })
+        .cloned();
     let length = scout.finish();
     is_whole.then_some((length, key))
 }

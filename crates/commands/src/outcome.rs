@@ -30,7 +30,8 @@ pub enum Cause {
 pub const SYNTAX: Stop = error("ERR syntax error");
 pub const NOT_AN_INTEGER: Stop = error("ERR value is not an integer or out of range");
 pub const NOT_A_FLOAT: Stop = error("ERR value is not a valid float");
-pub const WRONG_TYPE: Stop = error("WRONGTYPE Operation against a key holding the wrong kind of value");
+pub const WRONG_TYPE: Stop =
+    error("WRONGTYPE Operation against a key holding the wrong kind of value");
 pub const CROSS_SLOT: Stop = error("CROSSSLOT Keys in request don't hash to the same slot");
 pub const NO_MAP: Stop = refused("TRYAGAIN this node has no current map of the cluster");
 pub const TOO_MUCH: Stop = refused("ERR the request reads or writes too much at once");
@@ -49,5 +50,7 @@ pub fn error_from(text: String) -> Stop {
 }
 
 pub fn wrong_arity(command: &str) -> Stop {
-    error_from(format!("ERR wrong number of arguments for '{command}' command"))
+    error_from(format!(
+        "ERR wrong number of arguments for '{command}' command"
+    ))
 }

@@ -34,7 +34,11 @@ impl Output {
     pub fn gate(&mut self, seq: Seq, now: Time) {
         if self.gates.back().is_none_or(|last| last.seq < seq) {
             let offset = self.offset + self.reply.bytes.len() - self.reply.written().len();
-            self.gates.push_back(Gate { offset, seq, since: now });
+            self.gates.push_back(Gate {
+                offset,
+                seq,
+                since: now,
+            });
         }
     }
 
@@ -43,7 +47,11 @@ impl Output {
     }
 
     pub fn release_saved(&mut self, log: &Log) {
-        while self.gates.pop_front_if(|gate| log.is_saved(gate.seq)).is_some() {}
+        while self
+            .gates
+            .pop_front_if(|gate| log.is_saved(gate.seq))
+            .is_some()
+        {}
     }
 
     /// Drops the replies that are kept back, and keeps those that the driver may send.
@@ -59,7 +67,10 @@ impl Output {
     }
 
     pub fn advance(&mut self, sent: usize) {
-        assert!(sent <= self.released().len(), "the driver sent more than was released");
+        assert!(
+            sent <= self.released().len(),
+            "the driver sent more than was released"
+        );
         self.sent += sent;
         if self.sent >= self.len() {
             self.reply.bytes.drain(..self.sent);
@@ -91,7 +102,9 @@ impl Output {
     }
 
     fn released_end(&self) -> usize {
-        self.gates.front().map_or(self.reply.bytes.len(), |gate| gate.offset - self.offset)
+        self.gates
+            .front()
+            .map_or(self.reply.bytes.len(), |gate| gate.offset - self.offset)
     }
 }
 
@@ -103,7 +116,11 @@ mod tests {
     fn discarding_all_that_is_unsent_leaves_a_buffer_that_can_be_trimmed() {
         let mut output = Output::default();
         output.reply.error("sent");
-        output.gates.push_back(Gate { offset: output.len(), seq: Seq(1), since: Time(0) });
+        output.gates.push_back(Gate {
+            offset: output.len(),
+            seq: Seq(1),
+            since: Time(0),
+        });
         output.reply.error("longer, and never saved");
         output.advance(output.released().len());
         output.discard_gated();

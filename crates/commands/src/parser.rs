@@ -82,7 +82,9 @@ impl Parser {
                 State::Done if self.oversized => return Ok(Parsed::Oversized),
                 State::Done => return Ok(Parsed::Request),
             };
-            let Some(next) = next else { return Ok(Parsed::Incomplete) };
+            let Some(next) = next else {
+                return Ok(Parsed::Incomplete);
+            };
             self.state = next;
         }
     }
@@ -105,7 +107,11 @@ impl Parser {
 
     /// Of a request that is incomplete: how many bytes the caller must now drop from the input.
     pub fn take_discarded(&mut self) -> usize {
-        if self.oversized { std::mem::take(&mut self.position) } else { 0 }
+        if self.oversized {
+            std::mem::take(&mut self.position)
+        } else {
+            0
+        }
     }
 
     /// Moves on to the next request, and says how many bytes the caller must drop.
@@ -125,7 +131,9 @@ impl Parser {
             let (length, header) = short_header(&input[position..], b'$')?;
             let string = position + header..position + header + length;
             position = string.end + 2;
-            input.get(string.end..position).filter(|end| end == b"\r\n")?;
+            input
+                .get(string.end..position)
+                .filter(|end| end == b"\r\n")?;
             self.arguments.push(string);
         }
         (self.state, self.position) = (State::Done, position);
@@ -151,14 +159,23 @@ impl Parser {
             Some(b'$') => {}
             Some(&other) => return Err(Malformed::NotAString(other)),
         }
-        let Some(length) = self.number(input, Malformed::Length)? else { return Ok(None) };
-        let length = usize::try_from(length).ok().filter(|&length| length <= DECLARED_BYTES_MAX);
+        let Some(length) = self.number(input, Malformed::Length)? else {
+            return Ok(None);
+        };
+        let length = usize::try_from(length)
+            .ok()
+            .filter(|&length| length <= DECLARED_BYTES_MAX);
         let length = length.ok_or(Malformed::Length)?;
         self.oversized |= self.position + length > REQUEST_BYTES_MAX;
         Ok(Some(State::Body { left, length }))
     }
 
-    fn body(&mut self, input: &[u8], left: usize, length: usize) -> Result<Option<State>, Malformed> {
+    fn body(
+        &mut self,
+        input: &[u8],
+        left: usize,
+        length: usize,
+    ) -> Result<Option<State>, Malformed> {
         let end = self.position + length;
         match input.get(end..end + 2) {
             Some(b"\r\n") => {
@@ -171,7 +188,10 @@ impl Parser {
             Some(_) => Err(Malformed::Terminator),
             None if self.oversized => {
                 self.position = end.min(input.len());
-                self.state = State::Body { left, length: end - self.position };
+                self.state = State::Body {
+                    left,
+                    length: end - self.position,
+                };
                 Ok(None)
             }
             None => Ok(None),
@@ -182,11 +202,21 @@ impl Parser {
     #[inline]
     fn number(&mut self, input: &[u8], malformed: Malformed) -> Result<Option<i64>, Malformed> {
         let rest = &input[self.position + 1..];
-        let Some(end) = rest.iter().take(HEADER_BYTES_MAX).position(|&byte| byte == b'\n') else {
-            return if rest.len() < HEADER_BYTES_MAX { Ok(None) } else { Err(malformed) };
+        let Some(end) = rest
+            .iter()
+            .take(HEADER_BYTES_MAX)
+            .position(|&byte| byte == b'\n')
+        else {
+            return if rest.len() < HEADER_BYTES_MAX {
+                Ok(None)
+            } else {
+                Err(malformed)
+            };
         };
         let number = rest[..end].strip_suffix(b"\r").and_then(parse_integer);
-        let number = number.filter(|&number| number <= i32::MAX.into()).ok_or(malformed)?;
+        let number = number
+            .filter(|&number| number <= i32::MAX.into())
+            .ok_or(malformed)?;
         self.position += end + 2;
         Ok(Some(number))
     }
@@ -195,12 +225,19 @@ impl Parser {
         let searched = &input[self.position..input.len().min(INLINE_BYTES_MAX)];
         let Some(end) = searched.iter().position(|&byte| byte == b'\n') else {
             self.position += searched.len();
-            return if self.position < INLINE_BYTES_MAX { Ok(None) } else { Err(Malformed::LongLine) };
+            return if self.position < INLINE_BYTES_MAX {
+                Ok(None)
+            } else {
+                Err(Malformed::LongLine)
+            };
         };
         self.position += end + 1;
         let line = &mut input[..self.position];
         let mut start = 0;
-        while let Some(gap) = line[start..].iter().position(|byte| !byte.is_ascii_whitespace()) {
+        while let Some(gap) = line[start..]
+            .iter()
+            .position(|byte| !byte.is_ascii_whitespace())
+        {
             start += gap;
             let (read, written) = unquote_word(&mut line[start..])?;
             self.arguments.push(start..start + written);
@@ -213,7 +250,9 @@ impl Parser {
 /// The number, from 1 to 9,999, in a line such as `$12`, and the line's length.
 #[inline]
 fn short_header(input: &[u8], marker: u8) -> Option<(usize, usize)> {
-    let [first, digit @ b'1'..=b'9', ..] = *input else { return None };
+    let [first, digit @ b'1'..=b'9', ..] = *input else {
+        return None;
+    };
     let mut number = usize::from(digit - b'0');
     for at in 2..6 {
         match *input.get(at..at + 2).filter(|_| first == marker)? {
@@ -238,7 +277,11 @@ fn unquote_word(text: &mut [u8]) -> Result<(usize, usize), Malformed> {
             (Some(_), []) => return Err(Malformed::Quotes),
             (Some(mark), [byte, rest @ ..]) if *byte == mark => {
                 let ends_word = rest.first().is_none_or(u8::is_ascii_whitespace);
-                return if ends_word { Ok((read + 1, written)) } else { Err(Malformed::Quotes) };
+                return if ends_word {
+                    Ok((read + 1, written))
+                } else {
+                    Err(Malformed::Quotes)
+                };
             }
             (Some(b'"'), [b'\\', escaped, rest @ ..]) => unescape(*escaped, rest),
             (Some(b'\''), [b'\\', b'\'', ..]) => (b'\'', 2),

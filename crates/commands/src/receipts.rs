@@ -65,19 +65,33 @@ pub fn run_once<'a, 'log>(
     let needs_no_sources = |keys: &View| {
         let is_present = |quoted| keys.tenure().is_some_and(|it| u64::from(it.0) == quoted);
         id.acked + 1 == id.seq
-            && id.untried_before.is_some_and(|quoted| is_present(quoted) || Mutant::QuoteAnyTenure.is_on())
+            && id
+                .untried_before
+                .is_some_and(|quoted| is_present(quoted) || Mutant::QuoteAnyTenure.is_on())
     };
     let mut receipts = match call.keys.get(key) {
         Ok(Some(value)) => Receipts::decode(value.bytes)?,
-        Ok(None) => Receipts { horizon_ms: horizon_ms(&mut call.keys)?, ..Receipts::default() },
+        Ok(None) => Receipts {
+            horizon_ms: horizon_ms(&mut call.keys)?,
+            ..Receipts::default()
+        },
         // A receipt of this very tenure stops being final if a lender dies, and its disks take its place.
         Err(Stop::Held(..)) if needs_no_sources(&call.keys) => {
-            let tentative = call.keys.get_tentative(key).filter(|_| !Mutant::OverlookOwnReceipt.is_on());
-            tentative.map(Receipts::decode).transpose()?.unwrap_or_default()
+            let tentative = call
+                .keys
+                .get_tentative(key)
+                .filter(|_| !Mutant::OverlookOwnReceipt.is_on());
+            tentative
+                .map(Receipts::decode)
+                .transpose()?
+                .unwrap_or_default()
         }
         Err(stop) => return Err(stop),
     };
-    let place = match receipts.replies.binary_search_by_key(&id.seq, |&(seq, _)| seq) {
+    let place = match receipts
+        .replies
+        .binary_search_by_key(&id.seq, |&(seq, _)| seq)
+    {
         Ok(place) if !Mutant::DuplicateRunsAgain.is_on() => {
             Mark::DuplicateAnswered.hit();
             call.reply.encoded(receipts.replies[place].1);
@@ -86,14 +100,20 @@ pub fn run_once<'a, 'log>(
         Ok(place) | Err(place) => place,
     };
     if id.seq <= receipts.acked || id.sent_ms <= receipts.horizon_ms {
-        return Err(refused("FORGOTTEN this request may have run before, and its reply is no longer kept"));
+        return Err(refused(
+            "FORGOTTEN this request may have run before, and its reply is no longer kept",
+        ));
     }
     body(call)?;
-    receipts.replies.insert(place, (id.seq, call.reply.written()));
+    receipts
+        .replies
+        .insert(place, (id.seq, call.reply.written()));
     receipts.last_sent_ms = receipts.last_sent_ms.max(id.sent_ms);
     receipts.acknowledge(id.acked);
     receipts.trim(call.keys.value_bytes_max());
-    let encoded = call.keys.keep(&postcard::to_stdvec(&receipts).map_err(|_| CORRUPT)?);
+    let encoded = call
+        .keys
+        .keep(&postcard::to_stdvec(&receipts).map_err(|_| CORRUPT)?);
     call.keys.put(key, Kind::Receipts, None, encoded);
     Ok(())
 }
@@ -126,10 +146,15 @@ impl<'v> Receipts<'v> {
     /// A client that does not acknowledge loses its oldest replies as if it had.
     fn trim(&mut self, bytes_max: usize) {
         let mut bytes = OVERHEAD_BYTES;
-        let first_without_room = self.replies.iter().rev().enumerate().find(|&(newer, (_, reply))| {
-            bytes += REPLY_OVERHEAD_BYTES + reply.len();
-            newer >= REPLIES_MAX || newer > 0 && bytes > bytes_max
-        });
+        let first_without_room =
+            self.replies
+                .iter()
+                .rev()
+                .enumerate()
+                .find(|&(newer, (_, reply))| {
+                    bytes += REPLY_OVERHEAD_BYTES + reply.len();
+                    newer >= REPLIES_MAX || newer > 0 && bytes > bytes_max
+                });
         if let Some((_, &(seq, _))) = first_without_room {
             self.acknowledge(seq);
         }
@@ -138,8 +163,14 @@ impl<'v> Receipts<'v> {
 
 fn horizon_ms(keys: &mut View) -> Outcome<u64> {
     let key = horizon_key(keys);
-    let Some(value) = keys.get(key)? else { return Ok(0) };
-    value.bytes.try_into().map(u64::from_le_bytes).map_err(|_| CORRUPT)
+    let Some(value) = keys.get(key)? else {
+        return Ok(0);
+    };
+    value
+        .bytes
+        .try_into()
+        .map(u64::from_le_bytes)
+        .map_err(|_| CORRUPT)
 }
 
 fn horizon_key<'a>(keys: &mut View<'a, '_>) -> &'a [u8] {

@@ -86,7 +86,9 @@ impl Reply {
             return self.bulk(text);
         }
         self.number(b'=', "txt:".len() + text.len());
-        ["txt:", text, "\r\n"].iter().for_each(|part| self.encoded(part.as_bytes()));
+        ["txt:", text, "\r\n"]
+            .iter()
+            .for_each(|part| self.encoded(part.as_bytes()));
     }
 
     pub fn null(&mut self) {
@@ -111,7 +113,11 @@ impl Reply {
     }
 
     pub fn map(&mut self, pairs: usize) {
-        if self.resp3 { self.number(b'%', pairs) } else { self.array(2 * pairs) }
+        if self.resp3 {
+            self.number(b'%', pairs)
+        } else {
+            self.array(2 * pairs)
+        }
     }
 
     /// Writes a map's key, for its value to follow.

@@ -57,7 +57,10 @@ impl<'a> Request<'a> {
             Run::Keys(run) => {
                 let (args, slot) = (self.args, command.slot(self.args)?);
                 self.on_slot(slot, |call| call.run(run, args))?;
-                if !command.writes && self.is_first_in_line && !self.host.log().is_saved(self.tally.shown) {
+                if !command.writes
+                    && self.is_first_in_line
+                    && !self.host.log().is_saved(self.tally.shown)
+                {
                     self.answer_from_saved(slot.unwrap_or_default(), run);
                 }
                 Ok(())
@@ -89,8 +92,19 @@ impl<'a> Request<'a> {
         let final_above = slot.map_or(Ok(None), |slot| self.admit(slot))?;
         let slot = slot.unwrap_or_default();
         let seed = self.seed();
-        let keys = View::new(self.host.log(), slot, final_above, self.clock.wall_ms, seed, self.arena);
-        let mut call = Call { args: self.args, keys, reply: self.reply };
+        let keys = View::new(
+            self.host.log(),
+            slot,
+            final_above,
+            self.clock.wall_ms,
+            seed,
+            self.arena,
+        );
+        let mut call = Call {
+            args: self.args,
+            keys,
+            reply: self.reply,
+        };
         // Writing adds work without checking the limit, so that is checked once more at the end.
         let result = body(&mut call).and_then(|result| call.keys.charge(0).map(|()| result));
         let effects = call.keys.into_effects();
@@ -101,8 +115,14 @@ impl<'a> Request<'a> {
             return Err(TOO_MUCH);
         }
         let needs_no_append = effects.writes.is_empty()
-            || effects.only_expiries.is_some_and(|at_ms| self.may_expire_unwritten(at_ms));
-        let appended = if needs_no_append { Seq(0) } else { self.append(slot, &effects.writes)? };
+            || effects
+                .only_expiries
+                .is_some_and(|at_ms| self.may_expire_unwritten(at_ms));
+        let appended = if needs_no_append {
+            Seq(0)
+        } else {
+            self.append(slot, &effects.writes)?
+        };
         self.tally.shown = self.tally.shown.max(effects.newest_seen).max(appended);
         Ok(result)
     }
@@ -126,7 +146,9 @@ impl<'a> Request<'a> {
             Access::Thawing { final_above, .. } => Ok(Some(final_above)),
             Access::Wait => Err(Stop::Held(slot, Cause::NotReady)),
             Access::Unavailable(why) => Err(unavailable(why)),
-            Access::Moved(to) => Err(Stop::Refused(format!("MOVED {slot} {}:{}", to.ip(), to.port()).into())),
+            Access::Moved(to) => Err(Stop::Refused(
+                format!("MOVED {slot} {}:{}", to.ip(), to.port()).into(),
+            )),
         }
     }
 
@@ -134,11 +156,24 @@ impl<'a> Request<'a> {
     /// the one that the read would have got just before that write.
     #[cold]
     fn answer_from_saved(&mut self, slot: Slot, run: fn(&mut Call) -> Outcome) {
-        let Ok(final_above) = self.admit(slot) else { return };
+        let Ok(final_above) = self.admit(slot) else {
+            return;
+        };
         let (first_bytes, seed) = (self.reply.written().len(), self.seed());
-        let mut keys = View::new(self.host.log(), slot, final_above, self.clock.wall_ms, seed, self.arena);
+        let mut keys = View::new(
+            self.host.log(),
+            slot,
+            final_above,
+            self.clock.wall_ms,
+            seed,
+            self.arena,
+        );
         keys.is_of_saved = true;
-        let mut call = Call { args: self.args, keys, reply: self.reply };
+        let mut call = Call {
+            args: self.args,
+            keys,
+            reply: self.reply,
+        };
         let outcome = call.run(run, self.args);
         let effects = call.keys.into_effects();
         self.tally.work += effects.work;
@@ -174,9 +209,13 @@ impl<'a> Request<'a> {
 
     /// A request is not held for a replay that cannot go on.
     fn unless_blocked(&self, stop: Stop) -> Stop {
-        let Stop::Held(slot, Cause::NotReady) = stop else { return stop };
+        let Stop::Held(slot, Cause::NotReady) = stop else {
+            return stop;
+        };
         match self.host.access(slot) {
-            Access::Thawing { blocked: Some(why), .. } => unavailable(why),
+            Access::Thawing {
+                blocked: Some(why), ..
+            } => unavailable(why),
             _ => stop,
         }
     }
@@ -203,8 +242,9 @@ impl<'a> Request<'a> {
             AppendError::CleanerBehind => Stop::Held(slot, Cause::Cleaner),
             AppendError::TooLarge => {
                 let most = log.value_bytes_max();
-                let limits =
-                    format!("a value may have {most} bytes, and one request's writes must fit a segment");
+                let limits = format!(
+                    "a value may have {most} bytes, and one request's writes must fit a segment"
+                );
                 Stop::Refused(format!("ERR key, value or request too large: {limits}").into())
             }
         })?;

@@ -2,7 +2,8 @@
 
 use crate::arguments::{Args, Keyword, excerpt, parse_integer};
 use crate::families::{
-    auth, cluster, expiry, hashes, keys, lcs, once, scans, server, session, slowlog, strings, transactions,
+    auth, cluster, expiry, hashes, keys, lcs, once, scans, server, session, slowlog, strings,
+    transactions,
 };
 use crate::outcome::{CROSS_SLOT, Outcome, error_from, wrong_arity};
 use crate::request::{Call, Request};
@@ -166,7 +167,9 @@ static FAMILIES: &[(&str, &[Command])] = &[
 ];
 
 static BY_NAME: LazyLock<Vec<(u128, &Command)>> = LazyLock::new(|| {
-    let mut commands: Vec<_> = Command::all().map(|command| (command.name().as_number(), command)).collect();
+    let mut commands: Vec<_> = Command::all()
+        .map(|command| (command.name().as_number(), command))
+        .collect();
     commands.sort_by_key(|&(name, _)| name);
     commands
 });
@@ -176,7 +179,8 @@ pub fn reference() -> String {
     let mut text = String::new();
     for (title, commands) in FAMILIES {
         let usages: Vec<_> = commands.iter().map(|command| command.usage).collect();
-        writeln!(text, "### {title}\n\n```\n{}\n```\n", usages.join("\n")).expect("a string takes any text");
+        writeln!(text, "### {title}\n\n```\n{}\n```\n", usages.join("\n"))
+            .expect("a string takes any text");
     }
     text
 }
@@ -188,13 +192,20 @@ impl Command {
 
     pub fn named(name: &[u8]) -> Option<&'static Command> {
         let (commands, name) = (&*BY_NAME, Keyword::new(name).as_number());
-        commands.binary_search_by_key(&name, |&(name, _)| name).ok().map(|position| commands[position].1)
+        commands
+            .binary_search_by_key(&name, |&(name, _)| name)
+            .ok()
+            .map(|position| commands[position].1)
     }
 
     /// The command that these arguments call, if they are as many as it needs.
     pub fn find(args: Args) -> Outcome<&'static Command> {
         let Some(command) = Command::named(args[0]) else {
-            let quoted: String = args[1..].iter().take(8).map(|arg| format!("'{}' ", excerpt(arg))).collect();
+            let quoted: String = args[1..]
+                .iter()
+                .take(8)
+                .map(|arg| format!("'{}' ", excerpt(arg)))
+                .collect();
             let name = excerpt(args[0]);
             return Err(error_from(format!(
                 "ERR unknown command '{name}', with args beginning with: {quoted}"
@@ -219,7 +230,11 @@ impl Command {
             FirstTwo => (1, 2, 1),
             All => (1, args.len(), 1),
             Pairs => (1, args.len(), 2),
-            Counted => (2, parse_integer(args[1]).map_or(0, |count| count.max(0) as usize), 2),
+            Counted => (
+                2,
+                parse_integer(args[1]).map_or(0, |count| count.max(0) as usize),
+                2,
+            ),
             Keys::Wrapped => (once::PREFIX_ARGS + 1, 1, 1),
         };
         args[first..].iter().copied().step_by(step).take(count)
@@ -232,25 +247,40 @@ impl Command {
 
     /// None if a connection need not authenticate first.
     pub fn role_needed(&self, args: Args) -> Option<Role> {
-        let is_among =
-            |names: &[&str]| args.get(1).is_some_and(|it| names.contains(&Keyword::new(it).as_str()));
+        let is_among = |names: &[&str]| {
+            args.get(1)
+                .is_some_and(|it| names.contains(&Keyword::new(it).as_str()))
+        };
         match self.needs {
             Needs::Nothing => None,
             Needs::Admin(except) if !is_among(except) => Some(Role::Admin),
-            _ => Some(if self.writes { Role::ReadWrite } else { Role::ReadOnly }),
+            _ => Some(if self.writes {
+                Role::ReadWrite
+            } else {
+                Role::ReadOnly
+            }),
         }
     }
 
     const fn for_strangers(self) -> Command {
-        Command { needs: Needs::Nothing, ..self }
+        Command {
+            needs: Needs::Nothing,
+            ..self
+        }
     }
 
     const fn for_admins(self, except: &'static [&'static str]) -> Command {
-        Command { needs: Needs::Admin(except), ..self }
+        Command {
+            needs: Needs::Admin(except),
+            ..self
+        }
     }
 
     const fn writing(self) -> Command {
-        Command { writes: true, ..self }
+        Command {
+            writes: true,
+            ..self
+        }
     }
 }
 
@@ -270,21 +300,61 @@ impl Keys {
 
 pub fn common_slot(mut slots: impl Iterator<Item = Slot>) -> Outcome<Option<Slot>> {
     let first = slots.next();
-    if slots.all(|slot| Some(slot) == first) { Ok(first) } else { Err(CROSS_SLOT) }
+    if slots.all(|slot| Some(slot) == first) {
+        Ok(first)
+    } else {
+        Err(CROSS_SLOT)
+    }
 }
 
-const fn read(arity: i8, keys: Keys, run: fn(&mut Call) -> Outcome, usage: &'static str) -> Command {
-    Command { usage, arity, keys, writes: false, run: Run::Keys(run), needs: Needs::User }
+const fn read(
+    arity: i8,
+    keys: Keys,
+    run: fn(&mut Call) -> Outcome,
+    usage: &'static str,
+) -> Command {
+    Command {
+        usage,
+        arity,
+        keys,
+        writes: false,
+        run: Run::Keys(run),
+        needs: Needs::User,
+    }
 }
 
-const fn write(arity: i8, keys: Keys, run: fn(&mut Call) -> Outcome, usage: &'static str) -> Command {
+const fn write(
+    arity: i8,
+    keys: Keys,
+    run: fn(&mut Call) -> Outcome,
+    usage: &'static str,
+) -> Command {
     read(arity, keys, run, usage).writing()
 }
 
 const fn server(arity: i8, run: fn(&mut Request) -> Outcome, usage: &'static str) -> Command {
-    Command { usage, arity, keys: Keys::None, writes: false, run: Run::Server(run), needs: Needs::User }
+    Command {
+        usage,
+        arity,
+        keys: Keys::None,
+        writes: false,
+        run: Run::Server(run),
+        needs: Needs::User,
+    }
 }
 
-const fn control(arity: i8, keys: Keys, run: fn(&mut Request) -> Outcome, usage: &'static str) -> Command {
-    Command { usage, arity, keys, writes: false, run: Run::Control(run), needs: Needs::User }
+const fn control(
+    arity: i8,
+    keys: Keys,
+    run: fn(&mut Request) -> Outcome,
+    usage: &'static str,
+) -> Command {
+    Command {
+        usage,
+        arity,
+        keys,
+        writes: false,
+        run: Run::Control(run),
+        needs: Needs::User,
+    }
 }

@@ -49,7 +49,8 @@ impl std::fmt::Debug for PasswordHash {
 /// Compares with every user, so that its time shows neither who exists nor how close a guess was.
 pub fn role_of(users: &[User], name: &[u8], password: &[u8]) -> Option<Role> {
     let offered = PasswordHash::of(password);
-    let matches =
-        |user: &&User| (user.name.as_bytes().ct_eq(name) & user.password.0.ct_eq(&offered.0)).into();
+    let matches = |user: &&User| {
+        (user.name.as_bytes().ct_eq(name) & user.password.0.ct_eq(&offered.0)).into()
+    };
     users.iter().filter(matches).map(|user| user.role).max()
 }

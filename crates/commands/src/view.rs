@@ -88,10 +88,15 @@ impl<'a, 'log> View<'a, 'log> {
     /// The key's value, with this request's own writes applied. Holds the request if that is not final yet.
     pub fn get(&mut self, key: &'a [u8]) -> Outcome<Option<Value<'log>>> {
         self.charge(STEP_WORK)?;
-        let value = match self.position(key).map(|position| &self.effects.writes[position]) {
-            Some(write) => {
-                Some(Value { kind: write.kind, expires_at_ms: write.expires_at_ms, bytes: write.value })
-            }
+        let value = match self
+            .position(key)
+            .map(|position| &self.effects.writes[position])
+        {
+            Some(write) => Some(Value {
+                kind: write.kind,
+                expires_at_ms: write.expires_at_ms,
+                bytes: write.value,
+            }),
             None => self.look_up(key)?,
         };
         let value = value.filter(|value| value.kind != Kind::Tombstone);
@@ -101,8 +106,11 @@ impl<'a, 'log> View<'a, 'log> {
             // The next owner's clock may be slower, so the key is gone only once the log says so.
             if !Mutant::ExpiryWithoutWrite.is_on() {
                 Mark::ExpiredOnAccess.hit();
-                let earlier =
-                    if self.effects.writes.is_empty() { Some(0) } else { self.effects.only_expiries };
+                let earlier = if self.effects.writes.is_empty() {
+                    Some(0)
+                } else {
+                    self.effects.only_expiries
+                };
                 self.delete(key);
                 self.effects.only_expiries = earlier.and(earlier.max(expires_at_ms));
             }
@@ -113,7 +121,10 @@ impl<'a, 'log> View<'a, 'log> {
 
     /// What the log has for a key so far, although a replay may yet bring something newer.
     pub fn get_tentative(&mut self, key: &[u8]) -> Option<&'log [u8]> {
-        let entry = self.log.get(self.slot, key).filter(|entry| entry.kind != Kind::Tombstone)?;
+        let entry = self
+            .log
+            .get(self.slot, key)
+            .filter(|entry| entry.kind != Kind::Tombstone)?;
         self.effects.newest_seen = self.effects.newest_seen.max(entry.seq);
         Some(entry.value)
     }
@@ -130,7 +141,12 @@ impl<'a, 'log> View<'a, 'log> {
         if self.is_past(expires_at_ms) {
             return self.delete(key);
         }
-        let write = Write { kind, expires_at_ms, key, value };
+        let write = Write {
+            kind,
+            expires_at_ms,
+            key,
+            value,
+        };
         self.effects.only_expiries = None;
         if let Some(position) = self.position(key) {
             self.effects.writes[position] = write;
@@ -159,7 +175,8 @@ impl<'a, 'log> View<'a, 'log> {
     }
 
     pub fn join(&mut self, parts: &[&[u8]]) -> &'a [u8] {
-        let mut joined = ArenaVec::with_capacity_in(parts.iter().map(|part| part.len()).sum(), self.arena);
+        let mut joined =
+            ArenaVec::with_capacity_in(parts.iter().map(|part| part.len()).sum(), self.arena);
         joined.extend_from_slices_copy(parts);
         self.effects.work += joined.len();
         joined.into_bump_slice()
@@ -168,7 +185,16 @@ impl<'a, 'log> View<'a, 'log> {
     /// Begins the key of an entry that is ours and not a client's. Its hash tag belongs to another slot
     /// than the one that it is stored in, so no client can name it.
     pub fn hidden_prefix(&self, purpose: u8) -> [u8; 4] {
-        [b'{', if self.slot == Slot::of(b"a") { b'b' } else { b'a' }, b'}', purpose]
+        [
+            b'{',
+            if self.slot == Slot::of(b"a") {
+                b'b'
+            } else {
+                b'a'
+            },
+            b'}',
+            purpose,
+        ]
     }
 
     /// A number that is unlikely to have been given out before.
@@ -178,13 +204,22 @@ impl<'a, 'log> View<'a, 'log> {
 
     /// For an answer that one entry cannot give: holds the request until the slot is replayed (rule 13).
     pub fn require_whole_slot(&self) -> Outcome {
-        self.final_above.map_or(Ok(()), |_| Err(Stop::Held(self.slot, Cause::NotReady)))
+        self.final_above
+            .map_or(Ok(()), |_| Err(Stop::Held(self.slot, Cause::NotReady)))
     }
 
     /// Counts work, and refuses the request once it has done too much.
     pub fn charge(&mut self, work: usize) -> Outcome {
-        self.effects.work = self.effects.work.saturating_add(work).min(2 * REQUEST_WORK_MAX);
-        if self.effects.work > REQUEST_WORK_MAX { Err(TOO_MUCH) } else { Ok(()) }
+        self.effects.work = self
+            .effects
+            .work
+            .saturating_add(work)
+            .min(2 * REQUEST_WORK_MAX);
+        if self.effects.work > REQUEST_WORK_MAX {
+            Err(TOO_MUCH)
+        } else {
+            Ok(())
+        }
     }
 
     pub fn check_value_size(&self, bytes: usize) -> Outcome {
@@ -192,7 +227,9 @@ impl<'a, 'log> View<'a, 'log> {
         if bytes <= most {
             return Ok(());
         }
-        Err(Stop::Refused(format!("ERR string exceeds maximum allowed size ({most} bytes)").into()))
+        Err(Stop::Refused(
+            format!("ERR string exceeds maximum allowed size ({most} bytes)").into(),
+        ))
     }
 
     pub fn tenure(&self) -> Option<TenureId> {
@@ -229,7 +266,9 @@ impl<'a, 'log> View<'a, 'log> {
             }
             _ => {}
         }
-        if !self.log.is_saved(seq) && self.log.is_unsaved(self.slot, key) && !Mutant::ReadShowsUnsaved.is_on()
+        if !self.log.is_saved(seq)
+            && self.log.is_unsaved(self.slot, key)
+            && !Mutant::ReadShowsUnsaved.is_on()
         {
             self.effects.newest_seen = self.effects.newest_seen.max(seq);
         }
@@ -241,7 +280,12 @@ impl<'a, 'log> View<'a, 'log> {
     }
 
     fn position(&self, key: &[u8]) -> Option<usize> {
-        let unindexed = self.effects.writes.iter().take(UNINDEXED_WRITES).position(|write| write.key == key);
+        let unindexed = self
+            .effects
+            .writes
+            .iter()
+            .take(UNINDEXED_WRITES)
+            .position(|write| write.key == key);
         unindexed.or_else(|| self.positions.get(key).copied())
     }
 }

@@ -49,7 +49,14 @@ impl Watched {
         if !self.keys.contains_key(key) {
             let counts = all.0.entry(key.to_vec()).or_default();
             counts.watchers += 1;
-            self.keys.insert(key.to_vec(), Seen { writes: counts.writes, tenure, existed });
+            self.keys.insert(
+                key.to_vec(),
+                Seen {
+                    writes: counts.writes,
+                    tenure,
+                    existed,
+                },
+            );
             self.footprint += 2 * (key.len() + size_of::<(Vec<u8>, Seen)>());
         }
     }
@@ -81,7 +88,9 @@ impl Watched {
     /// Each key, and whether it existed. The log expires keys by itself, uncounted, so the caller must
     /// see that this has not changed.
     pub fn keys(&self) -> impl Iterator<Item = (&[u8], bool)> {
-        self.keys.iter().map(|(key, seen)| (key.as_slice(), seen.existed))
+        self.keys
+            .iter()
+            .map(|(key, seen)| (key.as_slice(), seen.existed))
     }
 
     /// Whether nothing has been written to its keys, whose slot now has this tenure.

@@ -68,9 +68,12 @@ impl Active {
     pub fn handle(&mut self, from: Addr, message: ToCoordinator, turn: &mut Turn) {
         let state = &self.ledger.committed;
         match message {
-            ToCoordinator::Join { profile, nonce, replaces, .. } => {
-                self.join(from, profile, nonce, replaces, turn)
-            }
+            ToCoordinator::Join {
+                profile,
+                nonce,
+                replaces,
+                ..
+            } => self.join(from, profile, nonce, replaces, turn),
             ToCoordinator::WantMap { have } if have < state.map.version => {
                 turn.out.send(from, self.whole_map())
             }
@@ -78,22 +81,36 @@ impl Active {
                 self.detector.ponged(node, life.map(|life| *life), turn)
             }
             ToCoordinator::Leave { log } => self.let_leave(log),
-            ToCoordinator::Loads { log, slots, reached } => self.plan_moves(log, &slots, &reached, turn),
+            ToCoordinator::Loads {
+                log,
+                slots,
+                reached,
+            } => self.plan_moves(log, &slots, &reached, turn),
             ToCoordinator::CannotReplay { log, tenure } => self.hand_on(log, tenure, turn),
             ToCoordinator::Suspect { log } => self.detector.suspect(log, state, turn),
-            ToCoordinator::RaiseFloor { log, floor, read_only } => {
-                self.raise_floor(from, log, floor, read_only, turn)
-            }
+            ToCoordinator::RaiseFloor {
+                log,
+                floor,
+                read_only,
+            } => self.raise_floor(from, log, floor, read_only, turn),
             ToCoordinator::Reached { log, milestone } => self.milestones.heard(log, milestone),
             ToCoordinator::DropSources { log, tenure } => {
                 self.sources_to_drop.insert((log, tenure));
             }
             ToCoordinator::Inventory(inventory) if state.is_retired(inventory.log) => {
-                turn.out.send(from, ToBackup::Retired { log: inventory.log });
+                turn.out
+                    .send(from, ToBackup::Retired { log: inventory.log });
             }
             // One that no node can reach had better let a standby try.
-            ToCoordinator::Watching if self.detector.hears_anyone(turn) || !state.map.is_formed() => {
-                turn.out.send(from, ToCoordinator::Leading { counter: state.counter });
+            ToCoordinator::Watching
+                if self.detector.hears_anyone(turn) || !state.map.is_formed() =>
+            {
+                turn.out.send(
+                    from,
+                    ToCoordinator::Leading {
+                        counter: state.counter,
+                    },
+                );
             }
             ToCoordinator::Admin(request) => {
                 let reply = self.administer(request, turn);
@@ -103,28 +120,43 @@ impl Active {
                 if let Some(recovery) =
                     Recovery::subject(&message).and_then(|log| self.recoveries.get_mut(&log))
                 {
-                    recovery.handle(from, message, View { state, detector: &self.detector }, turn);
+                    recovery.handle(
+                        from,
+                        message,
+                        View {
+                            state,
+                            detector: &self.detector,
+                        },
+                        turn,
+                    );
                 }
             }
         }
     }
 
     pub fn disconnected(&mut self, peer: Addr, refused: bool, turn: &mut Turn) {
-        self.detector.disconnected(peer, refused, &self.ledger.committed, turn);
+        self.detector
+            .disconnected(peer, refused, &self.ledger.committed, turn);
     }
 
     pub fn poll(&mut self, is_tick: bool, turn: &mut Turn) -> Time {
         if is_tick {
             self.detector.tick(&self.ledger.committed, turn);
             self.start_recoveries(turn);
-            if turn.ticks.is_multiple_of(turn.config.ticks_in(Timing::retry)) {
+            if turn
+                .ticks
+                .is_multiple_of(turn.config.ticks_in(Timing::retry))
+            {
                 self.declare_cut_off_masters(turn);
                 self.drop_sources();
                 self.note_cramped();
                 self.advance_horizon();
                 self.ask_donors(turn);
             }
-            if turn.ticks.is_multiple_of(turn.config.ticks_in(Timing::heartbeat)) {
+            if turn
+                .ticks
+                .is_multiple_of(turn.config.ticks_in(Timing::heartbeat))
+            {
                 self.milestones.record_all(&mut self.ledger);
             }
         }
@@ -136,14 +168,18 @@ impl Active {
         if !self.ledger.is_writing() {
             self.store_idle_at = turn.now;
         }
-        self.detector.can_record = turn.now < self.store_idle_at + turn.config.timing.failure_timeout;
+        self.detector.can_record =
+            turn.now < self.store_idle_at + turn.config.timing.failure_timeout;
         self.ledger.write(turn.out);
         Time::NEVER
     }
 
     /// Acts on what the store has just recorded.
     pub fn committed(&mut self, turn: &mut Turn) {
-        let (since, was_formed) = (self.ledger.committed.map.version, self.ledger.committed.map.is_formed());
+        let (since, was_formed) = (
+            self.ledger.committed.map.version,
+            self.ledger.committed.map.is_formed(),
+        );
         let mut map_changes = Vec::new();
         let changes = self.ledger.commit();
         self.whole_map.take();
@@ -152,22 +188,36 @@ impl Active {
             match change {
                 Change::Map(change) => map_changes.push(change),
                 Change::Log(log, record) => {
-                    if let Some(master) = state.map.alive(record.node, log).filter(|_| record.has_floor()) {
-                        let raised =
-                            ToMaster::FloorRaised { log, floor: record.floor, counter: state.counter };
+                    if let Some(master) = state
+                        .map
+                        .alive(record.node, log)
+                        .filter(|_| record.has_floor())
+                    {
+                        let raised = ToMaster::FloorRaised {
+                            log,
+                            floor: record.floor,
+                            counter: state.counter,
+                        };
                         turn.out.send(master.profile.peer_addr, raised);
                     }
                 }
                 Change::Retire(log) => {
                     let backups: Vec<Addr> = match self.recoveries.get(&log) {
                         Some(recovery) => recovery.holders().collect(),
-                        None => state.map.up().map(|member| member.profile.peer_addr).collect(),
+                        None => state
+                            .map
+                            .up()
+                            .map(|member| member.profile.peer_addr)
+                            .collect(),
                     };
-                    backups.into_iter().for_each(|backup| turn.out.send(backup, ToBackup::Retired { log }));
+                    backups
+                        .into_iter()
+                        .for_each(|backup| turn.out.send(backup, ToBackup::Retired { log }));
                     if let Some(recovery) = self.recoveries.remove(&log) {
                         self.recoveries_ended += 1;
                         self.reports.push_back(recovery.conclude(turn.now));
-                        self.reports.drain(..self.reports.len().saturating_sub(REPORTS_KEPT));
+                        self.reports
+                            .drain(..self.reports.len().saturating_sub(REPORTS_KEPT));
                     }
                 }
                 Change::Found { .. } | Change::Milestone(..) => {}
@@ -176,7 +226,9 @@ impl Active {
         if !map_changes.is_empty() {
             self.publish(if was_formed { since } else { 0 }, map_changes, turn);
             self.detector.follow_map(&self.ledger.committed, turn);
-            self.balancer.homes.follow_map(&self.ledger.committed.map, turn.now);
+            self.balancer
+                .homes
+                .follow_map(&self.ledger.committed.map, turn.now);
             self.ping_movers(turn);
             self.follow_dead_logs(turn);
         }
@@ -184,16 +236,26 @@ impl Active {
 
     pub fn whole_map(&self) -> ToNode {
         let map = &self.ledger.committed.map;
-        let encode_all =
-            || ToNode::Map { since: 0, version: map.version, changes: encode(&map.to_changes()) };
+        let encode_all = || ToNode::Map {
+            since: 0,
+            version: map.version,
+            changes: encode(&map.to_changes()),
+        };
         self.whole_map.get_or_init(encode_all).clone()
     }
 
     fn poll_recoveries(&mut self, is_tick: bool, turn: &mut Turn) {
         for (&log, recovery) in &mut self.recoveries {
-            let view = View { state: &self.ledger.committed, detector: &self.detector };
-            let unchanged =
-                self.ledger.draft.logs.get(&log).filter(|draft| Some(*draft) == view.state.logs.get(&log));
+            let view = View {
+                state: &self.ledger.committed,
+                detector: &self.detector,
+            };
+            let unchanged = self
+                .ledger
+                .draft
+                .logs
+                .get(&log)
+                .filter(|draft| Some(*draft) == view.state.logs.get(&log));
             if let Some(decision) = recovery.poll(is_tick, unchanged.is_some(), view, turn)
                 && let Some(record) = unchanged
             {
@@ -201,7 +263,13 @@ impl Active {
                     Decision::Record(end) => Some(end),
                     Decision::ForgetEnd => None,
                 };
-                self.ledger.propose(Change::Log(log, LogRecord { end, ..record.clone() }));
+                self.ledger.propose(Change::Log(
+                    log,
+                    LogRecord {
+                        end,
+                        ..record.clone()
+                    },
+                ));
             }
         }
     }
@@ -217,11 +285,21 @@ impl Active {
             _ => None,
         });
         let newcomers: BTreeSet<LogId> = changed_logs.collect();
-        let update = ToNode::Map { since, version: map.version, changes: encode(&changes) };
+        let update = ToNode::Map {
+            since,
+            version: map.version,
+            changes: encode(&changes),
+        };
         for member in map.up() {
             let needs_all = since == 0 || newcomers.contains(&member.log);
-            turn.out
-                .send(member.profile.peer_addr, if needs_all { self.whole_map() } else { update.clone() });
+            turn.out.send(
+                member.profile.peer_addr,
+                if needs_all {
+                    self.whole_map()
+                } else {
+                    update.clone()
+                },
+            );
         }
     }
 
@@ -232,13 +310,20 @@ impl Active {
         for tenure in state.map.tenures() {
             needed.extend(state.map.owner(tenure).is_none().then_some(tenure.log));
             needed.extend(
-                tenure.sources.iter().map(|source| source.log).filter(|_| !Mutant::RetireSources.is_on()),
+                tenure
+                    .sources
+                    .iter()
+                    .map(|source| source.log)
+                    .filter(|_| !Mutant::RetireSources.is_on()),
             );
         }
         let mut unneeded = Vec::new();
         self.queued.clear();
         for (log, record) in state.dead_logs() {
-            let view = View { state, detector: &self.detector };
+            let view = View {
+                state,
+                detector: &self.detector,
+            };
             if !needed.contains(&log) {
                 unneeded.extend(self.ledger.draft.logs.contains_key(&log).then_some(log));
             } else if let Some(recovery) = self.recoveries.get_mut(&log) {
@@ -247,19 +332,28 @@ impl Active {
                 self.queued.push_back(log);
             }
         }
-        unneeded.into_iter().for_each(|log| self.ledger.propose(Change::Retire(log)));
+        unneeded
+            .into_iter()
+            .for_each(|log| self.ledger.propose(Change::Retire(log)));
         self.assigner.follow_map(&self.ledger.draft, turn);
         self.start_recoveries(turn);
     }
 
     fn start_recoveries(&mut self, turn: &mut Turn) {
-        let view = View { state: &self.ledger.committed, detector: &self.detector };
+        let view = View {
+            state: &self.ledger.committed,
+            detector: &self.detector,
+        };
         let backups = view.state.map.members.len();
         let is_many = self.queued.len() * backups > SEALS_AWAITED_MAX;
         if self.queued.is_empty() || is_many && self.assigner.nodes_are_returning(turn) {
             return;
         }
-        let mut awaited: usize = self.recoveries.values().map(|recovery| recovery.seals_awaited(turn)).sum();
+        let mut awaited: usize = self
+            .recoveries
+            .values()
+            .map(|recovery| recovery.seals_awaited(turn))
+            .sum();
         while let Some(log) = self.queued.pop_front_if(|_| awaited < SEALS_AWAITED_MAX) {
             self.recoveries
                 .entry(log)

@@ -51,8 +51,10 @@ impl Assigner {
             .filter(|tenure| draft.map.owner(tenure).is_none())
             .map(|tenure| tenure.log)
             .collect();
-        self.orphaned =
-            logs.into_iter().map(|log| (log, self.orphaned.get(&log).copied().unwrap_or(turn.now))).collect();
+        self.orphaned = logs
+            .into_iter()
+            .map(|log| (log, self.orphaned.get(&log).copied().unwrap_or(turn.now)))
+            .collect();
         if self.orphaned.is_empty() && self.outage_until.is_some_and(|until| turn.now >= until) {
             self.outage_until = None;
         }
@@ -65,7 +67,11 @@ impl Assigner {
 
     pub fn note_join(&mut self, turn: &Turn) {
         self.last_join = turn.now;
-        if let Some(until) = self.outage_until.as_mut().filter(|until| turn.now < **until) {
+        if let Some(until) = self
+            .outage_until
+            .as_mut()
+            .filter(|until| turn.now < **until)
+        {
             *until = turn.now + turn.config.timing.heartbeat() * HEARTBEATS_OF_OUTAGE;
         }
     }
@@ -80,9 +86,15 @@ impl Division {
     fn fits(&self, candidates: &[Candidate]) -> bool {
         self.shares.iter().all(|(run, node)| {
             let mut size = Size::default();
-            self.sizes[run.clone()].iter().for_each(|&slot| size += slot);
-            let needed = size.bytes.saturating_add(size.entries.saturating_mul(INDEX_BYTES_PER_ENTRY));
-            candidates.iter().any(|it| it.node == *node && needed < it.free_bytes / 4 * 3)
+            self.sizes[run.clone()]
+                .iter()
+                .for_each(|&slot| size += slot);
+            let needed = size
+                .bytes
+                .saturating_add(size.entries.saturating_mul(INDEX_BYTES_PER_ENTRY));
+            candidates
+                .iter()
+                .any(|it| it.node == *node && needed < it.free_bytes / 4 * 3)
         })
     }
 }
@@ -100,17 +112,30 @@ impl Active {
         for (log, since) in self.assigner.orphaned.clone() {
             // The sizes come with the log's end. Without it the slots still need an owner, to say why
             // they are unavailable.
-            let knows_sizes = self.recoveries.get(&log).is_none_or(|recovery| recovery.has_digest());
-            let is_ready = knows_sizes || is_tick && turn.now >= since + turn.config.timing.failure_timeout;
+            let knows_sizes = self
+                .recoveries
+                .get(&log)
+                .is_none_or(|recovery| recovery.has_digest());
+            let is_ready =
+                knows_sizes || is_tick && turn.now >= since + turn.config.timing.failure_timeout;
             if !is_ready || self.ledger.committed.live_log(log).is_some() {
                 continue;
             }
-            if is_outage && !self.detector.is_responsive(self.ledger.draft.logs[&log].node) {
+            if is_outage
+                && !self
+                    .detector
+                    .is_responsive(self.ledger.draft.logs[&log].node)
+            {
                 continue;
             }
             let candidates = self.candidates(log, is_outage, turn);
             if !candidates.is_empty() {
-                let orphans = self.ledger.draft.map.tenures().filter(|tenure| tenure.log == log);
+                let orphans = self
+                    .ledger
+                    .draft
+                    .map
+                    .tenures()
+                    .filter(|tenure| tenure.log == log);
                 self.assign(self.divide(orphans.cloned().collect(), candidates));
                 self.assigner.orphaned.remove(&log);
             }
@@ -124,12 +149,24 @@ impl Active {
         if draft.live_log(log).is_none_or(|record| !record.has_floor()) {
             return;
         }
-        let Some(tenure) = draft.map.tenures().find(|it| (it.log, it.id) == (log, tenure)) else { return };
-        let (lenders, dead): (Vec<&Source>, Vec<_>) =
-            tenure.sources.iter().partition(|source| draft.live_log(source.log).is_some());
-        let has_digest =
-            |source: &&Source| self.recoveries.get(&source.log).is_some_and(|it| it.has_digest());
-        if tenure.sources.is_empty() || lenders.len() >= LENDERS_MAX || !dead.iter().all(has_digest) {
+        let Some(tenure) = draft
+            .map
+            .tenures()
+            .find(|it| (it.log, it.id) == (log, tenure))
+        else {
+            return;
+        };
+        let (lenders, dead): (Vec<&Source>, Vec<_>) = tenure
+            .sources
+            .iter()
+            .partition(|source| draft.live_log(source.log).is_some());
+        let has_digest = |source: &&Source| {
+            self.recoveries
+                .get(&source.log)
+                .is_some_and(|it| it.has_digest())
+        };
+        if tenure.sources.is_empty() || lenders.len() >= LENDERS_MAX || !dead.iter().all(has_digest)
+        {
             return;
         }
         let is_fit = |member: &&Member| {
@@ -137,12 +174,19 @@ impl Active {
                 && tenure.sources.iter().all(|source| source.log != member.log)
                 && member.duty == Duty::Full
                 && self.is_available(member)
-                && self.detector.health(member.id).is_some_and(|health| health.takes_writes)
+                && self
+                    .detector
+                    .health(member.id)
+                    .is_some_and(|health| health.takes_writes)
         };
         let mut candidates = self.with_free_bytes(draft.map.up().filter(is_fit).collect(), turn);
         if !lenders.is_empty() {
             // What the lenders have is not known, but a move is small.
-            candidates = Vec::from_iter(candidates.into_iter().max_by_key(|candidate| candidate.free_bytes));
+            candidates = Vec::from_iter(
+                candidates
+                    .into_iter()
+                    .max_by_key(|candidate| candidate.free_bytes),
+            );
         }
         if candidates.is_empty() {
             return;
@@ -157,17 +201,30 @@ impl Active {
     /// Whether the nodes that have lost their logs outnumber those that are known to be well.
     fn is_outage(&mut self, turn: &Turn) -> bool {
         let draft = &self.ledger.draft;
-        let bereft: BTreeSet<NodeId> =
-            self.assigner.orphaned.keys().filter_map(|log| Some(draft.logs.get(log)?.node)).collect();
+        let bereft: BTreeSet<NodeId> = self
+            .assigner
+            .orphaned
+            .keys()
+            .filter_map(|log| Some(draft.logs.get(log)?.node))
+            .collect();
         let others = draft.map.up().filter(|member| !bereft.contains(&member.id));
-        let balance: isize =
-            others.map(|member| if self.detector.is_in_doubt(member.id) { -1 } else { 1 }).sum();
+        let balance: isize = others
+            .map(|member| {
+                if self.detector.is_in_doubt(member.id) {
+                    -1
+                } else {
+                    1
+                }
+            })
+            .sum();
         if self.assigner.outage_until.is_none() && balance < bereft.len() as isize {
             Mark::Outage.hit();
             self.assigner.outage_until =
                 Some(turn.now + turn.config.timing.heartbeat() * HEARTBEATS_OF_OUTAGE);
         }
-        self.assigner.outage_until.is_some_and(|until| turn.now < until)
+        self.assigner
+            .outage_until
+            .is_some_and(|until| turn.now < until)
     }
 
     /// Who may inherit this log's slots. In an outage, that is only the same node in its next life.
@@ -180,8 +237,13 @@ impl Active {
             .filter(|member| self.is_available(member) && (!is_outage || member.id == dead.id))
             .collect();
         // A master that is lending these slots still has them under their old tenure.
-        let sources =
-            || draft.map.tenures().filter(|tenure| tenure.log == log).flat_map(|tenure| &tenure.sources);
+        let sources = || {
+            draft
+                .map
+                .tenures()
+                .filter(|tenure| tenure.log == log)
+                .flat_map(|tenure| &tenure.sources)
+        };
         let lenders: BTreeSet<LogId> = sources().map(|source| source.log).collect();
         fit.retain(|member| !lenders.contains(&member.log));
         // The dead node's neighbours may be just as dead, and not be missed yet.
@@ -198,7 +260,8 @@ impl Active {
 
     /// It answers, and the store knows of its present life.
     pub fn is_available(&self, member: &Member) -> bool {
-        self.detector.is_responsive(member.id) && self.ledger.committed.live_log(member.log).is_some()
+        self.detector.is_responsive(member.id)
+            && self.ledger.committed.live_log(member.log).is_some()
     }
 
     /// In a random order, which decides among those with equal room.
@@ -209,23 +272,47 @@ impl Active {
             *promised.entry(node).or_default() += bytes;
         }
         let candidate = |member: &Member| {
-            let free = self.detector.health(member.id).map_or(0, |health| health.free_bytes());
+            let free = self
+                .detector
+                .health(member.id)
+                .map_or(0, |health| health.free_bytes());
             let promised = promised.get(&member.id).copied().unwrap_or(0);
-            Candidate { node: member.id, free_bytes: free.saturating_sub(promised) }
+            Candidate {
+                node: member.id,
+                free_bytes: free.saturating_sub(promised),
+            }
         };
         members.into_iter().map(candidate).collect()
     }
 
     fn divide(&self, old: Vec<Tenure>, candidates: Vec<Candidate>) -> Division {
-        let slots_of = |(place, tenure): (usize, &Tenure)| tenure.slots.iter().map(move |slot| (place, slot));
+        let slots_of =
+            |(place, tenure): (usize, &Tenure)| tenure.slots.iter().map(move |slot| (place, slot));
         let slots: Vec<_> = old.iter().enumerate().flat_map(slots_of).collect();
-        let sizes: Vec<Size> = slots.iter().map(|&(place, slot)| self.size_of(&old[place], slot)).collect();
-        Division { shares: partition::divide(&sizes, candidates), old, slots, sizes }
+        let sizes: Vec<Size> = slots
+            .iter()
+            .map(|&(place, slot)| self.size_of(&old[place], slot))
+            .collect();
+        Division {
+            shares: partition::divide(&sizes, candidates),
+            old,
+            slots,
+            sizes,
+        }
     }
 
     /// Each share becomes a batch, with one tenure for each of the old ones that it has slots from.
-    fn assign(&mut self, Division { old, slots, sizes, shares }: Division) {
-        old.iter().for_each(|tenure| self.assigner.release(tenure.id));
+    fn assign(
+        &mut self,
+        Division {
+            old,
+            slots,
+            sizes,
+            shares,
+        }: Division,
+    ) {
+        old.iter()
+            .for_each(|tenure| self.assigner.release(tenure.id));
         for (run, node) in shares {
             let batch = self.ledger.draft.last_tenure.next();
             let log = self.ledger.draft.map.members[&node].log;
@@ -235,11 +322,22 @@ impl Active {
                 // Rule 12: a new tenure, whose entries cannot be mistaken for those of an earlier one.
                 let id = self.ledger.draft.last_tenure.next();
                 let sources = self.sources_after(&old[place]);
-                let bytes = sizes.by_ref().take(stretch.len()).map(|size| size.bytes).sum();
+                let bytes = sizes
+                    .by_ref()
+                    .take(stretch.len())
+                    .map(|size| size.bytes)
+                    .sum();
                 if !sources.is_empty() {
                     self.assigner.promised.insert(id, (node, bytes));
                 }
-                let tenure = Tenure { id, batch, slots: SlotRange { first, last }, node, log, sources };
+                let tenure = Tenure {
+                    id,
+                    batch,
+                    slots: SlotRange { first, last },
+                    node,
+                    log,
+                    sources,
+                };
                 self.ledger.propose(Change::Map(MapChange::Tenure(tenure)));
             }
         }
@@ -248,13 +346,26 @@ impl Active {
     /// The sources of a tenure that follows this one, oldest first. A log without a floor saved nothing.
     fn sources_after(&self, old: &Tenure) -> Vec<Source> {
         let has_entries = self.ledger.draft.logs[&old.log].has_floor();
-        let inherited = old.sources.iter().copied().filter(|_| !Mutant::ForgetEarlierSources.is_on());
-        inherited.chain(has_entries.then_some(Source { log: old.log, batch: old.batch })).collect()
+        let inherited = old
+            .sources
+            .iter()
+            .copied()
+            .filter(|_| !Mutant::ForgetEarlierSources.is_on());
+        inherited
+            .chain(has_entries.then_some(Source {
+                log: old.log,
+                batch: old.batch,
+            }))
+            .collect()
     }
 
     /// A log and its sources mostly hold the same keys, so the largest of them is the best guess.
     fn size_of(&self, tenure: &Tenure, slot: Slot) -> Size {
-        let logs = tenure.sources.iter().map(|source| source.log).chain([tenure.log]);
+        let logs = tenure
+            .sources
+            .iter()
+            .map(|source| source.log)
+            .chain([tenure.log]);
         logs.filter_map(|log| self.recoveries.get(&log)?.size_of(slot))
             .max_by_key(|size| size.bytes)
             .unwrap_or_default()

@@ -33,12 +33,15 @@ pub struct Balancer {
 
 impl Balancer {
     pub fn move_ends(&mut self, nodes: impl Iterator<Item = NodeId>, map_version: u64) {
-        self.stale_before.extend(nodes.map(|node| (node, map_version)));
+        self.stale_before
+            .extend(nodes.map(|node| (node, map_version)));
     }
 
     fn requests_shift(&mut self, nodes: [NodeId; 2], turn: &Turn) {
-        let until = turn.now + turn.config.timing.traffic_window() * 2 + turn.config.timing.heartbeat();
-        self.requests_stale_until.extend(nodes.map(|node| (node, until)));
+        let until =
+            turn.now + turn.config.timing.traffic_window() * 2 + turn.config.timing.heartbeat();
+        self.requests_stale_until
+            .extend(nodes.map(|node| (node, until)));
     }
 }
 
@@ -47,37 +50,73 @@ impl Active {
     pub fn ping_movers(&mut self, turn: &mut Turn) {
         let state = &self.ledger.committed;
         self.balancer.stale_before.retain(|&node, version| {
-            self.detector.health(node).is_some_and(|health| health.map_version < *version)
+            self.detector
+                .health(node)
+                .is_some_and(|health| health.map_version < *version)
         });
-        self.balancer.stale_before.keys().for_each(|&node| self.detector.ping(node, state, turn));
+        self.balancer
+            .stale_before
+            .keys()
+            .for_each(|&node| self.detector.ping(node, state, turn));
     }
 
     /// Asks the nodes that have most to give for the load of each of their slots.
     pub fn ask_donors(&mut self, turn: &mut Turn) {
-        let Some(survey) = self.survey(turn, |_| true) else { return };
-        let is_rested =
-            |share: &&Share| self.balancer.resting.get(&share.node).is_none_or(|&until| turn.now >= until);
-        let mut donors: Vec<&Share> =
-            survey.shares.iter().filter(is_rested).filter(|share| survey.reason(share).is_some()).collect();
+        let Some(survey) = self.survey(turn, |_| true) else {
+            return;
+        };
+        let is_rested = |share: &&Share| {
+            self.balancer
+                .resting
+                .get(&share.node)
+                .is_none_or(|&until| turn.now >= until)
+        };
+        let mut donors: Vec<&Share> = survey
+            .shares
+            .iter()
+            .filter(is_rested)
+            .filter(|share| survey.reason(share).is_some())
+            .collect();
         donors.sort_by(|one, other| other.excess().total_cmp(&one.excess()));
-        let takers = survey.shares.iter().filter(|share| share.can_take && share.excess() < 0.0).count();
+        let takers = survey
+            .shares
+            .iter()
+            .filter(|share| share.can_take && share.excess() < 0.0)
+            .count();
         donors.truncate(takers.clamp(1, MOVES_MAX));
         // All are told of the same takers, so there must be enough for the last that answers.
         let leavers = donors.iter().filter(|donor| donor.is_leaving).count();
         let count = MOVES_MAX.max(leavers * MOVES_PER_LEAVER_MAX);
         for donor in donors {
-            self.balancer.resting.insert(donor.node, turn.now + turn.config.timing.heartbeat());
+            self.balancer
+                .resting
+                .insert(donor.node, turn.now + turn.config.timing.heartbeat());
             let members = &self.ledger.draft.map.members;
             let takers = survey.likely_takers(donor, count).into_iter();
-            let takers = takers.map(|node| (members[&node].log, members[&node].profile.peer_addr)).collect();
-            turn.out.send(members[&donor.node].profile.peer_addr, ToNode::WantLoads { takers });
+            let takers = takers
+                .map(|node| (members[&node].log, members[&node].profile.peer_addr))
+                .collect();
+            turn.out.send(
+                members[&donor.node].profile.peer_addr,
+                ToNode::WantLoads { takers },
+            );
         }
     }
 
     /// A donor has answered. One whose log has no floor yet cannot be a source.
-    pub fn plan_moves(&mut self, log: LogId, loads: &[SlotLoad], reached: &[LogId], turn: &mut Turn) {
-        let Some(node) =
-            self.ledger.draft.live_log(log).filter(|record| record.has_floor()).map(|record| record.node)
+    pub fn plan_moves(
+        &mut self,
+        log: LogId,
+        loads: &[SlotLoad],
+        reached: &[LogId],
+        turn: &mut Turn,
+    ) {
+        let Some(node) = self
+            .ledger
+            .draft
+            .live_log(log)
+            .filter(|record| record.has_floor())
+            .map(|record| record.node)
         else {
             return;
         };
@@ -88,7 +127,8 @@ impl Active {
         {
             // Heat goes before memory. Busy slots take their memory along, and while they stay they may grow faster
             // than cold ones can be moved out of their way.
-            let is_hot = matches!(reason, Reason::Memory | Reason::Requests) && survey.is_too_busy(donor);
+            let is_hot =
+                matches!(reason, Reason::Memory | Reason::Requests) && survey.is_too_busy(donor);
             if is_hot && self.spread_requests(donor, log, loads, &survey, turn) {
                 return;
             }
@@ -97,8 +137,12 @@ impl Active {
                 Reason::Requests => return,
                 Reason::Leaving | Reason::Memory => {}
             }
-            let takers = survey.shares.iter().filter(|share| share.can_take && share.node != node);
-            let Some(taker) = takers.min_by(|one, other| one.excess().total_cmp(&other.excess())) else {
+            let takers = survey
+                .shares
+                .iter()
+                .filter(|share| share.can_take && share.node != node);
+            let Some(taker) = takers.min_by(|one, other| one.excess().total_cmp(&other.excess()))
+            else {
                 return;
             };
             // Guests go first: they will move again anyway, and leave no scar.
@@ -121,14 +165,25 @@ impl Active {
     }
 
     /// Busy slots go too: they were spread well enough before.
-    fn send_home(&mut self, donor: NodeId, log: LogId, loads: &[SlotLoad], home: Share, turn: &Turn) {
+    fn send_home(
+        &mut self,
+        donor: NodeId,
+        log: LogId,
+        loads: &[SlotLoad],
+        home: Share,
+        turn: &Turn,
+    ) {
         let guests = self.guests(log, |node| node == home.node);
         let map = &self.ledger.draft.map;
-        let has_guests = !self.guests(map.members[&home.node].log, |_| true).is_empty();
+        let has_guests = !self
+            .guests(map.members[&home.node].log, |_| true)
+            .is_empty();
         let ranges = Holdings::new(map, &guests, loads, home.node).front(home.welcome(has_guests));
         if ranges.is_empty() {
             // They do not fit, and other moves must not wait for them.
-            return guests.into_iter().for_each(|slots| self.balancer.homes.forget(slots, home.node));
+            return guests
+                .into_iter()
+                .for_each(|slots| self.balancer.homes.forget(slots, home.node));
         }
         Mark::SlotsWentHome.hit();
         self.balancer.resting.remove(&donor);
@@ -146,7 +201,8 @@ impl Active {
         survey: &Survey,
         turn: &Turn,
     ) -> bool {
-        let is_taker = |share: &&Share| share.can_take && share.knows_requests && share.node != donor.node;
+        let is_taker =
+            |share: &&Share| share.can_take && share.knows_requests && share.node != donor.node;
         let mut takers: Vec<_> = survey.shares.iter().filter(is_taker).collect();
         takers.sort_by(|one, other| one.requests.total_cmp(&other.requests));
         let (mut left, hot) = (donor.requests, survey.hot_slot());
@@ -154,20 +210,35 @@ impl Active {
             if left <= survey.mean_requests + f64::from(hot) {
                 break;
             }
-            let holdings = Holdings::new(&self.ledger.draft.map, &self.free_slots(log), loads, taker.node);
-            let hottest =
-                |most: f64| holdings.hottest(most as u32, hot / 2, taker.room().min(MOVE_BYTES_MAX));
+            let holdings = Holdings::new(
+                &self.ledger.draft.map,
+                &self.free_slots(log),
+                loads,
+                taker.node,
+            );
+            let hottest = |most: f64| {
+                holdings.hottest(most as u32, hot / 2, taker.room().min(MOVE_BYTES_MAX))
+            };
             // Up to the mean. Failing that, one slot that is hotter still, if that brings the two closer.
             let half_way = (left - taker.requests) / 2.0;
-            let mut slots = hottest(half_way.min(survey.mean_requests + f64::from(hot) - taker.requests));
+            let mut slots =
+                hottest(half_way.min(survey.mean_requests + f64::from(hot) - taker.requests));
             if slots.is_empty() {
                 slots.extend(hottest(half_way).into_iter().take(1));
             }
             if !slots.is_empty() {
-                left -= slots.iter().map(|load| f64::from(load.requests_per_second)).sum::<f64>();
+                left -= slots
+                    .iter()
+                    .map(|load| f64::from(load.requests_per_second))
+                    .sum::<f64>();
                 self.balancer.requests_shift([donor.node, taker.node], turn);
-                let ranges: Vec<_> =
-                    slots.iter().map(|it| SlotRange { first: it.slot, last: it.slot }).collect();
+                let ranges: Vec<_> = slots
+                    .iter()
+                    .map(|it| SlotRange {
+                        first: it.slot,
+                        last: it.slot,
+                    })
+                    .collect();
                 self.start_move(log, &ranges, taker.node);
             }
         }
@@ -175,17 +246,27 @@ impl Active {
     }
 
     fn free_tenures(&self, donor: LogId) -> impl Iterator<Item = &Tenure> {
-        self.ledger.draft.map.tenures().filter(move |tenure| tenure.log == donor && tenure.sources.is_empty())
+        self.ledger
+            .draft
+            .map
+            .tenures()
+            .filter(move |tenure| tenure.log == donor && tenure.sources.is_empty())
     }
 
     fn free_slots(&self, donor: LogId) -> Vec<SlotRange> {
-        self.free_tenures(donor).map(|tenure| tenure.slots).collect()
+        self.free_tenures(donor)
+            .map(|tenure| tenure.slots)
+            .collect()
     }
 
     /// Those of the free slots that belong to other nodes.
     fn guests(&self, donor: LogId, is_wanted: impl Fn(NodeId) -> bool) -> Vec<SlotRange> {
-        let guests = self.free_tenures(donor).flat_map(|tenure| self.balancer.homes.guests(tenure));
-        guests.filter_map(|(slots, home)| is_wanted(home).then_some(slots)).collect()
+        let guests = self
+            .free_tenures(donor)
+            .flat_map(|tenure| self.balancer.homes.guests(tenure));
+        guests
+            .filter_map(|(slots, home)| is_wanted(home).then_some(slots))
+            .collect()
     }
 
     fn start_move(&mut self, from: LogId, ranges: &[SlotRange], node: NodeId) {
@@ -196,11 +277,27 @@ impl Active {
             let log = map.members[&node].log;
             let overlapping = map.tenures().filter(|tenure| tenure.slots.overlaps(*range));
             for old in overlapping.cloned().collect::<Vec<_>>() {
-                let (first, last) = (old.slots.first.max(range.first), old.slots.last.min(range.last));
-                let (id, slots) = (self.ledger.draft.last_tenure.next(), SlotRange { first, last });
+                let (first, last) = (
+                    old.slots.first.max(range.first),
+                    old.slots.last.min(range.last),
+                );
+                let (id, slots) = (
+                    self.ledger.draft.last_tenure.next(),
+                    SlotRange { first, last },
+                );
                 tracing::debug!(%slots, %from, to = %log, "moving");
-                let sources = vec![Source { log: from, batch: old.batch }];
-                let tenure = Tenure { id, batch, slots, node, log, sources };
+                let sources = vec![Source {
+                    log: from,
+                    batch: old.batch,
+                }];
+                let tenure = Tenure {
+                    id,
+                    batch,
+                    slots,
+                    node,
+                    log,
+                    sources,
+                };
                 self.ledger.propose(Change::Map(MapChange::Tenure(tenure)));
             }
         }
@@ -217,25 +314,44 @@ impl Active {
         for tenure in map.tenures() {
             *slots.entry(tenure.log).or_default() += tenure.slots.count();
             moves.extend(
-                tenure.sources.iter().flat_map(|source| [(tenure.log, source.log), (source.log, tenure.log)]),
+                tenure
+                    .sources
+                    .iter()
+                    .flat_map(|source| [(tenure.log, source.log), (source.log, tenure.log)]),
             );
         }
-        let any_starts_full =
-            map.up().any(|member| member.duty == Duty::Full && !member.profile.starts_empty);
+        let any_starts_full = map
+            .up()
+            .any(|member| member.duty == Duty::Full && !member.profile.starts_empty);
         let mut is_calm =
             turn.config.rebalance && self.recoveries.values().all(|recovery| recovery.is_stuck());
         let mut shares = Vec::new();
         for member in map.up() {
-            let Some(health) = self.detector.health(member.id).filter(|_| self.is_available(member)) else {
+            let Some(health) = self
+                .detector
+                .health(member.id)
+                .filter(|_| self.is_available(member))
+            else {
                 is_calm = false;
                 continue;
             };
-            let (slots, is_leaving) =
-                (slots.get(&member.log).copied().unwrap_or(0), member.duty != Duty::Full);
-            let wants_slots = !is_leaving && (slots > 0 || !member.profile.starts_empty || !any_starts_full);
-            let Balancer { stale_before, requests_stale_until, .. } = &self.balancer;
-            let is_stale = stale_before.get(&member.id).is_some_and(|&version| health.map_version < version);
-            let moves = moves.range((member.log, LogId(0))..=(member.log, LogId(u64::MAX))).count()
+            let (slots, is_leaving) = (
+                slots.get(&member.log).copied().unwrap_or(0),
+                member.duty != Duty::Full,
+            );
+            let wants_slots =
+                !is_leaving && (slots > 0 || !member.profile.starts_empty || !any_starts_full);
+            let Balancer {
+                stale_before,
+                requests_stale_until,
+                ..
+            } = &self.balancer;
+            let is_stale = stale_before
+                .get(&member.id)
+                .is_some_and(|&version| health.map_version < version);
+            let moves = moves
+                .range((member.log, LogId(0))..=(member.log, LogId(u64::MAX)))
+                .count()
                 + usize::from(is_stale);
             shares.push(Share {
                 node: member.id,
@@ -244,37 +360,70 @@ impl Active {
                 } else {
                     (health.live_bytes + slots as u64 * SLOT_WEIGHT) as f64
                 },
-                fair: if wants_slots { health.capacity_bytes as f64 } else { 0.0 },
+                fair: if wants_slots {
+                    health.capacity_bytes as f64
+                } else {
+                    0.0
+                },
                 requests: health.requests_per_second as f64,
-                knows_requests: requests_stale_until.get(&member.id).is_none_or(|&until| turn.now >= until),
+                knows_requests: requests_stale_until
+                    .get(&member.id)
+                    .is_none_or(|&until| turn.now >= until),
                 free_bytes: health.free_bytes(),
                 is_leaving,
                 moves,
-                can_take: wants_slots && moves == 0 && health.takes_writes && is_reached(member.log),
+                can_take: wants_slots
+                    && moves == 0
+                    && health.takes_writes
+                    && is_reached(member.log),
                 takes_writes: health.takes_writes,
             });
         }
         let sum = |of: fn(&Share) -> f64| shares.iter().map(of).sum::<f64>();
-        let (weight_per_capacity, masters) =
-            (sum(|share| share.weight) / sum(|share| share.fair), sum(|share| f64::from(share.fair > 0.0)));
+        let (weight_per_capacity, masters) = (
+            sum(|share| share.weight) / sum(|share| share.fair),
+            sum(|share| f64::from(share.fair > 0.0)),
+        );
         let mean_requests = sum(|share| share.requests) / masters;
-        shares.iter_mut().for_each(|share| share.fair *= weight_per_capacity);
+        shares
+            .iter_mut()
+            .for_each(|share| share.fair *= weight_per_capacity);
         is_calm &= moves.len() / 2 < MOVES_MAX
-            && shares.iter().all(|share| !share.is_leaving || share.weight == 0.0);
+            && shares
+                .iter()
+                .all(|share| !share.is_leaving || share.weight == 0.0);
         let hosts = self.hosts(&shares);
-        (masters > 0.0 && shares.len() > COPIES).then_some(Survey { shares, mean_requests, is_calm, hosts })
+        (masters > 0.0 && shares.len() > COPIES).then_some(Survey {
+            shares,
+            mean_requests,
+            is_calm,
+            hosts,
+        })
     }
 
     /// Other moves wait for these, so it leaves out whatever could take long: a home that cannot take its
     /// slots now, a host that cannot give them, and all of them while a recovery is stuck.
     fn hosts(&self, shares: &[Share]) -> BTreeMap<NodeId, BTreeSet<NodeId>> {
-        let takes_writes = |node: &NodeId| self.detector.health(*node).is_some_and(|it| it.takes_writes);
-        let open: BTreeSet<NodeId> =
-            shares.iter().filter(|it| !it.is_crowded()).map(|it| it.node).filter(takes_writes).collect();
+        let takes_writes = |node: &NodeId| {
+            self.detector
+                .health(*node)
+                .is_some_and(|it| it.takes_writes)
+        };
+        let open: BTreeSet<NodeId> = shares
+            .iter()
+            .filter(|it| !it.is_crowded())
+            .map(|it| it.node)
+            .filter(takes_writes)
+            .collect();
         let mut hosts = BTreeMap::<_, BTreeSet<_>>::new();
         let may_give = |tenure: &&Tenure| self.recoveries.is_empty() && takes_writes(&tenure.node);
         for tenure in self.ledger.draft.map.tenures().filter(may_give) {
-            for (_, home) in self.balancer.homes.guests(tenure).filter(|(_, home)| open.contains(home)) {
+            for (_, home) in self
+                .balancer
+                .homes
+                .guests(tenure)
+                .filter(|(_, home)| open.contains(home))
+            {
                 hosts.entry(home).or_default().insert(tenure.node);
             }
         }

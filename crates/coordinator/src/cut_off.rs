@@ -30,7 +30,10 @@ impl Active {
     pub fn declare_cut_off_masters(&mut self, turn: &Turn) {
         let map = &self.ledger.committed.map;
         let (mut connected, mut stranded) = (0, Vec::new());
-        for member in map.up().filter(|member| self.detector.is_responsive(member.id)) {
+        for member in map
+            .up()
+            .filter(|member| self.detector.is_responsive(member.id))
+        {
             match self.detector.health(member.id) {
                 Some(health) if !health.is_cut_off => {
                     connected += 1;

@@ -90,7 +90,10 @@ impl Detector {
 
     pub fn is_in_doubt(&self, node: NodeId) -> bool {
         self.probes.contains_key(&node)
-            || self.contacts.get(&node).is_none_or(|contact| contact.is_overdue || contact.is_between_lives)
+            || self
+                .contacts
+                .get(&node)
+                .is_none_or(|contact| contact.is_overdue || contact.is_between_lives)
     }
 
     pub fn hears_anyone(&self, turn: &Turn) -> bool {
@@ -98,12 +101,17 @@ impl Detector {
     }
 
     pub fn follow_map(&mut self, state: &State, turn: &mut Turn) {
-        self.contacts.retain(|&node, contact| state.map.alive(node, contact.log).is_some());
-        self.probes.retain(|node, _| self.contacts.contains_key(node));
+        self.contacts
+            .retain(|&node, contact| state.map.alive(node, contact.log).is_some());
+        self.probes
+            .retain(|node, _| self.contacts.contains_key(node));
         // Nodes learn which cluster they belong to only when it forms, and answer no ping before.
         for member in state.map.up().filter(|_| state.map.is_formed()) {
             if let Entry::Vacant(entry) = self.contacts.entry(member.id) {
-                entry.insert(Contact { log: member.log, ..Contact::default() });
+                entry.insert(Contact {
+                    log: member.log,
+                    ..Contact::default()
+                });
                 self.ping(member.id, state, turn);
             }
         }
@@ -111,16 +119,21 @@ impl Detector {
 
     pub fn ponged(&mut self, node: NodeId, life: Option<(LogId, Health)>, turn: &Turn) {
         let is_its_answer = |contact: &&mut Contact| life.is_none_or(|(log, _)| log == contact.log);
-        let Some(contact) = self.contacts.get_mut(&node).filter(is_its_answer) else { return };
+        let Some(contact) = self.contacts.get_mut(&node).filter(is_its_answer) else {
+            return;
+        };
         (self.answers, self.last_heard) = (self.answers + 1, turn.ticks);
-        if let Some(took) =
-            contact.asked.map(|asked| turn.ticks - asked).filter(|&took| took > 1 && contact.health.is_some())
+        if let Some(took) = contact
+            .asked
+            .map(|asked| turn.ticks - asked)
+            .filter(|&took| took > 1 && contact.health.is_some())
         {
             let slowest = self.slow_answers.entry(node).or_default();
             *slowest = (took, turn.ticks).max(*slowest);
         }
         (contact.asked, contact.is_overdue, contact.last_answer) = (None, false, self.answers);
-        (contact.health, contact.is_between_lives) = (life.map(|(_, health)| health), life.is_none());
+        (contact.health, contact.is_between_lives) =
+            (life.map(|(_, health)| health), life.is_none());
         if self.probes.remove(&node).is_some() {
             Mark::SuspectWasAlive.hit();
         }
@@ -134,10 +147,18 @@ impl Detector {
     }
 
     pub fn disconnected(&mut self, peer: Addr, refused: bool, state: &State, turn: &mut Turn) {
-        let Some(member) = state.map.up().find(|member| member.profile.peer_addr == peer) else { return };
+        let Some(member) = state
+            .map
+            .up()
+            .find(|member| member.profile.peer_addr == peer)
+        else {
+            return;
+        };
         if refused {
             self.probe(member.id, state, turn);
-            self.probes.entry(member.id).and_modify(|probe| probe.was_refused = true);
+            self.probes
+                .entry(member.id)
+                .and_modify(|probe| probe.was_refused = true);
         } else {
             self.ping(member.id, state, turn);
         }
@@ -145,20 +166,26 @@ impl Detector {
 
     /// The heartbeat, spread evenly over the ticks. It catches a master that died with its head's backups.
     pub fn tick(&mut self, state: &State, turn: &mut Turn) {
-        let (heartbeat, retry) =
-            (turn.config.ticks_in(Timing::heartbeat), turn.config.ticks_in(Timing::retry));
+        let (heartbeat, retry) = (
+            turn.config.ticks_in(Timing::heartbeat),
+            turn.config.ticks_in(Timing::retry),
+        );
         if turn.ticks.is_multiple_of(retry) {
             self.reserve = self.reserve_for(turn.config.absorb);
         }
-        self.slow_answers.retain(|_, (_, at)| turn.ticks - *at <= heartbeat);
+        self.slow_answers
+            .retain(|_, (_, at)| turn.ticks - *at <= heartbeat);
         let (mut to_ping, mut to_check) = (Vec::new(), Vec::new());
         for (&node, contact) in &mut self.contacts {
             let is_due = |period: Ticks| (turn.ticks + u64::from(node.0)).is_multiple_of(period);
             let was_overdue = contact.is_overdue;
-            contact.is_overdue =
-                contact.asked.is_some_and(|asked| turn.ticks - asked >= turn.config.ticks_in(Timing::probe));
+            contact.is_overdue = contact
+                .asked
+                .is_some_and(|asked| turn.ticks - asked >= turn.config.ticks_in(Timing::probe));
             let is_settled = contact.asked.is_none()
-                && contact.health.is_some_and(|health| health.takes_writes && health.slots_waiting == 0);
+                && contact
+                    .health
+                    .is_some_and(|health| health.takes_writes && health.slots_waiting == 0);
             if is_due(if is_settled { heartbeat } else { retry })
                 || self.probes.contains_key(&node) && is_due(retry / 2)
             {
@@ -168,12 +195,18 @@ impl Detector {
                 to_check.push(node);
             }
         }
-        to_ping.into_iter().for_each(|node| self.ping(node, state, turn));
+        to_ping
+            .into_iter()
+            .for_each(|node| self.ping(node, state, turn));
         ping_the_dead(state, turn);
         for suspect in to_check.iter().map(|node| &state.map.members[node]) {
             for helper in self.sample(suspect, SECOND_OPINIONS, state, turn) {
-                let check = ToNode::Check { log: suspect.log, addr: suspect.profile.peer_addr };
-                turn.out.send(state.map.members[&helper].profile.peer_addr, check);
+                let check = ToNode::Check {
+                    log: suspect.log,
+                    addr: suspect.profile.peer_addr,
+                };
+                turn.out
+                    .send(state.map.members[&helper].profile.peer_addr, check);
             }
         }
     }
@@ -184,15 +217,18 @@ impl Detector {
             return Vec::new();
         }
         let silent = self.probes.iter().filter(|(_, probe)| !probe.was_refused);
-        let machines: BTreeSet<&str> =
-            silent.map(|(node, _)| state.map.members[node].profile.machine.as_str()).collect();
+        let machines: BTreeSet<&str> = silent
+            .map(|(node, _)| state.map.members[node].profile.machine.as_str())
+            .collect();
         let is_wave = machines.len() > WAVE_MACHINES.max(self.contacts.len() / 8);
         let doubt = turn.config.ticks_in(Timing::heartbeat) * HEARTBEATS_OF_DOUBT;
         let patience = self.patience(turn);
         let (mut dead, mut unsupported) = (Vec::new(), Vec::new());
         for (&node, probe) in &self.probes {
             let has_answered = |witness: &&NodeId| {
-                self.contacts.get(witness).is_some_and(|contact| contact.last_answer > probe.answers_before)
+                self.contacts
+                    .get(witness)
+                    .is_some_and(|contact| contact.last_answer > probe.answers_before)
             };
             let support = probe.witnesses.iter().filter(has_answered).count();
             let age = turn.ticks - probe.since;
@@ -216,45 +252,82 @@ impl Detector {
         let mut times: Vec<Ticks> = self.slow_answers.values().map(|(took, _)| *took).collect();
         times.sort_unstable();
         let slow = times.iter().nth_back(SLOW_NODES - 1).copied().unwrap_or(0);
-        turn.config.ticks_in(Timing::probe).max(slow * SLOW_ALLOWANCE)
+        turn.config
+            .ticks_in(Timing::probe)
+            .max(slow * SLOW_ALLOWANCE)
     }
 
     fn probe(&mut self, node: NodeId, state: &State, turn: &mut Turn) {
         if self.contacts.contains_key(&node) && !self.probes.contains_key(&node) {
             let witnesses = self.sample(&state.map.members[&node], WITNESSES, state, turn);
-            witnesses.iter().chain([&node]).for_each(|&node| self.ping(node, state, turn));
+            witnesses
+                .iter()
+                .chain([&node])
+                .for_each(|&node| self.ping(node, state, turn));
             self.probes.insert(
                 node,
-                Probe { since: turn.ticks, answers_before: self.answers, witnesses, was_refused: false },
+                Probe {
+                    since: turn.ticks,
+                    answers_before: self.answers,
+                    witnesses,
+                    was_refused: false,
+                },
             );
         }
     }
 
     /// Some nodes that are not in doubt, on other machines than the suspect's if there are any.
-    fn sample(&self, suspect: &Member, count: usize, state: &State, turn: &mut Turn) -> Vec<NodeId> {
-        let others =
-            || self.contacts.keys().copied().filter(|&node| node != suspect.id && !self.is_in_doubt(node));
-        let elsewhere =
-            others().filter(|node| state.map.members[node].profile.machine != suspect.profile.machine);
+    fn sample(
+        &self,
+        suspect: &Member,
+        count: usize,
+        state: &State,
+        turn: &mut Turn,
+    ) -> Vec<NodeId> {
+        let others = || {
+            self.contacts
+                .keys()
+                .copied()
+                .filter(|&node| node != suspect.id && !self.is_in_doubt(node))
+        };
+        let elsewhere = others()
+            .filter(|node| state.map.members[node].profile.machine != suspect.profile.machine);
         Some(turn.rng.choose_multiple(elsewhere, count))
             .filter(|found| !found.is_empty())
             .unwrap_or_else(|| turn.rng.choose_multiple(others(), count))
     }
 
     pub fn ping(&mut self, node: NodeId, state: &State, turn: &mut Turn) {
-        let Some(contact) = self.contacts.get_mut(&node) else { return };
+        let Some(contact) = self.contacts.get_mut(&node) else {
+            return;
+        };
         contact.asked.get_or_insert(turn.ticks);
-        let growth_limit =
-            self.reserve.zip(contact.health).map(|(reserve, health)| reserve.growth_limit(health));
-        let (counter, map_version, can_record) = (state.counter, state.map.version, self.can_record);
-        let ping = ToNode::Ping { node, counter, map_version, growth_limit, can_record };
-        turn.out.send(state.map.members[&node].profile.peer_addr, ping);
+        let growth_limit = self
+            .reserve
+            .zip(contact.health)
+            .map(|(reserve, health)| reserve.growth_limit(health));
+        let (counter, map_version, can_record) =
+            (state.counter, state.map.version, self.can_record);
+        let ping = ToNode::Ping {
+            node,
+            counter,
+            map_version,
+            growth_limit,
+            can_record,
+        };
+        turn.out
+            .send(state.map.members[&node].profile.peer_addr, ping);
     }
 
     fn reserve_for(&self, absorb: usize) -> Option<Reserve> {
         let contacts = || self.contacts.values();
         let is_complete = contacts().all(|contact| contact.health.is_some() || contact.is_overdue);
-        is_complete.then(|| Reserve::new(contacts().filter_map(|contact| contact.health).collect(), absorb))
+        is_complete.then(|| {
+            Reserve::new(
+                contacts().filter_map(|contact| contact.health).collect(),
+                absorb,
+            )
+        })
     }
 }
 
@@ -263,9 +336,19 @@ fn ping_the_dead(state: &State, turn: &mut Turn) {
     let heartbeat = turn.config.ticks_in(Timing::heartbeat);
     let is_due = |node: NodeId| (turn.ticks + u64::from(node.0)).is_multiple_of(heartbeat);
     let (counter, map_version) = (state.counter, state.map.version);
-    for dead in state.map.members.values().filter(|member| !member.up && is_due(member.id)) {
-        let ping =
-            ToNode::Ping { node: dead.id, counter, map_version, growth_limit: None, can_record: false };
+    for dead in state
+        .map
+        .members
+        .values()
+        .filter(|member| !member.up && is_due(member.id))
+    {
+        let ping = ToNode::Ping {
+            node: dead.id,
+            counter,
+            map_version,
+            growth_limit: None,
+            can_record: false,
+        };
         turn.out.send(dead.profile.peer_addr, ping);
     }
 }

@@ -15,12 +15,21 @@ impl Reserve {
     /// For the `absorb` masters that have the most data.
     pub fn new(mut healths: Vec<Health>, absorb: usize) -> Reserve {
         healths.sort_by_key(|health| Reverse(health.live_bytes));
-        let needed: f64 = healths.iter().take(absorb).map(|health| health.capacity_bytes as f64).sum();
-        let free: f64 = healths.iter().map(|health| health.free_bytes() as f64).sum();
+        let needed: f64 = healths
+            .iter()
+            .take(absorb)
+            .map(|health| health.capacity_bytes as f64)
+            .sum();
+        let free: f64 = healths
+            .iter()
+            .map(|health| health.free_bytes() as f64)
+            .sum();
         Reserve((needed / free.max(1.0)).min(1.0))
     }
 
     pub fn growth_limit(self, health: Health) -> u64 {
-        health.capacity_bytes.saturating_sub((health.free_bytes() as f64 * self.0) as u64)
+        health
+            .capacity_bytes
+            .saturating_sub((health.free_bytes() as f64 * self.0) as u64)
     }
 }

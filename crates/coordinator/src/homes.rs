@@ -30,12 +30,21 @@ impl Homes {
         let claims = std::mem::take(&mut self.claims).into_iter();
         self.claims = claims.filter(|(_, claim)| now < claim.until).collect();
         for tenure in map.tenures() {
-            if map.owner(tenure).is_some_and(|owner| owner.duty == Duty::Full) {
+            if map
+                .owner(tenure)
+                .is_some_and(|owner| owner.duty == Duty::Full)
+            {
                 self.forget(tenure.slots, tenure.node);
             } else {
                 // What it had only inherited still belongs to the first owner.
                 for gap in self.claims.gaps(&indices(tenure.slots)).collect::<Vec<_>>() {
-                    self.claims.insert(gap, Claim { home: tenure.node, until: now + CLAIM_LASTS });
+                    self.claims.insert(
+                        gap,
+                        Claim {
+                            home: tenure.node,
+                            until: now + CLAIM_LASTS,
+                        },
+                    );
                 }
             }
         }
@@ -45,21 +54,33 @@ impl Homes {
     /// The parts of a tenure that belong elsewhere, and where.
     pub fn guests(&self, tenure: &Tenure) -> impl Iterator<Item = (SlotRange, NodeId)> {
         let claims = self.claims.overlapping(indices(tenure.slots));
-        claims.filter(|(_, claim)| claim.home != tenure.node).map(|(claimed, claim)| {
-            let (first, last) = (Slot::at(claimed.start), Slot::at(claimed.end - 1));
-            (
-                SlotRange { first: first.max(tenure.slots.first), last: last.min(tenure.slots.last) },
-                claim.home,
-            )
-        })
+        claims
+            .filter(|(_, claim)| claim.home != tenure.node)
+            .map(|(claimed, claim)| {
+                let (first, last) = (Slot::at(claimed.start), Slot::at(claimed.end - 1));
+                (
+                    SlotRange {
+                        first: first.max(tenure.slots.first),
+                        last: last.min(tenure.slots.last),
+                    },
+                    claim.home,
+                )
+            })
     }
 
     /// Ends a node's claims on these slots.
     pub fn forget(&mut self, slots: SlotRange, home: NodeId) {
         let slots = indices(slots);
-        let claims = self.claims.overlapping(&slots).filter(|(_, claim)| claim.home == home);
-        for claimed in claims.map(|(claimed, _)| claimed.clone()).collect::<Vec<_>>() {
-            self.claims.remove(claimed.start.max(slots.start)..claimed.end.min(slots.end));
+        let claims = self
+            .claims
+            .overlapping(&slots)
+            .filter(|(_, claim)| claim.home == home);
+        for claimed in claims
+            .map(|(claimed, _)| claimed.clone())
+            .collect::<Vec<_>>()
+        {
+            self.claims
+                .remove(claimed.start.max(slots.start)..claimed.end.min(slots.end));
         }
     }
 
@@ -71,11 +92,27 @@ impl Homes {
         if absent.is_empty() {
             return;
         }
-        let placed: BTreeSet<NodeId> = map.tenures().map(|tenure| tenure.node).chain(homes).collect();
-        let new = staying().filter(|member| !member.profile.starts_empty && !placed.contains(&member.id));
+        let placed: BTreeSet<NodeId> = map
+            .tenures()
+            .map(|tenure| tenure.node)
+            .chain(homes)
+            .collect();
+        let new =
+            staying().filter(|member| !member.profile.starts_empty && !placed.contains(&member.id));
         for (absent, new) in absent.into_iter().zip(new) {
-            for (slots, claim) in self.claims.clone().into_iter().filter(|(_, claim)| claim.home == absent) {
-                self.claims.insert(slots, Claim { home: new.id, ..claim });
+            for (slots, claim) in self
+                .claims
+                .clone()
+                .into_iter()
+                .filter(|(_, claim)| claim.home == absent)
+            {
+                self.claims.insert(
+                    slots,
+                    Claim {
+                        home: new.id,
+                        ..claim
+                    },
+                );
             }
         }
     }
@@ -135,7 +172,10 @@ mod tests {
         }
 
         fn give(&mut self, node: u32, slots: Range<usize>) {
-            let slots = SlotRange { first: Slot::at(slots.start), last: Slot::at(slots.end - 1) };
+            let slots = SlotRange {
+                first: Slot::at(slots.start),
+                last: Slot::at(slots.end - 1),
+            };
             let (id, log) = (TenureId(1), LogId(node.into()));
             self.apply(MapChange::Tenure(Tenure {
                 id,
@@ -153,8 +193,13 @@ mod tests {
         }
 
         fn guests(&self) -> Vec<String> {
-            let guests = self.map.tenures().flat_map(|tenure| self.homes.guests(tenure));
-            guests.map(|(slots, home)| format!("{slots} of {home}")).collect()
+            let guests = self
+                .map
+                .tenures()
+                .flat_map(|tenure| self.homes.guests(tenure));
+            guests
+                .map(|(slots, home)| format!("{slots} of {home}"))
+                .collect()
         }
     }
 

@@ -14,11 +14,17 @@ impl Active {
     pub fn advance_horizon(&mut self) {
         let map = &self.ledger.draft.map;
         let healths = || map.up().map(|member| self.detector.health(member.id));
-        if healths().flatten().any(|health| health.awaits_horizon && health.slots_served > 0)
-            && let Some(wall_ms) = healths().map(|health| health.map(|it| it.wall_ms)).min().flatten()
+        if healths()
+            .flatten()
+            .any(|health| health.awaits_horizon && health.slots_served > 0)
+            && let Some(wall_ms) = healths()
+                .map(|health| health.map(|it| it.wall_ms))
+                .min()
+                .flatten()
             && wall_ms > map.horizon_ms
         {
-            self.ledger.propose(Change::Map(MapChange::Horizon { wall_ms }));
+            self.ledger
+                .propose(Change::Map(MapChange::Horizon { wall_ms }));
         }
     }
 }

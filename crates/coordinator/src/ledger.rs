@@ -21,7 +21,12 @@ pub struct Ledger {
 
 impl Ledger {
     pub fn new(state: State) -> Ledger {
-        Ledger { draft: state.clone(), committed: state, proposed: Vec::new(), writing: None }
+        Ledger {
+            draft: state.clone(),
+            committed: state,
+            proposed: Vec::new(),
+            writing: None,
+        }
     }
 
     pub fn propose(&mut self, change: Change) {
@@ -44,7 +49,10 @@ impl Ledger {
         }
         let changes = std::mem::take(&mut self.proposed);
         self.draft.counter += 1;
-        if changes.iter().any(|change| matches!(change, Change::Map(_))) {
+        if changes
+            .iter()
+            .any(|change| matches!(change, Change::Map(_)))
+        {
             self.draft.map.version = self.draft.counter;
         }
         let snapshot = self.draft.counter.is_multiple_of(RECORDS_PER_SNAPSHOT);
@@ -53,17 +61,31 @@ impl Ledger {
         }
         let record = State::record(
             self.draft.map.version,
-            if snapshot { self.draft.to_changes() } else { changes.clone() },
+            if snapshot {
+                self.draft.to_changes()
+            } else {
+                changes.clone()
+            },
         );
-        out.store.push(StoreRequest::Append { expected: self.committed.counter, record, snapshot });
+        out.store.push(StoreRequest::Append {
+            expected: self.committed.counter,
+            record,
+            snapshot,
+        });
         self.writing = Some(changes);
     }
 
     /// The write has succeeded. Returns what was in it.
     pub fn commit(&mut self) -> Vec<Change> {
-        let changes = self.writing.take().expect("the store answers only what it was asked");
-        changes.iter().for_each(|change| self.committed.apply(change.clone()));
-        (self.committed.counter, self.committed.map.version) = (self.draft.counter, self.draft.map.version);
+        let changes = self
+            .writing
+            .take()
+            .expect("the store answers only what it was asked");
+        changes
+            .iter()
+            .for_each(|change| self.committed.apply(change.clone()));
+        (self.committed.counter, self.committed.map.version) =
+            (self.draft.counter, self.draft.map.version);
         changes
     }
 }

@@ -132,11 +132,24 @@ impl Coordinator {
         let Clock { now, wall_ms } = self.clock;
         (
             &mut self.role,
-            Turn { now, wall_ms, ticks: self.ticks, config: &self.config, rng: &mut self.rng, out },
+            Turn {
+                now,
+                wall_ms,
+                ticks: self.ticks,
+                config: &self.config,
+                rng: &mut self.rng,
+                out,
+            },
         )
     }
 
-    fn receive(&mut self, from: Addr, cluster: ClusterId, message: ToCoordinator, out: &mut Outbox) {
+    fn receive(
+        &mut self,
+        from: Addr,
+        cluster: ClusterId,
+        message: ToCoordinator,
+        out: &mut Outbox,
+    ) {
         let is_ours = cluster == self.cluster && cluster != ClusterId::UNKNOWN;
         match message {
             ToCoordinator::Join { counter, .. }
@@ -146,7 +159,8 @@ impl Coordinator {
             {
                 self.highest_counter = self.highest_counter.max(counter);
             }
-            ToCoordinator::Join { .. } | ToCoordinator::Admin(_) if cluster == ClusterId::UNKNOWN => {}
+            ToCoordinator::Join { .. } | ToCoordinator::Admin(_)
+                if cluster == ClusterId::UNKNOWN => {}
             ToCoordinator::Join { .. } if self.cluster != ClusterId::UNKNOWN => {
                 let why = format!(
                     "its disk belongs to cluster {cluster}, but the coordinators' store to {}",
@@ -180,7 +194,9 @@ impl Coordinator {
                     self.highest_counter = self.highest_counter.max(counter);
                 }
             }
-            (Role::Active(active), mut turn) if reply == StoreReply::Appended => active.committed(&mut turn),
+            (Role::Active(active), mut turn) if reply == StoreReply::Appended => {
+                active.committed(&mut turn)
+            }
             (Role::Active(_), _) => {
                 tracing::warn!(?reply, "a write to the store failed");
                 self.step_down(reply == StoreReply::Conflict);
@@ -205,11 +221,15 @@ impl Machine for Coordinator {
     fn handle(&mut self, now: Time, input: Input, out: &mut Outbox) {
         self.clock.now = now;
         match input {
-            Input::Message { from, cluster, message: Message::Coordinator(message) } => {
-                self.receive(from, cluster, message, out)
-            }
+            Input::Message {
+                from,
+                cluster,
+                message: Message::Coordinator(message),
+            } => self.receive(from, cluster, message, out),
             Input::Disconnected { peer, refused } => match self.split(out) {
-                (Role::Standby(standby), mut turn) => standby.disconnected(peer, refused, &mut turn),
+                (Role::Standby(standby), mut turn) => {
+                    standby.disconnected(peer, refused, &mut turn)
+                }
                 (Role::Active(active), mut turn) => active.disconnected(peer, refused, &mut turn),
             },
             Input::Store(reply) => self.store_replied(reply, out),
@@ -230,7 +250,11 @@ impl Machine for Coordinator {
                 self.step_down(true);
             }
         }
-        let must_reach = if Mutant::IgnoreOldStore.is_on() { 0 } else { self.highest_counter };
+        let must_reach = if Mutant::IgnoreOldStore.is_on() {
+            0
+        } else {
+            self.highest_counter
+        };
         let deadline = match self.split(out) {
             (Role::Standby(standby), mut turn) => standby.poll(is_tick, must_reach, &mut turn),
             (Role::Active(active), mut turn) => active.poll(is_tick, &mut turn),

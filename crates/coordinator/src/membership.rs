@@ -21,20 +21,34 @@ impl Active {
         turn: &mut Turn,
     ) {
         let draft = &self.ledger.draft;
-        let known = draft.map.members.values().find(|member| member.profile.name == profile.name);
+        let known = draft
+            .map
+            .members
+            .values()
+            .find(|member| member.profile.name == profile.name);
         match known {
             Some(member) if member.nonce == nonce && !draft.map.is_formed() => return,
             Some(member) if member.nonce == nonce || Some(member.log) != replaces => {
                 return turn.out.send(from, self.whole_map());
             }
             Some(member) if member.up && member.profile.peer_addr != profile.peer_addr => {
-                let why = format!("a node named {} is running at {}", profile.name, member.profile.peer_addr);
+                let why = format!(
+                    "a node named {} is running at {}",
+                    profile.name, member.profile.peer_addr
+                );
                 return turn.out.send(from, ToNode::JoinRefused(why));
             }
             _ => {}
         }
-        let last_id = draft.map.members.last_key_value().map_or(NodeId(0), |(id, _)| *id);
-        let (id, log) = (known.map_or(last_id.next(), |member| member.id), draft.last_log.next());
+        let last_id = draft
+            .map
+            .members
+            .last_key_value()
+            .map_or(NodeId(0), |(id, _)| *id);
+        let (id, log) = (
+            known.map_or(last_id.next(), |member| member.id),
+            draft.last_log.next(),
+        );
         tracing::info!(node = profile.name, %log, "joining");
         // Its earlier log dies with the entry that this one replaces.
         if let Some(earlier) = replaces {
@@ -68,11 +82,18 @@ impl Active {
     }
 
     pub fn let_leave(&mut self, log: LogId) {
-        if let Some(member) = self.ledger.draft.map.master_of(log).filter(|member| member.duty == Duty::Full)
+        if let Some(member) = self
+            .ledger
+            .draft
+            .map
+            .master_of(log)
+            .filter(|member| member.duty == Duty::Full)
         {
             tracing::info!(node = member.profile.name, "leaving");
-            self.ledger
-                .propose(Change::Map(MapChange::Member(Member { duty: Duty::Leaving, ..member.clone() })));
+            self.ledger.propose(Change::Map(MapChange::Member(Member {
+                duty: Duty::Leaving,
+                ..member.clone()
+            })));
         }
     }
 
@@ -81,7 +102,10 @@ impl Active {
         let changed = self.ledger.draft.map.up().filter_map(|member| {
             self.ledger.committed.map.alive(member.id, member.log)?;
             let is_cramped = self.detector.health(member.id)?.is_cramped;
-            (is_cramped != member.is_cramped).then(|| Member { is_cramped, ..member.clone() })
+            (is_cramped != member.is_cramped).then(|| Member {
+                is_cramped,
+                ..member.clone()
+            })
         });
         for member in changed.collect::<Vec<_>>() {
             self.ledger.propose(Change::Map(MapChange::Member(member)));
@@ -91,26 +115,46 @@ impl Active {
     /// For a node that is down, this only records that it is not expected back.
     pub fn drain(&mut self, name: &str, cancel: bool) -> Result<(), String> {
         let map = &self.ledger.draft.map;
-        let member = map.members.values().find(|member| member.profile.name == name);
+        let member = map
+            .members
+            .values()
+            .find(|member| member.profile.name == name);
         let member = member.ok_or_else(|| format!("there is no node named {name}"))?;
-        let staying = map.up().filter(|other| other.duty == Duty::Full && other.id != member.id);
-        let machines = staying.map(|other| &other.profile.machine).collect::<BTreeSet<_>>().len();
+        let staying = map
+            .up()
+            .filter(|other| other.duty == Duty::Full && other.id != member.id);
+        let machines = staying
+            .map(|other| &other.profile.machine)
+            .collect::<BTreeSet<_>>()
+            .len();
         if machines <= COPIES && member.up && !cancel {
-            return Err(format!("only {machines} machines would be left, and a write needs {}", COPIES + 1));
+            return Err(format!(
+                "only {machines} machines would be left, and a write needs {}",
+                COPIES + 1
+            ));
         }
         let duty = if cancel { Duty::Full } else { Duty::Draining };
         if member.duty != duty {
             tracing::info!(node = name, ?duty, "an operator changes its duty");
-            self.ledger.propose(Change::Map(MapChange::Member(Member { duty, ..member.clone() })));
+            self.ledger.propose(Change::Map(MapChange::Member(Member {
+                duty,
+                ..member.clone()
+            })));
         }
         Ok(())
     }
 
     pub fn declare_dead(&mut self, log: LogId) {
         let draft = &self.ledger.draft;
-        if let Some(member) = draft.live_log(log).map(|record| &draft.map.members[&record.node]) {
+        if let Some(member) = draft
+            .live_log(log)
+            .map(|record| &draft.map.members[&record.node])
+        {
             tracing::warn!(node = member.profile.name, %log, "declaring it dead");
-            self.ledger.propose(Change::Map(MapChange::Member(Member { up: false, ..member.clone() })));
+            self.ledger.propose(Change::Map(MapChange::Member(Member {
+                up: false,
+                ..member.clone()
+            })));
             self.milestones.record(log, &mut self.ledger);
         }
     }
@@ -130,12 +174,33 @@ impl Active {
                 if record.floor >= floor
                     || Mutant::RaiseDeadFloor.is_on() && committed.live_log(log).is_none() =>
             {
-                turn.out.send(master, ToMaster::FloorRaised { log, floor, counter: committed.counter });
+                turn.out.send(
+                    master,
+                    ToMaster::FloorRaised {
+                        log,
+                        floor,
+                        counter: committed.counter,
+                    },
+                );
             }
             (_, Some(record)) if record.floor < floor => {
-                let change = Change::Log(log, LogRecord { floor, read_only, ..record.clone() });
+                let change = Change::Log(
+                    log,
+                    LogRecord {
+                        floor,
+                        read_only,
+                        ..record.clone()
+                    },
+                );
                 if Mutant::ActBeforeRecording.is_on() {
-                    turn.out.send(master, ToMaster::FloorRaised { log, floor, counter: committed.counter });
+                    turn.out.send(
+                        master,
+                        ToMaster::FloorRaised {
+                            log,
+                            floor,
+                            counter: committed.counter,
+                        },
+                    );
                 }
                 self.ledger.propose(change);
             }
@@ -149,33 +214,63 @@ impl Active {
 
     /// Only a live owner's word counts: a dead one's log may end before the copies that it speaks of.
     pub fn drop_sources(&mut self) {
-        let (asked, draft) = (std::mem::take(&mut self.sources_to_drop), &self.ledger.draft);
+        let (asked, draft) = (
+            std::mem::take(&mut self.sources_to_drop),
+            &self.ledger.draft,
+        );
         let may_drop = |tenure: &&Tenure| {
             !tenure.sources.is_empty()
                 && asked.contains(&(tenure.log, tenure.id))
                 && draft.map.owner(tenure).is_some()
         };
-        for tenure in draft.map.tenures().filter(may_drop).cloned().collect::<Vec<_>>() {
+        for tenure in draft
+            .map
+            .tenures()
+            .filter(may_drop)
+            .cloned()
+            .collect::<Vec<_>>()
+        {
             self.assigner.release(tenure.id);
             let draft = &self.ledger.draft;
-            let lenders = tenure.sources.iter().filter_map(|source| Some(draft.live_log(source.log)?.node));
-            self.balancer.move_ends(lenders.chain([tenure.node]), draft.counter + 1);
-            self.ledger.propose(Change::Map(MapChange::Tenure(Tenure { sources: Vec::new(), ..tenure })));
+            let lenders = tenure
+                .sources
+                .iter()
+                .filter_map(|source| Some(draft.live_log(source.log)?.node));
+            self.balancer
+                .move_ends(lenders.chain([tenure.node]), draft.counter + 1);
+            self.ledger.propose(Change::Map(MapChange::Tenure(Tenure {
+                sources: Vec::new(),
+                ..tenure
+            })));
         }
     }
 
     fn form_cluster(&mut self) {
-        let mut masters: Vec<Member> =
-            self.ledger.draft.map.up().filter(|member| !member.profile.starts_empty).cloned().collect();
+        let mut masters: Vec<Member> = self
+            .ledger
+            .draft
+            .map
+            .up()
+            .filter(|member| !member.profile.starts_empty)
+            .cloned()
+            .collect();
         masters.sort_by_key(|member| member.profile.client_addr);
         masters.truncate(SLOT_COUNT);
         for (place, master) in masters.iter().enumerate() {
             let boundary = |place: usize| place * SLOT_COUNT / masters.len();
-            let slots =
-                SlotRange { first: Slot::at(boundary(place)), last: Slot::at(boundary(place + 1) - 1) };
+            let slots = SlotRange {
+                first: Slot::at(boundary(place)),
+                last: Slot::at(boundary(place + 1) - 1),
+            };
             let id = self.ledger.draft.last_tenure.next();
-            let tenure =
-                Tenure { id, batch: id, slots, node: master.id, log: master.log, sources: Vec::new() };
+            let tenure = Tenure {
+                id,
+                batch: id,
+                slots,
+                node: master.id,
+                log: master.log,
+                sources: Vec::new(),
+            };
             self.ledger.propose(Change::Map(MapChange::Tenure(tenure)));
         }
     }

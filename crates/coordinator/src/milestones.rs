@@ -23,7 +23,11 @@ impl Milestones {
 
     pub fn record(&mut self, log: LogId, ledger: &mut Ledger) {
         if let Some(milestone) = self.0.remove(&log)
-            && ledger.draft.logs.get(&log).is_some_and(|record| record.milestone < milestone)
+            && ledger
+                .draft
+                .logs
+                .get(&log)
+                .is_some_and(|record| record.milestone < milestone)
         {
             ledger.propose(Change::Milestone(log, milestone));
         }

@@ -25,16 +25,22 @@ pub struct Candidate {
 
 /// Cuts `slots` into runs, at most one for each candidate, of whom there must be one at least.
 pub fn divide(slots: &[Size], mut candidates: Vec<Candidate>) -> Vec<(Range<usize>, NodeId)> {
-    let cost =
-        |size: &Size| u128::from(size.bytes) + u128::from(size.entries) * u128::from(ENTRY_COST_BYTES) + 1;
-    let bytes = |run: &Range<usize>| {
-        slots[run.clone()].iter().fold(0, |sum: u64, size| sum.saturating_add(size.bytes))
+    let cost = |size: &Size| {
+        u128::from(size.bytes) + u128::from(size.entries) * u128::from(ENTRY_COST_BYTES) + 1
     };
-    let (total_cost, total_bytes) = (slots.iter().map(cost).sum::<u128>(), bytes(&(0..slots.len())));
+    let bytes = |run: &Range<usize>| {
+        slots[run.clone()]
+            .iter()
+            .fold(0, |sum: u64, size| sum.saturating_add(size.bytes))
+    };
+    let (total_cost, total_bytes) = (
+        slots.iter().map(cost).sum::<u128>(),
+        bytes(&(0..slots.len())),
+    );
 
     candidates.sort_by_key(|candidate| Reverse(candidate.free_bytes));
-    let small =
-        (total_cost / u128::from(SMALL_PARTITION_BYTES)).clamp(SMALL_PARTITIONS_MIN, SMALL_PARTITIONS_MAX);
+    let small = (total_cost / u128::from(SMALL_PARTITION_BYTES))
+        .clamp(SMALL_PARTITIONS_MIN, SMALL_PARTITIONS_MAX);
     let for_speed = (total_cost / u128::from(PARTITION_BYTES)).max(small);
     let (mut count, mut room) = (0, 0);
     while count < candidates.len() && ((count as u128) < for_speed || room < total_bytes) {
@@ -46,7 +52,8 @@ pub fn divide(slots: &[Size], mut candidates: Vec<Candidate>) -> Vec<(Range<usiz
     // Shares are equal among those with plenty of memory, and follow free memory among the rest.
     let plenty = (total_bytes / count as u64).saturating_mul(MEMORY_SLACK);
     let weight = |candidate: &Candidate| u128::from(candidate.free_bytes.min(plenty)) + 1;
-    let (mut weight_left, mut cost_left) = (candidates.iter().map(weight).sum::<u128>(), total_cost);
+    let (mut weight_left, mut cost_left) =
+        (candidates.iter().map(weight).sum::<u128>(), total_cost);
     let mut runs: Vec<Range<usize>> = Vec::new();
     for (place, candidate) in candidates.iter().enumerate() {
         let share = (cost_left as f64 * weight(candidate) as f64 / weight_left as f64) as u128;
@@ -63,7 +70,10 @@ pub fn divide(slots: &[Size], mut candidates: Vec<Candidate>) -> Vec<(Range<usiz
         runs.extend((end > start).then_some(start..end));
     }
     runs.sort_by_key(|run| Reverse(bytes(run)));
-    runs.into_iter().zip(candidates).map(|(run, candidate)| (run, candidate.node)).collect()
+    runs.into_iter()
+        .zip(candidates)
+        .map(|(run, candidate)| (run, candidate.node))
+        .collect()
 }
 
 #[cfg(test)]
@@ -74,13 +84,26 @@ mod tests {
 
     /// The megabytes that each candidate gets.
     fn shares(slot_mb: &[u64], free_mb: &[u64]) -> Vec<u64> {
-        let slots: Vec<Size> = slot_mb.iter().map(|mb| Size { bytes: mb * MB, entries: 0 }).collect();
-        let candidates =
-            (0..).zip(free_mb).map(|(node, mb)| Candidate { node: NodeId(node), free_bytes: mb * MB });
+        let slots: Vec<Size> = slot_mb
+            .iter()
+            .map(|mb| Size {
+                bytes: mb * MB,
+                entries: 0,
+            })
+            .collect();
+        let candidates = (0..).zip(free_mb).map(|(node, mb)| Candidate {
+            node: NodeId(node),
+            free_bytes: mb * MB,
+        });
         let parts = divide(&slots, candidates.collect());
-        assert_eq!(parts.iter().map(|(run, _)| run.len()).sum::<usize>(), slots.len());
+        assert_eq!(
+            parts.iter().map(|(run, _)| run.len()).sum::<usize>(),
+            slots.len()
+        );
         let mut shares = vec![0; free_mb.len()];
-        parts.into_iter().for_each(|(run, node)| shares[node.0 as usize] += slot_mb[run].iter().sum::<u64>());
+        parts
+            .into_iter()
+            .for_each(|(run, node)| shares[node.0 as usize] += slot_mb[run].iter().sum::<u64>());
         shares
     }
 
@@ -91,7 +114,12 @@ mod tests {
 
     #[test]
     fn a_larger_log_gets_more_heirs() {
-        let heirs = |mb| shares(&vec![1; mb], &[9000; 50]).iter().filter(|&&share| share > 0).count();
+        let heirs = |mb| {
+            shares(&vec![1; mb], &[9000; 50])
+                .iter()
+                .filter(|&&share| share > 0)
+                .count()
+        };
         assert_eq!([20, 80, 150, 400, 1000].map(heirs), [4, 6, 8, 8, 19]);
     }
 
@@ -103,12 +131,20 @@ mod tests {
 
     #[test]
     fn a_fat_slot_goes_alone_to_the_emptiest_master() {
-        assert_eq!(shares(&[10, 10, 900, 10, 10], &[5000, 5000, 6000, 5000])[2], 900);
+        assert_eq!(
+            shares(&[10, 10, 900, 10, 10], &[5000, 5000, 6000, 5000])[2],
+            900
+        );
     }
 
     #[test]
     fn empty_slots_are_spread_too() {
-        let candidates = (0..9).map(|node| Candidate { node: NodeId(node), free_bytes: MB }).collect();
+        let candidates = (0..9)
+            .map(|node| Candidate {
+                node: NodeId(node),
+                free_bytes: MB,
+            })
+            .collect();
         assert_eq!(divide(&[Size::default(); 100], candidates).len(), 4);
     }
 }

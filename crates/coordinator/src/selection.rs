@@ -37,23 +37,52 @@ struct Run {
 
 impl Holdings {
     /// `free` is in the order of its slots.
-    pub fn new(map: &ClusterMap, free: &[SlotRange], loads: &[SlotLoad], taker: NodeId) -> Holdings {
+    pub fn new(
+        map: &ClusterMap,
+        free: &[SlotRange],
+        loads: &[SlotLoad],
+        taker: NodeId,
+    ) -> Holdings {
         let is_takers = |index: Option<usize>| {
             let slot = index.filter(|&index| index < SLOT_COUNT).map(Slot::at);
-            slot.and_then(|slot| map.tenure_of(slot)).is_some_and(|tenure| tenure.node == taker)
+            slot.and_then(|slot| map.tenure_of(slot))
+                .is_some_and(|tenure| tenure.node == taker)
         };
-        let runs = free.chunk_by(|one, next| one.last.index() + 1 == next.first.index()).map(|run| {
-            let (first, last) = (run[0].first, run[run.len() - 1].last);
-            let borders_taker = (is_takers(first.index().checked_sub(1)), is_takers(Some(last.index() + 1)));
-            Run { slots: SlotRange { first, last }, borders_taker }
-        });
-        Holdings { runs: runs.collect(), loads: loads.iter().map(|load| (load.slot, *load)).collect() }
+        let runs = free
+            .chunk_by(|one, next| one.last.index() + 1 == next.first.index())
+            .map(|run| {
+                let (first, last) = (run[0].first, run[run.len() - 1].last);
+                let borders_taker = (
+                    is_takers(first.index().checked_sub(1)),
+                    is_takers(Some(last.index() + 1)),
+                );
+                Run {
+                    slots: SlotRange { first, last },
+                    borders_taker,
+                }
+            });
+        Holdings {
+            runs: runs.collect(),
+            loads: loads.iter().map(|load| (load.slot, *load)).collect(),
+        }
     }
 
     /// Slots from the ends of runs: first from those that border the taker's, then from the shortest.
-    pub fn edges(mut self, Quota { least, wanted, most, mut room, hot }: Quota) -> Vec<SlotRange> {
+    pub fn edges(
+        mut self,
+        Quota {
+            least,
+            wanted,
+            most,
+            mut room,
+            hot,
+        }: Quota,
+    ) -> Vec<SlotRange> {
         self.runs.sort_by_key(|run| {
-            (Reverse(u8::from(run.borders_taker.0) + u8::from(run.borders_taker.1)), run.slots.count())
+            (
+                Reverse(u8::from(run.borders_taker.0) + u8::from(run.borders_taker.1)),
+                run.slots.count(),
+            )
         });
         let (mut taken, mut ranges) = (0, Vec::new());
         for run in &self.runs {
@@ -77,7 +106,11 @@ impl Holdings {
                 }
             }
             ranges.extend(
-                chosen.iter().min().zip(chosen.iter().max()).map(|(&first, &last)| SlotRange { first, last }),
+                chosen
+                    .iter()
+                    .min()
+                    .zip(chosen.iter().max())
+                    .map(|(&first, &last)| SlotRange { first, last }),
             );
             // What is left is not worth another range.
             if taken > 0 && taken >= wanted - wanted / 8 {
@@ -92,7 +125,11 @@ impl Holdings {
         let (mut taken, mut front) = (0, Vec::new());
         for range in self.runs.iter().map(|run| run.slots) {
             let fits = |slot: &Slot| {
-                let most = if taken == 0 { most } else { most.min(MOVE_BYTES_MAX) };
+                let most = if taken == 0 {
+                    most
+                } else {
+                    most.min(MOVE_BYTES_MAX)
+                };
                 taken += self.weight(*slot);
                 taken <= most
             };
@@ -108,22 +145,33 @@ impl Holdings {
     /// The busiest slots that have `least` requests a second each, `most` together, and fit in `room` bytes.
     pub fn hottest(&self, mut most: u32, least: u32, mut room: u64) -> Vec<SlotLoad> {
         let is_free = |load: &&SlotLoad| self.runs.iter().any(|run| run.slots.contains(load.slot));
-        let mut loads: Vec<_> =
-            self.loads.values().filter(|load| load.requests_per_second >= least).filter(is_free).collect();
+        let mut loads: Vec<_> = self
+            .loads
+            .values()
+            .filter(|load| load.requests_per_second >= least)
+            .filter(is_free)
+            .collect();
         loads.sort_by_key(|load| Reverse(load.requests_per_second));
         let take = |load: &SlotLoad| {
-            (most, room) = most.checked_sub(load.requests_per_second).zip(room.checked_sub(load.bytes))?;
+            (most, room) = most
+                .checked_sub(load.requests_per_second)
+                .zip(room.checked_sub(load.bytes))?;
             Some(*load)
         };
         loads.into_iter().filter_map(take).collect()
     }
 
     fn weight(&self, slot: Slot) -> u64 {
-        self.loads.get(&slot).map_or(0, |load| load.bytes.min(u64::MAX >> 16)) + SLOT_WEIGHT
+        self.loads
+            .get(&slot)
+            .map_or(0, |load| load.bytes.min(u64::MAX >> 16))
+            + SLOT_WEIGHT
     }
 
     fn requests(&self, slot: Slot) -> u32 {
-        self.loads.get(&slot).map_or(0, |load| load.requests_per_second)
+        self.loads
+            .get(&slot)
+            .map_or(0, |load| load.requests_per_second)
     }
 }
 
@@ -139,7 +187,10 @@ mod tests {
         for (id, (node, first, last)) in
             (1..).zip([(1, 0, 99), (2, 100, 199), (1, 200, 209), (3, 210, 16_383)])
         {
-            let slots = SlotRange { first: Slot::at(first), last: Slot::at(last) };
+            let slots = SlotRange {
+                first: Slot::at(first),
+                last: Slot::at(last),
+            };
             let tenure = Tenure {
                 id: TenureId(id),
                 batch: TenureId(id),
@@ -155,12 +206,27 @@ mod tests {
             bytes: 1000 - SLOT_WEIGHT,
             requests_per_second: if slot == 50 { 900 } else { 1 },
         };
-        let free: Vec<_> = map.tenures().filter(|it| it.log == LogId(1)).map(|it| it.slots).collect();
-        Holdings::new(&map, &free, &(0..100).chain(200..210).map(load).collect::<Vec<_>>(), NodeId(taker))
+        let free: Vec<_> = map
+            .tenures()
+            .filter(|it| it.log == LogId(1))
+            .map(|it| it.slots)
+            .collect();
+        Holdings::new(
+            &map,
+            &free,
+            &(0..100).chain(200..210).map(load).collect::<Vec<_>>(),
+            NodeId(taker),
+        )
     }
 
     fn quota(wanted: u64) -> Quota {
-        Quota { least: 0, wanted, most: u64::MAX, room: u64::MAX, hot: 100 }
+        Quota {
+            least: 0,
+            wanted,
+            most: u64::MAX,
+            room: u64::MAX,
+            hot: 100,
+        }
     }
 
     fn text(ranges: Vec<SlotRange>) -> Vec<String> {
@@ -176,7 +242,9 @@ mod tests {
     #[test]
     fn a_busy_slot_moves_only_for_its_requests() {
         assert_eq!(text(holdings(2).edges(quota(90_000))), ["200-209", "51-99"]);
-        assert!(matches!(holdings(2).hottest(1000, 50, u64::MAX)[..], [load] if load.slot == Slot::at(50)));
+        assert!(
+            matches!(holdings(2).hottest(1000, 50, u64::MAX)[..], [load] if load.slot == Slot::at(50))
+        );
         assert!(holdings(2).hottest(800, 50, u64::MAX).is_empty());
     }
 
@@ -189,7 +257,22 @@ mod tests {
 
     #[test]
     fn nothing_moves_that_does_not_fit() {
-        assert!(holdings(2).edges(Quota { room: 900, ..quota(30_000) }).is_empty());
-        assert!(holdings(2).edges(Quota { least: 5000, most: 4000, ..quota(30_000) }).is_empty());
+        assert!(
+            holdings(2)
+                .edges(Quota {
+                    room: 900,
+                    ..quota(30_000)
+                })
+                .is_empty()
+        );
+        assert!(
+            holdings(2)
+                .edges(Quota {
+                    least: 5000,
+                    most: 4000,
+                    ..quota(30_000)
+                })
+                .is_empty()
+        );
     }
 }

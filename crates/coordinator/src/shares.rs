@@ -59,7 +59,8 @@ pub enum Reason {
 impl Survey {
     pub fn reason(&self, donor: &Share) -> Option<Reason> {
         if donor.is_leaving {
-            return (donor.weight > 0.0 && donor.moves < MOVES_PER_LEAVER_MAX).then_some(Reason::Leaving);
+            return (donor.weight > 0.0 && donor.moves < MOVES_PER_LEAVER_MAX)
+                .then_some(Reason::Leaving);
         }
         if !self.is_calm || donor.moves > 0 || !donor.takes_writes {
             return None;
@@ -68,8 +69,9 @@ impl Survey {
             return home.can_take.then_some(Reason::Home(*home));
         }
         let is_uneven = |share: &Share| share.excess().abs() > share.fair * MEMORY_TOLERANCE;
-        let is_wanting =
-            |share: &Share| share.can_take && share.excess() < 0.0 && (is_uneven(share) || is_uneven(donor));
+        let is_wanting = |share: &Share| {
+            share.can_take && share.excess() < 0.0 && (is_uneven(share) || is_uneven(donor))
+        };
         // Slots that are going home will even memory out, and any other move would only have to be undone.
         if self.hosts.is_empty() && donor.excess() > 0.0 && self.shares.iter().any(is_wanting) {
             Some(Reason::Memory)
@@ -81,15 +83,31 @@ impl Survey {
     /// Those that the donor may be told to give to: its guests' homes, the `count` emptiest, and the coolest.
     pub fn likely_takers(&self, donor: &Share, count: usize) -> BTreeSet<NodeId> {
         let lowest = |figure: fn(&Share) -> f64| {
-            let mut others: Vec<_> = self.shares.iter().filter(|share| share.node != donor.node).collect();
+            let mut others: Vec<_> = self
+                .shares
+                .iter()
+                .filter(|share| share.node != donor.node)
+                .collect();
             others.sort_by(|one, other| {
-                other.can_take.cmp(&one.can_take).then(figure(one).total_cmp(&figure(other)))
+                other
+                    .can_take
+                    .cmp(&one.can_take)
+                    .then(figure(one).total_cmp(&figure(other)))
             });
             others.into_iter().take(count).map(|share| share.node)
         };
-        let homes = self.hosts.iter().filter(|(_, hosts)| hosts.contains(&donor.node)).map(|(&home, _)| home);
-        let coolest = self.is_too_busy(donor).then(|| lowest(|share| share.requests));
-        homes.chain(lowest(Share::excess)).chain(coolest.into_iter().flatten()).collect()
+        let homes = self
+            .hosts
+            .iter()
+            .filter(|(_, hosts)| hosts.contains(&donor.node))
+            .map(|(&home, _)| home);
+        let coolest = self
+            .is_too_busy(donor)
+            .then(|| lowest(|share| share.requests));
+        homes
+            .chain(lowest(Share::excess))
+            .chain(coolest.into_iter().flatten())
+            .collect()
     }
 
     pub fn is_too_busy(&self, share: &Share) -> bool {
@@ -111,10 +129,19 @@ impl Survey {
         }
         // Each move must be a real step, or nodes that cannot be evened out would trade crumbs
         // for ever. And more than the difference between the two would only turn it round.
-        let wanted = donor.excess().min(-taker.excess()).max(taker.fair * MEMORY_TOLERANCE / 2.0);
+        let wanted = donor
+            .excess()
+            .min(-taker.excess())
+            .max(taker.fair * MEMORY_TOLERANCE / 2.0);
         let least = ((taker.fair * MEMORY_TOLERANCE / 8.0) as u64).min(MOVE_BYTES_MAX / 2);
         let most = ((donor.excess() - taker.excess()) * 0.75) as u64;
-        Quota { least, wanted: (wanted as u64).min(MOVE_BYTES_MAX), most, room, hot: self.hot_slot() }
+        Quota {
+            least,
+            wanted: (wanted as u64).min(MOVE_BYTES_MAX),
+            most,
+            room,
+            hot: self.hot_slot(),
+        }
     }
 
     /// A slot with this many requests a second is not moved for the sake of memory.
@@ -124,8 +151,15 @@ impl Survey {
 
     /// A node whose slots the donor has: one that is free to take them, if there is any.
     fn home_awaiting(&self, donor: &Share) -> Option<&Share> {
-        let awaits = |home: &&Share| self.hosts.get(&home.node).is_some_and(|it| it.contains(&donor.node));
-        self.shares.iter().filter(awaits).max_by_key(|home| home.can_take)
+        let awaits = |home: &&Share| {
+            self.hosts
+                .get(&home.node)
+                .is_some_and(|it| it.contains(&donor.node))
+        };
+        self.shares
+            .iter()
+            .filter(awaits)
+            .max_by_key(|home| home.can_take)
     }
 }
 
@@ -138,7 +172,11 @@ impl Share {
     /// The most that one move home may bring it. Its guests, if it has any, will make more room later.
     pub fn welcome(&self, has_guests: bool) -> u64 {
         let lacking = (self.fair * HOME_TOLERANCE - self.excess()) as u64;
-        if has_guests { self.room() } else { self.room().min(lacking) }
+        if has_guests {
+            self.room()
+        } else {
+            self.room().min(lacking)
+        }
     }
 
     /// Also true of a node that wants no slots.

@@ -53,7 +53,10 @@ enum Step {
 impl Standby {
     pub fn new(backoff: u32) -> Standby {
         Standby {
-            step: Step::Load { at: 0, leader_is_gone: false },
+            step: Step::Load {
+                at: 0,
+                leader_is_gone: false,
+            },
             leader: None,
             known: None,
             backoff,
@@ -84,7 +87,10 @@ impl Standby {
     pub fn disconnected(&mut self, peer: Addr, refused: bool, turn: &mut Turn) {
         if self.leader == Some(peer) && matches!(self.step, Step::Watching { .. }) {
             if refused {
-                self.step = Step::Load { at: 0, leader_is_gone: true };
+                self.step = Step::Load {
+                    at: 0,
+                    leader_is_gone: true,
+                };
             } else {
                 turn.out.send(peer, ToCoordinator::Watching);
             }
@@ -93,28 +99,48 @@ impl Standby {
 
     /// `must_reach` is a value that the store's counter is known to have had.
     pub fn poll(&mut self, is_tick: bool, must_reach: u64, turn: &mut Turn) -> Time {
-        let patience = turn.config.ticks_in(|timing| timing.silence() + timing.renewal());
+        let patience = turn
+            .config
+            .ticks_in(|timing| timing.silence() + timing.renewal());
         match &mut self.step {
             Step::Load { at, leader_is_gone } if turn.ticks >= *at => {
                 turn.out.store.push(StoreRequest::Load);
-                self.step = Step::Loading { must_reach, leader_is_gone: *leader_is_gone };
+                self.step = Step::Loading {
+                    must_reach,
+                    leader_is_gone: *leader_is_gone,
+                };
             }
             Step::Watching { heard } if turn.ticks - *heard > patience << self.backoff => {
-                self.step = Step::Load { at: 0, leader_is_gone: true };
+                self.step = Step::Load {
+                    at: 0,
+                    leader_is_gone: true,
+                };
                 return turn.now;
             }
             Step::Watching { .. }
-                if is_tick && turn.ticks.is_multiple_of(turn.config.ticks_in(Timing::renewal)) =>
+                if is_tick
+                    && turn
+                        .ticks
+                        .is_multiple_of(turn.config.ticks_in(Timing::renewal)) =>
             {
-                self.leader.into_iter().for_each(|leader| turn.out.send(leader, ToCoordinator::Watching));
+                self.leader
+                    .into_iter()
+                    .for_each(|leader| turn.out.send(leader, ToCoordinator::Watching));
             }
             Step::Canvassing { state, since, .. }
                 if state.counter < must_reach || turn.ticks - *since > patience =>
             {
-                self.step = Step::Load { at: 0, leader_is_gone: true };
+                self.step = Step::Load {
+                    at: 0,
+                    leader_is_gone: true,
+                };
                 return turn.now;
             }
-            Step::Canvassing { state, was_answered: true, .. } => {
+            Step::Canvassing {
+                state,
+                was_answered: true,
+                ..
+            } => {
                 let ledger = claim(std::mem::take(state), turn);
                 self.step = Step::Claiming(Box::new(ledger));
             }
@@ -126,7 +152,10 @@ impl Standby {
 
     /// Returns the ledger once this coordinator is the active one.
     pub fn store_replied(&mut self, reply: StoreReply, turn: &mut Turn) -> Option<Ledger> {
-        let again = Step::Load { at: turn.ticks + 1, leader_is_gone: true };
+        let again = Step::Load {
+            at: turn.ticks + 1,
+            leader_is_gone: true,
+        };
         match (std::mem::replace(&mut self.step, again), reply) {
             (Step::Claiming(ledger), StoreReply::Appended) => return Some(*ledger),
             (Step::Loading { must_reach, .. }, StoreReply::Loaded { counter, .. })
@@ -150,8 +179,10 @@ impl Standby {
                 if self.failed_loads.is_power_of_two() {
                     tracing::warn!(?reply, times = self.failed_loads, "cannot read the store");
                 }
-                self.step =
-                    Step::Load { at: turn.ticks + turn.config.ticks_in(Timing::retry), leader_is_gone };
+                self.step = Step::Load {
+                    at: turn.ticks + turn.config.ticks_in(Timing::retry),
+                    leader_is_gone,
+                };
             }
             _ => {}
         }
@@ -162,18 +193,26 @@ impl Standby {
         self.known = Some((state.cluster, state.counter));
         let leader = state.map.coordinator.as_ref().map(|leader| leader.addr);
         let is_still_gone = std::mem::replace(&mut self.leader, leader) == leader && leader_is_gone;
-        if let Some(leader) = leader.filter(|&leader| leader != turn.config.addr && !is_still_gone) {
+        if let Some(leader) = leader.filter(|&leader| leader != turn.config.addr && !is_still_gone)
+        {
             turn.out.send(leader, ToCoordinator::Watching);
             self.step = Step::Watching { heard: turn.ticks };
         } else {
             canvass(&state, leader, turn);
-            self.step = Step::Canvassing { was_answered: !state.map.is_formed(), state, since: turn.ticks };
+            self.step = Step::Canvassing {
+                was_answered: !state.map.is_formed(),
+                state,
+                since: turn.ticks,
+            };
         }
     }
 }
 
 fn canvass(state: &State, leader: Option<Addr>, turn: &mut Turn) {
-    for member in turn.rng.choose_multiple(state.map.members.values(), NODES_CANVASSED) {
+    for member in turn
+        .rng
+        .choose_multiple(state.map.members.values(), NODES_CANVASSED)
+    {
         let ping = ToNode::Ping {
             node: member.id,
             counter: state.counter,

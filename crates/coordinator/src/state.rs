@@ -47,7 +47,11 @@ pub struct End {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Change {
-    Found { cluster: ClusterId, last_log: LogId, last_tenure: TenureId },
+    Found {
+        cluster: ClusterId,
+        last_log: LogId,
+        last_tenure: TenureId,
+    },
     Map(MapChange),
     Log(LogId, LogRecord),
     Milestone(LogId, Milestone),
@@ -69,7 +73,10 @@ impl LogRecord {
 
 impl State {
     pub fn load(counter: u64, records: &[Bytes]) -> Result<State, String> {
-        let mut state = State { counter, ..State::default() };
+        let mut state = State {
+            counter,
+            ..State::default()
+        };
         for bytes in records {
             let record: Record = match bytes.split_first() {
                 Some((&FORMAT_VERSION, rest)) => {
@@ -82,19 +89,32 @@ impl State {
                     ));
                 }
             };
-            record.changes.into_iter().for_each(|change| state.apply(change));
+            record
+                .changes
+                .into_iter()
+                .for_each(|change| state.apply(change));
             state.map.version = record.map_version;
         }
         Ok(state)
     }
 
     pub fn record(map_version: u64, changes: Vec<Change>) -> Bytes {
-        encode(&(FORMAT_VERSION, Record { map_version, changes }))
+        encode(&(
+            FORMAT_VERSION,
+            Record {
+                map_version,
+                changes,
+            },
+        ))
     }
 
     pub fn apply(&mut self, change: Change) {
         match change {
-            Change::Found { cluster, last_log, last_tenure } => {
+            Change::Found {
+                cluster,
+                last_log,
+                last_tenure,
+            } => {
                 (self.cluster, self.last_log, self.last_tenure) = (cluster, last_log, last_tenure);
             }
             Change::Map(change) => {
@@ -108,7 +128,9 @@ impl State {
                 self.logs.insert(log, record);
             }
             Change::Milestone(log, milestone) => {
-                self.logs.entry(log).and_modify(|record| record.milestone = milestone);
+                self.logs
+                    .entry(log)
+                    .and_modify(|record| record.milestone = milestone);
             }
             Change::Retire(log) => drop(self.logs.remove(&log)),
         }
@@ -116,15 +138,27 @@ impl State {
 
     /// The changes that turn an empty state into this one.
     pub fn to_changes(&self) -> Vec<Change> {
-        let found =
-            Change::Found { cluster: self.cluster, last_log: self.last_log, last_tenure: self.last_tenure };
-        let logs = self.logs.iter().map(|(&log, record)| Change::Log(log, record.clone()));
-        [found].into_iter().chain(self.map.to_changes().into_iter().map(Change::Map)).chain(logs).collect()
+        let found = Change::Found {
+            cluster: self.cluster,
+            last_log: self.last_log,
+            last_tenure: self.last_tenure,
+        };
+        let logs = self
+            .logs
+            .iter()
+            .map(|(&log, record)| Change::Log(log, record.clone()));
+        [found]
+            .into_iter()
+            .chain(self.map.to_changes().into_iter().map(Change::Map))
+            .chain(logs)
+            .collect()
     }
 
     /// The record of a log whose master has not been declared dead.
     pub fn live_log(&self, log: LogId) -> Option<&LogRecord> {
-        self.logs.get(&log).filter(|record| self.map.alive(record.node, log).is_some())
+        self.logs
+            .get(&log)
+            .filter(|record| self.map.alive(record.node, log).is_some())
     }
 
     pub fn dead_logs(&self) -> impl Iterator<Item = (LogId, &LogRecord)> {

@@ -10,12 +10,15 @@ use std::collections::BTreeMap;
 
 impl Active {
     pub fn administer(&mut self, request: AdminRequest, turn: &Turn) -> AdminReply {
-        let view = View { state: &self.ledger.committed, detector: &self.detector };
+        let view = View {
+            state: &self.ledger.committed,
+            detector: &self.detector,
+        };
         match request {
             AdminRequest::Status => AdminReply::Status(self.status(turn)),
-            AdminRequest::Drain { node, cancel } => {
-                self.drain(&node, cancel).map_or_else(AdminReply::Refused, |()| AdminReply::Done)
-            }
+            AdminRequest::Drain { node, cancel } => self
+                .drain(&node, cancel)
+                .map_or_else(AdminReply::Refused, |()| AdminReply::Done),
             AdminRequest::AcceptLoss(log) => match self.recoveries.get_mut(&log) {
                 Some(recovery) if recovery.incomplete(view, turn).is_some() => {
                     tracing::warn!(%log, "an operator accepts the loss of what is missing");
@@ -28,14 +31,21 @@ impl Active {
     }
 
     pub fn status(&self, turn: &Turn) -> Status {
-        let view = View { state: &self.ledger.committed, detector: &self.detector };
+        let view = View {
+            state: &self.ledger.committed,
+            detector: &self.detector,
+        };
         let map = &view.state.map;
         // Each node's slots, and those of them that have a dead source.
         let mut slots: BTreeMap<NodeId, (usize, usize)> = BTreeMap::new();
         for tenure in map.tenures().filter(|tenure| map.owner(tenure).is_some()) {
             let (all, inherited) = slots.entry(tenure.node).or_default();
             *all += tenure.slots.count();
-            if tenure.sources.iter().any(|source| view.state.live_log(source.log).is_none()) {
+            if tenure
+                .sources
+                .iter()
+                .any(|source| view.state.live_log(source.log).is_none())
+            {
                 *inherited += tenure.slots.count();
             }
         }
@@ -44,11 +54,20 @@ impl Active {
             let health = self.detector.health(member.id);
             let trusted = health.filter(|_| self.detector.is_responsive(member.id));
             let slots_served = trusted.map_or(0, |health| slots_served(health, slots, inherited));
-            NodeStatus { member: member.clone(), slots, slots_served, health }
+            NodeStatus {
+                member: member.clone(),
+                slots,
+                slots_served,
+                health,
+            }
         });
         let nodes: Vec<NodeStatus> = nodes.collect();
         let tenures: Vec<_> = map.tenures().collect();
-        let is_moving = |sources: &[Source]| sources.iter().any(|it| view.state.live_log(it.log).is_some());
+        let is_moving = |sources: &[Source]| {
+            sources
+                .iter()
+                .any(|it| view.state.live_log(it.log).is_some())
+        };
         let moving = tenures.iter().filter(|tenure| is_moving(&tenure.sources));
         Status {
             slots_moving: moving.map(|tenure| tenure.slots.count()).sum(),

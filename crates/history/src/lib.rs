@@ -48,11 +48,14 @@ impl<K: Ord> History<K> {
 
     /// For checking keys in parallel, with [`check_key`].
     pub fn keys(&self) -> impl Iterator<Item = (&K, &[Operation])> {
-        self.keys.iter().map(|(key, operations)| (key, operations.as_slice()))
+        self.keys
+            .iter()
+            .map(|(key, operations)| (key, operations.as_slice()))
     }
 
     pub fn check(&self) -> Result<(), (&K, Violation)> {
-        self.keys().try_for_each(|(key, operations)| check_key(operations).map_err(|found| (key, found)))
+        self.keys()
+            .try_for_each(|(key, operations)| check_key(operations).map_err(|found| (key, found)))
     }
 }
 
@@ -61,7 +64,11 @@ impl<K: Ord> History<K> {
 pub fn check_key(operations: &[Operation]) -> Result<(), Violation> {
     search::run(&problem::Problem::new(operations)).map_err(|stuck| {
         let stuck_at = operations[stuck.operation];
-        Violation { certain: stuck.certain, stuck_at, context: context(operations, &stuck_at) }
+        Violation {
+            certain: stuck.certain,
+            stuck_at,
+            context: context(operations, &stuck_at),
+        }
     })
 }
 
@@ -72,25 +79,41 @@ fn context(operations: &[Operation], stuck_at: &Operation) -> Vec<Operation> {
     sorted.sort_by_key(|operation| operation.sent);
     let end = sorted.partition_point(|operation| operation.sent <= stuck_at.answered);
     let is_cause = |operation: &Operation| {
-        operation.action.written().is_some_and(|value| stuck_at.outcome == Outcome::Value(Some(value)))
+        operation
+            .action
+            .written()
+            .is_some_and(|value| stuck_at.outcome == Outcome::Value(Some(value)))
     };
     let shown = |(index, operation): &(usize, Operation)| {
         (end.saturating_sub(SHOWN)..end).contains(index) || is_cause(operation)
     };
-    sorted.into_iter().enumerate().filter(shown).map(|(_, operation)| operation).collect()
+    sorted
+        .into_iter()
+        .enumerate()
+        .filter(shown)
+        .map(|(_, operation)| operation)
+        .collect()
 }
 
 impl<K> Default for History<K> {
     fn default() -> Self {
-        History { keys: BTreeMap::new() }
+        History {
+            keys: BTreeMap::new(),
+        }
     }
 }
 
 impl fmt::Display for Violation {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let verdict = if self.certain { "no order explains" } else { "gave up on explaining" };
+        let verdict = if self.certain {
+            "no order explains"
+        } else {
+            "gave up on explaining"
+        };
         write!(f, "{verdict} {}, among:", self.stuck_at)?;
-        self.context.iter().try_for_each(|operation| write!(f, "\n  {operation}"))
+        self.context
+            .iter()
+            .try_for_each(|operation| write!(f, "\n  {operation}"))
     }
 }
 

@@ -47,7 +47,9 @@ pub(crate) struct State {
 impl Action {
     pub(crate) fn written(self) -> Option<i64> {
         match self {
-            Action::Set(value) | Action::SetExpiring(value) | Action::SetIfAbsent(value) => Some(value),
+            Action::Set(value) | Action::SetExpiring(value) | Action::SetIfAbsent(value) => {
+                Some(value)
+            }
             Action::Get | Action::Delete | Action::Add(_) => None,
         }
     }
@@ -68,12 +70,19 @@ impl State {
         let next = match action {
             Action::Get => self,
             Action::SetIfAbsent(_) if self.value.is_some() => self,
-            Action::Set(value) | Action::SetIfAbsent(value) => State { value: Some(value), expiring: false },
-            Action::SetExpiring(value) => State { value: Some(value), expiring: true },
+            Action::Set(value) | Action::SetIfAbsent(value) => State {
+                value: Some(value),
+                expiring: false,
+            },
+            Action::SetExpiring(value) => State {
+                value: Some(value),
+                expiring: true,
+            },
             Action::Delete => State::default(),
-            Action::Add(amount) => {
-                State { value: Some(self.value.unwrap_or(0).wrapping_add(amount)), ..self }
-            }
+            Action::Add(amount) => State {
+                value: Some(self.value.unwrap_or(0).wrapping_add(amount)),
+                ..self
+            },
         };
         let fits = match outcome {
             Outcome::Unknown | Outcome::Done => true,
@@ -86,10 +95,19 @@ impl State {
 
 impl fmt::Display for Operation {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Operation { client, sent, answered, action, outcome } = self;
+        let Operation {
+            client,
+            sent,
+            answered,
+            action,
+            outcome,
+        } = self;
         match outcome {
             Outcome::Unknown => write!(f, "[{sent}..] client {client}: {action:?} -> {outcome:?}"),
-            _ => write!(f, "[{sent}..{answered}] client {client}: {action:?} -> {outcome:?}"),
+            _ => write!(
+                f,
+                "[{sent}..{answered}] client {client}: {action:?} -> {outcome:?}"
+            ),
         }
     }
 }

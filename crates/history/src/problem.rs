@@ -44,7 +44,11 @@ struct Seen {
 impl Problem {
     pub fn new(operations: &[Operation]) -> Problem {
         let unique = values_are_unique(operations);
-        let (seen, readers) = if unique { sightings(operations) } else { Default::default() };
+        let (seen, readers) = if unique {
+            sightings(operations)
+        } else {
+            Default::default()
+        };
         let rename = |value| match seen.get(&value) {
             Some(seen) => seen.name as i64,
             None if unique => UNSEEN,
@@ -52,9 +56,21 @@ impl Problem {
         };
         let mut steps = Vec::new();
         let mut doubts = BTreeMap::<Action, Vec<u64>>::new();
-        for (operation, &Operation { sent, answered, action, outcome, .. }) in operations.iter().enumerate() {
+        for (
+            operation,
+            &Operation {
+                sent,
+                answered,
+                action,
+                outcome,
+                ..
+            },
+        ) in operations.iter().enumerate()
+        {
             let sighting = action.written().and_then(|value| seen.get(&value));
-            let action = action.written().map_or(action, |value| action.writing(rename(value)));
+            let action = action
+                .written()
+                .map_or(action, |value| action.writing(rename(value)));
             let (answered, outcome) = match (outcome, sighting) {
                 (Outcome::Unknown, Some(seen)) => (seen.first_answered.max(sent), Outcome::Done),
                 (Outcome::Unknown, None) => {
@@ -66,21 +82,42 @@ impl Problem {
                 (Outcome::Value(value), _) => (answered, Outcome::Value(value.map(rename))),
                 _ => (answered, outcome),
             };
-            steps.push(Step { operation, sent, answered, action, outcome });
+            steps.push(Step {
+                operation,
+                sent,
+                answered,
+                action,
+                outcome,
+            });
         }
         steps.sort_by_key(|step| step.sent);
         doubts.values_mut().for_each(|sent| sent.sort_unstable());
-        let doubts = doubts.into_iter().map(|(action, sent)| Doubts { action, sent }).collect();
-        let only_grows = operations.iter().all(|each| matches!(each.action, Action::Get | Action::Add(0..)));
-        Problem { steps, doubts, readers, only_grows }
+        let doubts = doubts
+            .into_iter()
+            .map(|(action, sent)| Doubts { action, sent })
+            .collect();
+        let only_grows = operations
+            .iter()
+            .all(|each| matches!(each.action, Action::Get | Action::Add(0..)));
+        Problem {
+            steps,
+            doubts,
+            readers,
+            only_grows,
+        }
     }
 }
 
 fn values_are_unique(operations: &[Operation]) -> bool {
-    let mut values: Vec<_> = operations.iter().filter_map(|operation| operation.action.written()).collect();
+    let mut values: Vec<_> = operations
+        .iter()
+        .filter_map(|operation| operation.action.written())
+        .collect();
     values.sort_unstable();
     values.windows(2).all(|pair| pair[0] != pair[1])
-        && !operations.iter().any(|operation| matches!(operation.action, Action::Add(_)))
+        && !operations
+            .iter()
+            .any(|operation| matches!(operation.action, Action::Add(_)))
 }
 
 fn sightings(operations: &[Operation]) -> (BTreeMap<i64, Seen>, Vec<u32>) {
@@ -89,7 +126,10 @@ fn sightings(operations: &[Operation]) -> (BTreeMap<i64, Seen>, Vec<u32>) {
         if let Outcome::Value(Some(value)) = operation.outcome {
             let entry = seen.entry(value).or_insert_with(|| {
                 readers.push(0);
-                Seen { name: readers.len() - 1, first_answered: u64::MAX }
+                Seen {
+                    name: readers.len() - 1,
+                    first_answered: u64::MAX,
+                }
             });
             entry.first_answered = entry.first_answered.min(operation.answered);
             readers[entry.name] += 1;

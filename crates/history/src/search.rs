@@ -16,18 +16,29 @@ pub fn run(problem: &Problem) -> Result<(), Stuck> {
     let mut first_choice = 0;
     let mut furthest = (0, 0);
     for _ in 0..MOVES_MAX + MOVES_PER_STEP_MAX * problem.steps.len() {
-        let Some(&urgent) = search.open.first() else { return Ok(()) };
-        furthest = furthest.max((problem.steps[urgent].answered, problem.steps[urgent].operation));
+        let Some(&urgent) = search.open.first() else {
+            return Ok(());
+        };
+        furthest = furthest.max((
+            problem.steps[urgent].answered,
+            problem.steps[urgent].operation,
+        ));
         if let Some(taken) = search.advance(first_choice) {
             path.push(taken);
             first_choice = 0;
         } else if let Some(taken) = path.pop() {
             first_choice = search.undo(&taken);
         } else {
-            return Err(Stuck { operation: furthest.1, certain: true });
+            return Err(Stuck {
+                operation: furthest.1,
+                certain: true,
+            });
         }
     }
-    Err(Stuck { operation: furthest.1, certain: false })
+    Err(Stuck {
+        operation: furthest.1,
+        certain: false,
+    })
 }
 
 const MOVES_MAX: usize = 20_000_000;
@@ -97,14 +108,21 @@ impl<'a> Search<'a> {
     fn choice(&self, number: usize) -> Option<(Choice, State)> {
         let steps = &self.problem.steps;
         if let Some(&index) = self.open.get(number) {
-            let Step { action, outcome, .. } = steps[index];
+            let Step {
+                action, outcome, ..
+            } = steps[index];
             let state = self.state.after(action, outcome)?;
             // Of two equal steps, the one that must end sooner may as well go first.
-            let is_twin = |&other: &usize| (steps[other].action, steps[other].outcome) == (action, outcome);
-            return (!self.open[..number].iter().any(is_twin)).then_some((Choice::Step(index), state));
+            let is_twin =
+                |&other: &usize| (steps[other].action, steps[other].outcome) == (action, outcome);
+            return (!self.open[..number].iter().any(is_twin))
+                .then_some((Choice::Step(index), state));
         }
         let Some(kind) = (number - self.open.len()).checked_sub(1) else {
-            return self.state.expiring.then_some((Choice::Expire, State::default()));
+            return self
+                .state
+                .expiring
+                .then_some((Choice::Expire, State::default()));
         };
         let doubts = &self.problem.doubts[kind];
         let sent = *doubts.sent.get(self.doubts_used[kind] as usize)?;
@@ -113,12 +131,19 @@ impl<'a> Search<'a> {
     }
 
     fn take(&mut self, choice: Choice, state: State, next_choice: usize) -> Taken {
-        let taken = Taken { choice, next_choice, state: self.state, admitted: self.admitted };
+        let taken = Taken {
+            choice,
+            next_choice,
+            state: self.state,
+            admitted: self.admitted,
+        };
         self.state = state;
         match choice {
             Choice::Step(step) => {
                 self.open.retain(|&other| other != step);
-                self.readers_left_of(step).into_iter().for_each(|left| *left -= 1);
+                self.readers_left_of(step)
+                    .into_iter()
+                    .for_each(|left| *left -= 1);
                 self.admit();
             }
             Choice::Expire => {}
@@ -132,7 +157,9 @@ impl<'a> Search<'a> {
         match taken.choice {
             Choice::Step(step) => {
                 self.open.retain(|&other| other < taken.admitted);
-                self.readers_left_of(step).into_iter().for_each(|left| *left += 1);
+                self.readers_left_of(step)
+                    .into_iter()
+                    .for_each(|left| *left += 1);
                 self.insert_open(step);
             }
             Choice::Expire => {}
@@ -144,7 +171,10 @@ impl<'a> Search<'a> {
     fn admit(&mut self) {
         let steps = &self.problem.steps;
         while let Some(step) = steps.get(self.admitted)
-            && self.open.first().is_none_or(|&urgent| step.sent <= steps[urgent].answered)
+            && self
+                .open
+                .first()
+                .is_none_or(|&urgent| step.sent <= steps[urgent].answered)
         {
             self.insert_open(self.admitted);
             self.admitted += 1;
@@ -153,12 +183,16 @@ impl<'a> Search<'a> {
 
     fn insert_open(&mut self, step: usize) {
         let order = |step: usize| (self.problem.steps[step].answered, step);
-        let place = self.open.partition_point(|&other| order(other) < order(step));
+        let place = self
+            .open
+            .partition_point(|&other| order(other) < order(step));
         self.open.insert(place, step);
     }
 
     fn is_fitting_read(&self, step: usize) -> bool {
-        let Step { action, outcome, .. } = self.problem.steps[step];
+        let Step {
+            action, outcome, ..
+        } = self.problem.steps[step];
         let changes_nothing = matches!(
             (action, outcome),
             (Action::Get, _)
@@ -169,22 +203,33 @@ impl<'a> Search<'a> {
     }
 
     fn readers_left_of(&mut self, step: usize) -> Option<&mut u32> {
-        let Outcome::Value(Some(value)) = self.problem.steps[step].outcome else { return None };
+        let Outcome::Value(Some(value)) = self.problem.steps[step].outcome else {
+            return None;
+        };
         self.readers_left.get_mut(usize::try_from(value).ok()?)
     }
 
     /// Whether the present value, which cannot come back, has yet to be read by someone.
     fn is_awaited(&self) -> bool {
-        let name = self.state.value.and_then(|value| usize::try_from(value).ok());
-        name.and_then(|name| self.readers_left.get(name)).is_some_and(|&left| left > 0)
+        let name = self
+            .state
+            .value
+            .and_then(|value| usize::try_from(value).ok());
+        name.and_then(|name| self.readers_left.get(name))
+            .is_some_and(|&left| left > 0)
     }
 
     fn has_overshot(&self) -> bool {
         let is_passed = |&step: &usize| match self.problem.steps[step] {
-            Step { action: Action::Add(amount), outcome: Outcome::Value(Some(total)), .. } => {
-                Some(total.saturating_sub(amount)) < self.state.value
-            }
-            Step { outcome: Outcome::Value(value), .. } => value < self.state.value,
+            Step {
+                action: Action::Add(amount),
+                outcome: Outcome::Value(Some(total)),
+                ..
+            } => Some(total.saturating_sub(amount)) < self.state.value,
+            Step {
+                outcome: Outcome::Value(value),
+                ..
+            } => value < self.state.value,
             _ => false,
         };
         self.problem.only_grows && self.open.iter().any(is_passed)
@@ -195,8 +240,13 @@ impl<'a> Search<'a> {
         let open = self.open.iter().fold(0u64, |hash, &step| {
             (hash.rotate_left(29) ^ (step as u64 + 1)).wrapping_mul(0x9e37_79b9_7f4a_7c15)
         });
-        let visits = self.visited.entry((self.admitted, open, self.state)).or_default();
-        let is_first = !visits.iter().any(|used| used.iter().zip(&self.doubts_used).all(|(a, b)| a <= b));
+        let visits = self
+            .visited
+            .entry((self.admitted, open, self.state))
+            .or_default();
+        let is_first = !visits
+            .iter()
+            .any(|used| used.iter().zip(&self.doubts_used).all(|(a, b)| a <= b));
         if is_first {
             visits.push(self.doubts_used.clone());
         }

@@ -6,12 +6,23 @@ use scatterback_history::{Action, Operation, Outcome, check_key};
 type Line = (u64, u64, Action, Outcome);
 
 fn operation((sent, answered, action, outcome): Line) -> Operation {
-    Operation { client: 0, sent, answered, action, outcome }
+    Operation {
+        client: 0,
+        sent,
+        answered,
+        action,
+        outcome,
+    }
 }
 
 fn passes(lines: &[Line]) -> bool {
     let verdict = check_key(&lines.iter().copied().map(operation).collect::<Vec<_>>());
-    assert!(verdict.as_ref().err().is_none_or(|violation| violation.certain));
+    assert!(
+        verdict
+            .as_ref()
+            .err()
+            .is_none_or(|violation| violation.certain)
+    );
     verdict.is_ok()
 }
 
@@ -27,14 +38,41 @@ fn known_bad_histories_fail() {
         ("lost write", &[set, get(2, None)]),
         ("stale read", &[set, (2, 3, Set(2), Done), get(4, 1)]),
         ("invented value", &[set, get(2, 9)]),
-        ("read from the future", &[get(0, 1), (5, 0, Set(1), Unknown)]),
-        ("revived key", &[set, (2, 3, Delete, Existed(true)), get(4, 1)]),
-        ("revived after expiry", &[(0, 1, SetExpiring(1), Done), get(2, None), get(4, 1)]),
-        ("unsaved write shown", &[set, (2, 0, Set(2), Unknown), get(4, 2), get(6, 1)]),
-        ("two winners", &[(0, 5, SetIfAbsent(1), Existed(false)), (0, 5, SetIfAbsent(2), Existed(false))]),
+        (
+            "read from the future",
+            &[get(0, 1), (5, 0, Set(1), Unknown)],
+        ),
+        (
+            "revived key",
+            &[set, (2, 3, Delete, Existed(true)), get(4, 1)],
+        ),
+        (
+            "revived after expiry",
+            &[(0, 1, SetExpiring(1), Done), get(2, None), get(4, 1)],
+        ),
+        (
+            "unsaved write shown",
+            &[set, (2, 0, Set(2), Unknown), get(4, 2), get(6, 1)],
+        ),
+        (
+            "two winners",
+            &[
+                (0, 5, SetIfAbsent(1), Existed(false)),
+                (0, 5, SetIfAbsent(2), Existed(false)),
+            ],
+        ),
         ("lost increment", &[add(0, 1), add(2, 1)]),
         ("doubled increment", &[(0, 0, Add(1), Unknown), add(2, 3)]),
-        ("doubled delete", &[(0, 0, Delete, Unknown), set, get(2, None), (4, 5, Set(2), Done), get(6, None)]),
+        (
+            "doubled delete",
+            &[
+                (0, 0, Delete, Unknown),
+                set,
+                get(2, None),
+                (4, 5, Set(2), Done),
+                get(6, None),
+            ],
+        ),
     ];
     for (name, lines) in cases {
         assert!(!passes(lines), "{name}");
@@ -43,7 +81,12 @@ fn known_bad_histories_fail() {
 
 #[test]
 fn a_write_of_unknown_outcome_may_happen_late_or_never() {
-    let lines = [(0, 0, Set(1), Unknown), (2, 3, Set(2), Done), get(4, 2), get(6, 1)];
+    let lines = [
+        (0, 0, Set(1), Unknown),
+        (2, 3, Set(2), Done),
+        get(4, 2),
+        get(6, 1),
+    ];
     assert!(passes(&lines) && passes(&lines[..3]));
 }
 
@@ -83,17 +126,35 @@ fn generate(
             register = (None, false);
         }
         let action = pick(rng, at as i64);
-        let outcome = if rng.u32(..doubt) == 0 { Unknown } else { outcome_of(register, action) };
+        let outcome = if rng.u32(..doubt) == 0 {
+            Unknown
+        } else {
+            outcome_of(register, action)
+        };
         if outcome != Unknown || rng.bool() {
             register = apply(register, action);
         }
-        (at - rng.u64(..width), at + rng.u64(..width), action, outcome)
+        (
+            at - rng.u64(..width),
+            at + rng.u64(..width),
+            action,
+            outcome,
+        )
     };
     (width..width + length).map(line).collect()
 }
 
 fn string_action(rng: &mut Rng, value: i64) -> Action {
-    [Get, Get, Get, Set(value), Set(value), SetExpiring(value), SetIfAbsent(value), Delete][rng.usize(..8)]
+    [
+        Get,
+        Get,
+        Get,
+        Set(value),
+        Set(value),
+        SetExpiring(value),
+        SetIfAbsent(value),
+        Delete,
+    ][rng.usize(..8)]
 }
 
 fn counter_action(rng: &mut Rng, _: i64) -> Action {
@@ -102,17 +163,29 @@ fn counter_action(rng: &mut Rng, _: i64) -> Action {
 
 fn any_action(rng: &mut Rng, _: i64) -> Action {
     let value = rng.i64(0..3);
-    if rng.bool() { Add(value - 1) } else { string_action(rng, value) }
+    if rng.bool() {
+        Add(value - 1)
+    } else {
+        string_action(rng, value)
+    }
 }
 
 fn some_order_fits(register: Register, left: &[Line]) -> bool {
-    let Some(deadline) = left.iter().filter(|line| line.3 != Unknown).map(|line| line.1).min() else {
+    let Some(deadline) = left
+        .iter()
+        .filter(|line| line.3 != Unknown)
+        .map(|line| line.1)
+        .min()
+    else {
         return true;
     };
     let fits_first = |(index, &(sent, _, action, outcome)): (usize, &Line)| {
         sent <= deadline
             && (outcome == Unknown || outcome == outcome_of(register, action))
-            && some_order_fits(apply(register, action), &[&left[..index], &left[index + 1..]].concat())
+            && some_order_fits(
+                apply(register, action),
+                &[&left[..index], &left[index + 1..]].concat(),
+            )
     };
     left.iter().enumerate().any(fits_first) || (register.1 && some_order_fits((None, false), left))
 }
@@ -122,7 +195,13 @@ fn the_verdict_is_that_of_trying_every_order() {
     let mut rng = Rng::with_seed(1);
     let mut failures = 0;
     for round in 0..60_000 {
-        let mut lines = generate(&mut rng, 8, 3, 4, [string_action, counter_action, any_action][round % 3]);
+        let mut lines = generate(
+            &mut rng,
+            8,
+            3,
+            4,
+            [string_action, counter_action, any_action][round % 3],
+        );
         let line = &mut lines[rng.usize(..8)];
         line.3 = outcome_of((rng.bool().then(|| rng.i64(0..10)), false), line.2);
         let expected = some_order_fits((None, false), &lines);
@@ -137,7 +216,11 @@ fn long_histories_with_thousands_of_unknown_outcomes_are_decided() {
     for pick in [string_action, counter_action] {
         let mut lines = generate(&mut Rng::with_seed(2), 200_000, 16, 100, pick);
         assert!(passes(&lines));
-        let early = lines.iter().find(|line| matches!(line.3, Value(Some(_)))).unwrap().3;
+        let early = lines
+            .iter()
+            .find(|line| matches!(line.3, Value(Some(_))))
+            .unwrap()
+            .3;
         lines.push((2_000, 2_001, Get, early));
         assert!(!passes(&lines));
     }

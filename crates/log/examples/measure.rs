@@ -37,23 +37,35 @@ struct Master {
 
 fn main() {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
-    let numbers: Vec<f64> =
-        arguments.iter().skip(1).map(|number| number.parse().expect("a number")).collect();
+    let numbers: Vec<f64> = arguments
+        .iter()
+        .skip(1)
+        .map(|number| number.parse().expect("a number"))
+        .collect();
     let config = |memory: f64, segment: f64| Config {
         memory_bytes: (memory as usize) << 20,
         segment_bytes: (segment as usize) << 10,
         hash_seed: [1, 2],
     };
     match (arguments.first().map(String::as_str), &numbers[..]) {
-        (Some("churn"), &[memory, segment, live, value, zipf, deletes]) => {
-            churn(config(memory, segment), live / 100.0, &vec![1; value as usize], zipf, deletes / 100.0)
-        }
-        (Some("replay"), &[memory, segment, slots, value]) => {
-            replay(config(memory, segment), slots as u64, &vec![1; value as usize])
-        }
-        (Some("inherit"), &[memory, segment, live, value, inherited]) => {
-            inherit(config(memory, segment), live / 100.0, &vec![1; value as usize], inherited / 100.0)
-        }
+        (Some("churn"), &[memory, segment, live, value, zipf, deletes]) => churn(
+            config(memory, segment),
+            live / 100.0,
+            &vec![1; value as usize],
+            zipf,
+            deletes / 100.0,
+        ),
+        (Some("replay"), &[memory, segment, slots, value]) => replay(
+            config(memory, segment),
+            slots as u64,
+            &vec![1; value as usize],
+        ),
+        (Some("inherit"), &[memory, segment, live, value, inherited]) => inherit(
+            config(memory, segment),
+            live / 100.0,
+            &vec![1; value as usize],
+            inherited / 100.0,
+        ),
         _ => eprintln!("see the top of measure.rs for the arguments"),
     }
 }
@@ -83,13 +95,19 @@ fn churn(config: Config, live: f64, value: &[u8], zipf: f64, deletes: f64) {
             disk.push(master.log.usage().disk_bytes as f64 / entry_bytes);
             let since = Seq(master.log.last_seq().0.saturating_sub(RECENT_WRITES));
             recent.push(
-                master.disk.values().filter(|(_, seq)| *seq > since).map(|(bytes, _)| *bytes as f64).sum(),
+                master
+                    .disk
+                    .values()
+                    .filter(|(_, seq)| *seq > since)
+                    .map(|(bytes, _)| *bytes as f64)
+                    .sum(),
             );
         }
     }
     let mean = |samples: &[f64]| samples.iter().sum::<f64>() / samples.len() as f64;
     master.turns.sort_unstable();
-    let turn_us = |share: f64| master.turns[((master.turns.len() - 1) as f64 * share) as usize].as_micros();
+    let turn_us =
+        |share: f64| master.turns[((master.turns.len() - 1) as f64 * share) as usize].as_micros();
     println!(
         "{:.0} ns a write, amplification {:.2}, disk {:.3} (most {:.3}), recent {:.1} MB, turns {}/{}/{} us",
         start.elapsed().as_nanos() as f64 / writes as f64,
@@ -111,19 +129,29 @@ fn draw_rank(rng: &mut Rng, count: f64, zipf: f64) -> usize {
 
 /// Replays one slot into a master that has run for long enough to fill its memory with garbage.
 fn inherit(config: Config, live: f64, value: &[u8], inherited: f64) {
-    let (mut old, mut heir, mut rng) = (Master::new(config, 1), Master::new(config, 41), Rng::with_seed(1));
+    let (mut old, mut heir, mut rng) = (
+        Master::new(config, 1),
+        Master::new(config, 41),
+        Rng::with_seed(1),
+    );
     old.first_slot = 41;
     old.fill(inherited, value);
     let mut keys: Vec<u64> = (0..heir.fill(live, value)).collect();
     rng.shuffle(&mut keys);
     for _ in 0..keys.len() / 2 {
-        heir.write(keys[draw_rank(&mut rng, keys.len() as f64, 0.7)], Some(value));
+        heir.write(
+            keys[draw_rank(&mut rng, keys.len() as f64, 0.7)],
+            Some(value),
+        );
         // At a server's usual load, the cleaner has all the turns that it wants.
         while heir.poll() {}
     }
     let cleaning = heir.turns.iter().sum::<Duration>() / (keys.len() / 2) as u32;
     let free = 100.0 - heir.log.usage().used_bytes as f64 / config.memory_bytes as f64 * 100.0;
-    println!("{}, {free:.1}% was free, cleaning took {cleaning:?} a write", heir.take_in(&old));
+    println!(
+        "{}, {free:.1}% was free, cleaning took {cleaning:?} a write",
+        heir.take_in(&old)
+    );
 }
 
 fn replay(config: Config, slots: u64, value: &[u8]) {
@@ -133,7 +161,10 @@ fn replay(config: Config, slots: u64, value: &[u8]) {
     let (start, mut rng) = (Instant::now(), Rng::with_seed(1));
     for _ in 0..1_000_000 {
         let (slot, key) = new.key(rng.u64(..count));
-        assert_eq!(new.log.get(slot, &key).map(|entry| entry.value), Some(value));
+        assert_eq!(
+            new.log.get(slot, &key).map(|entry| entry.value),
+            Some(value)
+        );
     }
     println!(
         "{speed}, {} ns a read, {:.1} bytes a key",
@@ -173,14 +204,25 @@ impl Master {
     fn key(&self, number: u64) -> (Slot, [u8; 24]) {
         let mut key = [0; 24];
         key[..8].copy_from_slice(&number.to_le_bytes());
-        (Slot::at((self.first_slot + number % self.slots) as usize), key)
+        (
+            Slot::at((self.first_slot + number % self.slots) as usize),
+            key,
+        )
     }
 
     fn write(&mut self, number: u64, value: Option<&[u8]>) {
         let (slot, key) = &self.key(number);
-        let set = |value| Write { kind: Kind::String, expires_at_ms: None, key, value };
+        let set = |value| Write {
+            kind: Kind::String,
+            expires_at_ms: None,
+            key,
+            value,
+        };
         loop {
-            match self.log.append(*slot, &[value.map_or(Write::tombstone(key), set)]) {
+            match self
+                .log
+                .append(*slot, &[value.map_or(Write::tombstone(key), set)])
+            {
                 Ok(seq) if seq.0 % WRITES_PER_POLL == 0 => break,
                 Ok(_) => return,
                 Err(AppendError::CleanerBehind) => _ = self.poll(),
@@ -198,19 +240,32 @@ impl Master {
         let ((order, orders), (deliver, delivered)) = (channel(), channel());
         if std::thread::available_parallelism().is_ok_and(|cores| cores.get() > 1) {
             std::thread::spawn(move || {
-                orders.iter().map(PageOrder::fill).try_for_each(|it| deliver.send(it))
+                orders
+                    .iter()
+                    .map(PageOrder::fill)
+                    .try_for_each(|it| deliver.send(it))
             });
         }
-        old.log.slot_sizes().into_iter().for_each(|(slot, size)| self.log.expect_entries(slot, size.entries));
+        old.log
+            .slot_sizes()
+            .into_iter()
+            .for_each(|(slot, size)| self.log.expect_entries(slot, size.entries));
         for (&buffer, &(length, _)) in old.disk.iter().rev() {
-            let mut unsent = old.log.bytes(buffer, 0..length).expect("nothing was cleaned");
+            let mut unsent = old
+                .log
+                .bytes(buffer, 0..length)
+                .expect("nothing was cleaned");
             while !(unsent.is_empty() && received.is_empty()) {
                 // Not timed: it stands for the read from a socket, which leaves the bytes in the cache.
-                let more = unsent.len().min(TURN_BYTES + ENTRY_BYTES_MAX - received.len());
+                let more = unsent
+                    .len()
+                    .min(TURN_BYTES + ENTRY_BYTES_MAX - received.len());
                 received.extend_from_slice(unsent.split_off(..more).expect("there is that much"));
                 let start = Instant::now();
                 delivered.try_iter().for_each(|pages| self.log.stock(pages));
-                self.log.order_pages(left as u64).for_each(|pages| _ = order.send(pages));
+                self.log
+                    .order_pages(left as u64)
+                    .for_each(|pages| _ = order.send(pages));
                 let consumed = match self.log.replay(&received, TURN_BYTES) {
                     Err(ReplayError::CleanerBehind) => 0,
                     other => other.expect("it fits"),
@@ -223,7 +278,10 @@ impl Master {
         }
         let rate = old.appended_bytes as u128 / turns.iter().sum::<Duration>().as_micros();
         turns.sort_unstable();
-        let (median, worst) = (turns[turns.len() / 2].as_micros(), turns[turns.len() - 1].as_micros());
+        let (median, worst) = (
+            turns[turns.len() / 2].as_micros(),
+            turns[turns.len() - 1].as_micros(),
+        );
         format!("replay {rate} MB/s (turns {median}/{worst} us)")
     }
 
@@ -231,20 +289,27 @@ impl Master {
     fn poll(&mut self) -> bool {
         while let Some(appended) = self.log.take_appended(usize::MAX) {
             self.appended_bytes += appended.range.len();
-            self.disk.insert(appended.buffer, (appended.range.end, appended.last_seq));
+            self.disk
+                .insert(appended.buffer, (appended.range.end, appended.last_seq));
             self.log.mark_saved(appended.last_seq);
         }
         let start = Instant::now();
-        let has_more = self.log.maintain((start - self.start).as_millis() as u64, true);
+        let has_more = self
+            .log
+            .maintain((start - self.start).as_millis() as u64, true);
         if has_more {
             self.turns.push(start.elapsed());
         }
         while let Some(revision) = self.log.take_revision() {
             for side in revision.added {
                 self.copied_bytes += side.length;
-                self.disk.insert(side.buffer, (side.length, side.highest_seq));
+                self.disk
+                    .insert(side.buffer, (side.length, side.highest_seq));
             }
-            revision.removed.iter().for_each(|buffer| _ = self.disk.remove(buffer));
+            revision
+                .removed
+                .iter()
+                .for_each(|buffer| _ = self.disk.remove(buffer));
             self.log.revision_done(revision.id);
         }
         has_more

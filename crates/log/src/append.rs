@@ -21,7 +21,10 @@ impl Log {
     /// Appends one record, which survives a crash whole or not at all, and returns its last sequence
     /// number. Of two writes to one key the later wins. The slot must have been adopted.
     pub fn append(&mut self, slot: Slot, writes: &[Write]) -> Result<Seq, AppendError> {
-        let tenure = self.index.tenure(slot).expect("only adopted slots are written to");
+        let tenure = self
+            .index
+            .tenure(slot)
+            .expect("only adopted slots are written to");
         if writes.is_empty() {
             return Ok(self.last_seq);
         }
@@ -34,7 +37,8 @@ impl Log {
             self.last_seq = seq;
             let hash = self.index.hash(slot, write.key);
             self.index.prefetch(hash);
-            let encode = |out: &mut [u8]| write.encode(slot, tenure, seq, number == writes.len(), out);
+            let encode =
+                |out: &mut [u8]| write.encode(slot, tenure, seq, number == writes.len(), out);
             let location = self.buffers.push(head, write.encoded_bytes(), encode);
             let old = self.find(hash, write.key);
             self.note_replacement(slot, location, old.map(|old| old.location));
@@ -47,7 +51,8 @@ impl Log {
         self.buffers.clock += bytes as u64;
         self.revisions.disk_bytes += bytes;
         self.revisions.planned_disk_bytes += bytes;
-        self.unsaved.push(head, start..start + bytes, first_seq, self.last_seq);
+        self.unsaved
+            .push(head, start..start + bytes, first_seq, self.last_seq);
         Ok(self.last_seq)
     }
 
@@ -61,8 +66,9 @@ impl Log {
 
     /// A full log refuses only growth: deletes and overwrites that are no larger are how it gets room again.
     fn admit(&mut self, slot: Slot, writes: &[Write], bytes: usize) -> Result<(), AppendError> {
-        let too_large =
-            |write: &Write| write.key.len() > KEY_BYTES_MAX || write.value.len() > self.value_bytes_max();
+        let too_large = |write: &Write| {
+            write.key.len() > KEY_BYTES_MAX || write.value.len() > self.value_bytes_max()
+        };
         if bytes > self.record_bytes_max() || writes.iter().any(too_large) {
             return Err(AppendError::TooLarge);
         }
@@ -70,9 +76,18 @@ impl Log {
         let is_tombstone = |write: &Write| write.kind == Kind::Tombstone;
         let is_receipt = |write: &Write| matches!(write.kind, Kind::Receipts | Kind::Horizon);
         let only_deletes = writes.iter().any(is_tombstone)
-            && writes.iter().all(|write| is_tombstone(write) || is_receipt(write));
-        let ceiling = if only_deletes { self.config.memory_bytes } else { self.ceiling_bytes() };
-        let limit = self.growth_limit.unwrap_or(u64::MAX).min(self.capacity_bytes() as u64) as usize;
+            && writes
+                .iter()
+                .all(|write| is_tombstone(write) || is_receipt(write));
+        let ceiling = if only_deletes {
+            self.config.memory_bytes
+        } else {
+            self.ceiling_bytes()
+        };
+        let limit = self
+            .growth_limit
+            .unwrap_or(u64::MAX)
+            .min(self.capacity_bytes() as u64) as usize;
         let grown = self.live_bytes() - self.tombstone_bytes() + bytes;
         if grown > limit - limit / 32 {
             // Some of what fills the log may have expired.
@@ -85,17 +100,30 @@ impl Log {
         {
             return Err(AppendError::OutOfMemory);
         }
-        if self.claim(bytes, ceiling) { Ok(()) } else { Err(AppendError::CleanerBehind) }
+        if self.claim(bytes, ceiling) {
+            Ok(())
+        } else {
+            Err(AppendError::CleanerBehind)
+        }
     }
 
     /// The size of the values that these writes would turn into garbage.
     fn replaced_bytes(&self, slot: Slot, writes: &[Write]) -> usize {
         let find = |write: &Write| self.find(self.index.hash(slot, write.key), write.key);
-        let mut replaced: Vec<_> = writes.iter().filter_map(find).map(|found| found.location).collect();
+        let mut replaced: Vec<_> = writes
+            .iter()
+            .filter_map(find)
+            .map(|found| found.location)
+            .collect();
         replaced.sort_unstable_by_key(|location| location.0);
         replaced.dedup();
-        let entries = replaced.into_iter().map(|location| self.buffers.entry(location));
-        entries.filter(|entry| entry.kind() != Kind::Tombstone).map(|entry| entry.len()).sum()
+        let entries = replaced
+            .into_iter()
+            .map(|location| self.buffers.entry(location));
+        entries
+            .filter(|entry| entry.kind() != Kind::Tombstone)
+            .map(|entry| entry.len())
+            .sum()
     }
 
     fn head_with_room(&mut self, bytes: usize) -> Handle {

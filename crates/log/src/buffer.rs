@@ -90,7 +90,10 @@ impl Buffer {
     /// Reads only what was added since the last call, which is best done while that is in the cache.
     pub fn checksum(&mut self) -> u32 {
         let (length, sum) = self.summed;
-        self.summed = (self.held.end, checksum::extend(sum, &self.bytes()[length..]));
+        self.summed = (
+            self.held.end,
+            checksum::extend(sum, &self.bytes()[length..]),
+        );
         self.summed.1
     }
 
@@ -106,14 +109,22 @@ impl Buffer {
     /// track of walks that take turns.
     #[inline]
     pub fn prefetch_after(&self, passed: Range<usize>) {
-        let ahead = self.region.get(passed.start + PREFETCH_BYTES..).unwrap_or_default();
-        ahead.iter().take(passed.len().min(PREFETCH_BYTES)).step_by(64).for_each(prefetch);
+        let ahead = self
+            .region
+            .get(passed.start + PREFETCH_BYTES..)
+            .unwrap_or_default();
+        ahead
+            .iter()
+            .take(passed.len().min(PREFETCH_BYTES))
+            .step_by(64)
+            .for_each(prefetch);
     }
 
     /// Starts loading the place of these bytes, counted from its end, if writing there would miss the cache.
     #[inline]
     pub fn prefetch_room(&self, bytes: Range<usize>) {
-        self.region.prefetch_fresh(self.held.end + bytes.start..self.held.end + bytes.end);
+        self.region
+            .prefetch_fresh(self.held.end + bytes.start..self.held.end + bytes.end);
     }
 
     /// Nothing more will be added.
@@ -189,7 +200,9 @@ impl Buffers {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (Handle, &Buffer)> {
-        (0..).zip(&self.places).filter_map(|(place, buffer)| Some((Handle(place), buffer.as_ref()?)))
+        (0..)
+            .zip(&self.places)
+            .filter_map(|(place, buffer)| Some((Handle(place), buffer.as_ref()?)))
     }
 
     /// An entry from a log with larger segments gets a buffer to itself.
@@ -254,12 +267,15 @@ impl Buffers {
     #[inline]
     pub fn transfer(&mut self, from: Location, to: Handle) -> Location {
         let (source, offset) = self.unpack(from);
-        let Ok([Some(source), Some(target)]) = self.places.get_disjoint_mut([source.0, to.0]) else {
+        let Ok([Some(source), Some(target)]) = self.places.get_disjoint_mut([source.0, to.0])
+        else {
             unreachable!("an entry moves between two buffers that exist");
         };
         let entry = source.entry(offset);
         self.held_bytes += entry.len();
-        let offset = target.push(entry.len(), self.clock, |out| entry.copy_to(entry.tenure(), out));
+        let offset = target.push(entry.len(), self.clock, |out| {
+            entry.copy_to(entry.tenure(), out)
+        });
         self.kill(from, None);
         self.location(to, offset)
     }
@@ -295,7 +311,9 @@ impl Buffers {
 
     /// The buffer has left the log on disk.
     pub fn remove(&mut self, handle: Handle) {
-        let buffer = self.places[handle.0].take().expect("no handle outlives its buffer");
+        let buffer = self.places[handle.0]
+            .take()
+            .expect("no handle outlives its buffer");
         assert!(buffer.live_bytes == 0 && buffer.held.is_empty());
         self.grave_bytes -= buffer.graves.capacity() * size_of::<u32>();
         self.handles.remove(&buffer.id);
@@ -319,7 +337,10 @@ impl Buffers {
     }
 
     pub fn unpack(&self, Location(packed): Location) -> (Handle, usize) {
-        (Handle((packed >> self.offset_bits) as usize), (packed & ((1 << self.offset_bits) - 1)) as usize)
+        (
+            Handle((packed >> self.offset_bits) as usize),
+            (packed & ((1 << self.offset_bits) - 1)) as usize,
+        )
     }
 }
 
@@ -328,13 +349,17 @@ impl Index<Handle> for Buffers {
 
     #[inline]
     fn index(&self, handle: Handle) -> &Buffer {
-        self.places[handle.0].as_ref().expect("no handle outlives its buffer")
+        self.places[handle.0]
+            .as_ref()
+            .expect("no handle outlives its buffer")
     }
 }
 
 impl IndexMut<Handle> for Buffers {
     #[inline]
     fn index_mut(&mut self, handle: Handle) -> &mut Buffer {
-        self.places[handle.0].as_mut().expect("no handle outlives its buffer")
+        self.places[handle.0]
+            .as_mut()
+            .expect("no handle outlives its buffer")
     }
 }

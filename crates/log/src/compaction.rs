@@ -21,7 +21,11 @@ impl Log {
     pub(crate) fn start_compaction(&mut self, handle: Handle) -> Compaction {
         let buffer = &mut self.buffers[handle];
         (buffer.stage, buffer.matches_disk) = (Stage::Compacting, false);
-        Compaction { buffer: handle, read: 0, written: 0 }
+        Compaction {
+            buffer: handle,
+            read: 0,
+            written: 0,
+        }
     }
 
     /// Returns the job if it is not finished.
@@ -33,14 +37,16 @@ impl Log {
             if job.read < end && buffer.live_bytes > 0 {
                 let (mut offset, stop) = (job.read, end.min(job.read + BATCH_BYTES));
                 while offset < stop && batch.len() < BATCH_ENTRIES {
-                    offset +=
-                        batch.push_mut(self.start_lookup(self.buffers.location(job.buffer, offset))).bytes;
+                    offset += batch
+                        .push_mut(self.start_lookup(self.buffers.location(job.buffer, offset)))
+                        .bytes;
                 }
                 self.prefetch_cells(&batch);
                 turn.look_up(batch.len());
                 for lookup in batch.drain(..) {
                     if let Some(found) = self.find_live(lookup) {
-                        self.buffers[job.buffer].slide(job.read..job.read + lookup.bytes, job.written);
+                        self.buffers[job.buffer]
+                            .slide(job.read..job.read + lookup.bytes, job.written);
                         self.index.relocate(
                             lookup.hash,
                             found,

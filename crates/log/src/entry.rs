@@ -105,7 +105,11 @@ pub fn entries(mut bytes: &[u8]) -> impl Iterator<Item = Result<RawEntry<'_>, Co
         }
         let entry = Encoded::parse(bytes);
         bytes = entry.map_or(&[], |entry| &bytes[entry.len()..]);
-        Some(entry.map(|entry| RawEntry { slot: entry.slot(), tenure: entry.tenure(), bytes: entry.bytes }))
+        Some(entry.map(|entry| RawEntry {
+            slot: entry.slot(),
+            tenure: entry.tenure(),
+            bytes: entry.bytes,
+        }))
     })
 }
 
@@ -122,23 +126,40 @@ impl Kind {
 
     fn from_byte(byte: u8) -> Option<Kind> {
         use Kind::*;
-        const ALL: [Kind; 8] = [Tombstone, String, Hash, LargeHash, Piece, Anchor, Receipts, Horizon];
+        const ALL: [Kind; 8] = [
+            Tombstone, String, Hash, LargeHash, Piece, Anchor, Receipts, Horizon,
+        ];
         ALL.get(usize::from(byte).wrapping_sub(1)).copied()
     }
 }
 
 impl<'a> Write<'a> {
     pub fn tombstone(key: &'a [u8]) -> Write<'a> {
-        Write { kind: Kind::Tombstone, expires_at_ms: None, key, value: &[] }
+        Write {
+            kind: Kind::Tombstone,
+            expires_at_ms: None,
+            key,
+            value: &[],
+        }
     }
 
     /// The room that it takes in the log.
     pub fn encoded_bytes(&self) -> usize {
-        HEADER_BYTES + self.expires_at_ms.map_or(0, |_| EXPIRY_BYTES) + self.key.len() + self.value.len()
+        HEADER_BYTES
+            + self.expires_at_ms.map_or(0, |_| EXPIRY_BYTES)
+            + self.key.len()
+            + self.value.len()
     }
 
     /// Fills `out`, which is [`Self::encoded_bytes`] long.
-    pub(crate) fn encode(&self, slot: Slot, tenure: TenureId, seq: Seq, ends_record: bool, out: &mut [u8]) {
+    pub(crate) fn encode(
+        &self,
+        slot: Slot,
+        tenure: TenureId,
+        seq: Seq,
+        ends_record: bool,
+        out: &mut [u8],
+    ) {
         let expires = self.expires_at_ms.map_or(0, |_| EXPIRES);
         let label = u16::from(slot) | expires | if ends_record { 0 } else { GOES_ON };
         put(out, KIND_AT, &(seq.0 << 8 | self.kind as u64).to_le_bytes());
@@ -168,18 +189,25 @@ impl<'a> Encoded<'a> {
         let open_ended = Encoded { header, bytes };
         let [low, middle, high] = open_ended.field(VALUE_LENGTH_AT);
         let length = open_ended.value_at() + u32::from_le_bytes([low, middle, high, 0]) as usize;
-        Ok(Encoded { header, bytes: bytes.get(..length).ok_or(Corrupt)? })
+        Ok(Encoded {
+            header,
+            bytes: bytes.get(..length).ok_or(Corrupt)?,
+        })
     }
 
     /// As [`Self::parse`], for bytes from outside.
     #[inline]
     pub fn checked(bytes: &'a [u8]) -> Result<Encoded<'a>, Corrupt> {
-        Encoded::parse(bytes).ok().filter(|entry| entry.is_sound()).ok_or(Corrupt)
+        Encoded::parse(bytes)
+            .ok()
+            .filter(|entry| entry.is_sound())
+            .ok_or(Corrupt)
     }
 
     #[inline]
     pub fn is_sound(self) -> bool {
-        Kind::from_byte(self.header[KIND_AT]).is_some() && self.crc() == checksum(&self.bytes[KIND_AT..])
+        Kind::from_byte(self.header[KIND_AT]).is_some()
+            && self.crc() == checksum(&self.bytes[KIND_AT..])
     }
 
     #[inline]
@@ -258,7 +286,12 @@ impl<'a> Encoded<'a> {
 }
 
 fn key_at(label: u16) -> usize {
-    HEADER_BYTES + if label & EXPIRES == 0 { 0 } else { EXPIRY_BYTES }
+    HEADER_BYTES
+        + if label & EXPIRES == 0 {
+            0
+        } else {
+            EXPIRY_BYTES
+        }
 }
 
 fn stamp(out: &mut [u8], crc: u32, label: u16, tenure: TenureId) {
@@ -281,7 +314,12 @@ fn put(out: &mut [u8], at: usize, bytes: &[u8]) {
 mod tests {
     use super::*;
 
-    const SET: Write = Write { kind: Kind::String, expires_at_ms: Some(0x0a0b), key: b"k", value: b"vv" };
+    const SET: Write = Write {
+        kind: Kind::String,
+        expires_at_ms: Some(0x0a0b),
+        key: b"k",
+        value: b"vv",
+    };
 
     fn record() -> Vec<u8> {
         let delete = Write::tombstone(b"gone");
@@ -304,7 +342,10 @@ mod tests {
     #[test]
     fn a_record_counts_whole_or_not_at_all() {
         let bytes = record();
-        assert_eq!(whole_records(&[&bytes[..], &[0; 100]].concat()), (bytes.len(), Seq(0x0406)));
+        assert_eq!(
+            whole_records(&[&bytes[..], &[0; 100]].concat()),
+            (bytes.len(), Seq(0x0406))
+        );
         for length in 0..bytes.len() {
             assert_eq!(whole_records(&bytes[..length]), (0, Seq(0)));
         }
@@ -327,7 +368,10 @@ mod tests {
         let mut copy = vec![0; original.len()];
         original.copy_to(TenureId(8), &mut copy);
         assert_eq!(whole_records(&copy), (copy.len(), Seq(0x0405)));
-        let expected = Entry { tenure: TenureId(8), ..original.decode() };
+        let expected = Entry {
+            tenure: TenureId(8),
+            ..original.decode()
+        };
         assert_eq!(Encoded::checked(&copy).unwrap().decode(), expected);
     }
 }

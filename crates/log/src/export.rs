@@ -7,9 +7,9 @@ use scatterback_protocol::{Seq, Slot};
 impl Log {
     /// Appends about `count` entries to `out`, and says where to go on, as [`Log::scan`] does.
     pub fn export(&self, slot: Slot, cursor: u32, count: usize, out: &mut Vec<u8>) -> Option<u32> {
-        self.index
-            .shard(slot)?
-            .scan(cursor, count, |location| out.extend_from_slice(self.buffers.entry(location).bytes()))
+        self.index.shard(slot)?.scan(cursor, count, |location| {
+            out.extend_from_slice(self.buffers.entry(location).bytes())
+        })
     }
 
     /// Appends the key's entry to `out`. For a key that has none, that is a tombstone older than any write,
@@ -20,7 +20,13 @@ impl Log {
             out.extend_from_slice(self.buffers.entry(found.location).bytes());
         } else if key.len() <= KEY_BYTES_MAX && absence.encoded_bytes() <= self.record_bytes_max() {
             out.resize(start + absence.encoded_bytes(), 0);
-            absence.encode(slot, self.tenure(slot).unwrap_or_default(), Seq(1), true, &mut out[start..]);
+            absence.encode(
+                slot,
+                self.tenure(slot).unwrap_or_default(),
+                Seq(1),
+                true,
+                &mut out[start..],
+            );
         }
     }
 }

@@ -122,12 +122,16 @@ impl Index {
     /// Forgets the slot, and returns the tables that it had.
     pub fn unassign(&mut self, slot: Slot) -> Vec<Table> {
         self.set_state(slot, None);
-        self.take_shard(slot).map_or(Vec::new(), |shard| shard.tables)
+        self.take_shard(slot)
+            .map_or(Vec::new(), |shard| shard.tables)
     }
 
     #[inline]
     pub fn hash(&self, slot: Slot, key: &[u8]) -> KeyHash {
-        KeyHash { slot, hash: self.hasher.hash(key) as u32 }
+        KeyHash {
+            slot,
+            hash: self.hasher.hash(key) as u32,
+        }
     }
 
     #[inline]
@@ -139,13 +143,18 @@ impl Index {
 
     #[inline]
     pub fn find(&self, key: KeyHash, accept: impl FnMut(Location) -> bool) -> Option<Found> {
-        let (position, location) = self.shard(key.slot)?.table(key.hash).find(key.hash, accept)?;
+        let (position, location) = self
+            .shard(key.slot)?
+            .table(key.hash)
+            .find(key.hash, accept)?;
         Some(Found { position, location })
     }
 
     #[inline]
     pub fn insert(&mut self, key: KeyHash, location: Location, entry: Tally) {
-        let position = self.shard_position(key.slot).unwrap_or_else(|| self.add_shard(key.slot));
+        let position = self
+            .shard_position(key.slot)
+            .unwrap_or_else(|| self.add_shard(key.slot));
         let shard = &mut self.shards[position];
         shard.tally += entry;
         self.total += entry;
@@ -168,14 +177,23 @@ impl Index {
     }
 
     pub fn expect(&mut self, slot: Slot, entries: u32) {
-        let position = self.shard_position(slot).unwrap_or_else(|| self.add_shard(slot));
+        let position = self
+            .shard_position(slot)
+            .unwrap_or_else(|| self.add_shard(slot));
         let shard = &mut self.shards[position];
         shard.expected = shard.expected.max(entries);
     }
 
     /// Points the key at a newer entry.
     #[inline]
-    pub fn replace(&mut self, key: KeyHash, found: Found, old: Tally, location: Location, new: Tally) {
+    pub fn replace(
+        &mut self,
+        key: KeyHash,
+        found: Found,
+        old: Tally,
+        location: Location,
+        new: Tally,
+    ) {
         let position = self.shard_position(key.slot).expect("the key was found");
         let shard = &mut self.shards[position];
         shard.table_mut(key.hash).replace(found.position, location);
@@ -189,7 +207,9 @@ impl Index {
     #[inline]
     pub fn relocate(&mut self, key: KeyHash, found: Found, location: Location) {
         let position = self.shard_position(key.slot).expect("the key was found");
-        self.shards[position].table_mut(key.hash).replace(found.position, location);
+        self.shards[position]
+            .table_mut(key.hash)
+            .replace(found.position, location);
     }
 
     pub fn remove(&mut self, key: KeyHash, found: Found, entry: Tally) {
@@ -209,21 +229,35 @@ impl Index {
     }
 
     pub fn shard(&self, slot: Slot) -> Option<&Shard> {
-        self.shard_position(slot).map(|position| &self.shards[position])
+        self.shard_position(slot)
+            .map(|position| &self.shards[position])
     }
 
     pub fn slot_sizes(&self) -> Vec<(Slot, Size)> {
-        let size = |tally: Tally| Size { bytes: tally.bytes, entries: tally.entries };
+        let size = |tally: Tally| Size {
+            bytes: tally.bytes,
+            entries: tally.entries,
+        };
         let filled = self.shards.iter().filter(|shard| shard.tally.entries > 0);
-        let mut sizes: Vec<_> = filled.map(|shard| (shard.slot, size(shard.tally))).collect();
+        let mut sizes: Vec<_> = filled
+            .map(|shard| (shard.slot, size(shard.tally)))
+            .collect();
         sizes.sort_unstable_by_key(|&(slot, _)| slot);
         sizes
     }
 
     fn set_state(&mut self, slot: Slot, state: Option<SlotState>) {
-        let unowned = |state| usize::from(matches!(state, Some(SlotState::Replaying | SlotState::Replayed)));
+        let unowned = |state| {
+            usize::from(matches!(
+                state,
+                Some(SlotState::Replaying | SlotState::Replayed)
+            ))
+        };
         self.unowned_slots += unowned(state);
-        self.unowned_slots -= unowned(std::mem::replace(&mut self.slots[slot.index()].state, state));
+        self.unowned_slots -= unowned(std::mem::replace(
+            &mut self.slots[slot.index()].state,
+            state,
+        ));
     }
 
     fn shard_position(&self, slot: Slot) -> Option<usize> {
@@ -262,7 +296,12 @@ impl Shard {
     }
 
     /// Visits about `count` locations from the hash `cursor` on, and returns the hash to go on from, if any.
-    pub fn scan(&self, mut cursor: u32, count: usize, mut visit: impl FnMut(Location)) -> Option<u32> {
+    pub fn scan(
+        &self,
+        mut cursor: u32,
+        count: usize,
+        mut visit: impl FnMut(Location),
+    ) -> Option<u32> {
         let (mut visited, mut last) = (0, None);
         loop {
             let table = self.table(cursor);
@@ -298,14 +337,21 @@ impl Shard {
     fn table_position(&self, hash: u32) -> usize {
         let round = 1 << self.tables.len().ilog2();
         let position = hash.reverse_bits() as usize & (2 * round - 1);
-        if position < self.tables.len() { position } else { position - round }
+        if position < self.tables.len() {
+            position
+        } else {
+            position - round
+        }
     }
 }
 
 impl Tally {
     #[inline]
     pub fn of(entry: Encoded) -> Tally {
-        let (bytes, tombstones) = (entry.len() as u64, u64::from(entry.kind() == Kind::Tombstone));
+        let (bytes, tombstones) = (
+            entry.len() as u64,
+            u64::from(entry.kind() == Kind::Tombstone),
+        );
         Tally {
             entries: 1,
             keys: u64::from(entry.kind().is_key()),

@@ -104,14 +104,26 @@ impl Log {
     /// cache misses, and this takes each step for all the keys, so that their misses overlap.
     pub fn prefetch(&self, keys: &[&[u8]]) {
         for keys in keys.chunks(PREFETCH_KEYS) {
-            let hashes: [_; PREFETCH_KEYS] =
-                std::array::from_fn(|at| keys.get(at).map(|key| self.index.hash(Slot::of(key), key)));
-            hashes.iter().flatten().for_each(|&hash| self.index.prefetch(hash));
-            let entries =
-                hashes.map(|hash| Some(self.buffers.bytes_at(self.index.find(hash?, |_| true)?.location)));
+            let hashes: [_; PREFETCH_KEYS] = std::array::from_fn(|at| {
+                keys.get(at).map(|key| self.index.hash(Slot::of(key), key))
+            });
+            hashes
+                .iter()
+                .flatten()
+                .for_each(|&hash| self.index.prefetch(hash));
+            let entries = hashes.map(|hash| {
+                Some(
+                    self.buffers
+                        .bytes_at(self.index.find(hash?, |_| true)?.location),
+                )
+            });
             // Three cache lines are all of a small entry.
             for line in [0, 64, 128] {
-                entries.iter().flatten().filter_map(|bytes| bytes.get(line)).for_each(prefetch);
+                entries
+                    .iter()
+                    .flatten()
+                    .filter_map(|bytes| bytes.get(line))
+                    .for_each(prefetch);
             }
         }
     }
@@ -125,7 +137,9 @@ impl Log {
         count: usize,
         mut visit: impl FnMut(Entry<'a>),
     ) -> Option<u32> {
-        self.index.shard(slot)?.scan(cursor, count, |location| visit(self.buffers.entry(location).decode()))
+        self.index.shard(slot)?.scan(cursor, count, |location| {
+            visit(self.buffers.entry(location).decode())
+        })
     }
 
     /// Counts expired keys too, until they are reclaimed.
@@ -166,7 +180,8 @@ impl Log {
 
     #[inline]
     pub(crate) fn find(&self, hash: KeyHash, key: &[u8]) -> Option<Found> {
-        self.index.find(hash, |location| self.buffers.entry(location).key() == key)
+        self.index
+            .find(hash, |location| self.buffers.entry(location).key() == key)
     }
 
     /// Makes the entry at `location` its key's newest, in place of `old`.
@@ -175,10 +190,21 @@ impl Log {
         let new = Tally::of(self.buffers.entry(location));
         let is_on_roster = |location| self.buffers.entry(location).kind().is_on_roster();
         if is_on_roster(location) && !old.is_some_and(|old| is_on_roster(old.location)) {
-            self.roster.insert(RosterPlace { slot: hash.slot, hash: hash.hash });
+            self.roster.insert(RosterPlace {
+                slot: hash.slot,
+                hash: hash.hash,
+            });
         }
-        let Some(old) = old else { return self.index.insert(hash, location, new) };
-        self.index.replace(hash, old, Tally::of(self.buffers.entry(old.location)), location, new);
+        let Some(old) = old else {
+            return self.index.insert(hash, location, new);
+        };
+        self.index.replace(
+            hash,
+            old,
+            Tally::of(self.buffers.entry(old.location)),
+            location,
+            new,
+        );
         self.buffers.kill(old.location, Some(hash.fingerprint()));
     }
 

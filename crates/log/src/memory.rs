@@ -62,7 +62,10 @@ impl Log {
         let fits = has_memory
             && self.buffers.spare_handles() > CLEANER_HANDLES
             && self.revisions.disk_bytes <= disk_bytes_max
-            && self.cleaner.clock_max.is_none_or(|clock_max| self.buffers.clock <= clock_max);
+            && self
+                .cleaner
+                .clock_max
+                .is_none_or(|clock_max| self.buffers.clock <= clock_max);
         if !fits {
             Mark::WriteHeldForCleaner.hit();
         }
@@ -71,7 +74,12 @@ impl Log {
 
     /// The memory that no cleaning can free, as things stand. Tombstones count while some slot has a source.
     pub(crate) fn lasting_bytes(&self) -> usize {
-        self.needed_bytes().saturating_sub(if self.index.all_owned() { self.tombstone_bytes() } else { 0 })
+        self.needed_bytes()
+            .saturating_sub(if self.index.all_owned() {
+                self.tombstone_bytes()
+            } else {
+                0
+            })
     }
 
     pub(crate) fn live_bytes(&self) -> usize {
@@ -90,7 +98,10 @@ impl Log {
     /// profit.
     pub(crate) fn capacity_bytes(&self) -> usize {
         let memory = self.config.memory_bytes;
-        memory - (memory / 20).max(memory / 50 + 2 * self.value_bytes_max()).min(memory / 2)
+        memory
+            - (memory / 20)
+                .max(memory / 50 + 2 * self.value_bytes_max())
+                .min(memory / 2)
     }
 
     /// Where the reserve for tombstones begins, so that even a full log can delete.

@@ -37,7 +37,10 @@ impl Log {
             let buffer = &mut self.buffers[victim];
             (buffer.stage, buffer.matches_disk) = (Stage::Victim, false);
         }
-        let cursors = victims.iter().map(|&victim| self.cursor(victim, 0)).collect();
+        let cursors = victims
+            .iter()
+            .map(|&victim| self.cursor(victim, 0))
+            .collect();
         let buffers = || victims.iter().map(|&victim| &self.buffers[victim]);
         let held_bytes = buffers().map(|buffer| buffer.held.len()).sum();
         let gain_bytes = buffers().map(Buffer::disk_garbage).sum();
@@ -53,7 +56,11 @@ impl Log {
 
     /// How far the clock may have run if writes are not to make garbage faster than this job removes it.
     pub(crate) fn earned_clock(&self, job: &Merge) -> u64 {
-        let left: usize = job.cursors.iter().map(|cursor| self.buffers[cursor.buffer].held.len()).sum();
+        let left: usize = job
+            .cursors
+            .iter()
+            .map(|cursor| self.buffers[cursor.buffer].held.len())
+            .sum();
         let earned = job.gain_bytes * (job.held_bytes - left) / job.held_bytes.max(1);
         job.began_at + (earned + self.release_bytes()) as u64
     }
@@ -70,7 +77,9 @@ impl Log {
             turn.look_up(batch.len());
             for lookup in batch.drain(..) {
                 if let Some(found) = self.find_live(lookup) {
-                    let survivor = self.buffers.side_with_room(&mut job.survivors, lookup.bytes);
+                    let survivor = self
+                        .buffers
+                        .side_with_room(&mut job.survivors, lookup.bytes);
                     let location = self.buffers.transfer(lookup.location, survivor);
                     self.index.relocate(lookup.hash, found, location);
                     turn.copy_to_new(lookup.bytes);
@@ -93,9 +102,11 @@ impl Log {
         let mut bytes = 0;
         while batch.len() < BATCH_ENTRIES && bytes < BATCH_BYTES {
             let unfinished = cursors.iter_mut().filter(|cursor| cursor.seq.is_some());
-            let Some(oldest) = unfinished.min_by_key(|cursor| cursor.seq) else { return };
-            let lookup =
-                batch.push_mut(self.start_lookup(self.buffers.location(oldest.buffer, oldest.offset)));
+            let Some(oldest) = unfinished.min_by_key(|cursor| cursor.seq) else {
+                return;
+            };
+            let lookup = batch
+                .push_mut(self.start_lookup(self.buffers.location(oldest.buffer, oldest.offset)));
             bytes += lookup.bytes;
             self.buffers[oldest.buffer].prefetch_after(oldest.offset..oldest.offset + lookup.bytes);
             *oldest = self.cursor(oldest.buffer, oldest.offset + lookup.bytes);
@@ -108,7 +119,9 @@ impl Log {
         let has_passed = |cursor: &Cursor| {
             cursor.seq.is_none() || cursor.offset >= self.buffers[cursor.buffer].held.start + step
         };
-        let Some(position) = cursors.iter().position(has_passed) else { return false };
+        let Some(position) = cursors.iter().position(has_passed) else {
+            return false;
+        };
         let victim = cursors[position].buffer;
         let held = self.buffers[victim].held.clone();
         let start = held.end.min(held.start + step);
@@ -123,6 +136,10 @@ impl Log {
     fn cursor(&self, handle: Handle, offset: usize) -> Cursor {
         let buffer = &self.buffers[handle];
         let has_more = offset < buffer.held.end && buffer.live_bytes > 0;
-        Cursor { buffer: handle, offset, seq: has_more.then(|| buffer.entry(offset).seq()) }
+        Cursor {
+            buffer: handle,
+            offset,
+            seq: has_more.then(|| buffer.entry(offset).seq()),
+        }
     }
 }

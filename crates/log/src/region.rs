@@ -24,7 +24,10 @@ impl Region {
             return Region::Heap(vec![0; bytes]);
         }
         let map = MmapMut::map_anon(bytes).expect("the system has no memory left for the log");
-        Region::Mapped { map, is_populated: false }
+        Region::Mapped {
+            map,
+            is_populated: false,
+        }
     }
 
     /// The bytes to write next. Their pages are taken several at a time, which costs less than a fault
@@ -32,7 +35,10 @@ impl Region {
     #[inline]
     pub fn fresh(&mut self, range: Range<usize>) -> &mut [u8] {
         let ahead = range.start.next_multiple_of(POPULATE_BYTES);
-        if let Region::Mapped { map, is_populated: false } = self
+        if let Region::Mapped {
+            map,
+            is_populated: false,
+        } = self
             && range.end > ahead
         {
             let end = range.end.next_multiple_of(POPULATE_BYTES).min(map.len());
@@ -45,14 +51,25 @@ impl Region {
     /// Pages that [`Self::fresh`] takes come zeroed, and so in the cache. Those of another thread do not.
     #[inline]
     pub fn prefetch_fresh(&self, range: Range<usize>) {
-        if let Region::Mapped { map, is_populated: true } = self {
-            map.get(range).unwrap_or_default().chunks(64).for_each(|line| prefetch(&line[0]));
+        if let Region::Mapped {
+            map,
+            is_populated: true,
+        } = self
+        {
+            map.get(range)
+                .unwrap_or_default()
+                .chunks(64)
+                .for_each(|line| prefetch(&line[0]));
         }
     }
 
     /// Gives back the pages that were taken beforehand, and lie beyond the first `used` bytes.
     pub fn trim(&mut self, used: usize) {
-        if let Region::Mapped { is_populated: is_populated @ true, .. } = self {
+        if let Region::Mapped {
+            is_populated: is_populated @ true,
+            ..
+        } = self
+        {
             *is_populated = false;
             self.shrink(0..self.len(), 0..used);
         }
@@ -74,7 +91,11 @@ impl Region {
                 for pages in [front, back].into_iter().filter(|pages| !pages.is_empty()) {
                     // SAFETY: the pages turn to zeros, which is like writing to them, and we hold `&mut`.
                     let advice = unsafe {
-                        map.unchecked_advise_range(UncheckedAdvice::DontNeed, pages.start, pages.len())
+                        map.unchecked_advise_range(
+                            UncheckedAdvice::DontNeed,
+                            pages.start,
+                            pages.len(),
+                        )
                     };
                     // It fails on locked memory, which then goes back when the whole region does.
                     drop(advice);
@@ -86,7 +107,10 @@ impl Region {
 
 impl From<Pages> for Region {
     fn from(Pages(map): Pages) -> Region {
-        Region::Mapped { map, is_populated: true }
+        Region::Mapped {
+            map,
+            is_populated: true,
+        }
     }
 }
 

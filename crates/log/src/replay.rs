@@ -39,7 +39,8 @@ impl Log {
     /// Says that a replay will bring the slot to about so many entries. Only speed depends on it.
     pub fn expect_entries(&mut self, slot: Slot, entries: u64) {
         if entries > 0 && self.index.tenure(slot).is_some() {
-            self.index.expect(slot, entries.try_into().unwrap_or(u32::MAX));
+            self.index
+                .expect(slot, entries.try_into().unwrap_or(u32::MAX));
         }
     }
 
@@ -50,7 +51,8 @@ impl Log {
     pub fn replay(&mut self, entries: &[u8], bytes_max: usize) -> Result<usize, ReplayError> {
         (self.replayed.unfinished, self.replayed.is_busy) = (true, true);
         let mut consumed = 0;
-        let outcome = self.replay_batches(entries, bytes_max.max(1).min(entries.len()), &mut consumed);
+        let outcome =
+            self.replay_batches(entries, bytes_max.max(1).min(entries.len()), &mut consumed);
         if let Some(&open) = self.replayed.buffers.last() {
             self.buffers[open].checksum();
         }
@@ -67,14 +69,19 @@ impl Log {
         if std::mem::take(&mut self.replayed.unfinished) {
             self.offer_replayed();
         }
-        self.replayed.revisions.retain(|&id| self.revisions.is_pending(id));
+        self.replayed
+            .revisions
+            .retain(|&id| self.revisions.is_pending(id));
         self.replayed.revisions.clone()
     }
 
     pub(crate) fn offer_replayed(&mut self) {
         let buffers = std::mem::take(&mut self.replayed.buffers);
         // Even with nothing to add, a revision must wait for the writes to which replayed entries lost.
-        for added in buffers.chunks(BUFFERS_PER_REVISION).chain(buffers.is_empty().then_some(&[][..])) {
+        for added in buffers
+            .chunks(BUFFERS_PER_REVISION)
+            .chain(buffers.is_empty().then_some(&[][..]))
+        {
             let id = self.offer_revision(added.to_vec(), Vec::new());
             self.replayed.revisions.push(id);
         }
@@ -99,7 +106,9 @@ impl Log {
                 offset += entry.len();
             }
             // A prefetch stalls while its page is looked up, and only neighbours' stalls overlap.
-            batch.iter().for_each(|&(_, hash)| self.index.prefetch(hash));
+            batch
+                .iter()
+                .for_each(|&(_, hash)| self.index.prefetch(hash));
             // The checksums are worked out while memory answers.
             let mut room = 0;
             let sound = batch.iter().take_while(|(entry, _)| {
@@ -123,20 +132,27 @@ impl Log {
 
     #[inline]
     fn replay_entry(&mut self, entry: Encoded, hash: KeyHash) -> Result<(), ReplayError> {
-        let Some(tenure) = self.index.tenure(hash.slot) else { return Ok(()) };
+        let Some(tenure) = self.index.tenure(hash.slot) else {
+            return Ok(());
+        };
         let old = self.find(hash, entry.key());
         if old.is_some_and(|old| self.buffers.entry(old.location).seq() >= entry.seq()) {
             return Ok(());
         }
         // A recovery may go beyond the capacity, but must leave the cleaner some room.
-        if self.lasting_bytes() + entry.len() > self.capacity_bytes().midpoint(self.ceiling_bytes()) {
+        if self.lasting_bytes() + entry.len() > self.capacity_bytes().midpoint(self.ceiling_bytes())
+        {
             return Err(ReplayError::OutOfMemory);
         }
         if !self.claim(entry.len(), self.ceiling_bytes()) {
             return Err(ReplayError::CleanerBehind);
         }
-        let side = self.buffers.side_with_room(&mut self.replayed.buffers, entry.len());
-        let location = self.buffers.push(side, entry.len(), |out| entry.copy_to(tenure, out));
+        let side = self
+            .buffers
+            .side_with_room(&mut self.replayed.buffers, entry.len());
+        let location = self
+            .buffers
+            .push(side, entry.len(), |out| entry.copy_to(tenure, out));
         self.link(hash, old, location);
         self.skip_past(entry.seq());
         self.revisions.planned_disk_bytes += entry.len();

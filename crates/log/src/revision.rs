@@ -52,16 +52,26 @@ impl Log {
 
     /// A recovery would now read the revision's `added`, and no longer its `removed`.
     pub fn revision_done(&mut self, id: RevisionId) {
-        let Some(Pending { added, removed }) = self.revisions.pending.remove(&id) else { return };
+        let Some(Pending { added, removed }) = self.revisions.pending.remove(&id) else {
+            return;
+        };
         self.revisions.merges_pending -= usize::from(!removed.is_empty());
         self.revisions.disk_bytes += self.disk_bytes_of(&added);
         self.revisions.disk_bytes -= self.disk_bytes_of(&removed);
-        added.into_iter().for_each(|handle| self.buffers[handle].stage = Stage::Settled);
-        removed.into_iter().for_each(|handle| self.buffers.remove(handle));
+        added
+            .into_iter()
+            .for_each(|handle| self.buffers[handle].stage = Stage::Settled);
+        removed
+            .into_iter()
+            .for_each(|handle| self.buffers.remove(handle));
         self.sweeper.has_news = true;
     }
 
-    pub(crate) fn offer_revision(&mut self, added: Vec<Handle>, removed: Vec<Handle>) -> RevisionId {
+    pub(crate) fn offer_revision(
+        &mut self,
+        added: Vec<Handle>,
+        removed: Vec<Handle>,
+    ) -> RevisionId {
         self.revisions.last_id += 1;
         let id = RevisionId(self.revisions.last_id);
         let describe = |&handle: &Handle| {
@@ -76,20 +86,32 @@ impl Log {
             }
         };
         let described = added.iter().map(describe).collect();
-        let ids = removed.iter().map(|&handle| self.buffers[handle].id).collect();
-        self.revisions.offered.push_back(Revision { id, added: described, removed: ids });
+        let ids = removed
+            .iter()
+            .map(|&handle| self.buffers[handle].id)
+            .collect();
+        self.revisions.offered.push_back(Revision {
+            id,
+            added: described,
+            removed: ids,
+        });
         // Only a merge removes anything. Replayed entries were counted as planned when they came.
         if !removed.is_empty() {
             self.revisions.merges_pending += 1;
             self.revisions.planned_disk_bytes += self.disk_bytes_of(&added);
             self.revisions.planned_disk_bytes -= self.disk_bytes_of(&removed);
         }
-        self.revisions.pending.insert(id, Pending { added, removed });
+        self.revisions
+            .pending
+            .insert(id, Pending { added, removed });
         id
     }
 
     fn disk_bytes_of(&self, buffers: &[Handle]) -> usize {
-        buffers.iter().map(|&handle| self.buffers[handle].disk_bytes).sum()
+        buffers
+            .iter()
+            .map(|&handle| self.buffers[handle].disk_bytes)
+            .sum()
     }
 }
 

@@ -20,11 +20,19 @@ impl Log {
     }
 
     /// The next place, and the keys there whose entries are [on the roster](crate::Kind::is_on_roster).
-    pub fn next_on_roster(&mut self, after: Option<RosterPlace>) -> Option<(RosterPlace, Vec<Vec<u8>>)> {
-        let place = *self.roster.range((after.map_or(Unbounded, Excluded), Unbounded)).next()?;
+    pub fn next_on_roster(
+        &mut self,
+        after: Option<RosterPlace>,
+    ) -> Option<(RosterPlace, Vec<Vec<u8>>)> {
+        let place = *self
+            .roster
+            .range((after.map_or(Unbounded, Excluded), Unbounded))
+            .next()?;
         let mut keys = Vec::new();
         self.scan(place.slot, place.hash, 1, |entry| {
-            if entry.kind.is_on_roster() && self.index.hash(place.slot, entry.key).hash == place.hash {
+            if entry.kind.is_on_roster()
+                && self.index.hash(place.slot, entry.key).hash == place.hash
+            {
                 keys.push(entry.key.to_vec());
             }
         });

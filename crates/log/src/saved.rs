@@ -40,18 +40,20 @@ enum Before {
 impl Log {
     /// As [`Self::get`], if the log ended with its last saved record.
     pub fn get_saved(&self, slot: Slot, key: &[u8]) -> Result<Option<Entry<'_>>, Superseded> {
-        let Some(found) = self.find(self.index.hash(slot, key), key) else { return Ok(None) };
+        let Some(found) = self.find(self.index.hash(slot, key), key) else {
+            return Ok(None);
+        };
         let mut location = found.location;
         for _ in 0..STEPS_BACK_MAX {
             let entry = self.buffers.entry(location);
             match self.before(entry.seq(), location) {
                 None => return Ok(Some(entry.decode())),
                 Some(Before::Nothing) => return Ok(None),
-                Some(Before::Entry { location: earlier, buffer, compactions })
-                    if self.is_unmoved(buffer, compactions) =>
-                {
-                    location = earlier
-                }
+                Some(Before::Entry {
+                    location: earlier,
+                    buffer,
+                    compactions,
+                }) if self.is_unmoved(buffer, compactions) => location = earlier,
                 Some(_) => break,
             }
         }
@@ -60,17 +62,30 @@ impl Log {
 
     /// Notes that the entry just appended at `location` takes the place of `old`.
     #[inline]
-    pub(crate) fn note_replacement(&mut self, slot: Slot, location: Location, old: Option<Location>) {
+    pub(crate) fn note_replacement(
+        &mut self,
+        slot: Slot,
+        location: Location,
+        old: Option<Location>,
+    ) {
         let is_replaying = self.index.state(slot) == Some(SlotState::Replaying);
         let before = match old {
             _ if is_replaying && !Mutant::SavedReadTrustsReplay.is_on() => Before::Unknown,
             None => Before::Nothing,
             Some(location) => {
                 let buffer = &self.buffers[self.buffers.unpack(location).0];
-                Before::Entry { location, buffer: buffer.id, compactions: buffer.compactions }
+                Before::Entry {
+                    location,
+                    buffer: buffer.id,
+                    compactions: buffer.compactions,
+                }
             }
         };
-        self.unsaved.replacements.push_back(Replacement { seq: self.last_seq, location, before });
+        self.unsaved.replacements.push_back(Replacement {
+            seq: self.last_seq,
+            location,
+            before,
+        });
     }
 
     /// None if the entry is saved. Its number alone cannot tell: a replayed one was numbered by another log.
@@ -81,8 +96,12 @@ impl Log {
     }
 
     fn is_unmoved(&self, buffer: BufferId, compactions: u32) -> bool {
-        self.buffers.find(buffer).map(|handle| &self.buffers[handle]).is_some_and(|buffer| {
-            buffer.compactions == compactions && !matches!(buffer.stage, Stage::Compacting | Stage::Victim)
-        })
+        self.buffers
+            .find(buffer)
+            .map(|handle| &self.buffers[handle])
+            .is_some_and(|buffer| {
+                buffer.compactions == compactions
+                    && !matches!(buffer.stage, Stage::Compacting | Stage::Victim)
+            })
     }
 }

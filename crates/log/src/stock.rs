@@ -19,10 +19,16 @@ impl Log {
         let segment = self.config.segment_bytes;
         let large = (LARGE_LOG_SEGMENTS * segment).max(LARGE_LOG_BYTES_MIN);
         let is_large = segment >= HUGE_PAGE_BYTES && self.buffers.held_bytes >= large;
-        let for_replay = if segment < MAPPED_BYTES_MIN { 0 } else { replay_bytes.min(REPLAY_STOCK_BYTES) };
+        let for_replay = if segment < MAPPED_BYTES_MIN {
+            0
+        } else {
+            replay_bytes.min(REPLAY_STOCK_BYTES)
+        };
         // The stock does not count as used, so it must stay well within what is free.
         let free = self.ceiling_bytes().saturating_sub(self.used_bytes()) / segment;
-        let wanted = (for_replay as usize / segment).max(is_large.into()).min(free / 3);
+        let wanted = (for_replay as usize / segment)
+            .max(is_large.into())
+            .min(free / 3);
 
         let stock = &mut self.buffers.stock;
         // One a turn, since giving it back takes a while.
@@ -31,7 +37,13 @@ impl Log {
         }
         let more = wanted.saturating_sub(stock.len() + self.pages_ordered);
         self.pages_ordered += more;
-        std::iter::repeat_n(PageOrder { bytes: segment, is_huge: replay_bytes == 0 }, more)
+        std::iter::repeat_n(
+            PageOrder {
+                bytes: segment,
+                is_huge: replay_bytes == 0,
+            },
+            more,
+        )
     }
 
     pub fn stock(&mut self, pages: Pages) {

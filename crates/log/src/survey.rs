@@ -30,7 +30,14 @@ impl Survey {
     pub fn new(buffers: &Buffers, last_seq: Seq, salt: u64) -> Survey {
         let words = buffers.grave_bytes / size_of::<u32>() / GRAVES_PER_WORD + 1;
         let unvisited = BufferId(0)..buffers.next_id();
-        Survey { last_seq, filter: Vec::with_capacity(words), words, salt, unvisited, counted: 0 }
+        Survey {
+            last_seq,
+            filter: Vec::with_capacity(words),
+            words,
+            salt,
+            unvisited,
+            counted: 0,
+        }
     }
 
     /// Goes on counting, and returns whether the survey is complete.
@@ -40,7 +47,8 @@ impl Survey {
                 return false;
             }
             if self.filter.len() < self.words {
-                self.filter.resize(self.words.min(self.filter.len() + WORDS_PER_STEP), 0);
+                self.filter
+                    .resize(self.words.min(self.filter.len() + WORDS_PER_STEP), 0);
                 turn.copy_to_new(WORDS_PER_STEP * size_of::<u64>());
                 continue;
             }
@@ -65,12 +73,18 @@ impl Survey {
     /// Whether the disk may hold a dead value with this fingerprint.
     pub fn may_hold(&self, grave: u32) -> bool {
         let (word, bits) = self.place(grave);
-        self.filter.get(word).is_some_and(|word| word & bits == bits)
+        self.filter
+            .get(word)
+            .is_some_and(|word| word & bits == bits)
     }
 
     fn place(&self, grave: u32) -> (usize, u64) {
-        let mixed = u64::from(grave).wrapping_mul(self.salt.wrapping_mul(0x9e37_79b9_7f4a_7c15) | 1);
+        let mixed =
+            u64::from(grave).wrapping_mul(self.salt.wrapping_mul(0x9e37_79b9_7f4a_7c15) | 1);
         let word = ((mixed >> 32) * self.words as u64) >> 32;
-        (word as usize, 1 << (mixed >> 26 & 63) | 1 << (mixed >> 20 & 63))
+        (
+            word as usize,
+            1 << (mixed >> 26 & 63) | 1 << (mixed >> 20 & 63),
+        )
     }
 }

@@ -84,15 +84,28 @@ impl Log {
         let rested_ms = elapsed_ms.min(sweeper.rest_ms);
         sweeper.rest_ms -= rested_ms;
         let elapsed_ms = elapsed_ms - rested_ms;
-        let earned = if write_waits { BATCH_ENTRIES * CREDIT_PER_SIGN } else { 0 };
-        sweeper.credit =
-            (sweeper.credit + earned + elapsed_ms.min(1000) as usize * CREDIT_PER_MS).min(CREDIT_MAX);
-        let Some(mut sweep) = self.sweeper.sweep.take().or_else(|| self.start_sweep(wall_ms)) else {
+        let earned = if write_waits {
+            BATCH_ENTRIES * CREDIT_PER_SIGN
+        } else {
+            0
+        };
+        sweeper.credit = (sweeper.credit + earned + elapsed_ms.min(1000) as usize * CREDIT_PER_MS)
+            .min(CREDIT_MAX);
+        let Some(mut sweep) = self
+            .sweeper
+            .sweep
+            .take()
+            .or_else(|| self.start_sweep(wall_ms))
+        else {
             return false;
         };
         let tolerated = self.tombstone_bytes_tolerated();
         let turn = &mut Turn::new(self.tombstone_bytes().saturating_sub(tolerated), tolerated);
-        if sweep.survey.as_mut().is_none_or(|survey| survey.advance(&self.buffers, turn)) {
+        if sweep
+            .survey
+            .as_mut()
+            .is_none_or(|survey| survey.advance(&self.buffers, turn))
+        {
             while !turn.is_over() && self.sweeper.credit > 0 {
                 if let Some(visit) = sweep.visit.take() {
                     sweep.visit = self.visit(visit, &mut sweep, wall_ms, may_append, turn);
@@ -118,10 +131,12 @@ impl Log {
     }
 
     fn start_sweep(&mut self, wall_ms: u64) -> Option<Sweep> {
-        let piling_up =
-            self.tombstone_bytes() > self.sweeper.tombstone_bytes + self.tombstone_bytes_tolerated() / 2;
+        let piling_up = self.tombstone_bytes()
+            > self.sweeper.tombstone_bytes + self.tombstone_bytes_tolerated() / 2;
         let wants_survey = self.sweeper.has_news && self.index.total.tombstone_bytes > 0;
-        if wall_ms.abs_diff(self.sweeper.started_at_ms) < SWEEP_INTERVAL_MS && !(piling_up && wants_survey) {
+        if wall_ms.abs_diff(self.sweeper.started_at_ms) < SWEEP_INTERVAL_MS
+            && !(piling_up && wants_survey)
+        {
             return None;
         }
         self.sweeper.started_at_ms = wall_ms;
@@ -129,24 +144,45 @@ impl Log {
             self.sweeper.tombstone_bytes = 0;
             self.limit_garbage_for_tombstones(0);
         }
-        if !wants_survey && self.buffers.iter().all(|(_, buffer)| buffer.first_expiry_ms >= wall_ms) {
+        if !wants_survey
+            && self
+                .buffers
+                .iter()
+                .all(|(_, buffer)| buffer.first_expiry_ms >= wall_ms)
+        {
             return None;
         }
         self.sweeper.has_news = false;
         self.sweeper.sweeps += 1;
-        let survey = wants_survey.then(|| Survey::new(&self.buffers, self.last_seq, self.sweeper.sweeps));
-        Some(Sweep { survey, unvisited: BufferId(0)..self.buffers.next_id(), visit: None, needed_bytes: 0 })
+        let survey =
+            wants_survey.then(|| Survey::new(&self.buffers, self.last_seq, self.sweeper.sweeps));
+        Some(Sweep {
+            survey,
+            unvisited: BufferId(0)..self.buffers.next_id(),
+            visit: None,
+            needed_bytes: 0,
+        })
     }
 
     fn start_visit(&mut self, handle: Handle, sweep: &mut Sweep, wall_ms: u64) -> Option<Visit> {
-        let Buffer { id, stage, live_tombstones, first_expiry_ms, .. } = self.buffers[handle];
+        let Buffer {
+            id,
+            stage,
+            live_tombstones,
+            first_expiry_ms,
+            ..
+        } = self.buffers[handle];
         sweep.unvisited.start = BufferId(id.0 + 1);
         let has_tombstones = live_tombstones > 0 && sweep.survey.is_some();
         if matches!(stage, Stage::Compacting | Stage::Victim) {
             self.sweeper.has_news |= has_tombstones;
             return None;
         }
-        let visit = Visit { buffer: handle, offset: 0, first_expiry_ms: u64::MAX };
+        let visit = Visit {
+            buffer: handle,
+            offset: 0,
+            first_expiry_ms: u64::MAX,
+        };
         (has_tombstones || first_expiry_ms < wall_ms).then_some(visit)
     }
 
@@ -208,10 +244,13 @@ impl Log {
     }
 
     fn drop_tombstone(&mut self, lookup: Lookup, sweep: &mut Sweep) {
-        let (Some(survey), Some(found)) = (&sweep.survey, self.find_live(lookup)) else { return };
+        let (Some(survey), Some(found)) = (&sweep.survey, self.find_live(lookup)) else {
+            return;
+        };
         // The graves speak only for this log, and a recovery would read the slot's sources too.
         let state = self.index.state(lookup.hash.slot);
-        let mutated = state == Some(SlotState::Replayed) && Mutant::TombstoneDroppedWithSources.is_on();
+        let mutated =
+            state == Some(SlotState::Replayed) && Mutant::TombstoneDroppedWithSources.is_on();
         if state != Some(SlotState::Owned) && !mutated {
             Mark::TombstoneKeptForSource.hit();
             return;
@@ -219,7 +258,9 @@ impl Log {
         let entry = self.buffers.entry(lookup.location);
         if entry.seq() > survey.last_seq || !self.is_saved(entry.seq()) {
             self.sweeper.has_news = true;
-        } else if survey.may_hold(lookup.hash.fingerprint()) && !Mutant::TombstoneDroppedEarly.is_on() {
+        } else if survey.may_hold(lookup.hash.fingerprint())
+            && !Mutant::TombstoneDroppedEarly.is_on()
+        {
             sweep.needed_bytes += Tally::of(entry).tombstone_memory_bytes();
         } else {
             Mark::TombstoneDropped.hit();

@@ -26,7 +26,13 @@ pub struct Table {
 
 impl Table {
     pub fn new(location_bits: u32) -> Table {
-        Table { cells: Vec::new(), homes: 0, count: 0, depth: 0, location_bits: location_bits.max(32) }
+        Table {
+            cells: Vec::new(),
+            homes: 0,
+            count: 0,
+            depth: 0,
+            location_bits: location_bits.max(32),
+        }
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -37,12 +43,19 @@ impl Table {
     pub fn prefetch(&self, hash: u32) {
         let home = self.home(self.tag(hash));
         // A probe often runs on into the next cache line.
-        [home, home + 7].into_iter().filter_map(|at| self.cells.get(at)).for_each(prefetch);
+        [home, home + 7]
+            .into_iter()
+            .filter_map(|at| self.cells.get(at))
+            .for_each(prefetch);
     }
 
     /// The position and location of the first cell that may have this hash and that `accept`s.
     #[inline]
-    pub fn find(&self, hash: u32, mut accept: impl FnMut(Location) -> bool) -> Option<(usize, Location)> {
+    pub fn find(
+        &self,
+        hash: u32,
+        mut accept: impl FnMut(Location) -> bool,
+    ) -> Option<(usize, Location)> {
         let tag = self.tag(hash);
         let start = self.lower_bound(tag);
         let cells = (start..).zip(&self.cells[start..]);
@@ -62,11 +75,19 @@ impl Table {
     pub fn insert(&mut self, hash: u32, location: Location, expected: u32) {
         let share = expected >> self.depth;
         let is_early = self.homes < share.saturating_add(share / 4);
-        if self.count >= if is_early { self.homes / 2 } else { self.homes - self.homes / 8 } {
+        if self.count
+            >= if is_early {
+                self.homes / 2
+            } else {
+                self.homes - self.homes / 8
+            }
+        {
             let room = share.min(self.count * 4).max(self.count);
             let count = self.count;
-            *self = Stopwatch::IndexGrowth
-                .time(|| Table { count, ..self.rebuilt(self.depth, &self.cells, room) });
+            *self = Stopwatch::IndexGrowth.time(|| Table {
+                count,
+                ..self.rebuilt(self.depth, &self.cells, room)
+            });
         }
         let tag = self.tag(hash);
         let mut carried = tag | location.0;
@@ -99,7 +120,11 @@ impl Table {
     /// Moves the upper half of this table's range of hashes to a new table.
     pub fn split(&mut self) -> Table {
         let is_upper = |&cell: &u64| cell != EMPTY && cell << self.depth >> 63 == 1;
-        let middle = self.cells.iter().position(is_upper).unwrap_or(self.cells.len());
+        let middle = self
+            .cells
+            .iter()
+            .position(is_upper)
+            .unwrap_or(self.cells.len());
         let (lower, upper) = self.cells.split_at(middle);
         let lower_count = lower.iter().filter(|&&cell| cell != EMPTY).count() as u32;
         let upper = self.rebuilt(self.depth + 1, upper, self.count - lower_count);
@@ -127,10 +152,19 @@ impl Table {
     /// A table of the occupied `cells`, which `count` of them make about two thirds full.
     fn rebuilt(&self, depth: u32, cells: &[u64], count: u32) -> Table {
         // Tables fill at the same rate, so they differ in size by chance, or all would grow at once.
-        let chance = cells.iter().take(8).fold(0, |sum, cell| sum ^ (cell >> self.location_bits)) as u32 % 16;
+        let chance = cells
+            .iter()
+            .take(8)
+            .fold(0, |sum, cell| sum ^ (cell >> self.location_bits)) as u32
+            % 16;
         let homes = count + count * (22 + chance) / 64 + 2;
-        let mut table =
-            Table { cells: vec![EMPTY; homes as usize + OVERFLOW_CELLS], homes, count, depth, ..*self };
+        let mut table = Table {
+            cells: vec![EMPTY; homes as usize + OVERFLOW_CELLS],
+            homes,
+            count,
+            depth,
+            ..*self
+        };
         let mut next = 0;
         for &cell in cells.iter().filter(|&&cell| cell != EMPTY) {
             next = next.max(table.home(table.tag_of(cell)));
@@ -147,13 +181,17 @@ impl Table {
     fn overflow(&mut self, cell: u64) {
         self.cells.reserve_exact(OVERFLOW_CELLS);
         self.cells.push(cell);
-        self.cells.resize(self.cells.len() + OVERFLOW_CELLS - 1, EMPTY);
+        self.cells
+            .resize(self.cells.len() + OVERFLOW_CELLS - 1, EMPTY);
     }
 
     #[inline]
     fn lower_bound(&self, tag: u64) -> usize {
         let home = self.home(tag);
-        home + self.cells[home..].iter().take_while(|&&cell| cell < tag).count()
+        home + self.cells[home..]
+            .iter()
+            .take_while(|&&cell| cell < tag)
+            .count()
     }
 
     fn home(&self, tag: u64) -> usize {

@@ -29,8 +29,11 @@ impl Turn {
 
     /// The further the work is `behind`, up to `behind_max`, the longer the turn.
     pub fn new(behind: usize, behind_max: usize) -> Turn {
-        let extra = (Self::LONGEST_NS - Self::SHORTEST_NS) * behind.min(behind_max) / behind_max.max(1);
-        Turn { left_ns: Self::SHORTEST_NS + extra }
+        let extra =
+            (Self::LONGEST_NS - Self::SHORTEST_NS) * behind.min(behind_max) / behind_max.max(1);
+        Turn {
+            left_ns: Self::SHORTEST_NS + extra,
+        }
     }
 
     pub fn is_over(&self) -> bool {
@@ -63,17 +66,24 @@ impl Log {
     #[inline]
     pub(crate) fn start_lookup(&self, location: Location) -> Lookup {
         let entry = self.buffers.entry(location);
-        Lookup { hash: self.index.hash(entry.slot(), entry.key()), location, bytes: entry.len() }
+        Lookup {
+            hash: self.index.hash(entry.slot(), entry.key()),
+            location,
+            bytes: entry.len(),
+        }
     }
 
     /// All together: a prefetch stalls while its page is looked up, and only neighbours' stalls overlap.
     pub(crate) fn prefetch_cells(&self, batch: &[Lookup]) {
-        batch.iter().for_each(|lookup| self.index.prefetch(lookup.hash));
+        batch
+            .iter()
+            .for_each(|lookup| self.index.prefetch(lookup.hash));
     }
 
     /// An entry is live if the index refers to it, so no keys need comparing.
     #[inline]
     pub(crate) fn find_live(&self, lookup: Lookup) -> Option<Found> {
-        self.index.find(lookup.hash, |location| location == lookup.location)
+        self.index
+            .find(lookup.hash, |location| location == lookup.location)
     }
 }

@@ -49,46 +49,71 @@ impl Log {
             }
             if let Some((end, last_seq)) = cut.filter(|&(end, _)| end < run.range.end) {
                 let first_seq = buffer.entry(end).seq();
-                self.unsaved.waiting.push_front(Run { range: end..run.range.end, first_seq, ..run });
+                self.unsaved.waiting.push_front(Run {
+                    range: end..run.range.end,
+                    first_seq,
+                    ..run
+                });
                 (run.range.end, run.last_seq) = (end, last_seq);
             }
         }
-        let appended = Appended { buffer: buffer.id, range: run.range.clone(), last_seq: run.last_seq };
+        let appended = Appended {
+            buffer: buffer.id,
+            range: run.range.clone(),
+            last_seq: run.last_seq,
+        };
         self.unsaved.taken.push_back(run);
         Some(appended)
     }
 
     /// Everything up to the [`Appended`] with this `last_seq` is held by the backups.
     pub fn mark_saved(&mut self, last_seq: Seq) {
-        while let Some(run) = self.unsaved.taken.pop_front_if(|run| run.last_seq <= last_seq) {
+        while let Some(run) = self
+            .unsaved
+            .taken
+            .pop_front_if(|run| run.last_seq <= last_seq)
+        {
             self.unsaved.bytes -= run.range.len();
         }
-        let saved = self.unsaved.replacements.partition_point(|it| it.seq <= last_seq);
+        let saved = self
+            .unsaved
+            .replacements
+            .partition_point(|it| it.seq <= last_seq);
         self.unsaved.replacements.drain(..saved);
     }
 
     /// Whether `seq` is below every record that is not saved yet.
     #[inline]
     pub fn is_saved(&self, seq: Seq) -> bool {
-        self.unsaved.taken.front().or(self.unsaved.waiting.front()).is_none_or(|run| seq < run.first_seq)
+        self.unsaved
+            .taken
+            .front()
+            .or(self.unsaved.waiting.front())
+            .is_none_or(|run| seq < run.first_seq)
     }
 
     /// Whether the key's entry was written here, and is not saved yet. Its number alone cannot tell: a
     /// replayed entry was numbered by another log.
     pub fn is_unsaved(&self, slot: Slot, key: &[u8]) -> bool {
-        self.find(self.index.hash(slot, key), key).is_some_and(|found| {
-            let (buffer, offset) = self.buffers.unpack(found.location);
-            let mut runs = self.unsaved.taken.iter().chain(&self.unsaved.waiting);
-            runs.any(|run| run.buffer == buffer && run.range.contains(&offset))
-        })
+        self.find(self.index.hash(slot, key), key)
+            .is_some_and(|found| {
+                let (buffer, offset) = self.buffers.unpack(found.location);
+                let mut runs = self.unsaved.taken.iter().chain(&self.unsaved.waiting);
+                runs.any(|run| run.buffer == buffer && run.range.contains(&offset))
+            })
     }
 
     /// Whether some write to these slots is not saved yet.
     pub fn has_unsaved(&self, slots: SlotRange) -> bool {
-        self.unsaved.taken.iter().chain(&self.unsaved.waiting).any(|run| {
-            let records = &self.buffers[run.buffer].bytes()[run.range.clone()];
-            crate::entries(records).any(|entry| entry.is_ok_and(|entry| slots.contains(entry.slot)))
-        })
+        self.unsaved
+            .taken
+            .iter()
+            .chain(&self.unsaved.waiting)
+            .any(|run| {
+                let records = &self.buffers[run.buffer].bytes()[run.range.clone()];
+                crate::entries(records)
+                    .any(|entry| entry.is_ok_and(|entry| slots.contains(entry.slot)))
+            })
     }
 
     pub fn unsaved_bytes(&self) -> usize {
@@ -100,8 +125,15 @@ impl Unsaved {
     pub fn push(&mut self, buffer: Handle, range: Range<usize>, first_seq: Seq, last_seq: Seq) {
         self.bytes += range.len();
         match self.waiting.back_mut() {
-            Some(run) if run.buffer == buffer => (run.range.end, run.last_seq) = (range.end, last_seq),
-            _ => self.waiting.push_back(Run { buffer, range, first_seq, last_seq }),
+            Some(run) if run.buffer == buffer => {
+                (run.range.end, run.last_seq) = (range.end, last_seq)
+            }
+            _ => self.waiting.push_back(Run {
+                buffer,
+                range,
+                first_seq,
+                last_seq,
+            }),
         }
     }
 }

@@ -10,12 +10,22 @@ const VICTIMS_MAX: usize = 32;
 impl Log {
     pub(crate) fn compaction_victim(&self, write_waits: bool) -> Option<Handle> {
         // With far less garbage than its fair share, a buffer is not worth the work until a write waits.
-        let share =
-            if write_waits { 0.0 } else { self.slack_bytes() as f64 / self.config.memory_bytes as f64 / 4.0 };
+        let share = if write_waits {
+            0.0
+        } else {
+            self.slack_bytes() as f64 / self.config.memory_bytes as f64 / 4.0
+        };
         self.candidates()
             .filter(|(_, buffer)| buffer.memory_garbage() as f64 > share * buffer.held.len() as f64)
             .map(|(handle, buffer)| {
-                (handle, self.score(buffer.memory_garbage(), buffer.live_bytes, buffer.compacted_at))
+                (
+                    handle,
+                    self.score(
+                        buffer.memory_garbage(),
+                        buffer.live_bytes,
+                        buffer.compacted_at,
+                    ),
+                )
             })
             .max_by(|(_, one), (_, other)| one.total_cmp(other))
             .map(|(handle, _)| handle)
@@ -23,18 +33,25 @@ impl Log {
 
     /// In order of urgency: buffers whose replicas are lost, small ones if there are too many to keep
     /// track of, and those with the most garbage for their age.
-    pub(crate) fn merge_victims(&mut self, too_much_garbage: bool, last_resort: bool) -> Vec<Handle> {
+    pub(crate) fn merge_victims(
+        &mut self,
+        too_much_garbage: bool,
+        last_resort: bool,
+    ) -> Vec<Handle> {
         let segment = self.config.segment_bytes;
         let full_buffers = self.index.total.bytes as usize / segment;
         let survivor_bytes = segment * (full_buffers / 16).clamp(1, SURVIVORS_MAX);
 
         let buffers = &self.buffers;
-        self.cleaner
-            .rewrites
-            .retain(|&id| buffers.find(id).is_some_and(|handle| buffers[handle].stage != Stage::Victim));
+        self.cleaner.rewrites.retain(|&id| {
+            buffers
+                .find(id)
+                .is_some_and(|handle| buffers[handle].stage != Stage::Victim)
+        });
         if !self.cleaner.rewrites.is_empty() {
-            let lost =
-                self.best(survivor_bytes, |buffer| self.cleaner.rewrites.contains(&buffer.id).then_some(1.0));
+            let lost = self.best(survivor_bytes, |buffer| {
+                self.cleaner.rewrites.contains(&buffer.id).then_some(1.0)
+            });
             if !lost.is_empty() {
                 return lost;
             }
@@ -56,7 +73,8 @@ impl Log {
         };
         self.best(survivor_bytes, |buffer| {
             let worthwhile = buffer.disk_garbage() as f64 > share * buffer.disk_bytes as f64;
-            worthwhile.then(|| self.score(buffer.disk_garbage(), buffer.live_bytes, buffer.written_at))
+            worthwhile
+                .then(|| self.score(buffer.disk_garbage(), buffer.live_bytes, buffer.written_at))
         })
     }
 

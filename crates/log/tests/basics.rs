@@ -7,13 +7,22 @@ use std::collections::BTreeSet;
 const SLOT: Slot = Slot::at(5);
 
 fn log(memory_bytes: usize, segment_bytes: usize) -> Log {
-    let mut log = Log::new(Config { memory_bytes, segment_bytes, hash_seed: [1, 2] });
+    let mut log = Log::new(Config {
+        memory_bytes,
+        segment_bytes,
+        hash_seed: [1, 2],
+    });
     log.adopt(SlotRange::ALL, TenureId(1), SlotState::Owned);
     log
 }
 
 fn set<'a>(key: &'a [u8], value: &'a [u8]) -> Write<'a> {
-    Write { kind: Kind::String, expires_at_ms: None, key, value }
+    Write {
+        kind: Kind::String,
+        expires_at_ms: None,
+        key,
+        value,
+    }
 }
 
 /// Saves all that was appended, and returns it in pieces of at most `bytes_max`.
@@ -35,7 +44,11 @@ fn records_leave_whole_and_replay_in_any_order() {
     let mut old = log(1 << 20, 4096);
     for round in 0..200u32 {
         let value = round.to_le_bytes();
-        old.append(SLOT, &[set(b"a", b"first"), set(b"a", &value), set(b"b", &value)]).unwrap();
+        old.append(
+            SLOT,
+            &[set(b"a", b"first"), set(b"a", &value), set(b"b", &value)],
+        )
+        .unwrap();
     }
     let last = old.append(SLOT, &[Write::tombstone(b"b")]).unwrap();
     let pieces = save(&mut old, 200);
@@ -47,8 +60,14 @@ fn records_leave_whole_and_replay_in_any_order() {
         assert_eq!(new.replay(piece, usize::MAX), Ok(piece.len()));
     }
     let a = new.get(SLOT, b"a").unwrap();
-    assert_eq!((a.value, a.tenure), (&199u32.to_le_bytes()[..], TenureId(2)));
-    assert_eq!(new.get(SLOT, b"b").map(|b| (b.kind, b.seq)), Some((Kind::Tombstone, last)));
+    assert_eq!(
+        (a.value, a.tenure),
+        (&199u32.to_le_bytes()[..], TenureId(2))
+    );
+    assert_eq!(
+        new.get(SLOT, b"b").map(|b| (b.kind, b.seq)),
+        Some((Kind::Tombstone, last))
+    );
     assert_eq!(new.append(SLOT, &[set(b"c", b"")]), Ok(Seq(last.0 + 1)));
 
     assert_eq!(new.take_revision(), None);
@@ -57,7 +76,10 @@ fn records_leave_whole_and_replay_in_any_order() {
     assert_eq!(awaited, [revision.id]);
     let side = revision.added[0];
     let bytes = new.bytes(side.buffer, 0..side.length).unwrap();
-    assert_eq!((whole_records(bytes), checksum(bytes)), ((side.length, last), side.checksum));
+    assert_eq!(
+        (whole_records(bytes), checksum(bytes)),
+        ((side.length, last), side.checksum)
+    );
     new.revision_done(revision.id);
     assert_eq!(new.finish_replay(), []);
 }
@@ -74,7 +96,9 @@ fn a_scan_meets_every_key_once_while_the_index_grows() {
     add(&mut log, 20_000);
     let (mut seen, mut cursor) = (BTreeSet::new(), Some(0));
     while let Some(from) = cursor {
-        cursor = log.scan(SLOT, from, 100, |entry| assert!(seen.insert(entry.key.to_vec())));
+        cursor = log.scan(SLOT, from, 100, |entry| {
+            assert!(seen.insert(entry.key.to_vec()))
+        });
         add(&mut log, 100);
     }
     assert!((0..20_000u32).all(|key| seen.contains(&key.to_le_bytes()[..])));
@@ -92,19 +116,32 @@ fn a_wrong_guess_at_a_slots_size_loses_no_key_and_little_memory() {
     for guess in [1, 3000, 20_000, 100_000, u64::MAX] {
         let mut new = log(64 << 20, 1 << 20);
         new.expect_entries(SLOT, guess);
-        assert_eq!((new.slot_sizes(), new.scan(SLOT, 0, 1, |_| panic!())), (Vec::new(), None));
+        assert_eq!(
+            (new.slot_sizes(), new.scan(SLOT, 0, 1, |_| panic!())),
+            (Vec::new(), None)
+        );
         assert_eq!(new.replay(&entries, usize::MAX), Ok(entries.len()));
         assert!(keys().all(|key| new.get(SLOT, &key).is_some_and(|entry| entry.value == key)));
         let mut seen = 0;
-        assert_eq!((new.scan(SLOT, 0, usize::MAX, |_| seen += 1), seen), (None, 20_000));
-        assert!(new.usage().used_bytes < old.usage().used_bytes * if guess <= 20_000 { 11 } else { 60 } / 10);
+        assert_eq!(
+            (new.scan(SLOT, 0, usize::MAX, |_| seen += 1), seen),
+            (None, 20_000)
+        );
+        assert!(
+            new.usage().used_bytes
+                < old.usage().used_bytes * if guess <= 20_000 { 11 } else { 60 } / 10
+        );
     }
 }
 
 #[test]
 fn pages_from_the_driver_change_nothing_and_stay_within_the_free_memory() {
     let mut old = log(64 << 20, 256 << 10);
-    (0..5000u32).for_each(|key| _ = old.append(SLOT, &[set(&key.to_le_bytes(), &[7; 1000])]).unwrap());
+    (0..5000u32).for_each(|key| {
+        _ = old
+            .append(SLOT, &[set(&key.to_le_bytes(), &[7; 1000])])
+            .unwrap()
+    });
     let pieces = save(&mut old, 100_000);
     let replay = |has_worker: bool| {
         let (mut new, mut filled) = (log(6 << 20, 256 << 10), 0);
@@ -115,10 +152,18 @@ fn pages_from_the_driver_change_nothing_and_stay_within_the_free_memory() {
             }
             assert_eq!(new.replay(piece, usize::MAX), Ok(piece.len()));
         }
-        assert!(filled <= 6 << 20 && (filled > 4 << 20) == has_worker, "{filled}");
+        assert!(
+            filled <= 6 << 20 && (filled > 4 << 20) == has_worker,
+            "{filled}"
+        );
         new.finish_replay();
-        let sides: Vec<_> = std::iter::from_fn(|| new.take_revision()).flat_map(|it| it.added).collect();
-        sides.iter().map(|side| new.bytes(side.buffer, 0..side.length).unwrap().to_vec()).collect::<Vec<_>>()
+        let sides: Vec<_> = std::iter::from_fn(|| new.take_revision())
+            .flat_map(|it| it.added)
+            .collect();
+        sides
+            .iter()
+            .map(|side| new.bytes(side.buffer, 0..side.length).unwrap().to_vec())
+            .collect::<Vec<_>>()
     };
     assert!(replay(true) == replay(false));
 }
@@ -128,8 +173,13 @@ fn a_log_with_time_to_spare_has_room_for_a_replay() {
     let mut log = log(4 << 20, 4096);
     let mut rng = fastrand::Rng::with_seed(1);
     for number in 0..80_000u32 {
-        let key = if number < 25_000 { number } else { rng.u32(..25_000) };
-        log.append(SLOT, &[set(&key.to_le_bytes(), &[0; 100])]).unwrap();
+        let key = if number < 25_000 {
+            number
+        } else {
+            rng.u32(..25_000)
+        };
+        log.append(SLOT, &[set(&key.to_le_bytes(), &[0; 100])])
+            .unwrap();
         save(&mut log, usize::MAX);
         while log.maintain(number.into(), true) {}
         std::iter::from_fn(|| log.take_revision())
@@ -138,16 +188,28 @@ fn a_log_with_time_to_spare_has_room_for_a_replay() {
             .for_each(|it| log.revision_done(it.id));
     }
     let (usage, memory) = (log.usage(), 4 << 20);
-    assert!(memory - usage.used_bytes > (memory - usage.live_bytes) * 2 / 5, "{usage:?}");
+    assert!(
+        memory - usage.used_bytes > (memory - usage.live_bytes) * 2 / 5,
+        "{usage:?}"
+    );
 }
 
 #[test]
 fn a_full_log_refuses_only_growth() {
     let mut log = log(256 << 10, 4096);
-    let refused = (0u32..).find_map(|key| log.append(SLOT, &[set(&key.to_le_bytes(), &[0; 100])]).err());
+    let refused = (0u32..).find_map(|key| {
+        log.append(SLOT, &[set(&key.to_le_bytes(), &[0; 100])])
+            .err()
+    });
     assert_eq!(refused, Some(AppendError::OutOfMemory));
-    assert_eq!(log.append(SLOT, &[set(&[0; 4], &[0; 101])]), Err(AppendError::OutOfMemory));
+    assert_eq!(
+        log.append(SLOT, &[set(&[0; 4], &[0; 101])]),
+        Err(AppendError::OutOfMemory)
+    );
     assert!(log.append(SLOT, &[set(&[0; 4], &[1; 100])]).is_ok());
     assert!(log.append(SLOT, &[Write::tombstone(&[0; 4])]).is_ok());
-    assert_eq!(log.append(SLOT, &[set(b"k", &[0; 1025])]), Err(AppendError::TooLarge));
+    assert_eq!(
+        log.append(SLOT, &[set(b"k", &[0; 1025])]),
+        Err(AppendError::TooLarge)
+    );
 }

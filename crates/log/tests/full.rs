@@ -6,7 +6,11 @@ use scatterback_protocol::{Slot, SlotRange, TenureId};
 
 const SLOT: Slot = Slot::at(0);
 /// Memory and segment: tiny, few and large, and mapped from the system.
-const SHAPES: [(usize, usize); 3] = [(128 << 10, 4096), (1 << 20, 512 << 10), (8 << 20, 256 << 10)];
+const SHAPES: [(usize, usize); 3] = [
+    (128 << 10, 4096),
+    (1 << 20, 512 << 10),
+    (8 << 20, 256 << 10),
+];
 
 /// A master whose backups answer at once.
 struct Master {
@@ -17,10 +21,18 @@ struct Master {
 
 impl Master {
     fn new((memory_bytes, segment_bytes): (usize, usize)) -> Master {
-        let config = Config { memory_bytes, segment_bytes, hash_seed: [3, 4] };
+        let config = Config {
+            memory_bytes,
+            segment_bytes,
+            hash_seed: [3, 4],
+        };
         let mut log = Log::new(config);
         log.adopt(SlotRange::ALL, TenureId(1), SlotState::Owned);
-        Master { log, config, wall_ms: 0 }
+        Master {
+            log,
+            config,
+            wall_ms: 0,
+        }
     }
 
     /// Cleans only when the write is held, which is the worst that can happen to the cleaner.
@@ -56,12 +68,15 @@ impl Master {
             self.log.revision_done(revision.id);
         }
         assert!(
-            self.log.usage().used_bytes as usize <= self.config.memory_bytes + self.config.segment_bytes / 2
+            self.log.usage().used_bytes as usize
+                <= self.config.memory_bytes + self.config.segment_bytes / 2
         );
     }
 
     fn fill(&mut self, value: &[u8], expires_at_ms: Option<u64>) -> u32 {
-        (0..).find(|&key| self.write(key, Some(value), expires_at_ms).is_err()).unwrap()
+        (0..)
+            .find(|&key| self.write(key, Some(value), expires_at_ms).is_err())
+            .unwrap()
     }
 
     fn rest(&mut self) -> Usage {
@@ -70,21 +85,28 @@ impl Master {
     }
 
     fn value(&self, key: u32) -> Option<&[u8]> {
-        self.log.get(SLOT, &key.to_le_bytes()).filter(|entry| entry.kind.is_key()).map(|entry| entry.value)
+        self.log
+            .get(SLOT, &key.to_le_bytes())
+            .filter(|entry| entry.kind.is_key())
+            .map(|entry| entry.value)
     }
 }
 
 #[test]
 fn overwrites_go_on_at_capacity() {
-    for (shape, value_bytes) in
-        SHAPES.into_iter().flat_map(|shape| [1, 100, shape.1 / 4].map(|bytes| (shape, bytes)))
+    for (shape, value_bytes) in SHAPES
+        .into_iter()
+        .flat_map(|shape| [1, 100, shape.1 / 4].map(|bytes| (shape, bytes)))
     {
         let (mut master, mut rng) = (Master::new(shape), Rng::with_seed(1));
         let mut bytes = vec![0; master.fill(&vec![0; value_bytes], None) as usize];
         for _ in 0..3 * bytes.len() {
             let key = rng.usize(..bytes.len());
             bytes[key] = rng.u8(..);
-            assert_eq!(master.write(key as u32, Some(&vec![bytes[key]; value_bytes]), None), Ok(()));
+            assert_eq!(
+                master.write(key as u32, Some(&vec![bytes[key]; value_bytes]), None),
+                Ok(())
+            );
         }
         for (key, &byte) in (0..).zip(&bytes) {
             assert_eq!(master.value(key), Some(&vec![byte; value_bytes][..]));
@@ -113,8 +135,9 @@ fn tombstones_do_not_pile_up_among_cold_keys() {
 
 #[test]
 fn expired_deleted_and_dropped_keys_give_their_memory_back() {
-    for (shape, way) in
-        SHAPES.into_iter().flat_map(|shape| ["expire", "delete", "drop"].map(|way| (shape, way)))
+    for (shape, way) in SHAPES
+        .into_iter()
+        .flat_map(|shape| ["expire", "delete", "drop"].map(|way| (shape, way)))
     {
         let mut master = Master::new(shape);
         let count = master.fill(&[7; 50], (way == "expire").then_some(5000));
@@ -125,7 +148,10 @@ fn expired_deleted_and_dropped_keys_give_their_memory_back() {
         }
         let usage = master.rest();
         assert_eq!(usage.keys, 0, "{way}");
-        assert!(usage.disk_bytes.max(usage.used_bytes) <= 4 * shape.1 as u64, "{way}: {usage:?}");
+        assert!(
+            usage.disk_bytes.max(usage.used_bytes) <= 4 * shape.1 as u64,
+            "{way}: {usage:?}"
+        );
     }
 }
 
@@ -146,7 +172,10 @@ fn a_growth_limit_stops_only_growth() {
     master.log.set_growth_limit(Some(1000));
     assert_eq!(master.write(0, None, None), Ok(()));
     assert_eq!(master.write(1, Some(&[1; 50]), None), Ok(()));
-    assert_eq!(master.write(count, Some(&[]), None), Err(AppendError::OutOfMemory));
+    assert_eq!(
+        master.write(count, Some(&[]), None),
+        Err(AppendError::OutOfMemory)
+    );
     master.log.set_growth_limit(None);
     assert_eq!(master.write(count, Some(&[]), None), Ok(()));
 }
@@ -154,20 +183,34 @@ fn a_growth_limit_stops_only_growth() {
 #[test]
 fn a_buffer_whose_replicas_are_lost_is_written_again() {
     let mut log = Master::new(SHAPES[0]).log;
-    log.append(SLOT, &[Write { kind: Kind::String, expires_at_ms: None, key: b"k", value: b"v" }]).unwrap();
+    log.append(
+        SLOT,
+        &[Write {
+            kind: Kind::String,
+            expires_at_ms: None,
+            key: b"k",
+            value: b"v",
+        }],
+    )
+    .unwrap();
     let appended = log.take_appended(usize::MAX).unwrap();
     log.mark_saved(appended.last_seq);
     log.rewrite(appended.buffer);
     while log.maintain(1, true) {}
     let revision = log.take_revision().unwrap();
-    assert_eq!((revision.removed, revision.added[0].length), (vec![appended.buffer], appended.range.len()));
+    assert_eq!(
+        (revision.removed, revision.added[0].length),
+        (vec![appended.buffer], appended.range.len())
+    );
 }
 
 #[test]
 fn a_flood_of_writes_cannot_outrun_the_cleaning_of_the_disk() {
     let (mut master, mut rng) = (Master::new((64 << 20, 256 << 10)), Rng::with_seed(3));
     for number in 0..100_000 {
-        master.write(rng.u32(..10_000), Some(&[0; 1000]), None).unwrap();
+        master
+            .write(rng.u32(..10_000), Some(&[0; 1000]), None)
+            .unwrap();
         if number % 200 == 0 {
             master.poll();
             assert!(master.log.usage().disk_bytes < 15 << 20);

@@ -4,13 +4,18 @@
 //! a new log then replays exactly what is on disk, and must hold exactly what was saved.
 
 use fastrand::Rng;
-use scatterback_log::{AppendError, Appended, BufferId, Config, Entry, Kind, Log, ReplayError, Revision};
+use scatterback_log::{
+    AppendError, Appended, BufferId, Config, Entry, Kind, Log, ReplayError, Revision,
+};
 use scatterback_log::{RevisionId, SlotState, Write, entries, whole_records};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::{Seq, Slot, SlotRange, TenureId, checksum::checksum};
 use std::collections::{BTreeMap, VecDeque};
 
-const SLOTS: SlotRange = SlotRange { first: Slot::at(0), last: Slot::at(3) };
+const SLOTS: SlotRange = SlotRange {
+    first: Slot::at(0),
+    last: Slot::at(3),
+};
 const STEPS: usize = 12_000;
 
 #[derive(Clone, Debug, PartialEq)]
@@ -54,12 +59,20 @@ struct World {
 fn no_saved_write_is_lost_and_no_deleted_key_returns() {
     let seeds = std::env::var("SEEDS").map_or(200, |seeds| seeds.parse().unwrap());
     for seed in 0..seeds {
-        World::new(seed).run().unwrap_or_else(|error| panic!("seed {seed}: {error}"));
+        World::new(seed)
+            .run()
+            .unwrap_or_else(|error| panic!("seed {seed}: {error}"));
     }
     use Mark::*;
     let tombstones = [KeyExpiredUnread, TombstoneDropped, TombstoneKeptForSource];
-    for mark in
-        [BufferCompacted, BuffersMerged, WriteHeldForCleaner, ReplayOfferedEarly].iter().chain(&tombstones)
+    for mark in [
+        BufferCompacted,
+        BuffersMerged,
+        WriteHeldForCleaner,
+        ReplayOfferedEarly,
+    ]
+    .iter()
+    .chain(&tombstones)
     {
         assert!(mark.take_hits() > 0, "{mark:?} was never reached");
     }
@@ -67,10 +80,18 @@ fn no_saved_write_is_lost_and_no_deleted_key_returns() {
 
 #[test]
 fn a_tombstone_dropped_too_soon_is_noticed() {
-    for mutant in [Mutant::TombstoneDroppedEarly, Mutant::TombstoneDroppedWithSources] {
+    for mutant in [
+        Mutant::TombstoneDroppedEarly,
+        Mutant::TombstoneDroppedWithSources,
+    ] {
         Mutant::activate(Some(mutant));
         let error = (0..200).find_map(|seed| World::new(seed).run().err());
-        assert!(error.as_ref().is_some_and(|error| error.contains("came back")), "{mutant:?}: {error:?}");
+        assert!(
+            error
+                .as_ref()
+                .is_some_and(|error| error.contains("came back")),
+            "{mutant:?}: {error:?}"
+        );
     }
 }
 
@@ -78,7 +99,14 @@ impl Master {
     fn new(config: Config, tenures: [TenureId; 4], sources: Vec<Vec<u8>>) -> Master {
         let mut log = Log::new(config);
         for (slot, tenure) in SLOTS.iter().zip(tenures) {
-            log.adopt(SlotRange { first: slot, last: slot }, tenure, SlotState::Replaying);
+            log.adopt(
+                SlotRange {
+                    first: slot,
+                    last: slot,
+                },
+                tenure,
+                SlotState::Replaying,
+            );
         }
         Master {
             log,
@@ -102,7 +130,11 @@ impl World {
     fn new(seed: u64) -> World {
         let mut rng = Rng::with_seed(seed);
         let segment_bytes = rng.choice([1024, 4096, 5000]).unwrap();
-        let config = Config { memory_bytes: rng.usize(24_000..100_000), segment_bytes, hash_seed: [seed, 0] };
+        let config = Config {
+            memory_bytes: rng.usize(24_000..100_000),
+            segment_bytes,
+            hash_seed: [seed, 0],
+        };
         let value_bytes_max = rng.usize(8..=segment_bytes / 4);
         let fitting = config.memory_bytes / (value_bytes_max / 2 + 45);
         let tenures = [TenureId(1); 4];
@@ -124,13 +156,19 @@ impl World {
         let (mut revision_odds, mut handover_odds) = (1, 1);
         for step in 0..STEPS {
             if step % 1000 == 0 {
-                [revision_odds, handover_odds] = [(); 2].map(|()| self.rng.choice([1, 10, 100]).unwrap());
+                [revision_odds, handover_odds] =
+                    [(); 2].map(|()| self.rng.choice([1, 10, 100]).unwrap());
             }
             self.wall_ms += self.rng.u64(..8);
             match self.rng.u32(..1000) {
                 0..500 if self.master.state == SlotState::Replaying => self.replay()?,
                 0..500 => self.write()?,
-                500..650 => _ = self.master.log.maintain(self.wall_ms, self.rng.u32(..10) > 0),
+                500..650 => {
+                    _ = self
+                        .master
+                        .log
+                        .maintain(self.wall_ms, self.rng.u32(..10) > 0)
+                }
                 650..750 => self.replicate(),
                 750..850 => self.save(),
                 850..950 if self.rng.u32(..revision_odds) == 0 => self.revise(),
@@ -142,7 +180,10 @@ impl World {
                 _ => {}
             }
             let used = self.master.log.usage().used_bytes as usize;
-            assert!(used <= self.config.memory_bytes + 2 * self.config.segment_bytes, "{used} bytes in use");
+            assert!(
+                used <= self.config.memory_bytes + 2 * self.config.segment_bytes,
+                "{used} bytes in use"
+            );
         }
         self.settle()
     }
@@ -161,13 +202,22 @@ impl World {
             self.drop_sources();
         }
         assert_eq!(self.master.state, SlotState::Owned);
-        assert!(!self.master.log.maintain(self.wall_ms, true), "the cleaner never rests");
-        self.current.retain(|_, value| value.expires_at_ms.is_none());
+        assert!(
+            !self.master.log.maintain(self.wall_ms, true),
+            "the cleaner never rests"
+        );
+        self.current
+            .retain(|_, value| value.expires_at_ms.is_none());
         assert_eq!(contents(&self.master.log), self.current);
         let usage = self.master.log.usage();
         assert_eq!(usage.keys, self.current.len() as u64);
-        assert_eq!(usage.disk_bytes as usize, self.master.disk.values().map(Vec::len).sum());
-        assert!(usage.disk_bytes <= usage.live_bytes * 13 / 10 + 2 * self.config.segment_bytes as u64);
+        assert_eq!(
+            usage.disk_bytes as usize,
+            self.master.disk.values().map(Vec::len).sum()
+        );
+        assert!(
+            usage.disk_bytes <= usage.live_bytes * 13 / 10 + 2 * self.config.segment_bytes as u64
+        );
         self.check_disk()
     }
 
@@ -175,16 +225,25 @@ impl World {
         let slot = Slot::at(self.rng.usize(..4));
         let count = if self.rng.u32(..8) == 0 { 3 } else { 1 };
         let changes: Vec<_> = (0..count).map(|_| self.draw_change()).collect();
-        let writes: Vec<_> = changes.iter().map(|(key, value)| as_write(key, value.as_ref())).collect();
+        let writes: Vec<_> = changes
+            .iter()
+            .map(|(key, value)| as_write(key, value.as_ref()))
+            .collect();
         let expected = self.current.get(&(slot, changes[0].0.clone()));
         let found = self.master.log.get(slot, &changes[0].0).and_then(value_of);
-        let has_expired = |value: &Value| value.expires_at_ms.is_some_and(|at_ms| at_ms < self.wall_ms);
+        let has_expired = |value: &Value| {
+            value
+                .expires_at_ms
+                .is_some_and(|at_ms| at_ms < self.wall_ms)
+        };
         if found.as_ref() != expected && !(found.is_none() && expected.is_some_and(has_expired)) {
             return Err(difference(&changes[0].0, expected, found.as_ref()));
         }
         self.check_saved_read(slot, &changes[0].0)?;
         match self.master.log.append(slot, &writes) {
-            Ok(_) => changes.into_iter().for_each(|(key, value)| apply(&mut self.current, slot, key, value)),
+            Ok(_) => changes
+                .into_iter()
+                .for_each(|(key, value)| apply(&mut self.current, slot, key, value)),
             Err(AppendError::CleanerBehind) => {}
             Err(AppendError::OutOfMemory) => {
                 let usage = self.master.log.usage();
@@ -197,9 +256,18 @@ impl World {
     }
 
     fn check_saved_read(&self, slot: Slot, key: &[u8]) -> Outcome {
-        let Ok(entry) = self.master.log.get_saved(slot, key) else { return Ok(()) };
-        let (expected, found) = (self.saved.get(&(slot, key.to_vec())), entry.and_then(value_of));
-        if found.as_ref() == expected { Ok(()) } else { Err(difference(key, expected, found.as_ref())) }
+        let Ok(entry) = self.master.log.get_saved(slot, key) else {
+            return Ok(());
+        };
+        let (expected, found) = (
+            self.saved.get(&(slot, key.to_vec())),
+            entry.and_then(value_of),
+        );
+        if found.as_ref() == expected {
+            Ok(())
+        } else {
+            Err(difference(key, expected, found.as_ref()))
+        }
     }
 
     fn draw_change(&mut self) -> (Vec<u8>, Option<Value>) {
@@ -211,25 +279,51 @@ impl World {
         let mut bytes = vec![0; self.rng.usize(4..=self.value_bytes_max)];
         self.rng.fill(&mut bytes);
         let expires_at_ms = (self.rng.u32(..5) == 0).then(|| self.wall_ms + self.rng.u64(..5000));
-        (key, Some(Value { bytes, expires_at_ms }))
+        (
+            key,
+            Some(Value {
+                bytes,
+                expires_at_ms,
+            }),
+        )
     }
 
     fn replicate(&mut self) {
         let master = &mut self.master;
-        master.in_flight.extend(master.log.take_appended(self.rng.usize(..3000)));
-        master.revisions.extend(master.log.take_revision().map(|revision| (revision, master.log.last_seq())));
+        master
+            .in_flight
+            .extend(master.log.take_appended(self.rng.usize(..3000)));
+        master.revisions.extend(
+            master
+                .log
+                .take_revision()
+                .map(|revision| (revision, master.log.last_seq())),
+        );
     }
 
     fn save(&mut self) {
-        let Some(Appended { buffer, range, last_seq }) = self.master.in_flight.pop_front() else { return };
-        let bytes = self.master.log.bytes(buffer, range.clone()).expect("unsaved bytes stay");
+        let Some(Appended {
+            buffer,
+            range,
+            last_seq,
+        }) = self.master.in_flight.pop_front()
+        else {
+            return;
+        };
+        let bytes = self
+            .master
+            .log
+            .bytes(buffer, range.clone())
+            .expect("unsaved bytes stay");
         assert_eq!(whole_records(bytes), (bytes.len(), last_seq));
         let replica = self.master.disk.entry(buffer).or_default();
         assert_eq!(replica.len(), range.start);
         replica.extend(bytes);
         // Expiries are writes too, so what was saved is read from the bytes, through a log of their own.
         let mut reader = self.recover(&[]);
-        reader.replay(&self.of_present_tenures(bytes), usize::MAX).unwrap();
+        reader
+            .replay(&self.of_present_tenures(bytes), usize::MAX)
+            .unwrap();
         for slot in SLOTS.iter() {
             reader.scan(slot, 0, usize::MAX, |entry| {
                 apply(&mut self.saved, slot, entry.key.to_vec(), value_of(entry))
@@ -240,13 +334,18 @@ impl World {
 
     fn revise(&mut self) {
         let master = &mut self.master;
-        let Some(position) = self.rng.choice(0..master.revisions.len()) else { return };
+        let Some(position) = self.rng.choice(0..master.revisions.len()) else {
+            return;
+        };
         if !master.log.is_saved(master.revisions[position].1) {
             return;
         }
         let (revision, _) = master.revisions.swap_remove(position);
         for side in revision.added {
-            let bytes = master.log.bytes(side.buffer, 0..side.length).expect("offered bytes stay");
+            let bytes = master
+                .log
+                .bytes(side.buffer, 0..side.length)
+                .expect("offered bytes stay");
             assert_eq!(
                 (whole_records(bytes), checksum(bytes)),
                 ((side.length, side.highest_seq), side.checksum)
@@ -254,7 +353,10 @@ impl World {
             master.disk.insert(side.buffer, bytes.to_vec());
         }
         for buffer in revision.removed {
-            master.disk.remove(&buffer).expect("only buffers on disk are removed");
+            master
+                .disk
+                .remove(&buffer)
+                .expect("only buffers on disk are removed");
         }
         master.log.revision_done(revision.id);
         master.awaited.retain(|&id| id != revision.id);
@@ -299,10 +401,15 @@ impl World {
     fn reassign_slot(&mut self) {
         if self.master.state == SlotState::Owned {
             let slot = Slot::at(self.rng.usize(..4));
-            let range = SlotRange { first: slot, last: slot };
+            let range = SlotRange {
+                first: slot,
+                last: slot,
+            };
             self.tenures[slot.index()].0 += 1;
             self.master.log.drop_slots(range);
-            self.master.log.adopt(range, self.tenures[slot.index()], SlotState::Owned);
+            self.master
+                .log
+                .adopt(range, self.tenures[slot.index()], SlotState::Owned);
             self.saved.retain(|(other, _), _| *other != slot);
             self.current.retain(|(other, _), _| *other != slot);
         }
@@ -317,38 +424,67 @@ impl World {
 
     fn check_disk(&self) -> Outcome {
         for (&buffer, replica) in &self.master.disk {
-            assert!(self.master.log.bytes(buffer, 0..replica.len()).is_none_or(|bytes| bytes == replica));
+            assert!(
+                self.master
+                    .log
+                    .bytes(buffer, 0..replica.len())
+                    .is_none_or(|bytes| bytes == replica)
+            );
         }
         compare(&self.saved, &contents(&self.recover(&self.segments())))
     }
 
     /// All that a recovery would read now.
     fn segments(&self) -> Vec<Vec<u8>> {
-        let own = self.master.disk.values().map(|replica| self.of_present_tenures(replica));
+        let own = self
+            .master
+            .disk
+            .values()
+            .map(|replica| self.of_present_tenures(replica));
         own.chain(self.master.sources.iter().cloned()).collect()
     }
 
     fn of_present_tenures(&self, bytes: &[u8]) -> Vec<u8> {
-        let present =
-            entries(bytes).map(Result::unwrap).filter(|raw| raw.tenure == self.tenures[raw.slot.index()]);
+        let present = entries(bytes)
+            .map(Result::unwrap)
+            .filter(|raw| raw.tenure == self.tenures[raw.slot.index()]);
         present.map(|raw| raw.bytes).collect::<Vec<_>>().concat()
     }
 
     fn recover(&self, segments: &[Vec<u8>]) -> Log {
-        let mut log = Log::new(Config { memory_bytes: 16 << 20, ..self.config });
+        let mut log = Log::new(Config {
+            memory_bytes: 16 << 20,
+            ..self.config
+        });
         log.adopt(SLOTS, TenureId(0), SlotState::Replaying);
-        segments.iter().for_each(|bytes| assert_eq!(log.replay(bytes, usize::MAX), Ok(bytes.len())));
+        segments
+            .iter()
+            .for_each(|bytes| assert_eq!(log.replay(bytes, usize::MAX), Ok(bytes.len())));
         log
     }
 }
 
 fn as_write<'a>(key: &'a [u8], value: Option<&'a Value>) -> Write<'a> {
-    let Some(Value { bytes, expires_at_ms }) = value else { return Write::tombstone(key) };
-    Write { kind: Kind::String, expires_at_ms: *expires_at_ms, key, value: bytes }
+    let Some(Value {
+        bytes,
+        expires_at_ms,
+    }) = value
+    else {
+        return Write::tombstone(key);
+    };
+    Write {
+        kind: Kind::String,
+        expires_at_ms: *expires_at_ms,
+        key,
+        value: bytes,
+    }
 }
 
 fn value_of(entry: Entry) -> Option<Value> {
-    entry.kind.is_key().then(|| Value { bytes: entry.value.to_vec(), expires_at_ms: entry.expires_at_ms })
+    entry.kind.is_key().then(|| Value {
+        bytes: entry.value.to_vec(),
+        expires_at_ms: entry.expires_at_ms,
+    })
 }
 
 fn apply(keys: &mut Keys, slot: Slot, key: Vec<u8>, value: Option<Value>) {
@@ -361,13 +497,19 @@ fn apply(keys: &mut Keys, slot: Slot, key: Vec<u8>, value: Option<Value>) {
 fn contents(log: &Log) -> Keys {
     let mut keys = Keys::new();
     for slot in SLOTS.iter() {
-        log.scan(slot, 0, usize::MAX, |entry| apply(&mut keys, slot, entry.key.to_vec(), value_of(entry)));
+        log.scan(slot, 0, usize::MAX, |entry| {
+            apply(&mut keys, slot, entry.key.to_vec(), value_of(entry))
+        });
     }
     keys
 }
 
 fn compare(expected: &Keys, found: &Keys) -> Outcome {
-    match expected.keys().chain(found.keys()).find(|key| expected.get(key) != found.get(key)) {
+    match expected
+        .keys()
+        .chain(found.keys())
+        .find(|key| expected.get(key) != found.get(key))
+    {
         Some(key) => Err(difference(&key.1, expected.get(key), found.get(key))),
         None => Ok(()),
     }

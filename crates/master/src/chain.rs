@@ -93,7 +93,10 @@ impl Chain {
     pub fn new(now: Time) -> Chain {
         Chain {
             head: None,
-            stage: Stage::Opening { follows: None, after_trouble: false },
+            stage: Stage::Opening {
+                follows: None,
+                after_trouble: false,
+            },
             lease_until: now,
             answered_in_full: Time(0),
             began: now,
@@ -116,7 +119,8 @@ impl Chain {
     /// Whether no recovery can end the log before `wanted`. If one could, a higher floor will be asked for.
     pub fn require_floor(&mut self, wanted: SegmentId) -> bool {
         self.floor_wanted = self.floor_wanted.max(wanted);
-        self.last_writable.is_some_and(|head| self.floor.min(head.id) >= wanted)
+        self.last_writable
+            .is_some_and(|head| self.floor.min(head.id) >= wanted)
             || Mutant::FreeAboveFloor.is_on()
     }
 
@@ -133,26 +137,49 @@ impl Chain {
 }
 
 impl Master {
-    pub(crate) fn acked(&mut self, from: Addr, segment: SegmentId, answer: Answer, turn: &mut Turn) {
-        let Some(head) = self.chain.head_if(segment) else { return };
-        if let Some(backup) = head.backups().find(|backup| answer.is_cramped && backup.addr == from) {
+    pub(crate) fn acked(
+        &mut self,
+        from: Addr,
+        segment: SegmentId,
+        answer: Answer,
+        turn: &mut Turn,
+    ) {
+        let Some(head) = self.chain.head_if(segment) else {
+            return;
+        };
+        if let Some(backup) = head
+            .backups()
+            .find(|backup| answer.is_cramped && backup.addr == from)
+        {
             self.placement.note_cramped(backup, turn);
         }
         head.acked(from, answer, turn.now);
         let takes_writes = head.takes_writes();
         if head.is_open()
-            && let Stage::Opening { follows, after_trouble } = &mut self.chain.stage
+            && let Stage::Opening {
+                follows,
+                after_trouble,
+            } = &mut self.chain.stage
         {
             // A head that takes no writes counts only by the floor, whose record then names the one before.
             follows.take_if(|_| !takes_writes);
             let closes_will_do = follows.is_some() && !*after_trouble;
-            let floor_at = if closes_will_do { turn.now + self.timing.renewal() } else { turn.now };
-            self.chain.stage = Stage::Fencing { follows: follows.take(), floor_at };
+            let floor_at = if closes_will_do {
+                turn.now + self.timing.renewal()
+            } else {
+                turn.now
+            };
+            self.chain.stage = Stage::Fencing {
+                follows: follows.take(),
+                floor_at,
+            };
         }
     }
 
     pub(crate) fn closed(&mut self, from: Addr, segment: SegmentId) {
-        if let Stage::Fencing { follows: Some(old), .. } = &mut self.chain.stage
+        if let Stage::Fencing {
+            follows: Some(old), ..
+        } = &mut self.chain.stage
             && old.id == segment
         {
             old.unclosed.retain(|&addr| addr != from);
@@ -160,9 +187,16 @@ impl Master {
     }
 
     pub(crate) fn refused(&mut self, from: Addr, segment: SegmentId, now: Time) {
-        if let Some(backup) = self.chain.head_if(segment).and_then(|head| head.lose_backup(from)) {
+        if let Some(backup) = self
+            .chain
+            .head_if(segment)
+            .and_then(|head| head.lose_backup(from))
+        {
             self.placement.shun(backup, now);
-        } else if let Stage::Fencing { follows: Some(old), floor_at } = &mut self.chain.stage
+        } else if let Stage::Fencing {
+            follows: Some(old),
+            floor_at,
+        } = &mut self.chain.stage
             && old.id == segment
         {
             // That close will never come.
@@ -183,7 +217,11 @@ impl Master {
 
     pub(crate) fn check_head_backups(&mut self, turn: &Turn) {
         if let Some(head) = &mut self.chain.head {
-            for backup in head.backups().filter(|backup| !backup.is_alive(turn.map)).collect::<Vec<_>>() {
+            for backup in head
+                .backups()
+                .filter(|backup| !backup.is_alive(turn.map))
+                .collect::<Vec<_>>()
+            {
                 head.lose_backup(backup.addr);
             }
         }
@@ -193,7 +231,11 @@ impl Master {
     pub(crate) fn count_confirmations(&mut self) {
         let chain = &mut self.chain;
         let Some(head) = &mut chain.head else { return };
-        if head.takes_writes() || self.placement.can_expect_no_more_than(head.backups().count()) {
+        if head.takes_writes()
+            || self
+                .placement
+                .can_expect_no_more_than(head.backups().count())
+        {
             chain.answered_in_full = chain.answered_in_full.max(head.granted());
         }
         if let Stage::Fencing { follows, .. } = &chain.stage {
@@ -215,7 +257,9 @@ impl Master {
                 }
             }
             let lease = self.timing.lease();
-            chain.lease_until = chain.lease_until.max(head.granted() + (lease - drift(lease)));
+            chain.lease_until = chain
+                .lease_until
+                .max(head.granted() + (lease - drift(lease)));
         }
     }
 
@@ -246,24 +290,37 @@ impl Master {
         if !self.takes_writes() {
             self.placement.knock_on_shunned(turn);
         }
-        let may_change =
-            self.chain.changes < QUICK_CHANGES_MAX || turn.now >= self.chain.changed + self.timing.renewal();
+        let may_change = self.chain.changes < QUICK_CHANGES_MAX
+            || turn.now >= self.chain.changed + self.timing.renewal();
         let is_in_trouble = may_change && self.shun_troublemakers(turn);
         let is_outdated = self.head_is_outdated(turn);
-        let is_drained = self.chain.head.as_ref().is_none_or(|head| head.in_flight.is_empty());
+        let is_drained = self
+            .chain
+            .head
+            .as_ref()
+            .is_none_or(|head| head.in_flight.is_empty());
         if is_in_trouble || (is_outdated && is_drained) {
             self.change_head(is_in_trouble, turn);
         } else if !is_outdated {
             self.send_appends(turn);
         }
-        let renewal = self.chain.head.as_mut().map_or(Time::NEVER, |head| head.renew(turn));
+        let renewal = self
+            .chain
+            .head
+            .as_mut()
+            .map_or(Time::NEVER, |head| head.renew(turn));
         self.tell_milestone(turn);
         renewal.min(self.ask_for_floor(turn))
     }
 
     fn send_appends(&mut self, turn: &mut Turn) {
         // Data in a head tells recovery that this head is open on all three (rule 4).
-        let Some(head) = self.chain.head.as_mut().filter(|head| head.is_open() && head.takes_writes()) else {
+        let Some(head) = self
+            .chain
+            .head
+            .as_mut()
+            .filter(|head| head.is_open() && head.takes_writes())
+        else {
             return;
         };
         while head.unsaved_bytes() < IN_FLIGHT_BYTES_MAX
@@ -272,8 +329,10 @@ impl Master {
                 .unsent
                 .pop_front_if(|next| head.start.is_none_or(|(buffer, _)| buffer == next.buffer))
         {
-            let records =
-                self.log.bytes(next.buffer, next.range.clone()).expect("unsaved records stay in place");
+            let records = self
+                .log
+                .bytes(next.buffer, next.range.clone())
+                .expect("unsaved records stay in place");
             head.append(next, records, turn);
         }
     }
@@ -282,28 +341,41 @@ impl Master {
     /// are any.
     fn shun_troublemakers(&mut self, &Turn { now, map, .. }: &Turn) -> bool {
         let chain = &mut self.chain;
-        let Some(head) = &chain.head else { return false };
+        let Some(head) = &chain.head else {
+            return false;
+        };
         let mut troubles = head.troubles(now, chain.disk_patience.current(now, self.timing));
         // A slow backup is better than none.
-        let mut has_spare =
-            || self.placement.another(map, now, &head.backups().collect::<Vec<_>>()).is_some();
+        let mut has_spare = || {
+            self.placement
+                .another(map, now, &head.backups().collect::<Vec<_>>())
+                .is_some()
+        };
         troubles.retain(|trouble| !matches!(trouble, Trouble::Lagging(_)) || has_spare());
         for trouble in &troubles {
             tracing::info!(log = %self.me.log, head = %head.id(), ?trouble, "leaving the head");
-            if let Trouble::Silent(backup) | Trouble::SlowDisk(backup) | Trouble::Lagging(backup) = trouble {
+            if let Trouble::Silent(backup) | Trouble::SlowDisk(backup) | Trouble::Lagging(backup) =
+                trouble
+            {
                 self.placement.shun(*backup, now);
             }
         }
-        if troubles.iter().any(|trouble| matches!(trouble, Trouble::SlowDisk(_) | Trouble::Lagging(_))) {
+        if troubles
+            .iter()
+            .any(|trouble| matches!(trouble, Trouble::SlowDisk(_) | Trouble::Lagging(_)))
+        {
             chain.disk_patience.note_slow_disk(now);
         }
-        chain.heads_abandoned += u64::from(troubles.iter().any(|trouble| *trouble != Trouble::Broken));
+        chain.heads_abandoned +=
+            u64::from(troubles.iter().any(|trouble| *trouble != Trouble::Broken));
         !troubles.is_empty()
     }
 
     /// Whether a sound head should give way to another, once what was sent to it is saved.
     fn head_is_outdated(&mut self, turn: &Turn) -> bool {
-        let Some(head) = &self.chain.head else { return true };
+        let Some(head) = &self.chain.head else {
+            return true;
+        };
         if !matches!(self.chain.stage, Stage::Counts) {
             return false;
         }
@@ -314,10 +386,16 @@ impl Master {
             .is_some_and(|((buffer, _), next)| buffer != next.buffer);
         // A change holds up writes for two round trips, so those that can wait are spaced out.
         let has_rested = turn.now >= self.chain.changed + self.timing.retry();
-        let is_deserted = head.backups().any(|backup| !self.placement.is_still_eligible(backup, turn.map));
+        let is_deserted = head
+            .backups()
+            .any(|backup| !self.placement.is_still_eligible(backup, turn.map));
         let one_will_do = self.one_backup_will_do(turn.now);
-        let mut could_be_stronger =
-            || self.placement.for_head(turn.map, turn.now, one_will_do).len() > head.backups().count();
+        let mut could_be_stronger = || {
+            self.placement
+                .for_head(turn.map, turn.now, one_will_do)
+                .len()
+                > head.backups().count()
+        };
         is_full
             || has_rested
                 && if head.takes_writes() {
@@ -330,8 +408,14 @@ impl Master {
     /// With no coordinator the map may name the dead, and a head that fails on one of those could never be
     /// left (rule 2). So a master then stays with the backups that it knows to be alive.
     fn same_backups(&self, after_trouble: bool, turn: &Turn) -> Option<Vec<BackupId>> {
-        let head = self.chain.head.as_ref().filter(|head| head.takes_writes() && !after_trouble)?;
-        let are_eligible = head.backups().all(|backup| self.placement.is_still_eligible(backup, turn.map));
+        let head = self
+            .chain
+            .head
+            .as_ref()
+            .filter(|head| head.takes_writes() && !after_trouble)?;
+        let are_eligible = head
+            .backups()
+            .all(|backup| self.placement.is_still_eligible(backup, turn.map));
         (turn.now >= self.supervised_until && are_eligible).then(|| head.backups().collect())
     }
 
@@ -354,14 +438,23 @@ impl Master {
             // The closes of fewer than three backups could be undone by two old disks.
             if matches!(self.chain.stage, Stage::Counts) && old.takes_writes() {
                 let unclosed = old.backups().map(|backup| backup.addr).collect();
-                follows = Some(Predecessor { id: old.id(), unclosed });
+                follows = Some(Predecessor {
+                    id: old.id(),
+                    unclosed,
+                });
             }
             self.end_head(old, turn);
         }
         if after_trouble {
             Mark::HeadAbandoned.hit();
         }
-        (self.chain.stage, self.chain.changed) = (Stage::Opening { follows, after_trouble }, turn.now);
+        (self.chain.stage, self.chain.changed) = (
+            Stage::Opening {
+                follows,
+                after_trouble,
+            },
+            turn.now,
+        );
         if backups.is_empty() {
             return;
         }
@@ -408,7 +501,13 @@ impl Master {
     fn close_ended_heads(&mut self, successor: SegmentId, turn: &mut Turn) {
         for (segment, backups) in self.chain.ended.drain(..) {
             for backup in &backups {
-                turn.out.send(backup.addr, ToBackup::Close { log: self.me.log, segment });
+                turn.out.send(
+                    backup.addr,
+                    ToBackup::Close {
+                        log: self.me.log,
+                        segment,
+                    },
+                );
             }
             if segment.length == 0 {
                 self.segments.retire(segment.id, backups, successor);
@@ -418,7 +517,9 @@ impl Master {
 
     /// Often while writes are being saved. Seldom otherwise, for a coordinator that has restarted or missed it.
     fn tell_milestone(&mut self, turn: &mut Turn) {
-        let Some(milestone) = self.chain.last_writable.map(Milestone::from) else { return };
+        let Some(milestone) = self.chain.last_writable.map(Milestone::from) else {
+            return;
+        };
         let (told, told_at) = self.chain.milestone;
         let pause = if milestone > told {
             self.timing.silence()
@@ -427,7 +528,10 @@ impl Master {
         };
         if turn.now >= told_at + pause {
             self.chain.milestone = (milestone, turn.now);
-            turn.tell_coordinator(ToCoordinator::Reached { log: self.me.log, milestone });
+            turn.tell_coordinator(ToCoordinator::Reached {
+                log: self.me.log,
+                milestone,
+            });
         }
     }
 
@@ -435,7 +539,11 @@ impl Master {
     fn ask_for_floor(&mut self, turn: &mut Turn) -> Time {
         let chain = &mut self.chain;
         // The floor may only be a head that recovery can find.
-        let Some(head) = chain.head.as_ref().filter(|head| head.is_open() && head.id() > chain.floor) else {
+        let Some(head) = chain
+            .head
+            .as_ref()
+            .filter(|head| head.is_open() && head.id() > chain.floor)
+        else {
             return Time::NEVER;
         };
         let (due, pause) = match &mut chain.stage {
@@ -448,7 +556,10 @@ impl Master {
         if turn.now >= *due {
             *due = turn.now + pause;
             let read_only = (!head.takes_writes()).then(|| ReadOnly {
-                backups: head.backups().map(|backup| (backup.node, backup.addr)).collect(),
+                backups: head
+                    .backups()
+                    .map(|backup| (backup.node, backup.addr))
+                    .collect(),
                 lease: self.timing.lease(),
                 last_writable: chain.last_writable,
             });

@@ -91,7 +91,10 @@ impl Head {
             behind: None,
             is_cramped: false,
         };
-        let empty = SegmentInfo { id, ..SegmentInfo::default() };
+        let empty = SegmentInfo {
+            id,
+            ..SegmentInfo::default()
+        };
         let mut head = Head {
             log,
             timing,
@@ -135,11 +138,16 @@ impl Head {
 
     /// When the newest request that all its backups have answered was sent.
     pub fn granted(&self) -> Time {
-        self.links.iter().map(|link| link.granted).min().unwrap_or_default()
+        self.links
+            .iter()
+            .map(|link| link.granted)
+            .min()
+            .unwrap_or_default()
     }
 
     pub fn append(&mut self, appended: Appended, records: &[u8], turn: &mut Turn) {
-        self.start.get_or_insert((appended.buffer, appended.range.start));
+        self.start
+            .get_or_insert((appended.buffer, appended.range.start));
         self.sent.length += records.len() as u32;
         self.sent.checksum = checksum::extend(self.sent.checksum, records);
         self.sent.highest_seq = appended.last_seq;
@@ -152,12 +160,24 @@ impl Head {
         };
         for link in &mut self.links {
             link.writing_since.get_or_insert(turn.now);
-            turn.out.send(link.backup.addr, ToBackup::Append(append.clone()));
+            turn.out
+                .send(link.backup.addr, ToBackup::Append(append.clone()));
         }
     }
 
-    pub fn acked(&mut self, from: Addr, Answer { ticket, held, is_cramped }: Answer, now: Time) {
-        let Some(link) = self.links.iter_mut().find(|link| link.backup.addr == from) else { return };
+    pub fn acked(
+        &mut self,
+        from: Addr,
+        Answer {
+            ticket,
+            held,
+            is_cramped,
+        }: Answer,
+        now: Time,
+    ) {
+        let Some(link) = self.links.iter_mut().find(|link| link.backup.addr == from) else {
+            return;
+        };
         link.is_cramped = is_cramped;
         link.granted = link.granted.max(Time(ticket).min(now));
         link.silent_since = (link.granted < self.renewed).then_some(now);
@@ -175,11 +195,18 @@ impl Head {
     /// Moves `saved` over what all three backups hold, and says whether it moved.
     pub fn confirm(&mut self) -> bool {
         let all_hold = |length: u32| {
-            let lacking = self.links.iter().filter(|link| link.held < Some(length)).count();
+            let lacking = self
+                .links
+                .iter()
+                .filter(|link| link.held < Some(length))
+                .count();
             lacking == 0 || (lacking == 1 && Mutant::OkAfterTwoBackups.is_on())
         };
         let before = self.saved;
-        while let Some((_, segment)) = self.in_flight.pop_front_if(|(_, segment)| all_hold(segment.length)) {
+        while let Some((_, segment)) = self
+            .in_flight
+            .pop_front_if(|(_, segment)| all_hold(segment.length))
+        {
             self.saved = segment;
         }
         self.saved != before
@@ -195,13 +222,18 @@ impl Head {
     pub fn troubles(&self, now: Time, disk_patience: Duration) -> Vec<Trouble> {
         // If all three disks are slow the next three probably are too, and a new head only adds to their
         // work.
-        let all_are_slow = self
-            .links
-            .iter()
-            .all(|link| link.writing_since.is_some_and(|since| now >= since + disk_patience / 2));
-        let disk_patience = if all_are_slow { disk_patience * ALL_SLOW_PATIENCE } else { disk_patience };
+        let all_are_slow = self.links.iter().all(|link| {
+            link.writing_since
+                .is_some_and(|since| now >= since + disk_patience / 2)
+        });
+        let disk_patience = if all_are_slow {
+            disk_patience * ALL_SLOW_PATIENCE
+        } else {
+            disk_patience
+        };
         let stalls = self.links.iter().filter_map(|link| {
-            let overdue = |since: Option<Time>, limit| since.is_some_and(|since| now >= since + limit);
+            let overdue =
+                |since: Option<Time>, limit| since.is_some_and(|since| now >= since + limit);
             if overdue(link.silent_since, self.timing.stall()) {
                 Some(Trouble::Silent(link.backup))
             } else if overdue(link.writing_since, disk_patience) {
@@ -211,17 +243,23 @@ impl Head {
                     .then_some(Trouble::Lagging(link.backup))
             }
         });
-        stalls.chain(self.is_broken.then_some(Trouble::Broken)).collect()
+        stalls
+            .chain(self.is_broken.then_some(Trouble::Broken))
+            .collect()
     }
 
     /// Renews the lease unless appends are doing so, and returns when to look at this head again.
     pub fn renew(&mut self, turn: &mut Turn) -> Time {
-        let due = |head: &Head| on_the_beat(head.granted().max(head.renewed), head.timing.renewal());
+        let due =
+            |head: &Head| on_the_beat(head.granted().max(head.renewed), head.timing.renewal());
         if turn.now >= due(self) {
             self.send_renewal(turn);
         }
-        let stalls =
-            self.links.iter().filter_map(|link| link.silent_since).map(|since| since + self.timing.stall());
+        let stalls = self
+            .links
+            .iter()
+            .filter_map(|link| link.silent_since)
+            .map(|since| since + self.timing.stall());
         stalls.fold(due(self), Time::min)
     }
 
@@ -241,7 +279,12 @@ impl Head {
                     digest: self.digest.clone(),
                 })
             } else {
-                ToBackup::Append(Append { log, segment: self.sent, ticket, records: Bytes::new() })
+                ToBackup::Append(Append {
+                    log,
+                    segment: self.sent,
+                    ticket,
+                    records: Bytes::new(),
+                })
             };
             turn.out.send(link.backup.addr, message);
         }

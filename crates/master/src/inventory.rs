@@ -24,7 +24,9 @@ struct Listed {
 
 impl Master {
     pub(crate) fn reconcile(&mut self, inventory: Inventory, turn: &mut Turn) {
-        let Some(member) = turn.map.alive(inventory.backup, inventory.life) else { return };
+        let Some(member) = turn.map.alive(inventory.backup, inventory.life) else {
+            return;
+        };
         let backup = BackupId::of(member);
         let mut listed: BTreeMap<SegmentId, Listed> = BTreeMap::new();
         for replica in &inventory.replicas {
@@ -34,11 +36,16 @@ impl Master {
             files.is_head |= matches!(replica.state, ReplicaState::Open(_) | ReplicaState::Closed);
         }
 
-        let should_show = |holder: &Holder| holder.backup == backup && holder.since_stamp < inventory.stamp;
-        let expected =
-            self.segments.all.iter().filter(|(_, segment)| segment.holders.iter().any(should_show));
-        let lost =
-            expected.map(|(id, _)| *id).filter(|id| !listed.get(id).is_some_and(|files| files.is_sound));
+        let should_show =
+            |holder: &Holder| holder.backup == backup && holder.since_stamp < inventory.stamp;
+        let expected = self
+            .segments
+            .all
+            .iter()
+            .filter(|(_, segment)| segment.holders.iter().any(should_show));
+        let lost = expected
+            .map(|(id, _)| *id)
+            .filter(|id| !listed.get(id).is_some_and(|files| files.is_sound));
         for id in lost.collect::<Vec<_>>() {
             Mark::ReplicaFoundMissing.hit();
             self.lose_holders(id, should_show);
@@ -56,28 +63,41 @@ impl Master {
         }
         if !spare.is_empty() {
             let stamp = Some((inventory.life, inventory.stamp));
-            turn.out.send(backup.addr, ToBackup::Free { log: self.me.log, segments: spare, stamp });
+            turn.out.send(
+                backup.addr,
+                ToBackup::Free {
+                    log: self.me.log,
+                    segments: spare,
+                    stamp,
+                },
+            );
         }
     }
 
     /// The replica is ordered like any copy, and the backup finds that it need only check it.
     fn adopt_if_needed(&mut self, id: SegmentId, member: &Member, turn: &Turn) {
-        let Some(segment) = self.segments.all.get_mut(&id) else { return };
+        let Some(segment) = self.segments.all.get_mut(&id) else {
+            return;
+        };
         let (backup, others) = (BackupId::of(member), segment.backups());
         if !others.contains(&backup)
             && others.len() < COPIES
             && self.placement.may_join(turn.map, member, &others)
         {
             Mark::OldReplicaAdopted.hit();
-            self.copying.start_now(segment, backup, self.me.profile.peer_addr, turn.now);
+            self.copying
+                .start_now(segment, backup, self.me.profile.peer_addr, turn.now);
         }
     }
 
     fn is_spare(&self, id: SegmentId, backup: BackupId) -> bool {
         match self.segments.all.get(&id) {
-            Some(segment) => segment.holders.len() >= COPIES && !segment.backups().contains(&backup),
+            Some(segment) => {
+                segment.holders.len() >= COPIES && !segment.backups().contains(&backup)
+            }
             None => {
-                self.segments.is_forgotten(id) && self.chain.head.as_ref().is_some_and(|head| head.id() != id)
+                self.segments.is_forgotten(id)
+                    && self.chain.head.as_ref().is_some_and(|head| head.id() != id)
             }
         }
     }

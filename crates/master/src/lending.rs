@@ -33,18 +33,32 @@ impl Master {
 
     pub(crate) fn lend(&mut self, turn: &mut Turn) {
         // Writes to other slots do not count: with too few machines, they may stay unsaved for long.
-        let is_saved = |slots: &&SlotRange| !self.log.has_unsaved(**slots) || Mutant::LendBeforeSaved.is_on();
+        let is_saved =
+            |slots: &&SlotRange| !self.log.has_unsaved(**slots) || Mutant::LendBeforeSaved.is_on();
         for (borrower, borrow, expires) in std::mem::take(&mut self.lending.requests) {
             match self.slots.lent.get(&borrow.tenure).filter(is_saved) {
-                Some(&slots) => turn.out.send(borrower, ToMaster::Lent(self.export(borrow, slots))),
-                None if turn.now < expires => self.lending.requests.push_back((borrower, borrow, expires)),
+                Some(&slots) => turn
+                    .out
+                    .send(borrower, ToMaster::Lent(self.export(borrow, slots))),
+                None if turn.now < expires => {
+                    self.lending.requests.push_back((borrower, borrow, expires))
+                }
                 None => {}
             }
         }
     }
 
-    fn export(&self, Borrow { source, tenure, part }: Borrow, slots: SlotRange) -> Lent {
-        let (mut entries, chunk_bytes) = (Vec::new(), self.log.value_bytes_max().min(CHUNK_BYTES_MAX));
+    fn export(
+        &self,
+        Borrow {
+            source,
+            tenure,
+            part,
+        }: Borrow,
+        slots: SlotRange,
+    ) -> Lent {
+        let (mut entries, chunk_bytes) =
+            (Vec::new(), self.log.value_bytes_max().min(CHUNK_BYTES_MAX));
         let span = match part {
             LoanPart::Keys(keys) => {
                 Mark::KeyLentOutOfTurn.hit();
@@ -57,16 +71,29 @@ impl Master {
             }
             LoanPart::From(start) => {
                 let mut next = Some(start).filter(|cursor| slots.contains(cursor.slot));
-                while let Some(Cursor { slot, position }) = next.filter(|_| entries.len() < chunk_bytes) {
-                    next = match self.log.export(slot, position, ENTRIES_PER_STEP, &mut entries) {
+                while let Some(Cursor { slot, position }) =
+                    next.filter(|_| entries.len() < chunk_bytes)
+                {
+                    next = match self
+                        .log
+                        .export(slot, position, ENTRIES_PER_STEP, &mut entries)
+                    {
                         Some(position) => Some(Cursor { slot, position }),
-                        None => (slot < slots.last)
-                            .then(|| Cursor { slot: Slot::at(slot.index() + 1), position: 0 }),
+                        None => (slot < slots.last).then(|| Cursor {
+                            slot: Slot::at(slot.index() + 1),
+                            position: 0,
+                        }),
                     };
                 }
                 Some((start, next))
             }
         };
-        Lent { source, tenure, highest_seq: self.log.last_seq(), span, entries: entries.into() }
+        Lent {
+            source,
+            tenure,
+            highest_seq: self.log.last_seq(),
+            span,
+            entries: entries.into(),
+        }
     }
 }

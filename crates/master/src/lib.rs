@@ -127,7 +127,10 @@ impl Master {
 
     /// False while there are too few machines for three backups (rule 9).
     pub fn takes_writes(&self) -> bool {
-        self.chain.head.as_ref().is_some_and(head::Head::takes_writes)
+        self.chain
+            .head
+            .as_ref()
+            .is_some_and(head::Head::takes_writes)
     }
 
     /// Its backups have all answered within a stall. The coordinator learns only later when they have not.
@@ -147,7 +150,11 @@ impl Master {
     }
 
     pub fn head_backups(&self) -> impl Iterator<Item = NodeId> {
-        self.chain.head.iter().flat_map(|head| head.backups()).map(|backup| backup.node)
+        self.chain
+            .head
+            .iter()
+            .flat_map(|head| head.backups())
+            .map(|backup| backup.node)
     }
 
     pub fn health(&self, now: Time) -> Health {
@@ -155,7 +162,11 @@ impl Master {
         // A head that is only waiting for the floor or for a disk is answered all the same.
         let is_cut_off = now >= self.chain.answered_in_full + self.timing.lease();
         Health {
-            slots_served: if has_lease { self.slots.served_count() } else { 0 },
+            slots_served: if has_lease {
+                self.slots.served_count()
+            } else {
+                0
+            },
             slots_waiting: self.slots.waiting_count(),
             slots_kept: self.slots_kept(),
             takes_writes: has_lease && !is_cut_off && self.takes_writes() && self.has_disk_room(),
@@ -166,7 +177,8 @@ impl Master {
             segments: (self.segments.all.len() + self.chain.head.iter().len()) as u64,
             heads_abandoned: self.chain.heads_abandoned,
             segments_short: self.copying.count(Purpose::Repair),
-            segments_staged: self.copying.count(Purpose::Replayed) + self.copying.count(Purpose::Merged),
+            segments_staged: self.copying.count(Purpose::Replayed)
+                + self.copying.count(Purpose::Merged),
             staged: self.copying.staged(),
             ..Health::default()
         }
@@ -184,24 +196,49 @@ impl Master {
     pub fn handle(&mut self, from: Addr, message: ToMaster, turn: &mut Turn) {
         let is_mine = |log: LogId| log == self.me.log;
         match message {
-            ToMaster::Ack { log, segment, ticket, held, is_cramped } if is_mine(log) => {
-                self.acked(from, segment, head::Answer { ticket, held, is_cramped }, turn)
-            }
+            ToMaster::Ack {
+                log,
+                segment,
+                ticket,
+                held,
+                is_cramped,
+            } if is_mine(log) => self.acked(
+                from,
+                segment,
+                head::Answer {
+                    ticket,
+                    held,
+                    is_cramped,
+                },
+                turn,
+            ),
             ToMaster::Closed { log, segment } if is_mine(log) => self.closed(from, segment),
-            ToMaster::Refused { log, segment } if is_mine(log) => self.refused(from, segment, turn.now),
+            ToMaster::Refused { log, segment } if is_mine(log) => {
+                self.refused(from, segment, turn.now)
+            }
             ToMaster::Sealed { log } if is_mine(log) => self.is_sealed = true,
             ToMaster::FloorRaised { log, floor, .. } if is_mine(log) => self.floor_raised(floor),
-            ToMaster::Inventory(inventory) if is_mine(inventory.log) => self.reconcile(inventory, turn),
+            ToMaster::Inventory(inventory) if is_mine(inventory.log) => {
+                self.reconcile(inventory, turn)
+            }
             ToMaster::Copy(report) if is_mine(report.log) => self.copy_reported(report, turn.now),
             ToMaster::Fetch(fetch) => self.serve_fetch(from, fetch, turn),
-            ToMaster::Manifest { source, segments, fence, sizes } => {
-                self.take_manifest(source, &segments, fence, &sizes, turn)
-            }
+            ToMaster::Manifest {
+                source,
+                segments,
+                fence,
+                sizes,
+            } => self.take_manifest(source, &segments, fence, &sizes, turn),
             ToMaster::Incomplete { source, why } => self.note_incomplete(source, &why),
-            ToMaster::Piece { source, segment, tenure, entries } => {
-                self.take_piece(tenure, source, segment, entries)
+            ToMaster::Piece {
+                source,
+                segment,
+                tenure,
+                entries,
+            } => self.take_piece(tenure, source, segment, entries),
+            ToMaster::Borrow(borrow) if is_mine(borrow.source) => {
+                self.queue_borrow(from, borrow, turn.now)
             }
-            ToMaster::Borrow(borrow) if is_mine(borrow.source) => self.queue_borrow(from, borrow, turn.now),
             ToMaster::Lent(lent) => self.take_lent(lent, turn.now),
             // Meant for an earlier life of this node.
             _ => {}
@@ -228,7 +265,14 @@ impl Master {
         self.collect_appends();
         self.stage_revisions();
         self.free_retired(turn);
-        let deadline = self.copy_segments(turn).min(self.drive_head(turn)).min(self.ask_for_sources(turn));
-        if has_more { turn.now } else { deadline.min(turn.now + self.timing.retry()) }
+        let deadline = self
+            .copy_segments(turn)
+            .min(self.drive_head(turn))
+            .min(self.ask_for_sources(turn));
+        if has_more {
+            turn.now
+        } else {
+            deadline.min(turn.now + self.timing.retry())
+        }
     }
 }

@@ -33,7 +33,10 @@ pub struct Loan {
 
 impl Loan {
     pub fn new(lender: Addr, slots: SlotRange) -> Loan {
-        let next = Some(Cursor { slot: slots.first, position: 0 });
+        let next = Some(Cursor {
+            slot: slots.first,
+            position: 0,
+        });
         Loan {
             lender: Some(lender),
             has_answered: false,
@@ -61,7 +64,10 @@ impl Loan {
     }
 
     pub fn start_again(&mut self, slots: SlotRange) {
-        self.next = Some(Cursor { slot: slots.first, position: 0 });
+        self.next = Some(Cursor {
+            slot: slots.first,
+            position: 0,
+        });
     }
 
     pub fn want(&mut self, slot: Slot, key: &[u8]) {
@@ -93,10 +99,23 @@ impl Loan {
         timing: Timing,
         turn: &mut Turn,
     ) -> Time {
-        let (Some(lender), Some(next)) = (self.lender, self.next) else { return Time::NEVER };
-        let mut borrow = |part| turn.out.send(lender, ToMaster::Borrow(Borrow { source, tenure, part }));
+        let (Some(lender), Some(next)) = (self.lender, self.next) else {
+            return Time::NEVER;
+        };
+        let mut borrow = |part| {
+            turn.out.send(
+                lender,
+                ToMaster::Borrow(Borrow {
+                    source,
+                    tenure,
+                    part,
+                }),
+            )
+        };
         if !self.wanted.is_empty() {
-            borrow(LoanPart::Keys(std::mem::take(&mut self.wanted).into_iter().collect()));
+            borrow(LoanPart::Keys(
+                std::mem::take(&mut self.wanted).into_iter().collect(),
+            ));
         }
         if !has_room {
             return Time::NEVER;
@@ -104,7 +123,8 @@ impl Loan {
         if turn.now >= self.ask_at {
             // Each repeat brings a whole chunk, so on a slow link haste would fill the queue with repeats.
             let waited = turn.now - *self.first_asked.get_or_insert(turn.now);
-            let wait = (timing.renewal() + self.last_trip * 2 + waited / 2).min(timing.failure_timeout);
+            let wait =
+                (timing.renewal() + self.last_trip * 2 + waited / 2).min(timing.failure_timeout);
             (self.ask_at, self.unanswered) = (turn.now + wait, self.unanswered + wait);
             borrow(LoanPart::From(next));
         }

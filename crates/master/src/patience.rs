@@ -19,11 +19,16 @@ pub struct DiskPatience {
 
 impl DiskPatience {
     pub fn new() -> DiskPatience {
-        DiskPatience { stalls: STALLS_MIN, last_slow_disk: None }
+        DiskPatience {
+            stalls: STALLS_MIN,
+            last_slow_disk: None,
+        }
     }
 
     pub fn current(&mut self, now: Time, timing: Timing) -> Duration {
-        if self.last_slow_disk.is_some_and(|then| now > then + timing.stall() * self.stalls * FORGOTTEN_AFTER)
+        if self
+            .last_slow_disk
+            .is_some_and(|then| now > then + timing.stall() * self.stalls * FORGOTTEN_AFTER)
         {
             *self = DiskPatience::new();
         }

@@ -58,7 +58,11 @@ struct Shun {
 
 impl BackupId {
     pub fn of(member: &Member) -> BackupId {
-        BackupId { node: member.id, life: member.log, addr: member.profile.peer_addr }
+        BackupId {
+            node: member.id,
+            life: member.log,
+            addr: member.profile.peer_addr,
+        }
     }
 
     pub fn is_alive(self, map: &ClusterMap) -> bool {
@@ -67,7 +71,8 @@ impl BackupId {
 
     /// A draining backup's replicas are made again as if they were lost, and freed when that is done.
     pub fn keeps_replicas(self, map: &ClusterMap) -> bool {
-        map.alive(self.node, self.life).is_some_and(|member| member.duty != Duty::Draining)
+        map.alive(self.node, self.life)
+            .is_some_and(|member| member.duty != Duty::Draining)
     }
 }
 
@@ -90,29 +95,52 @@ impl Placement {
     }
 
     pub fn follow_map(&mut self, map: &ClusterMap) {
-        let others = || map.up().filter(|member| member.profile.machine != self.machine);
+        let others = || {
+            map.up()
+                .filter(|member| member.profile.machine != self.machine)
+        };
         let leaves_enough = |standard: &Standard| {
             let mut machines = BTreeSet::new();
             let mut fit = others().filter(|member| self.meets(*standard, member));
             fit.any(|member| machines.insert(&member.profile.machine) && machines.len() == COPIES)
         };
-        self.standard =
-            [Standard::Staying, Standard::HasRoom].into_iter().find(leaves_enough).unwrap_or(Standard::Any);
-        self.candidates =
-            others().filter(|member| self.meets(self.standard, member)).map(|member| member.id).collect();
-        let mut machines = self.candidates.iter().map(|node| &map.members[node].profile.machine);
-        self.has_choice = machines.next().is_some_and(|first| machines.any(|other| other != first));
+        self.standard = [Standard::Staying, Standard::HasRoom]
+            .into_iter()
+            .find(leaves_enough)
+            .unwrap_or(Standard::Any);
+        self.candidates = others()
+            .filter(|member| self.meets(self.standard, member))
+            .map(|member| member.id)
+            .collect();
+        let mut machines = self
+            .candidates
+            .iter()
+            .map(|node| &map.members[node].profile.machine);
+        self.has_choice = machines
+            .next()
+            .is_some_and(|first| machines.any(|other| other != first));
     }
 
     pub fn note_cramped(&mut self, backup: BackupId, turn: &Turn) {
-        if self.cramped.insert(backup.life, turn.now + self.timing.heartbeat() * HEARTBEATS_CRAMPED).is_none()
+        if self
+            .cramped
+            .insert(
+                backup.life,
+                turn.now + self.timing.heartbeat() * HEARTBEATS_CRAMPED,
+            )
+            .is_none()
         {
             self.follow_map(turn.map);
         }
     }
 
     pub fn forget_cramped(&mut self, turn: &Turn) {
-        if self.cramped.extract_if(.., |_, until| turn.now >= *until).count() > 0 {
+        if self
+            .cramped
+            .extract_if(.., |_, until| turn.now >= *until)
+            .count()
+            > 0
+        {
             self.follow_map(turn.map);
         }
     }
@@ -129,14 +157,28 @@ impl Placement {
 
     /// False once it is leaving or cramped, and can be done without.
     pub fn is_still_eligible(&self, backup: BackupId, map: &ClusterMap) -> bool {
-        map.members.get(&backup.node).is_some_and(|member| self.meets(self.standard, member))
+        map.members
+            .get(&backup.node)
+            .is_some_and(|member| self.meets(self.standard, member))
     }
 
     pub fn shun(&mut self, backup: BackupId, now: Time) {
         self.shunned.retain(|_, shun| now < shun.until);
-        let strikes = self.shunned.get(&backup.life).map_or(0, |shun| shun.strikes) + 1;
+        let strikes = self
+            .shunned
+            .get(&backup.life)
+            .map_or(0, |shun| shun.strikes)
+            + 1;
         let until = now + self.timing.heartbeat() * HEARTBEATS_SHUNNED;
-        self.shunned.insert(backup.life, Shun { backup, until, strikes, owes_answer: false });
+        self.shunned.insert(
+            backup.life,
+            Shun {
+                backup,
+                until,
+                strikes,
+                owes_answer: false,
+            },
+        );
     }
 
     /// For a master that lacks backups. Trying a silent one with a head would cost it its lease, so those stay
@@ -146,8 +188,10 @@ impl Placement {
             return;
         }
         self.knock_at = turn.now + self.timing.silence();
-        for shun in
-            self.shunned.values_mut().filter(|shun| turn.now < shun.until && shun.backup.is_alive(turn.map))
+        for shun in self
+            .shunned
+            .values_mut()
+            .filter(|shun| turn.now < shun.until && shun.backup.is_alive(turn.map))
         {
             if std::mem::replace(&mut shun.owes_answer, true) {
                 shun.until = shun.until.max(turn.now + self.timing.heartbeat());
@@ -157,11 +201,16 @@ impl Placement {
     }
 
     pub fn knock_answered(&mut self, life: LogId) {
-        self.shunned.entry(life).and_modify(|shun| shun.owes_answer = false);
+        self.shunned
+            .entry(life)
+            .and_modify(|shun| shun.owes_answer = false);
     }
 
     pub fn note_copy(&mut self, took: Duration) {
-        self.usual_copy_time = Some(self.usual_copy_time.map_or(took, |usual| (usual * 7 + took) / 8));
+        self.usual_copy_time = Some(
+            self.usual_copy_time
+                .map_or(took, |usual| (usual * 7 + took) / 8),
+        );
     }
 
     /// Whether a copy that has taken this long should go to another backup. An equal share of the copies
@@ -173,12 +222,19 @@ impl Placement {
         others: &[BackupId],
         turn: &Turn,
     ) -> bool {
-        if self.usual_copy_time.is_none_or(|usual| took < usual * 4 + self.timing.failure_timeout) {
+        if self
+            .usual_copy_time
+            .is_none_or(|usual| took < usual * 4 + self.timing.failure_timeout)
+        {
             return false;
         }
         self.slow.retain(|_, until| turn.now < *until);
-        self.slow.insert(backup.life, turn.now + self.timing.heartbeat() * HEARTBEATS_SLOW);
-        self.another(turn.map, turn.now, others).is_some_and(|other| !self.slow.contains_key(&other.life))
+        self.slow.insert(
+            backup.life,
+            turn.now + self.timing.heartbeat() * HEARTBEATS_SLOW,
+        );
+        self.another(turn.map, turn.now, others)
+            .is_some_and(|other| !self.slow.contains_key(&other.life))
     }
 
     /// Three backups if at all possible. With fewer, the head takes no writes (rule 9).
@@ -195,7 +251,12 @@ impl Placement {
     }
 
     /// One more backup for a segment that has these.
-    pub fn another(&mut self, map: &ClusterMap, now: Time, others: &[BackupId]) -> Option<BackupId> {
+    pub fn another(
+        &mut self,
+        map: &ClusterMap,
+        now: Time,
+        others: &[BackupId],
+    ) -> Option<BackupId> {
         self.choose(map, now, others, 0)
     }
 
@@ -203,11 +264,17 @@ impl Placement {
     pub fn may_join(&self, map: &ClusterMap, member: &Member, others: &[BackupId]) -> bool {
         let machine = &member.profile.machine;
         let shares_machine = |other: &BackupId| {
-            map.members.get(&other.node).is_some_and(|other| other.profile.machine == *machine)
+            map.members
+                .get(&other.node)
+                .is_some_and(|other| other.profile.machine == *machine)
                 && (other.node == member.id || !Mutant::BackupsShareMachine.is_on())
         };
         // What a cramped backup holds already is as good as ever.
-        let duty_max = if self.standard == Standard::Staying { Duty::Full } else { Duty::Leaving };
+        let duty_max = if self.standard == Standard::Staying {
+            Duty::Full
+        } else {
+            Duty::Leaving
+        };
         *machine != self.machine && member.duty <= duty_max && !others.iter().any(shares_machine)
     }
 
@@ -243,8 +310,11 @@ impl Placement {
             let pick = self.rng.usize(dealt..self.candidates.len());
             self.candidates.swap(dealt, pick);
             let member = &map.members[&self.candidates[dealt]];
-            let strikes =
-                self.shunned.get(&member.log).filter(|shun| now < shun.until).map_or(0, |shun| shun.strikes);
+            let strikes = self
+                .shunned
+                .get(&member.log)
+                .filter(|shun| now < shun.until)
+                .map_or(0, |shun| shun.strikes);
             if strikes <= strikes_max && self.may_join(map, member, others) {
                 if self.slow.get(&member.log).is_none_or(|&until| now >= until) {
                     return Some(BackupId::of(member));

@@ -96,13 +96,20 @@ impl Replay {
             Mark::ChainOfSources.hit();
         }
         let source = |log| Source {
-            loan: turn.map.master_of(log).map(|lender| Loan::new(lender.profile.peer_addr, tenure.slots)),
+            loan: turn
+                .map
+                .master_of(log)
+                .map(|lender| Loan::new(lender.profile.peer_addr, tenure.slots)),
             ..Source::default()
         };
         Replay {
             tenure: tenure.id,
             slots: tenure.slots,
-            sources: tenure.sources.iter().map(|known| (known.log, source(known.log))).collect(),
+            sources: tenure
+                .sources
+                .iter()
+                .map(|known| (known.log, source(known.log)))
+                .collect(),
             unreplayed: BTreeMap::new(),
             pieces_waiting: 0,
             pieces_lent: 0,
@@ -123,16 +130,26 @@ impl Replay {
 
     /// Rule 13. Segments are read newest first, so the keys in use thaw long before the rest.
     pub fn service(&self, now: Time) -> Service<'_> {
-        let blocked = self.sources.values().find_map(|source| source.blocked.as_deref());
+        let blocked = self
+            .sources
+            .values()
+            .find_map(|source| source.blocked.as_deref());
         let blocked = blocked.or(self.is_out_of_memory.then_some(NO_MEMORY));
         // Once memory has run out nothing can grow, and deleting what has thawed is the way out.
-        let must_wait =
-            self.is_tight && !self.is_out_of_memory || self.was_handed_on && !Mutant::ThawBeforeLent.is_on();
+        let must_wait = self.is_tight && !self.is_out_of_memory
+            || self.was_handed_on && !Mutant::ThawBeforeLent.is_on();
         if !self.sources.values().all(Source::is_known) || now < self.fence || must_wait {
             return blocked.map_or(Service::Frozen, Service::Unavailable);
         }
-        let final_above = self.unreplayed.last_key_value().map_or(Seq(0), |(part, _)| part.highest_seq);
-        Service::Thawing { final_above, progress: self.progress, blocked }
+        let final_above = self
+            .unreplayed
+            .last_key_value()
+            .map_or(Seq(0), |(part, _)| part.highest_seq);
+        Service::Thawing {
+            final_above,
+            progress: self.progress,
+            blocked,
+        }
     }
 
     /// It is a move under way, in which any key can be had within a round trip.
@@ -141,13 +158,18 @@ impl Replay {
         !self.is_served
             && !self.is_out_of_memory
             && !self.was_handed_on
-            && self.sources.values().all(|source| source.loan.as_ref().is_some_and(answers))
+            && self
+                .sources
+                .values()
+                .all(|source| source.loan.as_ref().is_some_and(answers))
     }
 
     pub fn follow_map(&mut self, map: &ClusterMap) {
         for (&log, source) in &mut self.sources {
-            if let Some(loan) =
-                source.loan.as_mut().filter(|loan| loan.lender.is_some() && map.master_of(log).is_none())
+            if let Some(loan) = source
+                .loan
+                .as_mut()
+                .filter(|loan| loan.lender.is_some() && map.master_of(log).is_none())
             {
                 Mark::LenderDied.hit();
                 loan.lender = None;
@@ -174,8 +196,11 @@ impl Replay {
     fn replay_some(&mut self, log: &mut Log, budget: &mut usize) {
         self.is_out_of_memory = false;
         while *budget > 0 && self.pieces_waiting > 0 {
-            let newest =
-                self.unreplayed.iter_mut().rev().find_map(|(part, piece)| Some((*part, piece.as_mut()?)));
+            let newest = self
+                .unreplayed
+                .iter_mut()
+                .rev()
+                .find_map(|(part, piece)| Some((*part, piece.as_mut()?)));
             let (part, piece) = newest.expect("a piece is waiting");
             match log.replay(piece, *budget) {
                 Ok(consumed) if consumed < piece.len() => {
@@ -201,7 +226,10 @@ impl Replay {
     fn ask_again(&mut self, part: Part) {
         tracing::warn!(source = %part.source, "a piece was damaged on its way; asking for it again");
         self.unreplayed.remove(&part);
-        let source = self.sources.get_mut(&part.source).expect("parts come from sources");
+        let source = self
+            .sources
+            .get_mut(&part.source)
+            .expect("parts come from sources");
         match (&mut source.loan, &mut source.lacking) {
             (Some(loan), _) => loan.start_again(self.slots),
             (None, Some(lacking)) if !part.is_lent() => {
@@ -220,21 +248,30 @@ impl Replay {
             && self.sources.values().all(Source::has_sent_all)
         {
             let is_move = self.sources.values().all(|source| source.loan.is_some());
-            self.stage =
-                Stage::Resting { until: if is_move { turn.now } else { turn.now + timing.failure_timeout } };
+            self.stage = Stage::Resting {
+                until: if is_move {
+                    turn.now
+                } else {
+                    turn.now + timing.failure_timeout
+                },
+            };
             self.report_lacking(turn, true);
         }
         if matches!(self.stage, Stage::Resting { until } if turn.now >= until) {
             self.stage = Stage::Copying(log.finish_replay());
         }
         // The sources still have their three replicas, so serving need not wait for new ones.
-        let opens = !self.is_served && !matches!(self.stage, Stage::Replaying) && turn.now >= self.fence;
+        let opens =
+            !self.is_served && !matches!(self.stage, Stage::Replaying) && turn.now >= self.fence;
         if opens {
             self.is_served = true;
             log.set_state(self.slots, SlotState::Replayed);
         }
-        let is_copied = |revisions: &[RevisionId]| revisions.is_empty() || Mutant::DropSourcesEarly.is_on();
-        if self.is_served && matches!(&self.stage, Stage::Copying(revisions) if is_copied(revisions)) {
+        let is_copied =
+            |revisions: &[RevisionId]| revisions.is_empty() || Mutant::DropSourcesEarly.is_on();
+        if self.is_served
+            && matches!(&self.stage, Stage::Copying(revisions) if is_copied(revisions))
+        {
             (self.stage, self.report_at) = (Stage::DroppingSources, turn.now);
         }
         opens
@@ -247,7 +284,10 @@ impl Replay {
             match self.stage {
                 Stage::Replaying => {
                     self.report_lacking(turn, false);
-                    let mut loans = self.sources.values().filter_map(|source| source.loan.as_ref());
+                    let mut loans = self
+                        .sources
+                        .values()
+                        .filter_map(|source| source.loan.as_ref());
                     if self.is_out_of_memory || loans.any(|loan| loan.is_stuck(timing)) {
                         turn.tell_coordinator(ToCoordinator::CannotReplay {
                             log: own_log,
@@ -256,17 +296,25 @@ impl Replay {
                     }
                 }
                 Stage::Resting { .. } | Stage::Copying(_) => {}
-                Stage::DroppingSources => {
-                    turn.tell_coordinator(ToCoordinator::DropSources { log: own_log, tenure: self.tenure })
-                }
+                Stage::DroppingSources => turn.tell_coordinator(ToCoordinator::DropSources {
+                    log: own_log,
+                    tenure: self.tenure,
+                }),
             }
         }
         let has_room = self.pieces_waiting < LENT_PIECES_WAITING_MAX;
-        let loans = self.sources.iter_mut().filter_map(|(&log, source)| Some((log, source.loan.as_mut()?)));
+        let loans = self
+            .sources
+            .iter_mut()
+            .filter_map(|(&log, source)| Some((log, source.loan.as_mut()?)));
         let deadline = loans
             .map(|(log, loan)| loan.ask(log, self.tenure, has_room, timing, turn))
             .fold(self.report_at, Time::min);
-        if self.fence > turn.now { deadline.min(self.fence) } else { deadline }
+        if self.fence > turn.now {
+            deadline.min(self.fence)
+        } else {
+            deadline
+        }
     }
 
     fn report_lacking(&self, turn: &mut Turn, replayed: bool) {
@@ -274,7 +322,10 @@ impl Replay {
             let segments = match &source.loan {
                 Some(loan) if loan.lender.is_some() => continue,
                 Some(loan) => loan.is_complete().then(Vec::new),
-                None => source.lacking.as_ref().map(|lacking| lacking.keys().copied().collect()),
+                None => source
+                    .lacking
+                    .as_ref()
+                    .map(|lacking| lacking.keys().copied().collect()),
             };
             turn.tell_coordinator(ToCoordinator::Lacking {
                 source: log,
@@ -299,7 +350,10 @@ impl Source {
     }
 
     fn has_sent_all(&self) -> bool {
-        self.loan.as_ref().map_or(self.lacking.as_ref().is_some_and(BTreeMap::is_empty), Loan::is_complete)
+        self.loan.as_ref().map_or(
+            self.lacking.as_ref().is_some_and(BTreeMap::is_empty),
+            Loan::is_complete,
+        )
     }
 }
 
@@ -314,18 +368,30 @@ impl Master {
         sizes: &[(Slot, Size)],
         turn: &mut Turn,
     ) {
-        let bytes = sizes.iter().fold(0, |sum: u64, (_, size)| sum.saturating_add(size.bytes));
+        let bytes = sizes
+            .iter()
+            .fold(0, |sum: u64, (_, size)| sum.saturating_add(size.bytes));
         let usage = self.log.usage();
         let is_tight = bytes > usage.capacity_bytes.saturating_sub(usage.live_bytes) / 4 * 3;
-        let expected_bytes = self.expected_bytes.max(usage.live_entry_bytes).saturating_add(bytes);
+        let expected_bytes = self
+            .expected_bytes
+            .max(usage.live_entry_bytes)
+            .saturating_add(bytes);
         for replay in self.slots.replays.values_mut() {
-            let Some(source) = replay.sources.get_mut(&log) else { continue };
+            let Some(source) = replay.sources.get_mut(&log) else {
+                continue;
+            };
             source.blocked = None;
             let manifest: BTreeMap<SegmentId, Seq> = segments.iter().copied().collect();
-            let part = |(segment, highest_seq)| Part { highest_seq, source: log, segment };
+            let part = |(segment, highest_seq)| Part {
+                highest_seq,
+                source: log,
+                segment,
+            };
             if let Some(lacking) = &mut source.lacking {
                 // A later manifest differs only if an operator has given up on some segments.
-                for given_up in lacking.extract_if(.., |segment, _| !manifest.contains_key(segment)) {
+                for given_up in lacking.extract_if(.., |segment, _| !manifest.contains_key(segment))
+                {
                     replay.unreplayed.remove(&part(given_up));
                 }
             } else if !source.has_sent_all() {
@@ -333,15 +399,23 @@ impl Master {
                 if bytes >= LARGE_SHARE_BYTES {
                     self.expected_bytes = expected_bytes;
                 }
-                for &(slot, size) in sizes.iter().filter(|&&(slot, _)| replay.slots.contains(slot)) {
+                for &(slot, size) in sizes
+                    .iter()
+                    .filter(|&&(slot, _)| replay.slots.contains(slot))
+                {
                     self.log.expect_entries(slot, size.entries);
                 }
-                replay.unreplayed.extend(segments.iter().map(|&segment| (part(segment), None)));
+                replay
+                    .unreplayed
+                    .extend(segments.iter().map(|&segment| (part(segment), None)));
                 if !Mutant::NoWaitForLease.is_on() {
-                    replay.fence = replay.fence.max(turn.now + fence.saturating_add(drift(fence)));
+                    replay.fence = replay
+                        .fence
+                        .max(turn.now + fence.saturating_add(drift(fence)));
                 }
                 if !Mutant::ReuseSequenceNumbers.is_on() {
-                    self.log.skip_past(manifest.values().copied().max().unwrap_or_default());
+                    self.log
+                        .skip_past(manifest.values().copied().max().unwrap_or_default());
                 }
                 (source.lacking, source.loan, replay.report_at) = (Some(manifest), None, turn.now);
             }
@@ -349,36 +423,87 @@ impl Master {
     }
 
     pub(crate) fn note_incomplete(&mut self, log: LogId, why: &str) {
-        let sources = self.slots.replays.values_mut().filter_map(|replay| replay.sources.get_mut(&log));
+        let sources = self
+            .slots
+            .replays
+            .values_mut()
+            .filter_map(|replay| replay.sources.get_mut(&log));
         sources
             .filter(|source| !source.has_sent_all())
             .for_each(|source| source.blocked = Some(why.to_owned()));
     }
 
-    pub(crate) fn take_piece(&mut self, tenure: TenureId, log: LogId, segment: SegmentId, entries: Bytes) {
-        let Some(replay) = self.slots.replays.get_mut(&tenure) else { return };
-        let Some(source) = replay.sources.get_mut(&log) else { return };
-        let Some(highest_seq) = source.lacking.as_mut().and_then(|lacking| lacking.remove(&segment)) else {
+    pub(crate) fn take_piece(
+        &mut self,
+        tenure: TenureId,
+        log: LogId,
+        segment: SegmentId,
+        entries: Bytes,
+    ) {
+        let Some(replay) = self.slots.replays.get_mut(&tenure) else {
+            return;
+        };
+        let Some(source) = replay.sources.get_mut(&log) else {
+            return;
+        };
+        let Some(highest_seq) = source
+            .lacking
+            .as_mut()
+            .and_then(|lacking| lacking.remove(&segment))
+        else {
             return;
         };
         if source.has_sent_all() {
             source.blocked = None;
         }
-        replay.receive(Part { highest_seq, source: log, segment }, entries);
-        let sources = self.slots.replays.values_mut().flat_map(|replay| replay.sources.values_mut());
-        sources.filter_map(|source| source.loan.as_mut()).for_each(Loan::excuse_delay);
+        replay.receive(
+            Part {
+                highest_seq,
+                source: log,
+                segment,
+            },
+            entries,
+        );
+        let sources = self
+            .slots
+            .replays
+            .values_mut()
+            .flat_map(|replay| replay.sources.values_mut());
+        sources
+            .filter_map(|source| source.loan.as_mut())
+            .for_each(Loan::excuse_delay);
     }
 
-    pub(crate) fn take_lent(&mut self, Lent { source, tenure, highest_seq, span, entries }: Lent, now: Time) {
-        let Some(replay) = self.slots.replays.get_mut(&tenure) else { return };
-        let Some(loan) = replay.sources.get_mut(&source).and_then(|source| source.loan.as_mut()) else {
+    pub(crate) fn take_lent(
+        &mut self,
+        Lent {
+            source,
+            tenure,
+            highest_seq,
+            span,
+            entries,
+        }: Lent,
+        now: Time,
+    ) {
+        let Some(replay) = self.slots.replays.get_mut(&tenure) else {
+            return;
+        };
+        let Some(loan) = replay
+            .sources
+            .get_mut(&source)
+            .and_then(|source| source.loan.as_mut())
+        else {
             return;
         };
         self.log.skip_past(highest_seq);
         if loan.answered(span, now) {
             replay.pieces_lent += 1;
             replay.receive(
-                Part { highest_seq: Seq(0), source, segment: SegmentId(replay.pieces_lent) },
+                Part {
+                    highest_seq: Seq(0),
+                    source,
+                    segment: SegmentId(replay.pieces_lent),
+                },
                 entries,
             );
         }
@@ -393,7 +518,9 @@ impl Master {
             .filter(|replay| replay.slots.contains(slot) && !replay.is_out_of_memory)
             .flat_map(|replay| replay.sources.values_mut());
         if self.log.get(slot, key).is_none() {
-            sources.filter_map(|source| source.loan.as_mut()).for_each(|loan| loan.want(slot, key));
+            sources
+                .filter_map(|source| source.loan.as_mut())
+                .for_each(|loan| loan.want(slot, key));
         }
     }
 
@@ -401,12 +528,23 @@ impl Master {
         let mut budget = TURN_BYTES;
         for replay in self.slots.replays.values_mut() {
             replay.replay_some(&mut self.log, &mut budget);
-            self.slots.open.extend(replay.advance(&mut self.log, self.timing, turn).then_some(replay.slots));
+            self.slots.open.extend(
+                replay
+                    .advance(&mut self.log, self.timing, turn)
+                    .then_some(replay.slots),
+            );
         }
-        if !self.slots.replays.values().any(|replay| matches!(replay.stage, Stage::Replaying)) {
+        if !self
+            .slots
+            .replays
+            .values()
+            .any(|replay| matches!(replay.stage, Stage::Replaying))
+        {
             self.expected_bytes = 0;
         }
-        let to_come = self.expected_bytes.saturating_sub(self.log.usage().live_entry_bytes);
+        let to_come = self
+            .expected_bytes
+            .saturating_sub(self.log.usage().live_entry_bytes);
         turn.out.pages.extend(self.log.order_pages(to_come));
         if budget == 0 { turn.now } else { Time::NEVER }
     }

@@ -66,12 +66,20 @@ impl Segments {
     }
 
     pub fn digest(&self, slots: Vec<(Slot, Size)>) -> Digest {
-        let in_log = self.all.values().filter(|segment| !matches!(segment.kind, Kind::Staged(_)));
-        Digest { segments: in_log.map(|segment| segment.info).collect(), slots }
+        let in_log = self
+            .all
+            .values()
+            .filter(|segment| !matches!(segment.kind, Kind::Staged(_)));
+        Digest {
+            segments: in_log.map(|segment| segment.info).collect(),
+            slots,
+        }
     }
 
     pub fn has_ready_revision(&self, log: &Log) -> bool {
-        self.staged.iter().any(|staged| staged.is_ready(&self.all, log))
+        self.staged
+            .iter()
+            .any(|staged| staged.is_ready(&self.all, log))
     }
 
     pub fn take_published(&mut self) -> Vec<RevisionId> {
@@ -79,7 +87,11 @@ impl Segments {
     }
 
     pub fn retire(&mut self, id: SegmentId, backups: Vec<BackupId>, until_floor: SegmentId) {
-        self.retired.push_back(Retired { id, backups, until_floor });
+        self.retired.push_back(Retired {
+            id,
+            backups,
+            until_floor,
+        });
     }
 
     /// Whether it has left the log and is needed no longer, if it ever was part of it.
@@ -104,8 +116,21 @@ impl Master {
         backups: &[BackupId],
         map: &ClusterMap,
     ) {
-        let holders = backups.iter().map(|&backup| Holder { backup, since_stamp: 0 }).collect();
-        let segment = Segment { info, buffer, start, kind: Kind::EndedHead, holders, transfers: Vec::new() };
+        let holders = backups
+            .iter()
+            .map(|&backup| Holder {
+                backup,
+                since_stamp: 0,
+            })
+            .collect();
+        let segment = Segment {
+            info,
+            buffer,
+            start,
+            kind: Kind::EndedHead,
+            holders,
+            transfers: Vec::new(),
+        };
         self.segments.all.insert(info.id, segment);
         self.lose_holders(info.id, |holder| !holder.backup.keeps_replicas(map));
     }
@@ -113,8 +138,11 @@ impl Master {
     /// Gives the log's new side buffers their segment ids, and has them copied.
     pub(crate) fn stage_revisions(&mut self) {
         while let Some(revision) = self.log.take_revision() {
-            let kind =
-                Kind::Staged(if revision.removed.is_empty() { Purpose::Replayed } else { Purpose::Merged });
+            let kind = Kind::Staged(if revision.removed.is_empty() {
+                Purpose::Replayed
+            } else {
+                Purpose::Merged
+            });
             let mut added = Vec::new();
             for side in revision.added.iter().filter(|side| side.length > 0) {
                 let id = self.segments.new_id();
@@ -125,7 +153,14 @@ impl Master {
                     highest_seq: side.highest_seq,
                 };
                 let (holders, transfers) = (Vec::new(), Vec::new());
-                let segment = Segment { info, buffer: side.buffer, start: 0, kind, holders, transfers };
+                let segment = Segment {
+                    info,
+                    buffer: side.buffer,
+                    start: 0,
+                    kind,
+                    holders,
+                    transfers,
+                };
                 self.copying.enqueue(&segment);
                 self.segments.all.insert(id, segment);
                 added.push(id);
@@ -143,13 +178,22 @@ impl Master {
     /// Applies the revisions that are ready, for the digest of this head.
     pub(crate) fn publish_revisions(&mut self, head: SegmentId) {
         let Segments { all, staged, .. } = &mut self.segments;
-        for staged in staged.extract_if(.., |staged| staged.is_ready(all, &self.log)).collect::<Vec<_>>() {
+        for staged in staged
+            .extract_if(.., |staged| staged.is_ready(all, &self.log))
+            .collect::<Vec<_>>()
+        {
             Mark::RevisionPublished.hit();
             for id in &staged.added {
-                self.segments.all.get_mut(id).expect("staged segments stay").kind = Kind::Published;
+                self.segments
+                    .all
+                    .get_mut(id)
+                    .expect("staged segments stay")
+                    .kind = Kind::Published;
             }
-            let removed =
-                self.segments.all.extract_if(.., |_, segment| staged.removed.contains(&segment.buffer));
+            let removed = self
+                .segments
+                .all
+                .extract_if(.., |_, segment| staged.removed.contains(&segment.buffer));
             for (id, segment) in removed.collect::<Vec<_>>() {
                 self.copying.forget(id);
                 self.segments.retire(id, segment.backups(), head);
@@ -160,13 +204,23 @@ impl Master {
 
     /// Rule 5: the floor passes a segment before that segment is freed.
     pub(crate) fn free_retired(&mut self, turn: &mut Turn) {
-        while let Some(retired) =
-            self.segments.retired.pop_front_if(|retired| self.chain.require_floor(retired.until_floor))
+        while let Some(retired) = self
+            .segments
+            .retired
+            .pop_front_if(|retired| self.chain.require_floor(retired.until_floor))
         {
-            for backup in retired.backups.iter().filter(|backup| backup.is_alive(turn.map)) {
+            for backup in retired
+                .backups
+                .iter()
+                .filter(|backup| backup.is_alive(turn.map))
+            {
                 turn.out.send(
                     backup.addr,
-                    ToBackup::Free { log: self.me.log, segments: vec![retired.id], stamp: None },
+                    ToBackup::Free {
+                        log: self.me.log,
+                        segments: vec![retired.id],
+                        stamp: None,
+                    },
                 );
             }
         }
@@ -177,10 +231,17 @@ impl Segment {
     /// Those that hold it, and those that are fetching it.
     pub fn backups(&self) -> Vec<BackupId> {
         let fetching = self.transfers.iter().map(|transfer| transfer.backup);
-        self.holders.iter().map(|holder| holder.backup).chain(fetching).collect()
+        self.holders
+            .iter()
+            .map(|holder| holder.backup)
+            .chain(fetching)
+            .collect()
     }
 
     pub fn bytes<'a>(&self, log: &'a Log) -> Option<&'a [u8]> {
-        log.bytes(self.buffer, self.start..self.start + self.info.length as usize)
+        log.bytes(
+            self.buffer,
+            self.start..self.start + self.info.length as usize,
+        )
     }
 }

@@ -22,9 +22,16 @@ impl SlotSet {
 
     /// The slots that are here and not in `other`.
     pub fn without(&self, other: &SlotSet) -> impl Iterator<Item = Slot> {
-        let words = self.0.iter().zip(other.0.iter()).map(|(mine, theirs)| mine & !theirs).enumerate();
+        let words = self
+            .0
+            .iter()
+            .zip(other.0.iter())
+            .map(|(mine, theirs)| mine & !theirs)
+            .enumerate();
         let slots_in = |(index, word): (usize, u64)| {
-            (0..64).filter(move |bit| word >> bit & 1 == 1).map(move |bit| Slot::at(index * 64 + bit))
+            (0..64)
+                .filter(move |bit| word >> bit & 1 == 1)
+                .map(move |bit| Slot::at(index * 64 + bit))
         };
         words.filter(|(_, word)| *word != 0).flat_map(slots_in)
     }
@@ -34,8 +41,10 @@ impl Extend<SlotRange> for SlotSet {
     fn extend<I: IntoIterator<Item = SlotRange>>(&mut self, ranges: I) {
         for SlotRange { first, last } in ranges {
             for word in first.index() / 64..=last.index() / 64 {
-                let (low, high) =
-                    (first.index().saturating_sub(word * 64), (last.index() - word * 64).min(63));
+                let (low, high) = (
+                    first.index().saturating_sub(word * 64),
+                    (last.index() - word * 64).min(63),
+                );
                 self.0[word] |= (!0 << low) & (!0 >> (63 - high));
             }
         }

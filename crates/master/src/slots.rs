@@ -46,12 +46,17 @@ impl Slots {
     }
 
     pub fn waiting_count(&self) -> usize {
-        let waiting = self.replays.values().filter(|replay| !self.open.contains(replay.slots.first));
+        let waiting = self
+            .replays
+            .values()
+            .filter(|replay| !self.open.contains(replay.slots.first));
         waiting.map(|replay| replay.slots.count()).sum()
     }
 
     pub fn revision_done(&mut self, revision: RevisionId) {
-        self.replays.values_mut().for_each(|replay| replay.revision_done(revision));
+        self.replays
+            .values_mut()
+            .for_each(|replay| replay.revision_done(revision));
     }
 }
 
@@ -87,7 +92,8 @@ impl Master {
         for tenure in turn.map.tenures() {
             if tenure.log == self.me.log {
                 if !old.tenures.contains(&tenure.id) {
-                    self.log.adopt(tenure.slots, tenure.batch, SlotState::Replaying);
+                    self.log
+                        .adopt(tenure.slots, tenure.batch, SlotState::Replaying);
                     unowned.push(tenure.slots);
                     old_replays.insert(tenure.id, Replay::new(tenure, self.timing, turn));
                 }
@@ -105,10 +111,15 @@ impl Master {
                     }
                 }
                 slots.tenures.insert(tenure.id);
-            } else if let Some(source) = tenure.sources.iter().find(|source| source.log == self.me.log) {
+            } else if let Some(source) = tenure
+                .sources
+                .iter()
+                .find(|source| source.log == self.me.log)
+            {
                 if !old.lent.contains_key(&tenure.id) {
                     // Nothing may change in them any more, not even by expiry.
-                    self.log.adopt(tenure.slots, source.batch, SlotState::Replaying);
+                    self.log
+                        .adopt(tenure.slots, source.batch, SlotState::Replaying);
                     if tenure.sources.len() > 1 {
                         // A replay may have been cut short, and only finishing it lets its buffers be
                         // cleaned.
@@ -116,14 +127,19 @@ impl Master {
                     }
                 }
                 slots.lent.insert(tenure.id, tenure.slots);
-                slots.open.extend(Mutant::ServeWhileLending.is_on().then_some(tenure.slots));
+                slots
+                    .open
+                    .extend(Mutant::ServeWhileLending.is_on().then_some(tenure.slots));
             } else {
                 continue;
             }
             slots.kept.extend(Some(tenure.slots));
         }
         for slot in old.kept.without(&slots.kept) {
-            self.log.drop_slots(SlotRange { first: slot, last: slot });
+            self.log.drop_slots(SlotRange {
+                first: slot,
+                last: slot,
+            });
         }
     }
 }

@@ -15,7 +15,11 @@ fn main() -> Result<(), Box<dyn Error>> {
         return Err("expected arguments like: 012,123,023 1 lease 3".into());
     };
     let model = Fencing {
-        heads: heads.split(',').map(parse_backups).collect::<Vec<_>>().leak(),
+        heads: heads
+            .split(',')
+            .map(parse_backups)
+            .collect::<Vec<_>>()
+            .leak(),
         writes: writes.parse()?,
         watch_lease: lease == "lease",
         restarting: restarting.parse()?,

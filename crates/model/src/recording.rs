@@ -88,7 +88,9 @@ impl Model for Recording {
                 Phase::Proven if copies >= 3 || self.has(Flaw::RecordUncopied) => {
                     steps.push(Step::Record(who))
                 }
-                Phase::Settled { waits, .. } if state.lease_over || !waits => steps.push(Step::Serve(who)),
+                Phase::Settled { waits, .. } if state.lease_over || !waits => {
+                    steps.push(Step::Serve(who))
+                }
                 _ => {}
             }
             if coordinator.phase != Phase::Starting {
@@ -100,24 +102,37 @@ impl Model for Recording {
     fn next_state(&self, before: &State, step: Step) -> Option<State> {
         let mut state = before.clone();
         // A recorded end was proven earlier, so a whole lease from now outlasts the proof's own wait.
-        let found =
-            before.recorded.map(|end| Phase::Settled { end, waits: !self.has(Flaw::TakeOverWithoutWait) });
+        let found = before.recorded.map(|end| Phase::Settled {
+            end,
+            waits: !self.has(Flaw::TakeOverWithoutWait),
+        });
         match step {
             Step::Start(who) => state.coordinators[who].phase = found.unwrap_or(Phase::Proven),
             Step::Copy(who, backup) => {
-                let kept = if self.has(Flaw::CopyShortens) { 0 } else { state.copies[backup] };
+                let kept = if self.has(Flaw::CopyShortens) {
+                    0
+                } else {
+                    state.copies[backup]
+                };
                 state.copies[backup] = kept.max(PROVEN[who]);
                 state.coordinators[who].copied[backup] = true;
             }
             Step::Record(who) => match found {
-                Some(phase) if !self.has(Flaw::OverwriteRecord) => state.coordinators[who].phase = phase,
+                Some(phase) if !self.has(Flaw::OverwriteRecord) => {
+                    state.coordinators[who].phase = phase
+                }
                 _ => {
                     state.recorded = (!self.has(Flaw::ServeUnrecorded)).then_some(PROVEN[who]);
-                    state.coordinators[who].phase = Phase::Settled { end: PROVEN[who], waits: true };
+                    state.coordinators[who].phase = Phase::Settled {
+                        end: PROVEN[who],
+                        waits: true,
+                    };
                 }
             },
             Step::Serve(who) => {
-                let Phase::Settled { end, .. } = before.coordinators[who].phase else { return None };
+                let Phase::Settled { end, .. } = before.coordinators[who].phase else {
+                    return None;
+                };
                 state.coordinators[who].phase = Phase::Serving(end);
             }
             Step::LeaseEnds => state.lease_over = true,
@@ -127,9 +142,13 @@ impl Model for Recording {
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::<Self>::always(ONE_END, |_, state| state.served().min() == state.served().max()),
+            Property::<Self>::always(ONE_END, |_, state| {
+                state.served().min() == state.served().max()
+            }),
             Property::<Self>::always(THREE_COPIES, |_, state| {
-                state.served().all(|end| state.copies.iter().filter(|&&copy| copy >= end).count() >= 3)
+                state
+                    .served()
+                    .all(|end| state.copies.iter().filter(|&&copy| copy >= end).count() >= 3)
             }),
             Property::<Self>::always(LEASE_OVER, |_, state| {
                 state.lease_over || state.served().next().is_none()
@@ -146,9 +165,11 @@ impl Recording {
 
 impl State {
     fn served(&self) -> impl Iterator<Item = u8> {
-        self.coordinators.iter().filter_map(|coordinator| match coordinator.phase {
-            Phase::Serving(end) => Some(end),
-            _ => None,
-        })
+        self.coordinators
+            .iter()
+            .filter_map(|coordinator| match coordinator.phase {
+                Phase::Serving(end) => Some(end),
+                _ => None,
+            })
     }
 }

@@ -15,29 +15,62 @@ const FROM_READ_ONLY: Heads = &[&[0, 1], &[0, 1, 2]];
 const TO_READ_ONLY: Heads = &[&[0, 1, 2], &[0, 1]];
 
 fn writing(heads: Heads, restarting: usize) -> Fencing {
-    Fencing { heads, writes: 1, watch_lease: false, restarting, flaw: None }
+    Fencing {
+        heads,
+        writes: 1,
+        watch_lease: false,
+        restarting,
+        flaw: None,
+    }
 }
 
 fn reading(heads: Heads, restarting: usize) -> Fencing {
-    Fencing { heads, writes: 0, watch_lease: true, restarting, flaw: None }
+    Fencing {
+        heads,
+        writes: 0,
+        watch_lease: true,
+        restarting,
+        flaw: None,
+    }
 }
 
 fn holds(model: Fencing) {
-    let search = model.checker().finish_when(HasDiscoveries::Any).spawn_dfs().join();
+    let search = model
+        .checker()
+        .finish_when(HasDiscoveries::Any)
+        .spawn_dfs()
+        .join();
     println!("{model:?}: {} states", search.unique_state_count());
     search.assert_properties();
 }
 
 fn breaks(flaw: Flaw, property: &'static str, model: Fencing) {
-    let model = Fencing { flaw: Some(flaw), ..model };
-    let search = model.checker().finish_when(HasDiscoveries::AnyOf([property].into())).spawn_dfs().join();
-    let Some(path) = search.discovery(property) else { panic!("with {flaw:?}, still {property}") };
-    println!("{flaw:?} ({} states): {:?}", search.unique_state_count(), path.into_actions());
+    let model = Fencing {
+        flaw: Some(flaw),
+        ..model
+    };
+    let search = model
+        .checker()
+        .finish_when(HasDiscoveries::AnyOf([property].into()))
+        .spawn_dfs()
+        .join();
+    let Some(path) = search.discovery(property) else {
+        panic!("with {flaw:?}, still {property}")
+    };
+    println!(
+        "{flaw:?} ({} states): {:?}",
+        search.unique_state_count(),
+        path.into_actions()
+    );
 }
 
 #[test]
 fn one_head_holds_with_writes_leases_and_any_disks() {
-    holds(Fencing { writes: 2, watch_lease: true, ..writing(ONE_HEAD, 3) });
+    holds(Fencing {
+        writes: 2,
+        watch_lease: true,
+        ..writing(ONE_HEAD, 3)
+    });
 }
 
 #[test]
@@ -74,14 +107,26 @@ fn a_head_without_writes_is_safe_and_provable() {
         holds(writing(heads, 3));
         holds(reading(heads, 3));
     }
-    breaks(Flaw::CountAfterClosingReadOnlyHead, WRITES_SURVIVE, writing(FROM_READ_ONLY, 2));
-    breaks(Flaw::ReadOnlyHeadNeedsBoth, PROVABLE, writing(TO_READ_ONLY, 3));
+    breaks(
+        Flaw::CountAfterClosingReadOnlyHead,
+        WRITES_SURVIVE,
+        writing(FROM_READ_ONLY, 2),
+    );
+    breaks(
+        Flaw::ReadOnlyHeadNeedsBoth,
+        PROVABLE,
+        writing(TO_READ_ONLY, 3),
+    );
 }
 
 /// The backup answers that it has nothing, restarts, and only then becomes the head's one sound disk.
 #[test]
 fn an_answer_from_before_a_head_began_must_not_count_for_it() {
-    breaks(Flaw::NameLifeFromAfterDeath, WRITES_SURVIVE, writing(ONE_REPLACED, 3));
+    breaks(
+        Flaw::NameLifeFromAfterDeath,
+        WRITES_SURVIVE,
+        writing(ONE_REPLACED, 3),
+    );
 }
 
 #[test]
@@ -161,5 +206,8 @@ fn three_bad_disks_are_past_saving() {
 /// It helps only past the known limit, and only if the right backup happens to have answered.
 #[test]
 fn later_data_is_only_a_second_guard() {
-    holds(Fencing { flaw: Some(Flaw::IgnoreLaterData), ..writing(SAME_BACKUPS, 3) });
+    holds(Fencing {
+        flaw: Some(Flaw::IgnoreLaterData),
+        ..writing(SAME_BACKUPS, 3)
+    });
 }

@@ -18,6 +18,9 @@ fn each_flaw_has_a_counterexample() {
         (Flaw::TakeOverWithoutWait, LEASE_OVER),
     ] {
         let search = Recording { flaw: Some(flaw) }.checker().spawn_bfs().join();
-        println!("{flaw:?}: {:?}", search.assert_any_discovery(property).into_actions());
+        println!(
+            "{flaw:?}: {:?}",
+            search.assert_any_discovery(property).into_actions()
+        );
     }
 }

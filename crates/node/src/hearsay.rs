@@ -18,7 +18,9 @@ impl Node {
         if version >= self.map.version {
             self.ask_around_at = now + self.config.timing.heartbeat() * HEARTBEATS_OF_SILENCE;
             let until = if can_record { self.ask_around_at } else { now };
-            self.master.iter_mut().for_each(|master| master.supervised_until = until);
+            self.master
+                .iter_mut()
+                .for_each(|master| master.supervised_until = until);
         }
     }
 
@@ -30,7 +32,12 @@ impl Node {
         if now >= self.ask_around_at {
             self.ask_around_at = now + self.config.timing.heartbeat();
             for member in self.rng.choose_multiple(self.map.up(), 1) {
-                out.send(member.profile.peer_addr, ToNode::ShareMap { have: self.map.version });
+                out.send(
+                    member.profile.peer_addr,
+                    ToNode::ShareMap {
+                        have: self.map.version,
+                    },
+                );
             }
         }
         self.ask_around_at
@@ -40,7 +47,14 @@ impl Node {
         if self.master.is_some() && have < self.map.version {
             Mark::MapShared.hit();
             let changes = encode(&self.map.to_changes());
-            out.send(asker, ToNode::Map { since: 0, version: self.map.version, changes });
+            out.send(
+                asker,
+                ToNode::Map {
+                    since: 0,
+                    version: self.map.version,
+                    changes,
+                },
+            );
         }
     }
 }

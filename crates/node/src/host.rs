@@ -25,7 +25,10 @@ impl NodeHost<'_> {
     /// Most clients ask for a new map only when they are redirected, so a node that may be dead
     /// sends them on to any other, which knows better.
     fn send_elsewhere(&self, slot: Slot) -> Access<'_> {
-        let others = self.map.up().filter(|member| member.profile.name != self.config.profile.name);
+        let others = self
+            .map
+            .up()
+            .filter(|member| member.profile.name != self.config.profile.name);
         let peer = others.take(slot.index() % 8 + 1).last();
         peer.map_or(Access::Wait, |peer| Access::Moved(peer.profile.client_addr))
     }
@@ -37,7 +40,10 @@ impl Host for NodeHost<'_> {
     }
 
     fn map(&self) -> Option<&ClusterMap> {
-        self.master.as_ref().is_some_and(|master| master.has_lease(self.now)).then_some(self.map)
+        self.master
+            .as_ref()
+            .is_some_and(|master| master.has_lease(self.now))
+            .then_some(self.map)
     }
 
     fn myself(&self) -> Option<&Member> {
@@ -45,10 +51,16 @@ impl Host for NodeHost<'_> {
     }
 
     fn access(&self, slot: Slot) -> Access<'_> {
-        let Some(master) = self.master.as_deref() else { return self.send_elsewhere(slot) };
+        let Some(master) = self.master.as_deref() else {
+            return self.send_elsewhere(slot);
+        };
         let is_just_late = || self.now < master.lease_until() + self.config.timing.stall();
         match master.service(slot, self.now) {
-            None => match self.map.tenure_of(slot).and_then(|tenure| self.map.owner(tenure)) {
+            None => match self
+                .map
+                .tenure_of(slot)
+                .and_then(|tenure| self.map.owner(tenure))
+            {
                 Some(owner) => Access::Moved(owner.profile.client_addr),
                 // Its master is dead, and the coordinator is about to name another.
                 None if is_just_late() => Access::Wait,
@@ -56,9 +68,15 @@ impl Host for NodeHost<'_> {
             },
             Some(service) if master.has_lease(self.now) => match service {
                 Service::Open => Access::Open,
-                Service::Thawing { final_above, progress, blocked } => {
-                    Access::Thawing { final_above, progress, blocked }
-                }
+                Service::Thawing {
+                    final_above,
+                    progress,
+                    blocked,
+                } => Access::Thawing {
+                    final_above,
+                    progress,
+                    blocked,
+                },
                 Service::Frozen => Access::Wait,
                 Service::Unavailable(why) => Access::Unavailable(why),
             },
@@ -69,12 +87,14 @@ impl Host for NodeHost<'_> {
 
     fn writes(&self) -> Writes {
         match self.master.as_deref() {
-            Some(master) if master.takes_writes() && !master.has_disk_room() => {
-                Writes::Refused("a write needs three other machines whose disks are not nearly full")
-            }
+            Some(master) if master.takes_writes() && !master.has_disk_room() => Writes::Refused(
+                "a write needs three other machines whose disks are not nearly full",
+            ),
             Some(master) if master.takes_writes() && master.is_backlogged() => Writes::Backlogged,
             Some(master) if master.takes_writes() => Writes::Open,
-            _ => Writes::Refused("a write needs backups on three other machines, and there are too few"),
+            _ => Writes::Refused(
+                "a write needs backups on three other machines, and there are too few",
+            ),
         }
     }
 
@@ -98,23 +118,41 @@ impl Host for NodeHost<'_> {
 
     fn info(&self) -> Vec<(&'static str, String)> {
         let (master, disk) = (self.master.as_deref(), self.backup.disk_stats());
-        let backups =
-            master.into_iter().flat_map(Master::head_backups).filter_map(|node| self.map.members.get(&node));
-        let backups: Vec<String> = backups.map(|member| member.profile.client_addr.to_string()).collect();
-        let health = master.map(|master| master.health(self.now)).unwrap_or_default();
+        let backups = master
+            .into_iter()
+            .flat_map(Master::head_backups)
+            .filter_map(|node| self.map.members.get(&node));
+        let backups: Vec<String> = backups
+            .map(|member| member.profile.client_addr.to_string())
+            .collect();
+        let health = master
+            .map(|master| master.health(self.now))
+            .unwrap_or_default();
         vec![
             ("name", self.config.profile.name.clone()),
             ("machine", self.config.profile.machine.clone()),
             (
                 "coordinator",
-                self.map.coordinator.as_ref().map(|leader| leader.name.clone()).unwrap_or_default(),
+                self.map
+                    .coordinator
+                    .as_ref()
+                    .map(|leader| leader.name.clone())
+                    .unwrap_or_default(),
             ),
-            ("log", master.map(|master| master.member().log.to_string()).unwrap_or_default()),
+            (
+                "log",
+                master
+                    .map(|master| master.member().log.to_string())
+                    .unwrap_or_default(),
+            ),
             ("slots_served", health.slots_served.to_string()),
             ("head_backups", backups.join(",")),
             ("segments_short", health.segments_short.to_string()),
             ("replicas_held", disk.replicas.to_string()),
-            ("cleaner_turns_us", Stopwatch::CleanerTurn.laps().to_string()),
+            (
+                "cleaner_turns_us",
+                Stopwatch::CleanerTurn.laps().to_string(),
+            ),
             ("index_growth_us", Stopwatch::IndexGrowth.laps().to_string()),
             ("disk_bytes_read", disk.bytes_read.to_string()),
             ("disk_bytes_written", disk.bytes_written.to_string()),

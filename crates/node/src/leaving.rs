@@ -33,9 +33,15 @@ impl Node {
     pub(crate) fn stop(&mut self, now: Time) {
         match (&self.leaving, &self.master) {
             (Leaving::No, Some(master)) => {
-                tracing::info!(slots = master.slots_kept(), "stopping; handing over the slots first");
-                self.leaving =
-                    Leaving::HandingOver { slots_kept: master.slots_kept(), progressed: now, ask_at: now };
+                tracing::info!(
+                    slots = master.slots_kept(),
+                    "stopping; handing over the slots first"
+                );
+                self.leaving = Leaving::HandingOver {
+                    slots_kept: master.slots_kept(),
+                    progressed: now,
+                    ask_at: now,
+                };
             }
             (Leaving::Syncing { .. }, _) => {}
             _ => self.stop_serving(now),
@@ -46,30 +52,52 @@ impl Node {
         let timing = self.config.timing;
         match (&mut self.leaving, &self.master) {
             (Leaving::No, _) => Time::NEVER,
-            (Leaving::HandingOver { slots_kept, progressed, ask_at }, Some(master)) => {
+            (
+                Leaving::HandingOver {
+                    slots_kept,
+                    progressed,
+                    ask_at,
+                },
+                Some(master),
+            ) => {
                 if std::mem::replace(slots_kept, master.slots_kept()) != master.slots_kept() {
                     *progressed = now;
                 }
-                let is_heard =
-                    self.map.members.get(&master.member().id).is_some_and(|me| me.duty != Duty::Full);
+                let is_heard = self
+                    .map
+                    .members
+                    .get(&master.member().id)
+                    .is_some_and(|me| me.duty != Duty::Full);
                 let patience = match *slots_kept {
                     _ if !is_heard => timing.failure_timeout,
                     // Clients and heads need a moment to move on.
                     0 => timing.silence(),
                     _ => {
                         timing.heartbeat()
-                            * if master.is_lending() { HEARTBEATS_LENDING } else { HEARTBEATS_IDLE }
+                            * if master.is_lending() {
+                                HEARTBEATS_LENDING
+                            } else {
+                                HEARTBEATS_IDLE
+                            }
                     }
                 };
                 if now >= *progressed + patience {
                     self.stop_serving(now);
                     return now;
                 }
-                if let Some(coordinator) =
-                    self.map.coordinator.as_ref().filter(|_| !is_heard && now >= *ask_at)
+                if let Some(coordinator) = self
+                    .map
+                    .coordinator
+                    .as_ref()
+                    .filter(|_| !is_heard && now >= *ask_at)
                 {
                     *ask_at = now + timing.retry();
-                    out.send(coordinator.addr, ToCoordinator::Leave { log: master.member().log });
+                    out.send(
+                        coordinator.addr,
+                        ToCoordinator::Leave {
+                            log: master.member().log,
+                        },
+                    );
                 }
                 *progressed + patience
             }
@@ -89,7 +117,9 @@ impl Node {
     }
 
     fn stop_serving(&mut self, now: Time) {
-        self.leaving = Leaving::Syncing { until: now + SYNC_PATIENCE };
+        self.leaving = Leaving::Syncing {
+            until: now + SYNC_PATIENCE,
+        };
         self.end_life();
         self.backup.stop();
     }

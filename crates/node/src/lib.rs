@@ -78,7 +78,15 @@ pub struct Node {
 
 impl Node {
     pub fn new(config: Config) -> Node {
-        let Config { segment_bytes, disk_rate, durability, timing, scrub_interval, boot_id, .. } = config;
+        let Config {
+            segment_bytes,
+            disk_rate,
+            durability,
+            timing,
+            scrub_interval,
+            boot_id,
+            ..
+        } = config;
         let mut rng = fastrand::Rng::with_seed(config.seed);
         let memory_bytes = config.profile.memory_bytes as usize;
         Node {
@@ -117,39 +125,69 @@ impl Node {
         &mut self.clients
     }
 
-    fn receive(&mut self, now: Time, from: Addr, cluster: ClusterId, message: Message, out: &mut Outbox) {
+    fn receive(
+        &mut self,
+        now: Time,
+        from: Addr,
+        cluster: ClusterId,
+        message: Message,
+        out: &mut Outbox,
+    ) {
         if !self.backup.is_loaded() || matches!(self.leaving, Leaving::Syncing { .. }) {
             return;
         }
         match message {
             Message::Node(ToNode::JoinRefused(why)) => self.join_refused(now, why, out),
-            Message::Node(ToNode::Map { since, version, changes }) => {
-                self.update_map(now, (from, cluster), since..version, &changes, out)
-            }
+            Message::Node(ToNode::Map {
+                since,
+                version,
+                changes,
+            }) => self.update_map(now, (from, cluster), since..version, &changes, out),
             _ if cluster != self.cluster() || cluster == ClusterId::UNKNOWN => {}
-            Message::Node(ToNode::Ping { node, counter, map_version, growth_limit, can_record }) => {
+            Message::Node(ToNode::Ping {
+                node,
+                counter,
+                map_version,
+                growth_limit,
+                can_record,
+            }) => {
                 self.backup.remember_counter(counter);
                 self.heard_of_map(now, map_version, can_record);
                 self.answer_ping(now, from, node, map_version, out);
                 if let Some((master, limit)) = self.master.as_mut().zip(growth_limit) {
-                    master.log().set_growth_limit(Some(limit).filter(|_| !Mutant::IgnoreGrowthLimit.is_on()));
+                    master.log().set_growth_limit(
+                        Some(limit).filter(|_| !Mutant::IgnoreGrowthLimit.is_on()),
+                    );
                 }
             }
             Message::Node(ToNode::Check { log, addr }) => {
-                self.checks.start(log, addr, from, now + self.config.timing.silence(), out)
+                self.checks
+                    .start(log, addr, from, now + self.config.timing.silence(), out)
             }
             Message::Node(ToNode::KnockAnswered { log }) => {
                 self.checks.answered(log);
-                self.master.iter_mut().for_each(|master| master.knock_answered(log));
+                self.master
+                    .iter_mut()
+                    .for_each(|master| master.knock_answered(log));
                 self.offer.iter_mut().for_each(|offer| offer.answered(log));
             }
             Message::Node(ToNode::ShareMap { have }) => self.share_map(from, have, out),
             Message::Node(ToNode::WantLoads { takers }) => {
-                self.offer = Some(offer::Offer::start(from, &takers, now + self.config.timing.silence(), out))
+                self.offer = Some(offer::Offer::start(
+                    from,
+                    &takers,
+                    now + self.config.timing.silence(),
+                    out,
+                ))
             }
             Message::Node(ToNode::Knock) => {
                 if let Some(master) = &self.master {
-                    out.send(from, ToNode::KnockAnswered { log: master.member().log });
+                    out.send(
+                        from,
+                        ToNode::KnockAnswered {
+                            log: master.member().log,
+                        },
+                    );
                 }
             }
             Message::Master(message) => {
@@ -159,7 +197,15 @@ impl Node {
                     _ => {}
                 }
                 if let Some(master) = &mut self.master {
-                    master.handle(from, message, &mut Turn { now, map: &self.map, out });
+                    master.handle(
+                        from,
+                        message,
+                        &mut Turn {
+                            now,
+                            map: &self.map,
+                            out,
+                        },
+                    );
                 }
             }
             Message::Backup(message) => self.backup.handle(now, from, message, out),
@@ -171,10 +217,24 @@ impl Node {
     /// confirmations and their writes leave at once.
     fn serve(&mut self, clock: Clock, out: &mut Outbox) -> Time {
         self.wall_ms = clock.wall_ms;
-        let horizon_ms = if Mutant::IgnoreHorizon.is_on() { 0 } else { self.map.horizon_ms };
-        let clock = Clock { wall_ms: clock.wall_ms.max(horizon_ms), ..clock };
-        let turn = &mut Turn { now: clock.now, map: &self.map, out };
-        let replay = self.master.as_mut().map_or(Time::NEVER, |master| master.prepare(turn));
+        let horizon_ms = if Mutant::IgnoreHorizon.is_on() {
+            0
+        } else {
+            self.map.horizon_ms
+        };
+        let clock = Clock {
+            wall_ms: clock.wall_ms.max(horizon_ms),
+            ..clock
+        };
+        let turn = &mut Turn {
+            now: clock.now,
+            map: &self.map,
+            out,
+        };
+        let replay = self
+            .master
+            .as_mut()
+            .map_or(Time::NEVER, |master| master.prepare(turn));
         let mut host = host::NodeHost {
             now: clock.now,
             config: &self.config,
@@ -186,7 +246,10 @@ impl Node {
             horizon_wanted_ms: &mut self.horizon_wanted_ms,
         };
         let commands = self.clients.serve(clock, &mut host);
-        let replication = self.master.as_mut().map_or(Time::NEVER, |master| master.finish(clock, turn));
+        let replication = self
+            .master
+            .as_mut()
+            .map_or(Time::NEVER, |master| master.finish(clock, turn));
         replay.min(commands).min(replication)
     }
 }
@@ -194,12 +257,21 @@ impl Node {
 impl Machine for Node {
     fn handle(&mut self, now: Time, input: Input, out: &mut Outbox) {
         match input {
-            Input::Message { from, cluster, message } => self.receive(now, from, cluster, message, out),
+            Input::Message {
+                from,
+                cluster,
+                message,
+            } => self.receive(now, from, cluster, message, out),
             Input::Disconnected { peer, refused } => {
                 self.backup.disconnected(now, peer);
                 if let Some(master) = &mut self.master {
                     master.disconnected(peer, now);
-                    if self.map.coordinator.as_ref().is_some_and(|coordinator| coordinator.addr == peer) {
+                    if self
+                        .map
+                        .coordinator
+                        .as_ref()
+                        .is_some_and(|coordinator| coordinator.addr == peer)
+                    {
                         master.supervised_until = now;
                     }
                 }
@@ -219,11 +291,18 @@ impl Machine for Node {
     }
 
     fn poll(&mut self, clock: Clock, out: &mut Outbox) -> Time {
-        if self.master.as_ref().is_some_and(|master| master.is_dead(&self.map)) {
+        if self
+            .master
+            .as_ref()
+            .is_some_and(|master| master.is_dead(&self.map))
+        {
             self.end_life();
         }
-        let deadline = self.serve(clock, out).min(self.backup.poll(clock.now, &self.map, out));
-        self.traffic.poll(clock.now, self.config.timing.traffic_window());
+        let deadline = self
+            .serve(clock, out)
+            .min(self.backup.poll(clock.now, &self.map, out));
+        self.traffic
+            .poll(clock.now, self.config.timing.traffic_window());
         let membership = match self.leaving {
             Leaving::No => self.stay_joined(clock.now, out),
             _ => self.leave(clock.now, out),
@@ -233,7 +312,9 @@ impl Machine for Node {
             self.ask_around(clock.now, out),
             self.finish_offer(clock.now, out),
         ];
-        errands.into_iter().fold(deadline.min(membership), Time::min)
+        errands
+            .into_iter()
+            .fold(deadline.min(membership), Time::min)
     }
 
     fn cluster(&self) -> ClusterId {

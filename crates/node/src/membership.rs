@@ -45,7 +45,10 @@ impl Node {
             None if !self.backup.is_loaded() => return Time::NEVER,
             None => self.joining.ask_at,
             // Without a lease it may have been declared dead, or have missed a change of coordinator.
-            Some(master) => self.joining.ask_at.max(master.lease_until() + timing.renewal()),
+            Some(master) => self
+                .joining
+                .ask_at
+                .max(master.lease_until() + timing.renewal()),
         };
         if now < due {
             return due;
@@ -55,7 +58,9 @@ impl Node {
             self.complain_of_a_long_wait();
         }
         let request = match &self.master {
-            Some(_) => ToCoordinator::WantMap { have: self.map.version },
+            Some(_) => ToCoordinator::WantMap {
+                have: self.map.version,
+            },
             None => ToCoordinator::Join {
                 profile: self.config.profile.clone(),
                 nonce: self.joining.nonce,
@@ -63,13 +68,17 @@ impl Node {
                 counter: self.backup.identity().counter,
             },
         };
-        self.config.coordinators.iter().for_each(|&coordinator| out.send(coordinator, request.clone()));
+        self.config
+            .coordinators
+            .iter()
+            .for_each(|&coordinator| out.send(coordinator, request.clone()));
         self.joining.ask_at
     }
 
     pub(crate) fn join_refused(&mut self, now: Time, why: String, out: &mut Outbox) {
         let patience = self.config.timing.heartbeat() * HEARTBEATS_OF_REFUSAL;
-        if self.master.is_none() && now > *self.joining.refused_since.get_or_insert(now) + patience {
+        if self.master.is_none() && now > *self.joining.refused_since.get_or_insert(now) + patience
+        {
             out.exit = Some(Err(format!("cannot join: {why}")));
         }
     }
@@ -84,7 +93,8 @@ impl Node {
         changes: &[u8],
         out: &mut Outbox,
     ) {
-        if ![cluster, ClusterId::UNKNOWN].contains(&self.cluster()) || cluster == ClusterId::UNKNOWN {
+        if ![cluster, ClusterId::UNKNOWN].contains(&self.cluster()) || cluster == ClusterId::UNKNOWN
+        {
             return;
         }
         if std::mem::replace(&mut self.joining.map_of, cluster) != cluster {
@@ -93,18 +103,31 @@ impl Node {
         if versions.end <= self.map.version {
             return;
         }
-        let Ok(changes) = decode::<Vec<MapChange>>(changes) else { return };
+        let Ok(changes) = decode::<Vec<MapChange>>(changes) else {
+            return;
+        };
         if versions.start == 0 {
             self.map = ClusterMap::default();
         } else if versions.start != self.map.version {
-            return out.send(from, ToCoordinator::WantMap { have: self.map.version });
+            return out.send(
+                from,
+                ToCoordinator::WantMap {
+                    have: self.map.version,
+                },
+            );
         }
         let replaced = self.entry_in_map().map(|member| member.log);
-        changes.into_iter().for_each(|change| self.map.apply(change));
+        changes
+            .into_iter()
+            .for_each(|change| self.map.apply(change));
         self.map.version = versions.end;
         self.backup.remember_counter(versions.end);
 
-        if self.master.as_ref().is_some_and(|master| master.is_dead(&self.map)) {
+        if self
+            .master
+            .as_ref()
+            .is_some_and(|master| master.is_dead(&self.map))
+        {
             self.end_life();
         } else if self.master.is_none() {
             match self.entry_in_map().cloned() {
@@ -119,7 +142,11 @@ impl Node {
             }
         }
         if let Some(master) = &mut self.master {
-            master.follow_map(&mut Turn { now, map: &self.map, out });
+            master.follow_map(&mut Turn {
+                now,
+                map: &self.map,
+                out,
+            });
         }
     }
 
@@ -132,12 +159,26 @@ impl Node {
         out: &mut Outbox,
     ) {
         if map_version > self.map.version {
-            out.send(coordinator, ToCoordinator::WantMap { have: self.map.version });
+            out.send(
+                coordinator,
+                ToCoordinator::WantMap {
+                    have: self.map.version,
+                },
+            );
         }
         let counter = self.backup.identity().counter;
-        let life =
-            self.master.as_ref().map(|master| Box::new((master.member().log, self.health(master, now))));
-        out.send(coordinator, ToCoordinator::Pong { node, counter, life });
+        let life = self
+            .master
+            .as_ref()
+            .map(|master| Box::new((master.member().log, self.health(master, now))));
+        out.send(
+            coordinator,
+            ToCoordinator::Pong {
+                node,
+                counter,
+                life,
+            },
+        );
     }
 
     /// Drops the keys. As a backup the node keeps its replicas, which may be the last there are.
@@ -149,7 +190,10 @@ impl Node {
             }
             self.clients.abandon_log();
         }
-        self.joining = Joining { map_of: self.joining.map_of, ..Joining::new(&mut self.rng) };
+        self.joining = Joining {
+            map_of: self.joining.map_of,
+            ..Joining::new(&mut self.rng)
+        };
     }
 
     fn complain_of_a_long_wait(&mut self) {
@@ -177,6 +221,9 @@ impl Node {
     }
 
     fn entry_in_map(&self) -> Option<&Member> {
-        self.map.members.values().find(|member| member.profile.name == self.config.profile.name)
+        self.map
+            .members
+            .values()
+            .find(|member| member.profile.name == self.config.profile.name)
     }
 }

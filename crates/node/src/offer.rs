@@ -17,10 +17,22 @@ pub struct Offer {
 }
 
 impl Offer {
-    pub fn start(coordinator: Addr, takers: &[(LogId, Addr)], deadline: Time, out: &mut Outbox) -> Offer {
-        takers.iter().for_each(|&(_, addr)| out.send(addr, ToNode::Knock));
+    pub fn start(
+        coordinator: Addr,
+        takers: &[(LogId, Addr)],
+        deadline: Time,
+        out: &mut Outbox,
+    ) -> Offer {
+        takers
+            .iter()
+            .for_each(|&(_, addr)| out.send(addr, ToNode::Knock));
         let silent = takers.iter().map(|&(log, _)| log).collect();
-        Offer { coordinator, silent, reached: Vec::new(), deadline }
+        Offer {
+            coordinator,
+            silent,
+            reached: Vec::new(),
+            deadline,
+        }
     }
 
     pub fn answered(&mut self, log: LogId) {
@@ -32,7 +44,11 @@ impl Node {
     /// Sends it once all have answered, or have had their time.
     pub(crate) fn finish_offer(&mut self, now: Time, out: &mut Outbox) -> Time {
         let is_due = |offer: &mut Offer| offer.silent.is_empty() || now >= offer.deadline;
-        if let Some(Offer { coordinator, mut reached, .. }) = self.offer.take_if(is_due)
+        if let Some(Offer {
+            coordinator,
+            mut reached,
+            ..
+        }) = self.offer.take_if(is_due)
             && let Some(master) = &mut self.master
         {
             // Slots cannot be lent until their last writes are saved.
@@ -40,16 +56,26 @@ impl Node {
                 reached.clear();
             }
             let rates: BTreeMap<_, _> = self.traffic.rates.iter().copied().collect();
-            let slots = master.log().slot_sizes().into_iter().map(|(slot, size)| SlotLoad {
-                slot,
-                bytes: size.bytes,
-                requests_per_second: rates.get(&slot).copied().unwrap_or(0),
-            });
+            let slots = master
+                .log()
+                .slot_sizes()
+                .into_iter()
+                .map(|(slot, size)| SlotLoad {
+                    slot,
+                    bytes: size.bytes,
+                    requests_per_second: rates.get(&slot).copied().unwrap_or(0),
+                });
             out.send(
                 coordinator,
-                ToCoordinator::Loads { slots: slots.collect(), log: master.member().log, reached },
+                ToCoordinator::Loads {
+                    slots: slots.collect(),
+                    log: master.member().log,
+                    reached,
+                },
             );
         }
-        self.offer.as_ref().map_or(Time::NEVER, |offer| offer.deadline)
+        self.offer
+            .as_ref()
+            .map_or(Time::NEVER, |offer| offer.deadline)
     }
 }

@@ -38,9 +38,15 @@ impl Node {
             disk_rate: disk.rate,
             sync_us: disk.syncs.recent(now).as_micros() as u64,
             requests_per_second: self.traffic.total_rate(),
-            hottest: self.traffic.rates.iter().copied().max_by_key(|&(_, rate)| rate),
+            hottest: self
+                .traffic
+                .rates
+                .iter()
+                .copied()
+                .max_by_key(|&(_, rate)| rate),
             wall_ms: self.wall_ms,
-            awaits_horizon: (self.map.horizon_ms + 1..=self.wall_ms).contains(&self.horizon_wanted_ms),
+            awaits_horizon: (self.map.horizon_ms + 1..=self.wall_ms)
+                .contains(&self.horizon_wanted_ms),
             map_version: self.map.version,
             ..master.health(now)
         }

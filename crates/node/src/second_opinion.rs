@@ -15,8 +15,19 @@ struct Check {
 }
 
 impl Checks {
-    pub fn start(&mut self, log: LogId, peer: Addr, coordinator: Addr, deadline: Time, out: &mut Outbox) {
-        self.0.entry(log).or_insert(Check { peer, coordinator, deadline });
+    pub fn start(
+        &mut self,
+        log: LogId,
+        peer: Addr,
+        coordinator: Addr,
+        deadline: Time,
+        out: &mut Outbox,
+    ) {
+        self.0.entry(log).or_insert(Check {
+            peer,
+            coordinator,
+            deadline,
+        });
         out.send(peer, ToNode::Knock);
     }
 
@@ -25,13 +36,19 @@ impl Checks {
     }
 
     pub fn refused(&mut self, peer: Addr, now: Time) {
-        self.0.values_mut().filter(|check| check.peer == peer).for_each(|check| check.deadline = now);
+        self.0
+            .values_mut()
+            .filter(|check| check.peer == peer)
+            .for_each(|check| check.deadline = now);
     }
 
     pub fn poll(&mut self, now: Time, out: &mut Outbox) -> Time {
         for (log, check) in self.0.extract_if(.., |_, check| now >= check.deadline) {
             out.send(check.coordinator, ToCoordinator::Suspect { log });
         }
-        self.0.values().map(|check| check.deadline).fold(Time::NEVER, Time::min)
+        self.0
+            .values()
+            .map(|check| check.deadline)
+            .fold(Time::NEVER, Time::min)
     }
 }

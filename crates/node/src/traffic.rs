@@ -14,7 +14,12 @@ pub struct Traffic {
 
 impl Traffic {
     pub fn new() -> Traffic {
-        Traffic { counts: vec![0; SLOT_COUNT].into(), counted: 0, since: Time(0), rates: Vec::new() }
+        Traffic {
+            counts: vec![0; SLOT_COUNT].into(),
+            counted: 0,
+            since: Time(0),
+            rates: Vec::new(),
+        }
     }
 
     pub fn count(&mut self, slot: Slot) {
@@ -33,10 +38,16 @@ impl Traffic {
         let seconds = (now - std::mem::replace(&mut self.since, now)).as_secs_f64();
         self.rates.clear();
         if std::mem::take(&mut self.counted) > 0 {
-            let busy = SlotRange::ALL.iter().zip(&mut self.counts).filter(|(_, count)| **count > 0);
-            self.rates.extend(
-                busy.map(|(slot, count)| (slot, (f64::from(std::mem::take(count)) / seconds).round() as u32)),
-            );
+            let busy = SlotRange::ALL
+                .iter()
+                .zip(&mut self.counts)
+                .filter(|(_, count)| **count > 0);
+            self.rates.extend(busy.map(|(slot, count)| {
+                (
+                    slot,
+                    (f64::from(std::mem::take(count)) / seconds).round() as u32,
+                )
+            }));
         }
     }
 }

@@ -42,7 +42,10 @@ impl Stopwatch {
     pub fn time<T>(self, work: impl FnOnce() -> T) -> T {
         let start = CLOCK.get().map(|clock| (clock, clock()));
         let result = work();
-        if let Some(lap) = start.map(|(clock, start)| clock() - start).filter(|&lap| lap >= LAP_MIN) {
+        if let Some(lap) = start
+            .map(|(clock, start)| clock() - start)
+            .filter(|&lap| lap >= LAP_MIN)
+        {
             LAPS.with_borrow_mut(|laps| laps[self as usize].record(lap.as_micros() as u64));
         }
         result
@@ -58,10 +61,15 @@ impl Laps {
 
     /// Reads what `Display` writes: the counts, and then the longest.
     pub fn parse(text: &str) -> Option<Laps> {
-        let numbers: Vec<u64> =
-            text.split(',').map(|pair| pair.split_once('=')?.1.parse().ok()).collect::<Option<_>>()?;
+        let numbers: Vec<u64> = text
+            .split(',')
+            .map(|pair| pair.split_once('=')?.1.parse().ok())
+            .collect::<Option<_>>()?;
         let (&longest_us, counts) = numbers.split_last()?;
-        Some(Laps { counts: counts.try_into().ok()?, longest_us })
+        Some(Laps {
+            counts: counts.try_into().ok()?,
+            longest_us,
+        })
     }
 
     pub fn count_under(&self, us: u64) -> u64 {
@@ -98,8 +106,17 @@ mod tests {
     #[test]
     fn laps_are_counted_and_read_back() {
         let mut laps = Laps::default();
-        [19, 999, 1000, 50_000].into_iter().for_each(|us| laps.record(us));
-        assert_eq!((laps.count_under(1000), laps.count_under(u64::MAX), laps.longest_us), (2, 4, 50_000));
+        [19, 999, 1000, 50_000]
+            .into_iter()
+            .for_each(|us| laps.record(us));
+        assert_eq!(
+            (
+                laps.count_under(1000),
+                laps.count_under(u64::MAX),
+                laps.longest_us
+            ),
+            (2, 4, 50_000)
+        );
         assert_eq!(Laps::parse(&laps.to_string()), Some(laps));
     }
 }

@@ -144,7 +144,8 @@ impl NodeStatus {
 
     /// It holds nothing, and will be given nothing unless a recovery has nowhere else to turn.
     pub fn is_drained(&self) -> bool {
-        let is_empty = |health: Health| health.is_draining && health.slots_kept == 0 && health.replicas == 0;
+        let is_empty =
+            |health: Health| health.is_draining && health.slots_kept == 0 && health.replicas == 0;
         self.member.duty == Duty::Draining && self.slots == 0 && self.health.is_some_and(is_empty)
     }
 }

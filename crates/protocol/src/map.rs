@@ -116,7 +116,9 @@ impl ClusterMap {
 
     /// The node, if it is still in the life in which it has this log.
     pub fn alive(&self, node: NodeId, log: LogId) -> Option<&Member> {
-        self.members.get(&node).filter(|member| member.up && member.log == log)
+        self.members
+            .get(&node)
+            .filter(|member| member.up && member.log == log)
     }
 
     pub fn master_of(&self, log: LogId) -> Option<&Member> {
@@ -144,7 +146,9 @@ impl ClusterMap {
         coordinator
             .chain(members)
             .chain(tenures)
-            .chain([MapChange::Horizon { wall_ms: self.horizon_ms }])
+            .chain([MapChange::Horizon {
+                wall_ms: self.horizon_ms,
+            }])
             .collect()
     }
 
@@ -155,14 +159,20 @@ impl ClusterMap {
         if first > last {
             return;
         }
-        if let Some(mut rest) = self.tenure_of(last).filter(|old| old.slots.last > last).cloned() {
+        if let Some(mut rest) = self
+            .tenure_of(last)
+            .filter(|old| old.slots.last > last)
+            .cloned()
+        {
             rest.slots.first = Slot::at(last.index() + 1);
             self.tenures.insert(rest.slots.first, rest);
         }
         if let Some((_, before)) = self.tenures.range_mut(..first).next_back() {
             before.slots.last = before.slots.last.min(Slot::at(first.index() - 1));
         }
-        self.tenures.extract_if(first..=last, |_, _| true).for_each(drop);
+        self.tenures
+            .extract_if(first..=last, |_, _| true)
+            .for_each(drop);
         self.tenures.insert(first, tenure);
         if last < SlotRange::ALL.last {
             self.fuse_with_previous(Slot::at(last.index() + 1));
@@ -171,7 +181,11 @@ impl ClusterMap {
     }
 
     fn fuse_with_previous(&mut self, first: Slot) {
-        let mut pair = self.tenures.range_mut(..=first).rev().map(|(_, tenure)| tenure);
+        let mut pair = self
+            .tenures
+            .range_mut(..=first)
+            .rev()
+            .map(|(_, tenure)| tenure);
         if let (Some(next), Some(previous)) = (pair.next(), pair.next())
             && previous.slots.last.index() + 1 == first.index()
             && (previous.log, previous.batch) == (next.log, next.batch)
@@ -194,17 +208,38 @@ mod tests {
         slots: [usize; 2],
         has_source: bool,
     ) -> String {
-        let slots = SlotRange { first: Slot::at(slots[0]), last: Slot::at(slots[1]) };
-        let sources = Vec::from_iter(has_source.then_some(Source { log: LogId(9), batch: TenureId(1) }));
-        map.apply(MapChange::Tenure(Tenure { id, batch, slots, node: NodeId(1), log: LogId(1), sources }));
-        map.tenures().map(|tenure| format!("{}:{} ", tenure.id, tenure.slots)).collect()
+        let slots = SlotRange {
+            first: Slot::at(slots[0]),
+            last: Slot::at(slots[1]),
+        };
+        let sources = Vec::from_iter(has_source.then_some(Source {
+            log: LogId(9),
+            batch: TenureId(1),
+        }));
+        map.apply(MapChange::Tenure(Tenure {
+            id,
+            batch,
+            slots,
+            node: NodeId(1),
+            log: LogId(1),
+            sources,
+        }));
+        map.tenures()
+            .map(|tenure| format!("{}:{} ", tenure.id, tenure.slots))
+            .collect()
     }
 
     #[test]
     fn a_new_tenure_cuts_its_slots_out_of_older_ones() {
         let mut map = ClusterMap::default();
-        let tenures = [(1, [0, 16_383]), (2, [100, 199]), (3, [150, 300]), (4, [0, 149])];
-        let maps = tenures.map(|(id, slots)| assign(&mut map, (TenureId(id), TenureId(id)), slots, false));
+        let tenures = [
+            (1, [0, 16_383]),
+            (2, [100, 199]),
+            (3, [150, 300]),
+            (4, [0, 149]),
+        ];
+        let maps =
+            tenures.map(|(id, slots)| assign(&mut map, (TenureId(id), TenureId(id)), slots, false));
         assert_eq!(maps[3], "4:0-149 3:150-300 1:301-16383 ");
     }
 
@@ -212,13 +247,17 @@ mod tests {
     fn a_batch_becomes_one_tenure_when_its_sources_are_dropped() {
         let mut map = ClusterMap::default();
         assign(&mut map, (TenureId(1), TenureId(1)), [0, 16_383], false);
-        let mut assign =
-            |id, slots, has_source| assign(&mut map, (TenureId(id), TenureId(2)), slots, has_source);
+        let mut assign = |id, slots, has_source| {
+            assign(&mut map, (TenureId(id), TenureId(2)), slots, has_source)
+        };
         for (id, slots) in [(2, [10, 19]), (3, [20, 29]), (4, [30, 39])] {
             assign(id, slots, true);
         }
         assign(2, [10, 19], false);
-        assert_eq!(assign(4, [30, 39], false), "1:0-9 2:10-19 3:20-29 4:30-39 1:40-16383 ");
+        assert_eq!(
+            assign(4, [30, 39], false),
+            "1:0-9 2:10-19 3:20-29 4:30-39 1:40-16383 "
+        );
         assert_eq!(assign(3, [20, 29], false), "1:0-9 2:10-39 1:40-16383 ");
     }
 }

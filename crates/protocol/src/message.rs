@@ -423,7 +423,10 @@ pub fn decode<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Result<T, Malform
 impl Fetch {
     /// None if it is not within the segment.
     pub fn range(&self) -> Option<std::ops::Range<usize>> {
-        let end = self.offset.checked_add(self.length).filter(|&end| end <= self.segment.length)?;
+        let end = self
+            .offset
+            .checked_add(self.length)
+            .filter(|&end| end <= self.segment.length)?;
         Some(self.offset as usize..end as usize)
     }
 }
@@ -431,7 +434,9 @@ impl Fetch {
 impl Message {
     pub fn lane(&self) -> Lane {
         match self {
-            Message::Master(ToMaster::Piece { .. } | ToMaster::Lent(Lent { span: Some(_), .. }))
+            Message::Master(
+                ToMaster::Piece { .. } | ToMaster::Lent(Lent { span: Some(_), .. }),
+            )
             | Message::Backup(ToBackup::Fetched { .. }) => Lane::Bulk,
             _ => Lane::Urgent,
         }

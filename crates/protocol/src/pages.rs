@@ -22,13 +22,16 @@ pub struct Pages(pub MmapMut);
 impl PageOrder {
     /// Takes milliseconds.
     pub fn fill(self) -> Pages {
-        let mut map = MmapMut::map_anon(self.bytes).expect("the system has no memory left for the log");
+        let mut map =
+            MmapMut::map_anon(self.bytes).expect("the system has no memory left for the log");
         if self.is_huge {
             // Where the system has none, the pages are small.
             drop(map.advise(Advice::HugePage));
         }
         // One call could take them all, but the other threads could map and unmap nothing meanwhile.
-        map.iter_mut().step_by(PAGE_BYTES_MIN).for_each(|byte| *byte = 0);
+        map.iter_mut()
+            .step_by(PAGE_BYTES_MIN)
+            .for_each(|byte| *byte = 0);
         // Or the kernel would make huge pages whole again after part of them had been given back.
         drop(map.advise(Advice::NoHugePage));
         Pages(map)

@@ -101,7 +101,10 @@ pub enum Custody {
 
 impl From<SegmentInfo> for Milestone {
     fn from(head: SegmentInfo) -> Milestone {
-        Milestone { head: head.id, length: head.length }
+        Milestone {
+            head: head.id,
+            length: head.length,
+        }
     }
 }
 

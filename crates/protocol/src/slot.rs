@@ -5,7 +5,9 @@ use serde::{Deserialize, Serialize};
 pub const SLOT_COUNT: usize = 16_384;
 
 /// Always below [`SLOT_COUNT`], even when it came off the wire.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 #[serde(try_from = "u16", into = "u16")]
 pub struct Slot(u16);
 
@@ -37,7 +39,10 @@ impl Slot {
 }
 
 impl SlotRange {
-    pub const ALL: SlotRange = SlotRange { first: Slot::at(0), last: Slot::at(SLOT_COUNT - 1) };
+    pub const ALL: SlotRange = SlotRange {
+        first: Slot::at(0),
+        last: Slot::at(SLOT_COUNT - 1),
+    };
 
     pub fn overlaps(self, other: SlotRange) -> bool {
         self.first <= other.last && other.first <= self.last
@@ -60,7 +65,11 @@ impl TryFrom<u16> for Slot {
     type Error = NoSuchSlot;
 
     fn try_from(number: u16) -> Result<Slot, NoSuchSlot> {
-        if usize::from(number) < SLOT_COUNT { Ok(Slot(number)) } else { Err(NoSuchSlot(number)) }
+        if usize::from(number) < SLOT_COUNT {
+            Ok(Slot(number))
+        } else {
+            Err(NoSuchSlot(number))
+        }
     }
 }
 
@@ -93,10 +102,16 @@ fn hash_tag(key: &[u8]) -> Option<&[u8]> {
 fn crc16(bytes: &[u8]) -> u16 {
     let (words, rest) = bytes.as_chunks();
     let term = |zeros: usize, byte: u8| CRC16[zeros][usize::from(byte)];
-    let crc = words.iter().fold(0u16, |crc, &[first, second, third, fourth]| {
-        term(3, first ^ (crc >> 8) as u8) ^ term(2, second ^ crc as u8) ^ term(1, third) ^ term(0, fourth)
-    });
-    rest.iter().fold(crc, |crc, byte| crc << 8 ^ term(0, byte ^ (crc >> 8) as u8))
+    let crc = words
+        .iter()
+        .fold(0u16, |crc, &[first, second, third, fourth]| {
+            term(3, first ^ (crc >> 8) as u8)
+                ^ term(2, second ^ crc as u8)
+                ^ term(1, third)
+                ^ term(0, fourth)
+        });
+    rest.iter()
+        .fold(crc, |crc, byte| crc << 8 ^ term(0, byte ^ (crc >> 8) as u8))
 }
 
 /// The checksum of each byte when so many zeros follow it.
@@ -106,7 +121,11 @@ static CRC16: [[u16; 256]; 4] = {
     while byte < 256 {
         let (mut crc, mut bit) = ((byte as u16) << 8, 0);
         while bit < 32 {
-            crc = if crc & 0x8000 == 0 { crc << 1 } else { crc << 1 ^ 0x1021 };
+            crc = if crc & 0x8000 == 0 {
+                crc << 1
+            } else {
+                crc << 1 ^ 0x1021
+            };
             tables[bit / 8][byte] = crc;
             bit += 1;
         }

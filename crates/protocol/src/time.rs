@@ -30,7 +30,10 @@ impl Add<Duration> for Time {
     type Output = Time;
 
     fn add(self, duration: Duration) -> Time {
-        Time(self.0.saturating_add(duration.as_nanos().try_into().unwrap_or(u64::MAX)))
+        Time(
+            self.0
+                .saturating_add(duration.as_nanos().try_into().unwrap_or(u64::MAX)),
+        )
     }
 }
 
@@ -50,7 +53,9 @@ pub fn drift(duration: Duration) -> Duration {
 
 impl Default for Timing {
     fn default() -> Self {
-        Timing { failure_timeout: Duration::from_millis(350) }
+        Timing {
+            failure_timeout: Duration::from_millis(350),
+        }
     }
 }
 

@@ -41,9 +41,15 @@ struct Part<F>(F, Vec<Input>);
 
 fn main() {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
-    let numbers: Vec<usize> = arguments.iter().skip(1).map(|it| it.parse().expect("a number")).collect();
+    let numbers: Vec<usize> = arguments
+        .iter()
+        .skip(1)
+        .map(|it| it.parse().expect("a number"))
+        .collect();
     match (arguments.first().map(String::as_str), &numbers[..]) {
-        (Some("receive"), &[heirs, share_mb]) => receive(SEGMENT_BYTES / heirs, share_mb * 1_000_000),
+        (Some("receive"), &[heirs, share_mb]) => {
+            receive(SEGMENT_BYTES / heirs, share_mb * 1_000_000)
+        }
         (Some("split"), &[heirs]) => split(heirs),
         _ => eprintln!("see the top of pieces.rs for the arguments"),
     }
@@ -55,10 +61,19 @@ fn receive(piece_bytes: usize, share: usize) {
     for (backup, pieces) in (1..).zip(pieces.chunks(pieces.len().div_ceil(BACKUPS))) {
         let mut unsent = pieces.to_vec();
         start(backup, move |_, now, out| {
-            if let Some(entries) = unsent.pop_if(|_| IN_FLIGHT.load(Relaxed) < IN_FLIGHT_BYTES_MAX) {
+            if let Some(entries) = unsent.pop_if(|_| IN_FLIGHT.load(Relaxed) < IN_FLIGHT_BYTES_MAX)
+            {
                 IN_FLIGHT.fetch_add(entries.len(), Relaxed);
                 let (source, segment) = (LogId(1), SegmentId(1));
-                out.send(addr(0), ToMaster::Piece { source, segment, tenure: TENURE, entries });
+                out.send(
+                    addr(0),
+                    ToMaster::Piece {
+                        source,
+                        segment,
+                        tenure: TENURE,
+                        entries,
+                    },
+                );
             }
             now + READ.1 * 20
         });
@@ -74,9 +89,10 @@ fn receive(piece_bytes: usize, share: usize) {
         });
         for input in inputs {
             match input {
-                Input::Message { message: Message::Master(ToMaster::Piece { entries, .. }), .. } => {
-                    waiting.push_back(entries)
-                }
+                Input::Message {
+                    message: Message::Master(ToMaster::Piece { entries, .. }),
+                    ..
+                } => waiting.push_back(entries),
                 Input::Pages(pages) => log.stock(pages),
                 _ => {}
             }
@@ -91,7 +107,8 @@ fn receive(piece_bytes: usize, share: usize) {
         replaying += cpu_time() - turn_began;
         if left == 0 {
             let all = cpu_time() - began;
-            let [all, replay, receive] = [all, replaying, all - replaying].map(|time| rate(total, time));
+            let [all, replay, receive] =
+                [all, replaying, all - replaying].map(|time| rate(total, time));
             println!("receiving {receive} MB/s, replay into an empty log {replay}, together {all}");
             std::process::exit(0);
         }
@@ -103,13 +120,23 @@ fn split(heirs: usize) {
     let mut segments = entries(heirs, SEGMENT_BYTES, SEGMENTS_SPLIT);
     let total = segments.iter().map(Bytes::len).sum();
     let mut infos: Vec<SegmentInfo> = (segments.iter())
-        .map(|it| SegmentInfo { length: it.len() as u32, checksum: checksum(it), ..SegmentInfo::default() })
+        .map(|it| SegmentInfo {
+            length: it.len() as u32,
+            checksum: checksum(it),
+            ..SegmentInfo::default()
+        })
         .collect();
     let partition = |heir| Partition {
         master: addr(heir + 1),
         tenure: TENURE,
-        slots: SlotRange { first: Slot::at(heir), last: Slot::at(heir) },
-        source: Source { log: LogId(1), batch: TENURE },
+        slots: SlotRange {
+            first: Slot::at(heir),
+            last: Slot::at(heir),
+        },
+        source: Source {
+            log: LogId(1),
+            batch: TENURE,
+        },
     };
     (1..=heirs).for_each(|heir| start(heir, |_, _, _| Time::NEVER));
     let (began, mut reading, mut due) = (cpu_time(), None, Time(0));
@@ -118,16 +145,27 @@ fn split(heirs: usize) {
             return due;
         }
         let Some(unread) = segments.last_mut() else {
-            println!("splitting and sending {} MB/s", rate(total, cpu_time() - began));
+            println!(
+                "splitting and sending {} MB/s",
+                rate(total, cpu_time() - began)
+            );
             std::process::exit(0);
         };
         let splitter = reading.get_or_insert_with(|| {
-            Splitter::new(LogId(1), infos.pop().expect("one each"), (0..heirs).map(partition).collect())
+            Splitter::new(
+                LogId(1),
+                infos.pop().expect("one each"),
+                (0..heirs).map(partition).collect(),
+            )
         });
         splitter.feed(&unread.split_to(READ.0.min(unread.len())));
         due = now + READ.1;
         if segments.pop_if(|unread| unread.is_empty()).is_some() {
-            assert!(reading.take().is_some_and(|splitter| splitter.send_if_sound(out)));
+            assert!(
+                reading
+                    .take()
+                    .is_some_and(|splitter| splitter.send_if_sound(out))
+            );
             due = now + READ.1 * if segments.is_empty() { 40 } else { 1 };
         }
         due
@@ -142,11 +180,19 @@ fn entries(slots: usize, bytes: usize, count: usize) -> Vec<Bytes> {
         for _ in 0..bytes / 590 {
             number += 1;
             let key = format!("{number:024}");
-            let write =
-                Write { kind: Kind::String, expires_at_ms: None, key: key.as_bytes(), value: &[1; 543] };
-            log.append(Slot::at(number % slots), &[write]).expect("it fits");
+            let write = Write {
+                kind: Kind::String,
+                expires_at_ms: None,
+                key: key.as_bytes(),
+                value: &[1; 543],
+            };
+            log.append(Slot::at(number % slots), &[write])
+                .expect("it fits");
             let appended = log.take_appended(usize::MAX).expect("it was appended");
-            run.extend_from_slice(log.bytes(appended.buffer, appended.range).expect("nothing is cleaned"));
+            run.extend_from_slice(
+                log.bytes(appended.buffer, appended.range)
+                    .expect("nothing is cleaned"),
+            );
             log.mark_saved(appended.last_seq);
         }
         Bytes::from(run)
@@ -155,8 +201,11 @@ fn entries(slots: usize, bytes: usize, count: usize) -> Vec<Bytes> {
 }
 
 fn log() -> Log {
-    let mut log =
-        Log::new(Config { memory_bytes: 64 << 30, segment_bytes: SEGMENT_BYTES, hash_seed: [1, 2] });
+    let mut log = Log::new(Config {
+        memory_bytes: 64 << 30,
+        segment_bytes: SEGMENT_BYTES,
+        hash_seed: [1, 2],
+    });
     log.adopt(SlotRange::ALL, TENURE, SlotState::Owned);
     log
 }
@@ -167,9 +216,13 @@ fn start(place: usize, turn: impl FnMut(Vec<Input>, Time, &mut Outbox) -> Time +
 
 fn run(place: usize, turn: impl FnMut(Vec<Input>, Time, &mut Outbox) -> Time) {
     // Nothing is sent twice here, so no connection may be given up.
-    let timing = Timing { failure_timeout: Duration::from_secs(30) };
+    let timing = Timing {
+        failure_timeout: Duration::from_secs(30),
+    };
     let driver = Driver::new(Part(turn, Vec::new()), addr(place), addr(place), timing);
-    driver.and_then(|driver| driver.with_page_worker(true).run()).expect("the port is free");
+    driver
+        .and_then(|driver| driver.with_page_worker(true).run())
+        .expect("the port is free");
 }
 
 fn addr(place: usize) -> Addr {
@@ -177,7 +230,9 @@ fn addr(place: usize) -> Addr {
 }
 
 fn cpu_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+    clock_gettime(ClockId::ThreadCPUTime)
+        .try_into()
+        .unwrap_or_default()
 }
 
 fn rate(bytes: usize, time: Duration) -> u128 {

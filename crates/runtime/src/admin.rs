@@ -37,7 +37,10 @@ pub struct NoCoordinator(String);
 
 impl Admin {
     pub fn new(coordinators: Vec<Addr>) -> Admin {
-        Admin { coordinators, tls: None }
+        Admin {
+            coordinators,
+            tls: None,
+        }
     }
 
     pub fn with_tls(self, tls: Option<PeerTls>) -> Admin {
@@ -52,7 +55,11 @@ impl Admin {
     }
 
     /// Goes round the coordinators, at least once and for about `patience`. The request may arrive twice.
-    pub fn ask(&mut self, request: &AdminRequest, patience: Duration) -> Result<AdminReply, NoCoordinator> {
+    pub fn ask(
+        &mut self,
+        request: &AdminRequest,
+        patience: Duration,
+    ) -> Result<AdminReply, NoCoordinator> {
         let (began, mut timeout) = (Instant::now(), FIRST_TIMEOUT);
         loop {
             let mut problems = Vec::new();
@@ -66,7 +73,9 @@ impl Admin {
                         self.prefer(addr);
                         return Ok(reply);
                     }
-                    Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::TimedOut) => {
+                    Err(error)
+                        if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::TimedOut) =>
+                    {
                         problems.push(format!("{addr}: silent"));
                     }
                     Err(error) => problems.push(format!("{addr}: {error}")),
@@ -80,16 +89,28 @@ impl Admin {
         }
     }
 
-    fn ask_one(&self, addr: Addr, request: &AdminRequest, timeout: Duration) -> io::Result<AdminReply> {
+    fn ask_one(
+        &self,
+        addr: Addr,
+        request: &AdminRequest,
+        timeout: Duration,
+    ) -> io::Result<AdminReply> {
         let socket = TcpStream::connect_timeout(&addr, timeout)?;
         socket.set_read_timeout(Some(timeout))?;
         socket.set_nodelay(true)?;
         let from = socket.local_addr()?;
         let mut call = match &self.tls {
-            Some(tls) => Call::over(rustls::StreamOwned::new(tls.dial(addr)?, socket), Lane::Urgent, from),
+            Some(tls) => Call::over(
+                rustls::StreamOwned::new(tls.dial(addr)?, socket),
+                Lane::Urgent,
+                from,
+            ),
             None => Call::over(socket, Lane::Urgent, from),
         };
-        call.send(ClusterId::UNKNOWN, ToCoordinator::Admin(request.clone()).into())?;
+        call.send(
+            ClusterId::UNKNOWN,
+            ToCoordinator::Admin(request.clone()).into(),
+        )?;
         loop {
             if let (_, Message::Operator(reply)) = call.receive()? {
                 return Ok(reply);
@@ -108,12 +129,18 @@ impl Call {
     pub fn over(stream: impl Read + Write + 'static, lane: Lane, from: Addr) -> Call {
         let mut unsent = Vec::new();
         wire::write_hello(lane, from, &mut unsent);
-        Call { stream: Box::new(stream), unsent, decoder: Decoder::default(), items: VecDeque::new() }
+        Call {
+            stream: Box::new(stream),
+            unsent,
+            decoder: Decoder::default(),
+            items: VecDeque::new(),
+        }
     }
 
     pub fn send(&mut self, cluster: ClusterId, message: Message) -> io::Result<()> {
         let payload = wire::write_frame(cluster, message, &mut self.unsent);
-        self.stream.write_all(&[&std::mem::take(&mut self.unsent)[..], &payload].concat())?;
+        self.stream
+            .write_all(&[&std::mem::take(&mut self.unsent)[..], &payload].concat())?;
         self.stream.flush()
     }
 
@@ -129,7 +156,9 @@ impl Call {
             if length == 0 {
                 return Err(io::Error::other("it closed the connection"));
             }
-            self.decoder.feed(&buffer[..length], &mut items).map_err(io::Error::other)?;
+            self.decoder
+                .feed(&buffer[..length], &mut items)
+                .map_err(io::Error::other)?;
             self.items.extend(items.drain(..));
         }
     }

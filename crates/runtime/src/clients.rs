@@ -59,7 +59,9 @@ impl Clients {
     }
 
     pub fn notice(&mut self, key: usize, event: &Event) {
-        let Some(socket) = self.sockets.get_mut(key) else { return };
+        let Some(socket) = self.sockets.get_mut(key) else {
+            return;
+        };
         let was_full = socket.readiness.full;
         socket.readiness.notice(event);
         socket.broken |= event.is_error();
@@ -75,7 +77,9 @@ impl Clients {
         }
         let mut bytes = 0;
         for _ in 0..self.to_read.len().min(READS_PER_TURN_MAX) {
-            let Some(key) = self.to_read.pop_front_if(|_| bytes < BYTES_PER_TURN_MAX) else { break };
+            let Some(key) = self.to_read.pop_front_if(|_| bytes < BYTES_PER_TURN_MAX) else {
+                break;
+            };
             bytes += self.read(key, &mut scratch[..READ_BYTES_MAX], port);
         }
     }
@@ -87,15 +91,26 @@ impl Clients {
         }
         self.courier.note_waiting(self.to_write.len());
         let (mut bytes, mut poll_again) = (0, false);
-        for _ in 0..self.to_write.len().min(connections_max).min(WRITES_PER_TURN_MAX) {
-            let Some(key) = self.to_write.pop_front_if(|_| bytes < BYTES_PER_TURN_MAX) else { break };
+        for _ in 0..self
+            .to_write
+            .len()
+            .min(connections_max)
+            .min(WRITES_PER_TURN_MAX)
+        {
+            let Some(key) = self.to_write.pop_front_if(|_| bytes < BYTES_PER_TURN_MAX) else {
+                break;
+            };
             let sent = self.write(key, port);
             bytes += sent;
             poll_again |= sent > 0 && port.advance(ClientId(key), sent);
             self.plan_next(key, port);
         }
         let is_idle = !poll_again && self.to_read.is_empty() && self.to_write.is_empty();
-        if is_idle { self.listener.due() } else { Time(0) }
+        if is_idle {
+            self.listener.due()
+        } else {
+            Time(0)
+        }
     }
 
     fn admit(&mut self, mut stream: TcpStream, port: &mut dyn ClientPort) {
@@ -103,7 +118,9 @@ impl Clients {
             drop(stream.write(b"-ERR max number of clients reached\r\n"));
             return;
         }
-        let Ok(session) = self.tls.as_ref().map(Acceptor::accept).transpose() else { return };
+        let Ok(session) = self.tls.as_ref().map(Acceptor::accept).transpose() else {
+            return;
+        };
         let key = self.sockets.vacant_key();
         if let Ok(stream) = self.courier.register(stream, Source::Client(key).into()) {
             let readiness = Readiness::default();
@@ -120,7 +137,9 @@ impl Clients {
 
     /// Makes one read, and returns how many bytes that counts as in this turn.
     fn read(&mut self, key: usize, buffer: &mut [u8], port: &mut dyn ClientPort) -> usize {
-        let Some(socket) = self.sockets.get_mut(key) else { return 0 };
+        let Some(socket) = self.sockets.get_mut(key) else {
+            return 0;
+        };
         socket.in_to_read = false;
         if !socket.broken && !port.wants_input(ClientId(key)) {
             return 0;
@@ -128,36 +147,47 @@ impl Clients {
         let handshake_cost = usize::from(socket.stream.is_handshaking()) * HANDSHAKE_STEP_BYTES;
         match socket.stream.read(buffer) {
             Ok(length @ 1..) if !socket.broken => {
-                socket.readiness.after_read(length == buffer.len() || socket.stream.stopped_early());
+                socket
+                    .readiness
+                    .after_read(length == buffer.len() || socket.stream.stopped_early());
                 port.receive(ClientId(key), &buffer[..length]);
                 self.plan_read(key);
                 return length + handshake_cost;
             }
-            Err(error) if error.kind() == ErrorKind::WouldBlock => socket.readiness.readable = false,
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                socket.readiness.readable = false
+            }
             _ => self.close(key, port),
         }
         handshake_cost
     }
 
     fn write(&mut self, key: usize, port: &mut dyn ClientPort) -> usize {
-        let Some(socket) = self.sockets.get_mut(key) else { return 0 };
+        let Some(socket) = self.sockets.get_mut(key) else {
+            return 0;
+        };
         socket.in_to_write = false;
         let output = port.output(ClientId(key));
         let output = &output[..output.len().min(WRITE_BYTES_MAX)];
         if output.is_empty() || socket.readiness.full {
             return 0;
         }
-        let sent = socket.stream.write(&[IoSlice::new(output)], &[]).unwrap_or_else(|error| {
-            socket.broken |= error.kind() != ErrorKind::WouldBlock;
-            0
-        });
+        let sent = socket
+            .stream
+            .write(&[IoSlice::new(output)], &[])
+            .unwrap_or_else(|error| {
+                socket.broken |= error.kind() != ErrorKind::WouldBlock;
+                0
+            });
         socket.readiness.full = sent < output.len();
         sent
     }
 
     /// After a write: closes the connection if it is over, or else queues what it has to do next.
     fn plan_next(&mut self, key: usize, port: &mut dyn ClientPort) {
-        let Some(socket) = self.sockets.get(key) else { return };
+        let Some(socket) = self.sockets.get(key) else {
+            return;
+        };
         let can_send = !socket.readiness.full && !port.output(ClientId(key)).is_empty();
         if socket.broken || (!can_send && port.is_finished(ClientId(key))) {
             return self.close(key, port);

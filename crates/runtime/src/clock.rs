@@ -11,6 +11,11 @@ pub fn now() -> Time {
 }
 
 pub fn read() -> Clock {
-    let wall_ms = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64);
-    Clock { now: now(), wall_ms }
+    let wall_ms = SystemTime::UNIX_EPOCH
+        .elapsed()
+        .map_or(0, |since| since.as_millis() as u64);
+    Clock {
+        now: now(),
+        wall_ms,
+    }
 }

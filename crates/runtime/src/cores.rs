@@ -25,14 +25,22 @@ impl Cores {
     }
 
     pub fn with(count: usize, loadavg: Option<File>) -> Cores {
-        Cores { count: count as f32, average_runnable: count as f32, next_census: Time(0), loadavg }
+        Cores {
+            count: count as f32,
+            average_runnable: count as f32,
+            next_census: Time(0),
+            loadavg,
+        }
     }
 
     pub fn are_spare(&mut self, now: Time) -> bool {
         if now >= self.next_census {
             self.next_census = now + CENSUS_INTERVAL;
             // The cap lets a storm be forgotten as soon as it is over.
-            let runnable = self.runnable_threads().unwrap_or(f32::MAX).min(self.count * 2.0);
+            let runnable = self
+                .runnable_threads()
+                .unwrap_or(f32::MAX)
+                .min(self.count * 2.0);
             self.average_runnable += (runnable - self.average_runnable) / CENSUSES_AVERAGED;
         }
         self.average_runnable <= self.count * BUSY_SHARE_MAX
@@ -42,7 +50,12 @@ impl Cores {
     fn runnable_threads(&self) -> Option<f32> {
         let mut line = [0; 64];
         let length = self.loadavg.as_ref()?.read_at(&mut line, 0).ok()?;
-        str::from_utf8(&line[..length]).ok()?.split([' ', '/']).nth(3)?.parse().ok()
+        str::from_utf8(&line[..length])
+            .ok()?
+            .split([' ', '/'])
+            .nth(3)?
+            .parse()
+            .ok()
     }
 }
 

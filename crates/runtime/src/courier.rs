@@ -87,7 +87,13 @@ impl Courier {
     pub fn register(self: &Rc<Self>, mut tcp: TcpStream, token: Token) -> io::Result<Socket> {
         self.registry.register(&mut tcp, token, INTEREST)?;
         let is_connected = tcp.peer_addr().is_ok();
-        Ok(Socket { tcp: Arc::new(tcp), token, courier: self.clone(), is_connected, receipt: None })
+        Ok(Socket {
+            tcp: Arc::new(tcp),
+            token,
+            courier: self.clone(),
+            is_connected,
+            receipt: None,
+        })
     }
 
     /// So many connections have replies waiting.
@@ -99,8 +105,12 @@ impl Courier {
 
     /// None if a send is better made on the spot.
     fn queue(&self, slices: &[IoSlice]) -> Option<&Sender<Parcel>> {
-        let (now, bytes) = (clock::now(), slices.iter().map(|slice| slice.len()).sum::<usize>());
-        let is_crowded = now < self.crowded_until.get() && now - self.turn_began.get() > OWN_SENDS_FOR;
+        let (now, bytes) = (
+            clock::now(),
+            slices.iter().map(|slice| slice.len()).sum::<usize>(),
+        );
+        let is_crowded =
+            now < self.crowded_until.get() && now - self.turn_began.get() > OWN_SENDS_FOR;
         let is_wanted = (is_crowded || bytes >= LARGE_BYTES)
             && self.backlog_bytes.load(Relaxed) < BACKLOG_BYTES_MAX
             && self.cores.borrow_mut().as_mut()?.are_spare(now);
@@ -110,7 +120,10 @@ impl Courier {
     fn start(&self) -> io::Result<Sender<Parcel>> {
         let ((queue, parcels), registry) = (channel::<Parcel>(), self.registry.clone());
         let work = move || parcels.iter().for_each(|parcel| parcel.deliver(&registry));
-        std::thread::Builder::new().name("courier".into()).spawn(work).map(|_| queue)
+        std::thread::Builder::new()
+            .name("courier".into())
+            .spawn(work)
+            .map(|_| queue)
     }
 }
 
@@ -121,10 +134,11 @@ impl Parcel {
 
     fn deliver(self, registry: &Registry) {
         let slices: Vec<_> = self.parts.iter().map(|part| IoSlice::new(part)).collect();
-        self.receipt.get_or_init(|| match write(&self.tcp, &slices) {
-            Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(0),
-            result => result.map_err(|error| error.kind()),
-        });
+        self.receipt
+            .get_or_init(|| match write(&self.tcp, &slices) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(0),
+                result => result.map_err(|error| error.kind()),
+            });
         self.backlog_bytes.fetch_sub(self.cost_bytes(), Relaxed);
         // This makes the poll report the socket anew. It fails if the socket has been dropped meanwhile.
         drop(registry.reregister(&mut SourceFd(&self.tcp.as_raw_fd()), self.token, INTEREST));
@@ -153,14 +167,20 @@ impl Socket {
 
     /// What the courier has sent of the present write.
     fn take_receipt(&mut self) -> io::Result<usize> {
-        let Some(receipt) = &self.receipt else { return Ok(0) };
+        let Some(receipt) = &self.receipt else {
+            return Ok(0);
+        };
         let result = *receipt.get().ok_or(ErrorKind::WouldBlock)?;
         self.receipt = None;
         Ok(result?)
     }
 
     fn send(&mut self, slices: &[IoSlice], owners: &[Bytes]) -> io::Result<usize> {
-        let Some(queue) = self.is_connected.then(|| self.courier.queue(slices)).flatten() else {
+        let Some(queue) = self
+            .is_connected
+            .then(|| self.courier.queue(slices))
+            .flatten()
+        else {
             return write(&self.tcp, slices).inspect(|_| self.is_connected = true);
         };
         let parcel = Parcel {
@@ -171,7 +191,9 @@ impl Socket {
             backlog_bytes: self.courier.backlog_bytes.clone(),
         };
         parcel.backlog_bytes.fetch_add(parcel.cost_bytes(), Relaxed);
-        queue.send(parcel).expect("the courier runs until it is dropped");
+        queue
+            .send(parcel)
+            .expect("the courier runs until it is dropped");
         Err(ErrorKind::WouldBlock.into())
     }
 }
@@ -210,7 +232,11 @@ impl Drop for Socket {
     /// next owner.
     fn drop(&mut self) {
         if Arc::strong_count(&self.tcp) > 1 {
-            drop(self.courier.registry.deregister(&mut SourceFd(&self.tcp.as_raw_fd())));
+            drop(
+                self.courier
+                    .registry
+                    .deregister(&mut SourceFd(&self.tcp.as_raw_fd())),
+            );
         }
     }
 }
@@ -218,8 +244,12 @@ impl Drop for Socket {
 /// Copies the slice unless one of `owners` has all of it.
 fn keep(slice: &[u8], owners: &[Bytes]) -> Bytes {
     let part = slice.as_ptr_range();
-    let has_all = |owner: &&Bytes| owner.as_ptr() <= part.start && part.end <= owner.as_ptr_range().end;
-    owners.iter().find(has_all).map_or_else(|| Bytes::copy_from_slice(slice), |owner| owner.slice_ref(slice))
+    let has_all =
+        |owner: &&Bytes| owner.as_ptr() <= part.start && part.end <= owner.as_ptr_range().end;
+    owners.iter().find(has_all).map_or_else(
+        || Bytes::copy_from_slice(slice),
+        |owner| owner.slice_ref(slice),
+    )
 }
 
 /// The plain call is the cheaper one.
@@ -239,8 +269,10 @@ mod tests {
 
     /// It takes the writes of every turn that has not just begun.
     fn eager_courier(poll: &Poll) -> Rc<Courier> {
-        let (courier, loadavg) =
-            (Courier::new(poll.registry().try_clone().unwrap()), tempfile::tempfile().unwrap());
+        let (courier, loadavg) = (
+            Courier::new(poll.registry().try_clone().unwrap()),
+            tempfile::tempfile().unwrap(),
+        );
         loadavg.write_all_at(b"0 0 0 1/1 1", 0).unwrap();
         let mut cores = Cores::with(32, Some(loadavg));
         assert!((1..100).any(|tick| cores.are_spare(Time(tick * 10_000_000))));
@@ -255,7 +287,12 @@ mod tests {
         let far = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         let (near, _) = listener.accept().unwrap();
         near.set_nonblocking(true).unwrap();
-        (courier.register(TcpStream::from_std(near), Token(7)).unwrap(), far)
+        (
+            courier
+                .register(TcpStream::from_std(near), Token(7))
+                .unwrap(),
+            far,
+        )
     }
 
     #[test]
@@ -269,10 +306,16 @@ mod tests {
         });
         let (mut sent, mut offered) = (0, 0);
         for step in 0.. {
-            offered = stream.len().min(offered + [1, 700, 300_000, 0, 3_000_000][step % 5]);
+            offered = stream
+                .len()
+                .min(offered + [1, 700, 300_000, 0, 3_000_000][step % 5]);
             let cores = socket.courier.cores.borrow_mut().take_if(|_| step % 3 == 0);
             let (front, back) = stream[sent..offered].split_at((offered - sent) / 2);
-            let owners = if step % 2 == 0 { std::slice::from_ref(&stream) } else { &[] };
+            let owners = if step % 2 == 0 {
+                std::slice::from_ref(&stream)
+            } else {
+                &[]
+            };
             match socket.write_shared(&[IoSlice::new(front), IoSlice::new(back)], owners) {
                 Ok(more) => sent += more,
                 Err(error) => assert_eq!(error.kind(), ErrorKind::WouldBlock),
@@ -284,8 +327,12 @@ mod tests {
                 break;
             }
             if sent < offered {
-                poll.poll(&mut events, Some(Duration::from_secs(60))).unwrap();
-                assert!(!events.is_empty(), "no event says that the socket may go on");
+                poll.poll(&mut events, Some(Duration::from_secs(60)))
+                    .unwrap();
+                assert!(
+                    !events.is_empty(),
+                    "no event says that the socket may go on"
+                );
             }
         }
         assert!(socket.courier.queue.get().is_some());
@@ -297,7 +344,12 @@ mod tests {
     fn it_takes_small_sends_only_late_in_the_turns_of_a_crowd() {
         let poll = Poll::new().unwrap();
         let (socket, _far) = connect(&eager_courier(&poll));
-        let takes = |bytes| socket.courier.queue(&[IoSlice::new(&vec![0; bytes])]).is_some();
+        let takes = |bytes| {
+            socket
+                .courier
+                .queue(&[IoSlice::new(&vec![0; bytes])])
+                .is_some()
+        };
         assert!(takes(1));
         socket.courier.turn_began.set(Time::NEVER);
         assert!(!takes(1) && takes(LARGE_BYTES));
@@ -313,7 +365,10 @@ mod tests {
     fn a_parcel_outlives_its_socket() {
         let poll = Poll::new().unwrap();
         let (mut socket, mut far) = connect(&eager_courier(&poll));
-        assert_eq!(socket.write(b"last words").unwrap_err().kind(), ErrorKind::WouldBlock);
+        assert_eq!(
+            socket.write(b"last words").unwrap_err().kind(),
+            ErrorKind::WouldBlock
+        );
         drop(socket);
         assert_eq!(io::read_to_string(&mut far).unwrap(), "last words");
     }
@@ -326,19 +381,28 @@ mod tests {
         let is_taken = || connect(&courier).0.write(&[0; 1000]).is_err();
         for _ in 0..2 {
             assert!((1..300).contains(&(0..300).take_while(|_| is_taken()).count()));
-            parcels.try_iter().for_each(|parcel| parcel.deliver(poll.registry()));
+            parcels
+                .try_iter()
+                .for_each(|parcel| parcel.deliver(poll.registry()));
         }
     }
 
     #[test]
     fn a_refusal_is_not_taken_for_a_close() {
         let (mut poll, mut events) = (Poll::new().unwrap(), Events::with_capacity(4));
-        let nobody = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None).unwrap();
-        nobody.bind(&std::net::SocketAddr::from((Ipv4Addr::LOCALHOST, 0)).into()).unwrap();
+        let nobody =
+            socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None).unwrap();
+        nobody
+            .bind(&std::net::SocketAddr::from((Ipv4Addr::LOCALHOST, 0)).into())
+            .unwrap();
         let tcp = TcpStream::connect(nobody.local_addr().unwrap().as_socket().unwrap()).unwrap();
         let mut socket = eager_courier(&poll).register(tcp, Token(7)).unwrap();
-        poll.poll(&mut events, Some(Duration::from_secs(60))).unwrap();
-        assert_eq!(socket.write(b"hello").unwrap_err().kind(), ErrorKind::ConnectionRefused);
+        poll.poll(&mut events, Some(Duration::from_secs(60)))
+            .unwrap();
+        assert_eq!(
+            socket.write(b"hello").unwrap_err().kind(),
+            ErrorKind::ConnectionRefused
+        );
     }
 
     #[test]

@@ -60,20 +60,36 @@ pub struct Disk {
 
 impl Disk {
     pub fn new(folder: DataDir, results: Results) -> Disk {
-        Disk { folder: Arc::new(folder), results, workers: BTreeMap::new() }
+        Disk {
+            folder: Arc::new(folder),
+            results,
+            workers: BTreeMap::new(),
+        }
     }
 
     /// Returns the job's result if it is done already.
     pub fn start(&mut self, DiskJob { lane, ops }: DiskJob) -> io::Result<Option<DiskDone>> {
         if lane == DiskLane::Head && self.folder.is_quick(&ops) {
-            return Ok(Some(DiskDone { lane, results: self.folder.run(&ops) }));
+            return Ok(Some(DiskDone {
+                lane,
+                results: self.folder.run(&ops),
+            }));
         }
         let worker = match self.workers.entry(lane) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
                 let folder = self.folder.clone();
-                let work = move |ops: Vec<_>| Input::Disk(DiskDone { lane, results: folder.run(&ops) });
-                entry.insert(Worker::start(&format!("disk {lane:?}"), self.results.clone(), work)?)
+                let work = move |ops: Vec<_>| {
+                    Input::Disk(DiskDone {
+                        lane,
+                        results: folder.run(&ops),
+                    })
+                };
+                entry.insert(Worker::start(
+                    &format!("disk {lane:?}"),
+                    self.results.clone(),
+                    work,
+                )?)
             }
         };
         worker.give(ops);
@@ -86,8 +102,14 @@ impl DataDir {
     pub fn lock(path: &Path) -> Result<DataDir, Error> {
         let failed = |error| Error::Folder(path.into(), error);
         if !path.is_dir() {
-            DirBuilder::new().recursive(true).mode(0o700).create(path).map_err(failed)?;
-            File::open(path.join("..")).and_then(|parent| parent.sync_all()).map_err(failed)?;
+            DirBuilder::new()
+                .recursive(true)
+                .mode(0o700)
+                .create(path)
+                .map_err(failed)?;
+            File::open(path.join(".."))
+                .and_then(|parent| parent.sync_all())
+                .map_err(failed)?;
         }
         // Otherwise a node would join, look well, and store nothing.
         rustix::fs::access(path, Access::WRITE_OK).map_err(|error| failed(error.into()))?;
@@ -97,10 +119,17 @@ impl DataDir {
             match handle.try_lock() {
                 Ok(()) => {
                     let (cache, wary_until) = Default::default();
-                    return Ok(DataDir { path: path.into(), handle, cache, wary_until });
+                    return Ok(DataDir {
+                        path: path.into(),
+                        handle,
+                        cache,
+                        wary_until,
+                    });
                 }
                 Err(TryLockError::Error(error)) => return Err(failed(error)),
-                Err(_) if began.elapsed() > LOCK_PATIENCE => return Err(Error::FolderInUse(path.into())),
+                Err(_) if began.elapsed() > LOCK_PATIENCE => {
+                    return Err(Error::FolderInUse(path.into()));
+                }
                 Err(_) => std::thread::sleep(Duration::from_millis(10)),
             }
         }
@@ -131,8 +160,16 @@ impl DataDir {
 
     /// The disk works on the syncs that come next while we wait for the one before them.
     fn start_syncs(&self, ops: &[DiskOp]) {
-        let names = ops.iter().map_while(|op| if let DiskOp::Sync(name) = op { Some(name) } else { None });
-        names.filter_map(|name| self.open(name).ok()).for_each(|file| sys::start_writeback(&file));
+        let names = ops.iter().map_while(|op| {
+            if let DiskOp::Sync(name) = op {
+                Some(name)
+            } else {
+                None
+            }
+        });
+        names
+            .filter_map(|name| self.open(name).ok())
+            .for_each(|file| sys::start_writeback(&file));
     }
 
     fn apply(&self, op: &DiskOp) -> io::Result<DiskValue> {
@@ -141,15 +178,26 @@ impl DataDir {
             DiskOp::FreeSpace => {
                 let disk = rustix::fs::fstatvfs(&self.handle)?;
                 // Some file systems do not say how large they are.
-                let free =
-                    if disk.f_blocks == 0 { u64::MAX } else { disk.f_bavail.saturating_mul(disk.f_frsize) };
+                let free = if disk.f_blocks == 0 {
+                    u64::MAX
+                } else {
+                    disk.f_bavail.saturating_mul(disk.f_frsize)
+                };
                 return Ok(DiskValue::FreeSpace(free));
             }
-            DiskOp::Read { file, offset, length } => {
+            DiskOp::Read {
+                file,
+                offset,
+                length,
+            } => {
                 return read(&*self.open(file)?, *offset, *length).map(DiskValue::Bytes);
             }
             DiskOp::Create(name) => drop(self.open_anew(name, true)?),
-            DiskOp::Write { file, offset, bytes } => self.write(file, *offset, bytes)?,
+            DiskOp::Write {
+                file,
+                offset,
+                bytes,
+            } => self.write(file, *offset, bytes)?,
             DiskOp::Sync(name) => self.open(name)?.sync_data()?,
             DiskOp::SyncFolder => self.handle.sync_all()?,
             DiskOp::Delete(name) => self.delete(name)?,
@@ -167,7 +215,8 @@ impl DataDir {
 
     fn note_write(&self, bytes: usize, took: Duration) {
         if took > PROMPT_WRITE * bytes.div_ceil(ON_THE_SPOT_BYTES_MAX) as u32 {
-            self.wary_until.fetch_max((clock::now() + took * WARINESS).0, Relaxed);
+            self.wary_until
+                .fetch_max((clock::now() + took * WARINESS).0, Relaxed);
         }
     }
 
@@ -176,7 +225,9 @@ impl DataDir {
         for entry in fs::read_dir(&self.path)? {
             let entry = entry?;
             match (entry.file_name().to_str(), entry.metadata()) {
-                (Some(name), Ok(metadata)) if metadata.is_file() => files.push((name.into(), metadata.len())),
+                (Some(name), Ok(metadata)) if metadata.is_file() => {
+                    files.push((name.into(), metadata.len()))
+                }
                 (_, Err(error)) if error.kind() != ErrorKind::NotFound => return Err(error),
                 _ => {}
             }
@@ -190,7 +241,13 @@ impl DataDir {
         cache.deletions += 1;
         let _closed_unlocked = cache.take(name);
         drop(cache);
-        result.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
+        result.or_else(|error| {
+            if error.kind() == ErrorKind::NotFound {
+                Ok(())
+            } else {
+                Err(error)
+            }
+        })
     }
 
     fn open(&self, name: &FileName) -> io::Result<Arc<File>> {
@@ -207,7 +264,12 @@ impl DataDir {
     fn open_anew(&self, name: &FileName, create: bool) -> io::Result<Arc<File>> {
         let deletions = self.cache().deletions;
         let mut options = File::options();
-        options.read(true).write(true).create(create).truncate(create).mode(0o600);
+        options
+            .read(true)
+            .write(true)
+            .create(create)
+            .truncate(create)
+            .mode(0o600);
         let file = Arc::new(options.open(self.path.join(&**name))?);
         let mut cache = self.cache();
         let replaced = cache.take(name);
@@ -226,7 +288,9 @@ impl DataDir {
 
 impl OpenFiles {
     fn take(&mut self, name: &FileName) -> Option<Arc<File>> {
-        self.files.remove(self.position(name)?).map(|(_, file)| file)
+        self.files
+            .remove(self.position(name)?)
+            .map(|(_, file)| file)
     }
 
     fn position(&self, name: &FileName) -> Option<usize> {
@@ -252,11 +316,22 @@ mod tests {
     use std::os::unix::fs::PermissionsExt;
 
     fn write(name: &str, offset: u64, bytes: &'static [u8]) -> DiskOp {
-        DiskOp::Write { file: name.into(), offset, bytes: bytes.into() }
+        DiskOp::Write {
+            file: name.into(),
+            offset,
+            bytes: bytes.into(),
+        }
     }
 
     fn contents(folder: &DataDir, name: &str) -> Result<Bytes, ErrorKind> {
-        match folder.run(&[DiskOp::Read { file: name.into(), offset: 0, length: 100 }]).remove(0)? {
+        match folder
+            .run(&[DiskOp::Read {
+                file: name.into(),
+                offset: 0,
+                length: 100,
+            }])
+            .remove(0)?
+        {
             DiskValue::Bytes(bytes) => Ok(bytes),
             other => panic!("{other:?}"),
         }
@@ -280,9 +355,17 @@ mod tests {
             results.iter().map(Result::is_ok).collect::<Vec<_>>(),
             [false, true, true, false, true, true]
         );
-        assert!(matches!(&results[5], Ok(DiskValue::Files(files)) if files[..] == [("a".into(), 3)]));
+        assert!(
+            matches!(&results[5], Ok(DiskValue::Files(files)) if files[..] == [("a".into(), 3)])
+        );
         assert_eq!(contents(&folder, "a").unwrap(), &b"\0\0y"[..]);
-        let mode = |path: &str| fs::metadata(temp.path().join(path)).unwrap().permissions().mode() & 0o777;
+        let mode = |path: &str| {
+            fs::metadata(temp.path().join(path))
+                .unwrap()
+                .permissions()
+                .mode()
+                & 0o777
+        };
         assert_eq!((mode("new"), mode("new/a")), (0o700, 0o600));
     }
 
@@ -291,7 +374,14 @@ mod tests {
         let temp = tempfile::tempdir().unwrap();
         let folder = DataDir::lock(temp.path()).unwrap();
         let (create, stop) = (DiskOp::Create("a".into()), DiskOp::StopOnFailure);
-        let ops = [create, stop.clone(), write("a", 0, b"x"), write("b", 0, b"x"), stop, write("a", 1, b"y")];
+        let ops = [
+            create,
+            stop.clone(),
+            write("a", 0, b"x"),
+            write("b", 0, b"x"),
+            stop,
+            write("a", 1, b"y"),
+        ];
         let succeeded: Vec<bool> = folder.run(&ops).iter().map(Result::is_ok).collect();
         assert_eq!(succeeded, [true, true, true, false, false, false]);
         assert_eq!(contents(&folder, "a").unwrap(), &b"x"[..]);
@@ -302,15 +392,24 @@ mod tests {
         let temp = tempfile::tempdir().unwrap();
         let folder = DataDir::lock(temp.path()).unwrap();
         for name in (0..200).map(|number| number.to_string()) {
-            folder.run(&[DiskOp::Create(name.as_str().into()), write(&name, 0, b"old")]);
+            folder.run(&[
+                DiskOp::Create(name.as_str().into()),
+                write(&name, 0, b"old"),
+            ]);
         }
         assert_eq!(folder.cache().files.len(), OPEN_FILES_MAX);
         let delete = DiskOp::Delete("199".into());
         assert!(
-            folder.run(&[DiskOp::Create("198".into()), delete.clone(), delete]).iter().all(Result::is_ok)
+            folder
+                .run(&[DiskOp::Create("198".into()), delete.clone(), delete])
+                .iter()
+                .all(Result::is_ok)
         );
         let found = ["0", "198", "199"].map(|name| contents(&folder, name));
-        assert_eq!(found, [Ok("old".into()), Ok("".into()), Err(ErrorKind::NotFound)]);
+        assert_eq!(
+            found,
+            [Ok("old".into()), Ok("".into()), Err(ErrorKind::NotFound)]
+        );
     }
 
     #[test]
@@ -330,14 +429,20 @@ mod tests {
     #[test]
     fn a_folder_that_cannot_be_written_is_refused() {
         // Not even root may write there.
-        assert!(matches!(DataDir::lock(Path::new("/proc/sys")), Err(Error::Folder(..))));
+        assert!(matches!(
+            DataDir::lock(Path::new("/proc/sys")),
+            Err(Error::Folder(..))
+        ));
     }
 
     #[test]
     fn a_folder_has_one_user_at_a_time() {
         let temp = tempfile::tempdir().unwrap();
         let first = DataDir::lock(temp.path()).unwrap();
-        assert!(matches!(DataDir::lock(temp.path()), Err(Error::FolderInUse(_))));
+        assert!(matches!(
+            DataDir::lock(temp.path()),
+            Err(Error::FolderInUse(_))
+        ));
         drop(first);
         DataDir::lock(temp.path()).unwrap();
     }

@@ -110,7 +110,10 @@ impl<M: Machine> Driver<M> {
 
     pub fn with_clients(mut self, listen: Addr, port: PortOf<M>) -> Result<Self, Error> {
         let listener = Listener::bind(listen, self.poll.registry(), Source::ClientListener.into())?;
-        self.clients = Some((Clients::new(listener, self.courier.clone(), sys::raise_file_limit()), port));
+        self.clients = Some((
+            Clients::new(listener, self.courier.clone(), sys::raise_file_limit()),
+            port,
+        ));
         Ok(self)
     }
 
@@ -154,7 +157,9 @@ impl<M: Machine> Driver<M> {
         let (reader, writer) = UnixStream::pair()?;
         reader.set_nonblocking(true)?;
         let mut reader = mio::net::UnixStream::from_std(reader);
-        self.poll.registry().register(&mut reader, Source::Signal.into(), Interest::READABLE)?;
+        self.poll
+            .registry()
+            .register(&mut reader, Source::Signal.into(), Interest::READABLE)?;
         for signal in [SIGTERM, SIGINT] {
             signal_hook::low_level::pipe::register(signal, writer.try_clone()?)?;
         }
@@ -187,11 +192,13 @@ impl<M: Machine> Driver<M> {
         self.courier.turn_began.set(now);
         self.inputs.extend(self.finished.try_iter());
         self.peers.maintain(now);
-        self.peers.receive(Lane::Urgent, now, &mut self.scratch, &mut self.inputs);
+        self.peers
+            .receive(Lane::Urgent, now, &mut self.scratch, &mut self.inputs);
         self.hand_over();
         self.carry_out(now)?;
 
-        self.peers.receive(Lane::Bulk, now, &mut self.scratch, &mut self.inputs);
+        self.peers
+            .receive(Lane::Bulk, now, &mut self.scratch, &mut self.inputs);
         self.hand_over();
         if let Some((clients, port)) = &mut self.clients {
             clients.receive(now, &mut self.scratch, port(&mut self.machine));
@@ -205,7 +212,11 @@ impl<M: Machine> Driver<M> {
         }
         due = due.min(self.send_replies(usize::MAX));
         self.peers.flush(Lane::Bulk, &mut self.inputs);
-        Ok(if self.inputs.is_empty() { due.min(self.peers.due()) } else { Time(0) })
+        Ok(if self.inputs.is_empty() {
+            due.min(self.peers.due())
+        } else {
+            Time(0)
+        })
     }
 
     fn poll_machine(&mut self) -> io::Result<Time> {
@@ -219,7 +230,9 @@ impl<M: Machine> Driver<M> {
     }
 
     fn send_replies(&mut self, connections_max: usize) -> Time {
-        let Some((clients, port)) = &mut self.clients else { return Time::NEVER };
+        let Some((clients, port)) = &mut self.clients else {
+            return Time::NEVER;
+        };
         clients.send(port(&mut self.machine), connections_max)
     }
 
@@ -234,25 +247,36 @@ impl<M: Machine> Driver<M> {
 
     fn carry_out(&mut self, now: Time) -> io::Result<()> {
         for request in self.outbox.store.drain(..) {
-            self.store.as_ref().expect("a machine that uses a store was given one").give(request);
+            self.store
+                .as_ref()
+                .expect("a machine that uses a store was given one")
+                .give(request);
         }
         let cluster = self.machine.cluster();
         for (to, message) in self.outbox.messages.drain(..) {
             if to == self.addr {
-                self.inputs.push(Input::Message { from: to, cluster, message });
+                self.inputs.push(Input::Message {
+                    from: to,
+                    cluster,
+                    message,
+                });
             } else {
                 self.peers.send(now, to, cluster, message, &mut self.inputs);
             }
         }
         self.peers.flush(Lane::Urgent, &mut self.inputs);
         for job in self.outbox.disk.drain(..) {
-            let disk = self.disk.as_mut().expect("a machine that uses a disk was given one");
+            let disk = self
+                .disk
+                .as_mut()
+                .expect("a machine that uses a disk was given one");
             self.inputs.extend(disk.start(job)?.map(Input::Disk));
         }
         for order in self.outbox.pages.drain(..) {
             if let PageWorker::Wanted = self.pages {
                 let fill = |order: PageOrder| Input::Pages(order.fill());
-                self.pages = PageWorker::Started(Worker::start("pages", self.results.clone(), fill)?);
+                self.pages =
+                    PageWorker::Started(Worker::start("pages", self.results.clone(), fill)?);
             }
             if let PageWorker::Started(worker) = &self.pages {
                 worker.give(order);
@@ -269,13 +293,19 @@ impl<M: Machine> Driver<M> {
         let awake_until = self.spin.as_mut().map_or(began, |spin| spin.until(began));
         let mut now = began;
         loop {
-            let timeout = if now < awake_until { Duration::ZERO } else { due - now };
+            let timeout = if now < awake_until {
+                Duration::ZERO
+            } else {
+                due - now
+            };
             let has_news = self.collect_events(timeout)?;
             // A turn that is due must have seen all that arrived before.
             let was_due = now >= due || !timeout.is_zero();
             now = clock::now();
             if has_news || was_due {
-                self.spin.iter_mut().for_each(|spin| spin.waited(now - began));
+                self.spin
+                    .iter_mut()
+                    .for_each(|spin| spin.waited(now - began));
                 return Ok(());
             }
             // The kernel may have queued a thread behind this one, although other cores are idle.
@@ -306,7 +336,11 @@ impl<M: Machine> Driver<M> {
         for event in &self.events {
             match (Source::from(event.token()), &mut self.clients) {
                 (Source::Signal, _) => {
-                    if self.signals.as_mut().is_some_and(|pipe| pipe.read(&mut self.scratch).is_ok()) {
+                    if self
+                        .signals
+                        .as_mut()
+                        .is_some_and(|pipe| pipe.read(&mut self.scratch).is_ok())
+                    {
                         self.inputs.push(Input::Stop);
                     }
                 }
@@ -316,7 +350,9 @@ impl<M: Machine> Driver<M> {
                 (Source::Client(key), Some((clients, _))) => clients.notice(key, event),
                 (Source::Worker, _) => {
                     let questions = self.questions.iter().flat_map(Receiver::try_iter);
-                    questions.take(1).for_each(|question| question(&mut self.machine));
+                    questions
+                        .take(1)
+                        .for_each(|question| question(&mut self.machine));
                 }
                 (Source::ClientListener | Source::Client(_), _) => {}
             }

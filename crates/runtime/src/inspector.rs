@@ -25,7 +25,9 @@ impl<M> Inspector<M> {
         look: impl FnOnce(&mut M) -> T + Send + 'static,
     ) -> Option<T> {
         let (sender, answer) = sync_channel(1);
-        self.questions.try_send(Box::new(move |machine| drop(sender.send(look(machine))))).ok()?;
+        self.questions
+            .try_send(Box::new(move |machine| drop(sender.send(look(machine)))))
+            .ok()?;
         self.waker.wake().ok()?;
         answer.recv_timeout(patience).ok()
     }

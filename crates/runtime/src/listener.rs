@@ -36,7 +36,10 @@ impl Listener {
         };
         let mut socket = listen().map_err(|error| Error::Listen(addr, error))?;
         registry.register(&mut socket, token, Interest::READABLE)?;
-        Ok(Listener { socket, due: Time::NEVER })
+        Ok(Listener {
+            socket,
+            due: Time::NEVER,
+        })
     }
 
     pub fn notice(&mut self) {

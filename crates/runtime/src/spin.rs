@@ -23,17 +23,24 @@ pub struct Spin {
 
 impl Spin {
     pub fn new(cores: Cores) -> Spin {
-        Spin { average_wait: SPIN_MAX, cores }
+        Spin {
+            average_wait: SPIN_MAX,
+            cores,
+        }
     }
 
     /// Until when to stay awake, in a wait that begins now.
     pub fn until(&mut self, now: Time) -> Time {
-        if self.average_wait < SHORT_WAIT && self.cores.are_spare(now) { now + SPIN_MAX } else { now }
+        if self.average_wait < SHORT_WAIT && self.cores.are_spare(now) {
+            now + SPIN_MAX
+        } else {
+            now
+        }
     }
 
     pub fn waited(&mut self, wait: Duration) {
-        self.average_wait =
-            (self.average_wait * (WAITS_AVERAGED - 1) + wait.min(WAIT_COUNTED_MAX)) / WAITS_AVERAGED;
+        self.average_wait = (self.average_wait * (WAITS_AVERAGED - 1) + wait.min(WAIT_COUNTED_MAX))
+            / WAITS_AVERAGED;
     }
 }
 
@@ -45,7 +52,12 @@ mod tests {
     /// Whether it stays awake, after a tenth of a second of such waits with so many threads runnable.
     fn settles_awake(spin: &mut Spin, now: &mut Time, wait_us: u64, runnable: usize) -> bool {
         let line = format!("0.20 0.18 0.12 {runnable}/8000 11206\n");
-        spin.cores.loadavg.as_ref().unwrap().write_all_at(line.as_bytes(), 0).unwrap();
+        spin.cores
+            .loadavg
+            .as_ref()
+            .unwrap()
+            .write_all_at(line.as_bytes(), 0)
+            .unwrap();
         for _ in 0..100_000 / wait_us {
             spin.until(*now);
             spin.waited(Duration::from_micros(wait_us));
@@ -56,9 +68,21 @@ mod tests {
 
     #[test]
     fn it_stays_awake_only_while_waits_are_short_and_cores_are_spare() {
-        let (mut spin, mut now) = (Spin::new(Cores::with(32, tempfile::tempfile().ok())), Time(0));
-        let phases = [(50, 12), (50, 1000), (50, 12), (50, 25), (600, 2), (50, 2), (50_000, 1)];
-        let awake = phases.map(|(wait_us, runnable)| settles_awake(&mut spin, &mut now, wait_us, runnable));
+        let (mut spin, mut now) = (
+            Spin::new(Cores::with(32, tempfile::tempfile().ok())),
+            Time(0),
+        );
+        let phases = [
+            (50, 12),
+            (50, 1000),
+            (50, 12),
+            (50, 25),
+            (600, 2),
+            (50, 2),
+            (50_000, 1),
+        ];
+        let awake =
+            phases.map(|(wait_us, runnable)| settles_awake(&mut spin, &mut now, wait_us, runnable));
         assert_eq!(awake, [true, false, true, false, false, true, false]);
     }
 
@@ -70,7 +94,14 @@ mod tests {
             10,
             1
         ));
-        let mut blind = Spin { average_wait: Duration::ZERO, cores: Cores::with(32, None) };
-        assert!((0..100).map(|tick| Time(tick * 10_000_000)).all(|now| blind.until(now) == now));
+        let mut blind = Spin {
+            average_wait: Duration::ZERO,
+            cores: Cores::with(32, None),
+        };
+        assert!(
+            (0..100)
+                .map(|tick| Time(tick * 10_000_000))
+                .all(|now| blind.until(now) == now)
+        );
     }
 }

@@ -35,7 +35,11 @@ impl Stream {
         let tls = session.map(|mut session| {
             // Writes are bounded by their callers, and each waits until the one before has left.
             session.set_buffer_limit(None);
-            Box::new(Tls { session, unreported: 0, stopped_early: false })
+            Box::new(Tls {
+                session,
+                unreported: 0,
+                stopped_early: false,
+            })
         });
         Stream { socket, tls }
     }
@@ -46,7 +50,8 @@ impl Stream {
 
     /// Until this ends, writes would block. It ends in a read, and no event says so.
     pub fn is_handshaking(&self) -> bool {
-        self.session().is_some_and(|session| session.is_handshaking())
+        self.session()
+            .is_some_and(|session| session.is_handshaking())
     }
 
     /// Whether the last read may have left something in the socket, although it did not fill its buffer.
@@ -93,8 +98,8 @@ impl Tls {
             if ciphertext_bytes > FRUITLESS_BYTES_MAX {
                 return Err(io::Error::other("it sends records that carry nothing"));
             }
-            let mut unread =
-                RECORD_BYTES_MAX..RECORD_BYTES_MAX + socket.read(&mut buffer[RECORD_BYTES_MAX..])?;
+            let mut unread = RECORD_BYTES_MAX
+                ..RECORD_BYTES_MAX + socket.read(&mut buffer[RECORD_BYTES_MAX..])?;
             self.stopped_early = unread.end == buffer.len();
             ciphertext_bytes += unread.len();
             loop {
@@ -105,7 +110,10 @@ impl Tls {
                     return Ok(length);
                 }
                 unread.start += taken;
-                let state = self.session.process_new_packets().map_err(io::Error::other)?;
+                let state = self
+                    .session
+                    .process_new_packets()
+                    .map_err(io::Error::other)?;
                 let plaintext = &mut buffer[length..length + state.plaintext_bytes_to_read()];
                 self.session.reader().read_exact(plaintext)?;
                 length += plaintext.len();
@@ -123,7 +131,11 @@ impl Tls {
 
     fn write(&mut self, socket: &mut Socket, slices: &[IoSlice]) -> io::Result<usize> {
         // The session's own messages bypass the courier, as they do in `read`, where nobody would try again.
-        if self.unreported == 0 { self.flush(&mut &**socket) } else { self.flush(socket) }?;
+        if self.unreported == 0 {
+            self.flush(&mut &**socket)
+        } else {
+            self.flush(socket)
+        }?;
         if self.session.is_handshaking() {
             return Err(ErrorKind::WouldBlock.into());
         }
@@ -153,7 +165,8 @@ mod tests {
     use rustls::crypto::cipher::OutboundPlainMessage;
     use rustls::crypto::tls13::OkmBlock;
     use rustls::{
-        ClientConfig, ClientConnection, ContentType, ProtocolVersion, ServerConfig, ServerConnection,
+        ClientConfig, ClientConnection, ContentType, ProtocolVersion, ServerConfig,
+        ServerConnection,
     };
     use std::sync::{Arc, Mutex};
 
@@ -171,9 +184,18 @@ mod tests {
 
     impl Secret {
         fn derive<const N: usize>(&self, label: &str) -> [u8; N] {
-            let info = [&[0, N as u8, 6 + label.len() as u8], &b"tls13 "[..], label.as_bytes(), &[0]];
+            let info = [
+                &[0, N as u8, 6 + label.len() as u8],
+                &b"tls13 "[..],
+                label.as_bytes(),
+                &[0],
+            ];
             let (secret, mut bytes) = (OkmBlock::new(&self.0.lock().unwrap()), [0; N]);
-            let expander = SUITE.tls13().unwrap().hkdf_provider.expander_for_okm(&secret);
+            let expander = SUITE
+                .tls13()
+                .unwrap()
+                .hkdf_provider
+                .expander_for_okm(&secret);
             expander.expand_slice(&info, &mut bytes).unwrap();
             bytes
         }
@@ -181,12 +203,22 @@ mod tests {
         /// A record of data and a change of keys. rustls would not send the first if it is empty.
         fn send_and_change(&self, data: &[u8]) -> Vec<u8> {
             let (key, iv) = (self.derive::<32>("key"), self.derive::<12>("iv"));
-            let mut encrypter = SUITE.tls13().unwrap().aead_alg.encrypter(key.into(), iv.into());
+            let mut encrypter = SUITE
+                .tls13()
+                .unwrap()
+                .aead_alg
+                .encrypter(key.into(), iv.into());
             *self.0.lock().unwrap() = self.derive::<48>("traffic upd").to_vec();
-            let records = [(ContentType::ApplicationData, data), (ContentType::Handshake, &[24, 0, 0, 1, 0])];
+            let records = [
+                (ContentType::ApplicationData, data),
+                (ContentType::Handshake, &[24, 0, 0, 1, 0]),
+            ];
             let encrypt = |(number, (typ, payload)): (u64, (_, &[u8]))| {
-                let record =
-                    OutboundPlainMessage { typ, version: ProtocolVersion::TLSv1_2, payload: payload.into() };
+                let record = OutboundPlainMessage {
+                    typ,
+                    version: ProtocolVersion::TLSv1_2,
+                    payload: payload.into(),
+                };
                 encrypter.encrypt(record, number).unwrap().encode()
             };
             (0..).zip(records).flat_map(encrypt).collect()
@@ -202,17 +234,26 @@ mod tests {
         });
         let mut roots = rustls::RootCertStore::empty();
         roots.add(made.cert.der().clone()).unwrap();
-        let client =
-            ClientConfig::builder_with_provider(provider.clone()).with_safe_default_protocol_versions();
-        let mut client = client.unwrap().with_root_certificates(roots).with_no_client_auth();
+        let client = ClientConfig::builder_with_provider(provider.clone())
+            .with_safe_default_protocol_versions();
+        let mut client = client
+            .unwrap()
+            .with_root_certificates(roots)
+            .with_no_client_auth();
         client.key_log = secret;
-        let server =
-            ServerConfig::builder_with_provider(provider).with_safe_default_protocol_versions().unwrap();
-        let server =
-            server.with_no_client_auth().with_single_cert(vec![made.cert.into()], made.signing_key.into());
+        let server = ServerConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()
+            .unwrap();
+        let server = server
+            .with_no_client_auth()
+            .with_single_cert(vec![made.cert.into()], made.signing_key.into());
         let mut sides: [Connection; 2] = [
-            ClientConnection::new(client.into(), "node".try_into().unwrap()).unwrap().into(),
-            ServerConnection::new(server.unwrap().into()).unwrap().into(),
+            ClientConnection::new(client.into(), "node".try_into().unwrap())
+                .unwrap()
+                .into(),
+            ServerConnection::new(server.unwrap().into())
+                .unwrap()
+                .into(),
         ];
         for (from, to) in [(0, 1), (1, 0), (0, 1)] {
             let mut flight = Vec::new();
@@ -221,7 +262,11 @@ mod tests {
             sides[to].process_new_packets().unwrap();
         }
         let [_, session] = sides;
-        Tls { session, unreported: 0, stopped_early: false }
+        Tls {
+            session,
+            unreported: 0,
+            stopped_early: false,
+        }
     }
 
     /// A socket that has all these bytes ready, and takes any.
@@ -248,9 +293,14 @@ mod tests {
         for (changes, expected) in [(100, Some(4)), (20_000, None)] {
             let secret = Arc::new(Secret::default());
             let mut tls = shake_hands(secret.clone());
-            let mut bytes: Vec<u8> = (0..changes).flat_map(|_| secret.send_and_change(b"")).collect();
+            let mut bytes: Vec<u8> = (0..changes)
+                .flat_map(|_| secret.send_and_change(b""))
+                .collect();
             bytes.extend(secret.send_and_change(b"PING"));
-            assert_eq!(tls.read(&mut Ready(&bytes), &mut [0; 64 << 10]).ok(), expected);
+            assert_eq!(
+                tls.read(&mut Ready(&bytes), &mut [0; 64 << 10]).ok(),
+                expected
+            );
         }
     }
 }

@@ -9,10 +9,18 @@ use std::os::fd::{AsFd, AsRawFd};
 /// Lets the process open as many files as it may, and returns that number.
 pub fn raise_file_limit() -> usize {
     let maximum = getrlimit(Resource::Nofile).maximum;
-    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+    if let Err(error) = setrlimit(
+        Resource::Nofile,
+        Rlimit {
+            current: maximum,
+            maximum,
+        },
+    ) {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
-    getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize)
+    getrlimit(Resource::Nofile)
+        .current
+        .map_or(usize::MAX, |files| files as usize)
 }
 
 /// Once a process has threads, each doubling of its table of files waits for every core to pass through
@@ -30,7 +38,13 @@ pub fn grow_file_table(any: impl AsFd) {
 pub fn yield_cpu() {
     const NICENESS: i32 = 5;
     // SAFETY: the parameter outlives the call. Any thread may lower its own standing.
-    unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &libc::sched_param { sched_priority: 0 }) };
+    unsafe {
+        libc::sched_setscheduler(
+            0,
+            libc::SCHED_BATCH,
+            &libc::sched_param { sched_priority: 0 },
+        )
+    };
     rustix::process::nice(NICENESS).ok();
 }
 
@@ -60,9 +74,19 @@ pub fn bind_address_only(socket: &Socket) -> io::Result<()> {
     let (value, length) = ((&raw const on).cast(), size_of_val(&on) as libc::socklen_t);
     // SAFETY: the socket is open, and `value` points to `length` bytes that outlive the call.
     let result = unsafe {
-        libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_IP, libc::IP_BIND_ADDRESS_NO_PORT, value, length)
+        libc::setsockopt(
+            socket.as_raw_fd(),
+            libc::IPPROTO_IP,
+            libc::IP_BIND_ADDRESS_NO_PORT,
+            value,
+            length,
+        )
     };
-    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+    if result == 0 {
+        Ok(())
+    } else {
+        Err(io::Error::last_os_error())
+    }
 }
 
 /// Starts writing the file's dirty pages, without waiting. The sync that follows reports any error.

@@ -8,7 +8,9 @@ use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
-use rustls::{ClientConfig, ClientConnection, Connection, RootCertStore, ServerConfig, ServerConnection};
+use rustls::{
+    ClientConfig, ClientConnection, Connection, RootCertStore, ServerConfig, ServerConnection,
+};
 use scatterback_protocol::Addr;
 use std::fmt::Display;
 use std::io;
@@ -83,15 +85,24 @@ impl PeerTls {
         let (roots, (chain, key)) = (read_roots(dir, realm)?, read_identity(dir, realm)?);
         let mut dialer = ClientConfig::builder_with_provider(provider())
             .with_safe_default_protocol_versions()
-            .and_then(|builder| builder.with_root_certificates(roots).with_client_auth_cert(chain, key))
+            .and_then(|builder| {
+                builder
+                    .with_root_certificates(roots)
+                    .with_client_auth_cert(chain, key)
+            })
             .map_err(unusable(&realm.key(dir)))?;
         dialer.resumption = Resumption::in_memory_sessions(TICKETS_MAX);
-        Ok(PeerTls { acceptor, dialer: Arc::new(dialer) })
+        Ok(PeerTls {
+            acceptor,
+            dialer: Arc::new(dialer),
+        })
     }
 
     /// Sessions are resumed by name, so each peer is called by a name of its own.
     pub fn dial(&self, to: Addr) -> io::Result<ClientConnection> {
-        let label = to.to_string().replace(|character: char| !character.is_ascii_alphanumeric(), "-");
+        let label = to
+            .to_string()
+            .replace(|character: char| !character.is_ascii_alphanumeric(), "-");
         ClientConnection::new(self.dialer.clone(), member_name(&label)?).map_err(io::Error::other)
     }
 
@@ -130,7 +141,9 @@ impl Acceptor {
         let configure = || {
             let builder = ServerConfig::builder_with_provider(provider())
                 .with_protocol_versions(&[&rustls::version::TLS13])?;
-            let mut config = builder.with_client_cert_verifier(callers).with_single_cert(chain, key)?;
+            let mut config = builder
+                .with_client_cert_verifier(callers)
+                .with_single_cert(chain, key)?;
             config.ticketer = aws_lc_rs::Ticketer::new()?;
             config.ignore_client_order = true;
             Ok::<_, rustls::Error>(Acceptor(Arc::new(config)))
@@ -145,21 +158,41 @@ impl StoreTls {
         let realm = Realm::Store;
         let acceptor = Acceptor::mutual(dir, realm)?;
         let certificates = |path: PathBuf| -> Result<Vec<_>, Error> {
-            Ok(read_certificates(&path)?.iter().map(|der| Certificate::from_der(der).to_owned()).collect())
+            Ok(read_certificates(&path)?
+                .iter()
+                .map(|der| Certificate::from_der(der).to_owned())
+                .collect())
         };
-        let key = PrivateKey::from_pem(&read_secret(&realm.key(dir))?).map_err(unusable(&realm.key(dir)))?;
+        let key = PrivateKey::from_pem(&read_secret(&realm.key(dir))?)
+            .map_err(unusable(&realm.key(dir)))?;
         let caller = TlsConfig::builder()
             .unversioned_rustls_crypto_provider(provider())
             .root_certs(certificates(realm.authority(dir))?.into())
-            .client_cert(Some(ClientCert::new_with_certs(&certificates(realm.certificate(dir))?, key)));
-        Ok(StoreTls { dir: dir.into(), acceptor, caller: caller.build() })
+            .client_cert(Some(ClientCert::new_with_certs(
+                &certificates(realm.certificate(dir))?,
+                key,
+            )));
+        Ok(StoreTls {
+            dir: dir.into(),
+            acceptor,
+            caller: caller.build(),
+        })
     }
 }
 
 /// Reads a key or a password, unless everyone else on the machine could as well.
 pub fn read_secret(path: &Path) -> Result<Vec<u8>, Error> {
-    if path.metadata().map_err(unusable(path))?.permissions().mode() & 0o007 != 0 {
-        return Err(unusable(path)("it is a secret, but open to all users: run chmod 600 on it"));
+    if path
+        .metadata()
+        .map_err(unusable(path))?
+        .permissions()
+        .mode()
+        & 0o007
+        != 0
+    {
+        return Err(unusable(path)(
+            "it is a secret, but open to all users: run chmod 600 on it",
+        ));
     }
     std::fs::read(path).map_err(unusable(path))
 }
@@ -168,11 +201,15 @@ pub fn read_secret(path: &Path) -> Result<Vec<u8>, Error> {
 pub(crate) fn is_member(session: &Connection) -> bool {
     let certificate = session.peer_certificates().and_then(<[_]>::first);
     let certificate = certificate.and_then(|der| ParsedCertificate::try_from(der).ok());
-    certificate.zip(member_name("any").ok()).is_some_and(|(it, name)| verify_server_name(&it, &name).is_ok())
+    certificate
+        .zip(member_name("any").ok())
+        .is_some_and(|(it, name)| verify_server_name(&it, &name).is_ok())
 }
 
 fn member_name(label: &str) -> io::Result<ServerName<'static>> {
-    format!("at-{label}.{MEMBER_DOMAIN}").try_into().map_err(io::Error::other)
+    format!("at-{label}.{MEMBER_DOMAIN}")
+        .try_into()
+        .map_err(io::Error::other)
 }
 
 /// The cheapest cipher comes first.
@@ -190,21 +227,31 @@ fn read_identity(
 ) -> Result<(Vec<CertificateDer<'static>>, PrivateKeyDer<'static>), Error> {
     let path = realm.key(dir);
     // The parser's own complaint may quote the file.
-    let key = PrivateKeyDer::from_pem_slice(&read_secret(&path)?).map_err(|_| "it holds no key in PEM");
-    Ok((read_certificates(&realm.certificate(dir))?, key.map_err(unusable(&path))?))
+    let key =
+        PrivateKeyDer::from_pem_slice(&read_secret(&path)?).map_err(|_| "it holds no key in PEM");
+    Ok((
+        read_certificates(&realm.certificate(dir))?,
+        key.map_err(unusable(&path))?,
+    ))
 }
 
 fn read_roots(dir: &Path, realm: Realm) -> Result<RootCertStore, Error> {
     let (mut roots, path) = (RootCertStore::empty(), realm.authority(dir));
-    read_certificates(&path)?.into_iter().try_for_each(|der| roots.add(der)).map_err(unusable(&path))?;
+    read_certificates(&path)?
+        .into_iter()
+        .try_for_each(|der| roots.add(der))
+        .map_err(unusable(&path))?;
     Ok(roots)
 }
 
 /// Returns at least one.
 fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, Error> {
     let text = std::fs::read(path).map_err(unusable(path))?;
-    let all = CertificateDer::pem_slice_iter(&text).collect::<Result<Vec<_>, _>>().ok();
-    all.filter(|all| !all.is_empty()).ok_or_else(|| unusable(path)("it holds no certificate in PEM"))
+    let all = CertificateDer::pem_slice_iter(&text)
+        .collect::<Result<Vec<_>, _>>()
+        .ok();
+    all.filter(|all| !all.is_empty())
+        .ok_or_else(|| unusable(path)("it holds no certificate in PEM"))
 }
 
 fn unusable<E: Display>(path: &Path) -> impl Fn(E) -> Error {

@@ -15,8 +15,9 @@ const STACK_BYTES: usize = 16 << 10;
 pub fn hire() -> io::Result<()> {
     let (reader, writer) = io::pipe()?;
     let pipe: &[libc::c_int; 2] = Box::leak(Box::new([reader.as_raw_fd(), writer.into_raw_fd()]));
-    let stack =
-        Box::leak(vec![0u128; STACK_BYTES / size_of::<u128>()].into_boxed_slice()).as_mut_ptr_range().end;
+    let stack = Box::leak(vec![0u128; STACK_BYTES / size_of::<u128>()].into_boxed_slice())
+        .as_mut_ptr_range()
+        .end;
     // SAFETY: the stack is aligned, and it and `pipe` are never freed. The child shares our memory, but
     // only reads `pipe` and makes system calls that cannot fail, so it touches no lock and no `errno`.
     // All signals are blocked when it starts, so it never runs one of our handlers.
@@ -24,12 +25,20 @@ pub fn hire() -> io::Result<()> {
         let (mut all, mut before) = (std::mem::zeroed(), std::mem::zeroed());
         libc::sigfillset(&raw mut all);
         libc::pthread_sigmask(libc::SIG_SETMASK, &raw const all, &raw mut before);
-        let child =
-            libc::clone(wait, stack.cast(), libc::CLONE_VM | libc::SIGCHLD, pipe.as_ptr().cast_mut().cast());
+        let child = libc::clone(
+            wait,
+            stack.cast(),
+            libc::CLONE_VM | libc::SIGCHLD,
+            pipe.as_ptr().cast_mut().cast(),
+        );
         libc::pthread_sigmask(libc::SIG_SETMASK, &raw const before, std::ptr::null_mut());
         child
     };
-    if child < 0 { Err(io::Error::last_os_error()) } else { Ok(()) }
+    if child < 0 {
+        Err(io::Error::last_os_error())
+    } else {
+        Ok(())
+    }
 }
 
 /// Returns when the parent's files are closed, its end of the pipe among them.

@@ -23,13 +23,15 @@ impl<Job: Send + 'static> Worker<Job> {
         mut work: impl FnMut(Job) -> Input + Send + 'static,
     ) -> io::Result<Self> {
         let (sender, jobs) = channel();
-        std::thread::Builder::new().name(name.into()).spawn(move || {
-            for job in jobs {
-                if results.sender.send(work(job)).is_ok() {
-                    results.waker.wake().expect("an eventfd can be written");
+        std::thread::Builder::new()
+            .name(name.into())
+            .spawn(move || {
+                for job in jobs {
+                    if results.sender.send(work(job)).is_ok() {
+                        results.waker.wake().expect("an eventfd can be written");
+                    }
                 }
-            }
-        })?;
+            })?;
         Ok(Worker(sender))
     }
 

@@ -12,7 +12,9 @@ use std::time::Duration;
 
 const PATIENCE: Duration = Duration::from_secs(30);
 /// So long that no timeout plays a part.
-const SLOW: Timing = Timing { failure_timeout: PATIENCE };
+const SLOW: Timing = Timing {
+    failure_timeout: PATIENCE,
+};
 
 struct Puppet {
     orders: Receiver<(Addr, Message)>,
@@ -50,16 +52,29 @@ impl Machine for Puppet {
 
 impl Peer {
     fn start(timing: Timing) -> Peer {
-        let (addr, (orders, their_orders), (their_heard, heard)) = (unused_addr(), channel(), channel());
+        let (addr, (orders, their_orders), (their_heard, heard)) =
+            (unused_addr(), channel(), channel());
         let (listens, is_listening) = channel();
         std::thread::spawn(move || {
-            let driver =
-                Driver::new(Puppet { orders: their_orders, heard: their_heard }, addr, addr, timing).unwrap();
+            let driver = Driver::new(
+                Puppet {
+                    orders: their_orders,
+                    heard: their_heard,
+                },
+                addr,
+                addr,
+                timing,
+            )
+            .unwrap();
             listens.send(()).unwrap();
             driver.run().unwrap();
         });
         is_listening.recv().unwrap();
-        Peer { addr, orders, heard }
+        Peer {
+            addr,
+            orders,
+            heard,
+        }
     }
 
     fn send(&self, to: Addr, message: Message) {
@@ -68,7 +83,11 @@ impl Peer {
 
     fn next_message(&self) -> (Addr, Message) {
         match self.heard.recv_timeout(PATIENCE).unwrap() {
-            Input::Message { from, cluster: ClusterId(7), message } => (from, message),
+            Input::Message {
+                from,
+                cluster: ClusterId(7),
+                message,
+            } => (from, message),
             other => panic!("{other:?}"),
         }
     }
@@ -84,7 +103,12 @@ impl Peer {
 /// A loopback IP that nothing else in this process has, and a free port on it.
 fn unused_addr() -> Addr {
     static NEXT: AtomicU8 = AtomicU8::new(1);
-    let ip = Ipv4Addr::new(127, 90, std::process::id() as u8, NEXT.fetch_add(1, Ordering::Relaxed));
+    let ip = Ipv4Addr::new(
+        127,
+        90,
+        std::process::id() as u8,
+        NEXT.fetch_add(1, Ordering::Relaxed),
+    );
     TcpListener::bind((ip, 0)).unwrap().local_addr().unwrap()
 }
 
@@ -94,13 +118,23 @@ fn urgent(number: u64) -> Message {
 
 fn bulk(length: usize) -> Message {
     let entries = (0..length).map(|index| (index % 251) as u8).collect();
-    ToMaster::Piece { source: LogId(1), segment: SegmentId(1), tenure: TenureId(1), entries }.into()
+    ToMaster::Piece {
+        source: LogId(1),
+        segment: SegmentId(1),
+        tenure: TenureId(1),
+        entries,
+    }
+    .into()
 }
 
 #[test]
 fn messages_of_any_size_arrive_whole_and_in_order() {
     let (a, b) = (Peer::start(SLOW), Peer::start(SLOW));
-    let lengths = || (0..300).map(|index| index * index).chain([16 << 20, 0, 1 << 20]);
+    let lengths = || {
+        (0..300)
+            .map(|index| index * index)
+            .chain([16 << 20, 0, 1 << 20])
+    };
     lengths().for_each(|length| a.send(b.addr, bulk(length)));
     assert!(lengths().all(|length| b.next_message() == (a.addr, bulk(length))));
     for to in [&a, &b] {
@@ -129,13 +163,23 @@ fn a_dead_peer_is_reported_and_then_refuses() {
     a.send(dead, urgent(2));
     assert_eq!(a.next_disconnection(), (dead, true));
     a.send(a.addr, urgent(3));
-    assert_eq!(a.next_message().1, urgent(3), "the bulk lane reports nothing");
+    assert_eq!(
+        a.next_message().1,
+        urgent(3),
+        "the bulk lane reports nothing"
+    );
 }
 
 #[test]
 fn connections_come_from_the_own_ip_and_close_silently_when_idle() {
-    let quick = Timing { failure_timeout: Duration::from_millis(10) };
-    let (a, b, relay) = (Peer::start(quick), Peer::start(SLOW), TcpListener::bind(unused_addr()).unwrap());
+    let quick = Timing {
+        failure_timeout: Duration::from_millis(10),
+    };
+    let (a, b, relay) = (
+        Peer::start(quick),
+        Peer::start(SLOW),
+        TcpListener::bind(unused_addr()).unwrap(),
+    );
     a.send(relay.local_addr().unwrap(), urgent(1));
     let (mut from_a, source) = relay.accept().unwrap();
     assert_eq!(source.ip(), a.addr.ip());
@@ -151,7 +195,11 @@ fn connections_come_from_the_own_ip_and_close_silently_when_idle() {
 
 #[test]
 fn a_peer_that_never_reads_loses_its_connection() {
-    let (a, deaf, piece) = (Peer::start(SLOW), TcpListener::bind(unused_addr()).unwrap(), bulk(16 << 20));
+    let (a, deaf, piece) = (
+        Peer::start(SLOW),
+        TcpListener::bind(unused_addr()).unwrap(),
+        bulk(16 << 20),
+    );
     (0..20).for_each(|_| a.send(deaf.local_addr().unwrap(), piece.clone()));
     let (_first, _second) = (deaf.accept().unwrap(), deaf.accept().unwrap());
 }
@@ -163,5 +211,8 @@ fn a_caller_of_another_version_is_told_ours() {
     let mut stream = TcpStream::connect(a.addr).unwrap();
     stream.write_all(b"SCBK\xff\xff").unwrap();
     stream.read_to_end(&mut answer).unwrap();
-    assert_eq!(answer[4..6], scatterback_protocol::message::WIRE_VERSION.to_le_bytes());
+    assert_eq!(
+        answer[4..6],
+        scatterback_protocol::message::WIRE_VERSION.to_le_bytes()
+    );
 }

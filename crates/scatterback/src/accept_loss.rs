@@ -25,19 +25,29 @@ pub struct Flags {
 pub fn run(flags: &Flags) -> anyhow::Result<()> {
     let (mut admin, log) = (flags.target.admin()?, LogId(flags.log));
     let status = admin.status(PATIENCE)?;
-    let incomplete = status.incomplete.iter().find(|incomplete| incomplete.log == log);
-    let incomplete =
-        incomplete.with_context(|| format!("log {log} is not waiting for anything that is missing"))?;
+    let incomplete = status
+        .incomplete
+        .iter()
+        .find(|incomplete| incomplete.log == log);
+    let incomplete = incomplete
+        .with_context(|| format!("log {log} is not waiting for anything that is missing"))?;
     println!("{}\n", describe_incomplete(incomplete).join("\n"));
-    println!("Going on loses the saved writes in the missing parts for good, even if their backups return.");
-    println!("Any key in these slots may vanish, go back to an older value, or return after being deleted.");
+    println!(
+        "Going on loses the saved writes in the missing parts for good, even if their backups return."
+    );
+    println!(
+        "Any key in these slots may vanish, go back to an older value, or return after being deleted."
+    );
     println!("A transaction, or a large hash, may be left with only some of its changes.");
     if !flags.yes {
         print!("Type the log's number to go on: ");
         std::io::stdout().flush()?;
         let mut answer = String::new();
         std::io::stdin().read_line(&mut answer)?;
-        ensure!(answer.trim() == log.to_string(), "not confirmed, so nothing was done");
+        ensure!(
+            answer.trim() == log.to_string(),
+            "not confirmed, so nothing was done"
+        );
     }
     match admin.ask(&AdminRequest::AcceptLoss(log), PATIENCE)? {
         AdminReply::Done => println!("Accepted. The slots are being recovered from what is left."),

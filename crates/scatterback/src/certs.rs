@@ -77,12 +77,20 @@ pub fn run(flags: &Flags) -> Result<()> {
         }
     }
     if wanted.iter().all(|(_, names)| names.is_empty()) {
-        println!("No certificate was asked for: see --nodes, --coordinators, --stores and --operators.");
+        println!(
+            "No certificate was asked for: see --nodes, --coordinators, --stores and --operators."
+        );
     } else {
         println!("\nCopy each folder to its machine, and name it there with --tls-dir.");
     }
-    println!("Applications need only {}.", Realm::Client.authority(&flags.dir).display());
-    println!("Keep {} safe, and off the servers.", flags.dir.join("authority").display());
+    println!(
+        "Applications need only {}.",
+        Realm::Client.authority(&flags.dir).display()
+    );
+    println!(
+        "Keep {} safe, and off the servers.",
+        flags.dir.join("authority").display()
+    );
     Ok(())
 }
 
@@ -108,7 +116,10 @@ impl Holder {
             Holder::Node => vec![member, (Realm::Client, names()?)],
             Holder::Coordinator => vec![member, (Realm::Store, Vec::new())],
             // etcd wants a member's certificate to name the address that it calls from.
-            Holder::Store => vec![(Realm::Store, [names()?, vec![Ipv4Addr::LOCALHOST.to_string()]].concat())],
+            Holder::Store => vec![(
+                Realm::Store,
+                [names()?, vec![Ipv4Addr::LOCALHOST.to_string()]].concat(),
+            )],
             Holder::Operator => vec![(Realm::Peer, Vec::new())],
         })
     }
@@ -117,13 +128,23 @@ impl Holder {
 impl Authorities {
     /// Makes them, if `dir` has none.
     pub fn open(dir: &Path, days: u32) -> Result<Authorities> {
-        let authorities = Authorities { dir: dir.into(), life: DAY * days };
+        let authorities = Authorities {
+            dir: dir.into(),
+            life: DAY * days,
+        };
         let is_used = Realm::Client.authority(dir).exists();
-        ensure!(!is_used || authorities.home().exists(), "put {} back first", authorities.home().display());
+        ensure!(
+            !is_used || authorities.home().exists(),
+            "put {} back first",
+            authorities.home().display()
+        );
         make_folder(&authorities.home(), |draft| {
             Realm::ALL.into_iter().try_for_each(|realm| {
                 let key = new_key(realm)?;
-                write_private(&realm.authority(draft), authority(realm, &key)?.self_signed(&key)?.pem())?;
+                write_private(
+                    &realm.authority(draft),
+                    authority(realm, &key)?.self_signed(&key)?.pem(),
+                )?;
                 write_private(&realm.key(draft), key.serialize_pem())
             })
         })?;
@@ -138,8 +159,12 @@ impl Authorities {
 
     /// Returns false if it has its folder already.
     pub fn issue(&self, holder: Holder, name: &str, also_named: &[String]) -> Result<bool> {
-        let is_fit = |character: char| character.is_ascii_alphanumeric() || "-_.:@".contains(character);
-        ensure!(!name.is_empty() && name.chars().all(is_fit), "'{name}' is not a host or a name");
+        let is_fit =
+            |character: char| character.is_ascii_alphanumeric() || "-_.:@".contains(character);
+        ensure!(
+            !name.is_empty() && name.chars().all(is_fit),
+            "'{name}' is not a host or a name"
+        );
         make_folder(&holder.folder(&self.dir, name), |draft| {
             let needs = holder.needs(name, also_named)?;
             needs
@@ -157,11 +182,18 @@ impl Authorities {
             _ => vec![ServerAuth, ClientAuth],
         };
         let (mut params, key) = (describe(title, names, self.life)?, new_key(realm)?);
-        (params.key_usages, params.extended_key_usages) = (vec![KeyUsagePurpose::DigitalSignature], uses);
+        (params.key_usages, params.extended_key_usages) =
+            (vec![KeyUsagePurpose::DigitalSignature], uses);
         params.use_authority_key_identifier_extension = true;
-        write_private(&realm.certificate(folder), params.signed_by(&key, &issuer)?.pem())?;
+        write_private(
+            &realm.certificate(folder),
+            params.signed_by(&key, &issuer)?.pem(),
+        )?;
         write_private(&realm.key(folder), key.serialize_pem())?;
-        write_private(&realm.authority(folder), read(&realm.authority(&self.home()))?)
+        write_private(
+            &realm.authority(folder),
+            read(&realm.authority(&self.home()))?,
+        )
     }
 
     fn home(&self) -> PathBuf {
@@ -171,15 +203,26 @@ impl Authorities {
 
 /// Ed25519 makes a handshake between peers three times as cheap. Not every client library knows it.
 fn new_key(realm: Realm) -> Result<KeyPair> {
-    let kind = if realm == Realm::Peer { &rcgen::PKCS_ED25519 } else { &rcgen::PKCS_ECDSA_P256_SHA256 };
+    let kind = if realm == Realm::Peer {
+        &rcgen::PKCS_ED25519
+    } else {
+        &rcgen::PKCS_ECDSA_P256_SHA256
+    };
     Ok(KeyPair::generate_for(kind)?)
 }
 
 /// Its name follows from its key, so that no two clusters' are alike and no certificate need be parsed.
 fn authority(realm: Realm, key: &KeyPair) -> Result<CertificateParams> {
-    let mark: String = hex::encode(key.public_key_raw()).chars().rev().take(12).collect();
-    let mut params =
-        describe(&format!("Scatterback {} authority {mark}", realm.name()), Vec::new(), AUTHORITY_LIFE)?;
+    let mark: String = hex::encode(key.public_key_raw())
+        .chars()
+        .rev()
+        .take(12)
+        .collect();
+    let mut params = describe(
+        &format!("Scatterback {} authority {mark}", realm.name()),
+        Vec::new(),
+        AUTHORITY_LIFE,
+    )?;
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
     Ok(params)
@@ -199,8 +242,13 @@ fn names_of(host: &str) -> Result<Vec<String>> {
     if host.parse::<IpAddr>().is_ok() {
         return Ok(vec![host.into()]);
     }
-    let found = (host, 0).to_socket_addrs().with_context(|| format!("cannot look up {host}"))?;
-    Ok(found.map(|addr| addr.ip().to_string()).chain([host.into()]).collect())
+    let found = (host, 0)
+        .to_socket_addrs()
+        .with_context(|| format!("cannot look up {host}"))?;
+    Ok(found
+        .map(|addr| addr.ip().to_string())
+        .chain([host.into()])
+        .collect())
 }
 
 /// It appears whole or not at all. Returns false if it was there.

@@ -15,11 +15,23 @@ struct Cli {
     #[command(subcommand)]
     command: Command,
     /// error, warn, info, debug or trace
-    #[arg(long, global = true, env = "SCATTERBACK_LOG", default_value = "info", value_name = "LEVEL")]
+    #[arg(
+        long,
+        global = true,
+        env = "SCATTERBACK_LOG",
+        default_value = "info",
+        value_name = "LEVEL"
+    )]
     #[arg(display_order = 100)]
     log_level: Level,
     /// With json, each line of the log is one object
-    #[arg(long, global = true, default_value = "text", value_name = "FORMAT", display_order = 100)]
+    #[arg(
+        long,
+        global = true,
+        default_value = "text",
+        value_name = "FORMAT",
+        display_order = 100
+    )]
     log_format: LogFormat,
 }
 
@@ -67,17 +79,25 @@ pub fn main() -> ExitCode {
             return ExitCode::from(2);
         }
     };
-    let cli = match program.clone().try_get_matches_from(argv).and_then(|it| Cli::from_arg_matches(&it)) {
+    let cli = match program
+        .clone()
+        .try_get_matches_from(argv)
+        .and_then(|it| Cli::from_arg_matches(&it))
+    {
         Ok(cli) => cli,
         Err(help) if !help.use_stderr() => help.exit(),
-        Err(help) if help.kind() == ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand => help.exit(),
+        Err(help) if help.kind() == ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand => {
+            help.exit()
+        }
         Err(error) => {
             eprintln!("{}", one_line(&error));
             return ExitCode::from(2);
         }
     };
     // A log on a full disk must not stop a server.
-    let logger = tracing_subscriber::fmt().with_writer(std::io::stderr).log_internal_errors(false);
+    let logger = tracing_subscriber::fmt()
+        .with_writer(std::io::stderr)
+        .log_internal_errors(false);
     let logger = logger.with_max_level(cli.log_level);
     match cli.log_format {
         LogFormat::Text => logger.init(),
@@ -118,7 +138,11 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
 /// The complaint and any tip, without the usage that follows them.
 fn one_line(error: &clap::Error) -> String {
     let text = error.to_string();
-    let is_usage = |part: &str| part.starts_with("Usage:") || part.starts_with("For more information");
+    let is_usage =
+        |part: &str| part.starts_with("Usage:") || part.starts_with("For more information");
     let parts = text.split("\n\n").take_while(|part| !is_usage(part));
-    parts.map(|part| part.split_whitespace().collect::<Vec<_>>().join(" ")).collect::<Vec<_>>().join("; ")
+    parts
+        .map(|part| part.split_whitespace().collect::<Vec<_>>().join(" "))
+        .collect::<Vec<_>>()
+        .join("; ")
 }

@@ -26,12 +26,20 @@ pub fn extend(program: Command) -> Command {
             return command;
         }
         let name = command.get_name().to_owned();
-        let config =
-            Arg::new(CONFIG).long(CONFIG).value_name("FILE").value_parser(clap::value_parser!(PathBuf));
-        let config =
-            config.help("A TOML file of settings. The environment overrides it, and flags override both");
+        let config = Arg::new(CONFIG)
+            .long(CONFIG)
+            .value_name("FILE")
+            .value_parser(clap::value_parser!(PathBuf));
+        let config = config
+            .help("A TOML file of settings. The environment overrides it, and flags override both");
         command
-            .mut_args(|arg| if is_setting(&name, &arg) { with_env(arg) } else { arg })
+            .mut_args(|arg| {
+                if is_setting(&name, &arg) {
+                    with_env(arg)
+                } else {
+                    arg
+                }
+            })
             .arg(with_env(config))
     })
 }
@@ -39,37 +47,67 @@ pub fn extend(program: Command) -> Command {
 /// Adds to `argv` what the file says and nothing else does.
 pub fn with_file(program: &Command, mut argv: Vec<OsString>) -> Result<Vec<OsString>> {
     // The real parse reports what is wrong with the command line.
-    let Ok(matches) = program.clone().ignore_errors(true).try_get_matches_from(&argv) else {
+    let Ok(matches) = program
+        .clone()
+        .ignore_errors(true)
+        .try_get_matches_from(&argv)
+    else {
         return Ok(argv);
     };
-    let Some((name, given)) = matches.subcommand() else { return Ok(argv) };
-    let Ok(Some(path)) = given.try_get_one::<PathBuf>(CONFIG) else { return Ok(argv) };
+    let Some((name, given)) = matches.subcommand() else {
+        return Ok(argv);
+    };
+    let Ok(Some(path)) = given.try_get_one::<PathBuf>(CONFIG) else {
+        return Ok(argv);
+    };
     let mut added = Vec::new();
-    for (arg, values) in read(program, name, path).with_context(|| format!("in {}", path.display()))? {
+    for (arg, values) in
+        read(program, name, path).with_context(|| format!("in {}", path.display()))?
+    {
         let source = given.value_source(arg.get_id().as_str());
-        if !matches!(source, Some(ValueSource::CommandLine | ValueSource::EnvVariable)) {
+        if !matches!(
+            source,
+            Some(ValueSource::CommandLine | ValueSource::EnvVariable)
+        ) {
             added.extend(values.into_iter().map(OsString::from));
         }
     }
-    let end = argv.iter().position(|word| word == "--").unwrap_or(argv.len());
+    let end = argv
+        .iter()
+        .position(|word| word == "--")
+        .unwrap_or(argv.len());
     argv.splice(end..end, added);
     Ok(argv)
 }
 
 /// They are not errors, because container platforms make up variables that begin with a service's name.
 pub fn unknown_variables(program: &Command) -> Vec<String> {
-    let args = || program.get_subcommands().chain([program]).flat_map(Command::get_arguments);
+    let args = || {
+        program
+            .get_subcommands()
+            .chain([program])
+            .flat_map(Command::get_arguments)
+    };
     let names = std::env::vars_os().filter_map(|(name, _)| name.into_string().ok());
     let is_known =
         |name: &str| name == PASSWORD_ENV || args().any(|arg| arg.get_env() == Some(name.as_ref()));
-    names.filter(|name| name.starts_with(ENV_PREFIX) && !is_known(name)).collect()
+    names
+        .filter(|name| name.starts_with(ENV_PREFIX) && !is_known(name))
+        .collect()
 }
 
 /// The settings for this command, each as words of a command line. The whole file is checked.
-fn read<'a>(program: &'a Command, command: &str, path: &Path) -> Result<Vec<(&'a Arg, Vec<String>)>> {
+fn read<'a>(
+    program: &'a Command,
+    command: &str,
+    path: &Path,
+) -> Result<Vec<(&'a Arg, Vec<String>)>> {
     let file: Table = std::fs::read_to_string(path)?.parse()?;
-    let commands: Vec<_> =
-        program.get_subcommands().filter(|it| is_configured(it)).map(Command::get_name).collect();
+    let commands: Vec<_> = program
+        .get_subcommands()
+        .filter(|it| is_configured(it))
+        .map(Command::get_name)
+        .collect();
     let mut settings = Table::new();
     let mut own = Table::new();
     for (key, value) in file {
@@ -79,11 +117,14 @@ fn read<'a>(program: &'a Command, command: &str, path: &Path) -> Result<Vec<(&'a
             continue;
         };
         if !commands.contains(&key.as_str()) {
-            bail!("unknown table [{key}]: the tables are {}", commands.join(", "));
+            bail!(
+                "unknown table [{key}]: the tables are {}",
+                commands.join(", ")
+            );
         }
-        table
-            .keys()
-            .try_for_each(|inner| check_key(program, &[&key], inner).with_context(|| format!("[{key}]")))?;
+        table.keys().try_for_each(|inner| {
+            check_key(program, &[&key], inner).with_context(|| format!("[{key}]"))
+        })?;
         if key == command {
             own = table;
         }
@@ -91,12 +132,20 @@ fn read<'a>(program: &'a Command, command: &str, path: &Path) -> Result<Vec<(&'a
     settings.extend(own);
     let applicable =
         settings_of(program, command).filter_map(|arg| Some((arg, settings.get(arg.get_long()?)?)));
-    applicable.map(|(arg, value)| Ok((arg, words(arg, value)?))).collect()
+    applicable
+        .map(|(arg, value)| Ok((arg, words(arg, value)?)))
+        .collect()
 }
 
 fn check_key(program: &Command, commands: &[&str], key: &str) -> Result<()> {
-    let known = commands.iter().flat_map(|command| settings_of(program, command)).filter_map(Arg::get_long);
-    match known.map(|known| (strsim::damerau_levenshtein(key, known), known)).min() {
+    let known = commands
+        .iter()
+        .flat_map(|command| settings_of(program, command))
+        .filter_map(Arg::get_long);
+    match known
+        .map(|known| (strsim::damerau_levenshtein(key, known), known))
+        .min()
+    {
         Some((0, _)) => Ok(()),
         Some((1..=3, similar)) => bail!("unknown key {key}: is it {similar}?"),
         _ => bail!("unknown key {key}: the keys are the flags that --help lists"),
@@ -111,28 +160,47 @@ fn words(arg: &Arg, value: &Value) -> Result<Vec<String>> {
         _ => bail!("{key} must be a string or a whole number"),
     };
     let words = match (arg.get_action(), value) {
-        (ArgAction::SetTrue, Value::Boolean(is_on)) => Vec::from_iter(is_on.then(|| format!("--{key}"))),
+        (ArgAction::SetTrue, Value::Boolean(is_on)) => {
+            Vec::from_iter(is_on.then(|| format!("--{key}")))
+        }
         (ArgAction::SetTrue, _) => bail!("{key} must be true or false"),
-        (ArgAction::Append, Value::Array(values)) => values.iter().map(word).collect::<Result<_>>()?,
+        (ArgAction::Append, Value::Array(values)) => {
+            values.iter().map(word).collect::<Result<_>>()?
+        }
         _ => vec![word(value)?],
     };
     Ok(words)
 }
 
 fn settings_of<'a>(program: &'a Command, command: &str) -> impl Iterator<Item = &'a Arg> {
-    let own = program.find_subcommand(command).into_iter().flat_map(Command::get_arguments);
-    own.chain(program.get_arguments()).filter(|arg| arg.get_env().is_some() && arg.get_id() != CONFIG)
+    let own = program
+        .find_subcommand(command)
+        .into_iter()
+        .flat_map(Command::get_arguments);
+    own.chain(program.get_arguments())
+        .filter(|arg| arg.get_env().is_some() && arg.get_id() != CONFIG)
 }
 
 fn is_configured(command: &Command) -> bool {
-    command.get_arguments().any(|arg| arg.get_long() == Some("tls-dir"))
+    command
+        .get_arguments()
+        .any(|arg| arg.get_long() == Some("tls-dir"))
 }
 
 fn is_setting(command: &str, arg: &Arg) -> bool {
-    arg.get_long().is_some_and(|long| SERVERS.contains(&command) || TARGET_FLAGS.contains(&long))
+    arg.get_long()
+        .is_some_and(|long| SERVERS.contains(&command) || TARGET_FLAGS.contains(&long))
 }
 
 fn with_env(arg: Arg) -> Arg {
-    let name = arg.get_long().unwrap_or_default().to_uppercase().replace('-', "_");
-    if arg.get_env().is_some() { arg } else { arg.env(format!("{ENV_PREFIX}{name}")) }
+    let name = arg
+        .get_long()
+        .unwrap_or_default()
+        .to_uppercase()
+        .replace('-', "_");
+    if arg.get_env().is_some() {
+        arg
+    } else {
+        arg.env(format!("{ENV_PREFIX}{name}"))
+    }
 }

@@ -24,7 +24,11 @@ pub struct Flags {
 }
 
 pub fn run(flags: &Flags) -> anyhow::Result<()> {
-    println!("{} {}.", flags.node, drain(&mut flags.target.admin()?, &flags.node, flags.cancel)?);
+    println!(
+        "{} {}.",
+        flags.node,
+        drain(&mut flags.target.admin()?, &flags.node, flags.cancel)?
+    );
     Ok(())
 }
 
@@ -36,18 +40,33 @@ pub fn drain(admin: &mut Admin, name: &str, cancel: bool) -> anyhow::Result<&'st
     let (mut life, mut has_begun, mut ask_at) = (None, false, Instant::now());
     loop {
         let status = admin.status(PATIENCE)?;
-        let node = status.nodes.iter().find(|node| node.member.profile.name == *name);
+        let node = status
+            .nodes
+            .iter()
+            .find(|node| node.member.profile.name == *name);
         let node = node.with_context(|| format!("there is no node named {name}"))?;
         let now = (node.member.log, node.member.up);
-        ensure!(*life.get_or_insert(now) == now, "{name} has stopped or restarted, which ends a drain");
-        ensure!(node.member.duty == wanted || !has_begun, "the drain of {name} has been cancelled");
+        ensure!(
+            *life.get_or_insert(now) == now,
+            "{name} has stopped or restarted, which ends a drain"
+        );
+        ensure!(
+            node.member.duty == wanted || !has_begun,
+            "the drain of {name} has been cancelled"
+        );
         has_begun = node.member.duty == wanted;
         if !has_begun && Instant::now() < ask_at {
             // Asking again at once would undo a cancellation that we have not seen.
         } else if !has_begun {
             // Asked until it shows, since a coordinator may fail before it has recorded the request.
             ask_at = Instant::now() + PATIENCE;
-            match admin.ask(&AdminRequest::Drain { node: name.into(), cancel }, PATIENCE)? {
+            match admin.ask(
+                &AdminRequest::Drain {
+                    node: name.into(),
+                    cancel,
+                },
+                PATIENCE,
+            )? {
                 AdminReply::Done => {}
                 AdminReply::Refused(why) => bail!("the coordinator refused: {why}"),
                 other => bail!("the coordinator gave an unexpected answer: {other:?}"),
@@ -68,7 +87,10 @@ pub fn drain(admin: &mut Admin, name: &str, cancel: bool) -> anyhow::Result<&'st
             let left = slots as u64 + health.replicas;
             bar.set_length(bar.length().unwrap_or(0).max(left));
             bar.set_position(bar.length().unwrap_or(left) - left);
-            bar.set_message(format!("{slots} slots and {} replicas left on {name}", health.replicas));
+            bar.set_message(format!(
+                "{slots} slots and {} replicas left on {name}",
+                health.replicas
+            ));
         }
         std::thread::sleep(if has_begun { POLL } else { POLL / 20 });
     }

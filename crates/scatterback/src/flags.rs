@@ -57,7 +57,8 @@ impl ClientAccess {
     pub fn options(&self) -> anyhow::Result<Options> {
         let mut options = Options::default();
         if let Some(path) = &self.ca_file {
-            let pem = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+            let pem =
+                std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
             options.tls = Some(Tls::trusting(&pem)?);
         }
         if let Some(user) = self.user.clone() {
@@ -80,7 +81,10 @@ impl Target {
             return Ok(Admin::new(self.coordinators.clone()).with_tls(tls));
         }
         let dir = self.dir.as_deref().unwrap_or(local::DEFAULT_DIR.as_ref());
-        local::admin(dir, &local::read_processes(dir).context("name a cluster with --dir or --coordinators")?)
+        local::admin(
+            dir,
+            &local::read_processes(dir).context("name a cluster with --dir or --coordinators")?,
+        )
     }
 }
 
@@ -95,8 +99,12 @@ pub fn check_exposure(listen: Addr, is_allowed: bool, guard: &str) -> anyhow::Re
 
 /// A name is looked up once, here. IPv4 comes first, so that `localhost` means the same to everyone.
 pub fn address(text: &str) -> Result<Addr, String> {
-    let found = text.to_socket_addrs().map_err(|error| format!("expected HOST:PORT ({error})"))?;
-    found.min_by_key(|addr| (addr.is_ipv6(), *addr)).ok_or_else(|| "that host has no address".into())
+    let found = text
+        .to_socket_addrs()
+        .map_err(|error| format!("expected HOST:PORT ({error})"))?;
+    found
+        .min_by_key(|addr| (addr.is_ipv6(), *addr))
+        .ok_or_else(|| "that host has no address".into())
 }
 
 pub fn on_or_off() -> impl TypedValueParser<Value = bool> {
@@ -104,16 +112,22 @@ pub fn on_or_off() -> impl TypedValueParser<Value = bool> {
 }
 
 pub fn size(text: &str) -> Result<u64, String> {
-    text.parse().map(|ByteSize(bytes)| bytes).map_err(|_| "expected a size, such as 256MiB or 100MB".into())
+    text.parse()
+        .map(|ByteSize(bytes)| bytes)
+        .map_err(|_| "expected a size, such as 256MiB or 100MB".into())
 }
 
 pub fn segment_size(text: &str) -> Result<u64, String> {
     let fits = |bytes: &u64| (4 << 10..=SEGMENT_BYTES_MAX as u64).contains(bytes);
-    Some(size(text)?).filter(fits).ok_or_else(|| "a segment has from 4KiB to 16MiB".into())
+    Some(size(text)?)
+        .filter(fits)
+        .ok_or_else(|| "a segment has from 4KiB to 16MiB".into())
 }
 
 pub fn failure_timeout(text: &str) -> Result<Duration, String> {
-    let fits = |timeout: &Duration| (Duration::from_millis(40)..=Duration::from_secs(600)).contains(timeout);
+    let fits = |timeout: &Duration| {
+        (Duration::from_millis(40)..=Duration::from_secs(600)).contains(timeout)
+    };
     let timeout = humantime::parse_duration(text).ok().filter(fits);
     timeout.ok_or_else(|| "expected a time from 40ms to 10m, such as 350ms".into())
 }
@@ -131,5 +145,8 @@ pub fn check_memory(memory_bytes: u64, segment_bytes: u64) -> anyhow::Result<()>
 
 /// The word by which a flag's value is given.
 pub fn word(value: &impl ValueEnum) -> String {
-    value.to_possible_value().map(|value| value.get_name().into()).unwrap_or_default()
+    value
+        .to_possible_value()
+        .map(|value| value.get_name().into())
+        .unwrap_or_default()
 }

@@ -15,7 +15,12 @@ pub fn make_private_dir(path: &Path) -> Result<()> {
 pub fn write_private(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
     let draft = path.with_added_extension("new");
     let write = || {
-        let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
+        let mut file = File::options()
+            .write(true)
+            .create(true)
+            .truncate(true)
+            .mode(0o600)
+            .open(&draft)?;
         file.write_all(contents.as_ref())?;
         file.sync_all()?;
         fs::rename(&draft, path)

@@ -49,22 +49,45 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
         allow_unauthenticated,
         etcd_flags,
     } = flags;
-    ensure!(members.len() % 2 == 1, "give an odd number of --member flags, usually three");
-    let (mut mine, others): (Vec<_>, _) = members.into_iter().partition(|member| member.name == name);
-    let myself =
-        mine.pop().filter(|_| mine.is_empty()).with_context(|| format!("one --member must be {name}"))?;
+    ensure!(
+        members.len() % 2 == 1,
+        "give an odd number of --member flags, usually three"
+    );
+    let (mut mine, others): (Vec<_>, _) =
+        members.into_iter().partition(|member| member.name == name);
+    let myself = mine
+        .pop()
+        .filter(|_| mine.is_empty())
+        .with_context(|| format!("one --member must be {name}"))?;
     for listen in [myself.peer_addr, myself.client_addr] {
-        flags::check_exposure(listen, tls_dir.is_some() || allow_unauthenticated, "--tls-dir")?;
+        flags::check_exposure(
+            listen,
+            tls_dir.is_some() || allow_unauthenticated,
+            "--tls-dir",
+        )?;
     }
     let tls = tls_dir.as_deref().map(StoreTls::load).transpose()?;
-    let Err(error) =
-        Launcher { myself, others, coordinators, data_dir, election_timeout, tls, extra_flags: etcd_flags }
-            .run();
+    let Err(error) = Launcher {
+        myself,
+        others,
+        coordinators,
+        data_dir,
+        election_timeout,
+        tls,
+        extra_flags: etcd_flags,
+    }
+    .run();
     Err(error.into())
 }
 
 fn member(text: &str) -> Result<Member, String> {
-    let parts = text.split_once('=').and_then(|(name, addrs)| Some((name, addrs.split_once(',')?)));
+    let parts = text
+        .split_once('=')
+        .and_then(|(name, addrs)| Some((name, addrs.split_once(',')?)));
     let (name, (peer, client)) = parts.ok_or("expected NAME=HOST:PORT,HOST:PORT")?;
-    Ok(Member { name: name.into(), peer_addr: flags::address(peer)?, client_addr: flags::address(client)? })
+    Ok(Member {
+        name: name.into(),
+        peer_addr: flags::address(peer)?,
+        client_addr: flags::address(client)?,
+    })
 }

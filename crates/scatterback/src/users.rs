@@ -37,25 +37,54 @@ pub struct Flags {
 }
 
 pub fn run(flags: &Flags) -> Result<()> {
-    add(&flags.users_file, &flags.name, flags.role, &flags.password_file)?;
-    println!("Added {}, whose password is in {}.", flags.name, flags.password_file.display());
+    add(
+        &flags.users_file,
+        &flags.name,
+        flags.role,
+        &flags.password_file,
+    )?;
+    println!(
+        "Added {}, whose password is in {}.",
+        flags.name,
+        flags.password_file.display()
+    );
     Ok(())
 }
 
 pub fn add(users_file: &Path, name: &str, role: Role, password_file: &Path) -> Result<()> {
     let is_fit = |character: char| character.is_ascii_alphanumeric() || "-_".contains(character);
-    ensure!(!name.is_empty() && name.chars().all(is_fit), "a name is made of letters, digits, - and _");
-    ensure!(users_file != password_file, "the users and the password need a file each");
-    ensure!(!password_file.exists(), "{} exists already", password_file.display());
-    let text =
-        if users_file.exists() { String::from_utf8(read_secret(users_file)?)? + "\n" } else { String::new() };
-    ensure!(!parse(&text)?.contains_key(name), "{} has a user {name} already", users_file.display());
+    ensure!(
+        !name.is_empty() && name.chars().all(is_fit),
+        "a name is made of letters, digits, - and _"
+    );
+    ensure!(
+        users_file != password_file,
+        "the users and the password need a file each"
+    );
+    ensure!(
+        !password_file.exists(),
+        "{} exists already",
+        password_file.display()
+    );
+    let text = if users_file.exists() {
+        String::from_utf8(read_secret(users_file)?)? + "\n"
+    } else {
+        String::new()
+    };
+    ensure!(
+        !parse(&text)?.contains_key(name),
+        "{} has a user {name} already",
+        users_file.display()
+    );
 
     let mut random = [0; 24];
     getrandom::fill(&mut random)?;
     let password = hex::encode(random);
     write_private(password_file, format!("{password}\n"))?;
-    let (role, hash) = (role.name(), hex::encode(PasswordHash::of(password.as_bytes()).0));
+    let (role, hash) = (
+        role.name(),
+        hex::encode(PasswordHash::of(password.as_bytes()).0),
+    );
     let text = format!("{text}[{name}]\nrole = \"{role}\"\npassword-sha256 = \"{hash}\"\n");
     // A password without its user would only be in the way of the next try.
     write_private(users_file, text).inspect_err(|_| drop(std::fs::remove_file(password_file)))
@@ -83,8 +112,11 @@ pub fn read_password(path: &Path) -> Result<Vec<u8>> {
 
 fn parse(text: &str) -> Result<toml::Table> {
     text.parse().map_err(|error: toml::de::Error| {
-        let line =
-            text.bytes().take(error.span().unwrap_or_default().start).filter(|&byte| byte == b'\n').count();
+        let line = text
+            .bytes()
+            .take(error.span().unwrap_or_default().start)
+            .filter(|&byte| byte == b'\n')
+            .count();
         anyhow!("line {} of the users file is not TOML", line + 1)
     })
 }
@@ -92,12 +124,16 @@ fn parse(text: &str) -> Result<toml::Table> {
 fn user(name: &str, fields: &toml::Value, folder: &Path) -> Result<User> {
     let (mut its_role, mut passwords) = (None, Vec::new());
     for (key, value) in fields.as_table().context("a user must be a table")? {
-        let value = value.as_str().with_context(|| format!("{key} must be a string"))?;
+        let value = value
+            .as_str()
+            .with_context(|| format!("{key} must be a string"))?;
         match key.as_str() {
             "role" => its_role = Some(role(value)?),
             "password-sha256" => {
                 let hash = hex::FromHex::from_hex(value).ok();
-                passwords.push(PasswordHash(hash.context("password-sha256 must be 64 hex digits")?));
+                passwords.push(PasswordHash(
+                    hash.context("password-sha256 must be 64 hex digits")?,
+                ));
             }
             "password-file" => {
                 let password = read_password(&folder.join(value))?;
@@ -107,11 +143,20 @@ fn user(name: &str, fields: &toml::Value, folder: &Path) -> Result<User> {
                 );
                 passwords.push(PasswordHash::of(&password));
             }
-            _ => bail!("unknown key {key}: a user has a role, and a password-sha256 or a password-file"),
+            _ => bail!(
+                "unknown key {key}: a user has a role, and a password-sha256 or a password-file"
+            ),
         }
     }
-    let [password] = passwords.try_into().ok().context("give one of password-sha256 and password-file")?;
-    Ok(User { name: name.into(), role: its_role.context("it has no role")?, password })
+    let [password] = passwords
+        .try_into()
+        .ok()
+        .context("give one of password-sha256 and password-file")?;
+    Ok(User {
+        name: name.into(),
+        role: its_role.context("it has no role")?,
+        password,
+    })
 }
 
 fn role(word: &str) -> Result<Role> {

@@ -20,15 +20,20 @@ impl World {
         let mut files = self.replica_files();
         for member in self.observer.map.up() {
             let (log, master) = (member.log, id_of(member.profile.peer_addr));
-            let Some((head, digest)) = self.observer.head(log).zip(self.observer.digest(log)) else {
+            let Some((head, digest)) = self.observer.head(log).zip(self.observer.digest(log))
+            else {
                 continue;
             };
-            let closed = digest.segments.iter().map(|segment| (segment.id, Some(segment)));
+            let closed = digest
+                .segments
+                .iter()
+                .map(|segment| (segment.id, Some(segment)));
             for (id, segment) in closed.chain([(head.open.segment, None)]) {
                 let replicas = files.remove(&(log, id)).unwrap_or_default();
                 let intact = replicas.iter().filter(|replica| replica.is_intact(segment));
-                let mut machines: BTreeSet<_> =
-                    intact.map(|replica| self.processes[replica.node].machine).collect();
+                let mut machines: BTreeSet<_> = intact
+                    .map(|replica| self.processes[replica.node].machine)
+                    .collect();
                 machines.remove(&self.processes[master].machine);
                 // A node may have both a head and a copy of it. They are freed together.
                 let nodes: BTreeSet<_> = replicas.iter().map(|replica| replica.node).collect();
@@ -40,9 +45,10 @@ impl World {
             }
         }
         match files.first_key_value() {
-            Some(((log, id), replicas)) => {
-                Err(format!("n{} keeps segment {log}-{id} for nothing", replicas[0].node))
-            }
+            Some(((log, id), replicas)) => Err(format!(
+                "n{} keeps segment {log}-{id} for nothing",
+                replicas[0].node
+            )),
             None => Ok(()),
         }
     }
@@ -68,12 +74,19 @@ impl World {
 impl ReplicaFile<'_> {
     /// `segment` is None for a head, whose contents no digest describes yet.
     fn is_intact(&self, segment: Option<&SegmentInfo>) -> bool {
-        let Ok(header) = Header::read_from(self.bytes) else { return false };
-        let Some(segment) = segment else {
-            return self.flipped.iter().all(|(offset, _)| Watermark::PLACE.contains(offset));
+        let Ok(header) = Header::read_from(self.bytes) else {
+            return false;
         };
-        let records =
-            self.bytes.get(header.records_start()..).and_then(|all| all.get(..segment.length as usize));
+        let Some(segment) = segment else {
+            return self
+                .flipped
+                .iter()
+                .all(|(offset, _)| Watermark::PLACE.contains(offset));
+        };
+        let records = self
+            .bytes
+            .get(header.records_start()..)
+            .and_then(|all| all.get(..segment.length as usize));
         records.is_some_and(|records| checksum(records) == segment.checksum)
     }
 }

@@ -30,7 +30,10 @@ impl Dice for fastrand::Rng {
 
     fn spread(&mut self, range: Range<Duration>) -> Duration {
         // Whole numbers only: floating-point functions differ between platforms, and a seed must not.
-        let (low, high) = (range.start.as_nanos().max(1) as u64, range.end.as_nanos() as u64);
+        let (low, high) = (
+            range.start.as_nanos().max(1) as u64,
+            range.end.as_nanos() as u64,
+        );
         let from = low << self.u32(..=((high - 1) / low).ilog2());
         Duration::from_nanos(self.u64(from..high.min(2 * from)))
     }

@@ -28,7 +28,10 @@ pub enum Promise {
 
 impl Promise {
     pub fn fail(self, details: impl Into<String>) -> ! {
-        resume_unwind(Box::new(Failure { broken: self, details: details.into() }))
+        resume_unwind(Box::new(Failure {
+            broken: self,
+            details: details.into(),
+        }))
     }
 }
 
@@ -36,8 +39,13 @@ impl Failure {
     pub fn catch<T>(work: impl FnOnce() -> T) -> Result<T, Failure> {
         catch_unwind(AssertUnwindSafe(work)).map_err(|payload| {
             let text = payload.downcast_ref::<&str>().map(|text| text.to_string());
-            let details = text.or_else(|| payload.downcast_ref::<String>().cloned()).unwrap_or_default();
-            payload.downcast_ref().cloned().unwrap_or(Failure { broken: Promise::NoPanic, details })
+            let details = text
+                .or_else(|| payload.downcast_ref::<String>().cloned())
+                .unwrap_or_default();
+            payload.downcast_ref().cloned().unwrap_or(Failure {
+                broken: Promise::NoPanic,
+                details,
+            })
         })
     }
 }

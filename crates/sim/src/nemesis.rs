@@ -116,7 +116,9 @@ impl Nemesis {
         let (mut rng, timeout) = (world.rng.fork(), world.timeout());
         let odds = rng.pick(&[1, 2, 2, 3, 4]);
         let chosen = FAULTS.iter().filter(|_| rng.one_in(odds));
-        let mut repertoire: Vec<_> = chosen.flat_map(|&(fault, weight)| vec![fault; weight]).collect();
+        let mut repertoire: Vec<_> = chosen
+            .flat_map(|&(fault, weight)| vec![fault; weight])
+            .collect();
         repertoire.extend([rng.pick(&[Fault::Kill, Fault::Pause, Fault::Isolate]); 3]);
         Nemesis {
             repertoire,
@@ -156,12 +158,18 @@ impl Nemesis {
             *sent += 1;
             is_ambush
                 && packet.to != OPERATOR
-                && self.rng.one_in(sent.saturating_mul(*sent / 16 + 1).saturating_add(2))
+                && self
+                    .rng
+                    .one_in(sent.saturating_mul(*sent / 16 + 1).saturating_add(2))
         });
-        if let Some(Packet { from, to, message, .. }) = packet {
+        if let Some(Packet {
+            from, to, message, ..
+        }) = packet
+        {
             self.last_kind = kind(&message);
             self.suspects = vec![from, from, to];
-            self.suspects.extend(head_backups(world, self.rng.clone().pick(&[from, to])));
+            self.suspects
+                .extend(head_backups(world, self.rng.clone().pick(&[from, to])));
         } else if self.suspects.is_empty() || self.rng.one_in(3) {
             let slot = world.workload.keys[self.rng.usize(..world.workload.keys.len())].slot;
             let master = world.observer.owner(slot).unwrap_or(0);
@@ -181,11 +189,16 @@ impl Nemesis {
         tracing::info!("FAULT {fault:?} (victim {victim}, {duration:?})");
         match fault {
             Fault::Kill => self.kill(world, victim),
-            Fault::KillSeveral => self.several(world).into_iter().for_each(|id| self.kill(world, id)),
+            Fault::KillSeveral => self
+                .several(world)
+                .into_iter()
+                .for_each(|id| self.kill(world, id)),
             Fault::KillEveryone => world.everyone().for_each(|id| self.kill(world, id)),
             Fault::Stop => {
                 world.stop(victim);
-                [duration, duration * 4].into_iter().for_each(|delay| world.start_after(victim, delay));
+                [duration, duration * 4]
+                    .into_iter()
+                    .for_each(|delay| world.start_after(victim, delay));
             }
             Fault::Drain => {
                 let node = self.node(world);
@@ -196,13 +209,17 @@ impl Nemesis {
                 world.drain(node, cancel);
             }
             Fault::Pause => self.pause(world, victim, duration),
-            Fault::PauseEveryone => world.everyone().for_each(|id| self.pause(world, id, duration)),
+            Fault::PauseEveryone => world
+                .everyone()
+                .for_each(|id| self.pause(world, id, duration)),
             Fault::CutPower => self.cut_power(world, world.processes[victim].machine),
             Fault::CutAllPower => {
                 let machines = world.setup.machines + world.setup.coordinators;
                 (0..machines).for_each(|machine| self.cut_power(world, machine));
             }
-            Fault::Isolate | Fault::Partition | Fault::CutLink => self.cut(world, fault, victim, duration),
+            Fault::Isolate | Fault::Partition | Fault::CutLink => {
+                self.cut(world, fault, victim, duration)
+            }
             Fault::Flap => {
                 for _ in 0..self.rng.u32(2..6) {
                     let period = self.rng.up_to(world.timeout() * 2);
@@ -215,16 +232,24 @@ impl Nemesis {
                 world.obstruct_some(self.rng.pick(&[2, 5, 20, 100]), fate, duration, |_| true);
             }
             Fault::BlockMessageKind => {
-                let seen = self.rng.choice(self.sent.keys()).copied().unwrap_or_default();
-                let (blocked, fate) = (self.rng.pick(&[seen, seen, self.last_kind]), self.fate(world));
+                let seen = self
+                    .rng
+                    .choice(self.sent.keys())
+                    .copied()
+                    .unwrap_or_default();
+                let (blocked, fate) = (
+                    self.rng.pick(&[seen, seen, self.last_kind]),
+                    self.fate(world),
+                );
                 let spared = if self.rng.bool() { victim } else { OPERATOR };
                 world.obstruct(fate, duration, move |packet| {
                     kind(&packet.message) == blocked && packet.to != spared
                 });
             }
-            Fault::FalseHint => {
-                self.several(world).into_iter().for_each(|id| world.hint(id, victim, self.rng.bool()))
-            }
+            Fault::FalseHint => self
+                .several(world)
+                .into_iter()
+                .for_each(|id| world.hint(id, victim, self.rng.bool())),
             Fault::Wipe | Fault::RollBack | Fault::FlipBits | Fault::TroubleDisk => {
                 self.harm_disk(world, fault)
             }
@@ -243,26 +268,41 @@ impl Nemesis {
     }
 
     fn pause(&mut self, world: &mut World, id: Id, duration: Duration) {
-        world.pause(id, self.rng.pick(&[Step::Receive, Step::ReadClock, Step::Poll, Step::Send]), duration);
+        world.pause(
+            id,
+            self.rng
+                .pick(&[Step::Receive, Step::ReadClock, Step::Poll, Step::Send]),
+            duration,
+        );
     }
 
     fn cut_power(&mut self, world: &mut World, machine: usize) {
-        let loses_data = world.setup.durability == Durability::Memory && machine < world.setup.machines;
+        let loses_data =
+            world.setup.durability == Durability::Memory && machine < world.setup.machines;
         if !loses_data || self.budget.spend(machine, true) {
             world.cut_power(machine);
             let downtime = self.duration(world);
-            world.on_machine(machine).into_iter().for_each(|id| world.start_after(id, downtime));
+            world
+                .on_machine(machine)
+                .into_iter()
+                .for_each(|id| world.start_after(id, downtime));
         }
     }
 
     fn cut(&mut self, world: &mut World, fault: Fault, victim: Id, duration: Duration) {
-        let near = if fault == Fault::Partition { self.several(world) } else { vec![victim] };
+        let near = if fault == Fault::Partition {
+            self.several(world)
+        } else {
+            vec![victim]
+        };
         let far = match fault {
             Fault::CutLink if self.rng.one_in(3) => world.coordinators().collect(),
             Fault::CutLink => self.several(world),
             _ => world.everyone().filter(|id| !near.contains(id)).collect(),
         };
-        let (outward, inward) = self.rng.pick(&[(true, true), (true, true), (true, false), (false, true)]);
+        let (outward, inward) =
+            self.rng
+                .pick(&[(true, true), (true, true), (true, false), (false, true)]);
         let fate = self.rng.pick(&[Fate::Lost, Fate::Lost, Fate::Held]);
         tracing::info!(
             "between {near:?} and {far:?}, packets are {fate:?}: outward {outward}, inward {inward}"
@@ -275,20 +315,28 @@ impl Nemesis {
 
     fn harm_disk(&mut self, world: &mut World, fault: Fault) {
         use DiskTrouble::*;
-        let (node, duration, odds) = (self.node(world), self.duration(world), self.rng.pick(&[1, 3, 10]));
+        let (node, duration, odds) = (
+            self.node(world),
+            self.duration(world),
+            self.rng.pick(&[1, 3, 10]),
+        );
         let machine = world.processes[node].machine;
         match fault {
             Fault::Wipe if self.budget.spend(machine, true) => {
                 world.wipe(node);
                 world.start_after(node, duration);
             }
-            Fault::RollBack if self.old_disks.contains_key(&node) && self.budget.spend(machine, false) => {
+            Fault::RollBack
+                if self.old_disks.contains_key(&node) && self.budget.spend(machine, false) =>
+            {
                 world.replace_disk(node, self.old_disks[&node].clone());
                 world.start_after(node, duration);
             }
             Fault::FlipBits if self.budget.spend(machine, false) => {
-                let files =
-                    world.processes[node].disk.files().map(|(name, bytes)| (name.clone(), bytes.len()));
+                let files = world.processes[node]
+                    .disk
+                    .files()
+                    .map(|(name, bytes)| (name.clone(), bytes.len()));
                 for (name, length) in files.collect::<Vec<_>>() {
                     if length > 0 && self.rng.one_in(odds) {
                         world.flip_bit(node, &name, self.rng.usize(..length));
@@ -297,7 +345,11 @@ impl Nemesis {
             }
             Fault::TroubleDisk => {
                 let slow = Slow(self.rng.pick(&[10, 100, 1000]));
-                let stuck = Stuck(self.rng.pick(&[DiskLane::Head, DiskLane::Read, DiskLane::Background]));
+                let stuck =
+                    Stuck(
+                        self.rng
+                            .pick(&[DiskLane::Head, DiskLane::Read, DiskLane::Background]),
+                    );
                 let trouble = self.rng.pick(&[
                     slow,
                     stuck,
@@ -306,7 +358,8 @@ impl Nemesis {
                     FailingReads(odds),
                     FailingSyncs(odds),
                 ]);
-                if !matches!(trouble, FailingReads(_) | FailingSyncs(_)) || self.budget.spend(machine, false)
+                if !matches!(trouble, FailingReads(_) | FailingSyncs(_))
+                    || self.budget.spend(machine, false)
                 {
                     world.trouble_disk(node, trouble, duration);
                 }
@@ -317,7 +370,13 @@ impl Nemesis {
 
     fn fate(&mut self, world: &World) -> Fate {
         let delay = self.rng.spread(world.timeout() / 100..world.timeout() * 8);
-        self.rng.pick(&[Fate::Lost, Fate::Lost, Fate::Held, Fate::Delayed(delay), Fate::Repeated(delay)])
+        self.rng.pick(&[
+            Fate::Lost,
+            Fate::Lost,
+            Fate::Held,
+            Fate::Delayed(delay),
+            Fate::Repeated(delay),
+        ])
     }
 
     fn duration(&mut self, world: &World) -> Duration {
@@ -326,7 +385,11 @@ impl Nemesis {
     }
 
     fn victim(&mut self, world: &World) -> Id {
-        if self.rng.one_in(4) { self.rng.usize(world.everyone()) } else { self.rng.pick(&self.suspects) }
+        if self.rng.one_in(4) {
+            self.rng.usize(world.everyone())
+        } else {
+            self.rng.pick(&self.suspects)
+        }
     }
 
     fn node(&mut self, world: &World) -> Id {
@@ -336,13 +399,19 @@ impl Nemesis {
     }
 
     fn several(&mut self, world: &World) -> Vec<Id> {
-        (0..self.rng.usize(1..6)).map(|_| self.victim(world)).collect()
+        (0..self.rng.usize(1..6))
+            .map(|_| self.victim(world))
+            .collect()
     }
 }
 
 fn head_backups(world: &World, node: Id) -> Vec<Id> {
-    let head = world.observer.log_of(node).and_then(|log| world.observer.head(log));
-    head.map(|head| world.observer.backups(head)).unwrap_or_default()
+    let head = world
+        .observer
+        .log_of(node)
+        .and_then(|log| world.observer.head(log));
+    head.map(|head| world.observer.backups(head))
+        .unwrap_or_default()
 }
 
 /// Tells the variants of messages apart without listing them, so that new ones are aimed at too.

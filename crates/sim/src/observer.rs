@@ -61,7 +61,9 @@ impl Observer {
     }
 
     pub fn owner(&self, slot: Slot) -> Option<Id> {
-        Some(id_of(self.map.owner(self.map.tenure_of(slot)?)?.profile.peer_addr))
+        Some(id_of(
+            self.map.owner(self.map.tenure_of(slot)?)?.profile.peer_addr,
+        ))
     }
 
     pub fn coordinator(&self) -> Option<Id> {
@@ -86,8 +88,14 @@ impl Observer {
     }
 
     pub fn backups(&self, head: &Head) -> Vec<Id> {
-        let members = head.open.backups.iter().filter_map(|backup| self.map.members.get(backup));
-        members.map(|member| id_of(member.profile.peer_addr)).collect()
+        let members = head
+            .open
+            .backups
+            .iter()
+            .filter_map(|backup| self.map.members.get(backup));
+        members
+            .map(|member| id_of(member.profile.peer_addr))
+            .collect()
     }
 
     /// The two cases in which the design lets a log stay incomplete although only two disks were harmed.
@@ -101,43 +109,72 @@ impl Observer {
             };
             let harmed = self.machines(|id, _| self.damaged[id] >= head.opened_at);
             let mut moments = self.short_handed.get(&lost.log).into_iter().flatten();
-            return moments
-                .any(|Hands { up, able }| able.is_subset(&harmed) && up.intersection(&harmed).count() >= 2);
+            return moments.any(|Hands { up, able }| {
+                able.is_subset(&harmed) && up.intersection(&harmed).count() >= 2
+            });
         }
         // Rule 4: one copy of a head proves nothing once its backup has restarted.
-        heads.filter(|head| head.open.backups.len() == COPIES).any(|head| {
-            let backups = self.backups(head);
-            let damaged = backups.iter().filter(|&&id| self.damaged[id] >= head.opened_at).count();
-            damaged >= 2 && backups.iter().all(|&id| self.damaged[id].max(self.ended[id]) >= head.opened_at)
-        })
+        heads
+            .filter(|head| head.open.backups.len() == COPIES)
+            .any(|head| {
+                let backups = self.backups(head);
+                let damaged = backups
+                    .iter()
+                    .filter(|&&id| self.damaged[id] >= head.opened_at)
+                    .count();
+                damaged >= 2
+                    && backups
+                        .iter()
+                        .all(|&id| self.damaged[id].max(self.ended[id]) >= head.opened_at)
+            })
     }
 
     /// Notes the dead logs that await their ends while fewer than three machines can store them.
     pub(crate) fn count_hands(&mut self, now: Time) {
         let able = self.machines(|id, is_up| is_up && self.unwritable_until[id] <= now);
         if able.len() < COPIES {
-            let hands = Hands { up: self.machines(|_, is_up| is_up), able };
-            for &log in self.deaths.iter().filter(|log| !self.recorded.contains(log)) {
-                self.short_handed.entry(log).or_default().insert(hands.clone());
+            let hands = Hands {
+                up: self.machines(|_, is_up| is_up),
+                able,
+            };
+            for &log in self
+                .deaths
+                .iter()
+                .filter(|log| !self.recorded.contains(log))
+            {
+                self.short_handed
+                    .entry(log)
+                    .or_default()
+                    .insert(hands.clone());
             }
         }
     }
 
     pub(crate) fn process_sends(&mut self, now: Time, packet: &Packet) {
         match &packet.message {
-            Message::Node(ToNode::Map { since, version, changes })
-                if (*since..*version).contains(&self.map.version) =>
-            {
+            Message::Node(ToNode::Map {
+                since,
+                version,
+                changes,
+            }) if (*since..*version).contains(&self.map.version) => {
                 let changes: Vec<MapChange> = decode(changes).expect("a coordinator encoded them");
                 changes.iter().for_each(|change| self.apply(change));
                 self.map.version = *version;
                 self.count_hands(now);
             }
-            Message::Master(ToMaster::Manifest { source, .. }) => drop(self.recorded.insert(*source)),
+            Message::Master(ToMaster::Manifest { source, .. }) => {
+                drop(self.recorded.insert(*source))
+            }
             Message::Backup(ToBackup::Open(open)) => {
                 let heads = self.heads.entry(open.log).or_default();
-                if heads.last().is_none_or(|head| head.open.segment < open.segment) {
-                    heads.push(Head { open: open.clone(), opened_at: now });
+                if heads
+                    .last()
+                    .is_none_or(|head| head.open.segment < open.segment)
+                {
+                    heads.push(Head {
+                        open: open.clone(),
+                        opened_at: now,
+                    });
                 }
             }
             Message::Backup(ToBackup::Append(append)) if !append.records.is_empty() => {
@@ -155,12 +192,15 @@ impl Observer {
             Input::Message {
                 from,
                 message:
-                    message @ (Message::Backup(ToBackup::Append(_)) | Message::Master(ToMaster::Ack { .. })),
+                    message @ (Message::Backup(ToBackup::Append(_))
+                    | Message::Master(ToMaster::Ack { .. })),
                 ..
             } => {
                 tracing::trace!("from {}: {message:?}", id_of(*from));
             }
-            Input::Message { from, message, .. } => tracing::debug!("from {}: {message:?}", id_of(*from)),
+            Input::Message { from, message, .. } => {
+                tracing::debug!("from {}: {message:?}", id_of(*from))
+            }
             Input::Disk(_) => {}
             other => tracing::debug!("{other:?}"),
         }
@@ -173,8 +213,14 @@ impl Observer {
     }
 
     fn machines(&self, chosen: impl Fn(Id, bool) -> bool) -> BTreeSet<String> {
-        let members = self.map.members.values().filter(|it| chosen(id_of(it.profile.peer_addr), it.up));
-        members.map(|member| member.profile.machine.clone()).collect()
+        let members = self
+            .map
+            .members
+            .values()
+            .filter(|it| chosen(id_of(it.profile.peer_addr), it.up));
+        members
+            .map(|member| member.profile.machine.clone())
+            .collect()
     }
 
     fn apply(&mut self, change: &MapChange) {

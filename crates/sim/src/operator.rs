@@ -24,12 +24,18 @@ impl World {
         self.observer.admin_replies.clear();
         self.tell(request);
         self.run_for(self.timeout() / 4);
-        self.observer.admin_replies.drain(..).find(|reply| !matches!(reply, AdminReply::NotActive(_)))
+        self.observer
+            .admin_replies
+            .drain(..)
+            .find(|reply| !matches!(reply, AdminReply::NotActive(_)))
     }
 
     /// Does not wait for an answer.
     pub fn drain(&mut self, node: Id, cancel: bool) {
-        self.tell(&AdminRequest::Drain { node: self.processes[node].name.clone(), cancel });
+        self.tell(&AdminRequest::Drain {
+            node: self.processes[node].name.clone(),
+            cancel,
+        });
     }
 
     pub fn status(&mut self) -> Option<Status> {
@@ -48,20 +54,28 @@ impl World {
     }
 
     pub fn read_keys(&mut self, wanted: impl Fn(&Key) -> bool) {
-        let requests: Vec<_> = self.keys(wanted).into_iter().map(|key| self.workload.read(key)).collect();
+        let requests: Vec<_> = self
+            .keys(wanted)
+            .into_iter()
+            .map(|key| self.workload.read(key))
+            .collect();
         let client = self.begin(&requests);
         self.finish(client, self.patience());
     }
 
     pub fn write_keys(&mut self, wanted: impl Fn(&Key) -> bool) {
         let keys = self.keys(wanted).into_iter();
-        let requests: Vec<_> = keys.map(|key| self.workload.write(key, &mut self.rng)).collect();
+        let requests: Vec<_> = keys
+            .map(|key| self.workload.write(key, &mut self.rng))
+            .collect();
         let client = self.begin(&requests);
         self.finish(client, self.patience());
     }
 
     pub fn keys(&self, wanted: impl Fn(&Key) -> bool) -> Vec<usize> {
-        (0..self.workload.keys.len()).filter(|&key| wanted(&self.workload.keys[key])).collect()
+        (0..self.workload.keys.len())
+            .filter(|&key| wanted(&self.workload.keys[key]))
+            .collect()
     }
 
     /// Every key must be readable and writable, and the cluster as safe as a new one. Logs may stay
@@ -71,8 +85,10 @@ impl World {
         self.read_keys(|_| true);
         let crowded = self.setup.crowded;
         let is_ballast = |key: &Key| crowded && key.kind == KeyKind::Cold;
-        let deletions =
-            self.keys(is_ballast).into_iter().map(|key| Request { key, command: Command::Delete });
+        let deletions = self.keys(is_ballast).into_iter().map(|key| Request {
+            key,
+            command: Command::Delete,
+        });
         self.begin(&deletions.collect::<Vec<_>>());
         (0..self.clients.len()).for_each(|client| drop(self.finish(client, self.patience())));
         self.write_keys(|key| !is_ballast(key));
@@ -89,8 +105,13 @@ impl World {
         self.end_faults();
         self.store_has_gone_back = true;
         let have_stopped = |world: &World| !world.coordinators().any(|id| world.is_running(id));
-        if !self.run_until(self.patience(), have_stopped) || self.exits.iter().any(|(_, exit)| exit.is_ok()) {
-            Promise::Stability.fail(format!("a coordinator accepts an old store; exits: {:?}", self.exits));
+        if !self.run_until(self.patience(), have_stopped)
+            || self.exits.iter().any(|(_, exit)| exit.is_ok())
+        {
+            Promise::Stability.fail(format!(
+                "a coordinator accepts an old store; exits: {:?}",
+                self.exits
+            ));
         }
         (self.store, self.store_has_gone_back) = (present, false);
     }
@@ -100,22 +121,36 @@ impl World {
         loop {
             // One that was asked to stop may have taken its time.
             self.everyone().for_each(|id| self.start(id));
-            let draining = self.observer.map.up().filter(|member| member.duty == Duty::Draining);
-            for node in draining.map(|member| id_of(member.profile.peer_addr)).collect::<Vec<_>>() {
+            let draining = self
+                .observer
+                .map
+                .up()
+                .filter(|member| member.duty == Duty::Draining);
+            for node in draining
+                .map(|member| id_of(member.profile.peer_addr))
+                .collect::<Vec<_>>()
+            {
                 self.drain(node, true);
             }
             let status = self.status();
-            let Err(complaint) = self.check_health(status.as_ref()) else { return };
+            let Err(complaint) = self.check_health(status.as_ref()) else {
+                return;
+            };
             tracing::info!("not healthy yet: {complaint}");
             let incomplete = status.map(|status| status.incomplete).unwrap_or_default();
-            let is_excused = |lost: &IncompleteLog| may_have_lost || self.observer.is_known_limit(lost);
+            let is_excused =
+                |lost: &IncompleteLog| may_have_lost || self.observer.is_known_limit(lost);
             if incomplete.is_empty() {
                 complete_at = self.now;
             } else if self.now - complete_at > self.timeout() * LOST_AFTER
                 && incomplete.iter().all(is_excused)
             {
                 self.accept_losses(&incomplete);
-                self.observer.known_limits_met += if may_have_lost { 0 } else { incomplete.len() as u64 };
+                self.observer.known_limits_met += if may_have_lost {
+                    0
+                } else {
+                    incomplete.len() as u64
+                };
                 (deadline, complete_at) = (self.now + self.patience(), self.now);
             }
             if self.now > deadline {
@@ -125,7 +160,12 @@ impl World {
     }
 
     fn check_health(&self, status: Option<&Status>) -> Result<(), String> {
-        let is_stopping = |place: &&Place| place.process.as_ref().is_none_or(|process| process.may_exit);
+        let is_stopping = |place: &&Place| {
+            place
+                .process
+                .as_ref()
+                .is_none_or(|process| process.may_exit)
+        };
         if let Some(place) = self.processes.iter().find(is_stopping) {
             return Err(format!("{} has yet to stop and start again", place.name));
         }
@@ -133,13 +173,25 @@ impl World {
         if !status.incomplete.is_empty() {
             let mut logs: Vec<_> = status.incomplete.iter().collect();
             logs.sort_by_key(|lost| self.observer.is_known_limit(lost));
-            let IncompleteLog { log, end_proven, missing_segments, .. } = logs[0];
-            let what =
-                if *end_proven { format!("lacks {missing_segments:?}") } else { "has no proven end".into() };
+            let IncompleteLog {
+                log,
+                end_proven,
+                missing_segments,
+                ..
+            } = logs[0];
+            let what = if *end_proven {
+                format!("lacks {missing_segments:?}")
+            } else {
+                "has no proven end".into()
+            };
             return Err(format!("log {log} {what} ({} incomplete)", logs.len()));
         }
         if status.nodes.len() < self.setup.nodes || status.slots_served < SLOT_COUNT {
-            return Err(format!("{} nodes serve {} slots", status.nodes.len(), status.slots_served));
+            return Err(format!(
+                "{} nodes serve {} slots",
+                status.nodes.len(),
+                status.slots_served
+            ));
         }
         for node in &status.nodes {
             let is_well = node.health.is_some_and(|health| !health.is_copying());
@@ -150,17 +202,28 @@ impl World {
                 ));
             }
         }
-        if let Some(tenure) = self.observer.map.tenures().find(|tenure| !tenure.sources.is_empty()) {
+        if let Some(tenure) = self
+            .observer
+            .map
+            .tenures()
+            .find(|tenure| !tenure.sources.is_empty())
+        {
             return Err(format!("sources are left: {tenure:?}"));
         }
         self.audit_replicas()
     }
 
     fn accept_losses(&mut self, incomplete: &[IncompleteLog]) {
-        let is_lost =
-            |key: &Key| incomplete.iter().flat_map(|lost| &lost.slots).any(|slots| slots.contains(key.slot));
+        let is_lost = |key: &Key| {
+            incomplete
+                .iter()
+                .flat_map(|lost| &lost.slots)
+                .any(|slots| slots.contains(key.slot))
+        };
         self.read_keys(|key| !is_lost(key));
-        self.keys(is_lost).into_iter().for_each(|key| self.forfeit(key));
+        self.keys(is_lost)
+            .into_iter()
+            .for_each(|key| self.forfeit(key));
         for lost in incomplete {
             tracing::info!("the operator accepts the loss of {lost:?}");
             self.observer.losses_accepted += 1;
@@ -171,7 +234,12 @@ impl World {
     fn tell(&mut self, request: &AdminRequest) {
         for to in self.coordinators() {
             let message = ToCoordinator::Admin(request.clone()).into();
-            self.transmit(Box::new(Packet { from: OPERATOR, to, cluster: ClusterId::UNKNOWN, message }));
+            self.transmit(Box::new(Packet {
+                from: OPERATOR,
+                to,
+                cluster: ClusterId::UNKNOWN,
+                message,
+            }));
         }
     }
 

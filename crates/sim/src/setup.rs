@@ -51,15 +51,28 @@ impl Setup {
         let setup = Setup {
             seed,
             nodes,
-            machines: if rng.one_in(3) { rng.usize(4..=nodes) } else { nodes },
-            masters: if rng.bool() { rng.usize(1..=nodes) } else { nodes },
+            machines: if rng.one_in(3) {
+                rng.usize(4..=nodes)
+            } else {
+                nodes
+            },
+            masters: if rng.bool() {
+                rng.usize(1..=nodes)
+            } else {
+                nodes
+            },
             coordinators: rng.pick(&[1, 2, 3, 3]),
             segment_bytes,
             memory_bytes: segment_bytes as u64 * rng.pick(&[32, 40, 64]),
             absorb: rng.usize(0..=2),
             rebalance: rng.bool(),
-            disk_rate: segments_a_timeout * segment_bytes as u64 * 1000 / failure_timeout.as_millis() as u64,
-            durability: if rng.one_in(3) { Durability::Memory } else { Durability::Disk },
+            disk_rate: segments_a_timeout * segment_bytes as u64 * 1000
+                / failure_timeout.as_millis() as u64,
+            durability: if rng.one_in(3) {
+                Durability::Memory
+            } else {
+                Durability::Disk
+            },
             timing: Timing { failure_timeout },
             scrub_timeouts: rng.pick(&[2, 8, 16]),
             network_latency: rng.spread(failure_timeout / 4000..failure_timeout / 60),
@@ -77,7 +90,13 @@ impl Setup {
             return setup;
         }
         let (memory_bytes, value_bytes_max) = (segment_bytes as u64 * 32, segment_bytes / 5);
-        Setup { memory_bytes, value_bytes_max, cold_keys: 300, slots_used: 1, ..setup }
+        Setup {
+            memory_bytes,
+            value_bytes_max,
+            cold_keys: 300,
+            slots_used: 1,
+            ..setup
+        }
     }
 
     /// A quick, roomy cluster with a machine for each node, in which only a script makes trouble.

@@ -31,7 +31,10 @@ const REPLAY_EVERY: u64 = 50;
 impl Sweep {
     /// Calls `progress` after each seed.
     pub fn run(&self, progress: impl Fn(u64, &Findings) + Sync) -> Findings {
-        let (next, findings) = (AtomicU64::new(self.seeds.start), Mutex::new(Findings::default()));
+        let (next, findings) = (
+            AtomicU64::new(self.seeds.start),
+            Mutex::new(Findings::default()),
+        );
         let work = || {
             Mutant::activate(self.mutant);
             while let seed = next.fetch_add(1, Ordering::Relaxed)
@@ -47,13 +50,19 @@ impl Sweep {
             }
         };
         std::thread::scope(|scope| (0..self.threads).for_each(|_| drop(scope.spawn(work))));
-        findings.into_inner().expect("no thread panics with the lock")
+        findings
+            .into_inner()
+            .expect("no thread panics with the lock")
     }
 }
 
 impl Findings {
     pub fn marks_missed(&self) -> Vec<Mark> {
-        Mark::ALL.iter().copied().filter(|mark| !self.marks.contains_key(mark)).collect()
+        Mark::ALL
+            .iter()
+            .copied()
+            .filter(|mark| !self.marks.contains_key(mark))
+            .collect()
     }
 
     fn add(&mut self, seed: u64, result: Result<Summary, Failure>) {
@@ -73,7 +82,10 @@ impl Findings {
 fn run_and_replay(seed: u64) -> Result<Summary, Failure> {
     let summary = run_seed(seed)?;
     if seed.is_multiple_of(REPLAY_EVERY) && run_seed(seed)?.fingerprint != summary.fingerprint {
-        return Err(Failure { broken: Promise::Replay, details: "a second run went differently".into() });
+        return Err(Failure {
+            broken: Promise::Replay,
+            details: "a second run went differently".into(),
+        });
     }
     Ok(summary)
 }

@@ -12,9 +12,15 @@ thread_local! {
 
 /// INFO has the faults, DEBUG the clients and most messages, and TRACE everything.
 pub fn traced<T>(level: Level, work: impl FnOnce() -> T) -> T {
-    let timer: fn(&mut Writer) -> std::fmt::Result = |out| write!(out, "{:11.6}", NOW.get().0 as f64 / 1e9);
-    let format = tracing_subscriber::fmt().with_max_level(level).with_timer(timer);
-    let subscriber = format.with_target(false).with_writer(|| ShortLines).finish();
+    let timer: fn(&mut Writer) -> std::fmt::Result =
+        |out| write!(out, "{:11.6}", NOW.get().0 as f64 / 1e9);
+    let format = tracing_subscriber::fmt()
+        .with_max_level(level)
+        .with_timer(timer);
+    let subscriber = format
+        .with_target(false)
+        .with_writer(|| ShortLines)
+        .finish();
     tracing::subscriber::with_default(subscriber, work)
 }
 

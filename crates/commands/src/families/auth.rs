@@ -27,7 +27,9 @@ pub fn auth(request: &mut Request) -> Outcome {
 pub fn log_in(request: &mut Request, name: &[u8], password: &[u8]) -> Outcome {
     let users = &request.shared.config.users;
     if users.is_empty() {
-        return Err(error("ERR AUTH called without any password configured: this node has no users"));
+        return Err(error(
+            "ERR AUTH called without any password configured: this node has no users",
+        ));
     }
     let role = users::role_of(users, name, password);
     request.session.role = Some(role.ok_or(error("WRONGPASS invalid username-password pair"))?);
@@ -39,8 +41,10 @@ pub fn permit(request: &mut Request, command: &Command) -> Outcome {
         (Some(role), Some(needed)) if role < needed => {
             transactions::spoil(request.session);
             let (role, name) = (role.name(), command.name());
-            let text =
-                format!("NOPERM a {role} user has no permissions to run this '{}' command", name.as_str());
+            let text = format!(
+                "NOPERM a {role} user has no permissions to run this '{}' command",
+                name.as_str()
+            );
             Err(Stop::Refused(text.into()))
         }
         (None, Some(_)) => Err(NOT_AUTHENTICATED),

@@ -36,7 +36,9 @@ pub fn cluster(request: &mut Request) -> Outcome {
         ("nodes", []) => nodes,
         ("info", []) => info,
         ("myid", []) => {
-            request.reply.bulk(node_name(request.host.myself().ok_or(NO_MAP)?));
+            request
+                .reply
+                .bulk(node_name(request.host.myself().ok_or(NO_MAP)?));
             return Ok(());
         }
         ("keyslot", [key]) => {
@@ -51,7 +53,14 @@ pub fn cluster(request: &mut Request) -> Outcome {
     if let Some(encoded) = cache.encoded.get(&name) {
         reply.encoded(encoded);
     } else {
-        encode(&Shown { map, myself, ranges: &cache.ranges }, reply);
+        encode(
+            &Shown {
+                map,
+                myself,
+                ranges: &cache.ranges,
+            },
+            reply,
+        );
         cache.encoded.insert(name, reply.written().to_vec());
     }
     Ok(())
@@ -61,15 +70,27 @@ pub fn cluster(request: &mut Request) -> Outcome {
 pub fn my_slots(request: &mut Request) -> Outcome<Vec<SlotRange>> {
     let cache = &mut request.shared.map_replies;
     let (_, myself) = cache.refresh(request.host)?;
-    Ok(cache.ranges.iter().filter(|&&(_, node)| node == myself.id).map(|&(slots, _)| slots).collect())
+    Ok(cache
+        .ranges
+        .iter()
+        .filter(|&&(_, node)| node == myself.id)
+        .map(|&(slots, _)| slots)
+        .collect())
 }
 
 impl MapReplies {
     fn refresh<'h>(&mut self, host: &'h dyn Host) -> Outcome<(&'h ClusterMap, &'h Member)> {
-        let (map, myself) = host.map().filter(|map| map.is_formed()).zip(host.myself()).ok_or(NO_MAP)?;
+        let (map, myself) = host
+            .map()
+            .filter(|map| map.is_formed())
+            .zip(host.myself())
+            .ok_or(NO_MAP)?;
         let of = Some((map.version, myself.id));
         if self.of != of {
-            *self = MapReplies { of, ..MapReplies::default() };
+            *self = MapReplies {
+                of,
+                ..MapReplies::default()
+            };
             for tenure in map.tenures() {
                 let owner = map.owner(tenure).unwrap_or(myself).id;
                 match self.ranges.last_mut() {
@@ -89,7 +110,9 @@ impl Shown<'_> {
 
     fn ranges_by_node(&self) -> BTreeMap<NodeId, Vec<SlotRange>> {
         let mut by_node = BTreeMap::<_, Vec<_>>::new();
-        self.ranges.iter().for_each(|&(slots, node)| by_node.entry(node).or_default().push(slots));
+        self.ranges
+            .iter()
+            .for_each(|&(slots, node)| by_node.entry(node).or_default().push(slots));
         by_node
     }
 }
@@ -124,7 +147,9 @@ fn shards(shown: &Shown, reply: &mut Reply) {
         reply.field("nodes").array(1);
         reply.map(7);
         reply.field("id").bulk(node_name(member));
-        reply.field("port").integer(member.profile.client_addr.port());
+        reply
+            .field("port")
+            .integer(member.profile.client_addr.port());
         reply.field("ip").bulk(&ip);
         reply.field("endpoint").bulk(&ip);
         reply.field("role").bulk("master");
@@ -142,9 +167,22 @@ fn nodes(shown: &Shown, reply: &mut Reply) {
     let print = |member: &Member| {
         let (client, peer) = (member.profile.client_addr, member.profile.peer_addr);
         let addr = format!("{}:{}@{}", client.ip(), client.port(), peer.port());
-        let flags = if member.id == shown.myself.id { "myself,master" } else { "master" };
-        let ranges: String = by_node.get(&member.id).into_iter().flatten().map(print_range).collect();
-        format!("{} {addr} {flags} - 0 0 {} connected{ranges}\n", node_name(member), member.log)
+        let flags = if member.id == shown.myself.id {
+            "myself,master"
+        } else {
+            "master"
+        };
+        let ranges: String = by_node
+            .get(&member.id)
+            .into_iter()
+            .flatten()
+            .map(print_range)
+            .collect();
+        format!(
+            "{} {addr} {flags} - 0 0 {} connected{ranges}\n",
+            node_name(member),
+            member.log
+        )
     };
     reply.text(&shown.map.up().map(print).collect::<String>());
 }
@@ -160,7 +198,10 @@ fn info(shown: &Shown, reply: &mut Reply) {
         ("current_epoch", shown.map.version),
         ("my_epoch", shown.myself.log.0),
     ];
-    let lines: String = counts.iter().map(|(name, count)| format!("cluster_{name}:{count}\r\n")).collect();
+    let lines: String = counts
+        .iter()
+        .map(|(name, count)| format!("cluster_{name}:{count}\r\n"))
+        .collect();
     reply.text(&format!("cluster_state:ok\r\n{lines}"));
 }
 

@@ -46,7 +46,10 @@ pub fn pexpiretime(call: &mut Call) -> Outcome {
 }
 
 pub fn persist(call: &mut Call) -> Outcome {
-    let expiring = call.keys.get(call.args[1])?.filter(|value| value.expires_at_ms.is_some());
+    let expiring = call
+        .keys
+        .get(call.args[1])?
+        .filter(|value| value.expires_at_ms.is_some());
     if let Some(value) = expiring {
         call.keys.put_copy(call.args[1], value, None);
     }
@@ -66,14 +69,22 @@ impl Unit {
     }
 
     pub fn positive_deadline(self, call: &Call, amount: i64) -> Outcome<u64> {
-        if amount > 0 { self.deadline(call, amount) } else { Err(invalid_time(call)) }
+        if amount > 0 {
+            self.deadline(call, amount)
+        } else {
+            Err(invalid_time(call))
+        }
     }
 
     /// In milliseconds since 1970.
     fn deadline(self, call: &Call, amount: i64) -> Outcome<u64> {
         let (origin_ms, step_ms) = self.scale(call);
-        let at_ms = amount.checked_mul(step_ms as i64).and_then(|ms| ms.checked_add_unsigned(origin_ms));
-        at_ms.map(|at_ms| at_ms.max(0) as u64).ok_or_else(|| invalid_time(call))
+        let at_ms = amount
+            .checked_mul(step_ms as i64)
+            .and_then(|ms| ms.checked_add_unsigned(origin_ms));
+        at_ms
+            .map(|at_ms| at_ms.max(0) as u64)
+            .ok_or_else(|| invalid_time(call))
     }
 
     fn scale(self, call: &Call) -> (u64, u64) {
@@ -94,20 +105,32 @@ fn set_expiry(call: &mut Call, unit: Unit) -> Outcome {
             "xx" => if_some = true,
             "gt" => if_later = true,
             "lt" => if_sooner = true,
-            _ => return Err(error_from(format!("ERR Unsupported option {}", excerpt(option)))),
+            _ => {
+                return Err(error_from(format!(
+                    "ERR Unsupported option {}",
+                    excerpt(option)
+                )));
+            }
         }
     }
     if if_none && (if_some || if_later || if_sooner) {
-        return Err(error("ERR NX and XX, GT or LT options at the same time are not compatible"));
+        return Err(error(
+            "ERR NX and XX, GT or LT options at the same time are not compatible",
+        ));
     }
     if if_later && if_sooner {
-        return Err(error("ERR GT and LT options at the same time are not compatible"));
+        return Err(error(
+            "ERR GT and LT options at the same time are not compatible",
+        ));
     }
     let new = unit.deadline(call, integer(call.args[2])?)?;
-    let value = call.keys.get(call.args[1])?.filter(|value| match value.expires_at_ms {
-        None => !if_some && !if_later,
-        Some(old) => !if_none && (!if_later || new > old) && (!if_sooner || new < old),
-    });
+    let value = call
+        .keys
+        .get(call.args[1])?
+        .filter(|value| match value.expires_at_ms {
+            None => !if_some && !if_later,
+            Some(old) => !if_none && (!if_later || new > old) && (!if_sooner || new < old),
+        });
     if let Some(value) = value {
         call.keys.put_copy(call.args[1], value, Some(new));
     }
@@ -117,14 +140,23 @@ fn set_expiry(call: &mut Call, unit: Unit) -> Outcome {
 
 fn get_expiry(call: &mut Call, unit: Unit) -> Outcome {
     let (origin_ms, step_ms) = unit.scale(call);
-    match call.keys.get(call.args[1])?.map(|value| value.expires_at_ms) {
+    match call
+        .keys
+        .get(call.args[1])?
+        .map(|value| value.expires_at_ms)
+    {
         None => call.reply.integer(-2),
         Some(None) => call.reply.integer(-1),
-        Some(Some(at_ms)) => call.reply.integer((at_ms - origin_ms + step_ms / 2) / step_ms),
+        Some(Some(at_ms)) => call
+            .reply
+            .integer((at_ms - origin_ms + step_ms / 2) / step_ms),
     }
     Ok(())
 }
 
 fn invalid_time(call: &Call) -> Stop {
-    error_from(format!("ERR invalid expire time in '{}' command", Keyword::new(call.args[0]).as_str()))
+    error_from(format!(
+        "ERR invalid expire time in '{}' command",
+        Keyword::new(call.args[0]).as_str()
+    ))
 }

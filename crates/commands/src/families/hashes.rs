@@ -48,7 +48,9 @@ pub fn hlen(call: &mut Call) -> Outcome {
 pub fn hgetall(call: &mut Call) -> Outcome {
     let fields = open(call)?.all(&mut call.keys)?;
     call.reply.map(fields.len());
-    fields.iter().for_each(|field| reply_with_field(call.reply, field, true));
+    fields
+        .iter()
+        .for_each(|field| reply_with_field(call.reply, field, true));
     Ok(())
 }
 
@@ -80,7 +82,8 @@ pub fn hmset(call: &mut Call) -> Outcome {
 
 pub fn hsetnx(call: &mut Call) -> Outcome {
     let (mut hash, name) = (open(call)?, call.args[2]);
-    let added = hash.get(&mut call.keys, name)?.is_none() && hash.set(&mut call.keys, name, call.args[3])?;
+    let added = hash.get(&mut call.keys, name)?.is_none()
+        && hash.set(&mut call.keys, name, call.args[3])?;
     call.reply.flag(added);
     Ok(())
 }
@@ -100,7 +103,9 @@ pub fn hgetdel(call: &mut Call) -> Outcome {
         return Err(SYNTAX);
     }
     if integer(call.args[3])? != names.len() as i64 {
-        return Err(error("ERR numfields should be greater than 0 and match the provided number of fields"));
+        return Err(error(
+            "ERR numfields should be greater than 0 and match the provided number of fields",
+        ));
     }
     let mut hash = open(call)?;
     call.reply.array(names.len());
@@ -112,9 +117,18 @@ pub fn hgetdel(call: &mut Call) -> Outcome {
 
 pub fn hincrby(call: &mut Call) -> Outcome {
     let (increment, mut hash) = (integer(call.args[3])?, open(call)?);
-    let old = hash.get(&mut call.keys, call.args[2])?.map_or(Some(0), parse_integer);
-    let sum = checked_sum(old.ok_or(error("ERR hash value is not an integer"))?, increment)?;
-    hash.set(&mut call.keys, call.args[2], itoa::Buffer::new().format(sum).as_bytes())?;
+    let old = hash
+        .get(&mut call.keys, call.args[2])?
+        .map_or(Some(0), parse_integer);
+    let sum = checked_sum(
+        old.ok_or(error("ERR hash value is not an integer"))?,
+        increment,
+    )?;
+    hash.set(
+        &mut call.keys,
+        call.args[2],
+        itoa::Buffer::new().format(sum).as_bytes(),
+    )?;
     call.reply.integer(sum);
     Ok(())
 }
@@ -127,7 +141,9 @@ pub fn hincrbyfloat(call: &mut Call) -> Outcome {
     let mut hash = open(call)?;
     let old = hash.get(&mut call.keys, call.args[2])?.unwrap_or(b"0");
     let old = Decimal::read(&mut call.keys, old)?;
-    let sum = old.ok_or(error("ERR hash value is not a float"))?.add_and_print(increment)?;
+    let sum = old
+        .ok_or(error("ERR hash value is not a float"))?
+        .add_and_print(increment)?;
     hash.set(&mut call.keys, call.args[2], sum.as_bytes())?;
     call.reply.bulk(sum);
     Ok(())
@@ -136,14 +152,29 @@ pub fn hincrbyfloat(call: &mut Call) -> Outcome {
 pub fn hscan(call: &mut Call) -> Outcome {
     let (cursor, hash) = (Scan::cursor(call.args[2])?, open(call)?);
     // Redis does not read the options for a key that is missing.
-    let scan = Scan::parse(if hash.len() == 0 { &[] } else { &call.args[3..] }, Subject::Fields)?;
+    let scan = Scan::parse(
+        if hash.len() == 0 {
+            &[]
+        } else {
+            &call.args[3..]
+        },
+        Subject::Fields,
+    )?;
     let (mut fields, next) = hash.scan(&mut call.keys, cursor as u32, scan.count)?;
-    call.keys.charge(fields.iter().map(|field| scan.matching_work(field.name)).sum())?;
+    call.keys.charge(
+        fields
+            .iter()
+            .map(|field| scan.matching_work(field.name))
+            .sum(),
+    )?;
     fields.retain(|field| scan.matches(field.name));
     call.reply.array(2);
     call.reply.bulk(next.unwrap_or(0).to_string());
-    call.reply.array(fields.len() * (1 + usize::from(scan.with_values)));
-    fields.iter().for_each(|field| reply_with_field(call.reply, field, scan.with_values));
+    call.reply
+        .array(fields.len() * (1 + usize::from(scan.with_values)));
+    fields
+        .iter()
+        .for_each(|field| reply_with_field(call.reply, field, scan.with_values));
     Ok(())
 }
 
@@ -168,7 +199,9 @@ pub fn hrandfield(call: &mut Call) -> Outcome {
     match count {
         None if drawn.is_empty() => call.reply.null(),
         None => {}
-        Some(_) => call.reply.array(drawn.len() * (1 + usize::from(with_values && !nested))),
+        Some(_) => call
+            .reply
+            .array(drawn.len() * (1 + usize::from(with_values && !nested))),
     }
     for field in &drawn {
         if nested {
@@ -182,11 +215,15 @@ pub fn hrandfield(call: &mut Call) -> Outcome {
 /// A negative count allows repeats.
 fn draw<'log>(call: &mut Call<'_, 'log>, count: i64) -> Outcome<Vec<Field<'log>>> {
     let mut fields = open(call)?.all(&mut call.keys)?;
-    let (mut random, wanted) =
-        (fastrand::Rng::with_seed(call.keys.fresh_number()), count.unsigned_abs() as usize);
+    let (mut random, wanted) = (
+        fastrand::Rng::with_seed(call.keys.fresh_number()),
+        count.unsigned_abs() as usize,
+    );
     if count < 0 && !fields.is_empty() {
         call.keys.charge(wanted.saturating_mul(DRAW_WORK))?;
-        return Ok((0..wanted).map(|_| fields[random.usize(..fields.len())]).collect());
+        return Ok((0..wanted)
+            .map(|_| fields[random.usize(..fields.len())])
+            .collect());
     }
     if wanted < fields.len() {
         random.shuffle(&mut fields);

@@ -28,7 +28,8 @@ pub fn exists(call: &mut Call) -> Outcome {
 
 pub fn type_of(call: &mut Call) -> Outcome {
     let value = call.keys.get(call.args[1])?;
-    call.reply.status(value.map_or("none", |value| type_name(value.kind)));
+    call.reply
+        .status(value.map_or("none", |value| type_name(value.kind)));
     Ok(())
 }
 
@@ -45,7 +46,11 @@ pub fn renamenx(call: &mut Call) -> Outcome {
 }
 
 pub fn type_name(kind: Kind) -> &'static str {
-    if kind == Kind::String { "string" } else { "hash" }
+    if kind == Kind::String {
+        "string"
+    } else {
+        "hash"
+    }
 }
 
 fn move_value(call: &mut Call, overwrite: bool) -> Outcome<bool> {

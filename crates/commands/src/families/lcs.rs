@@ -24,12 +24,17 @@ struct Run {
 
 pub fn lcs(call: &mut Call) -> Outcome {
     let values = [call.keys.get(call.args[1])?, call.keys.get(call.args[2])?];
-    if values.iter().flatten().any(|value| value.kind != Kind::String) {
+    if values
+        .iter()
+        .flatten()
+        .any(|value| value.kind != Kind::String)
+    {
         return Err(error("ERR The specified keys must contain string values"));
     }
     let [one, other] = values.map(|value| value.map_or(&[][..], |value| value.bytes));
     let options = parse_options(call)?;
-    call.keys.charge((one.len() + 1) * (other.len() + 1) * CELL_WORK)?;
+    call.keys
+        .charge((one.len() + 1) * (other.len() + 1) * CELL_WORK)?;
     let mut runs = common_runs(one, other);
     let length: usize = runs.iter().map(|run| run.length).sum();
     if options.length_only {
@@ -51,7 +56,11 @@ pub fn lcs(call: &mut Call) -> Outcome {
         }
         call.reply.field("len").integer(length);
     } else {
-        let parts: Vec<_> = runs.iter().rev().map(|run| &one[run.starts[0]..][..run.length]).collect();
+        let parts: Vec<_> = runs
+            .iter()
+            .rev()
+            .map(|run| &one[run.starts[0]..][..run.length])
+            .collect();
         call.reply.bulk(parts.concat());
     }
     Ok(())
@@ -69,7 +78,9 @@ fn parse_options(call: &Call) -> Outcome<Options> {
         }
     }
     if options.length_only && options.positions {
-        return Err(error("ERR If you want both the length and indexes, please just use IDX."));
+        return Err(error(
+            "ERR If you want both the length and indexes, please just use IDX.",
+        ));
     }
     Ok(options)
 }
@@ -79,7 +90,9 @@ fn common_runs(one: &[u8], other: &[u8]) -> Vec<Run> {
     // For each two prefixes, the length of their longest common subsequence.
     let cell = |row: usize, column: usize| row * (other.len() + 1) + column;
     let mut best = vec![0u32; cell(one.len() + 1, 0)];
-    for (row, column) in (0..one.len()).flat_map(|row| (0..other.len()).map(move |column| (row, column))) {
+    for (row, column) in
+        (0..one.len()).flat_map(|row| (0..other.len()).map(move |column| (row, column)))
+    {
         best[cell(row + 1, column + 1)] = if one[row] == other[column] {
             best[cell(row, column)] + 1
         } else {
@@ -89,9 +102,14 @@ fn common_runs(one: &[u8], other: &[u8]) -> Vec<Run> {
     let (mut runs, mut row, mut column) = (Vec::<Run>::new(), one.len(), other.len());
     while row > 0 && column > 0 {
         if one[row - 1] == other[column - 1] {
-            let longer = runs.pop_if(|run| run.starts == [row, column]).map_or(1, |run| run.length + 1);
+            let longer = runs
+                .pop_if(|run| run.starts == [row, column])
+                .map_or(1, |run| run.length + 1);
             (row, column) = (row - 1, column - 1);
-            runs.push(Run { starts: [row, column], length: longer });
+            runs.push(Run {
+                starts: [row, column],
+                length: longer,
+            });
         } else if best[cell(row - 1, column)] > best[cell(row, column - 1)] {
             row -= 1;
         } else {

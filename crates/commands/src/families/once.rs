@@ -21,14 +21,20 @@ pub fn once(request: &mut Request) -> Outcome {
     }
     transactions::forbid_in_transaction(request)?;
     let (id, slot) = (parse_id(request)?, command.slot(args)?);
-    let (Run::Keys(run), Some(_)) = (command.run, slot) else { return Err(NOT_WRAPPABLE) };
-    request.on_slot(slot, |call| receipts::run_once(call, Some(id), |call| call.run(run, args)))
+    let (Run::Keys(run), Some(_)) = (command.run, slot) else {
+        return Err(NOT_WRAPPABLE);
+    };
+    request.on_slot(slot, |call| {
+        receipts::run_once(call, Some(id), |call| call.run(run, args))
+    })
 }
 
 fn parse_id<'a>(request: &Request<'a>) -> Outcome<RequestId<'a>> {
     let number = |digits: &[u8]| {
         let number = parse_integer(digits).and_then(|number| u64::try_from(number).ok());
-        number.ok_or(refused("ERR seq, acked, sent-ms and tenure must be whole numbers"))
+        number.ok_or(refused(
+            "ERR seq, acked, sent-ms and tenure must be whole numbers",
+        ))
     };
     let mut sent = request.args[4].splitn(2, |&byte| byte == b'@');
     let id = RequestId {

@@ -42,7 +42,10 @@ struct Found<'a> {
 
 pub fn dbsize(request: &mut Request) -> Outcome {
     let mut keys = 0;
-    for slot in my_slots(request)?.into_iter().flat_map(|slots| slots.iter()) {
+    for slot in my_slots(request)?
+        .into_iter()
+        .flat_map(|slots| slots.iter())
+    {
         request.admit_whole_slot(slot)?;
         keys += request.host.log().key_count(slot);
     }
@@ -65,7 +68,10 @@ pub fn keys(request: &mut Request) -> Outcome {
     let (found, None) = walk(request, 0, KEYS_ENTRIES_MAX)? else {
         return Err(error("ERR this node has too many keys for KEYS: use SCAN"));
     };
-    let scan = Scan { pattern: Some(request.args[1]), ..Scan::parse(&[], Subject::Keys)? };
+    let scan = Scan {
+        pattern: Some(request.args[1]),
+        ..Scan::parse(&[], Subject::Keys)?
+    };
     let keys = select(request, found, &scan)?;
     request.reply.bulks(&keys);
     Ok(())
@@ -80,7 +86,9 @@ pub fn flushall(request: &mut Request) -> Outcome {
         _ => return Err(SYNTAX),
     }
     if !request.shared.config.allow_flush {
-        return Err(error("ERR flushing is disabled: start the node with --allow-flush"));
+        return Err(error(
+            "ERR flushing is disabled: start the node with --allow-flush",
+        ));
     }
     let cursor = request.session.flush_cursor.unwrap_or(0);
     let (found, next) = walk(request, cursor, FLUSH_ENTRIES_PER_STEP)?;
@@ -102,11 +110,19 @@ pub fn flushall(request: &mut Request) -> Outcome {
 
 impl<'a> Scan<'a> {
     pub fn cursor(argument: &[u8]) -> Outcome<u64> {
-        str::from_utf8(argument).ok().and_then(|text| text.parse().ok()).ok_or(error("ERR invalid cursor"))
+        str::from_utf8(argument)
+            .ok()
+            .and_then(|text| text.parse().ok())
+            .ok_or(error("ERR invalid cursor"))
     }
 
     pub fn parse(mut args: Args<'a>, subject: Subject) -> Outcome<Scan<'a>> {
-        let mut scan = Scan { count: 10, with_values: true, pattern: None, type_name: None };
+        let mut scan = Scan {
+            count: 10,
+            with_values: true,
+            pattern: None,
+            type_name: None,
+        };
         while let Some(word) = args.split_off_first() {
             let mut value = || args.split_off_first().copied().ok_or(SYNTAX);
             match (Keyword::new(word).as_str(), subject) {
@@ -127,12 +143,14 @@ impl<'a> Scan<'a> {
     }
 
     pub fn matches(&self, name: &[u8]) -> bool {
-        self.pattern.is_none_or(|pattern| glob::matches(pattern, name))
+        self.pattern
+            .is_none_or(|pattern| glob::matches(pattern, name))
     }
 
     /// The most that [`Self::matches`] can cost.
     pub fn matching_work(&self, name: &[u8]) -> usize {
-        self.pattern.map_or(0, |pattern| pattern.len() * (name.len() + 1) * MATCH_WORK)
+        self.pattern
+            .map_or(0, |pattern| pattern.len() * (name.len() + 1) * MATCH_WORK)
     }
 }
 
@@ -140,16 +158,25 @@ fn known_type(name: &[u8]) -> Outcome<Keyword> {
     let keyword = Keyword::new(name);
     match keyword.as_str() {
         "string" | "hash" | "list" | "set" | "zset" | "stream" => Ok(keyword),
-        _ => Err(error_from(format!("ERR unknown type name '{}'", excerpt(name)))),
+        _ => Err(error_from(format!(
+            "ERR unknown type name '{}'",
+            excerpt(name)
+        ))),
     }
 }
 
 /// The keys among about `count` entries from `cursor` on, and the cursor to go on from.
-fn walk<'a>(request: &mut Request<'a>, cursor: u64, count: usize) -> Outcome<(Vec<Found<'a>>, Option<u64>)> {
+fn walk<'a>(
+    request: &mut Request<'a>,
+    cursor: u64,
+    count: usize,
+) -> Outcome<(Vec<Found<'a>>, Option<u64>)> {
     let (arena, wall_ms) = (request.arena, request.clock.wall_ms);
     let (mut found, mut visited, mut key_bytes) = (Vec::new(), 0, 0);
     for slots in my_slots(request)? {
-        for slot in (slots.first.index().max((cursor >> 32) as usize)..=slots.last.index()).map(Slot::at) {
+        for slot in
+            (slots.first.index().max((cursor >> 32) as usize)..=slots.last.index()).map(Slot::at)
+        {
             request.admit_whole_slot(slot)?;
             let start = (slot.index() as u64) << 32;
             let mut next = Some(cursor.saturating_sub(start) as u32);
@@ -157,20 +184,23 @@ fn walk<'a>(request: &mut Request<'a>, cursor: u64, count: usize) -> Outcome<(Ve
                 if visited >= count || key_bytes > REQUEST_WORK_MAX / 8 {
                     return Ok((found, Some(start | u64::from(from))));
                 }
-                next = request.host.log().scan(slot, from, (count - visited).min(64), |entry| {
-                    visited += 1;
-                    request.tally.work += LOOKUP_WORK;
-                    if entry.kind.is_key() {
-                        key_bytes += entry.key.len();
-                        let is_expired = entry.expires_at_ms.is_some_and(|at| at <= wall_ms);
-                        found.push(Found {
-                            slot,
-                            key: arena.alloc_slice_copy(entry.key),
-                            kind: entry.kind,
-                            is_expired,
-                        });
-                    }
-                });
+                next = request
+                    .host
+                    .log()
+                    .scan(slot, from, (count - visited).min(64), |entry| {
+                        visited += 1;
+                        request.tally.work += LOOKUP_WORK;
+                        if entry.kind.is_key() {
+                            key_bytes += entry.key.len();
+                            let is_expired = entry.expires_at_ms.is_some_and(|at| at <= wall_ms);
+                            found.push(Found {
+                                slot,
+                                key: arena.alloc_slice_copy(entry.key),
+                                kind: entry.kind,
+                                is_expired,
+                            });
+                        }
+                    });
             }
         }
     }
@@ -178,16 +208,35 @@ fn walk<'a>(request: &mut Request<'a>, cursor: u64, count: usize) -> Outcome<(Ve
 }
 
 /// The keys that have not expired, and match the scan's pattern and type.
-fn select<'a>(request: &mut Request<'a>, found: Vec<Found<'a>>, scan: &Scan) -> Outcome<Vec<&'a [u8]>> {
-    if found.iter().map(|found| scan.matching_work(found.key)).sum::<usize>() > REQUEST_WORK_MAX {
+fn select<'a>(
+    request: &mut Request<'a>,
+    found: Vec<Found<'a>>,
+    scan: &Scan,
+) -> Outcome<Vec<&'a [u8]>> {
+    if found
+        .iter()
+        .map(|found| scan.matching_work(found.key))
+        .sum::<usize>()
+        > REQUEST_WORK_MAX
+    {
         return Err(TOO_MUCH);
     }
     let mut keys = Vec::new();
-    for Found { slot, key, kind, is_expired } in found {
+    for Found {
+        slot,
+        key,
+        kind,
+        is_expired,
+    } in found
+    {
         if is_expired {
             // Leaving it out says that it is gone, which looking at it makes true for good.
             request.on_slot(Some(slot), |call| call.keys.get(key).map(drop))?;
-        } else if scan.matches(key) && scan.type_name.is_none_or(|name| name.as_str() == type_name(kind)) {
+        } else if scan.matches(key)
+            && scan
+                .type_name
+                .is_none_or(|name| name.as_str() == type_name(kind))
+        {
             keys.push(key);
         }
     }

@@ -16,22 +16,32 @@ type Section = (&'static str, Vec<(&'static str, String)>);
 
 pub fn time(call: &mut Call) -> Outcome {
     let wall_ms = call.keys.wall_ms;
-    call.reply.bulks(&[wall_ms / 1000, wall_ms % 1000 * 1000].map(|number| number.to_string()));
+    call.reply
+        .bulks(&[wall_ms / 1000, wall_ms % 1000 * 1000].map(|number| number.to_string()));
     Ok(())
 }
 
 pub fn info(request: &mut Request) -> Outcome {
-    let asked: Vec<_> = request.args[1..].iter().map(|name| Keyword::new(name)).collect();
+    let asked: Vec<_> = request.args[1..]
+        .iter()
+        .map(|name| Keyword::new(name))
+        .collect();
     let is_asked = |title: &str| {
         let names = ["all", "default", "everything", &title.to_lowercase()];
         asked.is_empty() || asked.iter().any(|name| names.contains(&name.as_str()))
     };
     let print = |(title, lines): Section| {
-        let lines: String = lines.iter().map(|(name, value)| format!("{name}:{value}\r\n")).collect();
+        let lines: String = lines
+            .iter()
+            .map(|(name, value)| format!("{name}:{value}\r\n"))
+            .collect();
         format!("# {title}\r\n{lines}")
     };
-    let sections: Vec<_> =
-        sections(request).into_iter().filter(|(title, _)| is_asked(title)).map(print).collect();
+    let sections: Vec<_> = sections(request)
+        .into_iter()
+        .filter(|(title, _)| is_asked(title))
+        .map(print)
+        .collect();
     request.reply.text(&sections.join("\r\n"));
     Ok(())
 }
@@ -42,23 +52,38 @@ pub fn config(request: &mut Request) -> Outcome {
         ("get", patterns @ [_, ..]) => {
             let mut settings = vec![
                 ("disk-rate", request.host.disk_rate().to_string()),
-                ("maxmemory", request.host.log().usage().capacity_bytes.to_string()),
+                (
+                    "maxmemory",
+                    request.host.log().usage().capacity_bytes.to_string(),
+                ),
                 ("maxmemory-policy", "noeviction".to_owned()),
-                ("slowlog-log-slower-than", request.shared.slowlog.threshold_us.to_string()),
+                (
+                    "slowlog-log-slower-than",
+                    request.shared.slowlog.threshold_us.to_string(),
+                ),
                 // Tools ask for these two before they start.
                 ("appendonly", "no".to_owned()),
                 ("save", String::new()),
             ];
-            let patterns: Vec<_> = patterns.iter().map(|pattern| pattern.to_ascii_lowercase()).collect();
-            settings
-                .retain(|(name, _)| patterns.iter().any(|pattern| glob::matches(pattern, name.as_bytes())));
+            let patterns: Vec<_> = patterns
+                .iter()
+                .map(|pattern| pattern.to_ascii_lowercase())
+                .collect();
+            settings.retain(|(name, _)| {
+                patterns
+                    .iter()
+                    .any(|pattern| glob::matches(pattern, name.as_bytes()))
+            });
             request.reply.map(settings.len());
-            settings.iter().for_each(|(name, value)| request.reply.field(name).bulk(value));
+            settings
+                .iter()
+                .for_each(|(name, value)| request.reply.field(name).bulk(value));
         }
         ("set", [name, size]) if Keyword::new(name).as_str() == "disk-rate" => {
             let size: Option<ByteSize> = excerpt(size).parse().ok();
-            let size =
-                size.ok_or(error("ERR disk-rate must be a size such as 5MB or 64MiB, or 0 for no limit"))?;
+            let size = size.ok_or(error(
+                "ERR disk-rate must be a size such as 5MB or 64MiB, or 0 for no limit",
+            ))?;
             request.host.set_disk_rate(size.as_u64());
             request.reply.ok();
         }
@@ -80,11 +105,16 @@ pub fn config(request: &mut Request) -> Outcome {
 pub fn command(request: &mut Request) -> Outcome {
     let subcommand = Keyword::new(request.args.get(1).copied().unwrap_or(b"info"));
     let reply = &mut *request.reply;
-    match (subcommand.as_str(), request.args.get(2..).unwrap_or_default()) {
+    match (
+        subcommand.as_str(),
+        request.args.get(2..).unwrap_or_default(),
+    ) {
         ("count", []) => reply.integer(Command::all().count()),
-        ("list", []) => {
-            reply.bulks(&Command::all().map(|one| one.name().as_str().to_owned()).collect::<Vec<_>>())
-        }
+        ("list", []) => reply.bulks(
+            &Command::all()
+                .map(|one| one.name().as_str().to_owned())
+                .collect::<Vec<_>>(),
+        ),
         ("info", []) => {
             reply.array(Command::all().count());
             Command::all().for_each(|command| describe(reply, command));
@@ -106,10 +136,14 @@ pub fn command(request: &mut Request) -> Outcome {
 
 fn keys_of(args: Args<'_>) -> Outcome<Vec<&[u8]>> {
     Command::named(args[0]).ok_or(error("ERR Invalid command specified"))?;
-    let command =
-        Command::find(args).map_err(|_| error("ERR Invalid number of arguments specified for command"))?;
+    let command = Command::find(args)
+        .map_err(|_| error("ERR Invalid number of arguments specified for command"))?;
     let keys: Vec<_> = command.keys_in(args).collect();
-    if keys.is_empty() { Err(error("ERR The command has no key arguments")) } else { Ok(keys) }
+    if keys.is_empty() {
+        Err(error("ERR The command has no key arguments"))
+    } else {
+        Ok(keys)
+    }
 }
 
 fn describe(reply: &mut Reply, command: &Command) {
@@ -124,7 +158,11 @@ fn describe(reply: &mut Reply, command: &Command) {
     reply.integer(command.arity);
     reply.set(flags.len());
     flags.iter().for_each(|flag| reply.status(flag));
-    command.keys.positions().into_iter().for_each(|position| reply.integer(position));
+    command
+        .keys
+        .positions()
+        .into_iter()
+        .for_each(|position| reply.integer(position));
     // No categories, tips, key specifications or subcommands.
     reply.set(0);
     (0..3).for_each(|_| reply.array(0));
@@ -152,7 +190,10 @@ fn sections(request: &mut Request) -> Vec<Section> {
         ("mem_clients_normal", shared.buffer_bytes.to_string()),
     ];
     let stats = vec![
-        ("total_connections_received", shared.connections_ever.to_string()),
+        (
+            "total_connections_received",
+            shared.connections_ever.to_string(),
+        ),
         ("total_commands_processed", shared.requests.to_string()),
     ];
     let keyspace = (usage.keys > 0).then(|| ("db0", format!("keys={}", usage.keys)));
@@ -162,7 +203,10 @@ fn sections(request: &mut Request) -> Vec<Section> {
         ("Memory", memory),
         ("Persistence", vec![fixed("loading", "0")]),
         ("Stats", stats),
-        ("Replication", vec![fixed("role", "master"), fixed("connected_slaves", "0")]),
+        (
+            "Replication",
+            vec![fixed("role", "master"), fixed("connected_slaves", "0")],
+        ),
         ("Cluster", vec![fixed("cluster_enabled", "1")]),
         ("Keyspace", keyspace.into_iter().collect()),
         ("Scatterback", request.host.info()),

@@ -55,18 +55,29 @@ pub fn hello(request: &mut Request) -> Outcome {
         None => request.reply.resp3,
         Some(Some(version @ (2 | 3))) => version == 3,
         Some(Some(_)) => return Err(error("NOPROTO unsupported protocol version")),
-        Some(None) => return Err(error("ERR Protocol version is not an integer or out of range")),
+        Some(None) => {
+            return Err(error(
+                "ERR Protocol version is not an integer or out of range",
+            ));
+        }
     };
     let mut options = request.args.get(2..).unwrap_or_default();
     let mut new_name = None;
     while let [option, rest @ ..] = options {
         match (Keyword::new(option).as_str(), rest) {
-            ("setname", [name, rest @ ..]) => (new_name, options) = (Some(checked_name(name)?), rest),
+            ("setname", [name, rest @ ..]) => {
+                (new_name, options) = (Some(checked_name(name)?), rest)
+            }
             ("auth", [user, password, rest @ ..]) => {
                 auth::log_in(request, user, password)?;
                 options = rest;
             }
-            _ => return Err(error_from(format!("ERR Syntax error in HELLO option '{}'", excerpt(option)))),
+            _ => {
+                return Err(error_from(format!(
+                    "ERR Syntax error in HELLO option '{}'",
+                    excerpt(option)
+                )));
+            }
         }
     }
     request.session.role.ok_or(auth::NOT_AUTHENTICATED)?;
@@ -111,7 +122,13 @@ pub fn client(request: &mut Request) -> Outcome {
 
 fn checked_name(name: &[u8]) -> Outcome<Vec<u8>> {
     if !name.iter().all(u8::is_ascii_graphic) {
-        return Err(error("ERR Client names cannot contain spaces, newlines or special characters."));
+        return Err(error(
+            "ERR Client names cannot contain spaces, newlines or special characters.",
+        ));
     }
-    if name.len() > NAME_BYTES_MAX { Err(error("ERR the name is too long")) } else { Ok(name.to_vec()) }
+    if name.len() > NAME_BYTES_MAX {
+        Err(error("ERR the name is too long"))
+    } else {
+        Ok(name.to_vec())
+    }
 }

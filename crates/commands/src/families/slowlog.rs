@@ -44,7 +44,9 @@ pub fn slowlog(request: &mut Request) -> Outcome {
     match (Keyword::new(request.args[1]).as_str(), &request.args[2..]) {
         ("get", count @ ([] | [_])) => {
             let count = count.first().map_or(Ok(10), |count| integer(count))?;
-            let count = usize::try_from(count).unwrap_or(usize::MAX).min(entries.len());
+            let count = usize::try_from(count)
+                .unwrap_or(usize::MAX)
+                .min(entries.len());
             reply.array(count);
             for entry in entries.iter().take(count) {
                 reply.array(6);
@@ -69,7 +71,12 @@ pub fn slowlog(request: &mut Request) -> Outcome {
 
 impl Default for Slowlog {
     fn default() -> Slowlog {
-        Slowlog { threshold_us: 10_000, count: 0, entries: VecDeque::new(), last_reading: Time(0) }
+        Slowlog {
+            threshold_us: 10_000,
+            count: 0,
+            entries: VecDeque::new(),
+            last_reading: Time(0),
+        }
     }
 }
 
@@ -83,7 +90,9 @@ impl Slowlog {
         if !(0..=took_us).contains(&self.threshold_us) || args.is_empty() {
             return;
         }
-        let Ok(command) = Command::find(args) else { return };
+        let Ok(command) = Command::find(args) else {
+            return;
+        };
         self.entries.truncate(ENTRIES_MAX - 1);
         self.entries.push_front(Entry {
             id: self.count,

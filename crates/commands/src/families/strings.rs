@@ -54,7 +54,15 @@ pub fn getex(call: &mut Call) -> Outcome {
 }
 
 pub fn getset(call: &mut Call) -> Outcome {
-    store(call, call.args[2], Options { get: true, ..Options::default() }).map(drop)
+    store(
+        call,
+        call.args[2],
+        Options {
+            get: true,
+            ..Options::default()
+        },
+    )
+    .map(drop)
 }
 
 pub fn set(call: &mut Call) -> Outcome {
@@ -69,8 +77,14 @@ pub fn set(call: &mut Call) -> Outcome {
 }
 
 pub fn setnx(call: &mut Call) -> Outcome {
-    let stored =
-        store(call, call.args[2], Options { condition: Some(Condition::Absent), ..Options::default() })?;
+    let stored = store(
+        call,
+        call.args[2],
+        Options {
+            condition: Some(Condition::Absent),
+            ..Options::default()
+        },
+    )?;
     call.reply.flag(stored);
     Ok(())
 }
@@ -84,7 +98,10 @@ pub fn psetex(call: &mut Call) -> Outcome {
 }
 
 pub fn delifeq(call: &mut Call) -> Outcome {
-    let equal = call.keys.string(call.args[1])?.is_some_and(|value| value.bytes == call.args[2]);
+    let equal = call
+        .keys
+        .string(call.args[1])?
+        .is_some_and(|value| value.bytes == call.args[2]);
     if equal {
         call.keys.delete(call.args[1]);
     }
@@ -95,7 +112,10 @@ pub fn delifeq(call: &mut Call) -> Outcome {
 pub fn mget(call: &mut Call) -> Outcome {
     call.reply.array(call.args.len() - 1);
     for key in &call.args[1..] {
-        let value = call.keys.get(key)?.filter(|value| value.kind == Kind::String);
+        let value = call
+            .keys
+            .get(key)?
+            .filter(|value| value.kind == Kind::String);
         call.reply.optional(value.map(|value| value.bytes));
     }
     Ok(())
@@ -108,7 +128,10 @@ pub fn mset(call: &mut Call) -> Outcome {
 }
 
 pub fn msetnx(call: &mut Call) -> Outcome {
-    let options = Options { condition: Some(Condition::Absent), ..Options::default() };
+    let options = Options {
+        condition: Some(Condition::Absent),
+        ..Options::default()
+    };
     let stored = store_all(call, pairs(call.args, 1)?, options)?;
     call.reply.flag(stored);
     Ok(())
@@ -118,7 +141,11 @@ pub fn msetex(call: &mut Call) -> Outcome {
     let count = parse_integer(call.args[1]).filter(|count| (1..=i32::MAX.into()).contains(count));
     let count = count.ok_or(error("ERR invalid numkeys value or out of range"))? as usize;
     let (pairs, options) = call.args[2..].split_at_checked(2 * count).ok_or(SYNTAX)?;
-    let stored = store_all(call, pairs.as_chunks().0, Options::parse(options, &["nx", "xx", "keepttl"])?)?;
+    let stored = store_all(
+        call,
+        pairs.as_chunks().0,
+        Options::parse(options, &["nx", "xx", "keepttl"])?,
+    )?;
     call.reply.flag(stored);
     Ok(())
 }
@@ -144,12 +171,14 @@ pub fn getrange(call: &mut Call) -> Outcome {
         |index: i64| if index < 0 { (index + string.len() as i64).max(0) } else { index } as usize;
     let range = from_start(start)..string.len().min(from_start(end) + 1);
     let backwards = start < 0 && end < 0 && start > end;
-    call.reply.bulk(string.get(range).filter(|_| !backwards).unwrap_or_default());
+    call.reply
+        .bulk(string.get(range).filter(|_| !backwards).unwrap_or_default());
     Ok(())
 }
 
 pub fn setrange(call: &mut Call) -> Outcome {
-    let offset = usize::try_from(integer(call.args[2])?).map_err(|_| error("ERR offset is out of range"))?;
+    let offset =
+        usize::try_from(integer(call.args[2])?).map_err(|_| error("ERR offset is out of range"))?;
     let (old, patch) = (call.keys.string(call.args[1])?, call.args[3]);
     if patch.is_empty() {
         call.reply.integer(bytes(old).len());
@@ -179,13 +208,20 @@ pub fn incrby(call: &mut Call) -> Outcome {
 }
 
 pub fn decrby(call: &mut Call) -> Outcome {
-    add(call, integer(call.args[2])?.checked_neg().ok_or(error("ERR decrement would overflow"))?)
+    add(
+        call,
+        integer(call.args[2])?
+            .checked_neg()
+            .ok_or(error("ERR decrement would overflow"))?,
+    )
 }
 
 pub fn incrbyfloat(call: &mut Call) -> Outcome {
     let old = call.keys.string(call.args[1])?;
-    let number = Decimal::read(&mut call.keys, old.map_or(b"0", |old| old.bytes))?.ok_or(NOT_A_FLOAT)?;
-    let sum = number.add_and_print(Decimal::read(&mut call.keys, call.args[2])?.ok_or(NOT_A_FLOAT)?)?;
+    let number =
+        Decimal::read(&mut call.keys, old.map_or(b"0", |old| old.bytes))?.ok_or(NOT_A_FLOAT)?;
+    let sum =
+        number.add_and_print(Decimal::read(&mut call.keys, call.args[2])?.ok_or(NOT_A_FLOAT)?)?;
     let sum = call.keys.keep(sum.as_bytes());
     replace(call, old, sum);
     call.reply.bulk(sum);
@@ -193,7 +229,9 @@ pub fn incrbyfloat(call: &mut Call) -> Outcome {
 }
 
 pub fn checked_sum(number: i64, increment: i64) -> Outcome<i64> {
-    number.checked_add(increment).ok_or(error("ERR increment or decrement would overflow"))
+    number
+        .checked_add(increment)
+        .ok_or(error("ERR increment or decrement would overflow"))
 }
 
 impl<'a> Options<'a> {
@@ -228,16 +266,18 @@ impl<'a> Options<'a> {
 
     fn expire(&mut self, expiry: Expiry<'a>) -> Outcome {
         match (self.expiry.replace(expiry), expiry) {
-            (None, _) | (Some(Expiry::Keep), Expiry::Keep) | (Some(Expiry::Persist), Expiry::Persist) => {
-                Ok(())
-            }
+            (None, _)
+            | (Some(Expiry::Keep), Expiry::Keep)
+            | (Some(Expiry::Persist), Expiry::Persist) => Ok(()),
             (Some(Expiry::Given(old, _)), Expiry::Given(new, _)) if old == new => Ok(()),
             _ => Err(SYNTAX),
         }
     }
 
     fn expires_at_ms(&self, call: &Call) -> Outcome<Option<u64>> {
-        let Some(Expiry::Given(unit, amount)) = self.expiry else { return Ok(None) };
+        let Some(Expiry::Given(unit, amount)) = self.expiry else {
+            return Ok(None);
+        };
         unit.positive_deadline(call, integer(amount)?).map(Some)
     }
 
@@ -267,14 +307,21 @@ fn store<'a>(call: &mut Call<'a, '_>, value: &'a [u8], options: Options) -> Outc
     };
     let met = options.is_met_by(old);
     if met && (old.is_some() || !only_deletes) {
-        let kept = old.filter(|_| options.keeps_expiry()).and_then(|old| old.expires_at_ms);
-        call.keys.put(key, Kind::String, expires_at_ms.or(kept), value);
+        let kept = old
+            .filter(|_| options.keeps_expiry())
+            .and_then(|old| old.expires_at_ms);
+        call.keys
+            .put(key, Kind::String, expires_at_ms.or(kept), value);
     }
     Ok(met)
 }
 
 /// Sets all keys, or none if one of them fails the condition.
-fn store_all<'a>(call: &mut Call<'a, '_>, pairs: &[[&'a [u8]; 2]], options: Options) -> Outcome<bool> {
+fn store_all<'a>(
+    call: &mut Call<'a, '_>,
+    pairs: &[[&'a [u8]; 2]],
+    options: Options,
+) -> Outcome<bool> {
     let expires_at_ms = options.expires_at_ms(call)?;
     for [key, _] in pairs.iter().filter(|_| options.condition.is_some()) {
         if !options.is_met_by(call.keys.get(key)?) {
@@ -282,8 +329,17 @@ fn store_all<'a>(call: &mut Call<'a, '_>, pairs: &[[&'a [u8]; 2]], options: Opti
         }
     }
     for [key, value] in pairs {
-        let old = if options.keeps_expiry() { call.keys.get(key)? } else { None };
-        call.keys.put(key, Kind::String, expires_at_ms.or(old.and_then(|old| old.expires_at_ms)), value);
+        let old = if options.keeps_expiry() {
+            call.keys.get(key)?
+        } else {
+            None
+        };
+        call.keys.put(
+            key,
+            Kind::String,
+            expires_at_ms.or(old.and_then(|old| old.expires_at_ms)),
+            value,
+        );
     }
     Ok(true)
 }
@@ -292,7 +348,10 @@ fn set_expiring(call: &mut Call, unit: Unit) -> Outcome {
     store(
         call,
         call.args[3],
-        Options { expiry: Some(Expiry::Given(unit, call.args[2])), ..Options::default() },
+        Options {
+            expiry: Some(Expiry::Given(unit, call.args[2])),
+            ..Options::default()
+        },
     )?;
     call.reply.ok();
     Ok(())
@@ -315,7 +374,12 @@ fn reply_with_string<'log>(call: &mut Call<'_, 'log>) -> Outcome<Option<Value<'l
 
 /// Gives the first key a new value, and leaves its expiry.
 fn replace<'a>(call: &mut Call<'a, '_>, old: Option<Value>, new: &'a [u8]) {
-    call.keys.put(call.args[1], Kind::String, old.and_then(|old| old.expires_at_ms), new);
+    call.keys.put(
+        call.args[1],
+        Kind::String,
+        old.and_then(|old| old.expires_at_ms),
+        new,
+    );
 }
 
 fn bytes(value: Option<Value<'_>>) -> &[u8] {

@@ -37,7 +37,11 @@ pub fn multi(request: &mut Request) -> Outcome {
 }
 
 pub fn discard(request: &mut Request) -> Outcome {
-    request.session.transaction.as_ref().ok_or(error("ERR DISCARD without MULTI"))?;
+    request
+        .session
+        .transaction
+        .as_ref()
+        .ok_or(error("ERR DISCARD without MULTI"))?;
     end(request.session, request.shared);
     request.reply.ok();
     Ok(())
@@ -55,11 +59,17 @@ pub fn watch(request: &mut Request) -> Outcome {
         return Err(Stop::Refused("ERR too many keys are watched".into()));
     }
     // Keys that have expired are deleted here, before the watch begins.
-    let exist: Vec<bool> =
-        request.on_slot(slot, |call| keys.iter().map(|key| Ok(call.keys.get(key)?.is_some())).collect())?;
+    let exist: Vec<bool> = request.on_slot(slot, |call| {
+        keys.iter()
+            .map(|key| Ok(call.keys.get(key)?.is_some()))
+            .collect()
+    })?;
     let tenure = slot.and_then(|slot| request.host.log().tenure(slot));
     for (key, exists) in keys.iter().zip(exist) {
-        request.session.watched.add(&mut request.shared.watches, key, tenure, exists);
+        request
+            .session
+            .watched
+            .add(&mut request.shared.watches, key, tenure, exists);
     }
     request.reply.ok();
     Ok(())
@@ -77,17 +87,26 @@ pub fn unwatch(request: &mut Request) -> Outcome {
 
 /// A slot that is elsewhere is refused at once, as in Redis. One that is merely not ready waits at `EXEC`.
 pub fn queue(request: &mut Request, command: &Command) -> Outcome {
-    let Run::Keys(run) = command.run else { return forbid_in_transaction(request) };
-    let queued = command.slot(request.args).and_then(|slot| match slot.map(|slot| request.admit(slot)) {
-        Some(Err(refusal @ Stop::Refused(_))) => Err(refusal),
-        _ => push(request, run, slot),
-    });
+    let Run::Keys(run) = command.run else {
+        return forbid_in_transaction(request);
+    };
+    let queued =
+        command
+            .slot(request.args)
+            .and_then(|slot| match slot.map(|slot| request.admit(slot)) {
+                Some(Err(refusal @ Stop::Refused(_))) => Err(refusal),
+                _ => push(request, run, slot),
+            });
     queued.inspect_err(|_| spoil(request.session))
 }
 
 /// `EXEC`, with an id if it came in `ONCE`. A transaction that is held stays queued, to be run again.
 pub fn execute(request: &mut Request, id: Option<RequestId>) -> Outcome {
-    let transaction = request.session.transaction.take().ok_or(error("ERR EXEC without MULTI"))?;
+    let transaction = request
+        .session
+        .transaction
+        .take()
+        .ok_or(error("ERR EXEC without MULTI"))?;
     let outcome = transaction.run(request, id);
     match outcome {
         Err(Stop::Held(..)) => request.session.transaction = Some(transaction),
@@ -99,7 +118,10 @@ pub fn execute(request: &mut Request, id: Option<RequestId>) -> Outcome {
 /// Makes sure that the open transaction, if there is one, does not run without a command meant for it.
 pub fn spoil(session: &mut Session) {
     if let Some(transaction) = &mut session.transaction {
-        *transaction = Transaction { spoiled: true, ..Transaction::default() };
+        *transaction = Transaction {
+            spoiled: true,
+            ..Transaction::default()
+        };
     }
 }
 
@@ -124,7 +146,10 @@ pub fn forbid_in_transaction(request: &mut Request) -> Outcome {
     }
     spoil(request.session);
     let name = Keyword::new(request.args[0]);
-    Err(error_from(format!("ERR Command '{}' not allowed inside a transaction", name.as_str())))
+    Err(error_from(format!(
+        "ERR Command '{}' not allowed inside a transaction",
+        name.as_str()
+    )))
 }
 
 impl Transaction {
@@ -134,14 +159,23 @@ impl Transaction {
 
     fn run(&self, request: &mut Request, id: Option<RequestId>) -> Outcome {
         if self.spoiled {
-            return Err(error("EXECABORT Transaction discarded because of previous errors."));
+            return Err(error(
+                "EXECABORT Transaction discarded because of previous errors.",
+            ));
         }
         let (watched, arena) = (&request.session.watched, request.arena);
-        let slot = common_slot(self.queued.iter().filter_map(|queued| queued.slot).chain(watched.slots()))?;
+        let slot = common_slot(
+            self.queued
+                .iter()
+                .filter_map(|queued| queued.slot)
+                .chain(watched.slots()),
+        )?;
         let tenure = slot.and_then(|slot| request.host.log().tenure(slot));
         let mut untouched = watched.is_untouched(&request.shared.watches, tenure);
-        let keys: Vec<_> =
-            watched.keys().map(|(key, existed)| (&*arena.alloc_slice_copy(key), existed)).collect();
+        let keys: Vec<_> = watched
+            .keys()
+            .map(|(key, existed)| (&*arena.alloc_slice_copy(key), existed))
+            .collect();
         request.tally.work += self.bytes;
         request.on_slot(slot, |call| {
             receipts::run_once(call, id.filter(|_| slot.is_some()), |call| {
@@ -167,7 +201,11 @@ impl Transaction {
 fn push(request: &mut Request, run: fn(&mut Call) -> Outcome, slot: Option<Slot>) -> Outcome {
     let transaction = request.session.transaction.get_or_insert_default();
     if !transaction.spoiled {
-        transaction.bytes += request.args.iter().map(|arg| arg.len() + OVERHEAD_BYTES).sum::<usize>();
+        transaction.bytes += request
+            .args
+            .iter()
+            .map(|arg| arg.len() + OVERHEAD_BYTES)
+            .sum::<usize>();
         if transaction.bytes > REQUEST_BYTES_MAX {
             spoil(request.session);
             return Err(error("ERR the transaction is too large"));

@@ -13,9 +13,15 @@ fn once(client: &str, seq: u64, acked: u64, sent_ms: u64, command: &str) -> Stri
 fn a_duplicate_gets_the_first_reply_across_a_recovery() {
     catching(&[Mutant::DuplicateRunsAgain], |mut rig| {
         let [first, second] = [1, 2].map(|seq| once("c", seq, 0, START_MS, "INCRBY k 5"));
-        assert_eq!(rig.ask(&format!("{second}; {first}; {second}")), ":5 :10 :5");
+        assert_eq!(
+            rig.ask(&format!("{second}; {first}; {second}")),
+            ":5 :10 :5"
+        );
         rig.recover();
-        assert_eq!(rig.ask(&format!("{first}; {second}; GET k; DBSIZE; KEYS *")), ":10 :5 $2 10 :1 *1 $1 k");
+        assert_eq!(
+            rig.ask(&format!("{first}; {second}; GET k; DBSIZE; KEYS *")),
+            ":10 :5 $2 10 :1 *1 $1 k"
+        );
     });
 }
 
@@ -29,7 +35,10 @@ fn a_write_and_its_receipt_are_saved_or_lost_together() {
     rig.send(3, &request);
     assert!(rig.save_one_record() && !rig.save_one_record());
     rig.recover();
-    assert_eq!([rig.read(3), rig.ask(&request), rig.ask("GET k")], [":1", ":1", "$1 1"]);
+    assert_eq!(
+        [rig.read(3), rig.ask(&request), rig.ask("GET k")],
+        [":1", ":1", "$1 1"]
+    );
 }
 
 #[test]
@@ -44,7 +53,10 @@ fn a_repeated_transaction_gets_its_reply_whatever_became_of_the_watch() {
     let (mut rig, exec) = (Rig::new(), once("c", 1, 0, START_MS, "EXEC"));
     let trade = format!("MULTI; DECR {{t}}a; INCR {{t}}b; {exec}");
     assert!(rig.ask(&trade).ends_with("*2 :-1 :1"));
-    assert!(rig.ask(&format!("WATCH {{t}}b; INCR {{t}}b; {trade}")).ends_with("*2 :-1 :1"));
+    assert!(
+        rig.ask(&format!("WATCH {{t}}b; INCR {{t}}b; {trade}"))
+            .ends_with("*2 :-1 :1")
+    );
     assert_eq!(rig.ask("MGET {t}a {t}b"), "*2 $2 -1 $1 2");
 }
 
@@ -52,8 +64,15 @@ fn a_repeated_transaction_gets_its_reply_whatever_became_of_the_watch() {
 fn receipts_stay_small_and_what_they_forget_never_runs_again() {
     let mut rig = Rig::new();
     for (client, lag, bytes_max) in [("prompt", 1, 150), ("never", u64::MAX, 8000)] {
-        let request =
-            |seq: u64| once(client, seq, seq.saturating_sub(lag), START_MS, &format!("INCR {client}"));
+        let request = |seq: u64| {
+            once(
+                client,
+                seq,
+                seq.saturating_sub(lag),
+                START_MS,
+                &format!("INCR {client}"),
+            )
+        };
         for seq in 1..=2000 {
             rig.send(0, &request(seq));
             assert!(rig.save() <= bytes_max);
@@ -89,11 +108,18 @@ fn a_quiet_client_is_forgotten_for_good_whatever_the_next_clock_says() {
 fn a_request_that_quotes_its_tenure_finds_its_receipt_although_that_is_no_longer_final() {
     catching(&[Mutant::OverlookOwnReceipt], |mut rig| {
         let request = format!("ONCE c 1 0 {START_MS}@1 SET k first");
-        let thawing = |final_above| Access::Thawing { final_above, blocked: None, progress: 0 };
+        let thawing = |final_above| Access::Thawing {
+            final_above,
+            blocked: None,
+            progress: 0,
+        };
         rig.host.access = thawing(rig.host.log.last_seq());
         assert_eq!(rig.ask(&request), "+OK");
         rig.host.access = thawing(rig.host.log.last_seq());
-        assert_eq!(rig.ask(&format!("SET k second; {request}; GET k")), "+OK +OK $6 second");
+        assert_eq!(
+            rig.ask(&format!("SET k second; {request}; GET k")),
+            "+OK +OK $6 second"
+        );
     });
 }
 
@@ -102,7 +128,10 @@ fn a_full_node_still_deletes() {
     let mut rig = Rig::new();
     rig.ask("SET k v");
     rig.host.log.set_growth_limit(Some(0));
-    assert!(rig.ask(&once("c", 1, 0, START_MS, "SET other v")).starts_with("-OOM"));
+    assert!(
+        rig.ask(&once("c", 1, 0, START_MS, "SET other v"))
+            .starts_with("-OOM")
+    );
     assert_eq!(rig.ask(&once("c", 2, 0, START_MS, "DEL k")), ":1");
 }
 
@@ -110,21 +139,34 @@ fn a_full_node_still_deletes() {
 fn a_request_that_is_new_in_this_tenure_does_not_wait_for_older_receipts() {
     let mut rig = Rig::new();
     let thaw = |rig: &mut Rig| {
-        rig.host.access =
-            Access::Thawing { final_above: rig.host.log.last_seq(), blocked: None, progress: 0 };
+        rig.host.access = Access::Thawing {
+            final_above: rig.host.log.last_seq(),
+            blocked: None,
+            progress: 0,
+        };
         rig.ask("CLIENT NO-HOLD ON; SET k 0");
     };
-    let request = |seq, acked, tenure: &str| format!("ONCE c {seq} {acked} {START_MS}{tenure} INCR k");
+    let request =
+        |seq, acked, tenure: &str| format!("ONCE c {seq} {acked} {START_MS}{tenure} INCR k");
     rig.ask(&request(1, 0, ""));
     thaw(&mut rig);
     let refusal = rig.ask(&request(2, 1, ""));
     let tenure = &refusal[refusal.find('@').unwrap()..];
-    assert!(rig.ask(&request(2, 0, tenure)).starts_with("-TRYAGAIN"), "the first reply may still be wanted");
-    assert_eq!([2, 2].map(|seq| rig.ask(&request(seq, 1, tenure))), [":1", ":1"]);
+    assert!(
+        rig.ask(&request(2, 0, tenure)).starts_with("-TRYAGAIN"),
+        "the first reply may still be wanted"
+    );
+    assert_eq!(
+        [2, 2].map(|seq| rig.ask(&request(seq, 1, tenure))),
+        [":1", ":1"]
+    );
     assert!(rig.ask(&request(1, 0, "")).starts_with("-FORGOTTEN"));
     rig.recover();
     thaw(&mut rig);
-    assert!(rig.ask(&request(2, 1, tenure)).starts_with("-TRYAGAIN"), "it may have run in the last tenure");
+    assert!(
+        rig.ask(&request(2, 1, tenure)).starts_with("-TRYAGAIN"),
+        "it may have run in the last tenure"
+    );
 }
 
 #[test]

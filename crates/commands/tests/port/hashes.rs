@@ -22,16 +22,21 @@ fn sweep(rig: &mut Rig) -> [usize; 2] {
 fn no_change_to_one_field_appends_more_than_4_kb() {
     for value_bytes in [1, 100, 1000] {
         let (mut rig, value) = (Rig::new(), "v".repeat(value_bytes));
-        for command in
-            [format!("HSET h FIELD {value}"), format!("HSET h FIELD {value}w"), "HDEL h FIELD".into()]
-        {
+        for command in [
+            format!("HSET h FIELD {value}"),
+            format!("HSET h FIELD {value}w"),
+            "HDEL h FIELD".into(),
+        ] {
             for field in 0..10_000 {
                 rig.send(0, &command.replace("FIELD", &format!("item:{field}")));
                 assert!((1..=4000).contains(&rig.save()));
                 rig.discard_output(0);
             }
         }
-        assert_eq!((rig.ask("EXISTS h"), sweep(&mut rig)), (":0".into(), [0, 0]));
+        assert_eq!(
+            (rig.ask("EXISTS h"), sweep(&mut rig)),
+            (":0".into(), [0, 0])
+        );
     }
 }
 
@@ -43,7 +48,12 @@ fn a_hash_that_has_lost_a_piece_can_still_be_read_and_mended() {
     rig.host.log.scan(slot, 0, usize::MAX, |entry| {
         pieces.extend((entry.kind == Kind::Piece).then(|| entry.key.to_vec()))
     });
-    let loss = Write { kind: Kind::Tombstone, expires_at_ms: None, key: &pieces[0], value: &[] };
+    let loss = Write {
+        kind: Kind::Tombstone,
+        expires_at_ms: None,
+        key: &pieces[0],
+        value: &[],
+    };
     rig.host.log.append(slot, &[loss]).unwrap();
     rig.save();
     let left = rig.ask("HGETALL h").matches("item:").count();
@@ -64,13 +74,22 @@ fn a_small_hash_is_as_lean_as_a_string() {
 
 #[test]
 fn the_pieces_of_a_hash_go_when_it_does_and_not_before() {
-    for ending in ["DEL {t}h", "SET {t}h v", "PEXPIRE {t}h 1", "SET {t}s v; RENAME {t}s {t}h", "FLUSHALL"] {
+    for ending in [
+        "DEL {t}h",
+        "SET {t}h v",
+        "PEXPIRE {t}h 1",
+        "SET {t}s v; RENAME {t}s {t}h",
+        "FLUSHALL",
+    ] {
         let mut rig = Rig::new();
         fill(&mut rig, "{t}first", 3000);
         let stored = sweep(&mut rig);
         rig.ask("RENAME {t}first {t}h");
         assert_eq!(sweep(&mut rig), stored);
-        assert_eq!(rig.ask("HLEN {t}h; HSTRLEN {t}h item:2999; DBSIZE"), ":3000 :40 :1");
+        assert_eq!(
+            rig.ask("HLEN {t}h; HSTRLEN {t}h item:2999; DBSIZE"),
+            ":3000 :40 :1"
+        );
         rig.ask(ending);
         // The sweep is cut short by a crash, and the next owner has to finish it.
         rig.wait_ms(1500);
@@ -86,7 +105,11 @@ fn a_hash_in_pieces_waits_for_the_end_of_replay() {
     fill(&mut rig, "h", 1000);
     let final_above = rig.host.log.last_seq();
     rig.ask("HSET h new 1");
-    rig.host.access = Access::Thawing { final_above, blocked: None, progress: 0 };
+    rig.host.access = Access::Thawing {
+        final_above,
+        blocked: None,
+        progress: 0,
+    };
     assert_eq!(rig.ask("HLEN h; HEXISTS h item:1"), ":1001");
     rig.host.access = Access::Open;
     rig.serve();
@@ -100,7 +123,12 @@ fn a_scan_meets_every_field_that_stays_while_pieces_split_and_merge() {
     let (mut cursor, mut seen) = ("0".to_owned(), BTreeSet::new());
     for step in 0.. {
         let reply = rig.ask(&format!("HSCAN h {cursor} MATCH item:* NOVALUES"));
-        seen.extend(reply.split(' ').filter(|word| word.starts_with("item:")).map(str::to_owned));
+        seen.extend(
+            reply
+                .split(' ')
+                .filter(|word| word.starts_with("item:"))
+                .map(str::to_owned),
+        );
         cursor = reply.split(' ').nth(2).unwrap().to_owned();
         if cursor == "0" {
             break;

@@ -9,23 +9,39 @@ const TRY_AGAIN: &str = "-TRYAGAIN slot 15495 is not ready yet";
 
 fn thaw(rig: &mut Rig, blocked: Option<&'static str>) {
     rig.ask("SET old 1");
-    rig.host.access = Access::Thawing { final_above: rig.host.log.last_seq(), blocked, progress: 0 };
+    rig.host.access = Access::Thawing {
+        final_above: rig.host.log.last_seq(),
+        blocked,
+        progress: 0,
+    };
 }
 
 #[test]
 fn only_final_entries_are_served_during_replay() {
     catching(&[Mutant::ServeBeforeFinal], |mut rig| {
         thaw(&mut rig, None);
-        assert_eq!(rig.ask("SET new 1; INCR new; DEL new; GET new"), "+OK :2 :1 $-1");
-        for (client, request) in ["INCR old", "GET missing", "SET missing 1 XX", "DBSIZE"].iter().enumerate()
+        assert_eq!(
+            rig.ask("SET new 1; INCR new; DEL new; GET new"),
+            "+OK :2 :1 $-1"
+        );
+        for (client, request) in ["INCR old", "GET missing", "SET missing 1 XX", "DBSIZE"]
+            .iter()
+            .enumerate()
         {
             rig.send(client, request);
-            assert_eq!((rig.save(), rig.read(client)), (0, String::new()), "{request}");
+            assert_eq!(
+                (rig.save(), rig.read(client)),
+                (0, String::new()),
+                "{request}"
+            );
         }
         rig.host.access = Access::Open;
         rig.serve();
         rig.save();
-        assert_eq!([0, 1, 2, 3].map(|client| rig.read(client)), [":2", "$-1", "$-1", ":1"]);
+        assert_eq!(
+            [0, 1, 2, 3].map(|client| rig.read(client)),
+            [":2", "$-1", "$-1", ":1"]
+        );
     });
 }
 
@@ -34,7 +50,10 @@ fn a_blocked_replay_makes_the_rest_unavailable() {
     let mut rig = Rig::new();
     thaw(&mut rig, Some("segment 3 is missing"));
     let unavailable = "-UNAVAILABLE segment 3 is missing";
-    assert_eq!(rig.ask("SET a 1; GET a; GET old; SCAN 0"), format!("+OK $1 1 {unavailable} {unavailable}"));
+    assert_eq!(
+        rig.ask("SET a 1; GET a; GET old; SCAN 0"),
+        format!("+OK $1 1 {unavailable} {unavailable}")
+    );
 }
 
 #[test]
@@ -60,7 +79,10 @@ fn a_held_request_keeps_no_other_waiting_for_more_than_100_ms() {
     rig.wait_ms(39);
     assert_eq!(rig.read(0), "");
     rig.wait_ms(1);
-    assert_eq!(rig.read(0), format!("{TRY_AGAIN} {TRY_AGAIN} +PONG {TRY_AGAIN}"));
+    assert_eq!(
+        rig.read(0),
+        format!("{TRY_AGAIN} {TRY_AGAIN} +PONG {TRY_AGAIN}")
+    );
     rig.wait_ms(1000);
     rig.host.access = Access::Open;
     rig.serve();
@@ -71,7 +93,10 @@ fn a_held_request_keeps_no_other_waiting_for_more_than_100_ms() {
 fn a_client_may_ask_not_to_be_held() {
     let mut rig = Rig::new();
     rig.host.access = Access::Wait;
-    assert_eq!(rig.ask("CLIENT NO-HOLD ON; GET a"), format!("+OK {TRY_AGAIN}"));
+    assert_eq!(
+        rig.ask("CLIENT NO-HOLD ON; GET a"),
+        format!("+OK {TRY_AGAIN}")
+    );
 }
 
 #[test]
@@ -84,7 +109,10 @@ fn a_backlog_delays_writes_without_errors() {
     assert_eq!([rig.read(0), rig.read(1)], ["", "$-1"]);
     rig.host.writes = Writes::Open;
     assert_eq!(rig.ask("GET a"), ":1 :2 $1 2");
-    assert_eq!(rig.host.requests, 4, "a request counts once, however often it was tried");
+    assert_eq!(
+        rig.host.requests, 4,
+        "a request counts once, however often it was tried"
+    );
 }
 
 #[test]

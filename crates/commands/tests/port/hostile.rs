@@ -23,42 +23,58 @@ const WORDS: &[&str] = &[
 
 #[test]
 fn any_bytes_are_understood_the_same_however_they_are_split_and_take_little_memory() {
-    bolero::check!().with_iterations(3000).with_type::<Vec<(u8, u8)>>().for_each(|choices| {
-        let piece = |&(kind, which): &(u8, u8)| match kind {
-            0..16 => vec![which],
-            _ => SYNTAX[usize::from(which) % SYNTAX.len()].as_bytes().to_vec(),
-        };
-        let bytes: Vec<u8> = choices.iter().flat_map(piece).collect();
-        let mut rig = Rig::new();
-        let used = measure(|| rig.send_bytes(0, &bytes));
-        assert!(used.bytes_max < 32_768 + 64 * bytes.len() as u64);
-        bytes.iter().for_each(|&byte| rig.send_bytes(1, &[byte]));
-        assert_eq!(rig.read(0), rig.read(1));
-    });
+    bolero::check!()
+        .with_iterations(3000)
+        .with_type::<Vec<(u8, u8)>>()
+        .for_each(|choices| {
+            let piece = |&(kind, which): &(u8, u8)| match kind {
+                0..16 => vec![which],
+                _ => SYNTAX[usize::from(which) % SYNTAX.len()]
+                    .as_bytes()
+                    .to_vec(),
+            };
+            let bytes: Vec<u8> = choices.iter().flat_map(piece).collect();
+            let mut rig = Rig::new();
+            let used = measure(|| rig.send_bytes(0, &bytes));
+            assert!(used.bytes_max < 32_768 + 64 * bytes.len() as u64);
+            bytes.iter().for_each(|&byte| rig.send_bytes(1, &[byte]));
+            assert_eq!(rig.read(0), rig.read(1));
+        });
 }
 
 #[test]
 fn no_arguments_make_a_command_panic() {
     let list = Rig::new().ask("COMMAND LIST");
-    let names: Vec<_> = list.split(' ').skip(2).step_by(2).filter(|&name| name != "quit").collect();
-    bolero::check!().with_iterations(3000).with_type::<Vec<(u16, u8, [u8; 8])>>().for_each(|requests| {
-        let mut rig = Rig::new();
-        for (name, count, words) in requests {
-            let words = words[..usize::from(count % 5 + count / 52)].iter();
-            let mut args = vec![names[usize::from(*name) % names.len()]];
-            args.extend((name & 0x8000 == 0).then_some("{t}a"));
-            args.extend(words.map(|&word| WORDS[usize::from(word) % WORDS.len()]));
-            rig.send_bytes(0, &encode(&args));
-            rig.save();
-            assert!(!rig.clients.output(ClientId(0)).is_empty(), "{args:?}");
-            rig.discard_output(0);
-        }
-    });
+    let names: Vec<_> = list
+        .split(' ')
+        .skip(2)
+        .step_by(2)
+        .filter(|&name| name != "quit")
+        .collect();
+    bolero::check!()
+        .with_iterations(3000)
+        .with_type::<Vec<(u16, u8, [u8; 8])>>()
+        .for_each(|requests| {
+            let mut rig = Rig::new();
+            for (name, count, words) in requests {
+                let words = words[..usize::from(count % 5 + count / 52)].iter();
+                let mut args = vec![names[usize::from(*name) % names.len()]];
+                args.extend((name & 0x8000 == 0).then_some("{t}a"));
+                args.extend(words.map(|&word| WORDS[usize::from(word) % WORDS.len()]));
+                rig.send_bytes(0, &encode(&args));
+                rig.save();
+                assert!(!rig.clients.output(ClientId(0)).is_empty(), "{args:?}");
+                rig.discard_output(0);
+            }
+        });
 }
 
 #[test]
 fn typed_lines_may_have_quotes() {
-    assert_eq!(Rig::new().ask(r#"; ECHO "a \x41\"" ;  echo 'it\'s'"#), r#"$4 a A" $4 it's"#);
+    assert_eq!(
+        Rig::new().ask(r#"; ECHO "a \x41\"" ;  echo 'it\'s'"#),
+        r#"$4 a A" $4 it's"#
+    );
 }
 
 #[test]
@@ -69,18 +85,27 @@ fn garbage_ends_only_its_own_connection_and_after_the_earlier_replies() {
     assert!(!rig.is_closed(1));
     rig.save();
     assert_eq!(rig.ask("GET a"), "$1 1");
-    assert_eq!(rig.read(1), "+OK -ERR Protocol error: expected '$', got ':'");
+    assert_eq!(
+        rig.read(1),
+        "+OK -ERR Protocol error: expected '$', got ':'"
+    );
     assert!(rig.is_closed(1));
 }
 
 #[test]
 fn an_oversized_request_is_skipped_without_being_stored() {
     let mut rig = Rig::new();
-    for (length, answer) in
-        [(1 << 20, "+OK"), ((1 << 20) + 1, "-ERR key, value"), (50 << 20, "-ERR the request is")]
-    {
+    for (length, answer) in [
+        (1 << 20, "+OK"),
+        ((1 << 20) + 1, "-ERR key, value"),
+        (50 << 20, "-ERR the request is"),
+    ] {
         let request = encode(&["SET", "k", &"v".repeat(length)]);
-        let used = measure(|| request.chunks(65_536).for_each(|chunk| rig.send_bytes(0, chunk)));
+        let used = measure(|| {
+            request
+                .chunks(65_536)
+                .for_each(|chunk| rig.send_bytes(0, chunk))
+        });
         let reply = rig.ask("STRLEN k");
         assert!(
             used.bytes_max < 4 << 20 && reply.starts_with(answer) && reply.ends_with(":1048576"),
@@ -88,7 +113,10 @@ fn an_oversized_request_is_skipped_without_being_stored() {
         );
     }
     let copies = "{k}2 ".repeat(1000);
-    assert!(rig.ask(&format!("RENAME k {{k}}2; MGET {copies}")).contains("too much at once"));
+    assert!(
+        rig.ask(&format!("RENAME k {{k}}2; MGET {copies}"))
+            .contains("too much at once")
+    );
 }
 
 #[test]
@@ -107,14 +135,22 @@ fn a_request_that_would_run_for_seconds_is_refused_without_effect() {
         rig.send(0, &request);
         assert!(rig.save() == 0 && rig.read(0).ends_with("too much at once"));
     }
-    let fields: String = (0..10_000).map(|field| format!(" item:{field} {field:0100}")).collect();
-    rig.send_bytes(0, &encode(&format!("HSET h{fields}").split(' ').collect::<Vec<_>>()));
+    let fields: String = (0..10_000)
+        .map(|field| format!(" item:{field} {field:0100}"))
+        .collect();
+    rig.send_bytes(
+        0,
+        &encode(&format!("HSET h{fields}").split(' ').collect::<Vec<_>>()),
+    );
     assert_eq!(rig.ask(""), ":10000");
 }
 
 #[test]
 fn a_client_that_never_reads_is_slowed_and_many_are_dropped() {
-    let mut rig = Rig::with(Config { buffer_bytes_max: 40 << 20, ..Config::default() });
+    let mut rig = Rig::with(Config {
+        buffer_bytes_max: 40 << 20,
+        ..Config::default()
+    });
     rig.ask(&format!("SET k {}", "v".repeat(50_000)));
     let used = measure(|| {
         for client in 1..20 {
@@ -132,7 +168,8 @@ fn a_client_that_never_reads_is_slowed_and_many_are_dropped() {
 #[test]
 fn a_flood_does_not_keep_others_from_their_turn() {
     let mut rig = Rig::new();
-    rig.clients.receive(ClientId(0), &b"PING\r\n".repeat(100_000));
+    rig.clients
+        .receive(ClientId(0), &b"PING\r\n".repeat(100_000));
     rig.clients.receive(ClientId(1), b"PING\r\n");
     assert_eq!(rig.clients.serve(rig.clock, &mut rig.host), rig.clock.now);
     assert!(rig.read(1) == "+PONG" && rig.read(0).len() < 6 * 2000);

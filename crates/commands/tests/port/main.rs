@@ -18,8 +18,10 @@ fn the_documentation_lists_the_commands_of_the_table() {
     let text = std::fs::read_to_string(path).unwrap();
     let (before, rest) = text.split_once("<!-- generated -->\n").unwrap();
     let (_, after) = rest.split_once("<!-- end -->\n").unwrap();
-    let expected =
-        format!("{before}<!-- generated -->\n{}<!-- end -->\n{after}", scatterback_commands::reference());
+    let expected = format!(
+        "{before}<!-- generated -->\n{}<!-- end -->\n{after}",
+        scatterback_commands::reference()
+    );
     if std::env::var_os("REWRITE").is_some() {
         return std::fs::write(path, expected).unwrap();
     }

@@ -6,7 +6,10 @@ use scatterback_protocol::map::{MapChange, Member};
 /// Each range, and its owner's port.
 fn ranges(rig: &mut Rig) -> Vec<String> {
     let reply = rig.ask("CLUSTER SLOTS");
-    let numbers: Vec<_> = reply.split(' ').filter_map(|word| word.strip_prefix(':')).collect();
+    let numbers: Vec<_> = reply
+        .split(' ')
+        .filter_map(|word| word.strip_prefix(':'))
+        .collect();
     numbers.chunks(3).map(|range| range.join(" ")).collect()
 }
 
@@ -20,12 +23,42 @@ fn change(rig: &mut Rig, changes: impl IntoIterator<Item = MapChange>) {
 fn the_map_is_whole_and_short_and_names_no_dead_node() {
     let mut rig = Rig::new();
     change(&mut rig, [2, 3].map(|node| MapChange::Member(member(node))));
-    change(&mut rig, [tenure(2, 100, 199), tenure(2, 200, 299), tenure(3, 300, 300)]);
-    assert_eq!(ranges(&mut rig), ["0 99 7001", "100 299 7002", "300 300 7003", "301 16383 7001"]);
-    assert!(rig.ask("CLUSTER NODES").contains("127.0.0.1:7002@9002 master - 0 0 2 connected 100-299\n"));
-    change(&mut rig, [MapChange::Member(Member { up: false, ..member(2) })]);
-    assert_eq!(ranges(&mut rig), ["0 299 7001", "300 300 7003", "301 16383 7001"]);
-    assert!(!rig.ask("CLUSTER NODES; CLUSTER SHARDS; HELLO 3; CLUSTER SHARDS").contains("7002"));
+    change(
+        &mut rig,
+        [
+            tenure(2, 100, 199),
+            tenure(2, 200, 299),
+            tenure(3, 300, 300),
+        ],
+    );
+    assert_eq!(
+        ranges(&mut rig),
+        [
+            "0 99 7001",
+            "100 299 7002",
+            "300 300 7003",
+            "301 16383 7001"
+        ]
+    );
+    assert!(
+        rig.ask("CLUSTER NODES")
+            .contains("127.0.0.1:7002@9002 master - 0 0 2 connected 100-299\n")
+    );
+    change(
+        &mut rig,
+        [MapChange::Member(Member {
+            up: false,
+            ..member(2)
+        })],
+    );
+    assert_eq!(
+        ranges(&mut rig),
+        ["0 299 7001", "300 300 7003", "301 16383 7001"]
+    );
+    assert!(
+        !rig.ask("CLUSTER NODES; CLUSTER SHARDS; HELLO 3; CLUSTER SHARDS")
+            .contains("7002")
+    );
 }
 
 #[test]
@@ -33,7 +66,14 @@ fn a_node_without_a_lease_serves_no_map_and_no_counts() {
     let mut rig = Rig::new();
     rig.ask("CLUSTER SLOTS");
     rig.host.map = None;
-    for request in ["CLUSTER SLOTS", "CLUSTER SHARDS", "CLUSTER NODES", "CLUSTER INFO", "DBSIZE", "SCAN 0"] {
+    for request in [
+        "CLUSTER SLOTS",
+        "CLUSTER SHARDS",
+        "CLUSTER NODES",
+        "CLUSTER INFO",
+        "DBSIZE",
+        "SCAN 0",
+    ] {
         assert!(rig.ask(request).starts_with("-TRYAGAIN"), "{request}");
     }
     assert!(rig.ask("INFO").contains("coordinator:c0"));
@@ -42,9 +82,18 @@ fn a_node_without_a_lease_serves_no_map_and_no_counts() {
 #[test]
 fn the_disk_rate_takes_sizes() {
     let mut rig = Rig::new();
-    for (size, bytes) in [("5MB", 5_000_000), ("3kB", 3000), ("2MiB", 2 << 20), ("1GiB", 1 << 30), ("0", 0)] {
+    for (size, bytes) in [
+        ("5MB", 5_000_000),
+        ("3kB", 3000),
+        ("2MiB", 2 << 20),
+        ("1GiB", 1 << 30),
+        ("0", 0),
+    ] {
         let reply = rig.ask(&format!("CONFIG SET disk-rate {size}; CONFIG GET disk*"));
-        assert!(reply.starts_with("+OK *2 $9 disk-rate") && reply.ends_with(&format!(" {bytes}")), "{reply}");
+        assert!(
+            reply.starts_with("+OK *2 $9 disk-rate") && reply.ends_with(&format!(" {bytes}")),
+            "{reply}"
+        );
     }
     assert!(rig.ask("CONFIG SET disk-rate fast").starts_with("-ERR"));
 }

@@ -16,38 +16,56 @@ struct Client {
 
 #[test]
 fn replies_keep_their_order_and_a_confirmed_write_is_never_lost() {
-    bolero::check!().with_iterations(2000).with_type::<[[(u8, u8); 30]; 10]>().for_each(|steps| {
-        // So little that buffers are trimmed and connections evicted.
-        let mut rig = Rig::with(Config { buffer_bytes_max: 30_000, ..Config::default() });
-        let mut clients = [0, 1, 2].map(|key| Client { key, ..Client::default() });
-        for (step, &(action, amount)) in steps.as_flattened().iter().enumerate() {
-            let (id, amount) = (usize::from(action) % 3, usize::from(amount));
-            match action / 3 % 16 {
-                0..4 => clients[id].send(&mut rig, id, amount % 8),
-                4..9 => clients[id].read(&mut rig, id, amount * amount / 16),
-                9..12 => (0..amount % 4).for_each(|_| _ = rig.save_one_record()),
-                12 => rig.host.access = if amount < 64 { Access::Wait } else { Access::Open },
-                13 => {
-                    rig.host.writes =
-                        [Writes::Open, Writes::Backlogged, Writes::Refused("no")][amount % 5 / 2]
+    bolero::check!()
+        .with_iterations(2000)
+        .with_type::<[[(u8, u8); 30]; 10]>()
+        .for_each(|steps| {
+            // So little that buffers are trimmed and connections evicted.
+            let mut rig = Rig::with(Config {
+                buffer_bytes_max: 30_000,
+                ..Config::default()
+            });
+            let mut clients = [0, 1, 2].map(|key| Client {
+                key,
+                ..Client::default()
+            });
+            for (step, &(action, amount)) in steps.as_flattened().iter().enumerate() {
+                let (id, amount) = (usize::from(action) % 3, usize::from(amount));
+                match action / 3 % 16 {
+                    0..4 => clients[id].send(&mut rig, id, amount % 8),
+                    4..9 => clients[id].read(&mut rig, id, amount * amount / 16),
+                    9..12 => (0..amount % 4).for_each(|_| _ = rig.save_one_record()),
+                    12 => {
+                        rig.host.access = if amount < 64 {
+                            Access::Wait
+                        } else {
+                            Access::Open
+                        }
+                    }
+                    13 => {
+                        rig.host.writes = [Writes::Open, Writes::Backlogged, Writes::Refused("no")]
+                            [amount % 5 / 2]
+                    }
+                    14 => rig.wait_ms(1 << (amount % 15)),
+                    _ => rig.recover(),
                 }
-                14 => rig.wait_ms(1 << (amount % 15)),
-                _ => rig.recover(),
+                if rig.is_closed(id) {
+                    clients[id].read(&mut rig, id, usize::MAX);
+                    rig.clients.open(ClientId(id));
+                    clients[id] = Client {
+                        key: 3 + step,
+                        ..Client::default()
+                    };
+                }
             }
-            if rig.is_closed(id) {
-                clients[id].read(&mut rig, id, usize::MAX);
-                rig.clients.open(ClientId(id));
-                clients[id] = Client { key: 3 + step, ..Client::default() };
+            (rig.host.access, rig.host.writes) = (Access::Open, Writes::Open);
+            for (id, client) in clients.iter_mut().enumerate() {
+                rig.serve();
+                rig.save();
+                client.read(&mut rig, id, usize::MAX);
+                assert!(client.answered == client.sent || rig.is_closed(id));
             }
-        }
-        (rig.host.access, rig.host.writes) = (Access::Open, Writes::Open);
-        for (id, client) in clients.iter_mut().enumerate() {
-            rig.serve();
-            rig.save();
-            client.read(&mut rig, id, usize::MAX);
-            assert!(client.answered == client.sent || rig.is_closed(id));
-        }
-    });
+        });
 }
 
 impl Client {

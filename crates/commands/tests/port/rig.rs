@@ -31,7 +31,10 @@ pub struct Scripted {
 impl Rig {
     /// Node 1, which owns every slot, with clients 0 to 3.
     pub fn new() -> Rig {
-        Rig::with(Config { allow_flush: true, ..Config::default() })
+        Rig::with(Config {
+            allow_flush: true,
+            ..Config::default()
+        })
     }
 
     pub fn with(config: Config) -> Rig {
@@ -50,12 +53,23 @@ impl Rig {
         };
         let mut clients = Clients::new(config);
         (0..4).for_each(|client| clients.open(ClientId(client)));
-        Rig { clients, host, clock: Clock { now: Time(0), wall_ms: START_MS }, saved: Vec::new() }
+        Rig {
+            clients,
+            host,
+            clock: Clock {
+                now: Time(0),
+                wall_ms: START_MS,
+            },
+            saved: Vec::new(),
+        }
     }
 
     /// Sends commands, separated by semicolons, and runs what can be run.
     pub fn send(&mut self, client: usize, commands: &str) {
-        self.send_bytes(client, format!("{}\r\n", commands.replace(';', "\r\n")).as_bytes());
+        self.send_bytes(
+            client,
+            format!("{}\r\n", commands.replace(';', "\r\n")).as_bytes(),
+        );
     }
 
     pub fn send_bytes(&mut self, client: usize, bytes: &[u8]) {
@@ -65,13 +79,17 @@ impl Rig {
 
     /// The released output, with a space for each line's end.
     pub fn read(&mut self, client: usize) -> String {
-        let output = String::from_utf8_lossy(self.clients.output(ClientId(client))).replace("\r\n", " ");
+        let output =
+            String::from_utf8_lossy(self.clients.output(ClientId(client))).replace("\r\n", " ");
         self.discard_output(client);
         output.trim_end().to_owned()
     }
 
     pub fn discard_output(&mut self, client: usize) {
-        self.clients.advance(ClientId(client), self.clients.output(ClientId(client)).len());
+        self.clients.advance(
+            ClientId(client),
+            self.clients.output(ClientId(client)).len(),
+        );
     }
 
     /// Client 0 sends, all is saved, and it reads.
@@ -99,8 +117,11 @@ impl Rig {
 
     pub fn save_one_record(&mut self) -> bool {
         let log = &mut self.host.log;
-        let Some(appended) = log.take_appended(1) else { return false };
-        self.saved.extend_from_slice(log.bytes(appended.buffer, appended.range).unwrap());
+        let Some(appended) = log.take_appended(1) else {
+            return false;
+        };
+        self.saved
+            .extend_from_slice(log.bytes(appended.buffer, appended.range).unwrap());
         log.mark_saved(appended.last_seq);
         self.serve();
         true
@@ -124,14 +145,19 @@ impl Rig {
     pub fn recover(&mut self) {
         self.clients.abandon_log();
         self.host.log = new_log(self.host.log.tenure(Slot::at(0)).unwrap().next());
-        assert_eq!(self.host.log.replay(&self.saved, usize::MAX), Ok(self.saved.len()));
+        assert_eq!(
+            self.host.log.replay(&self.saved, usize::MAX),
+            Ok(self.saved.len())
+        );
     }
 
     /// How many entries of a kind the log has in use.
     pub fn count(&self, kind: Kind) -> usize {
         let mut count = 0;
         for slot in SlotRange::ALL.iter() {
-            self.host.log.scan(slot, 0, usize::MAX, |entry| count += usize::from(entry.kind == kind));
+            self.host.log.scan(slot, 0, usize::MAX, |entry| {
+                count += usize::from(entry.kind == kind)
+            });
         }
         count
     }
@@ -146,7 +172,10 @@ pub fn catching(mutants: &[Mutant], test: fn(Rig)) {
     test(Rig::new());
     for &mutant in mutants {
         Mutant::activate(Some(mutant));
-        assert!(std::panic::catch_unwind(|| test(Rig::new())).is_err(), "{mutant:?} went unnoticed");
+        assert!(
+            std::panic::catch_unwind(|| test(Rig::new())).is_err(),
+            "{mutant:?} went unnoticed"
+        );
     }
     Mutant::activate(None);
 }
@@ -166,7 +195,14 @@ pub fn addr(node: u32) -> Addr {
 pub fn member(node: u32) -> Member {
     let (name, machine) = (format!("node-{node}"), format!("m{node}"));
     let (peer_addr, client_addr) = (addr(2000 + node), addr(node));
-    let profile = Profile { name, machine, peer_addr, client_addr, memory_bytes: 0, starts_empty: false };
+    let profile = Profile {
+        name,
+        machine,
+        peer_addr,
+        client_addr,
+        memory_bytes: 0,
+        starts_empty: false,
+    };
     Member {
         id: NodeId(node),
         profile,
@@ -179,7 +215,10 @@ pub fn member(node: u32) -> Member {
 }
 
 pub fn tenure(node: u32, first: usize, last: usize) -> MapChange {
-    let slots = SlotRange { first: Slot::at(first), last: Slot::at(last) };
+    let slots = SlotRange {
+        first: Slot::at(first),
+        last: Slot::at(last),
+    };
     MapChange::Tenure(Tenure {
         id: TenureId(1),
         batch: TenureId(1),
@@ -191,8 +230,11 @@ pub fn tenure(node: u32, first: usize, last: usize) -> MapChange {
 }
 
 fn new_log(tenure: TenureId) -> Log {
-    let config =
-        scatterback_log::Config { memory_bytes: 256 << 20, segment_bytes: 8 << 20, hash_seed: [1, 2] };
+    let config = scatterback_log::Config {
+        memory_bytes: 256 << 20,
+        segment_bytes: 8 << 20,
+        hash_seed: [1, 2],
+    };
     let mut log = Log::new(config);
     log.adopt(SlotRange::ALL, tenure, SlotState::Owned);
     log

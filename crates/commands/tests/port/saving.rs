@@ -8,7 +8,10 @@ use scatterback_probes::Mutant;
 fn pipelined_writes_run_at_once_and_are_answered_as_they_are_saved() {
     catching(&[Mutant::ReplyBeforeSaved], |mut rig| {
         rig.send(0, "PING; SET a 1; PING; INCR a; GET b");
-        assert_eq!((rig.read(0), rig.host.log.last_seq().0), ("+PONG".into(), 2));
+        assert_eq!(
+            (rig.read(0), rig.host.log.last_seq().0),
+            ("+PONG".into(), 2)
+        );
         rig.save_one_record();
         assert_eq!(rig.read(0), "+OK +PONG");
         rig.save_one_record();
@@ -21,7 +24,11 @@ fn whatever_depends_on_an_unsaved_write_waits_for_it() {
     catching(&[Mutant::ReadShowsUnsaved], |mut rig| {
         for (write, read, answer) in [
             ("SET k w", "SET k x NX", "$-1"),
-            ("SET k y", "INCR k", "-ERR value is not an integer or out of range"),
+            (
+                "SET k y",
+                "INCR k",
+                "-ERR value is not an integer or out of range",
+            ),
             ("SET k z", "WATCH k", "+OK"),
             ("DEL k", "GETEX k", "$-1"),
             ("SET k v", "DBSIZE", ":1"),
@@ -130,7 +137,10 @@ fn a_connection_is_closed_when_a_reply_stays_unsaved_for_ten_seconds() {
     rig.wait_ms(3999);
     assert!(!rig.is_closed(0));
     rig.wait_ms(1);
-    assert_eq!((rig.is_closed(0), rig.read(0), rig.is_closed(1)), (true, String::new(), false));
+    assert_eq!(
+        (rig.is_closed(0), rig.read(0), rig.is_closed(1)),
+        (true, String::new(), false)
+    );
     rig.save();
     assert_eq!(rig.read(1), "$1 1");
 }
@@ -140,7 +150,10 @@ fn a_refused_write_leaves_nothing_and_reads_go_on() {
     let mut rig = Rig::new();
     rig.ask("SET {a}1 old");
     rig.host.writes = Writes::Refused("too few machines");
-    assert_eq!(rig.ask("GETSET {a}1 new; GET {a}1"), "-TRYAGAIN too few machines $3 old");
+    assert_eq!(
+        rig.ask("GETSET {a}1 new; GET {a}1"),
+        "-TRYAGAIN too few machines $3 old"
+    );
     rig.host.writes = Writes::Open;
     rig.host.log.set_growth_limit(Some(0));
     assert!(rig.ask("MSET {a}1 new {a}2 new").starts_with("-OOM "));
@@ -161,5 +174,9 @@ fn a_flush_that_has_begun_is_never_said_to_have_had_no_effect() {
     assert_eq!((rig.read(1), rig.is_closed(1)), (String::new(), true));
     rig.host.writes = Writes::Open;
     assert_eq!(rig.ask("FLUSHALL; DBSIZE"), "+OK :0");
-    assert!(Rig::with(Default::default()).ask("FLUSHALL").contains("--allow-flush"));
+    assert!(
+        Rig::with(Default::default())
+            .ask("FLUSHALL")
+            .contains("--allow-flush")
+    );
 }

@@ -13,7 +13,10 @@ const FAILED: &str = "+OK +QUEUED *-1";
 fn a_transaction_is_all_or_nothing_wherever_the_log_ends() {
     let mut rig = Rig::new();
     let reply = rig.ask("MULTI; INCRBY {t}a 5; HSET {t}b f 1; INCR {t}b; GET {t}a; EXEC");
-    assert!(reply.contains("*4 :5 :1 -WRONGTYPE") && reply.ends_with("$1 5"), "{reply}");
+    assert!(
+        reply.contains("*4 :5 :1 -WRONGTYPE") && reply.ends_with("$1 5"),
+        "{reply}"
+    );
     assert_eq!(whole_records(&rig.saved).0, rig.saved.len());
     assert!((0..rig.saved.len()).all(|end| whole_records(&rig.saved[..end]).0 == 0));
 }
@@ -22,9 +25,16 @@ fn a_transaction_is_all_or_nothing_wherever_the_log_ends() {
 fn a_transaction_that_is_held_halfway_runs_once_and_whole() {
     let mut rig = Rig::new();
     rig.ask("SET {t}old 1");
-    rig.host.access = Access::Thawing { final_above: rig.host.log.last_seq(), blocked: None, progress: 0 };
+    rig.host.access = Access::Thawing {
+        final_above: rig.host.log.last_seq(),
+        blocked: None,
+        progress: 0,
+    };
     rig.ask("SET {t}new 1");
-    assert_eq!(rig.ask("MULTI; INCR {t}new; INCR {t}old; EXEC"), "+OK +QUEUED +QUEUED");
+    assert_eq!(
+        rig.ask("MULTI; INCR {t}new; INCR {t}old; EXEC"),
+        "+OK +QUEUED +QUEUED"
+    );
     rig.host.access = Access::Open;
     assert_eq!(rig.ask("GET {t}new"), "*2 :2 :2 $1 2");
 }
@@ -38,7 +48,10 @@ fn a_refusal_ends_the_transaction() {
     assert!(rig.ask("MULTI; SET k 1").starts_with("+OK -MOVED"));
     rig.host.access = Access::Open;
     assert!(rig.ask("SET k 2; EXEC").starts_with("+QUEUED -EXECABORT"));
-    assert!(rig.ask("MULTI; SET a 1; SET b 1; EXEC").contains("-CROSSSLOT"));
+    assert!(
+        rig.ask("MULTI; SET a 1; SET b 1; EXEC")
+            .contains("-CROSSSLOT")
+    );
     assert_eq!(rig.ask("DBSIZE"), ":0");
 }
 
@@ -49,12 +62,19 @@ fn a_watch_notices_a_key_that_came_and_went() {
     rig.send(1, "SET k 1; DEL k");
     rig.send(0, GUARDED);
     assert_eq!([rig.read(0), rig.ask("")], ["+OK +QUEUED", "*-1"]);
-    assert_eq!(rig.ask(&format!("WATCH k; {GUARDED}")), "+OK +OK +QUEUED *1 +OK");
+    assert_eq!(
+        rig.ask(&format!("WATCH k; {GUARDED}")),
+        "+OK +OK +QUEUED *1 +OK"
+    );
 }
 
 #[test]
 fn a_watch_passes_a_write_that_expired_before_it_began() {
-    assert!(Rig::new().ask(&format!("WATCH k; SET k v PXAT 1; {GUARDED}")).ends_with("*1 +OK"));
+    assert!(
+        Rig::new()
+            .ask(&format!("WATCH k; SET k v PXAT 1; {GUARDED}"))
+            .ends_with("*1 +OK")
+    );
 }
 
 #[test]
@@ -70,7 +90,9 @@ fn a_watch_notices_a_key_that_the_log_expired() {
 fn a_watch_fails_after_its_slot_was_away() {
     catching(&[Mutant::WatchOutlivesTenure], |mut rig| {
         rig.ask("WATCH k");
-        rig.host.log.adopt(SlotRange::ALL, TenureId(3), SlotState::Owned);
+        rig.host
+            .log
+            .adopt(SlotRange::ALL, TenureId(3), SlotState::Owned);
         assert_eq!(rig.ask(GUARDED), FAILED);
         rig.ask("WATCH k");
         rig.recover();
@@ -86,5 +108,8 @@ fn a_transaction_does_not_run_unguarded_because_its_watch_was_refused() {
     rig.wait_ms(2000);
     rig.host.access = Access::Open;
     let reply = rig.ask(GUARDED);
-    assert!(reply.starts_with("-TRYAGAIN") && reply.ends_with(FAILED), "{reply}");
+    assert!(
+        reply.starts_with("-TRYAGAIN") && reply.ends_with(FAILED),
+        "{reply}"
+    );
 }

@@ -70,37 +70,53 @@ impl Census {
     }
 
     pub fn replicas_of(&self, id: SegmentId) -> impl Iterator<Item = (&Answer, &Replica)> {
-        self.index.get(&id).into_iter().flatten().flat_map(move |node| {
-            let answer = &self.answers[node];
-            let first = answer.replicas.partition_point(|replica| replica.segment.id < id);
-            answer.replicas[first..]
-                .iter()
-                .take_while(move |replica| replica.segment.id == id)
-                .map(move |replica| (answer, replica))
-        })
+        self.index
+            .get(&id)
+            .into_iter()
+            .flatten()
+            .flat_map(move |node| {
+                let answer = &self.answers[node];
+                let first = answer
+                    .replicas
+                    .partition_point(|replica| replica.segment.id < id);
+                answer.replicas[first..]
+                    .iter()
+                    .take_while(move |replica| replica.segment.id == id)
+                    .map(move |replica| (answer, replica))
+            })
     }
 
     /// The replicas that match (rule 3).
     pub fn holders(&self, segment: SegmentInfo) -> impl Iterator<Item = (&Answer, &Replica)> {
-        self.replicas_of(segment.id).filter(move |(_, replica)| replica.covers(&segment))
+        self.replicas_of(segment.id)
+            .filter(move |(_, replica)| replica.covers(&segment))
     }
 
     pub fn has_digest(&self, head: SegmentId) -> bool {
-        self.replicas_of(head).any(|(_, replica)| replica.has_digest)
+        self.replicas_of(head)
+            .any(|(_, replica)| replica.has_digest)
     }
 
     /// Forgets the backups that have died, and asks those that have joined.
     pub fn follow_map(&mut self, view: View, turn: &mut Turn) {
         let map = &view.state.map;
-        let dead = self.answers.values().filter(|answer| map.alive(answer.node, answer.life).is_none());
+        let dead = self
+            .answers
+            .values()
+            .filter(|answer| map.alive(answer.node, answer.life).is_none());
         for node in dead.map(|answer| answer.node).collect::<Vec<_>>() {
             self.remove(node);
         }
-        let unanswered = map.up().filter(|member| !self.answers.contains_key(&member.id));
+        let unanswered = map
+            .up()
+            .filter(|member| !self.answers.contains_key(&member.id));
         let ask = |member: &scatterback_protocol::map::Member| {
             (
                 member.log,
-                self.unanswered.get(&member.log).copied().unwrap_or((member.profile.peer_addr, turn.now)),
+                self.unanswered
+                    .get(&member.log)
+                    .copied()
+                    .unwrap_or((member.profile.peer_addr, turn.now)),
             )
         };
         self.unanswered = unanswered.map(ask).collect();
@@ -111,7 +127,11 @@ impl Census {
     pub fn ask_again(&mut self, turn: &mut Turn) {
         let timing = turn.config.timing;
         let pause = (turn.now - self.began).clamp(timing.retry(), timing.heartbeat());
-        for (addr, at) in self.unanswered.values_mut().filter(|(_, at)| turn.now >= *at) {
+        for (addr, at) in self
+            .unanswered
+            .values_mut()
+            .filter(|(_, at)| turn.now >= *at)
+        {
             *at = turn.now + pause;
             turn.out.send(*addr, ToBackup::Seal { log: self.log });
         }
@@ -119,23 +139,45 @@ impl Census {
 
     /// Returns whether the inventory told anything new.
     pub fn take(&mut self, inventory: Inventory, view: View, turn: &Turn) -> bool {
-        let Inventory { backup: node, life, stamp, mut replicas, .. } = inventory;
-        let (Some(member), Some(lease_left)) = (view.state.map.alive(node, life), inventory.sealed) else {
+        let Inventory {
+            backup: node,
+            life,
+            stamp,
+            mut replicas,
+            ..
+        } = inventory;
+        let (Some(member), Some(lease_left)) = (view.state.map.alive(node, life), inventory.sealed)
+        else {
             return false;
         };
-        if self.answers.get(&node).is_some_and(|answer| answer.stamp >= stamp) {
+        if self
+            .answers
+            .get(&node)
+            .is_some_and(|answer| answer.stamp >= stamp)
+        {
             return false;
         }
         self.remove(node);
         self.unanswered.remove(&life);
         replicas.sort_by_key(|replica| replica.segment.id);
         for replica in &replicas {
-            self.index.entry(replica.segment.id).or_default().insert(node);
+            self.index
+                .entry(replica.segment.id)
+                .or_default()
+                .insert(node);
         }
-        let lease_until = turn.now + lease_left.saturating_add(scatterback_protocol::time::drift(lease_left));
+        let lease_until =
+            turn.now + lease_left.saturating_add(scatterback_protocol::time::drift(lease_left));
         self.answers.insert(
             node,
-            Answer { node, life, addr: member.profile.peer_addr, lease_until, stamp, replicas },
+            Answer {
+                node,
+                life,
+                addr: member.profile.peer_addr,
+                lease_until,
+                stamp,
+                replicas,
+            },
         );
         self.revision += 1;
         true
@@ -143,18 +185,34 @@ impl Census {
 
     /// A backup has made a copy, which its inventories up to `stamp` do not show.
     pub fn add(&mut self, node: NodeId, stamp: u64, replica: Replica) {
-        let Some(answer) = self.answers.get_mut(&node) else { return };
-        self.index.entry(replica.segment.id).or_default().insert(node);
+        let Some(answer) = self.answers.get_mut(&node) else {
+            return;
+        };
+        self.index
+            .entry(replica.segment.id)
+            .or_default()
+            .insert(node);
         answer.stamp = answer.stamp.max(stamp);
-        answer
-            .replicas
-            .insert(answer.replicas.partition_point(|other| other.segment.id < replica.segment.id), replica);
+        answer.replicas.insert(
+            answer
+                .replicas
+                .partition_point(|other| other.segment.id < replica.segment.id),
+            replica,
+        );
         self.revision += 1;
     }
 
     fn remove(&mut self, node: NodeId) {
-        for replica in self.answers.remove(&node).into_iter().flat_map(|answer| answer.replicas) {
-            self.index.entry(replica.segment.id).or_default().remove(&node);
+        for replica in self
+            .answers
+            .remove(&node)
+            .into_iter()
+            .flat_map(|answer| answer.replicas)
+        {
+            self.index
+                .entry(replica.segment.id)
+                .or_default()
+                .remove(&node);
             self.revision += 1;
         }
     }

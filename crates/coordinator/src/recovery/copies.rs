@@ -7,7 +7,9 @@ use crate::Turn;
 use bytes::Bytes;
 use scatterback_probes::Mark;
 use scatterback_protocol::map::Duty;
-use scatterback_protocol::message::{CopyOrder, CopyOutcome, CopyReport, Origin, Purpose, ToBackup};
+use scatterback_protocol::message::{
+    CopyOrder, CopyOutcome, CopyReport, Origin, Purpose, ToBackup,
+};
 use scatterback_protocol::segment::{Replica, ReplicaState, SegmentInfo};
 use scatterback_protocol::{COPIES, LogId, NodeId, Time};
 use std::collections::{BTreeMap, BTreeSet};
@@ -61,18 +63,28 @@ impl Copies {
         view: View,
         turn: &mut Turn,
     ) -> bool {
-        let wanted = Wanted { segment: head, digest, purpose: Purpose::End };
-        self.transfers.retain(|transfer| transfer.order.segment == head);
+        let wanted = Wanted {
+            segment: head,
+            digest,
+            purpose: Purpose::End,
+        };
+        self.transfers
+            .retain(|transfer| transfer.order.segment == head);
         let held_on = wanted.machines(census, view);
-        let others =
-            || view.state.map.up().filter(|member| !held_on.contains(member.profile.machine.as_str()));
+        let others = || {
+            view.state
+                .map
+                .up()
+                .filter(|member| !held_on.contains(member.profile.machine.as_str()))
+        };
         // Never one: the loss of a single disk must cost nothing.
         let no_more_can_be_had = others().all(|member| self.cannot_store.contains(&member.id));
         if held_on.len() >= COPIES || held_on.len() == COPIES - 1 && no_more_can_be_had {
             return true;
         }
         // The head's own backups very likely have it, and are about to say so.
-        let is_expected = |&node: &NodeId| !census.has_answered(node) && !view.detector.is_in_doubt(node);
+        let is_expected =
+            |&node: &NodeId| !census.has_answered(node) && !view.detector.is_in_doubt(node);
         if turn.now >= declared + turn.config.timing.renewal() || !backups.iter().any(is_expected) {
             Mark::EndCopied.hit();
             self.start(&wanted, census, view, turn);
@@ -93,9 +105,21 @@ impl Copies {
             return;
         }
         self.repair_at = turn.now + turn.config.timing.silence();
-        for (segment, digest) in end.into_iter().chain(segments.map(|segment| (segment, Bytes::new()))) {
+        for (segment, digest) in end
+            .into_iter()
+            .chain(segments.map(|segment| (segment, Bytes::new())))
+        {
             if self.transfers.len() < REPAIRS_MAX
-                && self.start(&Wanted { segment, digest, purpose: Purpose::Repair }, census, view, turn)
+                && self.start(
+                    &Wanted {
+                        segment,
+                        digest,
+                        purpose: Purpose::Repair,
+                    },
+                    census,
+                    view,
+                    turn,
+                )
             {
                 Mark::SourceRepaired.hit();
             }
@@ -105,22 +129,34 @@ impl Copies {
 
     /// Returns whether a transfer has ended.
     pub fn reported(&mut self, report: CopyReport, census: &mut Census, turn: &Turn) -> bool {
-        let is_it =
-            |transfer: &Transfer| (transfer.life, transfer.order.segment) == (report.life, report.segment);
-        let Some(place) = self.transfers.iter().position(is_it) else { return false };
+        let is_it = |transfer: &Transfer| {
+            (transfer.life, transfer.order.segment) == (report.life, report.segment)
+        };
+        let Some(place) = self.transfers.iter().position(is_it) else {
+            return false;
+        };
         let has_digest = !self.transfers[place].order.digest.is_empty();
         match report.outcome {
             CopyOutcome::Working => self.transfers[place].heard = turn.now,
             CopyOutcome::Held
-                if census.answer(report.backup).is_some_and(|answer| answer.life == report.life) =>
+                if census
+                    .answer(report.backup)
+                    .is_some_and(|answer| answer.life == report.life) =>
             {
                 census.add(
                     report.backup,
                     report.stamp,
-                    Replica { segment: report.segment, state: ReplicaState::Copy, has_digest },
+                    Replica {
+                        segment: report.segment,
+                        state: ReplicaState::Copy,
+                        has_digest,
+                    },
                 );
             }
-            _ => drop(self.resting.insert(report.backup, turn.now + turn.config.timing.retry())),
+            _ => drop(
+                self.resting
+                    .insert(report.backup, turn.now + turn.config.timing.retry()),
+            ),
         }
         if report.outcome == CopyOutcome::CannotStore {
             self.cannot_store.insert(report.backup);
@@ -136,28 +172,46 @@ impl Copies {
     fn start(&mut self, wanted: &Wanted, census: &Census, view: View, turn: &mut Turn) -> bool {
         let mut taken = wanted.machines(census, view);
         let mut lacking = COPIES.saturating_sub(taken.len());
-        for transfer in self.transfers.iter().filter(|transfer| transfer.order.segment == wanted.segment) {
+        for transfer in self
+            .transfers
+            .iter()
+            .filter(|transfer| transfer.order.segment == wanted.segment)
+        {
             taken.insert(machine(transfer.node, view));
             // A whole recovery waits for its end, so a slow copy of that gets a rival.
-            let is_slow =
-                wanted.purpose == Purpose::End && turn.now >= transfer.started + turn.config.timing.silence();
+            let is_slow = wanted.purpose == Purpose::End
+                && turn.now >= transfer.started + turn.config.timing.silence();
             lacking = lacking.saturating_sub(usize::from(!is_slow || taken.len() > COPIES + 1));
         }
         let before = self.transfers.len();
         for _ in 0..lacking {
             let is_fit = |answer: &&Answer| {
-                let is_rested = self.resting.get(&answer.node).is_none_or(|&until| turn.now >= until);
+                let is_rested = self
+                    .resting
+                    .get(&answer.node)
+                    .is_none_or(|&until| turn.now >= until);
                 is_rested
                     && !view.detector.is_in_doubt(answer.node)
                     && !taken.contains(machine(answer.node, view))
             };
-            let origin = turn.rng.choose_multiple(census.holders(wanted.segment), 1).pop();
-            let stays = |answer: &&Answer| view.state.map.members[&answer.node].duty != Duty::Draining;
-            let target = turn.rng.choose_multiple(census.answers().filter(is_fit).filter(stays), 1).pop();
+            let origin = turn
+                .rng
+                .choose_multiple(census.holders(wanted.segment), 1)
+                .pop();
+            let stays =
+                |answer: &&Answer| view.state.map.members[&answer.node].duty != Duty::Draining;
+            let target = turn
+                .rng
+                .choose_multiple(census.answers().filter(is_fit).filter(stays), 1)
+                .pop();
             let target = target.or_else(|| census.answers().find(is_fit));
-            let Some(((origin, _), target)) = origin.zip(target) else { break };
+            let Some(((origin, _), target)) = origin.zip(target) else {
+                break;
+            };
             taken.insert(machine(target.node, view));
-            let Wanted { segment, purpose, .. } = *wanted;
+            let Wanted {
+                segment, purpose, ..
+            } = *wanted;
             let order = CopyOrder {
                 log: self.log,
                 segment,
@@ -180,13 +234,16 @@ impl Copies {
     fn send_orders(&mut self, census: &Census, turn: &mut Turn) {
         let timing = turn.config.timing;
         self.transfers.retain_mut(|transfer| {
-            let Some(target) = census.answer(transfer.node).filter(|answer| answer.life == transfer.life)
+            let Some(target) = census
+                .answer(transfer.node)
+                .filter(|answer| answer.life == transfer.life)
             else {
                 return false;
             };
             if turn.now >= transfer.repeat_at {
                 transfer.repeat_at = turn.now + timing.retry();
-                turn.out.send(target.addr, ToBackup::Copy(transfer.order.clone()));
+                turn.out
+                    .send(target.addr, ToBackup::Copy(transfer.order.clone()));
             }
             turn.now < transfer.heard + timing.heartbeat()
         });
@@ -195,9 +252,12 @@ impl Copies {
 
 impl Wanted {
     fn machines<'a>(&self, census: &Census, view: View<'a>) -> BTreeSet<&'a str> {
-        let holders =
-            census.holders(self.segment).filter(|(_, replica)| replica.has_digest || self.digest.is_empty());
-        holders.map(|(answer, _)| machine(answer.node, view)).collect()
+        let holders = census
+            .holders(self.segment)
+            .filter(|(_, replica)| replica.has_digest || self.digest.is_empty());
+        holders
+            .map(|(answer, _)| machine(answer.node, view))
+            .collect()
     }
 }
 

@@ -28,7 +28,9 @@ impl Recovery {
         view: View,
         turn: &mut Turn,
     ) {
-        let Some(heir) = self.heirs.get(&tenure).copied() else { return };
+        let Some(heir) = self.heirs.get(&tenure).copied() else {
+            return;
+        };
         if replayed {
             self.heirs.insert(tenure, Heir::Replayed);
             if self.heirs.values().all(|&heir| heir == Heir::Replayed) {
@@ -36,7 +38,9 @@ impl Recovery {
             }
             return;
         }
-        let Some(reading) = &mut self.reading else { return self.send_incomplete(owner, tenure, view, turn) };
+        let Some(reading) = &mut self.reading else {
+            return self.send_incomplete(owner, tenure, view, turn);
+        };
         let missing: BTreeSet<SegmentId> = reading
             .missing()
             .map(|segment| segment.id)
@@ -45,9 +49,10 @@ impl Recovery {
         let has_manifest = segments.is_some();
         let (is_blocked, is_outdated) = match segments {
             None => (!missing.is_empty(), true),
-            Some(lacking) => {
-                (lacking.iter().any(|id| missing.contains(id)), !reading.want(tenure, lacking, turn))
-            }
+            Some(lacking) => (
+                lacking.iter().any(|id| missing.contains(id)),
+                !reading.want(tenure, lacking, turn),
+            ),
         };
         if is_blocked {
             if has_manifest {
@@ -60,25 +65,41 @@ impl Recovery {
     }
 
     pub(super) fn send_manifest(&mut self, owner: Addr, tenure: TenureId, turn: &mut Turn) {
-        let (Some(reading), Some(fence)) = (&mut self.reading, self.fence) else { return };
+        let (Some(reading), Some(fence)) = (&mut self.reading, self.fence) else {
+            return;
+        };
         reading.expect_answer(tenure, turn);
-        let is_left_out =
-            |id| Mutant::IgnoreMissingSegments.is_on() && reading.missing().any(|missing| missing.id == id);
+        let is_left_out = |id| {
+            Mutant::IgnoreMissingSegments.is_on()
+                && reading.missing().any(|missing| missing.id == id)
+        };
         let segments = reading
             .segments()
             .filter(|segment| !is_left_out(segment.id))
             .map(|segment| (segment.id, segment.highest_seq))
             .collect();
         let slots: Vec<Slot> = reading.slots_for(owner).flat_map(SlotRange::iter).collect();
-        let sizes = slots.into_iter().filter_map(|slot| Some((slot, self.size_of(slot)?))).collect();
-        turn.out
-            .send(owner, ToMaster::Manifest { source: self.log, segments, fence: fence - turn.now, sizes });
+        let sizes = slots
+            .into_iter()
+            .filter_map(|slot| Some((slot, self.size_of(slot)?)))
+            .collect();
+        turn.out.send(
+            owner,
+            ToMaster::Manifest {
+                source: self.log,
+                segments,
+                fence: fence - turn.now,
+                sizes,
+            },
+        );
         self.heirs.insert(tenure, Heir::Told);
         self.report.fenced = Some(fence - self.declared);
     }
 
     fn send_incomplete(&mut self, owner: Addr, tenure: TenureId, view: View, turn: &mut Turn) {
-        let Some(incomplete) = self.incomplete(view, turn) else { return };
+        let Some(incomplete) = self.incomplete(view, turn) else {
+            return;
+        };
         Mark::LogIncomplete.hit();
         let what = match incomplete.missing_segments.len() {
             0 => "its end cannot be proven".to_owned(),
@@ -88,7 +109,13 @@ impl Recovery {
             "log {} of dead master {} is incomplete: {what}; see `scatterback status`",
             self.log, incomplete.node
         );
-        turn.out.send(owner, ToMaster::Incomplete { source: self.log, why });
+        turn.out.send(
+            owner,
+            ToMaster::Incomplete {
+                source: self.log,
+                why,
+            },
+        );
         self.heirs.insert(tenure, Heir::ToldIncomplete);
     }
 }

@@ -90,7 +90,12 @@ impl Recovery {
             reading: None,
             heirs: BTreeMap::new(),
             accepts_loss: false,
-            report: RecoveryReport { log, node, declared_wall_ms: turn.wall_ms, ..RecoveryReport::default() },
+            report: RecoveryReport {
+                log,
+                node,
+                declared_wall_ms: turn.wall_ms,
+                ..RecoveryReport::default()
+            },
         }
     }
 
@@ -107,7 +112,11 @@ impl Recovery {
 
     /// It is waiting for a backup to return, and is no reason to hold up other work.
     pub fn is_stuck(&self) -> bool {
-        !self.heirs.is_empty() && self.heirs.values().all(|&heir| heir == Heir::ToldIncomplete)
+        !self.heirs.is_empty()
+            && self
+                .heirs
+                .values()
+                .all(|&heir| heir == Heir::ToldIncomplete)
     }
 
     /// A backup that has not answered within a heartbeat is probably not about to.
@@ -120,7 +129,10 @@ impl Recovery {
     }
 
     pub fn holders(&self) -> impl Iterator<Item = Addr> {
-        self.census.answers().filter(|answer| answer.holds_any()).map(|answer| answer.addr)
+        self.census
+            .answers()
+            .filter(|answer| answer.holds_any())
+            .map(|answer| answer.addr)
     }
 
     pub fn has_digest(&self) -> bool {
@@ -129,7 +141,10 @@ impl Recovery {
 
     pub fn size_of(&self, slot: Slot) -> Option<Size> {
         let slots = &self.digest.as_ref()?.digest.slots;
-        slots.binary_search_by_key(&slot, |(slot, _)| *slot).ok().map(|found| slots[found].1)
+        slots
+            .binary_search_by_key(&slot, |(slot, _)| *slot)
+            .ok()
+            .map(|found| slots[found].1)
     }
 
     pub fn accept_loss(&mut self) {
@@ -138,11 +153,20 @@ impl Recovery {
 
     pub fn follow_map(&mut self, view: View, turn: &mut Turn) {
         self.census.follow_map(view, turn);
-        let heirs = self.dependents(view).filter(|tenure| view.state.map.owner(tenure).is_some());
+        let heirs = self
+            .dependents(view)
+            .filter(|tenure| view.state.map.owner(tenure).is_some());
         self.heirs = heirs
-            .map(|tenure| (tenure.id, self.heirs.get(&tenure.id).copied().unwrap_or(Heir::Untold)))
+            .map(|tenure| {
+                (
+                    tenure.id,
+                    self.heirs.get(&tenure.id).copied().unwrap_or(Heir::Untold),
+                )
+            })
             .collect();
-        let owners = self.dependents(view).filter_map(|tenure| Some(view.state.map.owner(tenure)?.id));
+        let owners = self
+            .dependents(view)
+            .filter_map(|tenure| Some(view.state.map.owner(tenure)?.id));
         let owners = owners.collect::<BTreeSet<_>>().len();
         self.report.recovery_masters = self.report.recovery_masters.max(owners);
         if let Some(reading) = &mut self.reading {
@@ -153,12 +177,23 @@ impl Recovery {
 
     pub fn handle(&mut self, from: Addr, message: ToCoordinator, view: View, turn: &mut Turn) {
         match message {
-            ToCoordinator::Inventory(inventory) => self.has_news |= self.census.take(inventory, view, turn),
-            ToCoordinator::Digest { segment, digest: Some(bytes), .. }
-                if self.digest_asked.is_some_and(|(head, _)| head == segment) =>
-            {
+            ToCoordinator::Inventory(inventory) => {
+                self.has_news |= self.census.take(inventory, view, turn)
+            }
+            ToCoordinator::Digest {
+                segment,
+                digest: Some(bytes),
+                ..
+            } if self.digest_asked.is_some_and(|(head, _)| head == segment) => {
                 if let Ok(digest) = decode(&bytes) {
-                    (self.digest, self.has_news) = (Some(HeadDigest { head: segment, bytes, digest }), true);
+                    (self.digest, self.has_news) = (
+                        Some(HeadDigest {
+                            head: segment,
+                            bytes,
+                            digest,
+                        }),
+                        true,
+                    );
                 }
             }
             ToCoordinator::Copy(report) => {
@@ -169,15 +204,24 @@ impl Recovery {
                     reading.split_done(from, segment, sent, turn);
                 }
             }
-            ToCoordinator::Lacking { tenure, segments, replayed, .. } => {
-                self.lacking(from, tenure, segments, replayed, view, turn)
-            }
+            ToCoordinator::Lacking {
+                tenure,
+                segments,
+                replayed,
+                ..
+            } => self.lacking(from, tenure, segments, replayed, view, turn),
             _ => {}
         }
     }
 
     /// It decides nothing unless it `may_record`, which is when the log's record has no change under way.
-    pub fn poll(&mut self, is_tick: bool, may_record: bool, view: View, turn: &mut Turn) -> Option<Decision> {
+    pub fn poll(
+        &mut self,
+        is_tick: bool,
+        may_record: bool,
+        view: View,
+        turn: &mut Turn,
+    ) -> Option<Decision> {
         if is_tick {
             self.census.ask_again(turn);
         }
@@ -205,27 +249,39 @@ impl Recovery {
         let record = &view.state.logs[&self.log];
         let missing: Vec<SegmentInfo> = match (&self.reading, &record.end) {
             (Some(reading), _) => reading.missing().collect(),
-            (None, Some(end)) => {
-                end.head.filter(|head| !self.census.has_digest(head.id)).into_iter().collect()
-            }
+            (None, Some(end)) => end
+                .head
+                .filter(|head| !self.census.has_digest(head.id))
+                .into_iter()
+                .collect(),
             (None, None) => Vec::new(),
         };
-        let end_proven = record.end.is_some() || proof::prove(&self.census, record, turn.now).is_some();
-        let is_needed = self.heirs.values().any(|&heir| heir != Heir::Replayed) || self.heirs.is_empty();
+        let end_proven =
+            record.end.is_some() || proof::prove(&self.census, record, turn.now).is_some();
+        let is_needed =
+            self.heirs.values().any(|&heir| heir != Heir::Replayed) || self.heirs.is_empty();
         if end_proven && missing.is_empty()
             || !is_needed
             || turn.now < self.declared + turn.config.timing.failure_timeout
         {
             return None;
         }
-        let silent = view.state.map.members.values().filter(|member| !self.census.has_answered(member.id));
+        let silent = view
+            .state
+            .map
+            .members
+            .values()
+            .filter(|member| !self.census.has_answered(member.id));
         Some(IncompleteLog {
             log: self.log,
             node: self.report.node.clone(),
             slots: self.dependents(view).map(|tenure| tenure.slots).collect(),
             end_proven,
             missing_segments: missing.iter().map(|segment| segment.id).collect(),
-            missing_bytes: missing.iter().map(|segment| u64::from(segment.length)).sum(),
+            missing_bytes: missing
+                .iter()
+                .map(|segment| u64::from(segment.length))
+                .sum(),
             silent_backups: silent.map(|member| member.profile.name.clone()).collect(),
         })
     }
@@ -239,7 +295,10 @@ impl Recovery {
 
     /// The log has been retired.
     pub fn conclude(self, now: Time) -> RecoveryReport {
-        let report = RecoveryReport { copied: Some(now - self.declared), ..self.report() };
+        let report = RecoveryReport {
+            copied: Some(now - self.declared),
+            ..self.report()
+        };
         let ms = |phase: Option<Duration>| phase.map(|time| time.as_millis() as u64);
         tracing::info!(
             node = report.node,
@@ -270,11 +329,21 @@ impl Recovery {
         };
         let Some(proven) = proven else {
             self.fence = self.accepts_loss.then_some(turn.now + lease);
-            return self.accepts_loss.then_some(End { head: None, lease, given_up: Vec::new() });
+            return self.accepts_loss.then_some(End {
+                head: None,
+                lease,
+                given_up: Vec::new(),
+            });
         };
         self.fence = Some(proven.fence);
-        let end = End { head: proven.head, lease: proven.lease, given_up: Vec::new() };
-        let Some(head) = proven.head else { return Some(end) };
+        let end = End {
+            head: proven.head,
+            lease: proven.lease,
+            given_up: Vec::new(),
+        };
+        let Some(head) = proven.head else {
+            return Some(end);
+        };
         let digest = self.digest_of(head.id, turn)?.bytes.clone();
         let is_safe = self.copies.replicate_end(
             (head, digest),
@@ -290,8 +359,11 @@ impl Recovery {
     /// Locates the segments that a recorded end names, and tells the heirs once all are found.
     fn use_end(&mut self, end: &End, view: View, turn: &mut Turn) -> Option<Decision> {
         if self.reading.is_none() {
-            let mut segments: Vec<SegmentInfo> =
-                end.head.into_iter().filter(|head| head.length > 0).collect();
+            let mut segments: Vec<SegmentInfo> = end
+                .head
+                .into_iter()
+                .filter(|head| head.length > 0)
+                .collect();
             if let Some(head) = end.head {
                 if self.accepts_loss && !self.census.has_digest(head.id) {
                     return Some(Decision::ForgetEnd);
@@ -299,7 +371,10 @@ impl Recovery {
                 segments.extend(&self.digest_of(head.id, turn)?.digest.segments);
             }
             self.report.segments = segments.len();
-            self.report.log_bytes = segments.iter().map(|segment| u64::from(segment.length)).sum();
+            self.report.log_bytes = segments
+                .iter()
+                .map(|segment| u64::from(segment.length))
+                .sum();
             self.reading = Some(Reading::new(self.log, segments, view));
         }
         let reading = self.reading.as_mut().expect("it has just been made");
@@ -316,15 +391,24 @@ impl Recovery {
         if turn.now >= self.declared + turn.config.timing.heartbeat() * HEARTBEATS_BEFORE_REPAIR
             && !Mutant::NoSourceRepair.is_on()
         {
-            let head = end.head.zip(self.digest.as_ref()).map(|(head, digest)| (head, digest.bytes.clone()));
-            self.copies.repair(head, reading.segments(), &self.census, view, turn);
+            let head = end
+                .head
+                .zip(self.digest.as_ref())
+                .map(|(head, digest)| (head, digest.bytes.clone()));
+            self.copies
+                .repair(head, reading.segments(), &self.census, view, turn);
         }
         if missing.is_empty() || Mutant::IgnoreMissingSegments.is_on() {
             self.report.proven.get_or_insert(turn.now - self.declared);
-            let untold =
-                self.dependents(view).filter(|tenure| self.heirs.get(&tenure.id) == Some(&Heir::Untold));
+            let untold = self
+                .dependents(view)
+                .filter(|tenure| self.heirs.get(&tenure.id) == Some(&Heir::Untold));
             for tenure in untold.collect::<Vec<_>>() {
-                self.send_manifest(view.state.map.members[&tenure.node].profile.peer_addr, tenure.id, turn);
+                self.send_manifest(
+                    view.state.map.members[&tenure.node].profile.peer_addr,
+                    tenure.id,
+                    turn,
+                );
             }
         }
         None
@@ -332,16 +416,29 @@ impl Recovery {
 
     /// Asks all its holders at once: any of them may be slow.
     fn digest_of(&mut self, head: SegmentId, turn: &mut Turn) -> Option<&HeadDigest> {
-        if self.digest.as_ref().is_some_and(|digest| digest.head == head) {
+        if self
+            .digest
+            .as_ref()
+            .is_some_and(|digest| digest.head == head)
+        {
             return self.digest.as_ref();
         }
-        if self
-            .digest_asked
-            .is_none_or(|(asked, at)| asked != head || turn.now >= at + turn.config.timing.renewal())
-        {
-            for (backup, _) in self.census.replicas_of(head).filter(|(_, replica)| replica.has_digest) {
+        if self.digest_asked.is_none_or(|(asked, at)| {
+            asked != head || turn.now >= at + turn.config.timing.renewal()
+        }) {
+            for (backup, _) in self
+                .census
+                .replicas_of(head)
+                .filter(|(_, replica)| replica.has_digest)
+            {
                 self.digest_asked = Some((head, turn.now));
-                turn.out.send(backup.addr, ToBackup::ReadDigest { log: self.log, segment: head });
+                turn.out.send(
+                    backup.addr,
+                    ToBackup::ReadDigest {
+                        log: self.log,
+                        segment: head,
+                    },
+                );
             }
         }
         None
@@ -350,9 +447,8 @@ impl Recovery {
     /// The tenures that need this log, with or without a live owner.
     fn dependents<'a>(&self, view: View<'a>) -> impl Iterator<Item = &'a Tenure> + use<'a> {
         let log = self.log;
-        view.state
-            .map
-            .tenures()
-            .filter(move |tenure| tenure.log == log || tenure.sources.iter().any(|source| source.log == log))
+        view.state.map.tenures().filter(move |tenure| {
+            tenure.log == log || tenure.sources.iter().any(|source| source.log == log)
+        })
     }
 }

@@ -7,7 +7,9 @@
 use super::census::{Answer, Census};
 use crate::state::LogRecord;
 use scatterback_probes::{Mark, Mutant};
-use scatterback_protocol::segment::{Custody, Milestone, OpenHead, ReadOnly, ReplicaState, SegmentInfo};
+use scatterback_protocol::segment::{
+    Custody, Milestone, OpenHead, ReadOnly, ReplicaState, SegmentInfo,
+};
 use scatterback_protocol::{COPIES, NodeId, SegmentId, Time};
 use std::time::Duration;
 
@@ -23,7 +25,10 @@ pub struct Proven {
 
 pub fn prove(census: &Census, record: &LogRecord, now: Time) -> Option<Proven> {
     // The record comes first: the head that it names has three replicas already.
-    let recorded = record.read_only.as_ref().and_then(|read_only| by_record(census, read_only, now));
+    let recorded = record
+        .read_only
+        .as_ref()
+        .and_then(|read_only| by_record(census, read_only, now));
     recorded.or_else(|| by_open_heads(census, record).next())
 }
 
@@ -31,28 +36,53 @@ pub fn prove(census: &Census, record: &LogRecord, now: Time) -> Option<Proven> {
 /// on nodes that are cut off with it.
 pub fn with_most_copies(census: &Census, record: &LogRecord, newest: Proven) -> Proven {
     let copies = |proven: &Proven| {
-        proven.head.map_or(COPIES, |head| census.holders(head).filter(|(_, it)| it.has_digest).count())
+        proven.head.map_or(COPIES, |head| {
+            census.holders(head).filter(|(_, it)| it.has_digest).count()
+        })
     };
-    by_open_heads(census, record)
-        .fold(newest, |best, next| if copies(&next) > copies(&best) { next } else { best })
+    by_open_heads(census, record).fold(newest, |best, next| {
+        if copies(&next) > copies(&best) {
+            next
+        } else {
+            best
+        }
+    })
 }
 
 /// Only the floor ever passes a head that takes no writes, so nothing was saved after the one before it.
 fn by_record(census: &Census, read_only: &ReadOnly, now: Time) -> Option<Proven> {
-    let ReadOnly { backups, lease, last_writable } = read_only;
-    let is_fenced =
-        backups.iter().any(|&(node, addr)| census.answer(node).is_some_and(|answer| answer.addr == addr));
+    let ReadOnly {
+        backups,
+        lease,
+        last_writable,
+    } = read_only;
+    let is_fenced = backups.iter().any(|&(node, addr)| {
+        census
+            .answer(node)
+            .is_some_and(|answer| answer.addr == addr)
+    });
     let is_held = |head| census.holders(head).any(|(_, replica)| replica.has_digest);
     (is_fenced && last_writable.is_none_or(is_held)).then(|| {
         Mark::EndBeforeReadOnlyHead.hit();
-        Proven { head: *last_writable, backups: Vec::new(), lease: *lease, fence: now + *lease }
+        Proven {
+            head: *last_writable,
+            backups: Vec::new(),
+            lease: *lease,
+            fence: now + *lease,
+        }
     })
 }
 
 /// The newest first.
 fn by_open_heads(census: &Census, record: &LogRecord) -> impl Iterator<Item = Proven> {
-    let floor = if Mutant::IgnoreFloor.is_on() { SegmentId(0) } else { record.floor };
-    let replicas = census.replicas().take_while(move |(_, replica)| replica.segment.id >= floor);
+    let floor = if Mutant::IgnoreFloor.is_on() {
+        SegmentId(0)
+    } else {
+        record.floor
+    };
+    let replicas = census
+        .replicas()
+        .take_while(move |(_, replica)| replica.segment.id >= floor);
     replicas.filter_map(|(_, replica)| match &replica.state {
         ReplicaState::Open(terms) => by_unbroken_replica(census, replica.segment.id, terms)
             .or_else(|| by_all_backups(census, replica.segment.id, terms, record.milestone)),
@@ -66,9 +96,15 @@ fn by_open_heads(census: &Census, record: &LogRecord) -> impl Iterator<Item = Pr
 /// The most that can be had, for an operator who accepts that it may not be all.
 pub fn best_guess(census: &Census, now: Time, lease: Duration) -> Option<Proven> {
     let heads = census.replicas().filter(|(_, replica)| replica.has_digest);
-    let head =
-        heads.map(|(_, replica)| replica.segment).max_by_key(|segment| (segment.id, segment.length))?;
-    Some(Proven { head: Some(head), backups: Vec::new(), lease, fence: now + lease })
+    let head = heads
+        .map(|(_, replica)| replica.segment)
+        .max_by_key(|segment| (segment.id, segment.length))?;
+    Some(Proven {
+        head: Some(head),
+        backups: Vec::new(),
+        lease,
+        fence: now + lease,
+    })
 }
 
 /// A backup that has run without a break holds all that it ever confirmed, so each of them holds every
@@ -78,44 +114,72 @@ fn by_unbroken_replica(census: &Census, id: SegmentId, terms: &OpenHead) -> Opti
     let any_will_do = terms.backups.len() < COPIES || Mutant::TrustRestartedReplica.is_on();
     let is_unbroken = |custody| custody == Custody::Unbroken || any_will_do;
     let unbroken = || open_replicas(census, id).filter(|(.., custody)| is_unbroken(*custody));
-    let head = unbroken().map(|(_, segment, _)| segment).min_by_key(|segment| segment.length)?;
+    let head = unbroken()
+        .map(|(_, segment, _)| segment)
+        .min_by_key(|segment| segment.length)?;
     // A lease needs all three backups, so it ends with the earliest of their last grants (rule 7).
     let fence = unbroken().map(|(answer, ..)| answer.lease_until).min()?;
-    Some(Proven { head: Some(head), backups: terms.backups.clone(), lease: terms.lease, fence })
+    Some(Proven {
+        head: Some(head),
+        backups: terms.backups.clone(),
+        lease: terms.lease,
+        fence,
+    })
 }
 
 /// A restarted backup may have an old disk, and so may a second. The third would then show it, and if
 /// that is harmed too, the milestone does.
-fn by_all_backups(census: &Census, id: SegmentId, terms: &OpenHead, milestone: Milestone) -> Option<Proven> {
-    let answers: Vec<&Answer> =
-        terms.backups.iter().map(|&node| census.answer(node)).collect::<Option<_>>()?;
+fn by_all_backups(
+    census: &Census,
+    id: SegmentId,
+    terms: &OpenHead,
+    milestone: Milestone,
+) -> Option<Proven> {
+    let answers: Vec<&Answer> = terms
+        .backups
+        .iter()
+        .map(|&node| census.answer(node))
+        .collect::<Option<_>>()?;
     let believed = || {
         open_replicas(census, id).filter(|(answer, _, custody)| {
             *custody != Custody::Rebooted && terms.backups.contains(&answer.node)
         })
     };
-    let went_on = census.replicas().take_while(|(_, replica)| replica.segment.id >= id).any(
-        |(_, replica)| match replica.state {
+    let went_on = census
+        .replicas()
+        .take_while(|(_, replica)| replica.segment.id >= id)
+        .any(|(_, replica)| match replica.state {
             ReplicaState::Closed => replica.segment.id == id || replica.segment.length > 0,
             ReplicaState::Open(_) => replica.segment.id > id && replica.segment.length > 0,
             ReplicaState::Copy | ReplicaState::Damaged => false,
-        },
-    );
+        });
     if went_on || believed().count() < 2 {
         return None;
     }
-    let head = believed().map(|(_, segment, _)| segment).max_by_key(|segment| segment.length)?;
+    let head = believed()
+        .map(|(_, segment, _)| segment)
+        .max_by_key(|segment| segment.length)?;
     if Milestone::from(head) < milestone && !Mutant::IgnoreMilestone.is_on() {
         return None;
     }
     Mark::EndProvenAfterRestart.hit();
     let fence = answers.iter().map(|answer| answer.lease_until).max()?;
-    Some(Proven { head: Some(head), backups: terms.backups.clone(), lease: terms.lease, fence })
+    Some(Proven {
+        head: Some(head),
+        backups: terms.backups.clone(),
+        lease: terms.lease,
+        fence,
+    })
 }
 
-fn open_replicas(census: &Census, id: SegmentId) -> impl Iterator<Item = (&Answer, SegmentInfo, Custody)> {
-    census.replicas_of(id).filter_map(|(answer, replica)| match &replica.state {
-        ReplicaState::Open(head) => Some((answer, replica.segment, head.custody)),
-        _ => None,
-    })
+fn open_replicas(
+    census: &Census,
+    id: SegmentId,
+) -> impl Iterator<Item = (&Answer, SegmentInfo, Custody)> {
+    census
+        .replicas_of(id)
+        .filter_map(|(answer, replica)| match &replica.state {
+            ReplicaState::Open(head) => Some((answer, replica.segment, head.custody)),
+            _ => None,
+        })
 }

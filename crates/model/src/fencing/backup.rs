@@ -80,17 +80,35 @@ impl Backup {
 }
 
 impl Fencing {
-    pub(super) fn backup_steps(&self, state: &State, backup: &Backup, offer: &mut impl FnMut(BackupStep)) {
+    pub(super) fn backup_steps(
+        &self,
+        state: &State,
+        backup: &Backup,
+        offer: &mut impl FnMut(BackupStep),
+    ) {
         self.request_steps(state, backup, offer);
-        let restarted = state.backups.iter().filter(|backup| backup.has_restarted).count();
-        if (backup.has_restarted || restarted < self.restarting) && self.restart_matters(state, backup) {
+        let restarted = state
+            .backups
+            .iter()
+            .filter(|backup| backup.has_restarted)
+            .count();
+        if (backup.has_restarted || restarted < self.restarting)
+            && self.restart_matters(state, backup)
+        {
             offer(BackupStep::Restart);
         }
         // One answer each is enough: a coordinator that asks again is one whose first Seal came late.
         if state.death.is_some() && backup.answer.is_none() {
-            let believed =
-                |head: usize| backup.confirmed[head].filter(|_| self.believes(state, head as HeadId));
-            self.seal_steps(backup, 0, std::array::from_fn(believed), Disk::Intact, offer);
+            let believed = |head: usize| {
+                backup.confirmed[head].filter(|_| self.believes(state, head as HeadId))
+            };
+            self.seal_steps(
+                backup,
+                0,
+                std::array::from_fn(believed),
+                Disk::Intact,
+                offer,
+            );
         }
     }
 
@@ -103,11 +121,15 @@ impl Fencing {
                 backup.granted_since_watched |= now && !self.has(Flaw::OpenIsNoGrant);
             }
             BackupStep::Append(head) => {
-                backup.confirmed[usize::from(head)].get_or_insert_default().length += 1;
+                backup.confirmed[usize::from(head)]
+                    .get_or_insert_default()
+                    .length += 1;
                 backup.granted_since_watched = now;
             }
             BackupStep::Close(head) => {
-                backup.confirmed[usize::from(head)].get_or_insert_default().closed = true
+                backup.confirmed[usize::from(head)]
+                    .get_or_insert_default()
+                    .closed = true
             }
             BackupStep::AnswerWatched => {
                 (backup.answered_watched, backup.granted_since_watched) = (true, now)
@@ -118,18 +140,30 @@ impl Fencing {
                 backup.unbroken = [false; HEADS_MAX];
                 // Maps come in order, so a master that hears of a later life has heard of its own death.
                 let may_be_named = state.death.is_none() || self.has(Flaw::NameLifeFromAfterDeath);
-                backup.first_head_of_life =
-                    if may_be_named { state.master.current + 1 } else { self.heads.len() as HeadId };
+                backup.first_head_of_life = if may_be_named {
+                    state.master.current + 1
+                } else {
+                    self.heads.len() as HeadId
+                };
                 // It cannot know what it granted before, so it counts its start as a grant.
                 backup.granted_since_watched = now && !self.has(Flaw::StartIsNoGrant);
             }
             BackupStep::Seal(replicas, disk) => {
-                let Backup { unbroken, granted_since_watched, .. } = *backup;
+                let Backup {
+                    unbroken,
+                    granted_since_watched,
+                    ..
+                } = *backup;
                 let is_read_only =
                     |head: HeadId| backup.named_in[usize::from(head)] && !self.takes_writes(head);
                 let came_after_watched = now && state.floor.is_some_and(is_read_only);
-                backup.answer =
-                    Some(Answer { replicas, unbroken, granted_since_watched, came_after_watched, disk });
+                backup.answer = Some(Answer {
+                    replicas,
+                    unbroken,
+                    granted_since_watched,
+                    came_after_watched,
+                    disk,
+                });
                 backup.sealed = true;
                 backup.granted_since_watched = false;
             }
@@ -141,21 +175,34 @@ impl Fencing {
     fn restart_matters(&self, state: &State, backup: &Backup) -> bool {
         let mut restarted = *backup;
         self.backup_takes(&mut restarted, state, BackupStep::Restart);
-        let may_be_named =
-            backup.named_in.iter().skip(restarted.first_head_of_life.into()).any(|&named| named);
+        let may_be_named = backup
+            .named_in
+            .iter()
+            .skip(restarted.first_head_of_life.into())
+            .any(|&named| named);
         let mut matters = backup.answer.is_none() || may_be_named;
         self.request_steps(state, &restarted, &mut |_| matters = true);
         matters
     }
 
     fn request_steps(&self, state: &State, backup: &Backup, offer: &mut impl FnMut(BackupStep)) {
-        for head in state.master.head_ids().filter(|&head| backup.named_in[usize::from(head)]) {
+        for head in state
+            .master
+            .head_ids()
+            .filter(|&head| backup.named_in[usize::from(head)])
+        {
             self.head_steps(state, backup, head, offer);
         }
     }
 
     /// What the backup accepts from the master for one head.
-    fn head_steps(&self, state: &State, backup: &Backup, head: HeadId, offer: &mut impl FnMut(BackupStep)) {
+    fn head_steps(
+        &self,
+        state: &State,
+        backup: &Backup,
+        head: HeadId,
+        offer: &mut impl FnMut(BackupStep),
+    ) {
         let unbroken = backup.unbroken[usize::from(head)];
         let unsealed_or = |flaw| !backup.sealed || self.has(flaw);
         let names_this_life = head >= backup.first_head_of_life || self.has(Flaw::OpenInAnyLife);
@@ -164,10 +211,15 @@ impl Fencing {
         }
         // Rule 6: only replicas that this process opened, so that a restart cannot undo a seal.
         let usable = unbroken || self.has(Flaw::ResumeAfterRestart);
-        let Some(replica) = backup.confirmed(head).filter(|replica| usable && !replica.closed) else {
+        let Some(replica) = backup
+            .confirmed(head)
+            .filter(|replica| usable && !replica.closed)
+        else {
             return;
         };
-        if unsealed_or(Flaw::ConfirmDataAfterSeal) && self.sent_record(state, head, replica.length + 1) {
+        if unsealed_or(Flaw::ConfirmDataAfterSeal)
+            && self.sent_record(state, head, replica.length + 1)
+        {
             offer(BackupStep::Append(head));
         }
         if unsealed_or(Flaw::ConfirmCloseAfterSeal) && self.sent_close(state, head) {
@@ -192,14 +244,25 @@ impl Fencing {
             return offer(BackupStep::Seal(found, disk));
         }
         self.seal_steps(backup, head + 1, found, disk, offer);
-        let Some(replica) = found[head].filter(|_| !backup.unbroken[head]) else { return };
+        let Some(replica) = found[head].filter(|_| !backup.unbroken[head]) else {
+            return;
+        };
         for length in 0..replica.length + u8::from(replica.closed) {
-            found[head] = Some(Replica { length, closed: false });
+            found[head] = Some(Replica {
+                length,
+                closed: false,
+            });
             self.seal_steps(backup, head + 1, found, Disk::Old, offer);
         }
         found[head] = None;
         // Rule 5: the floor passes a head before any of its replicas is freed, so only a fault removes one.
         let freed = replica.closed && self.has(Flaw::FreeAboveFloor);
-        self.seal_steps(backup, head + 1, found, if freed { disk } else { disk.max(Disk::Emptied) }, offer);
+        self.seal_steps(
+            backup,
+            head + 1,
+            found,
+            if freed { disk } else { disk.max(Disk::Emptied) },
+            offer,
+        );
     }
 }

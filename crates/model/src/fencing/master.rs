@@ -62,7 +62,9 @@ impl Fencing {
             offer(MasterStep::ChangeHead);
         }
         if master.phase(master.current) == Phase::Opening
-            && state.backups_of(master.current).all(|backup| backup.confirmed(master.current).is_some())
+            && state
+                .backups_of(master.current)
+                .all(|backup| backup.confirmed(master.current).is_some())
         {
             offer(MasterStep::SeeOpened);
         }
@@ -75,7 +77,9 @@ impl Fencing {
             if (is_current || self.has(Flaw::OkFromEndedHead)) && self.may_say_ok(state, head) {
                 offer(MasterStep::SayOk(head));
             }
-            if (is_current || self.has(Flaw::RenewEndedHead)) && self.watch_lease && master.watched.is_none()
+            if (is_current || self.has(Flaw::RenewEndedHead))
+                && self.watch_lease
+                && master.watched.is_none()
             {
                 offer(MasterStep::SendWatched(head));
             }
@@ -107,8 +111,12 @@ impl Fencing {
     /// Whether the master holds, or can come to hold, a lease that starts with the watched request.
     pub(super) fn has_watched_lease(&self, state: &State) -> bool {
         state.master.watched.is_some_and(|head| {
-            let counts = state.master.phase(head) == Phase::Counting || self.has(Flaw::LeaseBeforeCounting);
-            counts && self.all_backups(state, head, Flaw::LeaseFromTwo, |backup| backup.answered_watched)
+            let counts =
+                state.master.phase(head) == Phase::Counting || self.has(Flaw::LeaseBeforeCounting);
+            counts
+                && self.all_backups(state, head, Flaw::LeaseFromTwo, |backup| {
+                    backup.answered_watched
+                })
         })
     }
 
@@ -120,8 +128,9 @@ impl Fencing {
     }
 
     pub(super) fn sent_close(&self, state: &State, head: HeadId) -> bool {
-        (head + 1..=state.master.current)
-            .any(|later| state.master.phase(later) != Phase::Opening || self.has(Flaw::CloseBeforeOpen))
+        (head + 1..=state.master.current).any(|later| {
+            state.master.phase(later) != Phase::Opening || self.has(Flaw::CloseBeforeOpen)
+        })
     }
 
     /// The real master asks only when it must. Here it always may.
@@ -134,7 +143,9 @@ impl Fencing {
         if state.floor >= Some(head) {
             return true;
         }
-        let Some(previous) = head.checked_sub(1) else { return self.has(Flaw::FirstHeadNeedsNoFloor) };
+        let Some(previous) = head.checked_sub(1) else {
+            return self.has(Flaw::FirstHeadNeedsNoFloor);
+        };
         // Two closes are too few: both could be undone by old disks.
         if !self.takes_writes(previous) && !self.has(Flaw::CountAfterClosingReadOnlyHead) {
             return false;
@@ -147,7 +158,9 @@ impl Fencing {
         };
         match self.flaw {
             Some(Flaw::CountAtOnce) => counted(previous),
-            Some(Flaw::CountPastAbandonedHead) => (0..head).rfind(|&head| counted(head)).is_some_and(closed),
+            Some(Flaw::CountPastAbandonedHead) => {
+                (0..head).rfind(|&head| counted(head)).is_some_and(closed)
+            }
             Some(Flaw::CountAfterUncountedHead) => closed(previous),
             _ => counted(previous) && closed(previous),
         }
@@ -157,11 +170,19 @@ impl Fencing {
         let master = &state.master;
         master.phase(head) == Phase::Counting
             && self.all_backups(state, head, Flaw::OkAfterTwo, |backup| {
-                backup.confirmed(head).is_some_and(|it| master.digest(head) + it.length > master.saved)
+                backup
+                    .confirmed(head)
+                    .is_some_and(|it| master.digest(head) + it.length > master.saved)
             })
     }
 
-    fn all_backups(&self, state: &State, head: HeadId, two: Flaw, said: impl Fn(&Backup) -> bool) -> bool {
+    fn all_backups(
+        &self,
+        state: &State,
+        head: HeadId,
+        two: Flaw,
+        said: impl Fn(&Backup) -> bool,
+    ) -> bool {
         state.backups_of(head).filter(|backup| said(backup)).count() + usize::from(self.has(two))
             >= self.heads[usize::from(head)].len()
     }

@@ -81,12 +81,20 @@ impl Model for Fencing {
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
         self.master_steps(state, &mut |step| steps.push(Step::Master(step)));
-        for (index, backup) in state.backups.iter().enumerate().filter(|(_, backup)| backup.takes_part()) {
-            self.backup_steps(state, backup, &mut |step| steps.push(Step::Backup(index, step)));
+        for (index, backup) in state
+            .backups
+            .iter()
+            .enumerate()
+            .filter(|(_, backup)| backup.takes_part())
+        {
+            self.backup_steps(state, backup, &mut |step| {
+                steps.push(Step::Backup(index, step))
+            });
         }
         // Rule 2: a dead log's floor never moves.
         if state.death.is_none() || self.has(Flaw::FloorMovesAfterDeath) {
-            let asked = |&head: &HeadId| Some(head) > state.floor && self.sent_raise_floor(state, head);
+            let asked =
+                |&head: &HeadId| Some(head) > state.floor && self.sent_raise_floor(state, head);
             steps.extend(state.master.head_ids().filter(asked).map(Step::RecordFloor));
         }
         if state.death.is_none() {
@@ -106,7 +114,11 @@ impl Model for Fencing {
     }
 
     fn within_boundary(&self, state: &State) -> bool {
-        self.has(Flaw::ThreeBadDisks) || !state.master.head_ids().any(|head| state.is_past_saving(head))
+        self.has(Flaw::ThreeBadDisks)
+            || !state
+                .master
+                .head_ids()
+                .any(|head| state.is_past_saving(head))
     }
 
     /// Answers stay in the state while the master goes on, so these hold an end against all that
@@ -114,10 +126,13 @@ impl Model for Fencing {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::<Self>::always(WRITES_SURVIVE, |model, state| {
-                model.provable_ends(state).all(|end| end.writes >= state.master.saved)
+                model
+                    .provable_ends(state)
+                    .all(|end| end.writes >= state.master.saved)
             }),
             Property::<Self>::always(ONE_OWNER, |model, state| {
-                !model.has_watched_lease(state) || model.provable_ends(state).all(|end| end.outwaits_watched)
+                !model.has_watched_lease(state)
+                    || model.provable_ends(state).all(|end| end.outwaits_watched)
             }),
             Property::<Self>::always(PROVABLE, |model, state| {
                 !state.owes_proof() || model.provable_ends(state).next().is_some()
@@ -138,7 +153,9 @@ impl Fencing {
 
 impl State {
     fn backups_of(&self, head: HeadId) -> impl Iterator<Item = &Backup> + Clone {
-        self.backups.iter().filter(move |backup| backup.named_in[usize::from(head)])
+        self.backups
+            .iter()
+            .filter(move |backup| backup.named_in[usize::from(head)])
     }
 
     /// The known limit: two old disks, and no sound one to contradict them, look like a shorter log.
@@ -152,7 +169,10 @@ impl State {
     /// any restarts, and at most one had a bad disk.
     fn owes_proof(&self) -> bool {
         let count = |which: fn(&Backup) -> bool| {
-            self.backups.iter().filter(|backup| backup.takes_part() && which(backup)).count()
+            self.backups
+                .iter()
+                .filter(|backup| backup.takes_part() && which(backup))
+                .count()
         };
         let failed = count(|backup| !backup.sealed || backup.has_restarted);
         let silent = count(|backup| !backup.sealed);
@@ -168,6 +188,9 @@ impl Hash for State {
         let mut backups = self.backups;
         backups.sort_unstable();
         (self.master, self.floor, self.death).hash(hasher);
-        backups.iter().filter(|backup| backup.takes_part()).for_each(|backup| backup.hash(hasher));
+        backups
+            .iter()
+            .filter(|backup| backup.takes_part())
+            .for_each(|backup| backup.hash(hasher));
     }
 }

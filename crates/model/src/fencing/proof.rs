@@ -15,9 +15,23 @@ impl Fencing {
     pub(super) fn provable_ends(&self, state: &State) -> impl Iterator<Item = End> {
         // No head of a log without a floor has ever counted.
         let empty = state.death.filter(|death| death.floor.is_none());
-        let empty = empty.map(|_| End { writes: 0, outwaits_watched: false });
-        let proven = |head| [Self::unbroken_proof(state, head), self.restarted_proof(state, head)];
-        state.master.head_ids().flat_map(proven).flatten().chain(empty).chain(self.recorded_proof(state))
+        let empty = empty.map(|_| End {
+            writes: 0,
+            outwaits_watched: false,
+        });
+        let proven = |head| {
+            [
+                Self::unbroken_proof(state, head),
+                self.restarted_proof(state, head),
+            ]
+        };
+        state
+            .master
+            .head_ids()
+            .flat_map(proven)
+            .flatten()
+            .chain(empty)
+            .chain(self.recorded_proof(state))
     }
 
     /// Replicas below the floor are struck from each answer as it comes in.
@@ -33,18 +47,28 @@ impl Fencing {
             .filter(|answer| answer.unbroken[usize::from(head)])
             .filter_map(|answer| Some((answer, open_length(answer, head)?)));
         Some(End {
-            writes: state.master.digest(head) + witnesses.clone().map(|(_, length)| length).min()?,
-            outwaits_watched: witnesses.into_iter().all(|(answer, _)| answer.granted_since_watched),
+            writes: state.master.digest(head)
+                + witnesses.clone().map(|(_, length)| length).min()?,
+            outwaits_watched: witnesses
+                .into_iter()
+                .all(|(answer, _)| answer.granted_since_watched),
         })
     }
 
     /// With a floor at a head that takes no writes, the store also records how far the log was saved.
     /// One seal stops that head's lease, whatever is on the disk, and then a whole lease is waited out.
     fn recorded_proof(&self, state: &State) -> Option<End> {
-        let head = state.death?.floor.filter(|&head| !self.takes_writes(head))?;
-        let outwaits_watched = answers(state, head).map(|answer| answer.came_after_watched).min()?;
-        (!self.has(Flaw::ReadOnlyHeadNeedsBoth))
-            .then_some(End { writes: state.master.digest(head), outwaits_watched })
+        let head = state
+            .death?
+            .floor
+            .filter(|&head| !self.takes_writes(head))?;
+        let outwaits_watched = answers(state, head)
+            .map(|answer| answer.came_after_watched)
+            .min()?;
+        (!self.has(Flaw::ReadOnlyHeadNeedsBoth)).then_some(End {
+            writes: state.master.digest(head),
+            outwaits_watched,
+        })
     }
 
     /// Any of the disks may be old, so all three are heard, in case just one is sound.
@@ -59,9 +83,12 @@ impl Fencing {
             _ => (3, 2),
         };
         let answers = answers(state, head);
-        let lengths = answers.clone().filter_map(|answer| open_length(answer, head));
-        let closed =
-            answers.clone().any(|answer| replica(answer, head).is_some_and(|replica| replica.closed));
+        let lengths = answers
+            .clone()
+            .filter_map(|answer| open_length(answer, head));
+        let closed = answers
+            .clone()
+            .any(|answer| replica(answer, head).is_some_and(|replica| replica.closed));
         if answers.clone().count() < answers_min
             || lengths.clone().count() < open_min
             || (closed && !self.has(Flaw::IgnoreClosed))
@@ -69,16 +96,24 @@ impl Fencing {
         {
             return None;
         }
-        let length = if self.has(Flaw::ShortestOfRestarted) { lengths.min() } else { lengths.max() }?;
+        let length = if self.has(Flaw::ShortestOfRestarted) {
+            lengths.min()
+        } else {
+            lengths.max()
+        }?;
         Some(End {
             writes: state.master.digest(head) + length,
-            outwaits_watched: answers.into_iter().any(|answer| answer.granted_since_watched),
+            outwaits_watched: answers
+                .into_iter()
+                .any(|answer| answer.granted_since_watched),
         })
     }
 }
 
 fn answers(state: &State, head: HeadId) -> impl Iterator<Item = &Answer> + Clone {
-    state.backups_of(head).filter_map(|backup| backup.answer.as_ref())
+    state
+        .backups_of(head)
+        .filter_map(|backup| backup.answer.as_ref())
 }
 
 fn replica(answer: &Answer, head: HeadId) -> Option<Replica> {
@@ -86,11 +121,14 @@ fn replica(answer: &Answer, head: HeadId) -> Option<Replica> {
 }
 
 fn open_length(answer: &Answer, head: HeadId) -> Option<u8> {
-    replica(answer, head).filter(|replica| !replica.closed).map(|replica| replica.length)
+    replica(answer, head)
+        .filter(|replica| !replica.closed)
+        .map(|replica| replica.length)
 }
 
 fn shows_later_data(state: &State, head: HeadId) -> bool {
     (head + 1..=state.master.current).any(|later| {
-        answers(state, later).any(|answer| replica(answer, later).is_some_and(|replica| replica.length > 0))
+        answers(state, later)
+            .any(|answer| replica(answer, later).is_some_and(|replica| replica.length > 0))
     })
 }

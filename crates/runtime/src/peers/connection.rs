@@ -76,14 +76,21 @@ impl Connection {
 
     /// Makes one read, and returns its length.
     pub fn read(&mut self, scratch: &mut [u8], items: &mut Vec<Item>) -> Result<usize, End> {
-        let (is_plain, was_handshaking) = (self.stream.session().is_none(), self.stream.is_handshaking());
-        let large_frame = self.decoder.large_frame(DIRECT_READ_BYTES_MIN).filter(|_| is_plain);
+        let (is_plain, was_handshaking) = (
+            self.stream.session().is_none(),
+            self.stream.is_handshaking(),
+        );
+        let large_frame = self
+            .decoder
+            .large_frame(DIRECT_READ_BYTES_MIN)
+            .filter(|_| is_plain);
         let is_direct = large_frame.is_some();
-        let room = large_frame.as_ref().map_or(scratch.len(), |frame| frame.capacity() - frame.len());
+        let room = large_frame
+            .as_ref()
+            .map_or(scratch.len(), |frame| frame.capacity() - frame.len());
         let result = match large_frame {
-            Some(frame) => {
-                rustix::io::read(&*self.stream.socket, spare_capacity(frame)).map_err(io::Error::from)
-            }
+            Some(frame) => rustix::io::read(&*self.stream.socket, spare_capacity(frame))
+                .map_err(io::Error::from),
             None => self.stream.read(scratch),
         };
         // Writes that waited for the handshake may go on now, and no event will say so.
@@ -91,7 +98,8 @@ impl Connection {
         match result {
             Ok(0) => Err(End::Closed),
             Ok(length) => {
-                self.readiness.after_read(length == room || self.stream.stopped_early());
+                self.readiness
+                    .after_read(length == room || self.stream.stopped_early());
                 let copied = if is_direct { &[] } else { &scratch[..length] };
                 self.decoder.feed(copied, items).map_err(End::Garbled)?;
                 Ok(length)
@@ -120,7 +128,9 @@ impl From<io::Error> for End {
         match error.kind() {
             ErrorKind::ConnectionRefused => End::Refused,
             ErrorKind::ConnectionReset | ErrorKind::BrokenPipe => End::Closed,
-            _ => error.downcast().map_or(End::Dropped, |error| End::Garbled(WireError::Tls(error))),
+            _ => error
+                .downcast()
+                .map_or(End::Dropped, |error| End::Garbled(WireError::Tls(error))),
         }
     }
 }

@@ -95,7 +95,9 @@ impl Peers {
     }
 
     pub fn notice(&mut self, key: usize, event: &Event) {
-        let Some(connection) = self.connections.get_mut(key) else { return };
+        let Some(connection) = self.connections.get_mut(key) else {
+            return;
+        };
         let (was_readable, was_full) = (connection.readiness.readable, connection.readiness.full);
         connection.readiness.notice(event);
         if connection.readiness.readable && !was_readable {
@@ -108,7 +110,12 @@ impl Peers {
 
     /// When there is something to do, if no event comes first.
     pub fn due(&self) -> Time {
-        if self.to_read.iter().chain(&self.to_write).any(|queue| !queue.is_empty()) {
+        if self
+            .to_read
+            .iter()
+            .chain(&self.to_write)
+            .any(|queue| !queue.is_empty())
+        {
             return Time(0);
         }
         let dial = self.dials.front().map_or(Time::NEVER, |dial| dial.due);
@@ -118,7 +125,11 @@ impl Peers {
     /// Accepts connections, and gives up those whose time is over.
     pub fn maintain(&mut self, now: Time) {
         for stream in self.listener.accept(now) {
-            let session = self.tls.as_ref().map(|tls| tls.accept().map(Into::into)).transpose();
+            let session = self
+                .tls
+                .as_ref()
+                .map(|tls| tls.accept().map(Into::into))
+                .transpose();
             if let Ok(key) = session.and_then(|session| self.adopt(stream, session, now)) {
                 // Its first message has usually arrived already.
                 self.connections[key].readiness.readable = true;
@@ -140,9 +151,13 @@ impl Peers {
     pub fn receive(&mut self, lane: Lane, now: Time, scratch: &mut [u8], inputs: &mut Vec<Input>) {
         let (mut bytes, mut unvisited) = (0, self.to_read[lane as usize].len());
         while unvisited > 0 && bytes < bytes_per_turn_max(lane) {
-            let Some(key) = self.to_read[lane as usize].pop_front() else { break };
+            let Some(key) = self.to_read[lane as usize].pop_front() else {
+                break;
+            };
             unvisited -= 1;
-            let Some(connection) = self.connections.get_mut(key) else { continue };
+            let Some(connection) = self.connections.get_mut(key) else {
+                continue;
+            };
             connection.last_used = now;
             let was_handshaking = connection.stream.is_handshaking();
             let result = connection.read(scratch, &mut self.items);
@@ -197,7 +212,9 @@ impl Peers {
         let mut bytes = 0;
         for _ in 0..self.to_write[lane as usize].len() {
             let queue = &mut self.to_write[lane as usize];
-            let Some(key) = queue.pop_front_if(|_| bytes < bytes_per_turn_max(lane)) else { break };
+            let Some(key) = queue.pop_front_if(|_| bytes < bytes_per_turn_max(lane)) else {
+                break;
+            };
             let Some(connection) = self.connections.get_mut(key).filter(|it| it.in_to_write) else {
                 continue;
             };
@@ -227,11 +244,16 @@ impl Peers {
             match (item, self.connections[key].peer) {
                 (Item::Hello { lane, addr }, None) => {
                     let connection = &mut self.connections[key];
-                    connection.is_operator =
-                        connection.stream.session().is_some_and(|it| !tls::is_member(it));
+                    connection.is_operator = connection
+                        .stream
+                        .session()
+                        .is_some_and(|it| !tls::is_member(it));
                     // Under a member's address, it would be sent that member's messages.
-                    let addr =
-                        if connection.is_operator { connection.stream.socket.peer_addr()? } else { addr };
+                    let addr = if connection.is_operator {
+                        connection.stream.socket.peer_addr()?
+                    } else {
+                        addr
+                    };
                     self.introduce(key, addr, lane)?;
                 }
                 (Item::Message(cluster, message), Some(from)) => {
@@ -240,7 +262,11 @@ impl Peers {
                     {
                         return Err(End::Garbled(WireError::NotAMember));
                     }
-                    inputs.push(Input::Message { from, cluster, message });
+                    inputs.push(Input::Message {
+                        from,
+                        cluster,
+                        message,
+                    });
                 }
                 (Item::Goodbye, _) => return Err(End::Dropped),
                 // We know whom we called, and nothing comes before a hello.
@@ -253,23 +279,40 @@ impl Peers {
 
     fn dial(&mut self, to: Addr, lane: Lane, now: Time) -> io::Result<usize> {
         let socket = connection::dial(self.own_ip, to)?;
-        let session = self.tls.as_ref().map(|tls| tls.dial(to).map(Into::into)).transpose()?;
+        let session = self
+            .tls
+            .as_ref()
+            .map(|tls| tls.dial(to).map(Into::into))
+            .transpose()?;
         let key = self.adopt(socket, session, now)?;
-        self.dials.push_back(Dial { due: now + self.timing.failure_timeout / 2, key, opened: now });
-        self.introduce(key, to, lane).inspect_err(|_| drop(self.remove(key)))?;
+        self.dials.push_back(Dial {
+            due: now + self.timing.failure_timeout / 2,
+            key,
+            opened: now,
+        });
+        self.introduce(key, to, lane)
+            .inspect_err(|_| drop(self.remove(key)))?;
         Ok(key)
     }
 
     fn check_dial(&mut self, Dial { key, opened, .. }: Dial, now: Time) {
-        let Some(connection) = self.connections.get(key).filter(|it| it.opened == opened) else { return };
-        let Connection { readiness, stream, .. } = connection;
+        let Some(connection) = self.connections.get(key).filter(|it| it.opened == opened) else {
+            return;
+        };
+        let Connection {
+            readiness, stream, ..
+        } = connection;
         let timeout = self.timing.failure_timeout;
         let is_overdue = stream.is_handshaking() && now - opened > timeout * HANDSHAKE_TIMEOUTS;
         // A readable one has its answer, which may be a refusal to report.
         if !readiness.readable && (is_overdue || stream.socket.peer_addr().is_err()) {
             self.remove(key);
         } else if stream.is_handshaking() {
-            self.dials.push_back(Dial { due: now + timeout / 2, key, opened });
+            self.dials.push_back(Dial {
+                due: now + timeout / 2,
+                key,
+                opened,
+            });
         }
     }
 
@@ -281,7 +324,9 @@ impl Peers {
     ) -> io::Result<usize> {
         let token = Source::Peer(self.connections.vacant_key()).into();
         let socket = self.courier.register(socket, token)?;
-        Ok(self.connections.insert(Connection::new(Stream::new(socket, session), now)))
+        Ok(self
+            .connections
+            .insert(Connection::new(Stream::new(socket, session), now)))
     }
 
     /// Makes this the connection for sending to the peer. Our hello goes out with the first message.
@@ -299,7 +344,10 @@ impl Peers {
     fn sweep(&mut self, now: Time) {
         let interval = self.timing.failure_timeout * SWEEP_TIMEOUTS;
         self.next_sweep = now + interval;
-        let quiet = self.connections.iter().filter(|(_, connection)| now - connection.last_used >= interval);
+        let quiet = self
+            .connections
+            .iter()
+            .filter(|(_, connection)| now - connection.last_used >= interval);
         for key in quiet.map(|(key, _)| key).collect::<Vec<_>>() {
             let connection = &mut self.connections[key];
             if connection.peer.is_none() || connection.said_goodbye {
@@ -324,8 +372,13 @@ impl Peers {
         let End::Garbled(error) = end else { return };
         if self.next_complaint <= connection.last_used {
             self.next_complaint = connection.last_used + COMPLAINT_INTERVAL;
-            let peer = connection.peer.or(connection.stream.socket.peer_addr().ok());
-            tracing::warn!(peer = peer.map(tracing::field::display), "refusing a peer: {error}");
+            let peer = connection
+                .peer
+                .or(connection.stream.socket.peer_addr().ok());
+            tracing::warn!(
+                peer = peer.map(tracing::field::display),
+                "refusing a peer: {error}"
+            );
         }
         if matches!(error, WireError::Version(_)) && connection.peer.is_none() {
             // So that the caller can tell its own operator.
@@ -342,7 +395,9 @@ impl Peers {
     /// Returns whether messages were being sent on this connection.
     fn forget_route(&mut self, key: usize) -> bool {
         let Connection { peer, lane, .. } = self.connections[key];
-        let route = peer.map(|peer| (peer, lane)).filter(|route| self.routes.get(route) == Some(&key));
+        let route = peer
+            .map(|peer| (peer, lane))
+            .filter(|route| self.routes.get(route) == Some(&key));
         route.and_then(|route| self.routes.remove(&route)).is_some()
     }
 }
@@ -350,7 +405,10 @@ impl Peers {
 /// Only an urgent connection that the peer itself ended says anything about that peer.
 fn report(peer: Addr, lane: Lane, end: &End, inputs: &mut Vec<Input>) {
     if lane == Lane::Urgent && matches!(end, End::Closed | End::Refused) {
-        inputs.push(Input::Disconnected { peer, refused: matches!(end, End::Refused) });
+        inputs.push(Input::Disconnected {
+            peer,
+            refused: matches!(end, End::Refused),
+        });
     }
 }
 

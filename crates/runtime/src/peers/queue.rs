@@ -36,10 +36,19 @@ impl SendQueue {
     }
 
     /// Makes one write, and returns how many bytes it offered and how many were taken.
-    pub fn write_to(&mut self, stream: &mut Stream, bytes_max: usize) -> io::Result<(usize, usize)> {
+    pub fn write_to(
+        &mut self,
+        stream: &mut Stream,
+        bytes_max: usize,
+    ) -> io::Result<(usize, usize)> {
         let mut slices = [IoSlice::new(&[]); SLICES_PER_WRITE_MAX];
         let (mut count, mut offered) = (0, 0);
-        for part in self.chunks.iter().map(|chunk| &chunk[..]).chain([&self.tail[..]]) {
+        for part in self
+            .chunks
+            .iter()
+            .map(|chunk| &chunk[..])
+            .chain([&self.tail[..]])
+        {
             if count == slices.len() || offered == bytes_max {
                 break;
             }

@@ -73,7 +73,9 @@ pub fn write_hello(lane: Lane, addr: Addr, out: &mut Vec<u8>) {
 /// Writes a frame up to its payload, and returns that.
 #[must_use]
 pub fn write_frame(cluster: ClusterId, mut message: Message, out: &mut Vec<u8>) -> Bytes {
-    let payload = payload_of(&mut message).map(std::mem::take).unwrap_or_default();
+    let payload = payload_of(&mut message)
+        .map(std::mem::take)
+        .unwrap_or_default();
     let start = out.len();
     out.put_u32_le(0);
     out.put_u32_le(payload.len() as u32);
@@ -122,7 +124,8 @@ impl Decoder {
 
     fn make_room(&mut self, needed: usize, length: usize) {
         if self.partial.capacity() < needed {
-            self.partial.reserve_exact(length.min(needed * TRUST_FACTOR) - self.partial.len());
+            self.partial
+                .reserve_exact(length.min(needed * TRUST_FACTOR) - self.partial.len());
         }
     }
 
@@ -144,18 +147,33 @@ impl Decoder {
         if matches!(start, [0x15 | 0x16, 3, ..]) {
             return Err(WireError::UnexpectedTls);
         }
-        match start.strip_prefix(MAGIC).ok_or(WireError::Stranger)?.get_u16_le() {
+        match start
+            .strip_prefix(MAGIC)
+            .ok_or(WireError::Stranger)?
+            .get_u16_le()
+        {
             WIRE_VERSION => Ok(HELLO_BYTES),
             version => Err(WireError::Version(version)),
         }
     }
 
-    fn parse(&mut self, mut whole: &[u8], keep: impl Fn(&[u8]) -> Bytes) -> Result<Item, WireError> {
+    fn parse(
+        &mut self,
+        mut whole: &[u8],
+        keep: impl Fn(&[u8]) -> Bytes,
+    ) -> Result<Item, WireError> {
         if !std::mem::replace(&mut self.greeted, true) {
             whole.advance(PREAMBLE_BYTES);
-            let lane = if whole.get_u8() == 0 { Lane::Urgent } else { Lane::Bulk };
+            let lane = if whole.get_u8() == 0 {
+                Lane::Urgent
+            } else {
+                Lane::Bulk
+            };
             let ip = Ipv6Addr::from(whole.get_u128()).to_canonical();
-            return Ok(Item::Hello { lane, addr: Addr::new(ip, whole.get_u16_le()) });
+            return Ok(Item::Hello {
+                lane,
+                addr: Addr::new(ip, whole.get_u16_le()),
+            });
         }
         if whole == GOODBYE {
             return Ok(Item::Goodbye);
@@ -186,11 +204,20 @@ mod tests {
     use super::*;
     use scatterback_protocol::{LogId, SegmentId, TenureId};
 
-    const ADDR: Addr = Addr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::new(10, 0, 0, 7)), 9000);
+    const ADDR: Addr = Addr::new(
+        std::net::IpAddr::V4(std::net::Ipv4Addr::new(10, 0, 0, 7)),
+        9000,
+    );
 
     fn piece(length: usize) -> Message {
         let entries = (0..length).map(|index| index as u8).collect();
-        ToMaster::Piece { source: LogId(1), segment: SegmentId(2), tenure: TenureId(3), entries }.into()
+        ToMaster::Piece {
+            source: LogId(1),
+            segment: SegmentId(2),
+            tenure: TenureId(3),
+            entries,
+        }
+        .into()
     }
 
     fn stream(messages: &[Message]) -> Vec<u8> {
@@ -219,14 +246,29 @@ mod tests {
         let hello = b"SCBK\x03\0\x01\0\0\0\0\0\0\0\0\0\0\xff\xff\x0a\0\0\x07\x28\x23";
         let bytes = stream(&[piece(2)]);
         assert_eq!(&bytes[..HELLO_BYTES], hello);
-        assert_eq!(&bytes[HELLO_BYTES..][..HEADER_BYTES], b"\x06\0\0\0\x02\0\0\0\x09\0\0\0\0\0\0\0");
+        assert_eq!(
+            &bytes[HELLO_BYTES..][..HEADER_BYTES],
+            b"\x06\0\0\0\x02\0\0\0\x09\0\0\0\0\0\0\0"
+        );
     }
 
     #[test]
     fn a_stream_may_be_cut_anywhere() {
-        let messages = [piece(0), ToBackup::Seal { log: LogId(4) }.into(), piece(70_000), piece(1)];
-        let mut expected = vec![Item::Hello { lane: Lane::Bulk, addr: ADDR }];
-        expected.extend(messages.iter().map(|message| Item::Message(ClusterId(9), message.clone())));
+        let messages = [
+            piece(0),
+            ToBackup::Seal { log: LogId(4) }.into(),
+            piece(70_000),
+            piece(1),
+        ];
+        let mut expected = vec![Item::Hello {
+            lane: Lane::Bulk,
+            addr: ADDR,
+        }];
+        expected.extend(
+            messages
+                .iter()
+                .map(|message| Item::Message(ClusterId(9), message.clone())),
+        );
         expected.push(Item::Goodbye);
         let bytes = [stream(&messages), GOODBYE.into()].concat();
         for step in (1..100).chain([4096, usize::MAX]) {
@@ -236,36 +278,61 @@ mod tests {
 
     #[test]
     fn strangers_other_versions_and_huge_frames_are_refused() {
-        assert!(matches!(decode(b"GET / HTTP/1.1", 1), Err(WireError::Stranger)));
-        assert!(matches!(decode(b"SCBK\x07\x01", 1), Err(WireError::Version(0x107))));
-        assert!(matches!(decode(&[stream(&[]), vec![0xff; 16]].concat(), 1), Err(WireError::TooLarge(_))));
+        assert!(matches!(
+            decode(b"GET / HTTP/1.1", 1),
+            Err(WireError::Stranger)
+        ));
+        assert!(matches!(
+            decode(b"SCBK\x07\x01", 1),
+            Err(WireError::Version(0x107))
+        ));
+        assert!(matches!(
+            decode(&[stream(&[]), vec![0xff; 16]].concat(), 1),
+            Err(WireError::TooLarge(_))
+        ));
     }
 
     #[test]
     fn fuzz_damaged_streams() {
         let good = stream(&[piece(40), ToBackup::Seal { log: LogId(4) }.into(), piece(0)]);
-        bolero::check!().with_type::<(Vec<(u8, u8)>, Vec<u8>, u8)>().for_each(|(changes, suffix, step)| {
-            let mut bytes = [&good[..], suffix].concat();
-            for &(place, byte) in changes.iter().take(3) {
-                bytes[usize::from(place) % good.len()] = byte;
-            }
-            assert_eq!(decode(&bytes, (*step).into()).ok(), decode(&bytes, usize::MAX).ok());
-        });
+        bolero::check!()
+            .with_type::<(Vec<(u8, u8)>, Vec<u8>, u8)>()
+            .for_each(|(changes, suffix, step)| {
+                let mut bytes = [&good[..], suffix].concat();
+                for &(place, byte) in changes.iter().take(3) {
+                    bytes[usize::from(place) % good.len()] = byte;
+                }
+                assert_eq!(
+                    decode(&bytes, (*step).into()).ok(),
+                    decode(&bytes, usize::MAX).ok()
+                );
+            });
     }
 
     /// Random bytes would rarely get past the first two tags, and small numbers make lists that end in time.
     #[test]
     fn fuzz_messages() {
-        bolero::check!().with_type::<(u8, u8, u8, Vec<u8>)>().for_each(|(group, kind, modulus, fields)| {
-            let mut body = vec![group % 8, kind % 24];
-            body.extend(fields.iter().map(|&byte| byte.checked_rem(modulus % 8).unwrap_or(byte)));
-            let mut bytes = stream(&[]);
-            bytes.put_u64_le(body.len() as u64);
-            bytes.put_u64_le(9);
-            bytes.put_slice(&body);
-            if let Ok(items @ [_, Item::Message(_, message)]) = decode(&bytes, usize::MAX).as_deref() {
-                assert_eq!(decode(&stream(std::slice::from_ref(message)), 7).unwrap(), items);
-            }
-        });
+        bolero::check!()
+            .with_type::<(u8, u8, u8, Vec<u8>)>()
+            .for_each(|(group, kind, modulus, fields)| {
+                let mut body = vec![group % 8, kind % 24];
+                body.extend(
+                    fields
+                        .iter()
+                        .map(|&byte| byte.checked_rem(modulus % 8).unwrap_or(byte)),
+                );
+                let mut bytes = stream(&[]);
+                bytes.put_u64_le(body.len() as u64);
+                bytes.put_u64_le(9);
+                bytes.put_slice(&body);
+                if let Ok(items @ [_, Item::Message(_, message)]) =
+                    decode(&bytes, usize::MAX).as_deref()
+                {
+                    assert_eq!(
+                        decode(&stream(std::slice::from_ref(message)), 7).unwrap(),
+                        items
+                    );
+                }
+            });
     }
 }

@@ -45,7 +45,10 @@ impl ChildStore {
     pub fn new(mut command: Command) -> ChildStore {
         // Ctrl-Z stops a whole group of processes.
         command.process_group(0);
-        ChildStore { command, running: None }
+        ChildStore {
+            command,
+            running: None,
+        }
     }
 
     fn try_answer(&mut self, request: &StoreRequest) -> io::Result<StoreReply> {
@@ -61,10 +64,17 @@ impl ChildStore {
         socket.set_read_timeout(Some(PATIENCE))?;
         socket.set_write_timeout(Some(PATIENCE))?;
         let theirs = OwnedFd::from(theirs);
-        let child = self.command.stdin(theirs.try_clone()?).stdout(theirs).spawn();
+        let child = self
+            .command
+            .stdin(theirs.try_clone()?)
+            .stdout(theirs)
+            .spawn();
         // While we held the child's end, we would not notice its death.
         self.command.stdin(Stdio::null()).stdout(Stdio::null());
-        Ok(Running { child: child?, socket })
+        Ok(Running {
+            child: child?,
+            socket,
+        })
     }
 }
 

@@ -51,7 +51,12 @@ struct Answer {
 impl Etcd {
     /// Takes the members' client addresses. Nothing else may use this etcd, because its history is discarded.
     /// They know the `coordinator` that uses this by its peer address.
-    pub fn new(members: Vec<Addr>, coordinator: Addr, timing: Timing, tls: Option<&StoreTls>) -> Etcd {
+    pub fn new(
+        members: Vec<Addr>,
+        coordinator: Addr,
+        timing: Timing,
+        tls: Option<&StoreTls>,
+    ) -> Etcd {
         assert!(!members.is_empty());
         let patience = (timing.failure_timeout * 5).max(Duration::from_secs(2));
         Etcd {
@@ -80,10 +85,18 @@ impl Etcd {
             (tagged.len() >= TAG_BYTES).then(|| tagged.slice(TAG_BYTES..))
         };
         let records = found(&answer, 1).iter().map(untag).collect::<Option<_>>();
-        Ok(StoreReply::Loaded { counter, records: records.ok_or("it holds a record that is not ours")? })
+        Ok(StoreReply::Loaded {
+            counter,
+            records: records.ok_or("it holds a record that is not ours")?,
+        })
     }
 
-    fn append(&mut self, expected: u64, record: &[u8], snapshot: bool) -> Result<StoreReply, String> {
+    fn append(
+        &mut self,
+        expected: u64,
+        record: &[u8],
+        snapshot: bool,
+    ) -> Result<StoreReply, String> {
         let tag: [u8; TAG_BYTES] = RandomState::new().hash_one(expected).to_le_bytes();
         let (counter_key, key) = (to_base64(COUNTER_KEY), record_key(expected + 1));
         let value = to_base64([&tag, record].concat());
@@ -120,13 +133,25 @@ impl Etcd {
     fn compact(&self, revision: &Value) {
         let (gateway, member) = (self.gateway.clone(), self.members[self.favourite]);
         let body = json!({ "revision": revision });
-        drop(std::thread::Builder::new().spawn(move || gateway.post(member, "/v3/kv/compaction", &body)));
+        drop(
+            std::thread::Builder::new()
+                .spawn(move || gateway.post(member, "/v3/kv/compaction", &body)),
+        );
     }
 
     /// Only between requests, when no answer is on its way that could make it untrue.
     fn testify(&self, member: Addr) {
         if let Some(counter) = self.seen {
-            drop(self.gateway.get(member, &Testimony { coordinator: self.coordinator, counter }.to_path()));
+            drop(
+                self.gateway.get(
+                    member,
+                    &Testimony {
+                        coordinator: self.coordinator,
+                        counter,
+                    }
+                    .to_path(),
+                ),
+            );
         }
     }
 
@@ -137,13 +162,24 @@ impl Etcd {
         let (mut attempts, mut problem) = (0, String::from("no member answers"));
         'attempts: while began.elapsed() < self.patience {
             let index = (self.favourite + attempts) % self.members.len();
-            let (gateway, member, body, sender) =
-                (self.gateway.clone(), self.members[index], body.clone(), sender.clone());
+            let (gateway, member, body, sender) = (
+                self.gateway.clone(),
+                self.members[index],
+                body.clone(),
+                sender.clone(),
+            );
             let attempt = move || sender.send((index, gateway.post(member, "/v3/kv/txn", &body)));
-            std::thread::Builder::new().spawn(attempt).map_err(|error| error.to_string())?;
+            std::thread::Builder::new()
+                .spawn(attempt)
+                .map_err(|error| error.to_string())?;
             attempts += 1;
 
-            let next = Instant::now() + if is_large { self.large_interval } else { self.interval };
+            let next = Instant::now()
+                + if is_large {
+                    self.large_interval
+                } else {
+                    self.interval
+                };
             while let Ok((index, result)) =
                 results.recv_timeout(next.saturating_duration_since(Instant::now()))
             {
@@ -157,7 +193,11 @@ impl Etcd {
                     }
                     Ok(_) => problem = format!("{} is not etcd", self.members[index]),
                     Err(error) => {
-                        self.waiting.extend(error.ends_with(STILL_WAITING).then_some(self.members[index]));
+                        self.waiting.extend(
+                            error
+                                .ends_with(STILL_WAITING)
+                                .then_some(self.members[index]),
+                        );
                         problem = error;
                     }
                 }
@@ -179,7 +219,11 @@ impl Store for Etcd {
     fn answer(&mut self, request: StoreRequest) -> StoreReply {
         let result = match request {
             StoreRequest::Load => self.load(),
-            StoreRequest::Append { expected, record, snapshot } => self.append(expected, &record, snapshot),
+            StoreRequest::Append {
+                expected,
+                record,
+                snapshot,
+            } => self.append(expected, &record, snapshot),
         };
         let waiting = std::mem::take(&mut self.waiting);
         result.unwrap_or_else(|problem| {

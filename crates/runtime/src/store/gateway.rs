@@ -19,19 +19,32 @@ pub struct Gateway {
 
 impl Gateway {
     pub fn new(timeout: Duration, tls: Option<&StoreTls>) -> Gateway {
-        let config = Agent::config_builder().timeout_global(Some(timeout)).http_status_as_error(false);
+        let config = Agent::config_builder()
+            .timeout_global(Some(timeout))
+            .http_status_as_error(false);
         let config = config.tls_config(tls.map(|tls| tls.caller.clone()).unwrap_or_default());
         // Over TLS, etcd logs a warning for each request that has an `Accept` header.
         let config = config.accept("");
-        Gateway { agent: config.proxy(None).build().into(), is_tls: tls.is_some() }
+        Gateway {
+            agent: config.proxy(None).build().into(),
+            is_tls: tls.is_some(),
+        }
     }
 
     pub fn post(&self, member: Addr, path: &str, body: &Value) -> Result<Value, String> {
-        read(member, self.agent.post(url(member, self.is_tls) + path).send(body.to_string()))
+        read(
+            member,
+            self.agent
+                .post(url(member, self.is_tls) + path)
+                .send(body.to_string()),
+        )
     }
 
     pub fn get(&self, member: Addr, path: &str) -> Result<Value, String> {
-        read(member, self.agent.get(url(member, self.is_tls) + path).call())
+        read(
+            member,
+            self.agent.get(url(member, self.is_tls) + path).call(),
+        )
     }
 }
 
@@ -48,7 +61,10 @@ pub fn bytes(value: &Value) -> Option<Vec<u8>> {
 }
 
 pub fn number(value: &Value) -> u64 {
-    value.as_str().and_then(|digits| digits.parse().ok()).unwrap_or(0)
+    value
+        .as_str()
+        .and_then(|digits| digits.parse().ok())
+        .unwrap_or(0)
 }
 
 pub fn list(value: &Value) -> &[Value] {
@@ -61,10 +77,17 @@ fn read(
 ) -> Result<Value, String> {
     let failed = |error: ureq::Error| format!("{member}: {error}");
     let (head, mut body) = response.map_err(failed)?.into_parts();
-    let text = body.with_config().limit(REPLY_BYTES_MAX).read_to_vec().map_err(failed)?;
+    let text = body
+        .with_config()
+        .limit(REPLY_BYTES_MAX)
+        .read_to_vec()
+        .map_err(failed)?;
     match serde_json::from_slice::<Value>(&text) {
         Ok(value) if head.status.is_success() => Ok(value),
-        Ok(value) => Err(format!("{member}: {}", value["error"].as_str().unwrap_or(head.status.as_str()))),
+        Ok(value) => Err(format!(
+            "{member}: {}",
+            value["error"].as_str().unwrap_or(head.status.as_str())
+        )),
         Err(_) => Err(format!("{member}: {}, without JSON", head.status)),
     }
 }

@@ -20,16 +20,24 @@ pub struct Sqlite {
 
 impl Sqlite {
     pub fn new(path: PathBuf) -> Sqlite {
-        Sqlite { path, connection: None }
+        Sqlite {
+            path,
+            connection: None,
+        }
     }
 
     fn try_answer(&mut self, request: StoreRequest) -> Result<StoreReply, Box<dyn Error>> {
-        let mut connection = self.connection.take().map_or_else(|| open(&self.path), Ok)?;
+        let mut connection = self
+            .connection
+            .take()
+            .map_or_else(|| open(&self.path), Ok)?;
         let reply = match request {
             StoreRequest::Load => load(&connection)?,
-            StoreRequest::Append { expected, record, snapshot } => {
-                append(&mut connection, expected.try_into()?, &record, snapshot)?
-            }
+            StoreRequest::Append {
+                expected,
+                record,
+                snapshot,
+            } => append(&mut connection, expected.try_into()?, &record, snapshot)?,
         };
         self.connection = Some(connection);
         Ok(reply)
@@ -39,14 +47,19 @@ impl Sqlite {
 impl Store for Sqlite {
     fn answer(&mut self, request: StoreRequest) -> StoreReply {
         let result = self.try_answer(request);
-        result.unwrap_or_else(|error| StoreReply::Failed(format!("{}: {error}", self.path.display())))
+        result
+            .unwrap_or_else(|error| StoreReply::Failed(format!("{}: {error}", self.path.display())))
     }
 }
 
 fn open(path: &Path) -> Result<Connection, Box<dyn Error>> {
     if !path.exists() {
         // SQLite would make it readable by all. Its other files copy this one's mode.
-        File::options().create(true).append(true).mode(0o600).open(path)?;
+        File::options()
+            .create(true)
+            .append(true)
+            .mode(0o600)
+            .open(path)?;
     }
     let connection = Connection::open(path)?;
     connection.busy_timeout(LOCK_PATIENCE)?;
@@ -60,7 +73,8 @@ fn open(path: &Path) -> Result<Connection, Box<dyn Error>> {
 
 /// Each record is filed under the counter that it brought about, so the last one gives the counter.
 fn load(connection: &Connection) -> rusqlite::Result<StoreReply> {
-    let mut statement = connection.prepare("SELECT counter, record FROM records ORDER BY counter")?;
+    let mut statement =
+        connection.prepare("SELECT counter, record FROM records ORDER BY counter")?;
     let mut rows = statement.query([])?;
     let (mut counter, mut records) = (0, Vec::new());
     while let Some(row) = rows.next()? {
@@ -77,8 +91,7 @@ fn append(
     snapshot: bool,
 ) -> rusqlite::Result<StoreReply> {
     let transaction = connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
-    let insert =
-        "INSERT INTO records SELECT ?1 + 1, ?2 WHERE ?1 = (SELECT ifnull(max(counter), 0) FROM records)";
+    let insert = "INSERT INTO records SELECT ?1 + 1, ?2 WHERE ?1 = (SELECT ifnull(max(counter), 0) FROM records)";
     if transaction.execute(insert, (expected, record))? == 0 {
         return Ok(StoreReply::Conflict);
     }

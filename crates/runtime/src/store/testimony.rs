@@ -29,13 +29,18 @@ impl Testimony {
 
     pub fn from_path(path: &str) -> Option<Testimony> {
         let (coordinator, counter) = path.strip_prefix(PATH)?.split_once('/')?;
-        Some(Testimony { coordinator: coordinator.parse().ok()?, counter: counter.parse().ok()? })
+        Some(Testimony {
+            coordinator: coordinator.parse().ok()?,
+            counter: counter.parse().ok()?,
+        })
     }
 }
 
 impl Testimonies {
     pub fn new(coordinators: &[Addr]) -> Testimonies {
-        Testimonies(Arc::new(Mutex::new(coordinators.iter().map(|&addr| (addr, None)).collect())))
+        Testimonies(Arc::new(Mutex::new(
+            coordinators.iter().map(|&addr| (addr, None)).collect(),
+        )))
     }
 
     pub fn hear(&self, testimony: Testimony) {
@@ -57,12 +62,26 @@ mod tests {
 
     #[test]
     fn every_coordinator_must_testify_and_no_other_counts() {
-        let [a, b, stranger] = ["10.0.0.1:1", "[::1]:2", "10.0.0.3:3"].map(|addr| addr.parse().unwrap());
+        let [a, b, stranger] =
+            ["10.0.0.1:1", "[::1]:2", "10.0.0.3:3"].map(|addr| addr.parse().unwrap());
         let testimonies = Testimonies::new(&[a, b]);
-        for (coordinator, counter, highest) in
-            [(a, 7, None), (stranger, 7, None), (b, 5, Some(7)), (b, 9, Some(9)), (b, 5, Some(9))]
-        {
-            testimonies.hear(Testimony::from_path(&Testimony { coordinator, counter }.to_path()).unwrap());
+        for (coordinator, counter, highest) in [
+            (a, 7, None),
+            (stranger, 7, None),
+            (b, 5, Some(7)),
+            (b, 9, Some(9)),
+            (b, 5, Some(9)),
+        ] {
+            testimonies.hear(
+                Testimony::from_path(
+                    &Testimony {
+                        coordinator,
+                        counter,
+                    }
+                    .to_path(),
+                )
+                .unwrap(),
+            );
             assert_eq!(testimonies.highest_counter(), highest);
         }
         assert_eq!(Testimonies::new(&[]).highest_counter(), None);

@@ -55,11 +55,20 @@ impl Wal {
     pub fn read(data_dir: &Path) -> io::Result<Wal> {
         let mut paths = match std::fs::read_dir(data_dir.join("member/wal")) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Wal::default()),
-            entries => entries?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?,
+            entries => entries?
+                .map(|entry| Ok(entry?.path()))
+                .collect::<io::Result<Vec<_>>>()?,
         };
         paths.retain(|path| path.extension().is_some_and(|extension| extension == "wal"));
         paths.sort();
-        let mut wal = Wal { end: LogEnd { intact: true, term: 0, index: 0 }, ..Wal::default() };
+        let mut wal = Wal {
+            end: LogEnd {
+                intact: true,
+                term: 0,
+                index: 0,
+            },
+            ..Wal::default()
+        };
         for path in paths {
             let file = std::fs::read(&path)?;
             let mut rest = &file[..];
@@ -69,7 +78,11 @@ impl Wal {
             wal.end.intact &= rest.iter().all(|&byte| byte == 0);
             (wal.path, wal.offset) = (path, (file.len() - rest.len()) as u64);
         }
-        Ok(if wal.end.is_empty() { Wal::default() } else { wal })
+        Ok(if wal.end.is_empty() {
+            Wal::default()
+        } else {
+            wal
+        })
     }
 
     /// Records that every entry is committed, as the member would on being elected.
@@ -78,23 +91,35 @@ impl Wal {
     /// may have applied them already, and would then differ for good from members that copy its log.
     pub fn commit_all(&self) -> io::Result<()> {
         assert!(self.end.intact);
-        let state = numbered(&[self.ballot[0].max(self.end.term), self.ballot[1], self.end.index]);
+        let state = numbered(&[
+            self.ballot[0].max(self.end.term),
+            self.ballot[1],
+            self.end.index,
+        ]);
         let mut record = numbered(&[STATE, extend(self.checksum, &state).into()]);
         record.extend([3 << 3 | 2, state.len() as u8].iter().chain(&state));
         let padding = record.len().next_multiple_of(8) - record.len();
         let mut word = (record.len() as u64).to_le_bytes();
         word[7] = if padding > 0 { 0x80 | padding as u8 } else { 0 };
         let file = File::options().write(true).open(&self.path)?;
-        file.write_all_at(&[&word, &record[..], &[0; 8][..padding]].concat(), self.offset)?;
+        file.write_all_at(
+            &[&word, &record[..], &[0; 8][..padding]].concat(),
+            self.offset,
+        )?;
         file.sync_data()
     }
 
     /// Takes in one good frame, and returns what comes after it.
     fn follow<'a>(&mut self, bytes: &'a [u8]) -> Option<&'a [u8]> {
-        let (word, rest) = bytes.split_first_chunk().filter(|(word, _)| **word != [0; 8])?;
+        let (word, rest) = bytes
+            .split_first_chunk()
+            .filter(|(word, _)| **word != [0; 8])?;
         let (length, padding) = (u64::from_le_bytes(*word) << 8 >> 8, word[7] & 7);
         let (record, rest) = rest.split_at_checked(length.try_into().ok()?)?;
-        let Fields { numbers: [_, kind, recorded, ..], bytes: data } = Fields::parse(record)?;
+        let Fields {
+            numbers: [_, kind, recorded, ..],
+            bytes: data,
+        } = Fields::parse(record)?;
         self.checksum = match kind {
             CHECKSUM_SO_FAR => recorded as u32,
             _ => Some(extend(self.checksum, data)).filter(|&sum| u64::from(sum) == recorded)?,
@@ -131,7 +156,12 @@ impl Fields<'_> {
 
 fn varint(rest: &mut &[u8]) -> Option<u64> {
     let digits = rest.split_off(..=rest.iter().take(10).position(|&byte| byte < 0x80)?)?;
-    Some(digits.iter().rev().fold(0, |number, byte| number << 7 | u64::from(byte & 0x7f)))
+    Some(
+        digits
+            .iter()
+            .rev()
+            .fold(0, |number, byte| number << 7 | u64::from(byte & 0x7f)),
+    )
 }
 
 /// A protobuf message with these numbers in its fields 1, 2 and so on.

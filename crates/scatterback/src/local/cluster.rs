@@ -69,7 +69,11 @@ impl Cluster {
                 dir.display()
             );
         }
-        let plan = Plan { program: &std::path::absolute(program)?, dir: &dir, settings };
+        let plan = Plan {
+            program: &std::path::absolute(program)?,
+            dir: &dir,
+            settings,
+        };
         let processes = plan.processes();
         Credentials(&dir).make(settings, &plan.store_hosts())?;
         check_ports(&processes)?;
@@ -78,13 +82,24 @@ impl Cluster {
         write_processes(&dir, &processes)?;
 
         let admin = process::admin(&dir, &processes)?;
-        let mut cluster =
-            Cluster { dir, settings: settings.clone(), processes, children: BTreeMap::new(), admin };
+        let mut cluster = Cluster {
+            dir,
+            settings: settings.clone(),
+            processes,
+            children: BTreeMap::new(),
+            admin,
+        };
         // The coordinators come last, so that a restarted cluster is recovered onto all its nodes.
         for role in [Role::Store, Role::Node, Role::Coordinator] {
-            for process in cluster.processes.iter_mut().filter(|process| process.role == role) {
+            for process in cluster
+                .processes
+                .iter_mut()
+                .filter(|process| process.role == role)
+            {
                 make_private_dir(&process.data_dir)?;
-                cluster.children.insert(process.name.clone(), process.spawn()?);
+                cluster
+                    .children
+                    .insert(process.name.clone(), process.spawn()?);
             }
         }
         write_processes(&cluster.dir, &cluster.processes)?;
@@ -94,18 +109,35 @@ impl Cluster {
     /// A handle on the running cluster in `dir`, whose processes are not our children.
     pub fn attach(dir: &Path) -> anyhow::Result<Cluster> {
         let processes = process::read_processes(dir)?;
-        ensure!(!find_running(&processes)?.is_empty(), "the cluster in {} is not running", dir.display());
+        ensure!(
+            !find_running(&processes)?.is_empty(),
+            "the cluster in {} is not running",
+            dir.display()
+        );
         let settings = saved_settings(dir)?.context("the cluster's settings.json is missing")?;
         let admin = process::admin(dir, &processes)?;
-        Ok(Cluster { dir: dir.canonicalize()?, settings, processes, children: BTreeMap::new(), admin })
+        Ok(Cluster {
+            dir: dir.canonicalize()?,
+            settings,
+            processes,
+            children: BTreeMap::new(),
+            admin,
+        })
     }
 
     /// Starts more nodes, waits until they have joined, and returns them. They belong to the cluster for good.
     pub fn add_nodes(&mut self, program: &Path, count: usize) -> anyhow::Result<&[Process]> {
         let added = self.settings.nodes..self.settings.nodes.saturating_add(count);
-        let settings = Settings { nodes: added.end, ..self.settings.clone() };
+        let settings = Settings {
+            nodes: added.end,
+            ..self.settings.clone()
+        };
         settings.check()?;
-        let plan = Plan { program: &std::path::absolute(program)?, dir: &self.dir, settings: &settings };
+        let plan = Plan {
+            program: &std::path::absolute(program)?,
+            dir: &self.dir,
+            settings: &settings,
+        };
         let nodes: Vec<Process> = plan.processes().drain(added.clone()).collect();
         check_ports(&nodes)?;
         write_json(&self.dir.join("settings.json"), &settings)?;
@@ -121,13 +153,20 @@ impl Cluster {
             let status = self.status()?;
             let joined = status.nodes.iter().filter(|node| node.health.is_some());
             let joined: BTreeSet<_> = joined.map(|node| &node.member.profile.name).collect();
-            if self.processes[added.clone()].iter().all(|node| joined.contains(&node.name)) {
+            if self.processes[added.clone()]
+                .iter()
+                .all(|node| joined.contains(&node.name))
+            {
                 return Ok(&self.processes[added]);
             } else if let Some(death) = self.unasked_death() {
                 bail!(death);
             }
             let logs = self.dir.join("logs");
-            ensure!(began.elapsed() < START_PATIENCE, "the new nodes do not join: see {}", logs.display());
+            ensure!(
+                began.elapsed() < START_PATIENCE,
+                "the new nodes do not join: see {}",
+                logs.display()
+            );
             std::thread::sleep(POLL_INTERVAL);
         }
     }
@@ -152,7 +191,10 @@ impl Cluster {
                 (last, changed) = (progress, Instant::now());
             } else if changed.elapsed() > START_PATIENCE {
                 let why = status.map_or_else(|error| error.to_string(), |_| progress.to_string());
-                bail!("the cluster does not get ready: {why}; see {}", self.dir.join("logs").display());
+                bail!(
+                    "the cluster does not get ready: {why}; see {}",
+                    self.dir.join("logs").display()
+                );
             }
             std::thread::sleep(POLL_INTERVAL);
         }
@@ -168,7 +210,10 @@ impl Cluster {
     }
 
     pub fn client_addrs(&self) -> Vec<Addr> {
-        self.processes.iter().filter_map(|process| process.client_addr).collect()
+        self.processes
+            .iter()
+            .filter_map(|process| process.client_addr)
+            .collect()
     }
 
     /// With whatever it takes to get in.
@@ -192,9 +237,14 @@ impl Cluster {
     /// Crashes these processes at one instant, as far as they can tell, and waits until they are gone.
     pub fn kill(&mut self, names: &[impl AsRef<str>]) -> anyhow::Result<()> {
         for signal in [Signal::STOP, Signal::KILL] {
-            names.iter().try_for_each(|name| self.signal(name.as_ref(), signal))?;
+            names
+                .iter()
+                .try_for_each(|name| self.signal(name.as_ref(), signal))?;
         }
-        for mut child in names.iter().filter_map(|name| self.children.remove(name.as_ref())) {
+        for mut child in names
+            .iter()
+            .filter_map(|name| self.children.remove(name.as_ref()))
+        {
             child.wait()?;
         }
         Ok(())
@@ -203,7 +253,11 @@ impl Cluster {
     /// Sends it SIGTERM, and waits until it has stopped.
     pub fn terminate(&mut self, name: &str) -> anyhow::Result<ExitStatus> {
         self.signal(name, Signal::TERM)?;
-        Ok(self.children.remove(name).context("a process that took a signal is running")?.wait()?)
+        Ok(self
+            .children
+            .remove(name)
+            .context("a process that took a signal is running")?
+            .wait()?)
     }
 
     /// Sends it SIGTERM, and does not wait. [`kill`](Self::kill) must follow, whether or not it has stopped.
@@ -222,8 +276,13 @@ impl Cluster {
     /// Starts a process that was killed, on whatever its folder now holds.
     pub fn restart(&mut self, name: &str) -> anyhow::Result<()> {
         ensure!(!self.children.contains_key(name), "{name} is still running");
-        let process = self.processes.iter_mut().find(|process| process.name == name);
-        let child = process.with_context(|| format!("there is no {name}"))?.spawn()?;
+        let process = self
+            .processes
+            .iter_mut()
+            .find(|process| process.name == name);
+        let child = process
+            .with_context(|| format!("there is no {name}"))?
+            .spawn()?;
         self.children.insert(name.into(), child);
         write_processes(&self.dir, &self.processes)
     }
@@ -251,7 +310,8 @@ impl Cluster {
     /// Stops it cleanly. [`start`](Self::start) brings it back with its data.
     pub fn stop(self) -> anyhow::Result<()> {
         // Another process may have added nodes, and the folder may be gone.
-        let processes = process::read_processes(&self.dir).unwrap_or_else(|_| self.processes.clone());
+        let processes =
+            process::read_processes(&self.dir).unwrap_or_else(|_| self.processes.clone());
         process::stop(&find_running(&processes)?)
     }
 
@@ -262,14 +322,26 @@ impl Cluster {
 
     /// A child's pid cannot go to another process before we have waited for it.
     fn signal(&self, name: &str, signal: Signal) -> anyhow::Result<()> {
-        let child = self.children.get(name).with_context(|| format!("{name} is not running"))?;
+        let child = self
+            .children
+            .get(name)
+            .with_context(|| format!("{name} is not running"))?;
         Ok(kill_process(Pid::from_child(child), signal)?)
     }
 
     fn progress(&self, status: Option<&Status>) -> Progress {
-        let running = || self.nodes().iter().filter(|node| self.children.contains_key(&node.name));
+        let running = || {
+            self.nodes()
+                .iter()
+                .filter(|node| self.children.contains_key(&node.name))
+        };
         let nodes = running().count();
-        let Some(status) = status else { return Progress { nodes, ..Progress::default() } };
+        let Some(status) = status else {
+            return Progress {
+                nodes,
+                ..Progress::default()
+            };
+        };
         let machines: BTreeSet<_> = running().map(|node| &node.machine).collect();
         let is_writable = machines.len() > COPIES;
         let (up, gone): (Vec<_>, Vec<_>) = (status.nodes.iter().filter(|node| node.member.up))
@@ -278,24 +350,42 @@ impl Cluster {
         Progress {
             nodes,
             nodes_up: up.len(),
-            nodes_ready: healths.filter(|health| health.takes_writes || !is_writable).count(),
+            nodes_ready: healths
+                .filter(|health| health.takes_writes || !is_writable)
+                .count(),
             // The coordinator may not have noticed a kill yet.
-            slots_served: status.slots_served.saturating_sub(gone.iter().map(|node| node.slots).sum()),
-            incomplete_logs: status.incomplete.iter().map(|incomplete| incomplete.log).collect(),
+            slots_served: status
+                .slots_served
+                .saturating_sub(gone.iter().map(|node| node.slots).sum()),
+            incomplete_logs: status
+                .incomplete
+                .iter()
+                .map(|incomplete| incomplete.log)
+                .collect(),
         }
     }
 }
 
 impl Drop for Cluster {
     fn drop(&mut self) {
-        self.children.values_mut().for_each(|child| drop(child.kill()));
-        self.children.values_mut().for_each(|child| drop(child.wait()));
+        self.children
+            .values_mut()
+            .for_each(|child| drop(child.kill()));
+        self.children
+            .values_mut()
+            .for_each(|child| drop(child.wait()));
     }
 }
 
 impl std::fmt::Display for Progress {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let Progress { nodes, nodes_up, nodes_ready, slots_served, .. } = self;
+        let Progress {
+            nodes,
+            nodes_up,
+            nodes_ready,
+            slots_served,
+            ..
+        } = self;
         write!(
             f,
             "{nodes_up} of {nodes} nodes joined, {nodes_ready} ready, {slots_served} of {SLOT_COUNT} slots served"
@@ -315,19 +405,29 @@ pub fn saved_settings(dir: &Path) -> anyhow::Result<Option<Settings>> {
 /// Whether a server could listen there. It does not listen itself: a child that another thread is starting
 /// has a copy of every socket for a moment, and would keep the port taken.
 pub fn try_port(addr: Addr) -> std::io::Result<()> {
-    let socket = if addr.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    let socket = if addr.is_ipv4() {
+        TcpSocket::new_v4()
+    } else {
+        TcpSocket::new_v6()
+    }?;
     socket.set_reuseaddr(true)?;
     socket.bind(addr)
 }
 
 fn check_ports(processes: &[Process]) -> anyhow::Result<()> {
-    processes.iter().flat_map(|it| it.client_addr.into_iter().chain([it.peer_addr])).try_for_each(check_free)
+    processes
+        .iter()
+        .flat_map(|it| it.client_addr.into_iter().chain([it.peer_addr]))
+        .try_for_each(check_free)
 }
 
 fn check_free(addr: Addr) -> anyhow::Result<()> {
     match try_port(addr) {
         Err(error) if error.kind() == ErrorKind::AddrInUse => {
-            bail!("port {} is taken: stop what uses it, or choose other ports with --base-port", addr.port())
+            bail!(
+                "port {} is taken: stop what uses it, or choose other ports with --base-port",
+                addr.port()
+            )
         }
         bound => bound.with_context(|| format!("cannot listen on {addr}")),
     }

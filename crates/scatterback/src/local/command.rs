@@ -113,12 +113,20 @@ impl Up {
         }
         let is_interrupted = || interrupted.load(Ordering::Relaxed);
         let saved = saved_settings(&self.dir)?;
-        let verb = if saved.is_some() { "Restarting" } else { "Starting" };
+        let verb = if saved.is_some() {
+            "Restarting"
+        } else {
+            "Starting"
+        };
         let settings = self.settings(saved.unwrap_or_default());
 
         let began = Instant::now();
-        let bar = ProgressBar::new(2 * settings.nodes as u64).with_prefix(verb).with_message("processes");
-        bar.set_style(ProgressStyle::with_template("{prefix} {bar:24} {wide_msg}")?);
+        let bar = ProgressBar::new(2 * settings.nodes as u64)
+            .with_prefix(verb)
+            .with_message("processes");
+        bar.set_style(ProgressStyle::with_template(
+            "{prefix} {bar:24} {wide_msg}",
+        )?);
         let mut cluster = Cluster::launch(&std::env::current_exe()?, &self.dir, &settings)
             .inspect_err(|_| bar.finish_and_clear())?;
         let mut last = Progress::default();
@@ -134,8 +142,10 @@ impl Up {
             Ok(()) => self.greet(&settings, began.elapsed()),
             // Only a running cluster can say what is missing, and be told to do without it.
             Err(_) if !last.incomplete_logs.is_empty() && !is_interrupted() => {
-                let problem =
-                    format!("some keys stay unavailable: see `scatterback status{}`", self.dir_flag());
+                let problem = format!(
+                    "some keys stay unavailable: see `scatterback status{}`",
+                    self.dir_flag()
+                );
                 if self.detach {
                     cluster.detach();
                     anyhow::bail!("the cluster is running, but {problem}");
@@ -178,7 +188,10 @@ impl Up {
         // After `cargo run` the program is not on the PATH.
         let program = PathBuf::from(std::env::args_os().next().unwrap_or_default());
         let program = program.display();
-        println!("Ready after {:.1} s. Nodes: {nodes}, on 127.0.0.1:{ports}.\n", took.as_secs_f64());
+        println!(
+            "Ready after {:.1} s. Nodes: {nodes}, on 127.0.0.1:{ports}.\n",
+            took.as_secs_f64()
+        );
         println!("  Connect  {}", self.redis_cli(settings));
         println!("  Watch    {program} status{dir_flag} --watch");
         println!("  Logs     {}", self.dir.join("logs").display());
@@ -197,7 +210,10 @@ impl Up {
         let credentials = Credentials(&self.dir);
         let mut line = format!("redis-cli -c -p {}", settings.base_port);
         if settings.tls {
-            line += &format!(" --tls --cacert {}", credentials.client_authority().display());
+            line += &format!(
+                " --tls --cacert {}",
+                credentials.client_authority().display()
+            );
         }
         if settings.auth {
             line = format!(
@@ -234,7 +250,8 @@ fn attend(mut cluster: Cluster, is_interrupted: impl Fn() -> bool) -> anyhow::Re
 fn add(dir: &Path, count: usize) -> anyhow::Result<()> {
     let mut cluster = Cluster::attach(dir)?;
     for node in cluster.add_nodes(&std::env::current_exe()?, count)? {
-        node.client_addr.inspect(|addr| println!("{} has joined, on {addr}.", node.name));
+        node.client_addr
+            .inspect(|addr| println!("{} has joined, on {addr}.", node.name));
     }
     cluster.detach();
     Ok(())
@@ -243,7 +260,10 @@ fn add(dir: &Path, count: usize) -> anyhow::Result<()> {
 fn down(dir: &Path) -> anyhow::Result<()> {
     match super::stop_in(dir)? {
         0 => println!("The cluster in {} is not running.", dir.display()),
-        count => println!("Stopped {count} processes. The data stays in {}.", dir.display()),
+        count => println!(
+            "Stopped {count} processes. The data stays in {}.",
+            dir.display()
+        ),
     }
     Ok(())
 }

@@ -29,8 +29,16 @@ impl Credentials<'_> {
         }
         if settings.auth {
             make_private_dir(&self.0.join("passwords"))?;
-            for role in UserRole::ALL.into_iter().filter(|role| !self.password_file(role.name()).exists()) {
-                users::add(&self.users_file(), role.name(), role, &self.password_file(role.name()))?;
+            for role in UserRole::ALL
+                .into_iter()
+                .filter(|role| !self.password_file(role.name()).exists())
+            {
+                users::add(
+                    &self.users_file(),
+                    role.name(),
+                    role,
+                    &self.password_file(role.name()),
+                )?;
             }
         }
         Ok(())
@@ -63,7 +71,10 @@ impl Credentials<'_> {
     }
 
     pub(super) fn operator(&self, settings: &Settings) -> Result<Option<PeerTls>> {
-        Ok(settings.tls.then(|| PeerTls::load(&self.operator_dir())).transpose()?)
+        Ok(settings
+            .tls
+            .then(|| PeerTls::load(&self.operator_dir()))
+            .transpose()?)
     }
 
     /// As the admin, if there are users.
@@ -74,8 +85,10 @@ impl Credentials<'_> {
         }
         if settings.auth {
             let user = UserRole::Admin.name();
-            options.login =
-                Some(Login { user: user.into(), password: users::read_password(&self.password_file(user))? });
+            options.login = Some(Login {
+                user: user.into(),
+                password: users::read_password(&self.password_file(user))?,
+            });
         }
         Ok(options)
     }

@@ -31,20 +31,31 @@ impl Plan<'_> {
     pub fn processes(&self) -> Vec<Process> {
         let nodes = (0..self.settings.nodes).map(|index| self.node(index));
         let coordinators = (0..self.settings.coordinators).map(|index| self.coordinator(index));
-        let members = if self.settings.store == StoreKind::Etcd { STORE_MEMBERS } else { 0 };
-        nodes.chain(coordinators).chain((0..members).map(|index| self.store_member(index))).collect()
+        let members = if self.settings.store == StoreKind::Etcd {
+            STORE_MEMBERS
+        } else {
+            0
+        };
+        nodes
+            .chain(coordinators)
+            .chain((0..members).map(|index| self.store_member(index)))
+            .collect()
     }
 
     /// The addresses at which each of the store's members listens, for other members and for clients.
     pub fn store_hosts(&self) -> Vec<[String; 2]> {
-        let hosts =
-            |index| [STORE_PEER_NET, STORE_CLIENT_NET].map(|net| self.addr(net, index).ip().to_string());
+        let hosts = |index| {
+            [STORE_PEER_NET, STORE_CLIENT_NET].map(|net| self.addr(net, index).ip().to_string())
+        };
         (0..STORE_MEMBERS).map(hosts).collect()
     }
 
     fn node(&self, index: usize) -> Process {
         let settings = self.settings;
-        let client_addr = Addr::new(Ipv4Addr::LOCALHOST.into(), settings.base_port + index as u16);
+        let client_addr = Addr::new(
+            Ipv4Addr::LOCALHOST.into(),
+            settings.base_port + index as u16,
+        );
         let mut node = self.process(Role::Node, index, NODE_NET);
         node.client_addr = Some(client_addr);
         node.machine = format!("m{}", index % settings.machine_count());
@@ -55,7 +66,10 @@ impl Plan<'_> {
         node.flag("segment-size", settings.segment_bytes);
         node.flag("disk-rate", settings.disk_rate);
         node.flag("durability", word(&settings.durability));
-        node.flag("failure-timeout", humantime::format_duration(settings.failure_timeout));
+        node.flag(
+            "failure-timeout",
+            humantime::format_duration(settings.failure_timeout),
+        );
         if settings.auth {
             node.flag("users-file", Credentials(self.dir).users_file().display());
         }
@@ -77,22 +91,33 @@ impl Plan<'_> {
         let settings = self.settings;
         let mut coordinator = self.process(Role::Coordinator, index, COORDINATOR_NET);
         match settings.store {
-            StoreKind::Embedded => coordinator.flag("store-file", self.dir.join("store.db").display()),
+            StoreKind::Embedded => {
+                coordinator.flag("store-file", self.dir.join("store.db").display())
+            }
             StoreKind::Etcd => {
-                coordinator.flag("etcd", list(STORE_MEMBERS, |index| self.addr(STORE_CLIENT_NET, index)));
+                coordinator.flag(
+                    "etcd",
+                    list(STORE_MEMBERS, |index| self.addr(STORE_CLIENT_NET, index)),
+                );
             }
         }
         coordinator.flag("initial-nodes", settings.nodes);
         coordinator.flag("absorb", settings.absorb);
         coordinator.flag("rebalance", if settings.rebalance { "on" } else { "off" });
-        coordinator.flag("failure-timeout", humantime::format_duration(settings.failure_timeout));
+        coordinator.flag(
+            "failure-timeout",
+            humantime::format_duration(settings.failure_timeout),
+        );
         coordinator
     }
 
     fn store_member(&self, index: usize) -> Process {
         let mut member = self.process(Role::Store, index, STORE_PEER_NET);
         for other in 0..STORE_MEMBERS {
-            let (peer, client) = (self.addr(STORE_PEER_NET, other), self.addr(STORE_CLIENT_NET, other));
+            let (peer, client) = (
+                self.addr(STORE_PEER_NET, other),
+                self.addr(STORE_CLIENT_NET, other),
+            );
             member.flag("member", format!("store-{other}={peer},{client}"));
         }
         member.flag("coordinators", self.coordinators());
@@ -100,7 +125,9 @@ impl Plan<'_> {
     }
 
     fn coordinators(&self) -> String {
-        list(self.settings.coordinators, |index| self.addr(COORDINATOR_NET, index))
+        list(self.settings.coordinators, |index| {
+            self.addr(COORDINATOR_NET, index)
+        })
     }
 
     fn process(&self, role: Role, index: usize, net: u8) -> Process {
@@ -113,8 +140,16 @@ impl Plan<'_> {
         let (peer_addr, data_dir) = (self.addr(net, index), self.dir.join(&name));
         let argv = vec![self.program.display().to_string(), command.into()];
         let machine = name.clone();
-        let mut process =
-            Process { name, role, machine, pid: 0, client_addr: None, peer_addr, data_dir, argv };
+        let mut process = Process {
+            name,
+            role,
+            machine,
+            pid: 0,
+            client_addr: None,
+            peer_addr,
+            data_dir,
+            argv,
+        };
         process.flag("name", process.name.clone());
         process.flag("data-dir", process.data_dir.clone().display());
         if self.settings.tls {
@@ -140,5 +175,8 @@ impl Process {
 }
 
 fn list(count: usize, addr: impl Fn(usize) -> Addr) -> String {
-    (0..count).map(|index| addr(index).to_string()).collect::<Vec<_>>().join(",")
+    (0..count)
+        .map(|index| addr(index).to_string())
+        .collect::<Vec<_>>()
+        .join(",")
 }

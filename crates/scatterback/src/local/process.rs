@@ -56,13 +56,20 @@ pub struct Running {
 
 pub fn read_processes(dir: &Path) -> anyhow::Result<Vec<Process>> {
     let path = dir.join("cluster.json");
-    let text = fs::read(&path).with_context(|| format!("there is no cluster in {}", dir.display()))?;
-    let file: ClusterFile = serde_json::from_slice(&text).with_context(|| path.display().to_string())?;
+    let text =
+        fs::read(&path).with_context(|| format!("there is no cluster in {}", dir.display()))?;
+    let file: ClusterFile =
+        serde_json::from_slice(&text).with_context(|| path.display().to_string())?;
     Ok(file.processes)
 }
 
 pub fn write_processes(dir: &Path, processes: &[Process]) -> anyhow::Result<()> {
-    write_json(&dir.join("cluster.json"), &ClusterFile { processes: processes.to_vec() })
+    write_json(
+        &dir.join("cluster.json"),
+        &ClusterFile {
+            processes: processes.to_vec(),
+        },
+    )
 }
 
 pub fn write_json(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
@@ -70,7 +77,9 @@ pub fn write_json(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
 }
 
 pub fn admin(dir: &Path, processes: &[Process]) -> anyhow::Result<Admin> {
-    let coordinators = processes.iter().filter(|process| process.role == Role::Coordinator);
+    let coordinators = processes
+        .iter()
+        .filter(|process| process.role == Role::Coordinator);
     let tls = Credentials(dir).operator(&saved_settings(dir)?.unwrap_or_default())?;
     Ok(Admin::new(coordinators.map(|process| process.peer_addr).collect()).with_tls(tls))
 }
@@ -84,11 +93,17 @@ pub fn find_running(processes: &[Process]) -> anyhow::Result<Vec<Running>> {
             .ok()
             .filter(|name| name != "undertaker\n")?;
         let argv: Vec<&str> = text.split_terminator('\0').collect();
-        processes.iter().find(|process| process.runs_as(&argv)).map(|process| process.role)
+        processes
+            .iter()
+            .find(|process| process.runs_as(&argv))
+            .map(|process| process.role)
     };
     let mut running = Vec::new();
     for entry in fs::read_dir("/proc")?.flatten() {
-        let pid = entry.file_name().to_str().and_then(|name| Pid::from_raw(name.parse().ok()?));
+        let pid = entry
+            .file_name()
+            .to_str()
+            .and_then(|name| Pid::from_raw(name.parse().ok()?));
         if let Some(pid) = pid.filter(|&pid| role_of(pid).is_some())
             && let Ok(handle) = pidfd_open(pid, PidfdFlags::empty())
             && let Some(role) = role_of(pid)
@@ -108,17 +123,25 @@ pub fn stop_in(dir: &Path) -> anyhow::Result<usize> {
 /// For a cluster whose data is of no further use.
 pub fn kill_in(dir: &Path) -> anyhow::Result<()> {
     let running = find_running(&read_processes(dir)?)?;
-    ensure!(signal_and_wait(&Vec::from_iter(&running), Signal::KILL), "some processes do not end");
+    ensure!(
+        signal_and_wait(&Vec::from_iter(&running), Signal::KILL),
+        "some processes do not end"
+    );
     Ok(())
 }
 
 /// The coordinators go first, or they would take the nodes' leaving for failures and start recoveries.
 pub fn stop(running: &[Running]) -> anyhow::Result<()> {
     // etcd loses nothing to SIGKILL, and on SIGTERM spends seconds looking for a successor.
-    for (role, signal) in
-        [(Role::Coordinator, Signal::TERM), (Role::Node, Signal::TERM), (Role::Store, Signal::KILL)]
-    {
-        let group: Vec<_> = running.iter().filter(|process| process.role == role).collect();
+    for (role, signal) in [
+        (Role::Coordinator, Signal::TERM),
+        (Role::Node, Signal::TERM),
+        (Role::Store, Signal::KILL),
+    ] {
+        let group: Vec<_> = running
+            .iter()
+            .filter(|process| process.role == role)
+            .collect();
         if !signal_and_wait(&group, signal) && !signal_and_wait(&group, Signal::KILL) {
             bail!("some processes do not end, even when killed");
         }
@@ -134,9 +157,19 @@ fn signal_and_wait(group: &[&Running], signal: Signal) -> bool {
             pidfd_send_signal(&process.handle, signal).ok();
         }
     }
-    let (began, interval) = (Instant::now(), Timespec { tv_sec: 0, tv_nsec: 100_000_000 });
+    let (began, interval) = (
+        Instant::now(),
+        Timespec {
+            tv_sec: 0,
+            tv_nsec: 100_000_000,
+        },
+    );
     group.iter().all(|process| {
-        while poll(&mut [PollFd::new(&process.handle, PollFlags::IN)], Some(&interval)) != Ok(1) {
+        while poll(
+            &mut [PollFd::new(&process.handle, PollFlags::IN)],
+            Some(&interval),
+        ) != Ok(1)
+        {
             if began.elapsed() > STOP_PATIENCE {
                 return false;
             }
@@ -148,22 +181,38 @@ fn signal_and_wait(group: &[&Running], signal: Signal) -> bool {
 impl Process {
     /// Outside its data folder, which may be wiped.
     pub fn log_path(&self) -> PathBuf {
-        self.data_dir.with_file_name("logs").join(format!("{}.log", self.name))
+        self.data_dir
+            .with_file_name("logs")
+            .join(format!("{}.log", self.name))
     }
 
     pub(crate) fn spawn(&mut self) -> anyhow::Result<Child> {
-        let log = File::options().create(true).append(true).mode(0o600).open(self.log_path())?;
+        let log = File::options()
+            .create(true)
+            .append(true)
+            .mode(0o600)
+            .open(self.log_path())?;
         let mut command = Command::new(&self.argv[0]);
-        command.args(&self.argv[1..]).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        command
+            .args(&self.argv[1..])
+            .stdin(Stdio::null())
+            .stdout(log.try_clone()?)
+            .stderr(log);
         // Settings meant for a real cluster must not reach this one. How to log may.
         for (name, _) in std::env::vars_os() {
-            if name.to_string_lossy().strip_prefix(ENV_PREFIX).is_some_and(|rest| !rest.starts_with("LOG")) {
+            if name
+                .to_string_lossy()
+                .strip_prefix(ENV_PREFIX)
+                .is_some_and(|rest| !rest.starts_with("LOG"))
+            {
                 command.env_remove(name);
             }
         }
         // Ctrl-C must reach only us, so that the cluster stops in the right order.
-        let child =
-            command.process_group(0).spawn().with_context(|| format!("cannot start {}", self.name))?;
+        let child = command
+            .process_group(0)
+            .spawn()
+            .with_context(|| format!("cannot start {}", self.name))?;
         self.pid = child.id();
         Ok(child)
     }
@@ -171,7 +220,11 @@ impl Process {
     /// The last line of its log, which says why it ended.
     pub(super) fn last_words(&self) -> String {
         let log = fs::read_to_string(self.log_path()).unwrap_or_default();
-        log.lines().next_back().unwrap_or("its log is empty").trim_start_matches("error: ").into()
+        log.lines()
+            .next_back()
+            .unwrap_or("its log is empty")
+            .trim_start_matches("error: ")
+            .into()
     }
 
     fn runs_as(&self, argv: &[&str]) -> bool {

@@ -70,7 +70,8 @@ impl Default for Settings {
 
 impl Settings {
     pub fn machine_count(&self) -> usize {
-        self.machines.map_or(self.nodes, |machines| machines.min(self.nodes))
+        self.machines
+            .map_or(self.nodes, |machines| machines.min(self.nodes))
     }
 
     pub fn master_count(&self) -> usize {
@@ -79,18 +80,27 @@ impl Settings {
 
     pub fn check(&self) -> anyhow::Result<()> {
         let nodes_max = SlotRange::ALL.count();
-        ensure!(self.nodes <= nodes_max, "--nodes must be at most {nodes_max}");
+        ensure!(
+            self.nodes <= nodes_max,
+            "--nodes must be at most {nodes_max}"
+        );
         ensure!(
             self.machine_count() > 1,
             "--nodes and --machines must be at least 2: a master needs a lease from another machine even to read"
         );
-        ensure!((1..=self.nodes).contains(&self.master_count()), "--masters must be from 1 to --nodes");
+        ensure!(
+            (1..=self.nodes).contains(&self.master_count()),
+            "--masters must be from 1 to --nodes"
+        );
         ensure!(
             (1..=COORDINATORS_MAX).contains(&self.coordinators),
             "--coordinators must be from 1 to {COORDINATORS_MAX}"
         );
         let port_max = usize::from(u16::MAX) + 1 - self.nodes;
-        ensure!((1..=port_max).contains(&self.base_port.into()), "--base-port must be from 1 to {port_max}");
+        ensure!(
+            (1..=port_max).contains(&self.base_port.into()),
+            "--base-port must be from 1 to {port_max}"
+        );
         flags::check_memory(self.memory_bytes, self.segment_bytes)
     }
 
@@ -105,8 +115,14 @@ impl Settings {
             ("--segment-size", self.segment_bytes == other.segment_bytes),
             ("--store", self.store == other.store),
             // etcd remembers its members by their URLs.
-            ("--tls", self.tls == other.tls || self.store != StoreKind::Etcd),
+            (
+                "--tls",
+                self.tls == other.tls || self.store != StoreKind::Etcd,
+            ),
         ];
-        fixed.into_iter().find(|(_, same)| !same).map(|(flag, _)| flag)
+        fixed
+            .into_iter()
+            .find(|(_, same)| !same)
+            .map(|(flag, _)| flag)
     }
 }

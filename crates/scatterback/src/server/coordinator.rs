@@ -63,8 +63,9 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
         timing,
         seed: random_seed(),
     });
-    let driver =
-        Driver::new(coordinator, common.peer_addr, addr, timing)?.with_store(store)?.with_signals()?;
+    let driver = Driver::new(coordinator, common.peer_addr, addr, timing)?
+        .with_store(store)?
+        .with_signals()?;
     let mut driver = driver.with_tls(common.peer_tls()?, None);
     common.monitor.start(&mut driver, Coordinator::status)?;
     tracing::info!(name, peer_addr = %addr, "coordinator started");

@@ -45,7 +45,9 @@ impl Common {
     }
 
     fn timing(&self) -> Timing {
-        Timing { failure_timeout: self.failure_timeout }
+        Timing {
+            failure_timeout: self.failure_timeout,
+        }
     }
 
     fn public_peer_addr(&self) -> anyhow::Result<Addr> {

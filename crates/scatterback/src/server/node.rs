@@ -72,15 +72,31 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
     let common = &flags.common;
     flags::check_memory(flags.memory, flags.segment_size)?;
     let has_users = flags.users_file.is_some();
-    flags::check_exposure(flags.client_addr, has_users || common.allow_unauthenticated, "--users-file")?;
-    let users = flags.users_file.as_deref().map(users::load).transpose()?.unwrap_or_default();
+    flags::check_exposure(
+        flags.client_addr,
+        has_users || common.allow_unauthenticated,
+        "--users-file",
+    )?;
+    let users = flags
+        .users_file
+        .as_deref()
+        .map(users::load)
+        .transpose()?
+        .unwrap_or_default();
     let client_tls = common.tls_dir.as_deref().filter(|_| !flags.plain_clients);
-    let (peer_tls, client_tls) = (common.peer_tls()?, client_tls.map(Acceptor::for_clients).transpose()?);
+    let (peer_tls, client_tls) = (
+        common.peer_tls()?,
+        client_tls.map(Acceptor::for_clients).transpose()?,
+    );
     let profile = Profile {
         name: common.name(),
         machine: flags.machine.unwrap_or_else(hostname),
         peer_addr: common.public_peer_addr()?,
-        client_addr: public_addr("client-addr", flags.client_addr, flags.advertise_client_addr)?,
+        client_addr: public_addr(
+            "client-addr",
+            flags.client_addr,
+            flags.advertise_client_addr,
+        )?,
         memory_bytes: flags.memory,
         starts_empty: flags.start_empty,
     };
@@ -108,15 +124,31 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
         timing: common.timing(),
         boot_id: boot_id().unwrap_or_else(random_seed),
         seed: random_seed(),
-        clients: scatterback_commands::Config { allow_flush: flags.allow_flush, users, ..Default::default() },
+        clients: scatterback_commands::Config {
+            allow_flush: flags.allow_flush,
+            users,
+            ..Default::default()
+        },
     });
     let driver = Driver::new(node, common.peer_addr, profile.peer_addr, common.timing())?;
-    let driver =
-        driver.with_clients(flags.client_addr, |node| node.clients())?.with_disk(folder).with_signals()?;
+    let driver = driver
+        .with_clients(flags.client_addr, |node| node.clients())?
+        .with_disk(folder)
+        .with_signals()?;
     let driver = driver.with_tls(peer_tls, client_tls);
-    let mut driver = driver.with_spinning(!flags.no_spin).with_page_worker(!flags.yield_cpu);
-    common.monitor.start(&mut driver, |node| node.report(clock::now()))?;
-    let Profile { name, machine, peer_addr, client_addr, .. } = profile;
+    let mut driver = driver
+        .with_spinning(!flags.no_spin)
+        .with_page_worker(!flags.yield_cpu);
+    common
+        .monitor
+        .start(&mut driver, |node| node.report(clock::now()))?;
+    let Profile {
+        name,
+        machine,
+        peer_addr,
+        client_addr,
+        ..
+    } = profile;
     tracing::info!(name, machine, %peer_addr, %client_addr, "node started");
     Stopwatch::lend_clock(|| clock::now() - Time(0));
     Ok(driver.run()?)

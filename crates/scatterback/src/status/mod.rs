@@ -18,7 +18,9 @@ use std::time::Duration;
 const PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Args)]
-#[command(after_help = "Exits with 0 if every slot is served, 3 if not, and 1 if no coordinator answers.")]
+#[command(
+    after_help = "Exits with 0 if every slot is served, 3 if not, and 1 if no coordinator answers."
+)]
 pub struct Flags {
     #[command(flatten)]
     target: Target,
@@ -43,20 +45,33 @@ struct Json<'a> {
 pub fn run(flags: &Flags) -> anyhow::Result<ExitCode> {
     let mut admin = flags.target.admin()?;
     let show = |status: &Status| match flags.json {
-        true => serde_json::to_string(&Json { summary: Summary::of(status), status }),
+        true => serde_json::to_string(&Json {
+            summary: Summary::of(status),
+            status,
+        }),
         false => Ok(render(status, flags.all)),
     };
     if !flags.watch {
         let status = admin.status(PATIENCE)?;
         // A reader such as `head` may have seen enough.
         writeln!(stdout(), "{}", show(&status)?).ok();
-        return Ok(if status.slots_served == SLOT_COUNT { ExitCode::SUCCESS } else { ExitCode::from(3) });
+        return Ok(if status.slots_served == SLOT_COUNT {
+            ExitCode::SUCCESS
+        } else {
+            ExitCode::from(3)
+        });
     }
-    let clear_screen = if stdout().is_terminal() && !flags.json { "\x1b[H\x1b[2J" } else { "" };
+    let clear_screen = if stdout().is_terminal() && !flags.json {
+        "\x1b[H\x1b[2J"
+    } else {
+        ""
+    };
     loop {
         let text = match admin.status(PATIENCE) {
             Ok(status) => show(&status)?,
-            Err(error) if flags.json => serde_json::json!({ "error": error.to_string() }).to_string(),
+            Err(error) if flags.json => {
+                serde_json::json!({ "error": error.to_string() }).to_string()
+            }
             Err(error) => error.to_string(),
         };
         if writeln!(stdout(), "{clear_screen}{text}").is_err() {

@@ -37,7 +37,10 @@ enum State {
 pub fn describe_incomplete(log: &IncompleteLog) -> Vec<String> {
     let count: usize = log.slots.iter().map(|slots| slots.count()).sum();
     let mut lines = vec![format!("Log {} of {} is incomplete.", log.log, log.node)];
-    lines.push(format!("  Unavailable slots  {count}: {}", some_of(&log.slots)));
+    lines.push(format!(
+        "  Unavailable slots  {count}: {}",
+        some_of(&log.slots)
+    ));
     if !log.end_proven {
         lines.push("  Its end            not proven: the newest writes may be missing".into());
     }
@@ -46,7 +49,10 @@ pub fn describe_incomplete(log: &IncompleteLog) -> Vec<String> {
         lines.push(format!("  Missing segments   {segments} ({size})"));
     }
     if !log.silent_backups.is_empty() {
-        lines.push(format!("  Silent backups     {}", some_of(&log.silent_backups)));
+        lines.push(format!(
+            "  Silent backups     {}",
+            some_of(&log.silent_backups)
+        ));
     }
     lines
 }
@@ -55,23 +61,51 @@ pub fn render(status: &Status, all: bool) -> String {
     let summary = Summary::of(status);
     let mut sections = vec![headlines(status, &summary)];
     let logs_max = if all { usize::MAX } else { LOGS_SHOWN_MAX };
-    sections.extend(status.incomplete.iter().take(logs_max).map(describe_incomplete));
+    sections.extend(
+        status
+            .incomplete
+            .iter()
+            .take(logs_max)
+            .map(describe_incomplete),
+    );
     if !status.incomplete.is_empty() {
-        let logs: Vec<_> = status.incomplete.iter().map(|incomplete| incomplete.log).collect();
+        let logs: Vec<_> = status
+            .incomplete
+            .iter()
+            .map(|incomplete| incomplete.log)
+            .collect();
         sections.push(vec![
-            format!("Incomplete logs: {}. Each recovers by itself when its backups return.", some_of(&logs)),
+            format!(
+                "Incomplete logs: {}. Each recovers by itself when its backups return.",
+                some_of(&logs)
+            ),
             "If they never will, `scatterback accept-loss LOG` does without them.".into(),
         ]);
     }
     if !status.nodes.is_empty() {
-        sections.push(node_table(&status.nodes, &summary, if all { usize::MAX } else { NODES_SHOWN_MAX }));
+        sections.push(node_table(
+            &status.nodes,
+            &summary,
+            if all { usize::MAX } else { NODES_SHOWN_MAX },
+        ));
     }
     if !status.recoveries.is_empty() {
         let header = "RECOVERY OF,LOG,DECLARED,SIZE,BACKUPS,MASTERS,PROVEN,FENCED,REPLAYED,COPIED";
-        sections
-            .push(table(header, status.recoveries.iter().rev().take(RECOVERIES_SHOWN_MAX).map(recovery_row)));
+        sections.push(table(
+            header,
+            status
+                .recoveries
+                .iter()
+                .rev()
+                .take(RECOVERIES_SHOWN_MAX)
+                .map(recovery_row),
+        ));
     }
-    sections.iter().map(|lines| lines.join("\n")).collect::<Vec<_>>().join("\n\n")
+    sections
+        .iter()
+        .map(|lines| lines.join("\n"))
+        .collect::<Vec<_>>()
+        .join("\n\n")
 }
 
 fn headlines(status: &Status, summary: &Summary) -> Vec<String> {
@@ -79,20 +113,35 @@ fn headlines(status: &Status, summary: &Summary) -> Vec<String> {
         0 => format!("none of {} segments lacks one", summary.segments),
         short => format!("{short} of {} segments lack one", summary.segments),
     };
-    let (live, capacity) = (ByteSize(summary.live_bytes), ByteSize(summary.capacity_bytes));
+    let (live, capacity) = (
+        ByteSize(summary.live_bytes),
+        ByteSize(summary.capacity_bytes),
+    );
     let warning = match summary.failures_absorbed < status.absorb {
         true => format!(", FEWER THAN {}", status.absorb),
         false => String::new(),
     };
-    let memory =
-        format!("{live} of {capacity}, with room for {} nodes to fail{warning}", summary.failures_absorbed);
-    let forecast = summary.next_recovery.as_ref().map(|Forecast { node, log_bytes, seconds }| {
-        format!("about {seconds:.1} s if {node} dies, which has the largest log ({})", ByteSize(*log_bytes))
-    });
+    let memory = format!(
+        "{live} of {capacity}, with room for {} nodes to fail{warning}",
+        summary.failures_absorbed
+    );
+    let forecast = summary.next_recovery.as_ref().map(
+        |Forecast {
+             node,
+             log_bytes,
+             seconds,
+         }| {
+            format!(
+                "about {seconds:.1} s if {node} dies, which has the largest log ({})",
+                ByteSize(*log_bytes)
+            )
+        },
+    );
     let (requests, sync) = (summary.requests_per_second, millis(summary.median_sync_us));
     let abandoned = summary.heads_abandoned;
-    let traffic =
-        format!("{requests} requests/s; disks sync in {sync}; {abandoned} heads left for a stalled backup");
+    let traffic = format!(
+        "{requests} requests/s; disks sync in {sync}; {abandoned} heads left for a stalled backup"
+    );
     let lines = [
         ("Slots", Some(slots_line(status, summary))),
         ("Nodes", Some(nodes_line(status))),
@@ -100,43 +149,78 @@ fn headlines(status: &Status, summary: &Summary) -> Vec<String> {
         ("Memory", Some(memory)),
         ("Recovery", forecast),
         ("Traffic", Some(traffic)),
-        ("Hot nodes", ranking(&summary.hot_nodes, |it| format!("{} ({}/s)", it.node, it.figure))),
+        (
+            "Hot nodes",
+            ranking(&summary.hot_nodes, |it| {
+                format!("{} ({}/s)", it.node, it.figure)
+            }),
+        ),
         (
             "Hot slots",
             ranking(&summary.hot_slots, |it| {
                 format!("{} on {} ({}/s)", it.slot, it.node, it.requests_per_second)
             }),
         ),
-        ("Slow disks", ranking(&summary.slow_disks, |it| format!("{} ({})", it.node, millis(it.figure)))),
+        (
+            "Slow disks",
+            ranking(&summary.slow_disks, |it| {
+                format!("{} ({})", it.node, millis(it.figure))
+            }),
+        ),
         ("Coordinator", Some(status.coordinator.clone())),
     ];
-    lines.into_iter().filter_map(|(title, text)| Some(format!("{title:13}{}", text?))).collect()
+    lines
+        .into_iter()
+        .filter_map(|(title, text)| Some(format!("{title:13}{}", text?)))
+        .collect()
 }
 
 fn slots_line(status: &Status, summary: &Summary) -> String {
     let (unavailable, recovering) = (summary.slots_unavailable, summary.slots_recovering);
     let line = match status.slots_served {
         SLOT_COUNT => format!("all {SLOT_COUNT} served, in {} ranges", status.ranges),
-        _ if status.tenures == 0 => "NOT SERVED: the cluster forms once --initial-nodes have joined".into(),
+        _ if status.tenures == 0 => {
+            "NOT SERVED: the cluster forms once --initial-nodes have joined".into()
+        }
         _ => format!(
             "{} of {SLOT_COUNT} NOT SERVED: {unavailable} unavailable, {recovering} recovering",
             unavailable + recovering
         ),
     };
-    if status.slots_moving > 0 { format!("{line}; {} moving", status.slots_moving) } else { line }
+    if status.slots_moving > 0 {
+        format!("{line}; {} moving", status.slots_moving)
+    } else {
+        line
+    }
 }
 
 fn nodes_line(status: &Status) -> String {
     let up: Vec<_> = status.nodes.iter().filter(|node| node.member.up).collect();
-    let writing = up.iter().filter(|node| node.health.is_some_and(|health| health.takes_writes)).count();
+    let writing = up
+        .iter()
+        .filter(|node| node.health.is_some_and(|health| health.takes_writes))
+        .count();
     let line = format!("{} up, {writing} taking writes", up.len());
-    let down: Vec<_> =
-        status.nodes.iter().filter(|node| node.is_missing()).map(|node| &node.member.profile.name).collect();
-    if down.is_empty() { line } else { format!("{line}, {} DOWN: {}", down.len(), some_of(&down)) }
+    let down: Vec<_> = status
+        .nodes
+        .iter()
+        .filter(|node| node.is_missing())
+        .map(|node| &node.member.profile.name)
+        .collect();
+    if down.is_empty() {
+        line
+    } else {
+        format!("{line}, {} DOWN: {}", down.len(), some_of(&down))
+    }
 }
 
 fn ranking<T>(items: &[T], describe: impl Fn(&T) -> String) -> Option<String> {
-    (!items.is_empty()).then(|| first_of(&items.iter().map(describe).collect::<Vec<_>>(), RANKS_SHOWN_MAX))
+    (!items.is_empty()).then(|| {
+        first_of(
+            &items.iter().map(describe).collect::<Vec<_>>(),
+            RANKS_SHOWN_MAX,
+        )
+    })
 }
 
 fn millis(us: u64) -> String {
@@ -145,7 +229,10 @@ fn millis(us: u64) -> String {
 
 /// If not all fit, those in the worst trouble come first, and then the fullest.
 fn node_table(nodes: &[NodeStatus], summary: &Summary, rows_max: usize) -> Vec<String> {
-    let mut nodes: Vec<_> = nodes.iter().map(|node| (node, State::of(node, summary))).collect();
+    let mut nodes: Vec<_> = nodes
+        .iter()
+        .map(|node| (node, State::of(node, summary)))
+        .collect();
     nodes.sort_by_key(|(node, _)| (node.member.profile.name.len(), &node.member.profile.name));
     if nodes.len() > rows_max {
         nodes.sort_by_key(|&(node, state)| (state, Reverse(node.health.map(|it| it.live_bytes))));
@@ -159,7 +246,11 @@ fn node_table(nodes: &[NodeStatus], summary: &Summary, rows_max: usize) -> Vec<S
             profile.client_addr.to_string(),
             node.slots.to_string(),
             figure(|it| {
-                format!("{} ({}%)", ByteSize(it.live_bytes), it.live_bytes * 100 / it.capacity_bytes.max(1))
+                format!(
+                    "{} ({}%)",
+                    ByteSize(it.live_bytes),
+                    it.live_bytes * 100 / it.capacity_bytes.max(1)
+                )
             }),
             figure(|it| it.requests_per_second.to_string()),
             figure(|it| millis(it.sync_us)),
@@ -168,14 +259,21 @@ fn node_table(nodes: &[NodeStatus], summary: &Summary, rows_max: usize) -> Vec<S
     });
     let mut lines = table("NODE,MACHINE,ADDRESS,SLOTS,MEMORY,REQ/S,SYNC,STATE", rows);
     if nodes.len() > rows_max {
-        lines.push(format!("and {} more, which --all lists", nodes.len() - rows_max));
+        lines.push(format!(
+            "and {} more, which --all lists",
+            nodes.len() - rows_max
+        ));
     }
     lines
 }
 
 impl State {
     fn of(node: &NodeStatus, summary: &Summary) -> State {
-        let is_among = |outliers: &[Outlier]| outliers.iter().any(|it| it.node == node.member.profile.name);
+        let is_among = |outliers: &[Outlier]| {
+            outliers
+                .iter()
+                .any(|it| it.node == node.member.profile.name)
+        };
         match node.health {
             _ if node.is_missing() => State::Down,
             _ if !node.member.up => State::Retired,
@@ -187,7 +285,9 @@ impl State {
             _ if node.member.duty == Duty::Leaving => State::Stopping,
             _ if is_among(&summary.slow_disks) => State::Slow,
             _ if is_among(&summary.hot_nodes) => State::Hot,
-            Some(health) if health.segments_short > 0 => State::Copying(Reverse(health.segments_short)),
+            Some(health) if health.segments_short > 0 => {
+                State::Copying(Reverse(health.segments_short))
+            }
             Some(_) => State::Ok,
         }
     }
@@ -224,17 +324,24 @@ fn recovery_row(report: &RecoveryReport) -> Vec<String> {
         report.recovery_masters.to_string(),
     ];
     let phases = [report.proven, report.fenced, report.replayed, report.copied];
-    row.extend(phases.map(|phase| phase.map_or("-".into(), |time| format!("{} ms", time.as_millis()))));
+    row.extend(
+        phases.map(|phase| phase.map_or("-".into(), |time| format!("{} ms", time.as_millis()))),
+    );
     row
 }
 
 fn table(header: &str, rows: impl Iterator<Item = Vec<String>>) -> Vec<String> {
-    let rows: Vec<Vec<String>> =
-        [header.split(',').map(String::from).collect()].into_iter().chain(rows).collect();
+    let rows: Vec<Vec<String>> = [header.split(',').map(String::from).collect()]
+        .into_iter()
+        .chain(rows)
+        .collect();
     let width = |column: usize| rows.iter().map(|row| row[column].len()).max().unwrap_or(0);
     let widths: Vec<_> = (0..rows[0].len()).map(width).collect();
     let line = |row: &Vec<String>| {
-        let cells = row.iter().zip(&widths).map(|(cell, width)| format!("{cell:width$}  "));
+        let cells = row
+            .iter()
+            .zip(&widths)
+            .map(|(cell, width)| format!("{cell:width$}  "));
         cells.collect::<String>().trim_end().into()
     };
     rows.iter().map(line).collect()
@@ -245,7 +352,12 @@ fn some_of(items: &[impl Display]) -> String {
 }
 
 fn first_of(items: &[impl Display], count: usize) -> String {
-    let shown = items.iter().take(count).map(ToString::to_string).collect::<Vec<_>>().join(", ");
+    let shown = items
+        .iter()
+        .take(count)
+        .map(ToString::to_string)
+        .collect::<Vec<_>>()
+        .join(", ");
     match items.len().saturating_sub(count) {
         0 => shown,
         more => format!("{shown} and {more} more"),
@@ -270,7 +382,10 @@ mod tests {
         status.incomplete.push(IncompleteLog {
             log: LogId(18),
             node: "node-17".into(),
-            slots: vec![SlotRange { first: Slot::at(272), last: Slot::at(281) }],
+            slots: vec![SlotRange {
+                first: Slot::at(272),
+                last: Slot::at(281),
+            }],
             end_proven: true,
             missing_segments: (1..40).map(SegmentId).collect(),
             missing_bytes: 300 << 20,

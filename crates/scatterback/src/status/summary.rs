@@ -63,16 +63,33 @@ type Heard<'a> = (&'a NodeStatus, Health);
 
 impl Summary<'_> {
     pub fn of(status: &Status) -> Summary<'_> {
-        let heard: Vec<Heard> = status.nodes.iter().filter_map(|node| Some((node, node.health?))).collect();
-        let sum = |figure: fn(&Health) -> u64| heard.iter().map(|(_, health)| figure(health)).sum::<u64>();
+        let heard: Vec<Heard> = status
+            .nodes
+            .iter()
+            .filter_map(|node| Some((node, node.health?)))
+            .collect();
+        let sum = |figure: fn(&Health) -> u64| {
+            heard.iter().map(|(_, health)| figure(health)).sum::<u64>()
+        };
         let unserved = SLOT_COUNT.saturating_sub(status.slots_served);
-        let lost = status.incomplete.iter().flat_map(|log| &log.slots).map(|slots| slots.count());
+        let lost = status
+            .incomplete
+            .iter()
+            .flat_map(|log| &log.slots)
+            .map(|slots| slots.count());
         let slots_unavailable = lost.sum::<usize>().min(unserved);
         let requests_per_second = sum(|it| it.requests_per_second);
         let mean_requests = requests_per_second / heard.len().max(1) as u64;
-        let mut syncs: Vec<u64> = heard.iter().map(|(_, it)| it.sync_us).filter(|&us| us > 0).collect();
+        let mut syncs: Vec<u64> = heard
+            .iter()
+            .map(|(_, it)| it.sync_us)
+            .filter(|&us| us > 0)
+            .collect();
         syncs.sort();
-        let median_sync_us = syncs.get(syncs.len().saturating_sub(1) / 2).copied().unwrap_or(0);
+        let median_sync_us = syncs
+            .get(syncs.len().saturating_sub(1) / 2)
+            .copied()
+            .unwrap_or(0);
         Summary {
             slots_unavailable,
             slots_recovering: unserved - slots_unavailable,
@@ -85,15 +102,27 @@ impl Summary<'_> {
             requests_per_second,
             median_sync_us,
             heads_abandoned: sum(|it| it.heads_abandoned),
-            hot_nodes: outliers(&heard, HOT_MIN.max(mean_requests * 3 / 2), |it| it.requests_per_second),
+            hot_nodes: outliers(&heard, HOT_MIN.max(mean_requests * 3 / 2), |it| {
+                it.requests_per_second
+            }),
             hot_slots: hot_slots(&heard, HOT_MIN.max(mean_requests / 2)),
-            slow_disks: outliers(&heard, (median_sync_us * 4).clamp(SLOW_US.0, SLOW_US.1), |it| it.sync_us),
+            slow_disks: outliers(
+                &heard,
+                (median_sync_us * 4).clamp(SLOW_US.0, SLOW_US.1),
+                |it| it.sync_us,
+            ),
         }
     }
 }
 
 fn failures_absorbed(mut nodes: Vec<Heard>) -> usize {
-    let room = |(node, health): &Heard| if node.member.duty == Duty::Full { health.free_bytes() } else { 0 };
+    let room = |(node, health): &Heard| {
+        if node.member.duty == Duty::Full {
+            health.free_bytes()
+        } else {
+            0
+        }
+    };
     nodes.sort_by_key(|(_, health)| Reverse(health.live_bytes));
     let (mut free, mut needed) = (nodes.iter().map(room).sum::<u64>(), 0);
     let fits = |node: &&Heard| {
@@ -105,17 +134,37 @@ fn failures_absorbed(mut nodes: Vec<Heard>) -> usize {
 
 /// Every other node reads its share of the segments, and replays its share of them meanwhile.
 fn forecast<'a>(nodes: &[Heard<'a>], status: &Status) -> Option<Forecast<'a>> {
-    let &(node, Health { log_bytes, segments, .. }) = nodes.iter().max_by_key(|(_, it)| it.log_bytes)?;
+    let &(
+        node,
+        Health {
+            log_bytes,
+            segments,
+            ..
+        },
+    ) = nodes.iter().max_by_key(|(_, it)| it.log_bytes)?;
     let others = Some(nodes.len() as u64 - 1).filter(|&others| others > 0)?;
-    let rate = |(_, it): &Heard| if it.disk_rate == 0 { DISK_RATE_ASSUMED } else { it.disk_rate as f64 };
+    let rate = |(_, it): &Heard| {
+        if it.disk_rate == 0 {
+            DISK_RATE_ASSUMED
+        } else {
+            it.disk_rate as f64
+        }
+    };
     let disk_rate = nodes.iter().map(rate).sum::<f64>() / nodes.len() as f64;
     let share_bytes = log_bytes as f64 / segments.max(1) as f64 * segments.div_ceil(others) as f64;
     let seconds = status.failure_timeout.as_secs_f64() + share_bytes / disk_rate.min(REPLAY_RATE);
-    Some(Forecast { node: &node.member.profile.name, log_bytes, seconds })
+    Some(Forecast {
+        node: &node.member.profile.name,
+        log_bytes,
+        seconds,
+    })
 }
 
 fn outliers<'a>(nodes: &[Heard<'a>], limit: u64, figure: fn(&Health) -> u64) -> Vec<Outlier<'a>> {
-    let all = nodes.iter().map(|(node, it)| Outlier { node: &node.member.profile.name, figure: figure(it) });
+    let all = nodes.iter().map(|(node, it)| Outlier {
+        node: &node.member.profile.name,
+        figure: figure(it),
+    });
     let mut outliers: Vec<_> = all.filter(|outlier| outlier.figure > limit).collect();
     outliers.sort_by_key(|outlier| Reverse(outlier.figure));
     outliers
@@ -125,9 +174,15 @@ fn outliers<'a>(nodes: &[Heard<'a>], limit: u64, figure: fn(&Health) -> u64) -> 
 fn hot_slots<'a>(nodes: &[Heard<'a>], limit: u64) -> Vec<HotSlot<'a>> {
     let all = nodes.iter().filter_map(|(node, health)| {
         let (slot, rate) = health.hottest?;
-        Some(HotSlot { slot, node: &node.member.profile.name, requests_per_second: rate.into() })
+        Some(HotSlot {
+            slot,
+            node: &node.member.profile.name,
+            requests_per_second: rate.into(),
+        })
     });
-    let mut hot: Vec<_> = all.filter(|slot| slot.requests_per_second > limit).collect();
+    let mut hot: Vec<_> = all
+        .filter(|slot| slot.requests_per_second > limit)
+        .collect();
     hot.sort_by_key(|slot| Reverse(slot.requests_per_second));
     hot
 }
@@ -157,7 +212,10 @@ pub mod tests {
             ..Health::default()
         };
         let node = |index: u32| {
-            let addr = Addr::new(std::net::Ipv4Addr::from_bits(0x0a00_0000 + index).into(), 7000);
+            let addr = Addr::new(
+                std::net::Ipv4Addr::from_bits(0x0a00_0000 + index).into(),
+                7000,
+            );
             let profile = Profile {
                 name: format!("node-{index}"),
                 machine: format!("m{index}"),
@@ -167,8 +225,21 @@ pub mod tests {
                 starts_empty: false,
             };
             let (id, log) = (NodeId(index + 1), LogId(u64::from(index) + 1));
-            let member = Member { id, profile, nonce: 0, log, up: true, duty: Duty::Full, is_cramped: false };
-            NodeStatus { member, slots, slots_served: slots, health: Some(health) }
+            let member = Member {
+                id,
+                profile,
+                nonce: 0,
+                log,
+                up: true,
+                duty: Duty::Full,
+                is_cramped: false,
+            };
+            NodeStatus {
+                member,
+                slots,
+                slots_served: slots,
+                health: Some(health),
+            }
         };
         Status {
             coordinator: "coordinator-0".into(),
@@ -191,7 +262,9 @@ pub mod tests {
         let status = made_up(6);
         let summary = Summary::of(&status);
         assert!(
-            summary.hot_nodes.is_empty() && summary.hot_slots.is_empty() && summary.slow_disks.is_empty()
+            summary.hot_nodes.is_empty()
+                && summary.hot_slots.is_empty()
+                && summary.slow_disks.is_empty()
         );
         assert!(Summary::of(&Status::default()).next_recovery.is_none());
     }
@@ -199,14 +272,22 @@ pub mod tests {
     #[test]
     fn the_dead_and_the_draining_absorb_nothing() {
         let mut status = made_up(6);
-        assert_eq!(Summary::of(&status).failures_absorbed, 2, "16 GB are free for 12, but not 12 for 18");
+        assert_eq!(
+            Summary::of(&status).failures_absorbed,
+            2,
+            "16 GB are free for 12, but not 12 for 18"
+        );
         (4..6).for_each(|node| status.nodes[node].member.duty = Duty::Draining);
         assert_eq!(Summary::of(&status).failures_absorbed, 1);
     }
 
     #[test]
     fn more_disks_shorten_a_recovery_until_each_reads_one_segment() {
-        let ms = |nodes| (Summary::of(&made_up(nodes)).next_recovery.unwrap().seconds * 1e3).round();
-        assert_eq!([ms(11), ms(101), ms(1001), ms(2001)], [8350.0, 1150.0, 430.0, 430.0]);
+        let ms =
+            |nodes| (Summary::of(&made_up(nodes)).next_recovery.unwrap().seconds * 1e3).round();
+        assert_eq!(
+            [ms(11), ms(101), ms(1001), ms(2001)],
+            [8350.0, 1150.0, 430.0, 430.0]
+        );
     }
 }

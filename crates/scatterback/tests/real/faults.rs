@@ -30,52 +30,93 @@ fn a_paused_master_that_wakes_answers_nothing() {
     let key = format!("{{{key}}}:fresh");
     fixture.ask::<()>("node-0", &Cmd::set(&key, "old")).unwrap();
     let mut zombie = [(); 2].map(|()| fixture.connect("node-0").unwrap());
-    zombie.iter_mut().for_each(|connection| redis::cmd("PING").exec(connection).unwrap());
+    zombie
+        .iter_mut()
+        .for_each(|connection| redis::cmd("PING").exec(connection).unwrap());
 
     fixture.cluster.pause("node-0").unwrap();
     let successor = eventually("the slot has a new owner", || {
-        Some(fixture.owner("node-1", &key)).filter(|owner| owner != "node-0").ok_or("not yet")
+        Some(fixture.owner("node-1", &key))
+            .filter(|owner| owner != "node-0")
+            .ok_or("not yet")
     });
-    eventually("the new owner takes a write", || fixture.ask::<()>(&successor, &Cmd::set(&key, "new")));
+    eventually("the new owner takes a write", || {
+        fixture.ask::<()>(&successor, &Cmd::set(&key, "new"))
+    });
     // These are the first things that it sees on waking.
-    for (connection, command) in zombie.iter_mut().zip([Cmd::get(&key), Cmd::set(&key, "zombie")]) {
-        connection.send_packed_command(&command.get_packed_command()).unwrap();
+    for (connection, command) in zombie
+        .iter_mut()
+        .zip([Cmd::get(&key), Cmd::set(&key, "zombie")])
+    {
+        connection
+            .send_packed_command(&command.get_packed_command())
+            .unwrap();
     }
     fixture.cluster.resume("node-0").unwrap();
     for connection in &mut zombie {
         let reply = connection.recv_response();
-        assert!(matches!(reply, Err(_) | Ok(Value::ServerError(_))), "the zombie answered {reply:?}");
+        assert!(
+            matches!(reply, Err(_) | Ok(Value::ServerError(_))),
+            "the zombie answered {reply:?}"
+        );
     }
     fixture.wait_until_ready();
     let owner = fixture.owner("node-0", &key);
-    assert_eq!(eventually("the key answers", || fixture.ask::<String>(&owner, &Cmd::get(&key))), "new");
+    assert_eq!(
+        eventually("the key answers", || fixture
+            .ask::<String>(&owner, &Cmd::get(&key))),
+        "new"
+    );
     traffic.check();
     fixture.check_data();
 }
 
 #[test]
 fn an_unreachable_tail_keeps_its_keys_unavailable_until_the_backups_return() {
-    let LostTail { mut fixture, backups, also_lost, incomplete } = lose_a_tail();
+    let LostTail {
+        mut fixture,
+        backups,
+        also_lost,
+        incomplete,
+    } = lose_a_tail();
     let traffic = fixture.traffic();
     let (code, report) = fixture.home.run("status", "");
     assert_eq!(code, 3, "{report}");
-    let told = report.split_once(&format!("Log {} of node-0", incomplete.log)).unwrap().1;
-    let silent = told.lines().find(|line| line.contains("Silent backups")).unwrap();
-    assert!(backups.iter().all(|backup| silent.contains(backup)), "{report}");
+    let told = report
+        .split_once(&format!("Log {} of node-0", incomplete.log))
+        .unwrap()
+        .1;
+    let silent = told
+        .lines()
+        .find(|line| line.contains("Silent backups"))
+        .unwrap();
+    assert!(
+        backups.iter().all(|backup| silent.contains(backup)),
+        "{report}"
+    );
 
     fixture.restart(&backups);
     // Once in 19 runs, one of them had its own head on the other three, and waits for node-0 (rule 4).
     let waiting = eventually("the log is back without its master", || {
         let status = fixture.cluster.status().unwrap();
-        let is_back = status.recoveries.iter().any(|it| it.log == incomplete.log && it.copied.is_some());
+        let is_back = status
+            .recoveries
+            .iter()
+            .any(|it| it.log == incomplete.log && it.copied.is_some());
         let needs_node_0 = |other: &IncompleteLog| {
-            also_lost.contains(&other.node) && !other.end_proven && other.silent_backups == ["node-0"]
+            also_lost.contains(&other.node)
+                && !other.end_proven
+                && other.silent_backups == ["node-0"]
         };
         let is_settled = match &status.incomplete[..] {
             [] => status.slots_served == SLOT_COUNT,
             others => others.iter().all(needs_node_0),
         };
-        if is_back && is_settled { Ok(status.incomplete) } else { Err(format!("{status:?}")) }
+        if is_back && is_settled {
+            Ok(status.incomplete)
+        } else {
+            Err(format!("{status:?}"))
+        }
     });
     if !waiting.is_empty() {
         fixture.restart(&["node-0"]);
@@ -88,19 +129,41 @@ fn an_unreachable_tail_keeps_its_keys_unavailable_until_the_backups_return() {
 
 #[test]
 fn a_loss_is_accepted_only_when_an_operator_confirms_it() {
-    let LostTail { mut fixture, incomplete: IncompleteLog { log, .. }, .. } = lose_a_tail();
+    let LostTail {
+        mut fixture,
+        incomplete: IncompleteLog { log, .. },
+        ..
+    } = lose_a_tail();
     assert_eq!(fixture.home.run("accept-loss 999999 --yes", "").0, 1);
     let (code, warning) = fixture.home.run(&format!("accept-loss {log}"), "y\n");
     assert!(code == 1 && warning.contains("node-0"), "{warning}");
-    assert!(fixture.cluster.status().unwrap().incomplete.iter().any(|incomplete| incomplete.log == log));
+    assert!(
+        fixture
+            .cluster
+            .status()
+            .unwrap()
+            .incomplete
+            .iter()
+            .any(|incomplete| incomplete.log == log)
+    );
 
-    assert_eq!(fixture.home.run(&format!("accept-loss {log}"), &format!("{log}\n")).0, 0);
+    assert_eq!(
+        fixture
+            .home
+            .run(&format!("accept-loss {log}"), &format!("{log}\n"))
+            .0,
+        0
+    );
     // The backups were masters too, and may have held each other's segments.
     eventually("every slot is served", || {
         for incomplete in fixture.cluster.status().unwrap().incomplete {
-            fixture.home.run(&format!("accept-loss {} --yes", incomplete.log), "");
+            fixture
+                .home
+                .run(&format!("accept-loss {} --yes", incomplete.log), "");
         }
-        Some(fixture.home.run("status", "")).filter(|(code, _)| *code == 0).ok_or("not yet")
+        Some(fixture.home.run("status", ""))
+            .filter(|(code, _)| *code == 0)
+            .ok_or("not yet")
     });
     fixture.check_data_with(|found, written| assert!(found.is_none_or(|found| found == written)));
 }
@@ -108,10 +171,14 @@ fn a_loss_is_accepted_only_when_an_operator_confirms_it() {
 #[test]
 fn everything_killed_at_once_comes_back() {
     for store in [StoreKind::Embedded, StoreKind::Etcd] {
-        let mut fixture = Fixture::start(Settings { store, ..Settings::default() });
+        let mut fixture = Fixture::start(Settings {
+            store,
+            ..Settings::default()
+        });
         let traffic = fixture.traffic();
-        let everything =
-            [Role::Node, Role::Coordinator, Role::Store].map(|role| fixture.names(role)).concat();
+        let everything = [Role::Node, Role::Coordinator, Role::Store]
+            .map(|role| fixture.names(role))
+            .concat();
         fixture.cluster.kill(&everything).unwrap();
         fixture.restart(&everything);
         fixture.wait_until_ready();
@@ -143,13 +210,23 @@ fn a_standby_replaces_a_paused_coordinator_which_then_harms_nobody() {
 
     fixture.wait_until_ready();
     let after = fixture.cluster.status().unwrap();
-    for node in before.nodes.iter().filter(|node| node.member.profile.name != "node-0") {
-        assert!(after.nodes.iter().any(|it| it.member == node.member), "{node:?} was declared dead");
+    for node in before
+        .nodes
+        .iter()
+        .filter(|node| node.member.profile.name != "node-0")
+    {
+        assert!(
+            after.nodes.iter().any(|it| it.member == node.member),
+            "{node:?} was declared dead"
+        );
     }
 }
 
 fn serve_without(role: Role, store: StoreKind) {
-    let mut fixture = Fixture::start(Settings { store, ..Settings::default() });
+    let mut fixture = Fixture::start(Settings {
+        store,
+        ..Settings::default()
+    });
     let (traffic, names) = (fixture.traffic(), fixture.names(role));
     fixture.cluster.kill(&names).unwrap();
     // Outlast every lease and timeout, and then fill heads, so that masters must open new ones.
@@ -157,7 +234,9 @@ fn serve_without(role: Role, store: StoreKind) {
     for node in fixture.names(Role::Node) {
         let key = format!("{{{}}}:filler", fixture.key_on(&node).0);
         for _ in 0..20 {
-            eventually("a write is saved", || fixture.ask::<()>(&node, &Cmd::set(&key, &[0_u8; 10_000][..])));
+            eventually("a write is saved", || {
+                fixture.ask::<()>(&node, &Cmd::set(&key, &[0_u8; 10_000][..]))
+            });
         }
     }
     traffic.await_writes();
@@ -180,7 +259,10 @@ struct LostTail {
 
 /// Kills node-0 together with all the backups of its head, and sees its keys become unavailable.
 fn lose_a_tail() -> LostTail {
-    let mut fixture = Fixture::start_with_fixed_slots(Settings { nodes: 9, ..Settings::default() });
+    let mut fixture = Fixture::start_with_fixed_slots(Settings {
+        nodes: 9,
+        ..Settings::default()
+    });
     let (key, value) = fixture.key_on("node-0");
     fixture.ask::<()>("node-0", &Cmd::set(&key, value)).unwrap();
     let heads: BTreeMap<_, _> = fixture
@@ -191,16 +273,33 @@ fn lose_a_tail() -> LostTail {
     let backups = fixture.head_backups("node-0");
     let dead = [&backups[..], &["node-0".into()]].concat();
     fixture.cluster.kill(&dead).unwrap();
-    let also_lost =
-        backups.iter().filter(|&node| heads[node].iter().all(|it| dead.contains(it))).cloned().collect();
+    let also_lost = backups
+        .iter()
+        .filter(|&node| heads[node].iter().all(|it| dead.contains(it)))
+        .cloned()
+        .collect();
 
-    let survivors = fixture.names(Role::Node).into_iter().skip(1).filter(|node| !backups.contains(node));
+    let survivors = fixture
+        .names(Role::Node)
+        .into_iter()
+        .skip(1)
+        .filter(|node| !backups.contains(node));
     let survivors: Vec<_> = survivors.collect();
     eventually("the key is unavailable", || {
-        let replies = survivors.iter().map(|node| fixture.ask::<Value>(node, &Cmd::get(&key)));
-        let errors: Vec<_> =
-            replies.map(|reply| reply.expect_err("a key without its tail was served")).collect();
-        if errors.iter().any(|error| error.code() == Some("UNAVAILABLE")) { Ok(()) } else { Err(errors) }
+        let replies = survivors
+            .iter()
+            .map(|node| fixture.ask::<Value>(node, &Cmd::get(&key)));
+        let errors: Vec<_> = replies
+            .map(|reply| reply.expect_err("a key without its tail was served"))
+            .collect();
+        if errors
+            .iter()
+            .any(|error| error.code() == Some("UNAVAILABLE"))
+        {
+            Ok(())
+        } else {
+            Err(errors)
+        }
     });
     let incomplete = eventually("the log is listed", || {
         let status = fixture.cluster.status().unwrap();
@@ -212,5 +311,10 @@ fn lose_a_tail() -> LostTail {
             .ok_or(status.incomplete)
     });
     assert!(!incomplete.end_proven);
-    LostTail { fixture, backups, also_lost, incomplete }
+    LostTail {
+        fixture,
+        backups,
+        also_lost,
+        incomplete,
+    }
 }

@@ -29,22 +29,38 @@ pub struct Home {
 impl Fixture {
     pub fn start(settings: Settings) -> Fixture {
         // The tests may share two cores with others, and still count on who is alive.
-        Fixture::start_keeping_timeout(Settings { failure_timeout: Duration::from_secs(1), ..settings })
+        Fixture::start_keeping_timeout(Settings {
+            failure_timeout: Duration::from_secs(1),
+            ..settings
+        })
     }
 
     /// For a test that finds a key on a node, and needs it to stay there.
     pub fn start_with_fixed_slots(settings: Settings) -> Fixture {
-        Fixture::start(Settings { rebalance: false, ..settings })
+        Fixture::start(Settings {
+            rebalance: false,
+            ..settings
+        })
     }
 
     pub fn start_keeping_timeout(settings: Settings) -> Fixture {
         let home = Home::new();
-        let settings = Settings { base_port: home.ports.first, segment_bytes: 64 << 10, ..settings };
+        let settings = Settings {
+            base_port: home.ports.first,
+            segment_bytes: 64 << 10,
+            ..settings
+        };
         let cluster = Cluster::start(PROGRAM.as_ref(), home.dir.path(), &settings).unwrap();
-        let fixture = Fixture { cluster, settings, home };
+        let fixture = Fixture {
+            cluster,
+            settings,
+            home,
+        };
         let mut client = fixture.stock_client();
         for index in 0..KEYS {
-            eventually("a key is written", || client.set::<_, _, ()>(key(index), value(index)));
+            eventually("a key is written", || {
+                client.set::<_, _, ()>(key(index), value(index))
+            });
         }
         fixture
     }
@@ -63,7 +79,9 @@ impl Fixture {
         for index in 0..KEYS {
             let found: Option<String> = eventually("a key answers", || {
                 // This client asks for a new map only on MOVED, so it would call a dead node for ever.
-                client.get(key(index)).inspect_err(|_| client = self.stock_client())
+                client
+                    .get(key(index))
+                    .inspect_err(|_| client = self.stock_client())
             });
             check(found.as_deref(), &value(index));
         }
@@ -74,11 +92,18 @@ impl Fixture {
     }
 
     pub fn names(&self, role: Role) -> Vec<String> {
-        self.cluster.processes().iter().filter(|it| it.role == role).map(|it| it.name.clone()).collect()
+        self.cluster
+            .processes()
+            .iter()
+            .filter(|it| it.role == role)
+            .map(|it| it.name.clone())
+            .collect()
     }
 
     pub fn restart(&mut self, names: &[impl AsRef<str>]) {
-        names.iter().for_each(|name| self.cluster.restart(name.as_ref()).unwrap());
+        names
+            .iter()
+            .for_each(|name| self.cluster.restart(name.as_ref()).unwrap());
     }
 
     /// Asks one node, and follows no redirection.
@@ -87,66 +112,113 @@ impl Fixture {
     }
 
     pub fn connect(&self, node: &str) -> RedisResult<redis::Connection> {
-        let node = self.cluster.nodes().iter().find(|it| it.name == node).unwrap();
+        let node = self
+            .cluster
+            .nodes()
+            .iter()
+            .find(|it| it.name == node)
+            .unwrap();
         connect(node.client_addr.unwrap(), Duration::from_secs(10))
     }
 
     /// One of the first keys, with its value, that this master has.
     pub fn key_on(&self, node: &str) -> (String, String) {
         let is_there = |&index: &usize| self.ask::<String>(node, &Cmd::get(key(index))).is_ok();
-        let index = eventually("the master has a key", || (0..200).find(is_there).ok_or(node));
+        let index = eventually("the master has a key", || {
+            (0..200).find(is_there).ok_or(node)
+        });
         (key(index), value(index))
     }
 
     /// The node that answers for this key's slot, as far as `node` knows.
     pub fn owner(&self, node: &str, key: &str) -> String {
-        eventually("the slot has an owner", || match self.ask::<Option<String>>(node, &Cmd::get(key)) {
-            Err(error) if error.code() == Some("MOVED") => {
-                let (addr, slot) = error.redirect_node().unwrap();
-                assert_eq!(usize::from(slot), Slot::of(key.as_bytes()).index());
-                Ok(self.node_at(addr))
+        eventually("the slot has an owner", || {
+            match self.ask::<Option<String>>(node, &Cmd::get(key)) {
+                Err(error) if error.code() == Some("MOVED") => {
+                    let (addr, slot) = error.redirect_node().unwrap();
+                    assert_eq!(usize::from(slot), Slot::of(key.as_bytes()).index());
+                    Ok(self.node_at(addr))
+                }
+                Err(error) if error.code() != Some("UNAVAILABLE") => Err(error),
+                _ => Ok(node.into()),
             }
-            Err(error) if error.code() != Some("UNAVAILABLE") => Err(error),
-            _ => Ok(node.into()),
         })
     }
 
     pub fn head_backups(&self, master: &str) -> Vec<String> {
         let info: redis::InfoDict = self.ask(master, &redis::cmd("INFO")).unwrap();
-        info.get::<String>("head_backups").unwrap().split(',').map(|addr| self.node_at(addr)).collect()
+        info.get::<String>("head_backups")
+            .unwrap()
+            .split(',')
+            .map(|addr| self.node_at(addr))
+            .collect()
     }
 
     fn node_at(&self, addr: &str) -> String {
-        self.cluster.nodes().iter().find(|it| it.client_addr == addr.parse().ok()).unwrap().name.clone()
+        self.cluster
+            .nodes()
+            .iter()
+            .find(|it| it.client_addr == addr.parse().ok())
+            .unwrap()
+            .name
+            .clone()
     }
 
     pub fn stock_client(&self) -> ClusterConnection {
-        let seeds: Vec<_> =
-            self.cluster.client_addrs().iter().map(|addr| format!("redis://{addr}")).collect();
-        let client = ClusterClient::builder(seeds).response_timeout(Duration::from_secs(2)).build().unwrap();
+        let seeds: Vec<_> = self
+            .cluster
+            .client_addrs()
+            .iter()
+            .map(|addr| format!("redis://{addr}"))
+            .collect();
+        let client = ClusterClient::builder(seeds)
+            .response_timeout(Duration::from_secs(2))
+            .build()
+            .unwrap();
         eventually("a stock client connects", || client.get_connection())
     }
 }
 
 impl Home {
     pub fn new() -> Home {
-        Home { dir: TempDir::new().unwrap(), ports: Ports::claim() }
+        Home {
+            dir: TempDir::new().unwrap(),
+            ports: Ports::claim(),
+        }
     }
 
     /// The program, with these words and `--dir`.
     pub fn command(&self, words: &str) -> Command {
         let mut command = Command::new(PROGRAM);
-        command.args(words.split(' ')).arg("--dir").arg(self.dir.path());
-        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+        command
+            .args(words.split(' '))
+            .arg("--dir")
+            .arg(self.dir.path());
+        command
+            .stdin(Stdio::piped())
+            .stdout(Stdio::piped())
+            .stderr(Stdio::piped());
         command
     }
 
     /// Returns its exit code and all that it printed.
     pub fn run(&self, words: &str, input: &str) -> (i32, String) {
         let mut child = self.command(words).spawn().unwrap();
-        child.stdin.take().unwrap().write_all(input.as_bytes()).unwrap();
-        let Output { status, stdout, stderr } = child.wait_with_output().unwrap();
-        (status.code().unwrap(), String::from_utf8([stdout, stderr].concat()).unwrap())
+        child
+            .stdin
+            .take()
+            .unwrap()
+            .write_all(input.as_bytes())
+            .unwrap();
+        let Output {
+            status,
+            stdout,
+            stderr,
+        } = child.wait_with_output().unwrap();
+        (
+            status.code().unwrap(),
+            String::from_utf8([stdout, stderr].concat()).unwrap(),
+        )
     }
 }
 

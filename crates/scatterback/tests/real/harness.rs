@@ -45,7 +45,9 @@ impl Turn {
 
     fn take(lock: impl FnOnce() -> Box<dyn Sync>) -> Turn {
         let is_first = TURNS_HELD.replace(TURNS_HELD.get() + 1) == 0;
-        Turn { _lock: is_first.then(lock) }
+        Turn {
+            _lock: is_first.then(lock),
+        }
     }
 }
 
@@ -60,16 +62,28 @@ impl Ports {
         let (_turn, addr) = (Turn::shared(), |port| ([127, 0, 0, 1], port).into());
         let claim = |first| {
             let claim = TcpListener::bind(addr(first + 19)).ok()?;
-            (first..first + 19).all(|port| try_port(addr(port)).is_ok()).then_some((first, claim))
+            (first..first + 19)
+                .all(|port| try_port(addr(port)).is_ok())
+                .then_some((first, claim))
         };
         // Some machines give outgoing connections their ports from 16,384 up. Benchmarks begin at 12,000.
-        let (first, _claim) = (10_000..12_000).step_by(20).find_map(claim).expect("some ports are free");
-        Ports { first, _claim, _turn }
+        let (first, _claim) = (10_000..12_000)
+            .step_by(20)
+            .find_map(claim)
+            .expect("some ports are free");
+        Ports {
+            first,
+            _claim,
+            _turn,
+        }
     }
 }
 
 pub fn valkey_server() -> String {
-    let installed = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/tools/valkey-server");
+    let installed = concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/../../target/tools/valkey-server"
+    );
     std::env::var("VALKEY_SERVER").unwrap_or(installed.into())
 }
 
@@ -79,7 +93,10 @@ pub fn eventually<T, E: Debug>(what: &str, mut attempt: impl FnMut() -> Result<T
     loop {
         match attempt() {
             Ok(value) => return value,
-            Err(error) => assert!(began.elapsed() < PATIENCE, "gave up waiting until {what}: {error:?}"),
+            Err(error) => assert!(
+                began.elapsed() < PATIENCE,
+                "gave up waiting until {what}: {error:?}"
+            ),
         }
         std::thread::sleep(Duration::from_millis(20));
     }

@@ -33,12 +33,23 @@ struct Scene {
 fn only_a_member_can_join() {
     let mut scene = Scene::new();
     let peer_addr = Addr::from(([127, 0, 0, 1], scene.ports.first));
-    let profile = Profile { name: "newcomer".into(), peer_addr, ..scene.victim.profile.clone() };
-    let join = Message::from(ToCoordinator::Join { profile, nonce: 1, replaces: None, counter: 0 });
+    let profile = Profile {
+        name: "newcomer".into(),
+        peer_addr,
+        ..scene.victim.profile.clone()
+    };
+    let join = Message::from(ToCoordinator::Join {
+        profile,
+        nonce: 1,
+        replaces: None,
+        counter: 0,
+    });
     scene.assert_all_refused(&[scene.coordinator], &join);
     assert_eq!(scene.member("newcomer"), None);
 
-    let _call = scene.send(&scene.member_identity(), scene.coordinator, &join).unwrap();
+    let _call = scene
+        .send(&scene.member_identity(), scene.coordinator, &join)
+        .unwrap();
     eventually("it has joined", || scene.member("newcomer").ok_or(()));
 }
 
@@ -46,9 +57,18 @@ fn only_a_member_can_join() {
 fn only_a_member_can_read_a_replica() {
     let scene = Scene::new();
     let fetch = |id| {
-        let segment = SegmentInfo { id: SegmentId(id), length: 500, ..SegmentInfo::default() };
-        let fetch =
-            Fetch { log: scene.victim.log, segment, offset: 0, length: 500, purpose: Purpose::Repair };
+        let segment = SegmentInfo {
+            id: SegmentId(id),
+            length: 500,
+            ..SegmentInfo::default()
+        };
+        let fetch = Fetch {
+            log: scene.victim.log,
+            segment,
+            offset: 0,
+            length: 500,
+            purpose: Purpose::Repair,
+        };
         Message::from(ToBackup::Fetch(fetch))
     };
     let leaks = |backup, fetch: &Message| {
@@ -57,20 +77,29 @@ fn only_a_member_can_read_a_replica() {
         matches!(call.receive().unwrap().1, Message::Backup(ToBackup::Fetched { bytes: Some(bytes), .. })
             if String::from_utf8_lossy(&bytes).contains(SECRET))
     };
-    assert!((0..32).any(|id| scene.backups.iter().any(|&backup| leaks(backup, &fetch(id)))));
+    assert!((0..32).any(|id| {
+        scene
+            .backups
+            .iter()
+            .any(|&backup| leaks(backup, &fetch(id)))
+    }));
 }
 
 #[test]
 fn only_a_member_can_seal_a_log() {
     let mut scene = Scene::new();
-    let seal = Message::from(ToBackup::Seal { log: scene.victim.log });
+    let seal = Message::from(ToBackup::Seal {
+        log: scene.victim.log,
+    });
     scene.assert_all_refused(&scene.backups, &seal);
     scene.assert_victim_lives();
 
     for &backup in &scene.backups {
         let mut call = scene.send(&scene.member_identity(), backup, &seal).unwrap();
         let answer = call.receive().unwrap().1;
-        assert!(matches!(answer, Message::Coordinator(ToCoordinator::Inventory(it)) if it.sealed.is_some()));
+        assert!(
+            matches!(answer, Message::Coordinator(ToCoordinator::Inventory(it)) if it.sealed.is_some())
+        );
     }
 }
 
@@ -78,45 +107,83 @@ fn only_a_member_can_seal_a_log() {
 #[test]
 fn only_a_member_can_declare_a_death() {
     let mut scene = Scene::new();
-    let Member { profile, log, nonce, .. } = scene.victim.clone();
+    let Member {
+        profile,
+        log,
+        nonce,
+        ..
+    } = scene.victim.clone();
     let name = profile.name.clone();
-    let usurp =
-        Message::from(ToCoordinator::Join { profile, nonce: !nonce, replaces: Some(log), counter: 0 });
+    let usurp = Message::from(ToCoordinator::Join {
+        profile,
+        nonce: !nonce,
+        replaces: Some(log),
+        counter: 0,
+    });
     scene.assert_all_refused(&[scene.coordinator], &ToCoordinator::Suspect { log }.into());
     scene.assert_all_refused(&[scene.coordinator], &usurp);
     scene.assert_victim_lives();
 
-    let _call = scene.send(&scene.member_identity(), scene.coordinator, &usurp).unwrap();
-    eventually("its log is dead", || scene.member(&name).filter(|member| member.log != log).ok_or(()));
+    let _call = scene
+        .send(&scene.member_identity(), scene.coordinator, &usurp)
+        .unwrap();
+    eventually("its log is dead", || {
+        scene
+            .member(&name)
+            .filter(|member| member.log != log)
+            .ok_or(())
+    });
 }
 
 #[test]
 fn only_an_operator_or_a_member_gets_an_answer_to_an_order() {
     let scene = Scene::new();
-    let order = Message::from(ToCoordinator::Admin(AdminRequest::AcceptLoss(scene.victim.log)));
+    let order = Message::from(ToCoordinator::Admin(AdminRequest::AcceptLoss(
+        scene.victim.log,
+    )));
     for (who, identity) in outsiders(&scene.secured, Realm::Peer) {
         assert_hung_up(
             who,
-            scene.send(&identity, scene.coordinator, &order).and_then(|mut call| call.receive()),
+            scene
+                .send(&identity, scene.coordinator, &order)
+                .and_then(|mut call| call.receive()),
         );
     }
-    let answer =
-        scene.send(&scene.operator_identity(), scene.coordinator, &order).unwrap().receive().unwrap();
-    assert!(matches!(answer.1, Message::Operator(AdminReply::Refused(_))));
+    let answer = scene
+        .send(&scene.operator_identity(), scene.coordinator, &order)
+        .unwrap()
+        .receive()
+        .unwrap();
+    assert!(matches!(
+        answer.1,
+        Message::Operator(AdminReply::Refused(_))
+    ));
 }
 
 #[test]
 fn only_members_and_coordinators_reach_etcd() {
-    let mut secured = Secured::new(Settings { store: StoreKind::Etcd, ..Secured::settings() });
+    let mut secured = Secured::new(Settings {
+        store: StoreKind::Etcd,
+        ..Secured::settings()
+    });
     let credentials = Credentials(secured.cluster.dir());
     let coordinator_dir = credentials.tls_dir(first(&secured.cluster, Role::Coordinator));
     let member = first(&secured.cluster, Role::Store).clone();
-    let listens = member.argv.iter().find_map(|word| word.strip_prefix("store-0=")?.split_once(','));
+    let listens = member
+        .argv
+        .iter()
+        .find_map(|word| word.strip_prefix("store-0=")?.split_once(','));
     let client_addr: Addr = listens.unwrap().1.parse().unwrap();
     let authority = Realm::Store.authority(&coordinator_dir);
     let mut intruders = outsiders(&secured, Realm::Store);
-    intruders.push(("a node", Identity::Certificate(node_dir(&secured), Realm::Peer)));
-    intruders.push(("an operator", Identity::Certificate(credentials.operator_dir(), Realm::Peer)));
+    intruders.push((
+        "a node",
+        Identity::Certificate(node_dir(&secured), Realm::Peer),
+    ));
+    intruders.push((
+        "an operator",
+        Identity::Certificate(credentials.operator_dir(), Realm::Peer),
+    ));
 
     let read = "POST /v3/kv/range HTTP/1.0\r\ncontent-length: 14\r\n\r\n{\"key\":\"AA==\"}";
     let check = |addr: Addr, request: &str| {
@@ -125,9 +192,18 @@ fn only_members_and_coordinators_reach_etcd() {
                 .and_then(|it| http_status(it, request))
         };
         let coordinator = Identity::Certificate(coordinator_dir.clone(), Realm::Store);
-        eventually("etcd answers", || ask(&coordinator).ok().filter(|status| status == "200").ok_or(addr));
+        eventually("etcd answers", || {
+            ask(&coordinator)
+                .ok()
+                .filter(|status| status == "200")
+                .ok_or(addr)
+        });
         for (who, identity) in &intruders {
-            assert_ne!(ask(identity).ok().as_deref(), Some("200"), "{who} got into {addr}");
+            assert_ne!(
+                ask(identity).ok().as_deref(),
+                Some("200"),
+                "{who} got into {addr}"
+            );
         }
     };
     check(client_addr, read);
@@ -148,26 +224,43 @@ impl Scene {
     fn new() -> Scene {
         let mut secured = Secured::new(Secured::settings());
         let owner = secured.set("secret", &SECRET.repeat(100));
-        let members = secured.cluster.status().unwrap().nodes.into_iter().map(|node| node.member);
-        let (victim, others): (Vec<_>, Vec<_>) = members.partition(|it| it.profile.client_addr == owner);
+        let members = secured
+            .cluster
+            .status()
+            .unwrap()
+            .nodes
+            .into_iter()
+            .map(|node| node.member);
+        let (victim, others): (Vec<_>, Vec<_>) =
+            members.partition(|it| it.profile.client_addr == owner);
         let mut scene = Scene {
             coordinator: first(&secured.cluster, Role::Coordinator).peer_addr,
             secured,
             id: ClusterId::UNKNOWN,
             victim: victim[0].clone(),
-            backups: others.iter().map(|member| member.profile.peer_addr).collect(),
+            backups: others
+                .iter()
+                .map(|member| member.profile.peer_addr)
+                .collect(),
             ports: Ports::claim(),
         };
         let ask = ToCoordinator::Admin(AdminRequest::Status).into();
-        scene.id =
-            scene.send(&scene.operator_identity(), scene.coordinator, &ask).unwrap().receive().unwrap().0;
+        scene.id = scene
+            .send(&scene.operator_identity(), scene.coordinator, &ask)
+            .unwrap()
+            .receive()
+            .unwrap()
+            .0;
         scene
     }
 
     fn assert_all_refused(&self, targets: &[Addr], message: &Message) {
         let mut intruders = outsiders(&self.secured, Realm::Peer);
         intruders.push(("an operator", self.operator_identity()));
-        for ((who, identity), &to) in intruders.iter().flat_map(|it| targets.iter().map(move |to| (it, to))) {
+        for ((who, identity), &to) in intruders
+            .iter()
+            .flat_map(|it| targets.iter().map(move |to| (it, to)))
+        {
             let call = self.send(identity, to, message);
             assert_hung_up(who, call.and_then(|mut call| call.receive()));
         }
@@ -175,7 +268,10 @@ impl Scene {
 
     /// A sealed or dead log saves no write.
     fn assert_victim_lives(&mut self) {
-        assert_eq!(self.secured.set("secret", "still here"), self.victim.profile.client_addr);
+        assert_eq!(
+            self.secured.set("secret", "still here"),
+            self.victim.profile.client_addr
+        );
         let victim = self.victim.clone();
         assert_eq!(self.member(&victim.profile.name), Some(victim));
     }
@@ -193,7 +289,10 @@ impl Scene {
 
     fn member(&mut self, name: &str) -> Option<Member> {
         let nodes = self.secured.cluster.status().unwrap().nodes;
-        nodes.into_iter().map(|node| node.member).find(|member| member.profile.name == name)
+        nodes
+            .into_iter()
+            .map(|node| node.member)
+            .find(|member| member.profile.name == name)
     }
 
     fn member_identity(&self) -> Identity {
@@ -201,19 +300,37 @@ impl Scene {
     }
 
     fn operator_identity(&self) -> Identity {
-        Identity::Certificate(Credentials(self.secured.cluster.dir()).operator_dir(), Realm::Peer)
+        Identity::Certificate(
+            Credentials(self.secured.cluster.dir()).operator_dir(),
+            Realm::Peer,
+        )
     }
 }
 
 /// Those who have no business on any port of this realm.
 fn outsiders(secured: &Secured, realm: Realm) -> Vec<(&'static str, Identity)> {
     let other = secured.cluster.dir().join("other-cluster");
-    scatterback(&["certs", other.to_str().unwrap(), "--coordinators", "127.0.0.1"]).unwrap();
+    scatterback(&[
+        "certs",
+        other.to_str().unwrap(),
+        "--coordinators",
+        "127.0.0.1",
+    ])
+    .unwrap();
     vec![
         ("a stranger without TLS", Identity::Plain),
-        ("a stranger or an application, with no certificate", Identity::Anonymous),
-        ("a member of another cluster", Identity::Certificate(other.join("coordinator-127.0.0.1"), realm)),
-        ("the holder of a client port's key", Identity::Certificate(node_dir(secured), Realm::Client)),
+        (
+            "a stranger or an application, with no certificate",
+            Identity::Anonymous,
+        ),
+        (
+            "a member of another cluster",
+            Identity::Certificate(other.join("coordinator-127.0.0.1"), realm),
+        ),
+        (
+            "the holder of a client port's key",
+            Identity::Certificate(node_dir(secured), Realm::Client),
+        ),
     ]
 }
 
@@ -221,9 +338,19 @@ fn outsiders(secured: &Secured, realm: Realm) -> Vec<(&'static str, Identity)> {
 #[track_caller]
 fn assert_hung_up(who: &str, answer: io::Result<(ClusterId, Message)>) {
     let error = answer.expect_err(who);
-    let is_inconclusive = [ErrorKind::WouldBlock, ErrorKind::TimedOut, ErrorKind::ConnectionRefused];
-    assert!(!is_inconclusive.contains(&error.kind()), "{who} was not turned away: {error}");
-    assert!(!error.to_string().contains("invalid peer certificate"), "{who} gave up by itself: {error}");
+    let is_inconclusive = [
+        ErrorKind::WouldBlock,
+        ErrorKind::TimedOut,
+        ErrorKind::ConnectionRefused,
+    ];
+    assert!(
+        !is_inconclusive.contains(&error.kind()),
+        "{who} was not turned away: {error}"
+    );
+    assert!(
+        !error.to_string().contains("invalid peer certificate"),
+        "{who} gave up by itself: {error}"
+    );
 }
 
 fn http_status(mut stream: Box<dyn Duplex>, request: &str) -> io::Result<String> {
@@ -238,5 +365,9 @@ fn node_dir(secured: &Secured) -> PathBuf {
 }
 
 fn first(cluster: &Cluster, role: Role) -> &Process {
-    cluster.processes().iter().find(|process| process.role == role).unwrap()
+    cluster
+        .processes()
+        .iter()
+        .find(|process| process.role == role)
+        .unwrap()
 }

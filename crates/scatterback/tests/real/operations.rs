@@ -10,25 +10,52 @@ use std::process::Command;
 
 #[test]
 fn added_nodes_fill_up_and_stop_with_the_rest() {
-    let mut fixture = Fixture::start(Settings { nodes: 4, rebalance: true, ..Settings::default() });
+    let mut fixture = Fixture::start(Settings {
+        nodes: 4,
+        rebalance: true,
+        ..Settings::default()
+    });
     let traffic = fixture.traffic();
     let (code, text) = fixture.home.run("local add --nodes 2", "");
     assert!(code == 0 && text.contains("node-5 has joined"), "{text}");
     eventually("all six have their share", || {
-        let slots: Vec<_> = fixture.cluster.status().unwrap().nodes.iter().map(|node| node.slots).collect();
-        if slots.len() == 6 && slots.iter().all(|&slots| slots > 2000) { Ok(()) } else { Err(slots) }
+        let slots: Vec<_> = fixture
+            .cluster
+            .status()
+            .unwrap()
+            .nodes
+            .iter()
+            .map(|node| node.slots)
+            .collect();
+        if slots.len() == 6 && slots.iter().all(|&slots| slots > 2000) {
+            Ok(())
+        } else {
+            Err(slots)
+        }
     });
     fixture.check_data();
     traffic.check();
     fixture.cluster.stop().unwrap();
-    assert!(fixture.home.run("local down", "").1.contains("is not running"));
+    assert!(
+        fixture
+            .home
+            .run("local down", "")
+            .1
+            .contains("is not running")
+    );
 }
 
 #[test]
 fn neither_a_rolling_restart_nor_a_drain_needs_a_recovery() {
-    let mut fixture = Fixture::start(Settings { rebalance: true, ..Settings::default() });
+    let mut fixture = Fixture::start(Settings {
+        rebalance: true,
+        ..Settings::default()
+    });
     let traffic = fixture.traffic();
-    for name in [Role::Coordinator, Role::Node].map(|role| fixture.names(role)).concat() {
+    for name in [Role::Coordinator, Role::Node]
+        .map(|role| fixture.names(role))
+        .concat()
+    {
         assert!(fixture.cluster.terminate(&name).unwrap().success());
         fixture.restart(&[name]);
         fixture.wait_until_ready();
@@ -38,7 +65,11 @@ fn neither_a_rolling_restart_nor_a_drain_needs_a_recovery() {
     fixture.cluster.kill(&["node-1"]).unwrap();
     let status = eventually("it is missed", || {
         let status = fixture.cluster.status().unwrap();
-        if status.nodes.iter().any(|node| !node.member.up) { Ok(status) } else { Err(status.nodes) }
+        if status.nodes.iter().any(|node| !node.member.up) {
+            Ok(status)
+        } else {
+            Err(status.nodes)
+        }
     });
     assert_eq!(status.recoveries, []);
     fixture.check_data();
@@ -46,7 +77,10 @@ fn neither_a_rolling_restart_nor_a_drain_needs_a_recovery() {
 
     assert_eq!(fixture.home.run("drain node-2", "").0, 0);
     let (code, text) = fixture.home.run("drain node-3", "");
-    assert!(code != 0 && text.contains("only 3 machines would be left"), "{text}");
+    assert!(
+        code != 0 && text.contains("only 3 machines would be left"),
+        "{text}"
+    );
 }
 
 #[test]
@@ -69,17 +103,31 @@ fn a_peer_of_an_unknown_version_is_refused_and_both_sides_say_why() {
     caller.write_all(HELLO).unwrap();
     caller.read_to_end(&mut answer).unwrap();
     assert!(answer.starts_with(b"SCBK"));
-    assert!(std::fs::read_to_string(node.log_path()).unwrap().contains("speaks version 99"));
+    assert!(
+        std::fs::read_to_string(node.log_path())
+            .unwrap()
+            .contains("speaks version 99")
+    );
 
     let listener = TcpListener::bind(("127.0.0.1", fixture.home.ports.first + 18)).unwrap();
     let mut status = Command::new(&node.argv[0]);
-    status.arg("status").arg(format!("--coordinators={}", listener.local_addr().unwrap()));
+    status
+        .arg("status")
+        .arg(format!("--coordinators={}", listener.local_addr().unwrap()));
     std::thread::spawn(move || {
         for mut caller in listener.incoming().flatten() {
-            drop(caller.write_all(HELLO).and_then(|()| caller.read_to_end(&mut Vec::new())));
+            drop(
+                caller
+                    .write_all(HELLO)
+                    .and_then(|()| caller.read_to_end(&mut Vec::new())),
+            );
         }
     });
-    assert!(String::from_utf8(status.output().unwrap().stderr).unwrap().contains("speaks version 99"));
+    assert!(
+        String::from_utf8(status.output().unwrap().stderr)
+            .unwrap()
+            .contains("speaks version 99")
+    );
 }
 
 #[test]
@@ -89,9 +137,13 @@ fn a_file_of_an_unknown_version_stops_the_node_and_is_left_alone() {
     fixture.cluster.kill(&[&node.name]).unwrap();
     // Each file begins with a block: a checksum of the rest of it, and then the version.
     for ending in ["identity", ".head"] {
-        let files = std::fs::read_dir(&node.data_dir).unwrap().map(|entry| entry.unwrap().path());
+        let files = std::fs::read_dir(&node.data_dir)
+            .unwrap()
+            .map(|entry| entry.unwrap().path());
         let mut files = files.filter(|path| path.to_str().unwrap().ends_with(ending));
-        let path = files.find(|path| path.metadata().unwrap().len() > 0).unwrap();
+        let path = files
+            .find(|path| path.metadata().unwrap().len() > 0)
+            .unwrap();
         let ours = std::fs::read(&path).unwrap();
         let mut newer = ours.clone();
         newer[4] = 99;
@@ -101,7 +153,10 @@ fn a_file_of_an_unknown_version_stops_the_node_and_is_left_alone() {
 
         fixture.cluster.restart(&node.name).unwrap();
         let death = eventually("it stops", || fixture.cluster.unasked_death().ok_or(ending));
-        assert!(death.contains(&format!("{ending} is in format 99")), "{death}");
+        assert!(
+            death.contains(&format!("{ending} is in format 99")),
+            "{death}"
+        );
         assert!(std::fs::read(&path).unwrap() == newer);
         std::fs::write(&path, ours).unwrap();
     }

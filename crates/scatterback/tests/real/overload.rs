@@ -20,7 +20,10 @@ fn a_client_that_never_reads_is_made_to_wait_and_loses_nothing() {
     let (mut fixture, large) = start();
     let request = Cmd::get(&large).get_packed_command();
     let (deaf, sent) = send_until_stuck(&fixture, &request);
-    assert!(sent * LARGE_BYTES > 1 << 30, "it asked for too little to matter");
+    assert!(
+        sent * LARGE_BYTES > 1 << 30,
+        "it asked for too little to matter"
+    );
     assert!(buffer_bytes(&fixture) < 32 << 20);
     check_service(&mut fixture);
 
@@ -38,9 +41,14 @@ fn many_clients_that_never_read_are_dropped_before_they_fill_memory() {
     // 2 GiB of replies in all.
     let requests = Cmd::get(&large).get_packed_command().repeat(1024);
     let deaf: Vec<_> = (0..128).map(|_| dial(&fixture)).collect();
-    deaf.iter().for_each(|mut stream| stream.write_all(&requests).unwrap());
+    deaf.iter()
+        .for_each(|mut stream| stream.write_all(&requests).unwrap());
     let connected = || figure(&fixture, "connected_clients");
-    eventually("some are dropped", || Some(connected()).filter(|&count| count < 64).ok_or("not yet"));
+    eventually("some are dropped", || {
+        Some(connected())
+            .filter(|&count| count < 64)
+            .ok_or("not yet")
+    });
     assert!(buffer_bytes(&fixture) <= 256 << 20);
     assert!(peak_resident_bytes(&fixture) < 512 << 20);
     check_service(&mut fixture);
@@ -52,23 +60,33 @@ fn floods_of_writes_are_slowed_and_each_is_run_once() {
     let traffic = fixture.traffic();
     let flood = |number: usize| {
         let (stream, counter) = (dial(&fixture), format!("{large}:counter:{number}"));
-        let mut batch = Cmd::set(format!("{counter}:ballast"), "y".repeat(LARGE_BYTES)).get_packed_command();
+        let mut batch =
+            Cmd::set(format!("{counter}:ballast"), "y".repeat(LARGE_BYTES)).get_packed_command();
         batch.extend(Cmd::incr(&counter, 1).get_packed_command().repeat(100));
         std::thread::scope(|scope| {
             let checker = scope.spawn(|| {
                 let replies = BufReader::new(&stream).lines().map(Result::unwrap);
-                let counts = replies.filter(|reply| reply != "+OK").take_while(|reply| reply != "+PONG");
-                counts.zip(1..).inspect(|(reply, count)| assert_eq!(*reply, format!(":{count}"))).count()
+                let counts = replies
+                    .filter(|reply| reply != "+OK")
+                    .take_while(|reply| reply != "+PONG");
+                counts
+                    .zip(1..)
+                    .inspect(|(reply, count)| assert_eq!(*reply, format!(":{count}")))
+                    .count()
             });
             let began = Instant::now();
             let batches = (0..).take_while(|_| began.elapsed() < SIEGE);
-            let sent = batches.map(|_| (&stream).write_all(&batch).unwrap()).count();
+            let sent = batches
+                .map(|_| (&stream).write_all(&batch).unwrap())
+                .count();
             (&stream).write_all(b"PING\r\n").unwrap();
             assert_eq!(checker.join().unwrap(), sent * 100);
         });
     };
     std::thread::scope(|scope| {
-        let floods: Vec<_> = (0..4).map(|number| scope.spawn(move || flood(number))).collect();
+        let floods: Vec<_> = (0..4)
+            .map(|number| scope.spawn(move || flood(number)))
+            .collect();
         while !floods.iter().all(|flood| flood.is_finished()) {
             assert!(buffer_bytes(&fixture) < 32 << 20);
             std::thread::sleep(Duration::from_millis(50));
@@ -86,12 +104,25 @@ fn ten_thousand_connections_are_all_answered() {
     let (key, value) = fixture.key_on(MASTER);
     let streams: Vec<_> = (0..count).map(|_| dial(&fixture)).collect();
     for (number, mut stream) in streams.iter().enumerate() {
-        let requests = format!("SET {{{key}}}:{number} {number}\r\nGET {key}\r\nINCR {{{key}}}:{number}\r\n");
+        let requests =
+            format!("SET {{{key}}}:{number} {number}\r\nGET {key}\r\nINCR {{{key}}}:{number}\r\n");
         stream.write_all(requests.as_bytes()).unwrap();
     }
     for (number, stream) in streams.iter().enumerate() {
-        let replies: Vec<_> = BufReader::new(stream).lines().take(4).map(Result::unwrap).collect();
-        assert_eq!(replies, ["+OK", &format!("${}", value.len()), &value, &format!(":{}", number + 1)]);
+        let replies: Vec<_> = BufReader::new(stream)
+            .lines()
+            .take(4)
+            .map(Result::unwrap)
+            .collect();
+        assert_eq!(
+            replies,
+            [
+                "+OK",
+                &format!("${}", value.len()),
+                &value,
+                &format!(":{}", number + 1)
+            ]
+        );
     }
     check_service(&mut fixture);
 }
@@ -102,7 +133,12 @@ fn a_read_waits_neither_for_half_a_value_nor_for_an_unsaved_write() {
     let (key, value) = fixture.key_on(MASTER);
     // Its backups are too slow to save this within the test, yet keep granting the lease.
     for node in fixture.cluster.nodes() {
-        fixture.ask::<()>(&node.name, redis::cmd("CONFIG").arg(&["SET", "disk-rate", "100"])).unwrap();
+        fixture
+            .ask::<()>(
+                &node.name,
+                redis::cmd("CONFIG").arg(&["SET", "disk-rate", "100"]),
+            )
+            .unwrap();
     }
     let write = Cmd::set(&large, "y".repeat(LARGE_BYTES)).get_packed_command();
     let (mut unsaved, mut unfinished) = (dial(&fixture), dial(&fixture));
@@ -110,33 +146,51 @@ fn a_read_waits_neither_for_half_a_value_nor_for_an_unsaved_write() {
     unsaved.write_all(&write).unwrap();
     unfinished.write_all(&write[..write.len() / 2]).unwrap();
     eventually("the write is in the log", || {
-        Some(figure(&fixture, "used_memory")).filter(|&used| used >= before + LARGE_BYTES).ok_or("not yet")
+        Some(figure(&fixture, "used_memory"))
+            .filter(|&used| used >= before + LARGE_BYTES)
+            .ok_or("not yet")
     });
 
-    assert_eq!(fixture.ask::<String>(MASTER, &Cmd::get(key)).unwrap(), value);
+    assert_eq!(
+        fixture.ask::<String>(MASTER, &Cmd::get(key)).unwrap(),
+        value
+    );
     unsaved.set_nonblocking(true).unwrap();
-    assert_eq!(unsaved.read(&mut [0]).map_err(|error| error.kind()), Err(ErrorKind::WouldBlock));
+    assert_eq!(
+        unsaved.read(&mut [0]).map_err(|error| error.kind()),
+        Err(ErrorKind::WouldBlock)
+    );
 }
 
 /// Also returns the key of a large value on the master.
 fn start() -> (Fixture, String) {
-    let fixture = Fixture::start_with_fixed_slots(Settings { nodes: 4, ..Settings::default() });
+    let fixture = Fixture::start_with_fixed_slots(Settings {
+        nodes: 4,
+        ..Settings::default()
+    });
     let large = format!("{{{}}}:large", fixture.key_on(MASTER).0);
-    fixture.ask::<()>(MASTER, &Cmd::set(&large, "x".repeat(LARGE_BYTES))).unwrap();
+    fixture
+        .ask::<()>(MASTER, &Cmd::set(&large, "x".repeat(LARGE_BYTES)))
+        .unwrap();
     (fixture, large)
 }
 
 fn dial(fixture: &Fixture) -> TcpStream {
     let stream = TcpStream::connect(fixture.cluster.client_addrs()[0]).unwrap();
-    stream.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+    stream
+        .set_read_timeout(Some(Duration::from_secs(60)))
+        .unwrap();
     stream
 }
 
 /// Returns the connection, and how many of these requests it took before the node stopped reading.
 fn send_until_stuck(fixture: &Fixture, request: &[u8]) -> (TcpStream, usize) {
     let (mut stream, batch) = (dial(fixture), request.repeat(1000));
-    stream.set_write_timeout(Some(Duration::from_secs(2))).unwrap();
-    let stuck = (0..10_000).find_map(|batches| stream.write_all(&batch).err().map(|error| (batches, error)));
+    stream
+        .set_write_timeout(Some(Duration::from_secs(2)))
+        .unwrap();
+    let stuck = (0..10_000)
+        .find_map(|batches| stream.write_all(&batch).err().map(|error| (batches, error)));
     let (batches, error) = stuck.expect("the node reads without end");
     assert_eq!(error.kind(), ErrorKind::WouldBlock);
     (stream, batches * 1000)
@@ -146,7 +200,10 @@ fn check_service(fixture: &mut Fixture) {
     let (key, value) = fixture.key_on(MASTER);
     fixture.ask::<()>(MASTER, &Cmd::set(key, value)).unwrap();
     fixture.check_data();
-    assert!(fixture.cluster.status().unwrap().recoveries.is_empty(), "a node was declared dead");
+    assert!(
+        fixture.cluster.status().unwrap().recoveries.is_empty(),
+        "a node was declared dead"
+    );
 }
 
 fn buffer_bytes(fixture: &Fixture) -> usize {
@@ -154,11 +211,19 @@ fn buffer_bytes(fixture: &Fixture) -> usize {
 }
 
 fn figure(fixture: &Fixture, name: &str) -> usize {
-    fixture.ask::<redis::InfoDict>(MASTER, &redis::cmd("INFO")).unwrap().get(name).unwrap()
+    fixture
+        .ask::<redis::InfoDict>(MASTER, &redis::cmd("INFO"))
+        .unwrap()
+        .get(name)
+        .unwrap()
 }
 
 fn peak_resident_bytes(fixture: &Fixture) -> usize {
-    let status = std::fs::read_to_string(format!("/proc/{}/status", fixture.cluster.nodes()[0].pid)).unwrap();
-    let kilobytes = status.split_once("VmHWM:").and_then(|(_, rest)| rest.split_whitespace().next());
+    let status =
+        std::fs::read_to_string(format!("/proc/{}/status", fixture.cluster.nodes()[0].pid))
+            .unwrap();
+    let kilobytes = status
+        .split_once("VmHWM:")
+        .and_then(|(_, rest)| rest.split_whitespace().next());
     kilobytes.unwrap().parse::<usize>().unwrap() << 10
 }

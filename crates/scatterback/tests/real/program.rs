@@ -14,12 +14,16 @@ use std::time::Duration;
 #[test]
 fn a_stopped_cluster_comes_back_with_its_data() {
     for durability in [Durability::Disk, Durability::Memory] {
-        let mut fixture = Fixture::start(Settings { durability, ..Settings::default() });
+        let mut fixture = Fixture::start(Settings {
+            durability,
+            ..Settings::default()
+        });
         let traffic = fixture.traffic();
         for _ in 0..2 {
             fixture.cluster.stop().unwrap();
             fixture.cluster =
-                Cluster::start(PROGRAM.as_ref(), fixture.home.dir.path(), &fixture.settings).unwrap();
+                Cluster::start(PROGRAM.as_ref(), fixture.home.dir.path(), &fixture.settings)
+                    .unwrap();
             fixture.check_data();
         }
         traffic.check();
@@ -29,35 +33,70 @@ fn a_stopped_cluster_comes_back_with_its_data() {
 #[test]
 fn ctrl_c_stops_everything_and_the_settings_stay() {
     let home = Home::new();
-    let words = format!("local up --nodes 4 --failure-timeout 1s --base-port {}", home.ports.first);
+    let words = format!(
+        "local up --nodes 4 --failure-timeout 1s --base-port {}",
+        home.ports.first
+    );
     let mut up = home.command(&words).spawn().unwrap();
     let mut lines = BufReader::new(up.stdout.take().unwrap()).lines();
-    assert!(lines.any(|line| line.unwrap().ends_with(&format!("redis-cli -c -p {}", home.ports.first))));
+    assert!(lines.any(|line| {
+        line.unwrap()
+            .ends_with(&format!("redis-cli -c -p {}", home.ports.first))
+    }));
     assert_one_line(home.run("local up", ""), "is running");
     kill_process(Pid::from_child(&up), Signal::INT).unwrap();
     assert!(up.wait().unwrap().success());
-    assert!(processes(&home).iter().all(|process| !is_listening(process)));
+    assert!(
+        processes(&home)
+            .iter()
+            .all(|process| !is_listening(process))
+    );
 
     assert_one_line(home.run("local up --nodes 5", ""), "--nodes");
     assert_eq!(home.run("local up --detach", "").0, 0);
     let status: serde_json::Value = serde_json::from_str(&home.run("status --json", "").1).unwrap();
-    assert_eq!((status["nodes"].as_array().unwrap().len(), &status["slots_served"]), (4, &16_384.into()));
+    assert_eq!(
+        (
+            status["nodes"].as_array().unwrap().len(),
+            &status["slots_served"]
+        ),
+        (4, &16_384.into())
+    );
 }
 
 #[test]
 fn down_stops_a_restarted_process_and_spares_a_stranger_with_its_pid() {
     let home = Home::new();
-    assert_eq!(home.run(&format!("local up --detach --base-port {}", home.ports.first), "").0, 0);
+    assert_eq!(
+        home.run(
+            &format!("local up --detach --base-port {}", home.ports.first),
+            ""
+        )
+        .0,
+        0
+    );
     let mut all = processes(&home);
     kill_process(Pid::from_raw(all[0].pid as i32).unwrap(), Signal::KILL).unwrap();
-    eventually("it is gone", || if is_listening(&all[0]) { Err(()) } else { Ok(()) });
-    let mut again =
-        Command::new(&all[0].argv[0]).args(&all[0].argv[1..]).stderr(Stdio::null()).spawn().unwrap();
+    eventually("it is gone", || {
+        if is_listening(&all[0]) {
+            Err(())
+        } else {
+            Ok(())
+        }
+    });
+    let mut again = Command::new(&all[0].argv[0])
+        .args(&all[0].argv[1..])
+        .stderr(Stdio::null())
+        .spawn()
+        .unwrap();
     eventually("it is back", || TcpStream::connect(all[0].peer_addr));
     let mut stranger = Command::new("cat").stdin(Stdio::piped()).spawn().unwrap();
     all[0].pid = stranger.id();
-    std::fs::write(home.dir.path().join("cluster.json"), serde_json::json!({ "processes": all }).to_string())
-        .unwrap();
+    std::fs::write(
+        home.dir.path().join("cluster.json"),
+        serde_json::json!({ "processes": all }).to_string(),
+    )
+    .unwrap();
 
     assert_eq!(home.run("local down", "").0, 0);
     assert!(all.iter().all(|process| !is_listening(process)));
@@ -70,7 +109,10 @@ fn a_mistake_gets_one_clear_line() {
     let home = Home::new();
     let (port, taken) = (home.ports.first, home.ports.first + 2);
     let _squatter = TcpListener::bind(("127.0.0.1", taken)).unwrap();
-    assert_one_line(home.run(&format!("local up --base-port {port}"), ""), &format!("port {taken} is taken"));
+    assert_one_line(
+        home.run(&format!("local up --base-port {port}"), ""),
+        &format!("port {taken} is taken"),
+    );
     for (words, expected) in [
         ("local up --memory lots", "--memory"),
         ("local up --memory 1MiB", "--memory"),
@@ -98,15 +140,24 @@ fn a_client_that_floods_or_babbles_harms_nobody_else() {
     // Far more in both directions than the sockets hold, so the node must stop reading and start again.
     const REQUESTS: usize = 300_000;
     let mut flooder = TcpStream::connect(addr).unwrap();
-    flooder.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
-    let (mut writer, requests) =
-        (flooder.try_clone().unwrap(), Cmd::get(&key).get_packed_command().repeat(REQUESTS));
+    flooder
+        .set_read_timeout(Some(Duration::from_secs(60)))
+        .unwrap();
+    let (mut writer, requests) = (
+        flooder.try_clone().unwrap(),
+        Cmd::get(&key).get_packed_command().repeat(REQUESTS),
+    );
     let writing = std::thread::spawn(move || writer.write_all(&requests).unwrap());
     let mut bystander = connect(addr, Duration::from_secs(60)).unwrap();
     for _ in 0..200 {
-        assert_eq!(Cmd::get(&key).query::<String>(&mut bystander).unwrap(), value);
+        assert_eq!(
+            Cmd::get(&key).query::<String>(&mut bystander).unwrap(),
+            value
+        );
     }
-    let expected = format!("${}\r\n{value}\r\n", value.len()).repeat(100).into_bytes();
+    let expected = format!("${}\r\n{value}\r\n", value.len())
+        .repeat(100)
+        .into_bytes();
     let mut replies = vec![0; expected.len()];
     for _ in 0..REQUESTS / 100 {
         flooder.read_exact(&mut replies).unwrap();
@@ -117,13 +168,18 @@ fn a_client_that_floods_or_babbles_harms_nobody_else() {
 
 #[track_caller]
 fn assert_one_line((code, text): (i32, String), expected: &str) {
-    assert!(code != 0 && text.lines().count() == 1 && text.contains(expected), "{code}: {text}");
+    assert!(
+        code != 0 && text.lines().count() == 1 && text.contains(expected),
+        "{code}: {text}"
+    );
 }
 
 fn processes(home: &Home) -> Vec<Process> {
     let file = std::fs::read(home.dir.path().join("cluster.json")).unwrap();
-    serde_json::from_value(serde_json::from_slice::<serde_json::Value>(&file).unwrap()["processes"].take())
-        .unwrap()
+    serde_json::from_value(
+        serde_json::from_slice::<serde_json::Value>(&file).unwrap()["processes"].take(),
+    )
+    .unwrap()
 }
 
 fn is_listening(process: &Process) -> bool {

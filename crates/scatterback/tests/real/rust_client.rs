@@ -23,7 +23,12 @@ struct Setup {
 #[tokio::test]
 async fn writes_sent_to_a_silent_master_follow_the_new_map_and_happen_once() {
     let _turn = Turn::alone();
-    let Setup { cluster, client, victim, _claims } = Setup::new().await;
+    let Setup {
+        cluster,
+        client,
+        victim,
+        _claims,
+    } = Setup::new().await;
     let counters = keys_of(&client, |owner| owner == victim, 20);
     let count_up = async |key: &String| {
         let mut slowest = (Duration::ZERO, Instant::now());
@@ -36,12 +41,22 @@ async fn writes_sent_to_a_silent_master_follow_the_new_map_and_happen_once() {
     };
     // A client with no memory of the old master shows when a key could first be had.
     let watch = async {
-        while client.call(Command::read("GET", &counters[0])).await.unwrap().as_integer() < Some(10) {}
+        while client
+            .call(Command::read("GET", &counters[0]))
+            .await
+            .unwrap()
+            .as_integer()
+            < Some(10)
+        {}
         cluster.pause(VICTIM).unwrap();
         let others = &cluster.client_addrs()[1..];
         loop {
             let read = |&node| client.call_node(node, Command::read("GET", &counters[0]));
-            if join_all(others.iter().map(read)).await.iter().any(Result::is_ok) {
+            if join_all(others.iter().map(read))
+                .await
+                .iter()
+                .any(Result::is_ok)
+            {
                 break Instant::now();
             }
         }
@@ -56,19 +71,43 @@ async fn writes_sent_to_a_silent_master_follow_the_new_map_and_happen_once() {
 #[tokio::test]
 async fn a_recovering_slot_does_not_delay_its_new_owners_other_slots() {
     let _turn = Turn::alone();
-    let Setup { mut cluster, client, victim, _claims } = Setup::new().await;
-    let (doomed, healthy) =
-        (keys_of(&client, |it| it == victim, 200), keys_of(&client, |it| it != victim, 50));
-    try_join_all(doomed.iter().map(|key| client.set(key, [7; 50_000]))).await.unwrap();
+    let Setup {
+        mut cluster,
+        client,
+        victim,
+        _claims,
+    } = Setup::new().await;
+    let (doomed, healthy) = (
+        keys_of(&client, |it| it == victim, 200),
+        keys_of(&client, |it| it != victim, 50),
+    );
+    try_join_all(doomed.iter().map(|key| client.set(key, [7; 50_000])))
+        .await
+        .unwrap();
     let limit_disks = async |nodes: &[SocketAddr], rate: &str| {
-        let command = Command::keyless("CONFIG").arg("SET").arg("disk-rate").arg(rate);
-        try_join_all(nodes.iter().map(|&node| client.call_node(node, command.clone()))).await.unwrap();
+        let command = Command::keyless("CONFIG")
+            .arg("SET")
+            .arg("disk-rate")
+            .arg(rate);
+        try_join_all(
+            nodes
+                .iter()
+                .map(|&node| client.call_node(node, command.clone())),
+        )
+        .await
+        .unwrap();
     };
     let survivors = cluster.client_addrs()[1..].to_vec();
     limit_disks(&survivors, "100kB").await;
     cluster.kill(&[VICTIM]).unwrap();
-    let read_doomed =
-        async { (try_join_all(doomed.iter().map(|key| client.get(key))).await.unwrap(), Instant::now()) };
+    let read_doomed = async {
+        (
+            try_join_all(doomed.iter().map(|key| client.get(key)))
+                .await
+                .unwrap(),
+            Instant::now(),
+        )
+    };
     let read_healthy = async {
         while client.nodes().contains(&victim) {
             tokio::time::sleep(HOLD).await;
@@ -87,8 +126,15 @@ async fn a_recovering_slot_does_not_delay_its_new_owners_other_slots() {
         (waits[waits.len() * 3 / 4], ended)
     };
     let ((values, recovered), (wait, healthy_ended)) = tokio::join!(read_doomed, read_healthy);
-    assert!(values.iter().all(|value| value.as_deref() == Some(&[7; 50_000])));
-    assert!(healthy_ended < recovered, "the recovery was meant to be under way");
+    assert!(
+        values
+            .iter()
+            .all(|value| value.as_deref() == Some(&[7; 50_000]))
+    );
+    assert!(
+        healthy_ended < recovered,
+        "the recovery was meant to be under way"
+    );
     assert!(wait < HOLD / 4, "reads of healthy keys waited {wait:?}");
 }
 
@@ -96,18 +142,30 @@ async fn a_recovering_slot_does_not_delay_its_new_owners_other_slots() {
 async fn watched_trades_lose_no_update_and_happen_once_through_a_crash_and_a_pause() {
     const TRADERS: i64 = 8;
     const STOCK: i64 = 600;
-    let Setup { mut cluster, client, _claims, .. } = Setup::new().await;
+    let Setup {
+        mut cluster,
+        client,
+        _claims,
+        ..
+    } = Setup::new().await;
     let (stock, purse) = ("{shop}stock", |trader| format!("{{shop}}purse:{trader}"));
     client.set(stock, STOCK.to_string()).await.unwrap();
     let count = async |key: &str| {
-        client.call(Command::read("GET", key)).await.map(|reply| reply.as_integer().unwrap_or(0))
+        client
+            .call(Command::read("GET", key))
+            .await
+            .map(|reply| reply.as_integer().unwrap_or(0))
     };
     // Unguarded, the SET would undo others' trades. Repeated, the INCR would count more than its trader did.
     let trade_all = |trader| {
         let (client, mut bought) = (client.clone(), 0);
         tokio::spawn(async move {
             let decide = || async {
-                let left = client.call(Command::read("GET", stock)).await?.as_integer().unwrap();
+                let left = client
+                    .call(Command::read("GET", stock))
+                    .await?
+                    .as_integer()
+                    .unwrap();
                 let trade = vec![
                     Command::write("SET", stock).number(left - 1),
                     Command::write("INCR", purse(trader)),
@@ -125,8 +183,19 @@ async fn watched_trades_lose_no_update_and_happen_once_through_a_crash_and_a_pau
     for (left, is_kill) in [(STOCK * 2 / 3, true), (STOCK / 3, false)] {
         while count(stock).await.unwrap() > left && !traders.iter().any(|it| it.is_finished()) {}
         let owner = client.owner(Slot::of(stock.as_bytes()));
-        let name = cluster.nodes().iter().find(|node| node.client_addr == Some(owner)).unwrap().name.clone();
-        if is_kill { cluster.kill(&[name]) } else { cluster.pause(&name) }.unwrap();
+        let name = cluster
+            .nodes()
+            .iter()
+            .find(|node| node.client_addr == Some(owner))
+            .unwrap()
+            .name
+            .clone();
+        if is_kill {
+            cluster.kill(&[name])
+        } else {
+            cluster.pause(&name)
+        }
+        .unwrap();
     }
     let bought = try_join_all(traders).await.unwrap();
     for (trader, &bought) in (0..).zip(&bought) {
@@ -139,11 +208,18 @@ impl Setup {
     async fn new() -> Setup {
         let (ports, folder) = (Ports::claim(), TempDir::new().unwrap());
         let base_port = ports.first;
-        let settings =
-            Settings { base_port, segment_bytes: 256 << 10, rebalance: false, ..Settings::default() };
+        let settings = Settings {
+            base_port,
+            segment_bytes: 256 << 10,
+            rebalance: false,
+            ..Settings::default()
+        };
         let cluster = Cluster::start(PROGRAM.as_ref(), folder.path(), &settings).unwrap();
         let seeds = cluster.client_addrs();
-        let options = Options { timeout: Duration::from_secs(60), ..Options::default() };
+        let options = Options {
+            timeout: Duration::from_secs(60),
+            ..Options::default()
+        };
         Setup {
             client: Client::connect(&seeds, options).await.unwrap(),
             victim: seeds[0],
@@ -155,5 +231,7 @@ impl Setup {
 
 fn keys_of(client: &Client, wanted: impl Fn(SocketAddr) -> bool, count: usize) -> Vec<String> {
     let keys = (0..).map(|number| format!("key:{number}"));
-    keys.filter(|key| wanted(client.owner(Slot::of(key.as_bytes())))).take(count).collect()
+    keys.filter(|key| wanted(client.owner(Slot::of(key.as_bytes()))))
+        .take(count)
+        .collect()
 }

@@ -34,36 +34,67 @@ impl Secured {
     /// The long timeout keeps a busy machine from causing the deaths that an intruder must not.
     pub fn settings() -> Settings {
         let failure_timeout = Duration::from_secs(3);
-        Settings { nodes: 4, coordinators: 1, tls: true, auth: true, failure_timeout, ..Settings::default() }
+        Settings {
+            nodes: 4,
+            coordinators: 1,
+            tls: true,
+            auth: true,
+            failure_timeout,
+            ..Settings::default()
+        }
     }
 
     pub fn new(settings: Settings) -> Secured {
         let (ports, dir) = (Ports::claim(), TempDir::new().unwrap());
-        let settings = Settings { base_port: ports.first, rebalance: false, ..settings };
+        let settings = Settings {
+            base_port: ports.first,
+            rebalance: false,
+            ..settings
+        };
         let cluster = Cluster::start(PROGRAM.as_ref(), dir.path(), &settings).unwrap();
-        Secured { cluster, _claims: (ports, dir) }
+        Secured {
+            cluster,
+            _claims: (ports, dir),
+        }
     }
 
     /// Returns the node that took the write.
     pub fn set(&self, key: &str, value: &str) -> Addr {
         let mut options = self.cluster.client_options().unwrap();
         options.timeout = Duration::from_secs(60);
-        tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
-            let client = Client::connect(&self.cluster.client_addrs(), options).await.unwrap();
-            client.set(key, value).await.unwrap();
-            client.owner(Slot::of(key.as_bytes()))
-        })
+        tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .build()
+            .unwrap()
+            .block_on(async {
+                let client = Client::connect(&self.cluster.client_addrs(), options)
+                    .await
+                    .unwrap();
+                client.set(key, value).await.unwrap();
+                client.owner(Slot::of(key.as_bytes()))
+            })
     }
 }
 
-pub fn connect(to: Addr, identity: &Identity, authority: &Path, name: &str) -> io::Result<Box<dyn Duplex>> {
+pub fn connect(
+    to: Addr,
+    identity: &Identity,
+    authority: &Path,
+    name: &str,
+) -> io::Result<Box<dyn Duplex>> {
     let socket = TcpStream::connect(to)?;
     socket.set_read_timeout(Some(Duration::from_secs(40)))?;
     socket.set_nodelay(true)?;
     let mut roots = RootCertStore::empty();
-    roots.add(CertificateDer::from_pem_file(authority).unwrap()).unwrap();
-    let builder = ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into());
-    let builder = builder.with_safe_default_protocol_versions().unwrap().with_root_certificates(roots);
+    roots
+        .add(CertificateDer::from_pem_file(authority).unwrap())
+        .unwrap();
+    let builder =
+        ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into());
+    let builder = builder
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_root_certificates(roots);
     let config = match identity {
         Identity::Plain => return Ok(Box::new(socket)),
         Identity::Anonymous => builder.with_no_client_auth(),
@@ -74,8 +105,11 @@ pub fn connect(to: Addr, identity: &Identity, authority: &Path, name: &str) -> i
                 .unwrap()
         }
     };
-    let session =
-        ClientConnection::new(config.into(), ServerName::try_from(name.to_owned()).unwrap()).unwrap();
+    let session = ClientConnection::new(
+        config.into(),
+        ServerName::try_from(name.to_owned()).unwrap(),
+    )
+    .unwrap();
     Ok(Box::new(StreamOwned::new(session, socket)))
 }
 
@@ -83,5 +117,9 @@ pub fn connect(to: Addr, identity: &Identity, authority: &Path, name: &str) -> i
 pub fn scatterback(arguments: &[&str]) -> Result<String, String> {
     let output = Command::new(PROGRAM).args(arguments).output().unwrap();
     let text = |bytes| String::from_utf8(bytes).unwrap();
-    if output.status.success() { Ok(text(output.stdout)) } else { Err(text(output.stderr)) }
+    if output.status.success() {
+        Ok(text(output.stdout))
+    } else {
+        Err(text(output.stderr))
+    }
 }

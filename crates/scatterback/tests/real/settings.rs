@@ -19,8 +19,18 @@ fn a_flag_beats_a_variable_which_beats_a_table_which_beats_the_top_of_the_file()
     let cases: [(_, &[_], _, _); 4] = [
         ("", &[], "node", "top"),
         ("machine = 'table'", &[], "node", "table"),
-        ("machine = 'table'", &[("SCATTERBACK_MACHINE", "variable")], "node", "variable"),
-        ("machine = 'table'", &[("SCATTERBACK_MACHINE", "variable")], "node --machine flag", "flag"),
+        (
+            "machine = 'table'",
+            &[("SCATTERBACK_MACHINE", "variable")],
+            "node",
+            "variable",
+        ),
+        (
+            "machine = 'table'",
+            &[("SCATTERBACK_MACHINE", "variable")],
+            "node --machine flag",
+            "flag",
+        ),
     ];
     for (table, variables, line, winner) in cases {
         machine.configure(top, table);
@@ -37,12 +47,19 @@ fn mistakes_in_the_file_are_named() {
         ("", "initial-nodes = 3", "[node]: unknown key initial-nodes"),
         ("[nodes]", "", "unknown table [nodes]"),
         ("yes = true", "", "unknown key yes"),
-        ("", "allow-flush = 'yes'", "allow-flush must be true or false"),
+        (
+            "",
+            "allow-flush = 'yes'",
+            "allow-flush must be true or false",
+        ),
         ("", "memory = 'plenty'", "'plenty' for '--memory"),
     ] {
         machine.configure(top, table);
         let said = machine.start("node", &[]);
-        assert!(said.starts_with("error: ") && said.contains(complaint), "{said}");
+        assert!(
+            said.starts_with("error: ") && said.contains(complaint),
+            "{said}"
+        );
     }
 }
 
@@ -52,12 +69,17 @@ fn no_server_listens_beyond_loopback_without_authentication_unless_told_to() {
     machine.run("certs tls --nodes 127.0.0.1 --coordinators 127.0.0.1 --stores 127.0.0.1");
     machine.run("add-user game --role read-write --users-file users.toml --password-file password");
     let (port, other) = (machine.ports.first + 5, machine.ports.first + 6);
-    let open = |kind| format!("--{kind}-addr 0.0.0.0:{port} --advertise-{kind}-addr 127.0.0.1:{port}");
+    let open =
+        |kind| format!("--{kind}-addr 0.0.0.0:{port} --advertise-{kind}-addr 127.0.0.1:{port}");
     let (node_tls, users) = ("--tls-dir tls/node-127.0.0.1", "--users-file users.toml");
     for (line, no_help, guard) in [
         (format!("node {}", open("peer")), users, node_tls),
         (format!("node {}", open("client")), node_tls, users),
-        (format!("coordinator {}", open("peer")), "", "--tls-dir tls/coordinator-127.0.0.1"),
+        (
+            format!("coordinator {}", open("peer")),
+            "",
+            "--tls-dir tls/coordinator-127.0.0.1",
+        ),
         (
             format!("store-member --member a=127.0.0.1:{other},0.0.0.0:{port}"),
             "",
@@ -65,7 +87,10 @@ fn no_server_listens_beyond_loopback_without_authentication_unless_told_to() {
         ),
     ] {
         let said = machine.start(&format!("{line} {no_help}"), &[]);
-        assert!(said.starts_with("error: listening on 0.0.0.0"), "{line}: {said}");
+        assert!(
+            said.starts_with("error: listening on 0.0.0.0"),
+            "{line}: {said}"
+        );
         for enough in [guard, "--allow-unauthenticated"] {
             let said = machine.start(&format!("{line} {enough}"), &[]);
             assert!(said.contains("INFO"), "{line} {enough}: {said}");
@@ -93,15 +118,30 @@ fn bad_credentials_stop_a_server_at_once_and_are_not_quoted() {
         ("password-sha256 = 'hunter2'", "64 hex digits"),
         ("", "give one of"),
     ] {
-        write("users.toml", &format!("[game]\nrole = 'admin'\n{fields}"), 0o600);
+        write(
+            "users.toml",
+            &format!("[game]\nrole = 'admin'\n{fields}"),
+            0o600,
+        );
         let said = machine.start("node --users-file users.toml", &[]);
-        assert!(said.contains(expected) && !said.contains("hunter2"), "{said}");
+        assert!(
+            said.contains(expected) && !said.contains("hunter2"),
+            "{said}"
+        );
     }
 
     machine.run("certs ours --nodes 127.0.0.1");
     machine.run("certs theirs");
-    std::fs::copy(path("theirs/authority/peer-ca.pem"), path("ours/node-127.0.0.1/peer-ca.pem")).unwrap();
-    assert!(machine.start("node --tls-dir ours/node-127.0.0.1", &[]).contains("UnknownIssuer"));
+    std::fs::copy(
+        path("theirs/authority/peer-ca.pem"),
+        path("ours/node-127.0.0.1/peer-ca.pem"),
+    )
+    .unwrap();
+    assert!(
+        machine
+            .start("node --tls-dir ours/node-127.0.0.1", &[])
+            .contains("UnknownIssuer")
+    );
 }
 
 #[test]
@@ -109,16 +149,32 @@ fn later_certificates_come_from_the_same_authority() {
     let machine = Machine::new();
     let read = |name: &str| std::fs::read(machine.dir.path().join("tls").join(name)).unwrap();
     machine.run("certs tls --nodes 127.0.0.1");
-    let first = [read("node-127.0.0.1/peer-ca.pem"), read("node-127.0.0.1/peer.key")];
+    let first = [
+        read("node-127.0.0.1/peer-ca.pem"),
+        read("node-127.0.0.1/peer.key"),
+    ];
     machine.run("certs tls --nodes 127.0.0.1,127.0.0.2");
-    assert_eq!(first, [read("node-127.0.0.2/peer-ca.pem"), read("node-127.0.0.1/peer.key")]);
+    assert_eq!(
+        first,
+        [
+            read("node-127.0.0.2/peer-ca.pem"),
+            read("node-127.0.0.1/peer.key")
+        ]
+    );
     // It checks its certificate against that authority.
-    assert!(machine.start("node --tls-dir tls/node-127.0.0.2", &[]).contains("node started"));
+    assert!(
+        machine
+            .start("node --tls-dir tls/node-127.0.0.2", &[])
+            .contains("node started")
+    );
 }
 
 impl Machine {
     fn new() -> Machine {
-        let machine = Machine { dir: TempDir::new().unwrap(), ports: Ports::claim() };
+        let machine = Machine {
+            dir: TempDir::new().unwrap(),
+            ports: Ports::claim(),
+        };
         machine.configure("", "");
         machine
     }
@@ -135,14 +191,19 @@ impl Machine {
     }
 
     fn run(&self, line: &str) {
-        assert!(self.command(line).output().unwrap().status.success(), "{line}");
+        assert!(
+            self.command(line).output().unwrap().status.success(),
+            "{line}"
+        );
     }
 
     /// Returns the first line that the server says, and then kills it. It never finds an etcd to become.
     fn start(&self, line: &str, variables: &[(&str, &str)]) -> String {
         let mut command = self.command(line);
         command.env_clear().envs(variables.iter().copied());
-        command.env("SCATTERBACK_CONFIG", "settings.toml").env("PATH", self.dir.path());
+        command
+            .env("SCATTERBACK_CONFIG", "settings.toml")
+            .env("PATH", self.dir.path());
         let mut child = command.stderr(Stdio::piped()).spawn().unwrap();
         let said = BufReader::new(child.stderr.take().unwrap()).lines().next();
         child.kill().and_then(|()| child.wait()).unwrap();
@@ -151,7 +212,9 @@ impl Machine {
 
     fn command(&self, line: &str) -> Command {
         let mut command = Command::new(PROGRAM);
-        command.args(line.split_whitespace()).current_dir(self.dir.path());
+        command
+            .args(line.split_whitespace())
+            .current_dir(self.dir.path());
         command
     }
 }

@@ -62,7 +62,10 @@ fn an_empty_member_cannot_outvote_a_commit() {
 fn a_damaged_member_cannot_outvote_a_commit() {
     outvote(|members, member| {
         for entry in fs::read_dir(members.data_dir(member).join("member/wal")).unwrap() {
-            let file = File::options().write(true).open(entry.unwrap().path()).unwrap();
+            let file = File::options()
+                .write(true)
+                .open(entry.unwrap().path())
+                .unwrap();
             std::os::unix::fs::FileExt::write_all_at(&file, b"damage", 300).unwrap();
         }
     });
@@ -80,7 +83,9 @@ fn etcd_comes_back_around_a_lone_survivor_and_from_a_lone_disk() {
     let kept = written.clone();
     write_more(&mut *members.store(&[2]), &mut written);
     members.kill(&ALL);
-    [0, 1].into_iter().for_each(|member| fs::remove_dir_all(members.data_dir(member)).unwrap());
+    [0, 1]
+        .into_iter()
+        .for_each(|member| fs::remove_dir_all(members.data_dir(member)).unwrap());
     members.spawn(&ALL);
     let (_, found) = load(&mut *members.store(&ALL));
     assert!(found.starts_with(&kept) && written.starts_with(&found));
@@ -95,7 +100,9 @@ fn a_lone_disk_keeps_a_commit_that_it_had_applied_but_not_recorded() {
     // etcd saves what it has applied every 100 ms.
     std::thread::sleep(std::time::Duration::from_millis(500));
     members.kill(&ALL);
-    [0, 1].into_iter().for_each(|member| fs::remove_dir_all(members.data_dir(member)).unwrap());
+    [0, 1]
+        .into_iter()
+        .for_each(|member| fs::remove_dir_all(members.data_dir(member)).unwrap());
     members.spawn(&ALL);
     members.expect_everywhere(&written);
 }
@@ -112,8 +119,13 @@ fn two_empty_members_rejoin_a_running_one_on_the_coordinators_word() {
         members.expect_everywhere(&written);
         members.wipe(&lost);
         eventually("both coordinators read the store", || {
-            let replies = coordinators.each_mut().map(|store| store.answer(StoreRequest::Load));
-            if replies.iter().any(|reply| matches!(reply, StoreReply::Failed(_))) {
+            let replies = coordinators
+                .each_mut()
+                .map(|store| store.answer(StoreRequest::Load));
+            if replies
+                .iter()
+                .any(|reply| matches!(reply, StoreReply::Failed(_)))
+            {
                 Err(replies)
             } else {
                 Ok(())
@@ -125,11 +137,22 @@ fn two_empty_members_rejoin_a_running_one_on_the_coordinators_word() {
 
 #[test]
 fn a_crash_is_recovered_although_two_members_lose_their_disks_with_it() {
-    let mut fixture =
-        Fixture::start(Settings { store: StoreKind::Etcd, coordinators: 1, ..Settings::default() });
-    let members: Vec<_> =
-        fixture.cluster.processes().iter().filter(|it| it.role == Role::Store).cloned().collect();
-    let survivor = members[2].argv.iter().find_map(|word| word.split_once("store-2=")?.1.split_once(','));
+    let mut fixture = Fixture::start(Settings {
+        store: StoreKind::Etcd,
+        coordinators: 1,
+        ..Settings::default()
+    });
+    let members: Vec<_> = fixture
+        .cluster
+        .processes()
+        .iter()
+        .filter(|it| it.role == Role::Store)
+        .cloned()
+        .collect();
+    let survivor = members[2]
+        .argv
+        .iter()
+        .find_map(|word| word.split_once("store-2=")?.1.split_once(','));
     let survivor = vec![survivor.unwrap().1.parse().unwrap()];
     let mut survivor = Etcd::new(survivor, STRANGER.parse().unwrap(), Timing::default(), None);
     // A survivor that lags is rightly left to the operator, so this one may catch up.
@@ -137,11 +160,15 @@ fn a_crash_is_recovered_although_two_members_lose_their_disks_with_it() {
     eventually("the store is at rest", || {
         let before = load(&mut survivor).0;
         std::thread::sleep(std::time::Duration::from_secs(1));
-        (load(&mut survivor).0 == before).then_some(()).ok_or(before)
+        (load(&mut survivor).0 == before)
+            .then_some(())
+            .ok_or(before)
     });
     let lost = ["store-0", "store-1", "node-0"];
     fixture.cluster.kill(&lost).unwrap();
-    members[..2].iter().for_each(|member| fs::remove_dir_all(&member.data_dir).unwrap());
+    members[..2]
+        .iter()
+        .for_each(|member| fs::remove_dir_all(&member.data_dir).unwrap());
     fixture.cluster.resume("coordinator-0").unwrap();
     fixture.restart(&lost);
     fixture.wait_until_ready();
@@ -152,18 +179,29 @@ fn a_crash_is_recovered_although_two_members_lose_their_disks_with_it() {
 fn a_running_member_that_missed_a_commit_is_not_elected() {
     let (mut members, mut written) = (Members::start(), Vec::new());
     let mut coordinators = COORDINATORS.map(|name| members.store_for(name, &ALL));
-    coordinators.iter_mut().for_each(|store| drop(load(&mut **store)));
+    coordinators
+        .iter_mut()
+        .for_each(|store| drop(load(&mut **store)));
     write_more(&mut *coordinators[0], &mut written);
     members.expect_everywhere(&written);
 
     // A paused member would still find the commit in its sockets, so it is taken away by an old disk.
     let (kept, copy) = (written.clone(), members.dir.path().join("copy"));
     members.kill(&ALL);
-    assert!(Command::new("cp").arg("-a").arg(members.data_dir(2)).arg(&copy).status().unwrap().success());
+    assert!(
+        Command::new("cp")
+            .arg("-a")
+            .arg(members.data_dir(2))
+            .arg(&copy)
+            .status()
+            .unwrap()
+            .success()
+    );
     members.spawn(&ALL);
     write_more(&mut *coordinators[0], &mut written);
     members.kill(&ALL);
-    ALL.into_iter().for_each(|member| drop(fs::remove_dir_all(members.data_dir(member))));
+    ALL.into_iter()
+        .for_each(|member| drop(fs::remove_dir_all(members.data_dir(member))));
     fs::rename(copy, members.data_dir(2)).unwrap();
     members.spawn(&ALL);
     members.expect_everywhere(&kept);
@@ -175,7 +213,10 @@ fn a_running_member_that_missed_a_commit_is_not_elected() {
         for _ in 0..2 {
             for store in [&mut writer, &mut other] {
                 let reply = store.answer(StoreRequest::Load);
-                assert!(matches!(reply, StoreReply::Failed(_)), "a store that went back answered {reply:?}");
+                assert!(
+                    matches!(reply, StoreReply::Failed(_)),
+                    "a store that went back answered {reply:?}"
+                );
             }
         }
     }
@@ -188,7 +229,15 @@ fn outvote(forget: impl Fn(&Members, usize)) {
     members.expect_everywhere(&written);
     members.kill(&[2]);
     let copy = members.dir.path().join("copy");
-    assert!(Command::new("cp").arg("-a").arg(members.data_dir(1)).arg(copy).status().unwrap().success());
+    assert!(
+        Command::new("cp")
+            .arg("-a")
+            .arg(members.data_dir(1))
+            .arg(copy)
+            .status()
+            .unwrap()
+            .success()
+    );
     write_more(&mut *members.store(&ALL), &mut written);
 
     members.kill(&[0, 1]);
@@ -196,7 +245,10 @@ fn outvote(forget: impl Fn(&Members, usize)) {
     members.spawn(&[1, 2]);
     for _ in 0..2 {
         let reply = members.store(&ALL).answer(StoreRequest::Load);
-        assert!(matches!(reply, StoreReply::Failed(_)), "two members without the commit answered {reply:?}");
+        assert!(
+            matches!(reply, StoreReply::Failed(_)),
+            "two members without the commit answered {reply:?}"
+        );
     }
     members.spawn(&[0]);
     members.expect_everywhere(&written);
@@ -212,14 +264,22 @@ fn suite(connect: &(dyn Fn() -> Box<dyn Store> + Sync)) {
     assert!(append(&mut *second, 1, Bytes::new(), false));
     assert_eq!(load(&mut *first), (2, vec!["a".into(), Bytes::new()]));
     assert!(append(&mut *first, 2, large.clone(), true));
-    assert!(!append(&mut *second, 1, "where a snapshot has been".into(), false));
+    assert!(!append(
+        &mut *second,
+        1,
+        "where a snapshot has been".into(),
+        false
+    ));
     assert_eq!(load(&mut *second), (3, vec![large]));
 
     // Rivals: each record that was confirmed is there, in its place, and nothing else.
     let rival = |name: usize| {
         let (mut store, mut won) = (connect(), Vec::new());
         while won.len() < 15 {
-            let (counter, record) = (load(&mut *store).0, Bytes::from(format!("{name}:{}", won.len())));
+            let (counter, record) = (
+                load(&mut *store).0,
+                Bytes::from(format!("{name}:{}", won.len())),
+            );
             if append(&mut *store, counter, record.clone(), false) {
                 won.push((counter, record));
             }
@@ -235,13 +295,18 @@ fn suite(connect: &(dyn Fn() -> Box<dyn Store> + Sync)) {
     });
     won.sort();
     let (counter, records) = load(&mut *connect());
-    assert_eq!((counter, won), (48, (3..).zip(records.into_iter().skip(1)).collect()));
+    assert_eq!(
+        (counter, won),
+        (48, (3..).zip(records.into_iter().skip(1)).collect())
+    );
 }
 
 fn load(store: &mut dyn Store) -> (u64, Vec<Bytes>) {
-    eventually("the store loads", || match store.answer(StoreRequest::Load) {
-        StoreReply::Loaded { counter, records } => Ok((counter, records)),
-        other => Err(other),
+    eventually("the store loads", || {
+        match store.answer(StoreRequest::Load) {
+            StoreReply::Loaded { counter, records } => Ok((counter, records)),
+            other => Err(other),
+        }
     })
 }
 
@@ -249,7 +314,11 @@ fn load(store: &mut dyn Store) -> (u64, Vec<Bytes>) {
 fn append(store: &mut dyn Store, expected: u64, record: Bytes, snapshot: bool) -> bool {
     let mut in_doubt = false;
     eventually("the store appends", || {
-        match store.answer(StoreRequest::Append { expected, record: record.clone(), snapshot }) {
+        match store.answer(StoreRequest::Append {
+            expected,
+            record: record.clone(),
+            snapshot,
+        }) {
             StoreReply::Appended => Ok(true),
             StoreReply::Conflict => Ok(in_doubt && load(store).1.contains(&record)),
             other => {
@@ -263,7 +332,12 @@ fn append(store: &mut dyn Store, expected: u64, record: Bytes, snapshot: bool) -
 fn write_more(store: &mut dyn Store, written: &mut Vec<Bytes>) {
     for counter in written.len()..written.len() + 5 {
         written.push(format!("record {counter}").into());
-        assert!(append(store, counter as u64, written[counter].clone(), false));
+        assert!(append(
+            store,
+            counter as u64,
+            written[counter].clone(),
+            false
+        ));
     }
 }
 
@@ -280,8 +354,11 @@ struct Members {
 
 impl Members {
     fn start() -> Members {
-        let mut members =
-            Members { children: [None, None, None], ports: Ports::claim(), dir: TempDir::new().unwrap() };
+        let mut members = Members {
+            children: [None, None, None],
+            ports: Ports::claim(),
+            dir: TempDir::new().unwrap(),
+        };
         members.spawn(&ALL);
         members.expect_everywhere(&[]);
         members
@@ -310,27 +387,44 @@ impl Members {
 
     fn spawn(&mut self, members: &[usize]) {
         for &member in members {
-            let log =
-                File::options().create(true).append(true).open(self.data_dir(member).with_extension("log"));
+            let log = File::options()
+                .create(true)
+                .append(true)
+                .open(self.data_dir(member).with_extension("log"));
             let mut command = Command::new(PROGRAM);
             command
-                .args(["store-member", "--name", &format!("m{member}"), "--data-dir"])
+                .args([
+                    "store-member",
+                    "--name",
+                    &format!("m{member}"),
+                    "--data-dir",
+                ])
                 .arg(self.data_dir(member));
-            command.args(
-                ALL.map(|other| format!("--member=m{other}={},{}", self.addr(3 + other), self.addr(other))),
-            );
+            command.args(ALL.map(|other| {
+                format!(
+                    "--member=m{other}={},{}",
+                    self.addr(3 + other),
+                    self.addr(other)
+                )
+            }));
             command.arg("--coordinators").arg(COORDINATORS.join(","));
             self.children[member] = Some(command.stderr(log.unwrap()).spawn().unwrap());
         }
     }
 
     fn signal(&self, member: usize, signal: Signal) {
-        kill_process(Pid::from_child(self.children[member].as_ref().unwrap()), signal).unwrap();
+        kill_process(
+            Pid::from_child(self.children[member].as_ref().unwrap()),
+            signal,
+        )
+        .unwrap();
     }
 
     fn kill(&mut self, members: &[usize]) {
-        let mut children: Vec<_> =
-            members.iter().filter_map(|&member| self.children[member].take()).collect();
+        let mut children: Vec<_> = members
+            .iter()
+            .filter_map(|&member| self.children[member].take())
+            .collect();
         children.iter_mut().for_each(|child| drop(child.kill()));
         children.iter_mut().for_each(|child| drop(child.wait()));
     }
@@ -338,13 +432,18 @@ impl Members {
     /// Restarts them with empty disks.
     fn wipe(&mut self, members: &[usize]) {
         self.kill(members);
-        members.iter().for_each(|&member| fs::remove_dir_all(self.data_dir(member)).unwrap());
+        members
+            .iter()
+            .for_each(|&member| fs::remove_dir_all(self.data_dir(member)).unwrap());
         self.spawn(members);
     }
 
     fn expect_everywhere(&self, written: &[Bytes]) {
         for member in ALL {
-            assert_eq!(load(&mut *self.store(&[member])), (written.len() as u64, written.to_vec()));
+            assert_eq!(
+                load(&mut *self.store(&[member])),
+                (written.len() as u64, written.to_vec())
+            );
         }
     }
 }

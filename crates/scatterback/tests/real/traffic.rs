@@ -40,7 +40,8 @@ struct Client {
 pub fn connect(addr: Addr, timeout: Duration) -> RedisResult<Connection> {
     let info = redis::IntoConnectionInfo::into_connection_info(format!("redis://{addr}"))?;
     // Without a greeting, even a paused node can be connected to.
-    let info = info.set_redis_settings(redis::RedisConnectionInfo::default().set_skip_set_lib_name());
+    let info =
+        info.set_redis_settings(redis::RedisConnectionInfo::default().set_skip_set_lib_name());
     let connection = redis::Client::open(info)?.get_connection_with_timeout(timeout)?;
     connection.set_read_timeout(Some(timeout))?;
     Ok(connection)
@@ -49,7 +50,12 @@ pub fn connect(addr: Addr, timeout: Duration) -> RedisResult<Connection> {
 impl Traffic {
     /// Returns once it is flowing.
     pub fn start(nodes: Vec<Addr>) -> Traffic {
-        let shared = Arc::new(Shared { nodes, began: Instant::now(), stop: false.into(), saved: 0.into() });
+        let shared = Arc::new(Shared {
+            nodes,
+            began: Instant::now(),
+            stop: false.into(),
+            saved: 0.into(),
+        });
         let threads = (0..CLIENTS).map(|id| {
             let (random, record) = (fastrand::Rng::with_seed(id.into()), Vec::new());
             let client = Client {
@@ -62,7 +68,10 @@ impl Traffic {
             };
             std::thread::spawn(|| client.run())
         });
-        let traffic = Traffic { threads: threads.collect(), shared };
+        let traffic = Traffic {
+            threads: threads.collect(),
+            shared,
+        };
         traffic.await_writes();
         traffic
     }
@@ -70,19 +79,32 @@ impl Traffic {
     pub fn await_writes(&self) {
         let goal = self.shared.saved.load(Relaxed) + 300;
         let saved = || self.shared.saved.load(Relaxed);
-        eventually("more writes are saved", || if saved() >= goal { Ok(()) } else { Err(goal - saved()) });
+        eventually("more writes are saved", || {
+            if saved() >= goal {
+                Ok(())
+            } else {
+                Err(goal - saved())
+            }
+        });
     }
 
     /// Every key must answer once more, and its whole history must be linearizable.
     pub fn check(mut self) {
         self.await_writes();
         self.shared.stop.store(true, Relaxed);
-        let mut clients: Vec<_> = self.threads.drain(..).map(|thread| thread.join().unwrap()).collect();
+        let mut clients: Vec<_> = self
+            .threads
+            .drain(..)
+            .map(|thread| thread.join().unwrap())
+            .collect();
         for key in 0..KEYS {
             eventually("every key answers", || clients[0].perform(key, Action::Get));
         }
         let mut history = History::default();
-        clients.into_iter().flat_map(|client| client.record).for_each(|(key, it)| history.record(key, it));
+        clients
+            .into_iter()
+            .flat_map(|client| client.record)
+            .for_each(|(key, it)| history.record(key, it));
         if let Err((key, violation)) = history.check() {
             panic!("key {key}: {violation}");
         }
@@ -116,21 +138,31 @@ impl Client {
     }
 
     fn perform(&mut self, key: u32, action: Action) -> RedisResult<()> {
-        let addr =
-            self.owners.remove(&key).unwrap_or_else(|| *self.random.choice(&self.shared.nodes).unwrap());
+        let addr = self
+            .owners
+            .remove(&key)
+            .unwrap_or_else(|| *self.random.choice(&self.shared.nodes).unwrap());
         let connection = match self.connections.entry(addr) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => entry.insert(connect(addr, TIMEOUT)?),
         };
         let now = || self.shared.began.elapsed().as_nanos() as u64;
-        let (sent, reply, answered) = (now(), command(key, action).query::<Value>(connection), now());
+        let (sent, reply, answered) = (
+            now(),
+            command(key, action).query::<Value>(connection),
+            now(),
+        );
         let outcome = match &reply {
             Ok(value) => {
                 self.owners.insert(key, addr);
                 outcome(action, value.clone())
             }
             Err(error) if error.code().is_some_and(|code| NO_EFFECT.contains(&code)) => {
-                self.owners.extend(error.redirect_node().map(|(owner, _)| (key, owner.parse().unwrap())));
+                self.owners.extend(
+                    error
+                        .redirect_node()
+                        .map(|(owner, _)| (key, owner.parse().unwrap())),
+                );
                 return reply.map(drop);
             }
             Err(_) => {
@@ -138,7 +170,16 @@ impl Client {
                 Outcome::Unknown
             }
         };
-        self.record.push((key, Operation { client: self.id, sent, answered, action, outcome }));
+        self.record.push((
+            key,
+            Operation {
+                client: self.id,
+                sent,
+                answered,
+                action,
+                outcome,
+            },
+        ));
         reply.map(drop)
     }
 }

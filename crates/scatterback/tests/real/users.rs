@@ -13,7 +13,10 @@ struct Session(BufReader<Box<dyn Duplex>>);
 
 #[test]
 fn each_role_may_do_only_its_share() {
-    let secured = Secured::new(Settings { allow_flush: true, ..Secured::settings() });
+    let secured = Secured::new(Settings {
+        allow_flush: true,
+        ..Secured::settings()
+    });
     let node = secured.set("k", "1");
     let now_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis();
     let once = format!("ONCE me 1 0 {now_ms} INCR k");
@@ -31,11 +34,19 @@ fn each_role_may_do_only_its_share() {
         ("FLUSHALL", 2),
     ];
     for (command, least) in least_roles {
-        assert_eq!(Session::open(&secured, node).code(command), "-NOAUTH", "{command}");
+        assert_eq!(
+            Session::open(&secured, node).code(command),
+            "-NOAUTH",
+            "{command}"
+        );
         for (rank, user) in ["read-only", "read-write", "admin"].into_iter().enumerate() {
             let code = Session::of(&secured, node, user).code(command);
             assert!(
-                if rank < least { code == "-NOPERM" } else { !code.starts_with('-') },
+                if rank < least {
+                    code == "-NOPERM"
+                } else {
+                    !code.starts_with('-')
+                },
                 "{user}: {command}: {code}"
             );
         }
@@ -46,39 +57,71 @@ fn each_role_may_do_only_its_share() {
         ["MULTI", "SET k 3", "EXEC"].map(|command| reader.code(command)),
         ["+OK", "-NOPERM", "-EXECABORT"]
     );
-    assert_eq!(["EXISTS k", "CONFIG GET none"].map(|command| reader.code(command)), [":0", "*0"]);
-    assert_eq!(["RESET", "EXISTS k"].map(|command| reader.code(command)), ["+RESET", "-NOAUTH"]);
+    assert_eq!(
+        ["EXISTS k", "CONFIG GET none"].map(|command| reader.code(command)),
+        [":0", "*0"]
+    );
+    assert_eq!(
+        ["RESET", "EXISTS k"].map(|command| reader.code(command)),
+        ["+RESET", "-NOAUTH"]
+    );
 }
 
 #[test]
 fn a_stranger_gets_nothing_and_cannot_stay() {
     let secured = Secured::new(Secured::settings());
     let (node, password) = (secured.set("k", "1"), password(&secured, "read-only"));
-    let (mut idle, mut user) = (Session::open(&secured, node), Session::of(&secured, node, "read-only"));
+    let (mut idle, mut user) = (
+        Session::open(&secured, node),
+        Session::of(&secured, node, "read-only"),
+    );
     assert_eq!(idle.code("PING"), "-NOAUTH");
 
     let mut session = Session::open(&secured, node);
-    for wrong in
-        [format!("AUTH admin {password}"), format!("AUTH {password}"), "HELLO 3 AUTH read-only x".into()]
-    {
-        assert_eq!([session.code(&wrong), session.code("HELLO 3")], ["-WRONGPASS", "-NOAUTH"]);
+    for wrong in [
+        format!("AUTH admin {password}"),
+        format!("AUTH {password}"),
+        "HELLO 3 AUTH read-only x".into(),
+    ] {
+        assert_eq!(
+            [session.code(&wrong), session.code("HELLO 3")],
+            ["-WRONGPASS", "-NOAUTH"]
+        );
     }
-    assert_eq!(session.code(&format!("HELLO 3 AUTH read-only {password}")), "%7");
+    assert_eq!(
+        session.code(&format!("HELLO 3 AUTH read-only {password}")),
+        "%7"
+    );
 
     let large = format!("*2\r\n$6\r\nEXISTS\r\n$5000\r\n{}", "k".repeat(5000));
-    for (flood, replies) in
-        [(&large[..], 1), ("*1\r\n$100000000", 1), ("*1000000", 1), (&"PING\n".repeat(99), 17)]
-    {
+    for (flood, replies) in [
+        (&large[..], 1),
+        ("*1\r\n$100000000", 1),
+        ("*1000000", 1),
+        (&"PING\n".repeat(99), 17),
+    ] {
         let mut stranger = Session::open(&secured, node);
         stranger.send(flood);
         let rest = stranger.rest();
-        assert!(rest.ends_with("before authentication\r\n") && rest.lines().count() == replies, "{rest}");
+        assert!(
+            rest.ends_with("before authentication\r\n") && rest.lines().count() == replies,
+            "{rest}"
+        );
     }
-    assert_eq!(user.code(&format!("EXISTS {{k}}{}", "k".repeat(5000))), ":0");
+    assert_eq!(
+        user.code(&format!("EXISTS {{k}}{}", "k".repeat(5000))),
+        ":0"
+    );
 
     let authority = Credentials(secured.cluster.dir()).client_authority();
-    let mut plain = Session(BufReader::new(connect(node, &Identity::Plain, &authority, "").unwrap()));
-    assert!(!plain.code(&format!("AUTH read-only {password}")).contains("OK"));
+    let mut plain = Session(BufReader::new(
+        connect(node, &Identity::Plain, &authority, "").unwrap(),
+    ));
+    assert!(
+        !plain
+            .code(&format!("AUTH read-only {password}"))
+            .contains("OK")
+    );
 
     assert_eq!(idle.rest(), "");
     assert_eq!(user.code("EXISTS k"), ":1");
@@ -98,22 +141,54 @@ fn a_slow_reader_gets_every_byte_before_the_connection_closes() {
 #[tokio::test]
 async fn the_rust_client_says_why_it_is_not_let_in() {
     let secured = Secured::new(Secured::settings());
-    let (seeds, right) = (secured.cluster.client_addrs(), secured.cluster.client_options().unwrap());
+    let (seeds, right) = (
+        secured.cluster.client_addrs(),
+        secured.cluster.client_options().unwrap(),
+    );
     let other = secured.cluster.dir().join("other-cluster");
     scatterback(&["certs", other.to_str().unwrap()]).unwrap();
     let tls = Some(Tls::trusting(&std::fs::read(other.join("client-ca.pem")).unwrap()).unwrap());
-    let login = Some(Login { user: "admin".into(), password: "guess".into() });
+    let login = Some(Login {
+        user: "admin".into(),
+        password: "guess".into(),
+    });
     let wrong = [
-        (Options { login: None, ..right.clone() }, "NOAUTH"),
-        (Options { login, ..right.clone() }, "WRONGPASS"),
-        (Options { tls, ..right.clone() }, "UnknownIssuer"),
+        (
+            Options {
+                login: None,
+                ..right.clone()
+            },
+            "NOAUTH",
+        ),
+        (
+            Options {
+                login,
+                ..right.clone()
+            },
+            "WRONGPASS",
+        ),
+        (
+            Options {
+                tls,
+                ..right.clone()
+            },
+            "UnknownIssuer",
+        ),
     ];
     for (options, why) in wrong {
-        let error = Client::connect(&seeds, options).await.unwrap_err().to_string();
+        let error = Client::connect(&seeds, options)
+            .await
+            .unwrap_err()
+            .to_string();
         assert!(error.contains(why), "{error}");
     }
     assert!(!format!("{right:?}").contains("password"));
-    Client::connect(&seeds, right).await.unwrap().set("k", "v").await.unwrap();
+    Client::connect(&seeds, right)
+        .await
+        .unwrap()
+        .set("k", "v")
+        .await
+        .unwrap();
 }
 
 #[test]
@@ -133,26 +208,50 @@ fn files_are_private_and_secrets_stay_in_their_own() {
     };
     // cluster.json has every command line.
     assert_eq!(holding(&password), [&dir.join("passwords/admin")]);
-    assert!(holding("PRIVATE KEY").iter().all(|path| path.extension().unwrap() == "key"));
-    let is_open = |path: &&PathBuf| path.metadata().is_ok_and(|it| it.permissions().mode() & 0o077 != 0);
-    assert!(files.iter().filter(is_open).all(|path| *path == dir.join("tls/client-ca.pem")));
-    assert!(files.iter().any(|path| path.starts_with(dir.join("node-0"))));
+    assert!(
+        holding("PRIVATE KEY")
+            .iter()
+            .all(|path| path.extension().unwrap() == "key")
+    );
+    let is_open = |path: &&PathBuf| {
+        path.metadata()
+            .is_ok_and(|it| it.permissions().mode() & 0o077 != 0)
+    };
+    assert!(
+        files
+            .iter()
+            .filter(is_open)
+            .all(|path| *path == dir.join("tls/client-ca.pem"))
+    );
+    assert!(
+        files
+            .iter()
+            .any(|path| path.starts_with(dir.join("node-0")))
+    );
 }
 
 impl Session {
     fn open(secured: &Secured, node: Addr) -> Session {
         let authority = Credentials(secured.cluster.dir()).client_authority();
-        Session(BufReader::new(connect(node, &Identity::Anonymous, &authority, "127.0.0.1").unwrap()))
+        Session(BufReader::new(
+            connect(node, &Identity::Anonymous, &authority, "127.0.0.1").unwrap(),
+        ))
     }
 
     fn of(secured: &Secured, node: Addr, user: &str) -> Session {
         let mut session = Session::open(secured, node);
-        assert_eq!(session.code(&format!("AUTH {user} {}", password(secured, user))), "+OK");
+        assert_eq!(
+            session.code(&format!("AUTH {user} {}", password(secured, user))),
+            "+OK"
+        );
         session
     }
 
     fn send(&mut self, text: &str) {
-        self.0.get_mut().write_all(format!("{text}\r\n").as_bytes()).unwrap();
+        self.0
+            .get_mut()
+            .write_all(format!("{text}\r\n").as_bytes())
+            .unwrap();
     }
 
     /// The reply's first word.
@@ -160,7 +259,11 @@ impl Session {
         self.send(command);
         let mut line = Vec::new();
         self.0.read_until(b'\n', &mut line).unwrap();
-        String::from_utf8_lossy(&line).split_whitespace().next().unwrap_or_default().into()
+        String::from_utf8_lossy(&line)
+            .split_whitespace()
+            .next()
+            .unwrap_or_default()
+            .into()
     }
 
     /// Fails unless the server closes the connection.
@@ -172,10 +275,23 @@ impl Session {
 }
 
 fn password(secured: &Secured, user: &str) -> String {
-    std::fs::read_to_string(Credentials(secured.cluster.dir()).password_file(user)).unwrap().trim().into()
+    std::fs::read_to_string(Credentials(secured.cluster.dir()).password_file(user))
+        .unwrap()
+        .trim()
+        .into()
 }
 
 fn files_in(dir: &Path) -> Vec<PathBuf> {
-    let paths = std::fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
-    paths.flat_map(|path| if path.is_dir() { files_in(&path) } else { vec![path] }).collect()
+    let paths = std::fs::read_dir(dir)
+        .unwrap()
+        .map(|entry| entry.unwrap().path());
+    paths
+        .flat_map(|path| {
+            if path.is_dir() {
+                files_in(&path)
+            } else {
+                vec![path]
+            }
+        })
+        .collect()
 }

@@ -73,18 +73,27 @@ impl Client {
     fn note_answer(&mut self, Request { key, command }: Request, total: Option<i64>) {
         self.setbacks = 0;
         if total.is_some_and(|total| self.totals.insert(key, total) > Some(total)) {
-            Promise::RightAnswers.fail(format!("key {key} went back to {total:?} within a pipeline"));
+            Promise::RightAnswers.fail(format!(
+                "key {key} went back to {total:?} within a pipeline"
+            ));
         }
         if command == Command::WatchAndGet && self.is_inventive {
             let command = Command::SetIfUntouched(total.unwrap_or(0) + 1);
-            self.follow_up = self.sockets[self.node].map(|socket| (socket, Request { key, command }));
+            self.follow_up =
+                self.sockets[self.node].map(|socket| (socket, Request { key, command }));
         }
     }
 }
 
 impl Call {
     fn new(request: Request, is_errand: bool) -> Call {
-        Call { request, is_errand, sent: Time::NEVER, replies_left: 0, refusal: None }
+        Call {
+            request,
+            is_errand,
+            sent: Time::NEVER,
+            replies_left: 0,
+            refusal: None,
+        }
     }
 
     fn is_once(&self) -> bool {
@@ -101,7 +110,9 @@ impl World {
 
     /// Clients finish what they have begun, and begin nothing more.
     pub fn end_load(&mut self) {
-        self.clients.iter_mut().for_each(|client| client.is_inventive = false);
+        self.clients
+            .iter_mut()
+            .for_each(|client| client.is_inventive = false);
     }
 
     /// Adds a client that repeats each request, wherever it is sent, until it is answered.
@@ -125,7 +136,9 @@ impl World {
 
     /// Gives a client that is done another request, for the same connection.
     pub fn go_on(&mut self, client: usize, request: Request) {
-        self.clients[client].errands.push_back(Call::new(request, true));
+        self.clients[client]
+            .errands
+            .push_back(Call::new(request, true));
         self.wake_client(client, Duration::ZERO);
     }
 
@@ -140,13 +153,23 @@ impl World {
     /// Runs until the client is done, and returns its last reply.
     pub fn finish(&mut self, client: usize, limit: Duration) -> Option<Reply> {
         if !self.run_until(limit, |world| world.is_done(client)) {
-            let Client { errands, in_flight, node, last_reply, .. } = &self.clients[client];
-            let Request { key, command } =
-                in_flight.front().or(errands.front()).expect("it is not done").request;
+            let Client {
+                errands,
+                in_flight,
+                node,
+                last_reply,
+                ..
+            } = &self.clients[client];
+            let Request { key, command } = in_flight
+                .front()
+                .or(errands.front())
+                .expect("it is not done")
+                .request;
             let Key { name, slot, .. } = &self.workload.keys[key];
             let what = format!("{command:?} on {name} (slot {slot})");
-            Promise::Recovery
-                .fail(format!("{what} is unanswered after {limit:?}; at n{node}, last got {last_reply:?}"));
+            Promise::Recovery.fail(format!(
+                "{what} is unanswered after {limit:?}; at n{node}, last got {last_reply:?}"
+            ));
         }
         self.last_reply(client).cloned()
     }
@@ -154,7 +177,10 @@ impl World {
     /// Stops checking this key, whose writes an operator has given up.
     pub(crate) fn forfeit(&mut self, key: usize) {
         for (index, client) in self.clients.iter().enumerate() {
-            let begun = client.in_flight.iter().chain(client.errands.iter().filter(|call| call.is_once()));
+            let begun = client
+                .in_flight
+                .iter()
+                .chain(client.errands.iter().filter(|call| call.is_once()));
             for call in begun.filter(|call| call.request.key == key) {
                 self.workload.record(index, call.request, call.sent, None);
             }
@@ -182,7 +208,10 @@ impl World {
             habits,
             is_inventive: false,
             pinned: None,
-            errands: requests.iter().map(|&request| Call::new(request, true)).collect(),
+            errands: requests
+                .iter()
+                .map(|&request| Call::new(request, true))
+                .collect(),
             in_flight: VecDeque::new(),
             routes: self.workload.keys.iter().map(owner).collect(),
             sockets: vec![None; self.setup.nodes],
@@ -220,7 +249,11 @@ impl World {
         let mut bytes = Vec::new();
         for call in &mut calls {
             tracing::debug!("client {index} to n{node}: {:?}", call.request);
-            call.sent = if call.is_once() { call.sent.min(self.now) } else { self.now };
+            call.sent = if call.is_once() {
+                call.sent.min(self.now)
+            } else {
+                self.now
+            };
             call.replies_left = self.workload.encode(call.request, &mut bytes);
         }
         (client.in_flight, client.node) = (calls, node);
@@ -237,9 +270,15 @@ impl World {
         let (client, rng, workload) = (&mut self.clients[index], &mut self.rng, &mut self.workload);
         if let Some(first) = client.errands.front() {
             let node = client.routes[first.request.key];
-            let run =
-                client.errands.iter().take_while(|call| client.routes[call.request.key] == node).count();
-            return client.errands.drain(..run.min(client.habits.pipeline_max)).collect();
+            let run = client
+                .errands
+                .iter()
+                .take_while(|call| client.routes[call.request.key] == node)
+                .count();
+            return client
+                .errands
+                .drain(..run.min(client.habits.pipeline_max))
+                .collect();
         }
         if let Some((socket, request)) = client.follow_up.take()
             && client.sockets[client.routes[request.key]] == Some(socket)
@@ -247,15 +286,31 @@ impl World {
             return [Call::new(request, false)].into();
         }
         let (mut calls, mut node, acked) = (VecDeque::new(), None, client.increments);
-        let length = if client.is_inventive { rng.usize(1..=client.habits.pipeline_max) } else { 0 };
+        let length = if client.is_inventive {
+            rng.usize(1..=client.habits.pipeline_max)
+        } else {
+            0
+        };
         for _ in 0..length * 3 {
-            let (hot, all) = (workload.keys.len() - self.setup.cold_keys, workload.keys.len());
-            let key = if rng.one_in(4) { rng.usize(hot..all) } else { rng.usize(..hot) };
-            if calls.len() == length || *node.get_or_insert(client.routes[key]) != client.routes[key] {
+            let (hot, all) = (
+                workload.keys.len() - self.setup.cold_keys,
+                workload.keys.len(),
+            );
+            let key = if rng.one_in(4) {
+                rng.usize(hot..all)
+            } else {
+                rng.usize(..hot)
+            };
+            if calls.len() == length
+                || *node.get_or_insert(client.routes[key]) != client.routes[key]
+            {
                 continue;
             }
-            let mut request =
-                if client.habits.stubborn { workload.read(key) } else { workload.random(key, rng) };
+            let mut request = if client.habits.stubborn {
+                workload.read(key)
+            } else {
+                workload.random(key, rng)
+            };
             if request.command == Command::WatchAndGet {
                 // Alone, since a transaction behind it would end the watch.
                 if calls.is_empty() {
@@ -263,12 +318,17 @@ impl World {
                 }
                 continue;
             }
-            let is_once = request.command == Command::Increment && workload.keys[key].kind == KeyKind::Coins;
+            let is_once =
+                request.command == Command::Increment && workload.keys[key].kind == KeyKind::Coins;
             if is_once {
                 client.increments += 1;
                 let sent_ms = WALL_ORIGIN_MS + self.now.0 / 1_000_000;
-                request.command =
-                    Command::IncrementOnce { client: index, seq: client.increments, acked, sent_ms };
+                request.command = Command::IncrementOnce {
+                    client: index,
+                    seq: client.increments,
+                    acked,
+                    sent_ms,
+                };
             }
             calls.push_back(Call::new(request, is_once));
         }
@@ -320,13 +380,19 @@ impl World {
         let (node, calls) = (client.node, std::mem::take(&mut client.in_flight));
         if !client.habits.stubborn || self.rng.one_in(8) {
             let other = self.rng.usize(..self.setup.nodes);
-            let keys = client.routes.iter_mut().zip(&self.workload.keys).filter(|(route, _)| **route == node);
+            let keys = client
+                .routes
+                .iter_mut()
+                .zip(&self.workload.keys)
+                .filter(|(route, _)| **route == node);
             keys.for_each(|(route, key)| *route = self.observer.owner(key.slot).unwrap_or(other));
         }
         if let Some(socket) = client.sockets[node].take() {
             self.send_on(socket, SocketEvent::ClientCloses);
         }
-        calls.into_iter().for_each(|call| self.call_ends(index, call, None));
+        calls
+            .into_iter()
+            .for_each(|call| self.call_ends(index, call, None));
         self.rest(index);
     }
 
@@ -337,12 +403,17 @@ impl World {
         match (ending, &reply) {
             (Ending::Answered, Some(reply)) => {
                 if let Some(value) = request.saved_value(reply) {
-                    self.workload.values.check_saved(value, self.processes[node].machine);
+                    self.workload
+                        .values
+                        .check_saved(value, self.processes[node].machine);
                 }
-                self.workload.record(index, request, call.sent, Some((self.now, reply)));
+                self.workload
+                    .record(index, request, call.sent, Some((self.now, reply)));
                 self.clients[index].note_answer(request, self.workload.total(request, reply));
             }
-            (Ending::Unknown, None) if call.is_once() => self.workload.tally.increments_retried += 1,
+            (Ending::Unknown, None) if call.is_once() => {
+                self.workload.tally.increments_retried += 1
+            }
             (Ending::Refused, _) => self.workload.tally.refused += 1,
             _ => self.workload.record(index, request, call.sent, None),
         }
@@ -351,8 +422,9 @@ impl World {
         }
         let is_ballast = self.setup.crowded && matches!(request.command, Command::Set(_));
         let is_cold = self.workload.keys[request.key].kind == KeyKind::Cold;
-        let is_hopeless =
-            |reply: &Reply| reply.is_error("FORGOTTEN") || is_ballast && is_cold && reply.is_error("OOM");
+        let is_hopeless = |reply: &Reply| {
+            reply.is_error("FORGOTTEN") || is_ballast && is_cold && reply.is_error("OOM")
+        };
         let client = &mut self.clients[index];
         if ending != Ending::Answered
             && call.is_errand
@@ -360,7 +432,11 @@ impl World {
             && !reply.iter().any(is_hopeless)
         {
             let request = self.workload.renew(request, &mut self.rng);
-            client.errands.push_back(Call { request, refusal: None, ..call });
+            client.errands.push_back(Call {
+                request,
+                refusal: None,
+                ..call
+            });
             client.setbacks += 1;
         } else if ending != Ending::Answered && !call.is_errand {
             client.setbacks += 1;
@@ -382,9 +458,20 @@ impl World {
 
     fn reroute(&mut self, index: usize, key: usize, reply: Option<&Reply>) {
         let (client, keys) = (&mut self.clients[index], &self.workload.keys);
-        if let Some(text) = reply.and_then(Reply::error).and_then(|text| text.strip_prefix("MOVED ")) {
-            let target = text.split(' ').nth(1).and_then(|addr| addr.parse().ok()).expect("an address");
-            let routes = client.routes.iter_mut().zip(keys).filter(|(_, other)| other.slot == keys[key].slot);
+        if let Some(text) = reply
+            .and_then(Reply::error)
+            .and_then(|text| text.strip_prefix("MOVED "))
+        {
+            let target = text
+                .split(' ')
+                .nth(1)
+                .and_then(|addr| addr.parse().ok())
+                .expect("an address");
+            let routes = client
+                .routes
+                .iter_mut()
+                .zip(keys)
+                .filter(|(_, other)| other.slot == keys[key].slot);
             routes.for_each(|(route, _)| *route = id_of(target));
         } else if client.is_inventive && !client.habits.stubborn && self.rng.one_in(8) {
             client.routes[key] = self.rng.usize(..self.setup.nodes);
@@ -392,7 +479,9 @@ impl World {
     }
 
     fn rest(&mut self, index: usize) {
-        let Client { habits, setbacks, .. } = self.clients[index];
+        let Client {
+            habits, setbacks, ..
+        } = self.clients[index];
         let backoff = self.timeout() / 64 * setbacks.saturating_sub(1).min(24);
         let delay = self.rng.up_to(habits.pause_max + backoff);
         self.wake_client(index, delay);

@@ -24,8 +24,10 @@ pub fn encode(words: &[&[u8]], out: &mut Vec<u8>) {
 /// The first reply and what follows it, or None if it is not all there. Panics if it is malformed.
 pub fn parse(bytes: &[u8]) -> Option<(Reply, &[u8])> {
     let end = memchr::memchr(b'\n', bytes)?;
-    let line =
-        str::from_utf8(&bytes[1..end]).ok().and_then(|line| line.strip_suffix('\r')).expect("a line of RESP");
+    let line = str::from_utf8(&bytes[1..end])
+        .ok()
+        .and_then(|line| line.strip_suffix('\r'))
+        .expect("a line of RESP");
     let number = || line.parse::<i64>().expect("a number in RESP");
     let mut rest = &bytes[end + 1..];
     let reply = match bytes[0] {
@@ -36,7 +38,11 @@ pub fn parse(bytes: &[u8]) -> Option<(Reply, &[u8])> {
         b'$' => {
             let bulk;
             (bulk, rest) = rest.split_at_checked(number() as usize + 2)?;
-            Reply::Bulk(bulk.strip_suffix(b"\r\n").expect("a bulk string's end").to_vec())
+            Reply::Bulk(
+                bulk.strip_suffix(b"\r\n")
+                    .expect("a bulk string's end")
+                    .to_vec(),
+            )
         }
         b'*' => {
             let mut items = Vec::new();
@@ -54,13 +60,20 @@ pub fn parse(bytes: &[u8]) -> Option<(Reply, &[u8])> {
 
 impl Reply {
     pub fn error(&self) -> Option<&str> {
-        if let Reply::Error(text) = self { Some(text) } else { None }
+        if let Reply::Error(text) = self {
+            Some(text)
+        } else {
+            None
+        }
     }
 
     /// Whether the command had no effect and never will, by the server's word.
     pub fn is_refusal(&self) -> bool {
         let code = self.error().and_then(|text| text.split(' ').next());
-        matches!(code, Some("MOVED" | "ASK" | "TRYAGAIN" | "LOADING" | "OOM" | "UNAVAILABLE"))
+        matches!(
+            code,
+            Some("MOVED" | "ASK" | "TRYAGAIN" | "LOADING" | "OOM" | "UNAVAILABLE")
+        )
     }
 
     pub fn is_error(&self, code: &str) -> bool {

@@ -25,7 +25,10 @@ pub(crate) enum SocketEvent {
 
 impl World {
     pub(super) fn connect(&mut self, client: usize, node: Id) -> usize {
-        let (latency, index) = (self.rng.up_to(self.setup.network_latency), self.sockets.len());
+        let (latency, index) = (
+            self.rng.up_to(self.setup.network_latency),
+            self.sockets.len(),
+        );
         let node = self.incarnation(node);
         self.sockets.push(Socket {
             client,
@@ -51,7 +54,8 @@ impl World {
 
     pub(crate) fn socket_event(&mut self, index: usize, event: SocketEvent) {
         let Socket { client, node, .. } = self.sockets[index];
-        let is_open = self.process(node).is_some() && self.open_sockets[node.id].contains(&Some(index));
+        let is_open =
+            self.process(node).is_some() && self.open_sockets[node.id].contains(&Some(index));
         match event {
             SocketEvent::ToClient(bytes) => return self.client_receives(client, index, &bytes),
             SocketEvent::NodeCloses => return self.client_is_cut_off(client, index),
@@ -66,17 +70,25 @@ impl World {
     }
 
     pub(crate) fn read_sockets(&mut self, node: Id) {
-        let Some(port) = port(&mut self.processes[node].process) else { return };
+        let Some(port) = port(&mut self.processes[node].process) else {
+            return;
+        };
         let mut has_more = false;
         for (number, entry) in self.open_sockets[node].iter_mut().enumerate() {
-            let Some(socket) = entry.map(|index| &mut self.sockets[index]) else { continue };
+            let Some(socket) = entry.map(|index| &mut self.sockets[index]) else {
+                continue;
+            };
             let client = ClientId(number);
             if !std::mem::replace(&mut socket.accepted, true) {
                 port.open(client);
             }
             if !socket.unread.is_empty() && port.wants_input(client) {
                 let length = socket.unread.len();
-                let length = if self.rng.one_in(16) { self.rng.usize(1..=length) } else { length };
+                let length = if self.rng.one_in(16) {
+                    self.rng.usize(1..=length)
+                } else {
+                    length
+                };
                 port.receive(client, socket.unread.drain(..length).as_slice());
                 has_more |= !socket.unread.is_empty() || socket.closed_by_client;
             } else if socket.closed_by_client {
@@ -93,7 +105,8 @@ impl World {
         while let Some(port) = port(&mut self.processes[node].process)
             && let Some(client) = port.next_ready()
         {
-            let socket = self.open_sockets[node][client.0].expect("only an open connection can be ready");
+            let socket =
+                self.open_sockets[node][client.0].expect("only an open connection can be ready");
             let bytes = port.output(client).to_vec();
             let wants_poll = port.advance(client, bytes.len());
             let is_finished = port.is_finished(client);
@@ -114,7 +127,10 @@ impl World {
     }
 
     pub(crate) fn reset_sockets(&mut self, node: Id) {
-        for socket in std::mem::take(&mut self.open_sockets[node]).into_iter().flatten() {
+        for socket in std::mem::take(&mut self.open_sockets[node])
+            .into_iter()
+            .flatten()
+        {
             self.send_on(socket, SocketEvent::NodeCloses);
         }
     }

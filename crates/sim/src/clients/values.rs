@@ -20,20 +20,30 @@ const LABEL_BYTES: usize = 8;
 
 impl Values {
     pub fn issue(&mut self, length: usize) -> i64 {
-        self.issued.push(Issued { length: length.max(LABEL_BYTES), holders: 0 });
+        self.issued.push(Issued {
+            length: length.max(LABEL_BYTES),
+            holders: 0,
+        });
         self.issued.len() as i64 - 1
     }
 
     pub fn bytes(&self, number: i64) -> Vec<u8> {
         let mut bytes = format!("<{number:06x}>").into_bytes();
-        bytes.resize(self.issued[number as usize].length, b'a' + (number % 26) as u8);
+        bytes.resize(
+            self.issued[number as usize].length,
+            b'a' + (number % 26) as u8,
+        );
         bytes
     }
 
     pub fn number(&self, bytes: &[u8]) -> i64 {
-        let number =
-            self.label(bytes).map(|number| number as i64).filter(|&number| self.bytes(number) == bytes);
-        number.unwrap_or_else(|| Promise::RightAnswers.fail(format!("nobody wrote {}", bytes.escape_ascii())))
+        let number = self
+            .label(bytes)
+            .map(|number| number as i64)
+            .filter(|&number| self.bytes(number) == bytes);
+        number.unwrap_or_else(|| {
+            Promise::RightAnswers.fail(format!("nobody wrote {}", bytes.escape_ascii()))
+        })
     }
 
     pub fn note_held(&mut self, machine: usize, file: &[u8], new: Range<usize>) {
@@ -48,13 +58,17 @@ impl Values {
     pub fn check_saved(&self, number: i64, master_machine: usize) {
         let holders = self.issued[number as usize].holders & !(1 << master_machine);
         if (holders.count_ones() as usize) < COPIES {
-            Promise::ThreeCopies
-                .fail(format!("value {number} got its OK with copies on machines {holders:#b}"));
+            Promise::ThreeCopies.fail(format!(
+                "value {number} got its OK with copies on machines {holders:#b}"
+            ));
         }
     }
 
     fn label(&self, bytes: &[u8]) -> Option<usize> {
-        let digits = bytes.get(..LABEL_BYTES)?.strip_prefix(b"<")?.strip_suffix(b">")?;
+        let digits = bytes
+            .get(..LABEL_BYTES)?
+            .strip_prefix(b"<")?
+            .strip_suffix(b">")?;
         usize::from_str_radix(str::from_utf8(digits).ok()?, 16)
             .ok()
             .filter(|&number| number < self.issued.len())

@@ -96,14 +96,27 @@ const FIELDS: u8 = 4;
 impl Workload {
     pub fn new(setup: &Setup, rng: &mut Rng) -> Workload {
         use KeyKind::*;
-        let hot = [String, String, Expiring, Hash, Counter, Coins, Account, Guarded].repeat(setup.hot_keys);
+        let hot = [
+            String, String, Expiring, Hash, Counter, Coins, Account, Guarded,
+        ]
+        .repeat(setup.hot_keys);
         let first_tag = rng.usize(..1_000_000);
         let key = |(index, kind)| {
             let name = format!("{{{}}}k{index}", first_tag + rng.usize(..setup.slots_used));
-            Key { slot: Slot::of(name.as_bytes()), name, kind, forfeited: false }
+            Key {
+                slot: Slot::of(name.as_bytes()),
+                name,
+                kind,
+                forfeited: false,
+            }
         };
         Workload {
-            keys: hot.into_iter().chain(vec![Cold; setup.cold_keys]).enumerate().map(key).collect(),
+            keys: hot
+                .into_iter()
+                .chain(vec![Cold; setup.cold_keys])
+                .enumerate()
+                .map(key)
+                .collect(),
             values: Values::default(),
             tally: Tally::default(),
             history: History::default(),
@@ -125,7 +138,9 @@ impl Workload {
     pub fn write(&mut self, key: usize, rng: &mut Rng) -> Request {
         let length = rng.usize(..=self.value_bytes_max);
         let command = match self.keys[key].kind {
-            KeyKind::String | KeyKind::Expiring | KeyKind::Cold => Command::Set(self.values.issue(length)),
+            KeyKind::String | KeyKind::Expiring | KeyKind::Cold => {
+                Command::Set(self.values.issue(length))
+            }
             KeyKind::Hash => Command::SetField(rng.u8(..FIELDS), self.values.issue(length / 2)),
             KeyKind::Counter | KeyKind::Coins | KeyKind::Guarded => Command::Increment,
             KeyKind::Account => Command::Transfer,
@@ -136,8 +151,15 @@ impl Workload {
     pub fn random(&mut self, key: usize, rng: &mut Rng) -> Request {
         let kind = self.keys[key].kind;
         if rng.one_in(3) || kind == KeyKind::Cold && !rng.one_in(3) {
-            let field = Request { key, command: Command::GetField(rng.u8(..FIELDS)) };
-            return if kind == KeyKind::Hash && rng.bool() { field } else { self.read(key) };
+            let field = Request {
+                key,
+                command: Command::GetField(rng.u8(..FIELDS)),
+            };
+            return if kind == KeyKind::Hash && rng.bool() {
+                field
+            } else {
+                self.read(key)
+            };
         }
         let command = match (self.write(key, rng).command, rng.u8(..8)) {
             (Command::Set(_), 1..4) if kind == KeyKind::Cold => Command::Delete,
@@ -156,7 +178,11 @@ impl Workload {
     /// The same request for another attempt. No value is written twice, so that a read names its write.
     pub fn renew(&mut self, request: Request, rng: &mut Rng) -> Request {
         let is_value = matches!(request.command, Command::Set(_) | Command::SetField(..));
-        if is_value { self.write(request.key, rng) } else { request }
+        if is_value {
+            self.write(request.key, rng)
+        } else {
+            request
+        }
     }
 
     /// Returns how many replies it gets.
@@ -168,20 +194,50 @@ impl Workload {
             Command::Get => encode(&[b"GET", key], out),
             Command::Set(number) => encode(&[b"SET", key, &value(number)], out),
             Command::SetIfAbsent(number) => encode(&[b"SET", key, &value(number), b"NX"], out),
-            Command::SetExpiring(number, ms) => encode(&[b"SET", key, &value(number), b"PX", &text(ms)], out),
+            Command::SetExpiring(number, ms) => {
+                encode(&[b"SET", key, &value(number), b"PX", &text(ms)], out)
+            }
             Command::Delete => encode(&[b"DEL", key], out),
             Command::GetField(field) => encode(&[b"HGET", key, &[b'0' + field]], out),
-            Command::SetField(field, number) => encode(&[b"HSET", key, &[b'0' + field], &value(number)], out),
+            Command::SetField(field, number) => {
+                encode(&[b"HSET", key, &[b'0' + field], &value(number)], out)
+            }
             Command::DeleteField(field) => encode(&[b"HDEL", key, &[b'0' + field]], out),
             Command::GetAllFields => encode(&[b"HGETALL", key], out),
             Command::Increment => encode(&[b"INCRBY", key, b"1"], out),
-            Command::IncrementOnce { client, seq, acked, sent_ms } => {
+            Command::IncrementOnce {
+                client,
+                seq,
+                acked,
+                sent_ms,
+            } => {
                 let [client, seq, acked, sent_ms] = [client as u64, seq, acked, sent_ms].map(text);
-                encode(&[b"ONCE", &client, &seq, &acked, &sent_ms, b"INCRBY", key, b"1"], out);
+                encode(
+                    &[
+                        b"ONCE", &client, &seq, &acked, &sent_ms, b"INCRBY", key, b"1",
+                    ],
+                    out,
+                );
             }
-            Command::SetOnce { value: number, tenure, .. } => {
+            Command::SetOnce {
+                value: number,
+                tenure,
+                ..
+            } => {
                 let sent = format!("{WALL_ORIGIN_MS}@{tenure}");
-                encode(&[b"ONCE", b"script", b"1", b"0", sent.as_bytes(), b"SET", key, &value(number)], out);
+                encode(
+                    &[
+                        b"ONCE",
+                        b"script",
+                        b"1",
+                        b"0",
+                        sent.as_bytes(),
+                        b"SET",
+                        key,
+                        &value(number),
+                    ],
+                    out,
+                );
             }
             Command::GetBalances => encode(&[b"MGET", key, format!("{name}-").as_bytes()], out),
             Command::WatchAndGet => {
@@ -210,12 +266,23 @@ impl Workload {
     }
 
     /// Takes any end of a request but a refusal. Without a reply, its outcome is unknown.
-    pub fn record(&mut self, client: usize, request: Request, sent: Time, answer: Option<(Time, &Reply)>) {
+    pub fn record(
+        &mut self,
+        client: usize,
+        request: Request,
+        sent: Time,
+        answer: Option<(Time, &Reply)>,
+    ) {
         let Request { key, command } = request;
-        *(if answer.is_some() { &mut self.tally.answered } else { &mut self.tally.unknown }) += 1;
+        *(if answer.is_some() {
+            &mut self.tally.answered
+        } else {
+            &mut self.tally.unknown
+        }) += 1;
         if answer.is_some() {
             self.tally.transfers += u64::from(command == Command::Transfer);
-            self.tally.increments_once += u64::from(matches!(command, Command::IncrementOnce { .. }));
+            self.tally.increments_once +=
+                u64::from(matches!(command, Command::IncrementOnce { .. }));
         }
         if self.keys[key].forfeited {
             return;
@@ -223,13 +290,20 @@ impl Workload {
         let outcomes = answer.map(|(_, reply)| self.outcomes(request, reply));
         let (fields, action) = match command {
             Command::Get | Command::GetBalances | Command::WatchAndGet => (0..1, Action::Get),
-            Command::SetOnce { is_repeat: true, .. } => return,
+            Command::SetOnce {
+                is_repeat: true, ..
+            } => return,
             Command::Set(value) | Command::SetOnce { value, .. } => (0..1, Action::Set(value)),
             Command::SetIfAbsent(value) => (0..1, Action::SetIfAbsent(value)),
             Command::SetExpiring(value, _) => (0..1, Action::SetExpiring(value)),
-            Command::Delete => {
-                (0..if self.keys[key].kind == KeyKind::Hash { FIELDS } else { 1 }, Action::Delete)
-            }
+            Command::Delete => (
+                0..if self.keys[key].kind == KeyKind::Hash {
+                    FIELDS
+                } else {
+                    1
+                },
+                Action::Delete,
+            ),
             Command::GetField(field) => (field..field + 1, Action::Get),
             Command::SetField(field, value) => (field..field + 1, Action::Set(value)),
             Command::DeleteField(field) => (field..field + 1, Action::Delete),
@@ -240,50 +314,82 @@ impl Workload {
             | Command::SetIfUntouched(_) => (0..1, Action::Add(1)),
         };
         for field in fields {
-            let outcome = outcomes.map_or(Outcome::Unknown, |outcomes| outcomes[usize::from(field)]);
-            let (client, sent, answered) = (client as u32, sent.0, answer.map_or(0, |(at, _)| at.0));
-            self.history.record((key, field), Operation { client, sent, answered, action, outcome });
+            let outcome =
+                outcomes.map_or(Outcome::Unknown, |outcomes| outcomes[usize::from(field)]);
+            let (client, sent, answered) =
+                (client as u32, sent.0, answer.map_or(0, |(at, _)| at.0));
+            self.history.record(
+                (key, field),
+                Operation {
+                    client,
+                    sent,
+                    answered,
+                    action,
+                    outcome,
+                },
+            );
         }
     }
 
     /// What a counter stood at. The reply to a repeated request is an old one, and does not tell.
     pub fn total(&self, request: Request, reply: &Reply) -> Option<i64> {
-        let Key { kind, forfeited, .. } = self.keys[request.key];
-        let tells = matches!(kind, KeyKind::Counter | KeyKind::Account | KeyKind::Guarded) && !forfeited;
-        let Outcome::Value(total) = tells.then(|| self.outcomes(request, reply))?[0] else { return None };
+        let Key {
+            kind, forfeited, ..
+        } = self.keys[request.key];
+        let tells =
+            matches!(kind, KeyKind::Counter | KeyKind::Account | KeyKind::Guarded) && !forfeited;
+        let Outcome::Value(total) = tells.then(|| self.outcomes(request, reply))?[0] else {
+            return None;
+        };
         Some(total.unwrap_or(0))
     }
 
     pub fn check_history(&self) {
         if let Err((&(key, field), violation)) = self.history.check() {
-            let Key { name, slot, kind, .. } = &self.keys[key];
-            Promise::RightAnswers
-                .fail(format!("{kind:?} key {name} (field {field}, slot {slot}): {violation}"));
+            let Key {
+                name, slot, kind, ..
+            } = &self.keys[key];
+            Promise::RightAnswers.fail(format!(
+                "{kind:?} key {name} (field {field}, slot {slot}): {violation}"
+            ));
         }
     }
 
     fn outcomes(&self, request: Request, reply: &Reply) -> [Outcome; FIELDS as usize] {
         use Command::*;
         let Key { name, kind, .. } = &self.keys[request.key];
-        let wrong =
-            || -> ! { Promise::RightAnswers.fail(format!("{:?} on {name} got {reply:?}", request.command)) };
-        let is_counter =
-            matches!(kind, KeyKind::Counter | KeyKind::Coins | KeyKind::Account | KeyKind::Guarded);
+        let wrong = || -> ! {
+            Promise::RightAnswers.fail(format!("{:?} on {name} got {reply:?}", request.command))
+        };
+        let is_counter = matches!(
+            kind,
+            KeyKind::Counter | KeyKind::Coins | KeyKind::Account | KeyKind::Guarded
+        );
         let number = |reply: &Reply| match reply {
             Reply::Nil => None,
             Reply::Integer(total) => Some(*total),
             Reply::Bulk(bytes) if !is_counter => Some(self.values.number(bytes)),
-            Reply::Bulk(bytes) => Some(String::from_utf8_lossy(bytes).parse().unwrap_or_else(|_| wrong())),
+            Reply::Bulk(bytes) => Some(
+                String::from_utf8_lossy(bytes)
+                    .parse()
+                    .unwrap_or_else(|_| wrong()),
+            ),
             _ => wrong(),
         };
         let outcome = match (request.command, reply) {
             (Get | GetField(_) | WatchAndGet, Reply::Nil | Reply::Bulk(_))
-            | (Increment | IncrementOnce { .. }, Reply::Integer(_)) => Outcome::Value(number(reply)),
+            | (Increment | IncrementOnce { .. }, Reply::Integer(_)) => {
+                Outcome::Value(number(reply))
+            }
             (Set(_) | SetExpiring(..) | SetOnce { .. }, Reply::Status(_)) => Outcome::Done,
             (SetIfUntouched(total), Reply::Array(_)) => Outcome::Value(Some(total)),
-            (SetIfAbsent(_), Reply::Status(_) | Reply::Nil) => Outcome::Existed(*reply == Reply::Nil),
+            (SetIfAbsent(_), Reply::Status(_) | Reply::Nil) => {
+                Outcome::Existed(*reply == Reply::Nil)
+            }
             (Delete, Reply::Integer(1)) if *kind == KeyKind::Hash => Outcome::Done,
-            (Delete | DeleteField(_), Reply::Integer(count @ 0..=1)) => Outcome::Existed(*count == 1),
+            (Delete | DeleteField(_), Reply::Integer(count @ 0..=1)) => {
+                Outcome::Existed(*count == 1)
+            }
             (SetField(..), Reply::Integer(added @ 0..=1)) => Outcome::Existed(*added == 0),
             (Transfer | GetBalances, Reply::Array(both)) => match both.as_slice() {
                 [gained, lost] if number(gained) == number(lost).map(|total| -total) => {
@@ -294,7 +400,9 @@ impl Workload {
             (GetAllFields, Reply::Array(pairs)) => {
                 let mut outcomes = [Outcome::Value(None); FIELDS as usize];
                 for pair in pairs.chunks(2) {
-                    let [Reply::Bulk(field), value] = pair else { wrong() };
+                    let [Reply::Bulk(field), value] = pair else {
+                        wrong()
+                    };
                     outcomes[usize::from(field[0] - b'0')] = Outcome::Value(number(value));
                 }
                 return outcomes;

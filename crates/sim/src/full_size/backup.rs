@@ -80,23 +80,52 @@ impl Backup {
                 self.stamp += 1;
                 let sealed = Some(dead[&log].lease_until - network.now);
                 let replicas = self.replicas.get(&log).cloned().unwrap_or_default();
-                let inventory = Inventory { log, backup, life, stamp: self.stamp, sealed, replicas };
-                network.send(self.place, network.coordinator, ToCoordinator::Inventory(inventory));
+                let inventory = Inventory {
+                    log,
+                    backup,
+                    life,
+                    stamp: self.stamp,
+                    sealed,
+                    replicas,
+                };
+                network.send(
+                    self.place,
+                    network.coordinator,
+                    ToCoordinator::Inventory(inventory),
+                );
             }
             ToBackup::ReadDigest { log, segment } if !self.is_reading(log, segment, &None) => {
-                let segment = SegmentInfo { id: segment, ..SegmentInfo::default() };
+                let segment = SegmentInfo {
+                    id: segment,
+                    ..SegmentInfo::default()
+                };
                 let unread = dead[&log].digest.len() as u64;
-                self.reads.push_front(Read { log, segment, unread, partitions: None });
+                self.reads.push_front(Read {
+                    log,
+                    segment,
+                    unread,
+                    partitions: None,
+                });
             }
-            ToBackup::Split { log, segment, partitions } => {
+            ToBackup::Split {
+                log,
+                segment,
+                partitions,
+            } => {
                 let partitions = Some(partitions);
                 if !self.is_reading(log, segment.id, &partitions) {
-                    self.reads.push_back(Read { log, segment, unread: segment.length.into(), partitions });
+                    self.reads.push_back(Read {
+                        log,
+                        segment,
+                        unread: segment.length.into(),
+                        partitions,
+                    });
                 }
             }
             ToBackup::CancelSplit { log, segment } => {
-                let is_it =
-                    |read: &Read| read.partitions.is_some() && (read.log, read.segment.id) == (log, segment);
+                let is_it = |read: &Read| {
+                    read.partitions.is_some() && (read.log, read.segment.id) == (log, segment)
+                };
                 self.reads.retain(|read| !is_it(read));
                 self.running.take_if(|read| is_it(read));
             }
@@ -111,7 +140,11 @@ impl Backup {
         let mut split = 0;
         match self.running.take() {
             Some(read) if read.unread > 0 => {
-                let after_digests = self.reads.iter().take_while(|read| read.partitions.is_none()).count();
+                let after_digests = self
+                    .reads
+                    .iter()
+                    .take_while(|read| read.partitions.is_none())
+                    .count();
                 self.reads.insert(after_digests, read);
             }
             Some(read) => {
@@ -124,13 +157,21 @@ impl Backup {
         split
     }
 
-    fn is_reading(&self, log: LogId, segment: SegmentId, partitions: &Option<Vec<Partition>>) -> bool {
+    fn is_reading(
+        &self,
+        log: LogId,
+        segment: SegmentId,
+        partitions: &Option<Vec<Partition>>,
+    ) -> bool {
         let mut reads = self.reads.iter().chain(&self.running);
-        reads.any(|read| (read.log, read.segment.id, &read.partitions) == (log, segment, partitions))
+        reads
+            .any(|read| (read.log, read.segment.id, &read.partitions) == (log, segment, partitions))
     }
 
     fn read_next(&mut self, network: &mut Network) {
-        let Some(mut read) = self.reads.pop_front_if(|_| !self.is_busy) else { return };
+        let Some(mut read) = self.reads.pop_front_if(|_| !self.is_busy) else {
+            return;
+        };
         let (now, disk) = (network.now, self.disk);
         let piece = (disk.rate / PIECES_PER_SECOND) as u64;
         let mut bytes = read.unread.min(piece);
@@ -151,18 +192,46 @@ impl Backup {
     fn finish(&self, read: Read, dead: &BTreeMap<LogId, DeadLog>, network: &mut Network) {
         let (log, segment, known) = (read.log, read.segment.id, &dead[&read.log]);
         let Some(partitions) = read.partitions else {
-            let digest = ToCoordinator::Digest { log, segment, digest: Some(known.digest.clone()) };
+            let digest = ToCoordinator::Digest {
+                log,
+                segment,
+                digest: Some(known.digest.clone()),
+            };
             return network.send(self.place, network.coordinator, digest);
         };
-        for Partition { master, tenure, slots, .. } in partitions {
-            let shared = slots.iter().filter(|&slot| known.slots.contains(slot)).count();
-            let entries = known.filler.slice(..read.segment.length as usize * shared / known.slots.count());
+        for Partition {
+            master,
+            tenure,
+            slots,
+            ..
+        } in partitions
+        {
+            let shared = slots
+                .iter()
+                .filter(|&slot| known.slots.contains(slot))
+                .count();
+            let entries = known
+                .filler
+                .slice(..read.segment.length as usize * shared / known.slots.count());
             network.send(
                 self.place,
                 place_of(master),
-                ToMaster::Piece { source: log, segment, tenure, entries },
+                ToMaster::Piece {
+                    source: log,
+                    segment,
+                    tenure,
+                    entries,
+                },
             );
         }
-        network.send(self.place, network.coordinator, ToCoordinator::SplitDone { log, segment, sent: true });
+        network.send(
+            self.place,
+            network.coordinator,
+            ToCoordinator::SplitDone {
+                log,
+                segment,
+                sent: true,
+            },
+        );
     }
 }

@@ -85,29 +85,51 @@ impl<'a> Cluster<'a> {
         self.rng.shuffle(&mut places);
         let (victims, survivors) = places.split_at(self.scenario.failures);
         let (slow, slow_rate) = self.scenario.slow_disks;
-        survivors[..slow].iter().for_each(|&place| self.nodes[place].backup.disk.rate = slow_rate);
+        survivors[..slow]
+            .iter()
+            .for_each(|&place| self.nodes[place].backup.disk.rate = slow_rate);
         self.fault_at = self.network.now;
         victims.iter().for_each(|&victim| self.fail(victim));
 
         let slots: usize = self.dead.values().map(|log| log.slots.count()).sum();
         let is_served = |replay: &&Replay| replay.every_key_at.is_some();
-        while self.replays().filter(is_served).map(|replay| replay.slots.count()).sum::<usize>() < slots {
+        while self
+            .replays()
+            .filter(is_served)
+            .map(|replay| replay.slots.count())
+            .sum::<usize>()
+            < slots
+        {
             if self.network.now > self.fault_at + PATIENCE {
                 return None;
             }
             self.run_for(STEP);
         }
         Some(Outcome {
-            recent_keys: self.replays().filter_map(|replay| replay.recent_keys_at).max()? - self.fault_at,
-            every_key: self.replays().filter_map(|replay| replay.every_key_at).max()? - self.fault_at,
-            recovery_masters: self.nodes.iter().filter(|node| !node.master.replays.is_empty()).count(),
+            recent_keys: self
+                .replays()
+                .filter_map(|replay| replay.recent_keys_at)
+                .max()?
+                - self.fault_at,
+            every_key: self
+                .replays()
+                .filter_map(|replay| replay.every_key_at)
+                .max()?
+                - self.fault_at,
+            recovery_masters: self
+                .nodes
+                .iter()
+                .filter(|node| !node.master.replays.is_empty())
+                .count(),
             bytes_read: self.nodes.iter().map(|node| node.backup.bytes_read).sum(),
             ..self.outcome
         })
     }
 
     fn replays(&self) -> impl Iterator<Item = &Replay> {
-        self.nodes.iter().flat_map(|node| node.master.replays.values())
+        self.nodes
+            .iter()
+            .flat_map(|node| node.master.replays.values())
     }
 
     fn form(&mut self) {
@@ -124,12 +146,27 @@ impl<'a> Cluster<'a> {
                 memory_bytes: self.scenario.live_bytes + self.scenario.free_bytes,
                 starts_empty: false,
             };
-            self.tell(place, ToCoordinator::Join { profile, nonce: 1, replaces: None, counter: 0 });
+            self.tell(
+                place,
+                ToCoordinator::Join {
+                    profile,
+                    nonce: 1,
+                    replaces: None,
+                    counter: 0,
+                },
+            );
         }
         self.run_for(heartbeat);
         for place in 0..self.nodes.len() {
             let log = self.nodes[place].life.1;
-            self.tell(place, ToCoordinator::RaiseFloor { log, floor: SegmentId(1), read_only: None });
+            self.tell(
+                place,
+                ToCoordinator::RaiseFloor {
+                    log,
+                    floor: SegmentId(1),
+                    read_only: None,
+                },
+            );
         }
         let moment = heartbeat.mul_f64(1.0 + self.rng.f64());
         self.run_for(moment);
@@ -137,27 +174,61 @@ impl<'a> Cluster<'a> {
 
     /// Scatters the victim's log as if it had been written, and has its head's backups miss it.
     fn fail(&mut self, victim: Place) {
-        let (timing, now, log) = (Timing::default(), self.network.now, self.nodes[victim].life.1);
+        let (timing, now, log) = (
+            Timing::default(),
+            self.network.now,
+            self.nodes[victim].life.1,
+        );
         let mut segments: Vec<_> = self.scenario.layout.segments().collect();
         let head = segments.pop().expect("a log has a head");
         for &segment in &segments {
             let places = self.draw_backups(victim);
-            let is_slow = |&place: &Place| self.nodes[place].backup.disk.rate < self.scenario.disk.rate;
+            let is_slow =
+                |&place: &Place| self.nodes[place].backup.disk.rate < self.scenario.disk.rate;
             let is_recent = segment.highest_seq > self.scenario.layout.recent_above;
-            self.outcome.recent_only_on_slow += usize::from(is_recent && places.iter().all(is_slow));
+            self.outcome.recent_only_on_slow +=
+                usize::from(is_recent && places.iter().all(is_slow));
             for place in places {
-                let replica = Replica { segment, state: ReplicaState::Closed, has_digest: true };
-                self.nodes[place].backup.replicas.entry(log).or_default().push(replica);
+                let replica = Replica {
+                    segment,
+                    state: ReplicaState::Closed,
+                    has_digest: true,
+                };
+                self.nodes[place]
+                    .backup
+                    .replicas
+                    .entry(log)
+                    .or_default()
+                    .push(replica);
             }
         }
         let places = self.draw_backups(victim);
-        let backups: Vec<NodeId> = places.iter().map(|&place| self.nodes[place].life.0).collect();
-        let state =
-            ReplicaState::Open(OpenHead { backups, lease: timing.lease(), custody: Custody::Unbroken });
-        let noticed = if let Fault::Crash(delay) = self.scenario.fault { delay } else { timing.silence() };
+        let backups: Vec<NodeId> = places
+            .iter()
+            .map(|&place| self.nodes[place].life.0)
+            .collect();
+        let state = ReplicaState::Open(OpenHead {
+            backups,
+            lease: timing.lease(),
+            custody: Custody::Unbroken,
+        });
+        let noticed = if let Fault::Crash(delay) = self.scenario.fault {
+            delay
+        } else {
+            timing.silence()
+        };
         for place in places {
-            let replica = Replica { segment: head, state: state.clone(), has_digest: true };
-            self.nodes[place].backup.replicas.entry(log).or_default().push(replica);
+            let replica = Replica {
+                segment: head,
+                state: state.clone(),
+                has_digest: true,
+            };
+            self.nodes[place]
+                .backup
+                .replicas
+                .entry(log)
+                .or_default()
+                .push(replica);
             self.network.send_after(
                 noticed,
                 place,
@@ -166,12 +237,31 @@ impl<'a> Cluster<'a> {
             );
         }
 
-        let slots = self.map.tenures().find(|tenure| tenure.log == log).expect("every node has slots").slots;
+        let slots = self
+            .map
+            .tenures()
+            .find(|tenure| tenure.log == log)
+            .expect("every node has slots")
+            .slots;
         let bytes = self.scenario.live_bytes / slots.count() as u64;
-        let size = Size { bytes, entries: bytes / self.scenario.entry_bytes };
-        let digest = encode(&Digest { segments, slots: slots.iter().map(|slot| (slot, size)).collect() });
+        let size = Size {
+            bytes,
+            entries: bytes / self.scenario.entry_bytes,
+        };
+        let digest = encode(&Digest {
+            segments,
+            slots: slots.iter().map(|slot| (slot, size)).collect(),
+        });
         let filler = Bytes::from(vec![0; SEGMENT_BYTES_MAX]);
-        self.dead.insert(log, DeadLog { slots, digest, filler, lease_until: now + timing.lease() });
+        self.dead.insert(
+            log,
+            DeadLog {
+                slots,
+                digest,
+                filler,
+                lease_until: now + timing.lease(),
+            },
+        );
     }
 
     fn draw_backups(&mut self, master: Place) -> Vec<Place> {
@@ -197,41 +287,62 @@ impl<'a> Cluster<'a> {
                 Event::MasterTurn(place) => self.nodes[place].master.turn(&mut self.network),
                 Event::Report(place) => self.nodes[place].master.report(&mut self.network),
                 Event::CoordinatorInput(input) => self.give_coordinator(input),
-                Event::CoordinatorTurn if self.network.now == self.turn_at => self.coordinator_turn(),
+                Event::CoordinatorTurn if self.network.now == self.turn_at => {
+                    self.coordinator_turn()
+                }
                 Event::CoordinatorTurn => {}
             }
         }
     }
 
     fn arrived(&mut self, from: Place, to: Place, message: Message) {
-        let is_dead =
-            |place| self.nodes.get(place).is_some_and(|node: &Node| self.dead.contains_key(&node.life.1));
+        let is_dead = |place| {
+            self.nodes
+                .get(place)
+                .is_some_and(|node: &Node| self.dead.contains_key(&node.life.1))
+        };
         match message {
             _ if is_dead(to) && from == self.network.coordinator => {
                 if matches!(self.scenario.fault, Fault::Crash(delay) if self.network.now >= self.fault_at + delay)
                 {
-                    let refusal = Input::Disconnected { peer: addr_of(to), refused: true };
-                    self.network.schedule(self.network.now + ONE_WAY, Event::CoordinatorInput(refusal));
+                    let refusal = Input::Disconnected {
+                        peer: addr_of(to),
+                        refused: true,
+                    };
+                    self.network
+                        .schedule(self.network.now + ONE_WAY, Event::CoordinatorInput(refusal));
                 }
             }
             _ if is_dead(to) || is_dead(from) => {}
             Message::Coordinator(_) => {
                 let cluster = self.coordinator.cluster();
-                self.give_coordinator(Input::Message { from: addr_of(from), cluster, message });
+                self.give_coordinator(Input::Message {
+                    from: addr_of(from),
+                    cluster,
+                    message,
+                });
             }
             Message::Backup(message) => {
                 let node = &mut self.nodes[to];
-                node.backup.handle(message, node.life, &self.dead, &mut self.network);
+                node.backup
+                    .handle(message, node.life, &self.dead, &mut self.network);
             }
             Message::Master(message) => self.nodes[to].master.handle(message, &mut self.network),
-            Message::Node(ToNode::Map { version, changes, .. }) if version > self.map.version => {
+            Message::Node(ToNode::Map {
+                version, changes, ..
+            }) if version > self.map.version => {
                 self.map.version = version;
-                let changes: Vec<MapChange> = decode(&changes).expect("the coordinator encoded them");
+                let changes: Vec<MapChange> =
+                    decode(&changes).expect("the coordinator encoded them");
                 changes.into_iter().for_each(|change| self.follow(change));
             }
             Message::Node(ToNode::Ping { node, counter, .. }) => {
                 let capacity_bytes = self.scenario.free_bytes;
-                let health = Health { takes_writes: true, capacity_bytes, ..Health::default() };
+                let health = Health {
+                    takes_writes: true,
+                    capacity_bytes,
+                    ..Health::default()
+                };
                 self.tell(
                     to,
                     ToCoordinator::Pong {
@@ -251,7 +362,10 @@ impl<'a> Cluster<'a> {
                 self.nodes[place_of(member.profile.peer_addr)].life = (member.id, member.log);
             }
             MapChange::Member(member) => {
-                assert!(self.dead.contains_key(&member.log), "a healthy node was declared dead");
+                assert!(
+                    self.dead.contains_key(&member.log),
+                    "a healthy node was declared dead"
+                );
                 self.outcome.declared = self.network.now - self.fault_at;
             }
             MapChange::Tenure(tenure)
@@ -283,8 +397,14 @@ impl<'a> Cluster<'a> {
 
     fn coordinator_turn(&mut self) {
         let (now, mut out, inputs) = (self.network.now, Outbox::default(), self.inbox.len());
-        let started = self.scenario.cpu_clock.filter(|_| now >= self.fault_at).map(|clock| (clock, clock()));
-        self.inbox.drain(..).for_each(|input| self.coordinator.handle(now, input, &mut out));
+        let started = self
+            .scenario
+            .cpu_clock
+            .filter(|_| now >= self.fault_at)
+            .map(|clock| (clock, clock()));
+        self.inbox
+            .drain(..)
+            .for_each(|input| self.coordinator.handle(now, input, &mut out));
         let deadline = self.coordinator.poll(Clock { now, wall_ms: 0 }, &mut out);
         let driver = MESSAGE_COST * (inputs + out.messages.len()) as u32;
         let took = started.map_or(Duration::ZERO, |(clock, start)| clock() - start + driver);
@@ -292,11 +412,13 @@ impl<'a> Cluster<'a> {
         self.outcome.longest_turn = self.outcome.longest_turn.max(took);
 
         for (to, message) in out.messages {
-            self.network.send_after(took, self.network.coordinator, place_of(to), message);
+            self.network
+                .send_after(took, self.network.coordinator, place_of(to), message);
         }
         for request in out.store {
             let reply = Input::Store(self.store.execute(request));
-            self.network.schedule(now + took + STORE_WRITE, Event::CoordinatorInput(reply));
+            self.network
+                .schedule(now + took + STORE_WRITE, Event::CoordinatorInput(reply));
         }
         (self.busy_until, self.turn_at) = (now + took, Time::NEVER);
         self.plan_turn(deadline);

@@ -45,24 +45,31 @@ pub fn measured() -> Vec<Measured> {
         ("straggler", 40, 1_670_000_000, 2 << 20, 430, 3, 2, 273, 518),
     ];
     let ms = Duration::from_millis;
-    let run = |(name, nodes, bytes, segment_bytes, entry_bytes, slow, detection, recent, every)| Measured {
-        name,
-        scenario: Scenario {
-            nodes,
-            free_bytes: 3 << 30,
-            live_bytes: bytes,
-            entry_bytes,
-            layout: Layout::appended(bytes, segment_bytes, 0),
-            failures: 1,
-            fault: Fault::Crash(ms(detection)),
-            disk: Disk { rate: 100.0 * MB, burst: ms(15), head_share: 0.005, waiting_classes: 0 },
-            slow_disks: (slow, 5.0 * MB),
-            link_rate: 100.0 * GBIT,
-            replay_rate: REPLAY_RATE,
-            cpu_clock: None,
-        },
-        recent_keys: ms(recent),
-        every_key: ms(every),
+    let run = |(name, nodes, bytes, segment_bytes, entry_bytes, slow, detection, recent, every)| {
+        Measured {
+            name,
+            scenario: Scenario {
+                nodes,
+                free_bytes: 3 << 30,
+                live_bytes: bytes,
+                entry_bytes,
+                layout: Layout::appended(bytes, segment_bytes, 0),
+                failures: 1,
+                fault: Fault::Crash(ms(detection)),
+                disk: Disk {
+                    rate: 100.0 * MB,
+                    burst: ms(15),
+                    head_share: 0.005,
+                    waiting_classes: 0,
+                },
+                slow_disks: (slow, 5.0 * MB),
+                link_rate: 100.0 * GBIT,
+                replay_rate: REPLAY_RATE,
+                cpu_clock: None,
+            },
+            recent_keys: ms(recent),
+            every_key: ms(every),
+        }
     };
     runs.map(run).into()
 }
@@ -75,8 +82,10 @@ pub fn customer_log() -> Layout {
 /// One process crashes among healthy masters of 60 GB, whose logs on disk are `on_disk` times that.
 pub fn customer(nodes: usize, log: &Layout, on_disk: f64) -> Scenario {
     let rate = 100.0 * MB;
-    let head_share =
-        (WRITES_PER_SECOND * (ENTRY_BYTES * DISK_WRITES_PER_WRITE + WATERMARK_BYTES_PER_WRITE)) as f64 / rate;
+    let head_share = (WRITES_PER_SECOND
+        * (ENTRY_BYTES * DISK_WRITES_PER_WRITE + WATERMARK_BYTES_PER_WRITE))
+        as f64
+        / rate;
     Scenario {
         nodes,
         free_bytes: (64 << 30) / 20 * 19 - LIVE_BYTES,
@@ -86,7 +95,12 @@ pub fn customer(nodes: usize, log: &Layout, on_disk: f64) -> Scenario {
         failures: 1,
         fault: Fault::Crash(ONE_WAY),
         // The cleaners' survivors, and the repair of what the dead node held as a backup.
-        disk: Disk { rate, burst: Duration::ZERO, head_share, waiting_classes: 2 },
+        disk: Disk {
+            rate,
+            burst: Duration::ZERO,
+            head_share,
+            waiting_classes: 2,
+        },
         slow_disks: (0, 0.0),
         link_rate: 25.0 * GBIT,
         replay_rate: REPLAY_RATE,

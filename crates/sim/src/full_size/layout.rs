@@ -44,8 +44,14 @@ impl Layout {
     /// What the real cleaner leaves after skewed writes of three times the live data. A survivor with
     /// one recent entry holds up the recent keys as a head does, so this is the worst moment of the last third.
     pub fn cleaned(live_bytes: u64, recent_bytes: u64) -> Layout {
-        let (keys, recent_writes) = (live_bytes / SCALE / ENTRY_BYTES, recent_bytes / SCALE / ENTRY_BYTES);
-        let (mut master, mut rng) = (Miniature::new(live_bytes / SCALE), fastrand::Rng::with_seed(1));
+        let (keys, recent_writes) = (
+            live_bytes / SCALE / ENTRY_BYTES,
+            recent_bytes / SCALE / ENTRY_BYTES,
+        );
+        let (mut master, mut rng) = (
+            Miniature::new(live_bytes / SCALE),
+            fastrand::Rng::with_seed(1),
+        );
         let mut order: Vec<u64> = (0..keys).collect();
         order.iter().for_each(|&key| master.write(key));
         rng.shuffle(&mut order);
@@ -58,7 +64,10 @@ impl Layout {
                 moments.push(master.layout(recent_writes));
             }
         }
-        moments.into_iter().max_by_key(Layout::recent_bytes).expect("the writes outlast the recent ones")
+        moments
+            .into_iter()
+            .max_by_key(Layout::recent_bytes)
+            .expect("the writes outlast the recent ones")
     }
 
     /// The same newest segments, with old ones added or taken away.
@@ -69,19 +78,30 @@ impl Layout {
             total += u64::from(*length);
             total <= bytes
         };
-        let mut segments: Vec<_> =
-            self.segments.iter().rev().copied().chain(padding).take_while(fits).collect();
+        let mut segments: Vec<_> = self
+            .segments
+            .iter()
+            .rev()
+            .copied()
+            .chain(padding)
+            .take_while(fits)
+            .collect();
         segments.reverse();
-        Layout { segments, recent_above: self.recent_above }
+        Layout {
+            segments,
+            recent_above: self.recent_above,
+        }
     }
 
     pub fn segments(&self) -> impl Iterator<Item = SegmentInfo> {
-        (1..).zip(&self.segments).map(|(id, &(length, highest_seq))| SegmentInfo {
-            id: SegmentId(id),
-            length,
-            checksum: 0,
-            highest_seq,
-        })
+        (1..)
+            .zip(&self.segments)
+            .map(|(id, &(length, highest_seq))| SegmentInfo {
+                id: SegmentId(id),
+                length,
+                checksum: 0,
+                highest_seq,
+            })
     }
 
     pub fn bytes(&self) -> u64 {
@@ -94,7 +114,11 @@ impl Layout {
     }
 
     fn bytes_above(&self, seq: Seq) -> u64 {
-        self.segments.iter().filter(|(_, highest)| *highest > seq).map(|(length, _)| u64::from(*length)).sum()
+        self.segments
+            .iter()
+            .filter(|(_, highest)| *highest > seq)
+            .map(|(length, _)| u64::from(*length))
+            .sum()
     }
 }
 
@@ -107,12 +131,21 @@ impl Miniature {
             hash_seed: [1, 2],
         });
         log.adopt(SlotRange::ALL, TenureId(1), SlotState::Owned);
-        Miniature { log, on_disk: Vec::new(), head: None }
+        Miniature {
+            log,
+            on_disk: Vec::new(),
+            head: None,
+        }
     }
 
     fn write(&mut self, key: u64) {
         let bytes: [u8; KEY_BYTES] = key.to_le_bytes();
-        let write = [Write { kind: Kind::String, expires_at_ms: None, key: &bytes, value: VALUE }];
+        let write = [Write {
+            kind: Kind::String,
+            expires_at_ms: None,
+            key: &bytes,
+            value: VALUE,
+        }];
         while let Err(error) = self.log.append(Slot::at(key as usize % 41), &write) {
             assert_eq!(error, AppendError::CleanerBehind);
             self.poll();
@@ -122,8 +155,10 @@ impl Miniature {
 
     fn poll(&mut self) {
         while let Some(appended) = self.log.take_appended(usize::MAX) {
-            let head =
-                self.head.filter(|&head| self.on_disk[head].0 == appended.buffer).unwrap_or_else(|| {
+            let head = self
+                .head
+                .filter(|&head| self.on_disk[head].0 == appended.buffer)
+                .unwrap_or_else(|| {
                     self.on_disk.push((appended.buffer, 0, Seq(0)));
                     self.on_disk.len() - 1
                 });
@@ -134,18 +169,26 @@ impl Miniature {
         }
         self.log.maintain(self.log.last_seq().0 / 16, true);
         while let Some(revision) = self.log.take_revision() {
-            self.on_disk.retain(|(buffer, ..)| !revision.removed.contains(buffer));
+            self.on_disk
+                .retain(|(buffer, ..)| !revision.removed.contains(buffer));
             let added = revision.added.iter();
-            self.on_disk.extend(added.map(|side| (side.buffer, side.length as u32, side.highest_seq)));
+            self.on_disk
+                .extend(added.map(|side| (side.buffer, side.length as u32, side.highest_seq)));
             self.head = None;
             self.log.revision_done(revision.id);
         }
     }
 
     fn layout(&self, recent_writes: u64) -> Layout {
-        let mut segments: Vec<(u32, Seq)> =
-            self.on_disk.iter().map(|&(_, length, seq)| (length * SCALE as u32, seq)).collect();
+        let mut segments: Vec<(u32, Seq)> = self
+            .on_disk
+            .iter()
+            .map(|&(_, length, seq)| (length * SCALE as u32, seq))
+            .collect();
         segments.sort_by_key(|&(_, seq)| seq);
-        Layout { segments, recent_above: Seq(self.log.last_seq().0 - recent_writes) }
+        Layout {
+            segments,
+            recent_above: Seq(self.log.last_seq().0 - recent_writes),
+        }
     }
 }

@@ -42,7 +42,15 @@ type Part = (Seq, LogId, SegmentId);
 impl Master {
     pub fn new(place: Place, replay_rate: f64, recent_above: Seq) -> Master {
         let (replays, sockets) = (BTreeMap::new(), VecDeque::new());
-        Master { place, replay_rate, recent_above, replays, sockets, busy_until: Time(0), has_turn: false }
+        Master {
+            place,
+            replay_rate,
+            recent_above,
+            replays,
+            sockets,
+            busy_until: Time(0),
+            has_turn: false,
+        }
     }
 
     pub fn adopt(&mut self, tenure: &Tenure, network: &mut Network) {
@@ -50,7 +58,11 @@ impl Master {
         network.schedule(report_at, Event::Report(self.place));
         self.replays.entry(tenure.id).or_insert_with(|| Replay {
             slots: tenure.slots,
-            lacking: tenure.sources.iter().map(|source| (source.log, None)).collect(),
+            lacking: tenure
+                .sources
+                .iter()
+                .map(|source| (source.log, None))
+                .collect(),
             unreplayed: BTreeSet::new(),
             waiting: BTreeMap::new(),
             fence: Time(0),
@@ -62,19 +74,32 @@ impl Master {
 
     pub fn handle(&mut self, message: ToMaster, network: &mut Network) {
         match message {
-            ToMaster::Manifest { source, segments, fence, .. } => {
+            ToMaster::Manifest {
+                source,
+                segments,
+                fence,
+                ..
+            } => {
                 for replay in self.replays.values_mut() {
                     if let Some(lacking @ None) = replay.lacking.get_mut(&source) {
                         *lacking = Some(segments.iter().copied().collect());
-                        replay.unreplayed.extend(segments.iter().map(|&(id, seq)| (seq, source, id)));
+                        replay
+                            .unreplayed
+                            .extend(segments.iter().map(|&(id, seq)| (seq, source, id)));
                         (replay.fence, replay.report_at) =
                             (replay.fence.max(network.now + fence), network.now);
                     }
                 }
                 self.report(network);
             }
-            ToMaster::Piece { source, segment, tenure, entries } => {
-                self.sockets.push_back((tenure, source, segment, entries.len() as u64));
+            ToMaster::Piece {
+                source,
+                segment,
+                tenure,
+                entries,
+            } => {
+                self.sockets
+                    .push_back((tenure, source, segment, entries.len() as u64));
                 self.ask_for_turn(network);
             }
             _ => {}
@@ -103,16 +128,23 @@ impl Master {
         {
             received += bytes;
             if let Some(replay) = self.replays.get_mut(&tenure)
-                && let Some(seq) =
-                    replay.lacking.get_mut(&source).and_then(|lacking| lacking.as_mut()?.remove(&id))
+                && let Some(seq) = replay
+                    .lacking
+                    .get_mut(&source)
+                    .and_then(|lacking| lacking.as_mut()?.remove(&id))
             {
                 replay.waiting.insert((seq, source, id), bytes);
             }
         }
         let mut budget = REPLAYED_PER_TURN;
-        self.replays.values_mut().for_each(|replay| replay.replay_some(&mut budget));
+        self.replays
+            .values_mut()
+            .for_each(|replay| replay.replay_some(&mut budget));
         let replayed = REPLAYED_PER_TURN - budget;
-        self.work(time_for(received, RECEIVE_RATE) + time_for(replayed, self.replay_rate), network.now);
+        self.work(
+            time_for(received, RECEIVE_RATE) + time_for(replayed, self.replay_rate),
+            network.now,
+        );
 
         for (&tenure, replay) in &mut self.replays {
             if replay.every_key_at.is_none() && replay.lacking.values().all(Option::is_some) {
@@ -157,12 +189,19 @@ impl Replay {
 
     fn report(&self, place: Place, tenure: TenureId, network: &mut Network) {
         for (&source, lacking) in &self.lacking {
-            let segments = lacking.as_ref().map(|lacking| lacking.keys().copied().collect());
+            let segments = lacking
+                .as_ref()
+                .map(|lacking| lacking.keys().copied().collect());
             let replayed = self.every_key_at.is_some();
             network.send(
                 place,
                 network.coordinator,
-                ToCoordinator::Lacking { source, tenure, segments, replayed },
+                ToCoordinator::Lacking {
+                    source,
+                    tenure,
+                    segments,
+                    replayed,
+                },
             );
         }
     }

@@ -87,7 +87,8 @@ impl Scenario {
     /// How long the surviving disks would take to read the dead logs, if they did nothing else.
     pub fn floor(&self) -> Duration {
         let (slow, slow_rate) = self.slow_disks;
-        let rate = (self.nodes - self.failures - slow) as f64 * self.disk.rate + slow as f64 * slow_rate;
+        let rate =
+            (self.nodes - self.failures - slow) as f64 * self.disk.rate + slow as f64 * slow_rate;
         time_for(self.layout.bytes() * self.failures as u64, rate)
     }
 }

@@ -54,12 +54,20 @@ pub fn place_of(addr: Addr) -> Place {
 impl Network {
     pub fn new(nodes: usize, rate: f64) -> Network {
         let links = vec![[Time(0); 2]; nodes + 1];
-        Network { now: Time(0), coordinator: nodes, rate, links, events: BTreeMap::new(), scheduled: 0 }
+        Network {
+            now: Time(0),
+            coordinator: nodes,
+            rate,
+            links,
+            events: BTreeMap::new(),
+            scheduled: 0,
+        }
     }
 
     pub fn schedule(&mut self, at: Time, event: Event) {
         self.scheduled += 1;
-        self.events.insert((at.max(self.now), self.scheduled), event);
+        self.events
+            .insert((at.max(self.now), self.scheduled), event);
     }
 
     pub fn send(&mut self, from: Place, to: Place, message: impl Into<Message>) {
@@ -69,7 +77,10 @@ impl Network {
     pub fn send_after(&mut self, delay: Duration, from: Place, to: Place, message: Message) {
         match self.occupy(from, 0, &message) {
             Some(at) => self.schedule(at + delay, Event::Switched { from, to, message }),
-            None => self.schedule(self.now + delay + ONE_WAY, Event::Arrived { from, to, message }),
+            None => self.schedule(
+                self.now + delay + ONE_WAY,
+                Event::Arrived { from, to, message },
+            ),
         }
     }
 
@@ -79,14 +90,19 @@ impl Network {
     }
 
     pub fn next(&mut self) -> Event {
-        let ((at, _), event) = self.events.pop_first().expect("the coordinator always has a next turn");
+        let ((at, _), event) = self
+            .events
+            .pop_first()
+            .expect("the coordinator always has a next turn");
         self.now = at;
         event
     }
 
     /// When a piece will have crossed a link. None for any other message.
     fn occupy(&mut self, place: Place, direction: usize, message: &Message) -> Option<Time> {
-        let Message::Master(ToMaster::Piece { entries, .. }) = message else { return None };
+        let Message::Master(ToMaster::Piece { entries, .. }) = message else {
+            return None;
+        };
         let free_at = &mut self.links[place][direction];
         *free_at = self.now.max(*free_at) + time_for(entries.len() as u64, self.rate);
         Some(*free_at)

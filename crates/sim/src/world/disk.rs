@@ -67,20 +67,37 @@ impl Disk {
         }
         match op {
             DiskOp::List => {
-                let lengths = self.files.iter().map(|(name, file)| (name.clone(), file.cached.len() as u64));
+                let lengths = self
+                    .files
+                    .iter()
+                    .map(|(name, file)| (name.clone(), file.cached.len() as u64));
                 return Ok(DiskValue::Files(lengths.collect()));
             }
             DiskOp::FreeSpace => return Ok(DiskValue::FreeSpace(self.free_bytes(now))),
-            DiskOp::Read { file, offset, length } => {
+            DiskOp::Read {
+                file,
+                offset,
+                length,
+            } => {
                 self.bytes_moved += *length as u64;
-                let rest = self.file(file)?.cached.get(*offset as usize..).unwrap_or_default();
-                return Ok(DiskValue::Bytes(Bytes::copy_from_slice(&rest[..rest.len().min(*length)])));
+                let rest = self
+                    .file(file)?
+                    .cached
+                    .get(*offset as usize..)
+                    .unwrap_or_default();
+                return Ok(DiskValue::Bytes(Bytes::copy_from_slice(
+                    &rest[..rest.len().min(*length)],
+                )));
             }
             DiskOp::Create(name) => {
                 self.remove(name);
                 self.files.insert(name.clone(), File::default());
             }
-            DiskOp::Write { file, offset, bytes } => {
+            DiskOp::Write {
+                file,
+                offset,
+                bytes,
+            } => {
                 self.bytes_moved += bytes.len() as u64;
                 let file = self.file(file)?;
                 let range = file.write(*offset as usize, bytes);
@@ -108,7 +125,9 @@ impl Disk {
     }
 
     pub fn trouble_at(&self, now: Time) -> Option<DiskTrouble> {
-        self.trouble.filter(|&(_, until)| now < until).map(|(trouble, _)| trouble)
+        self.trouble
+            .filter(|&(_, until)| now < until)
+            .map(|(trouble, _)| trouble)
     }
 
     /// Each creation, deletion and sector that was not synced may or may not have happened.
@@ -117,43 +136,64 @@ impl Disk {
     }
 
     pub fn lose_unsynced(&mut self, percent_kept: u32, rng: &mut Rng) {
-        self.files.retain(|_, file| file.name_is_durable || rng.u32(..100) < percent_kept);
+        self.files
+            .retain(|_, file| file.name_is_durable || rng.u32(..100) < percent_kept);
         for (name, file) in std::mem::take(&mut self.removed) {
             if rng.u32(..100) >= percent_kept {
                 self.files.entry(name).or_insert(file);
             }
         }
-        self.files.values_mut().for_each(|file| file.tear(percent_kept, rng));
+        self.files
+            .values_mut()
+            .for_each(|file| file.tear(percent_kept, rng));
     }
 
     /// What copying the folder's files would give.
     pub fn copy(&self) -> Disk {
         let mut files = self.files.clone();
         for file in files.values_mut() {
-            (file.durable, file.dirty, file.name_is_durable) = (file.cached.clone(), Vec::new(), true);
+            (file.durable, file.dirty, file.name_is_durable) =
+                (file.cached.clone(), Vec::new(), true);
         }
-        Disk { files, ..Disk::default() }
+        Disk {
+            files,
+            ..Disk::default()
+        }
     }
 
     pub fn flip_bit(&mut self, name: &FileName, offset: usize, bit: u8) {
-        let Some(file) = self.files.get_mut(name) else { return };
+        let Some(file) = self.files.get_mut(name) else {
+            return;
+        };
         for bytes in [&mut file.cached, &mut file.durable] {
-            bytes.get_mut(offset).into_iter().for_each(|byte| *byte ^= 1 << bit);
+            bytes
+                .get_mut(offset)
+                .into_iter()
+                .for_each(|byte| *byte ^= 1 << bit);
         }
-        if file.flipped.extract_if(.., |other| *other == (offset, bit)).count() == 0 {
+        if file
+            .flipped
+            .extract_if(.., |other| *other == (offset, bit))
+            .count()
+            == 0
+        {
             file.flipped.push((offset, bit));
         }
     }
 
     pub fn truncate(&mut self, name: &FileName, length: usize) {
-        let Some(file) = self.files.get_mut(name) else { return };
+        let Some(file) = self.files.get_mut(name) else {
+            return;
+        };
         file.sync();
         file.cached.truncate(length);
         file.durable.truncate(length);
     }
 
     pub fn files(&self) -> impl Iterator<Item = (&FileName, &[u8])> {
-        self.files.iter().map(|(name, file)| (name, file.cached.as_slice()))
+        self.files
+            .iter()
+            .map(|(name, file)| (name, file.cached.as_slice()))
     }
 
     pub fn flipped(&self, name: &FileName) -> &[(usize, u8)] {
@@ -161,7 +201,10 @@ impl Disk {
     }
 
     pub fn used_bytes(&self) -> u64 {
-        self.files.values().map(|file| file.cached.len() as u64).sum()
+        self.files
+            .values()
+            .map(|file| file.cached.len() as u64)
+            .sum()
     }
 
     fn free_bytes(&self, now: Time) -> u64 {
@@ -199,14 +242,27 @@ impl Disk {
 
     fn fail_halfway(&mut self, op: &DiskOp, rng: &mut Rng) {
         match op {
-            DiskOp::Write { file, offset, bytes } => {
+            DiskOp::Write {
+                file,
+                offset,
+                bytes,
+            } => {
                 if let Ok(file) = self.file(file) {
-                    let (start, end) = (*offset as usize, *offset as usize + rng.usize(..=bytes.len()));
-                    file.write(start, &bytes[..(end - end % SECTOR_BYTES).saturating_sub(start)]);
+                    let (start, end) = (
+                        *offset as usize,
+                        *offset as usize + rng.usize(..=bytes.len()),
+                    );
+                    file.write(
+                        start,
+                        &bytes[..(end - end % SECTOR_BYTES).saturating_sub(start)],
+                    );
                 }
             }
             // As Linux does: the pages are marked clean, and the next sync succeeds without them.
-            DiskOp::Sync(file) => self.file(file).into_iter().for_each(|file| file.dirty.clear()),
+            DiskOp::Sync(file) => self
+                .file(file)
+                .into_iter()
+                .for_each(|file| file.dirty.clear()),
             _ => {}
         }
     }
@@ -235,12 +291,23 @@ impl File {
 
     fn tear(&mut self, percent_kept: u32, rng: &mut Rng) {
         let (synced, written) = (self.durable.len(), self.cached.len());
-        let length = if percent_kept == 100 { written } else { rng.usize(synced..=written) };
-        let length = rng.pick(&[length, written, if percent_kept == 0 { synced } else { length }]);
+        let length = if percent_kept == 100 {
+            written
+        } else {
+            rng.usize(synced..=written)
+        };
+        let length = rng.pick(&[
+            length,
+            written,
+            if percent_kept == 0 { synced } else { length },
+        ]);
         self.durable.resize(length, 0);
         for start in (0..length).step_by(SECTOR_BYTES) {
             let end = length.min(start + SECTOR_BYTES);
-            let is_dirty = self.dirty.iter().any(|range| range.start < end && start < range.end);
+            let is_dirty = self
+                .dirty
+                .iter()
+                .any(|range| range.start < end && start < range.end);
             if is_dirty && rng.u32(..100) < percent_kept {
                 self.durable[start..end].copy_from_slice(&self.cached[start..end]);
             }

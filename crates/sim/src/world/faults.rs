@@ -27,7 +27,10 @@ impl World {
 
     pub fn stop(&mut self, id: Id) {
         tracing::info!("{} is asked to stop", self.processes[id].name);
-        self.processes[id].process.iter_mut().for_each(|process| process.may_exit = true);
+        self.processes[id]
+            .process
+            .iter_mut()
+            .for_each(|process| process.may_exit = true);
         self.deliver(self.incarnation(id), Input::Stop);
     }
 
@@ -45,7 +48,9 @@ impl World {
     }
 
     pub fn resume(&mut self, id: Id) {
-        let Some(process) = &mut self.processes[id].process else { return };
+        let Some(process) = &mut self.processes[id].process else {
+            return;
+        };
         (process.pause_before, process.busy_until) = (None, self.now);
         self.wake(id, Time::NEVER);
     }
@@ -76,26 +81,43 @@ impl World {
     /// Kills the node first.
     pub fn replace_disk(&mut self, node: Id, disk: Disk) {
         self.kill(node);
-        tracing::info!("{} gets a disk with {} files", self.processes[node].name, disk.files().count());
+        tracing::info!(
+            "{} gets a disk with {} files",
+            self.processes[node].name,
+            disk.files().count()
+        );
         self.processes[node].disk = disk;
         self.observer.damaged[node] = self.now;
     }
 
     pub fn flip_bit(&mut self, node: Id, file: &FileName, offset: usize) {
-        tracing::info!("{} has a bit flipped in {file} at {offset}", self.processes[node].name);
-        self.processes[node].disk.flip_bit(file, offset, self.rng.u8(..8));
+        tracing::info!(
+            "{} has a bit flipped in {file} at {offset}",
+            self.processes[node].name
+        );
+        self.processes[node]
+            .disk
+            .flip_bit(file, offset, self.rng.u8(..8));
         self.observer.damaged[node] = self.now;
     }
 
     pub fn trouble_disk(&mut self, node: Id, trouble: DiskTrouble, duration: Duration) {
-        tracing::info!("{}'s disk is {trouble:?} for {duration:?}", self.processes[node].name);
+        tracing::info!(
+            "{}'s disk is {trouble:?} for {duration:?}",
+            self.processes[node].name
+        );
         self.processes[node].disk.trouble = Some((trouble, self.now + duration));
-        if matches!(trouble, DiskTrouble::Full | DiskTrouble::FailingWrites(_) | DiskTrouble::FailingSyncs(_))
-        {
+        if matches!(
+            trouble,
+            DiskTrouble::Full | DiskTrouble::FailingWrites(_) | DiskTrouble::FailingSyncs(_)
+        ) {
             self.observer.unwritable_until[node] = self.now + duration;
             self.observer.count_hands(self.now);
         }
-        if matches!(trouble, DiskTrouble::FailingReads(_) | DiskTrouble::FailingSyncs(_)) {
+        if matches!(
+            trouble,
+            DiskTrouble::FailingReads(_) | DiskTrouble::FailingSyncs(_)
+        ) {
             self.observer.damaged[node] = self.now + duration;
         }
     }
@@ -110,7 +132,8 @@ impl World {
     pub fn set_wall_clock(&mut self, machine: usize, error_ms: i64) {
         tracing::info!("m{machine}'s wall clock is now off by {error_ms} ms");
         for id in self.on_machine(machine) {
-            self.processes[id].wall_origin_ms = super::WALL_ORIGIN_MS.saturating_add_signed(error_ms);
+            self.processes[id].wall_origin_ms =
+                super::WALL_ORIGIN_MS.saturating_add_signed(error_ms);
         }
     }
 
@@ -128,7 +151,9 @@ impl World {
     }
 
     fn end_process(&mut self, id: Id) {
-        let Some(process) = self.processes[id].process.take() else { return };
+        let Some(process) = self.processes[id].process.take() else {
+            return;
+        };
         self.observer.ended[id] = self.now;
         self.open_sockets[id].clear();
         for job in process.jobs {

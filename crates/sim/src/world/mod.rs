@@ -173,7 +173,9 @@ impl World {
     }
 
     pub fn on_machine(&self, machine: usize) -> Vec<Id> {
-        self.everyone().filter(|&id| self.processes[id].machine == machine).collect()
+        self.everyone()
+            .filter(|&id| self.processes[id].machine == machine)
+            .collect()
     }
 
     pub fn is_running(&self, id: Id) -> bool {
@@ -181,16 +183,27 @@ impl World {
     }
 
     pub(crate) fn incarnation(&self, id: Id) -> Incarnation {
-        Incarnation { id, starts: self.processes[id].starts }
+        Incarnation {
+            id,
+            starts: self.processes[id].starts,
+        }
     }
 
     pub(crate) fn process(&mut self, incarnation: Incarnation) -> Option<&mut Process> {
         let place = &mut self.processes[incarnation.id];
-        place.process.as_mut().filter(|_| place.starts == incarnation.starts)
+        place
+            .process
+            .as_mut()
+            .filter(|_| place.starts == incarnation.starts)
     }
 
     pub(crate) fn schedule(&mut self, delay: Duration, event: Event) {
-        let Agenda { times, events, free, scheduled } = &mut self.agenda;
+        let Agenda {
+            times,
+            events,
+            free,
+            scheduled,
+        } = &mut self.agenda;
         let index = free.pop().unwrap_or_else(|| {
             events.push(None);
             events.len() as u32 - 1
@@ -201,7 +214,8 @@ impl World {
     }
 
     pub(crate) fn add_to_fingerprint(&mut self, value: u64) {
-        self.fingerprint = (self.fingerprint.rotate_left(23) ^ value).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        self.fingerprint =
+            (self.fingerprint.rotate_left(23) ^ value).wrapping_mul(0x9e37_79b9_7f4a_7c15);
     }
 
     fn deliver_after(&mut self, delay: Duration, to: Incarnation, input: Input) {
@@ -210,7 +224,8 @@ impl World {
 
     /// Returns false, and moves to `end`, if nothing happens before that.
     fn next_event(&mut self, end: Time, tripwire: &mut Tripwire) -> bool {
-        let Some(&Reverse((at, order, index))) = self.agenda.times.peek().filter(|next| next.0.0 <= end)
+        let Some(&Reverse((at, order, index))) =
+            self.agenda.times.peek().filter(|next| next.0.0 <= end)
         else {
             self.now = end;
             crate::trace::set_time(end);
@@ -224,7 +239,10 @@ impl World {
         if self.events > EVENTS_MAX {
             Promise::Stability.fail("the cluster is busy without end");
         }
-        match self.agenda.events[index as usize].take().expect("each event happens once") {
+        match self.agenda.events[index as usize]
+            .take()
+            .expect("each event happens once")
+        {
             Event::Turn(id) => self.turn(id, tripwire),
             Event::Start(id) => self.start(id),
             Event::Input(incarnation, input) => self.deliver(incarnation, *input),

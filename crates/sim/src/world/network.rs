@@ -57,12 +57,19 @@ pub fn client_addr(id: Id) -> Addr {
 }
 
 pub fn id_of(addr: Addr) -> Id {
-    let IpAddr::V4(ip) = addr.ip() else { panic!("nobody was given the address {addr}") };
+    let IpAddr::V4(ip) = addr.ip() else {
+        panic!("nobody was given the address {addr}")
+    };
     ip.octets()[3].into()
 }
 
 impl World {
-    pub fn obstruct(&mut self, fate: Fate, duration: Duration, catches: impl Fn(&Packet) -> bool + 'static) {
+    pub fn obstruct(
+        &mut self,
+        fate: Fate,
+        duration: Duration,
+        catches: impl Fn(&Packet) -> bool + 'static,
+    ) {
         self.obstruct_some(1, fate, duration, catches);
     }
 
@@ -96,16 +103,20 @@ impl World {
     }
 
     pub(super) fn obstacle_ends(&mut self) {
-        self.network.obstacles.retain(|obstacle| self.now < obstacle.until);
-        std::mem::take(&mut self.network.held).into_iter().for_each(|packet| self.transmit(Box::new(packet)));
+        self.network
+            .obstacles
+            .retain(|obstacle| self.now < obstacle.until);
+        std::mem::take(&mut self.network.held)
+            .into_iter()
+            .for_each(|packet| self.transmit(Box::new(packet)));
     }
 
     pub fn transmit(&mut self, packet: Box<Packet>) {
         let latency = self.rng.up_to(self.setup.network_latency);
         let is_local = packet.from == packet.to || packet.from.max(packet.to) == OPERATOR;
         let mut obstacles = self.network.obstacles.iter().filter(|_| !is_local);
-        let obstacle =
-            obstacles.find(|obstacle| (obstacle.catches)(&packet) && self.rng.one_in(obstacle.odds));
+        let obstacle = obstacles
+            .find(|obstacle| (obstacle.catches)(&packet) && self.rng.one_in(obstacle.odds));
         match obstacle.map(|obstacle| obstacle.fate) {
             Some(Fate::Lost) => return,
             Some(Fate::Held) => return self.network.held.push(*packet),
@@ -119,19 +130,36 @@ impl World {
             }
             None => {}
         }
-        let arrival = &mut self.network.last_arrival[packet.from][packet.to][packet.message.lane() as usize];
+        let arrival =
+            &mut self.network.last_arrival[packet.from][packet.to][packet.message.lane() as usize];
         *arrival = (self.now + latency).max(*arrival);
         let delay = *arrival - self.now;
         self.schedule(delay, Event::Packet(packet));
     }
 
-    pub(super) fn packet_arrives(&mut self, Packet { from, to, cluster, message }: Packet) {
+    pub(super) fn packet_arrives(
+        &mut self,
+        Packet {
+            from,
+            to,
+            cluster,
+            message,
+        }: Packet,
+    ) {
         if to == OPERATOR {
             return self.observer.operator_receives(message);
         }
         if self.is_running(to) {
-            self.deliver(self.incarnation(to), Input::Message { from: peer_addr(from), cluster, message });
-        } else if self.processes[to].has_power && from != OPERATOR && message.lane() == Lane::Urgent {
+            self.deliver(
+                self.incarnation(to),
+                Input::Message {
+                    from: peer_addr(from),
+                    cluster,
+                    message,
+                },
+            );
+        } else if self.processes[to].has_power && from != OPERATOR && message.lane() == Lane::Urgent
+        {
             self.hint(from, to, true);
         }
     }
@@ -142,7 +170,10 @@ impl World {
         self.deliver_after(
             latency,
             self.incarnation(told),
-            Input::Disconnected { peer: peer_addr(about), refused },
+            Input::Disconnected {
+                peer: peer_addr(about),
+                refused,
+            },
         );
     }
 }

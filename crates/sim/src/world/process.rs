@@ -104,7 +104,9 @@ impl World {
             may_exit: false,
         });
         let machine = place.machine;
-        self.on_machine(machine).into_iter().for_each(|id| self.processes[id].has_power = true);
+        self.on_machine(machine)
+            .into_iter()
+            .for_each(|id| self.processes[id].has_power = true);
         self.wake(id, self.now);
     }
 
@@ -124,8 +126,11 @@ impl World {
             };
             return Program::Coordinator(Box::new(Coordinator::new(config)));
         }
-        let receipts_kept =
-            if setup.forgetful { timing.failure_timeout * 2 } else { Duration::from_secs(3600) };
+        let receipts_kept = if setup.forgetful {
+            timing.failure_timeout * 2
+        } else {
+            Duration::from_secs(3600)
+        };
         Program::Node(Box::new(Node::new(scatterback_node::Config {
             profile: Profile {
                 name,
@@ -144,7 +149,10 @@ impl World {
             boot_id: place.boot_id,
             seed,
             scrub_interval: timing.failure_timeout * setup.scrub_timeouts,
-            clients: scatterback_commands::Config { receipts_kept, ..Default::default() },
+            clients: scatterback_commands::Config {
+                receipts_kept,
+                ..Default::default()
+            },
         })))
     }
 
@@ -157,7 +165,9 @@ impl World {
 
     /// Asks for a turn at this time, or as soon after it as the process can.
     pub(crate) fn wake(&mut self, id: Id, at: Time) {
-        let Some(process) = &mut self.processes[id].process else { return };
+        let Some(process) = &mut self.processes[id].process else {
+            return;
+        };
         process.wanted_at = process.wanted_at.min(at);
         let at = process.wanted_at.max(process.busy_until);
         if at < process.scheduled_at {
@@ -168,7 +178,10 @@ impl World {
 
     pub(super) fn turn(&mut self, id: Id, tripwire: &mut Tripwire) {
         let now = self.now;
-        let Some(process) = self.processes[id].process.as_mut().filter(|process| process.scheduled_at <= now)
+        let Some(process) = self.processes[id]
+            .process
+            .as_mut()
+            .filter(|process| process.scheduled_at <= now)
         else {
             return;
         };
@@ -184,8 +197,14 @@ impl World {
     /// Returns whether the turn goes on.
     fn take_step(&mut self, id: Id, tripwire: &mut Tripwire) -> bool {
         let (now, place) = (self.now, &mut self.processes[id]);
-        let process = place.process.as_mut().expect("a turn ends with its process");
-        if let Some((_, duration)) = process.pause_before.take_if(|(step, _)| *step == process.step) {
+        let process = place
+            .process
+            .as_mut()
+            .expect("a turn ends with its process");
+        if let Some((_, duration)) = process
+            .pause_before
+            .take_if(|(step, _)| *step == process.step)
+        {
             tracing::info!("pauses before {:?} for {duration:?}", process.step);
             (process.busy_until, process.wanted_at) = (now + duration, now);
             return false;
@@ -196,18 +215,26 @@ impl World {
                 let reading = process.reading(now);
                 for input in process.inbox.drain(..) {
                     self.observer.process_receives(&input);
-                    process.program.machine().handle(reading, input, &mut process.outbox);
+                    process
+                        .program
+                        .machine()
+                        .handle(reading, input, &mut process.outbox);
                 }
                 self.read_sockets(id);
             }
             Step::ReadClock => {
                 process.step = Step::Poll;
-                process.clock =
-                    Clock { now: process.reading(now), wall_ms: place.wall_origin_ms + now.0 / 1_000_000 };
+                process.clock = Clock {
+                    now: process.reading(now),
+                    wall_ms: place.wall_origin_ms + now.0 / 1_000_000,
+                };
             }
             Step::Poll => {
                 process.step = Step::Send;
-                let next = process.program.machine().poll(process.clock, &mut process.outbox);
+                let next = process
+                    .program
+                    .machine()
+                    .poll(process.clock, &mut process.outbox);
                 process.wanted_at = process.wanted_at.min(process.when(next));
                 // Taken from the back, so that a tripwire can leave the rest where they are.
                 process.outbox.messages.reverse();
@@ -228,7 +255,12 @@ impl World {
             && let Some((to, message)) = process.outbox.messages.pop()
         {
             let cluster = process.program.machine().cluster();
-            let packet = Box::new(Packet { from, to: id_of(to), cluster, message });
+            let packet = Box::new(Packet {
+                from,
+                to: id_of(to),
+                cluster,
+                message,
+            });
             self.observer.process_sends(self.now, &packet);
             if tripwire(&packet) {
                 self.tripped = Some((*packet).clone());
@@ -243,21 +275,42 @@ impl World {
     }
 
     fn finish_turn(&mut self, id: Id) {
-        let (incarnation, busy) =
-            (self.incarnation(id), self.setup.turn_time / 2 + self.rng.up_to(self.setup.turn_time / 2));
-        let process = self.processes[id].process.as_mut().expect("a turn ends with its process");
+        let (incarnation, busy) = (
+            self.incarnation(id),
+            self.setup.turn_time / 2 + self.rng.up_to(self.setup.turn_time / 2),
+        );
+        let process = self.processes[id]
+            .process
+            .as_mut()
+            .expect("a turn ends with its process");
         (process.step, process.busy_until) = (Step::Receive, self.now + busy);
-        let Outbox { disk, store, pages, exit, .. } = &mut process.outbox;
+        let Outbox {
+            disk,
+            store,
+            pages,
+            exit,
+            ..
+        } = &mut process.outbox;
         pages.clear();
-        let (jobs, requests, exit, may_exit) =
-            (std::mem::take(disk), std::mem::take(store), exit.take(), process.may_exit);
-        jobs.into_iter().for_each(|job| self.start_job(incarnation, job));
-        requests.into_iter().for_each(|request| self.ask_store(incarnation, request));
+        let (jobs, requests, exit, may_exit) = (
+            std::mem::take(disk),
+            std::mem::take(store),
+            exit.take(),
+            process.may_exit,
+        );
+        jobs.into_iter()
+            .for_each(|job| self.start_job(incarnation, job));
+        requests
+            .into_iter()
+            .for_each(|request| self.ask_store(incarnation, request));
         self.write_sockets(id);
         if let Some(result) = exit {
             let has_cause = self.store_has_gone_back && self.coordinators().contains(&id);
             if !may_exit && !has_cause {
-                Promise::Stability.fail(format!("{} exited unasked: {result:?}", self.processes[id].name));
+                Promise::Stability.fail(format!(
+                    "{} exited unasked: {result:?}",
+                    self.processes[id].name
+                ));
             }
             self.exits.push((id, result));
             self.kill(id);
@@ -268,32 +321,63 @@ impl World {
         let place = &mut self.processes[incarnation.id];
         let mut latency = self.rng.up_to(self.setup.disk_latency);
         match place.disk.trouble {
-            Some((DiskTrouble::Slow(factor), until)) => latency += (latency * factor).min(until - self.now),
-            Some((DiskTrouble::Stuck(lane), until)) if lane == job.lane => latency += until - self.now,
+            Some((DiskTrouble::Slow(factor), until)) => {
+                latency += (latency * factor).min(until - self.now)
+            }
+            Some((DiskTrouble::Stuck(lane), until)) if lane == job.lane => {
+                latency += until - self.now
+            }
             _ => {}
         }
-        let (jobs, lane) = (&mut place.process.as_mut().expect("it has just been polled").jobs, job.lane);
-        assert!(jobs.iter().all(|other| other.lane != lane), "two jobs at once on the {lane:?} lane");
+        let (jobs, lane) = (
+            &mut place
+                .process
+                .as_mut()
+                .expect("it has just been polled")
+                .jobs,
+            job.lane,
+        );
+        assert!(
+            jobs.iter().all(|other| other.lane != lane),
+            "two jobs at once on the {lane:?} lane"
+        );
         jobs.push(job);
         self.schedule(latency, Event::DiskJob(incarnation, lane));
     }
 
     pub(super) fn finish_job(&mut self, incarnation: Incarnation, lane: DiskLane) {
-        let Some(process) = self.process(incarnation) else { return };
-        let job = process.jobs.extract_if(.., |job| job.lane == lane).next().expect("it was started");
-        let results = scatterback_protocol::disk::run(&job.ops, |op| self.execute(incarnation.id, op));
+        let Some(process) = self.process(incarnation) else {
+            return;
+        };
+        let job = process
+            .jobs
+            .extract_if(.., |job| job.lane == lane)
+            .next()
+            .expect("it was started");
+        let results =
+            scatterback_protocol::disk::run(&job.ops, |op| self.execute(incarnation.id, op));
         self.deliver(incarnation, Input::Disk(DiskDone { lane, results }));
     }
 
     pub(super) fn execute(&mut self, id: Id, op: &DiskOp) -> DiskResult {
         let place = &mut self.processes[id];
-        let enough = if self.setup.durability == Durability::Disk { Reached::Medium } else { Reached::Cache };
-        let result = place.disk.execute(op, self.now, &mut self.rng, |reached, file, range| {
-            if reached == enough {
-                self.workload.values.note_held(place.machine, file, range);
-            }
-        });
-        tracing::trace!("{} disk: {op:?} -> {:?}", place.name, result.as_ref().map(drop));
+        let enough = if self.setup.durability == Durability::Disk {
+            Reached::Medium
+        } else {
+            Reached::Cache
+        };
+        let result = place
+            .disk
+            .execute(op, self.now, &mut self.rng, |reached, file, range| {
+                if reached == enough {
+                    self.workload.values.note_held(place.machine, file, range);
+                }
+            });
+        tracing::trace!(
+            "{} disk: {op:?} -> {:?}",
+            place.name,
+            result.as_ref().map(drop)
+        );
         result
     }
 }

@@ -15,9 +15,16 @@ pub struct Store {
 impl Store {
     pub fn execute(&mut self, request: StoreRequest) -> StoreReply {
         match request {
-            StoreRequest::Load => StoreReply::Loaded { counter: self.counter, records: self.records.clone() },
-            StoreRequest::Append { expected, .. } if expected != self.counter => StoreReply::Conflict,
-            StoreRequest::Append { record, snapshot, .. } => {
+            StoreRequest::Load => StoreReply::Loaded {
+                counter: self.counter,
+                records: self.records.clone(),
+            },
+            StoreRequest::Append { expected, .. } if expected != self.counter => {
+                StoreReply::Conflict
+            }
+            StoreRequest::Append {
+                record, snapshot, ..
+            } => {
                 if snapshot {
                     self.records.clear();
                 }
@@ -38,7 +45,11 @@ impl World {
         }
         let timeout = self.timeout();
         let noticed = self.rng.spread(timeout / 100..timeout * 2);
-        self.deliver_after(noticed, asker, Input::Store(StoreReply::Failed("simulated".into())));
+        self.deliver_after(
+            noticed,
+            asker,
+            Input::Store(StoreReply::Failed("simulated".into())),
+        );
         if self.rng.bool() {
             let effect = self.rng.up_to(noticed * 3);
             self.schedule(effect, Event::Store(None, request));

@@ -18,7 +18,13 @@ fn nobody_dies(fault: impl Fn(&mut World)) {
             world.run_for(SECOND * 8);
             assert_eq!(world.observer.deaths, []);
         };
-        play_with(|seed| Setup { coordinators, ..Setup::plain(seed, 6) }, script);
+        play_with(
+            |seed| Setup {
+                coordinators,
+                ..Setup::plain(seed, 6)
+            },
+            script,
+        );
     }
 }
 
@@ -41,7 +47,11 @@ fn keeps_serving(world: &mut World) {
 #[test]
 fn a_paused_coordinator_declares_nobody_dead() {
     nobody_dies(|world| {
-        world.pause(world.active_coordinator(), STEPS[world.setup.seed as usize % 4], SECOND * 4)
+        world.pause(
+            world.active_coordinator(),
+            STEPS[world.setup.seed as usize % 4],
+            SECOND * 4,
+        )
     });
 }
 
@@ -106,12 +116,17 @@ fn without_coordinators_a_crash_stops_no_master_whose_head_is_elsewhere() {
     for (is_silent, missed_after) in [(false, SECOND / 100), (true, SECOND * 2)] {
         play(8, |world| {
             for id in world.coordinators() {
-                if is_silent { world.cut_power(world.processes[id].machine) } else { world.kill(id) }
+                if is_silent {
+                    world.cut_power(world.processes[id].machine)
+                } else {
+                    world.kill(id)
+                }
             }
             world.run_for(missed_after);
             let subject = world.subject();
-            let bystander =
-                world.nodes().find(|node| *node != subject.master && !subject.backups.contains(node));
+            let bystander = world
+                .nodes()
+                .find(|node| *node != subject.master && !subject.backups.contains(node));
             world.kill(bystander.expect("there are more than four nodes"));
             world.fill_heads(subject, 20);
         });
@@ -124,7 +139,9 @@ fn without_the_store_a_crash_stops_no_master_whose_head_is_elsewhere() {
         let latency = std::mem::replace(&mut world.setup.store_latency, FOREVER);
         let subject = world.subject();
         world.run_for(SECOND * 3);
-        let bystander = world.nodes().find(|node| *node != subject.master && !subject.backups.contains(node));
+        let bystander = world
+            .nodes()
+            .find(|node| *node != subject.master && !subject.backups.contains(node));
         world.kill(bystander.expect("there are more than four nodes"));
         world.fill_heads(subject, 20);
         world.setup.store_latency = latency;
@@ -145,11 +162,18 @@ fn a_crash_freezes_only_the_dead_masters_keys_and_not_for_long() {
             }
             for key in world.keys(|_| true) {
                 let is_frozen = world.observer.owner(world.workload.keys[key].slot) == Some(victim);
-                let requests = [world.workload.read(key), world.workload.write(key, &mut world.rng)];
+                let requests = [
+                    world.workload.read(key),
+                    world.workload.write(key, &mut world.rng),
+                ];
                 clients.push((world.begin(&requests), is_frozen));
             }
             world.run_for(SECOND / 4);
-            assert!(clients.iter().all(|&(client, is_frozen)| is_frozen || world.is_done(client)));
+            assert!(
+                clients
+                    .iter()
+                    .all(|&(client, is_frozen)| is_frozen || world.is_done(client))
+            );
             world.run_for(SECOND * 7 / 4);
             assert!(clients.iter().all(|&(client, _)| world.is_done(client)));
             assert_eq!(world.observer.deaths.len(), 1);
@@ -165,8 +189,16 @@ fn with_too_few_machines_reads_go_on_and_writes_are_refused() {
         world.run_for(SECOND * 3);
         world.read_keys(|_| true);
         let write = world.new_value(subject.key);
-        assert!(world.try_at(subject.master, write).as_ref().is_some_and(Reply::is_refusal));
-        assert!(matches!(world.try_get_at(subject.master, subject.key), Some(Reply::Bulk(_))));
+        assert!(
+            world
+                .try_at(subject.master, write)
+                .as_ref()
+                .is_some_and(Reply::is_refusal)
+        );
+        assert!(matches!(
+            world.try_get_at(subject.master, subject.key),
+            Some(Reply::Bulk(_))
+        ));
     });
 }
 
@@ -174,7 +206,10 @@ fn with_too_few_machines_reads_go_on_and_writes_are_refused() {
 fn the_scrubber_repairs_one_rotten_disk_after_another() {
     play(5, |world| {
         for node in world.nodes() {
-            let files = world.processes[node].disk.files().map(|(name, bytes)| (name.clone(), bytes.len()));
+            let files = world.processes[node]
+                .disk
+                .files()
+                .map(|(name, bytes)| (name.clone(), bytes.len()));
             for (name, length) in files.collect::<Vec<_>>() {
                 let offset = world.rng.usize(..length);
                 world.flip_bit(node, &name, offset);
@@ -194,9 +229,19 @@ fn a_drained_node_keeps_neither_slots_nor_replicas() {
         world.drain(node, false);
         world.run_for(SECOND * 20);
         let log = world.observer.log_of(node).expect("it is a member");
-        assert!(world.observer.map.tenures().all(|tenure| tenure.log != log && tenure.sources.is_empty()));
+        assert!(
+            world
+                .observer
+                .map
+                .tenures()
+                .all(|tenure| tenure.log != log && tenure.sources.is_empty())
+        );
         assert_eq!(
-            world.processes[node].disk.files().map(|(name, _)| &**name).collect::<Vec<_>>(),
+            world.processes[node]
+                .disk
+                .files()
+                .map(|(name, _)| &**name)
+                .collect::<Vec<_>>(),
             ["identity", "journal"]
         );
         assert_eq!(world.observer.deaths, []);
@@ -205,7 +250,10 @@ fn a_drained_node_keeps_neither_slots_nor_replicas() {
 
 #[test]
 fn a_rolling_restart_needs_no_recovery() {
-    let setup = |seed| Setup { rebalance: true, ..Setup::plain(seed, 6) };
+    let setup = |seed| Setup {
+        rebalance: true,
+        ..Setup::plain(seed, 6)
+    };
     play_with(setup, |world| {
         world.add_traffic();
         for node in world.nodes() {
@@ -215,6 +263,9 @@ fn a_rolling_restart_needs_no_recovery() {
             world.run_for(SECOND * 2);
         }
         assert!(world.exits.iter().all(|(_, result)| result.is_ok()));
-        assert_eq!(world.status().expect("a coordinator answers").recoveries, []);
+        assert_eq!(
+            world.status().expect("a coordinator answers").recoveries,
+            []
+        );
     });
 }

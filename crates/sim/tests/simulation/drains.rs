@@ -25,14 +25,21 @@ fn files_that_wait_to_be_deleted_still_count() {
 fn a_master_that_has_not_heard_of_a_drain_cannot_undo_it() {
     play(6, |world| {
         let subject = world.subject();
-        let node = world.nodes().find(|&node| node != subject.master).expect("there are others");
+        let node = world
+            .nodes()
+            .find(|&node| node != subject.master)
+            .expect("there are others");
         // The master must hear of the drain to give up its replicas, and of the cancelling to start again.
         world.drain(node, false);
         await_drained(world, node);
-        world.obstruct(Fate::Lost, SECOND * 2, move |packet| packet.to == node && is_map(packet));
+        world.obstruct(Fate::Lost, SECOND * 2, move |packet| {
+            packet.to == node && is_map(packet)
+        });
         world.drain(node, true);
         world.run_for(SECOND);
-        world.obstruct(Fate::Lost, FOREVER, move |packet| packet.to == subject.master && is_map(packet));
+        world.obstruct(Fate::Lost, FOREVER, move |packet| {
+            packet.to == subject.master && is_map(packet)
+        });
         world.drain(node, false);
         await_drained(world, node);
         for _ in 0..10 {
@@ -50,7 +57,9 @@ fn a_node_that_has_not_heard_of_its_drain_is_not_drained() {
         await_drained(world, node);
         world.drain(node, true);
         world.run_for(SECOND);
-        world.obstruct(Fate::Lost, SECOND * 5, move |packet| packet.to == node && is_map(packet));
+        world.obstruct(Fate::Lost, SECOND * 5, move |packet| {
+            packet.to == node && is_map(packet)
+        });
         world.drain(node, false);
         for _ in 0..10 {
             assert!(!is_drained(world, node));
@@ -79,10 +88,18 @@ fn a_move_goes_on_although_the_coordinators_died_having_told_only_one_side() {
             let giver = world.subject().master;
             let coordinators: Vec<Id> = world.coordinators().collect();
             world.obstruct(Fate::Lost, FOREVER, move |packet| {
-                is_map(packet) && coordinators.contains(&packet.from) && (packet.to == giver) != giver_is_told
+                is_map(packet)
+                    && coordinators.contains(&packet.from)
+                    && (packet.to == giver) != giver_is_told
             });
             world.drain(giver, false);
-            let is_moving = |world: &World| world.observer.map.tenures().any(|it| !it.sources.is_empty());
+            let is_moving = |world: &World| {
+                world
+                    .observer
+                    .map
+                    .tenures()
+                    .any(|it| !it.sources.is_empty())
+            };
             assert!(world.run_until(SECOND * 5, is_moving));
             world.run_for(SECOND / 10);
             world.coordinators().for_each(|id| world.kill(id));
@@ -97,8 +114,13 @@ fn is_map(packet: &Packet) -> bool {
 }
 
 fn is_drained(world: &mut World, node: Id) -> bool {
-    let nodes = world.status().map(|status| status.nodes).unwrap_or_default();
-    nodes.iter().any(|it| it.member.profile.peer_addr == peer_addr(node) && it.is_drained())
+    let nodes = world
+        .status()
+        .map(|status| status.nodes)
+        .unwrap_or_default();
+    nodes
+        .iter()
+        .any(|it| it.member.profile.peer_addr == peer_addr(node) && it.is_drained())
 }
 
 fn await_drained(world: &mut World, node: Id) {
@@ -110,20 +132,34 @@ fn await_drained(world: &mut World, node: Id) {
 
 fn demand_empty(world: &mut World, node: Id) {
     let has_replicas = |world: &World| {
-        world.processes[node].disk.files().any(|(name, _)| !["identity", "journal"].contains(&&**name))
+        world.processes[node]
+            .disk
+            .files()
+            .any(|(name, _)| !["identity", "journal"].contains(&&**name))
     };
-    assert!(!has_replicas(world) && !world.run_until(SECOND * 2, has_replicas), "it has replicas");
+    assert!(
+        !has_replicas(world) && !world.run_until(SECOND * 2, has_replicas),
+        "it has replicas"
+    );
 }
 
 #[test]
 fn nodes_that_stop_together_do_not_all_offer_their_slots_to_the_same_few() {
     play(28, |world| {
-        let mut waiting: Vec<_> = (0..3).filter_map(|node| world.observer.log_of(node)).collect();
+        let mut waiting: Vec<_> = (0..3)
+            .filter_map(|node| world.observer.log_of(node))
+            .collect();
         (0..3).for_each(|node| world.stop(node));
         // One that finds no taker is not asked again for a heartbeat.
         for _ in 0..500 {
             world.run_for(SECOND / 1000);
-            let sources = || world.observer.map.tenures().flat_map(|tenure| &tenure.sources);
+            let sources = || {
+                world
+                    .observer
+                    .map
+                    .tenures()
+                    .flat_map(|tenure| &tenure.sources)
+            };
             waiting.retain(|&log| sources().all(|source| source.log != log));
         }
         assert_eq!(waiting, []);
@@ -132,14 +168,28 @@ fn nodes_that_stop_together_do_not_all_offer_their_slots_to_the_same_few() {
 
 #[test]
 fn nodes_that_start_empty_get_slots_from_a_death_and_not_from_a_drain() {
-    let setup = |seed| Setup { masters: 3, rebalance: true, ..Setup::plain(seed, 7) };
+    let setup = |seed| Setup {
+        masters: 3,
+        rebalance: true,
+        ..Setup::plain(seed, 7)
+    };
     play_with(setup, |world| {
         let owns_slots = |world: &World, node| {
-            world.observer.map.tenures().any(|tenure| world.observer.owner(tenure.slots.first) == Some(node))
+            world
+                .observer
+                .map
+                .tenures()
+                .any(|tenure| world.observer.owner(tenure.slots.first) == Some(node))
         };
         world.drain(0, false);
         world.run_for(SECOND * 10);
-        assert_eq!(world.nodes().filter(|&node| owns_slots(world, node)).collect::<Vec<_>>(), [1, 2]);
+        assert_eq!(
+            world
+                .nodes()
+                .filter(|&node| owns_slots(world, node))
+                .collect::<Vec<_>>(),
+            [1, 2]
+        );
         world.kill(1);
         world.run_for(SECOND * 3);
         assert!((3..7).any(|node| owns_slots(world, node)));

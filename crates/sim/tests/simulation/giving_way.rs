@@ -1,13 +1,20 @@
 //! Copies give way to a replay, but are not stopped by one. Nor does a loan crowd itself out.
 
 use crate::stage::{FOREVER, SECOND, Stage, play_with};
-use scatterback_protocol::message::{Borrow, Fetch, LoanPart, Message, Purpose, ToBackup, ToMaster};
+use scatterback_protocol::message::{
+    Borrow, Fetch, LoanPart, Message, Purpose, ToBackup, ToMaster,
+};
 use scatterback_sim::world::network::{Fate, Packet};
 use scatterback_sim::{Setup, World};
 
 /// Each node has some dozens of replicas.
 fn loaded(seed: u64) -> Setup {
-    Setup { cold_keys: 1000, slots_used: 200, memory_bytes: 1 << 20, ..Setup::plain(seed, 6) }
+    Setup {
+        cold_keys: 1000,
+        slots_used: 200,
+        memory_bytes: 1 << 20,
+        ..Setup::plain(seed, 6)
+    }
 }
 
 /// The most pieces that one node asks for, to repair lost replicas, in this many milliseconds.
@@ -16,7 +23,13 @@ fn repair_fetches(world: &mut World, milliseconds: u32) -> usize {
     world.run_until_sent(SECOND / 1000 * milliseconds, |packet| {
         if let Message::Master(ToMaster::Fetch(fetch)) | Message::Backup(ToBackup::Fetch(fetch)) =
             packet.message
-            && matches!(fetch, Fetch { purpose: Purpose::Repair, .. })
+            && matches!(
+                fetch,
+                Fetch {
+                    purpose: Purpose::Repair,
+                    ..
+                }
+            )
         {
             counts[packet.from] += 1;
         }
@@ -56,9 +69,14 @@ fn a_replay_that_never_ends_does_not_stop_repairs() {
 #[test]
 fn a_late_chunk_of_a_loan_is_asked_for_ever_more_rarely() {
     play_with(loaded, |world| {
-        let is_lent = |packet: &Packet| matches!(packet.message, Message::Master(ToMaster::Lent(_)));
+        let is_lent =
+            |packet: &Packet| matches!(packet.message, Message::Master(ToMaster::Lent(_)));
         let chunk_asked = |packet: &Packet| match packet.message {
-            Message::Master(ToMaster::Borrow(Borrow { tenure, part: LoanPart::From(_), .. })) => Some(tenure),
+            Message::Master(ToMaster::Borrow(Borrow {
+                tenure,
+                part: LoanPart::From(_),
+                ..
+            })) => Some(tenure),
             _ => None,
         };
         world.obstruct(Fate::Held, FOREVER, is_lent);

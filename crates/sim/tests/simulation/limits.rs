@@ -47,8 +47,18 @@ fn writes_to_thawed_keys_leave_room_for_the_rest_of_a_full_master() {
             .for_each(|key| grow(world, subject.master, key));
         hot.iter().for_each(|&key| world.set(key));
 
-        let segments = world.observer.digest(subject.log).expect("it has a head").segments;
-        let old = segments.iter().map(|segment| segment.highest_seq).max().expect("the log is long").0 - 50;
+        let segments = world
+            .observer
+            .digest(subject.log)
+            .expect("it has a head")
+            .segments;
+        let old = segments
+            .iter()
+            .map(|segment| segment.highest_seq)
+            .max()
+            .expect("the log is long")
+            .0
+            - 50;
         world.obstruct(Fate::Lost, FOREVER, move |packet| {
             matches!(packet.message, Message::Backup(ToBackup::Split { segment, .. }) if segment.highest_seq.0 < old)
         });
@@ -61,7 +71,11 @@ fn writes_to_thawed_keys_leave_room_for_the_rest_of_a_full_master() {
 #[test]
 fn reads_go_on_when_every_disk_fills_up() {
     play_with(
-        |seed| Setup { memory_bytes: 512 << 10, absorb: 0, ..small_memories(seed) },
+        |seed| Setup {
+            memory_bytes: 512 << 10,
+            absorb: 0,
+            ..small_memories(seed)
+        },
         |world| {
             give_room(world, world.nodes(), 48);
             let refusal = grow_until_refused(world).expect("the disks fill before the memory does");
@@ -74,7 +88,9 @@ fn reads_go_on_when_every_disk_fills_up() {
                 world.run_for(SECOND * 10);
             }
             world.read_keys(|_| true);
-            world.nodes().for_each(|node| world.processes[node].disk.capacity_bytes = None);
+            world
+                .nodes()
+                .for_each(|node| world.processes[node].disk.capacity_bytes = None);
         },
     );
 }
@@ -112,16 +128,28 @@ fn give_room(world: &mut World, nodes: Range<Id>, segments: u64) {
 }
 
 fn grow_until_refused(world: &mut World) -> Option<Reply> {
-    world.keys(|key| key.kind == KeyKind::Cold).into_iter().find_map(|key| {
-        let master = world.observer.owner(world.workload.keys[key].slot).expect("it has a master");
-        let command = Command::Set(world.workload.values.issue(800));
-        world.run_for(SECOND / 50);
-        world.try_at(master, Request { key, command }).filter(Reply::is_refusal)
-    })
+    world
+        .keys(|key| key.kind == KeyKind::Cold)
+        .into_iter()
+        .find_map(|key| {
+            let master = world
+                .observer
+                .owner(world.workload.keys[key].slot)
+                .expect("it has a master");
+            let command = Command::Set(world.workload.values.issue(800));
+            world.run_for(SECOND / 50);
+            world
+                .try_at(master, Request { key, command })
+                .filter(Reply::is_refusal)
+        })
 }
 
 pub fn slow_disks(seed: u64) -> Setup {
-    Setup { disk_rate: 200_000, cold_keys: 200, ..races::setup(seed) }
+    Setup {
+        disk_rate: 200_000,
+        cold_keys: 200,
+        ..races::setup(seed)
+    }
 }
 
 pub fn small_memories(seed: u64) -> Setup {
@@ -138,12 +166,20 @@ pub fn small_memories(seed: u64) -> Setup {
 pub fn recovery_on_slow_disks(world: &mut World) {
     let subject = world.subject();
     world.kill(subject.master);
-    let moved =
-        |world: &World| world.nodes().map(|node| world.processes[node].disk.bytes_moved).collect::<Vec<_>>();
+    let moved = |world: &World| {
+        world
+            .nodes()
+            .map(|node| world.processes[node].disk.bytes_moved)
+            .collect::<Vec<_>>()
+    };
     for _ in 0..20 {
         let before = moved(world);
         world.run_for(SECOND / 10);
-        let most = moved(world).iter().zip(before).map(|(after, before)| after - before).max();
+        let most = moved(world)
+            .iter()
+            .zip(before)
+            .map(|(after, before)| after - before)
+            .max();
         // A tenth of a second's worth, a saved-up fiftieth, and on each lane one piece at either end.
         if most > Some(world.setup.disk_rate * 12 / 100 + 6 * 4096) {
             Promise::Limits.fail(format!("a disk moved {most:?} bytes in 100 ms"));
@@ -155,14 +191,24 @@ pub fn recovery_on_slow_disks(world: &mut World) {
 pub fn one_key_is_overwritten_for_long(world: &mut World) {
     let subject = world.subject();
     let on_disk = |world: &World| {
-        let segments = world.observer.digest(subject.log).expect("it has a head").segments;
-        segments.iter().map(|segment| segment.length as usize).sum::<usize>()
+        let segments = world
+            .observer
+            .digest(subject.log)
+            .expect("it has a head")
+            .segments;
+        segments
+            .iter()
+            .map(|segment| segment.length as usize)
+            .sum::<usize>()
     };
     let at_first = on_disk(world) + world.setup.segment_bytes;
     world.fill_heads(subject, 40);
     world.run_for(SECOND);
     if on_disk(world) > at_first + at_first / 4 + 3 * world.setup.segment_bytes {
-        Promise::Limits.fail(format!("the log has grown from {at_first} to {} bytes", on_disk(world)));
+        Promise::Limits.fail(format!(
+            "the log has grown from {at_first} to {} bytes",
+            on_disk(world)
+        ));
     }
 }
 
@@ -171,10 +217,16 @@ pub fn cluster_is_filled_and_loses_two_masters(world: &mut World) {
     let cold = world.keys(|key| key.kind == KeyKind::Cold);
     let mut refused = 0;
     for &key in &cold {
-        let master = world.observer.owner(world.workload.keys[key].slot).expect("it has a master");
+        let master = world
+            .observer
+            .owner(world.workload.keys[key].slot)
+            .expect("it has a master");
         let command = Command::Set(world.workload.values.issue(800));
         refused += usize::from(
-            world.try_at(master, Request { key, command }).as_ref().is_some_and(Reply::is_refusal),
+            world
+                .try_at(master, Request { key, command })
+                .as_ref()
+                .is_some_and(Reply::is_refusal),
         );
         world.run_for(SECOND / 50);
     }

@@ -5,23 +5,38 @@ use scatterback_protocol::disk::Durability;
 use scatterback_sim::{Setup, World};
 
 pub fn in_memory(seed: u64) -> Setup {
-    Setup { durability: Durability::Memory, ..Setup::plain(seed, 6) }
+    Setup {
+        durability: Durability::Memory,
+        ..Setup::plain(seed, 6)
+    }
 }
 
 fn stays_unavailable(world: &mut World, subject: Subject) {
     world.run_for(SECOND * 10);
     let slot = world.workload.keys[subject.key].slot;
-    let owner = world.observer.owner(slot).expect("the slot stays in the map");
+    let owner = world
+        .observer
+        .owner(slot)
+        .expect("the slot stays in the map");
     let reply = world.try_get_at(owner, subject.key);
-    assert!(reply.as_ref().is_some_and(|reply| reply.is_error("UNAVAILABLE")), "{reply:?}");
+    assert!(
+        reply
+            .as_ref()
+            .is_some_and(|reply| reply.is_error("UNAVAILABLE")),
+        "{reply:?}"
+    );
     let incomplete = world.status().expect("a coordinator answers").incomplete;
     assert!(
         incomplete
             .iter()
-            .any(|lost| lost.log == subject.log && lost.slots.iter().any(|slots| slots.contains(slot)))
+            .any(|lost| lost.log == subject.log
+                && lost.slots.iter().any(|slots| slots.contains(slot)))
     );
     world.read_keys(|key| {
-        !incomplete.iter().flat_map(|lost| &lost.slots).any(|slots| slots.contains(key.slot))
+        !incomplete
+            .iter()
+            .flat_map(|lost| &lost.slots)
+            .any(|slots| slots.contains(key.slot))
     });
 }
 
@@ -32,12 +47,19 @@ fn the_loss_of_any_two_servers_costs_nothing() {
         play(nodes, |world| {
             world.add_traffic();
             world.run_for(SECOND);
-            let Subject { master, backups: [first, second, _], .. } = world.subject();
+            let Subject {
+                master,
+                backups: [first, second, _],
+                ..
+            } = world.subject();
             world.wipe([master, second][world.setup.seed as usize % 2]);
             world.run_for(SECOND * gap_ms / 1000);
             world.wipe(first);
             world.run_for(SECOND * 3);
-            assert_eq!(world.status().expect("a coordinator answers").incomplete, []);
+            assert_eq!(
+                world.status().expect("a coordinator answers").incomplete,
+                []
+            );
         });
     }
 }
@@ -57,7 +79,10 @@ fn a_destroyed_tail_stays_unavailable_until_the_operator_accepts_the_loss() {
     play(9, |world| {
         let subject = world.subject();
         world.kill(subject.master);
-        subject.backups.into_iter().for_each(|backup| world.wipe(backup));
+        subject
+            .backups
+            .into_iter()
+            .for_each(|backup| world.wipe(backup));
         world.end_faults();
         stays_unavailable(world, subject);
         world.demand_recovery(true);
@@ -91,7 +116,9 @@ fn three_disks_that_are_cut_short_do_not_pass_for_the_whole_log() {
 /// They lose only the very last write, of which no coordinator has heard.
 pub fn all_three_disks_of_a_head_are_cut_short(world: &mut World) {
     let subject = world.subject();
-    let before = subject.backups.map(|backup| (backup, world.copy_disk(backup)));
+    let before = subject
+        .backups
+        .map(|backup| (backup, world.copy_disk(backup)));
     world.coordinators().for_each(|id| world.kill(id));
     world.set(subject.key);
     world.kill(subject.master);
@@ -120,11 +147,15 @@ pub fn all_three_disks_of_a_head_go_back(world: &mut World) {
 /// `meanwhile` comes between a master's last write and its death.
 fn disks_go_back_after(world: &mut World, meanwhile: impl FnOnce(&mut World)) {
     let subject = world.subject();
-    let old_disks = subject.backups.map(|backup| (backup, world.copy_disk(backup)));
+    let old_disks = subject
+        .backups
+        .map(|backup| (backup, world.copy_disk(backup)));
     world.set(subject.key);
     meanwhile(world);
     world.kill(subject.master);
-    old_disks.into_iter().for_each(|(backup, disk)| world.replace_disk(backup, disk));
+    old_disks
+        .into_iter()
+        .for_each(|(backup, disk)| world.replace_disk(backup, disk));
     is_whole_or_unavailable(world, subject);
 }
 
@@ -132,7 +163,12 @@ fn is_whole_or_unavailable(world: &mut World, subject: Subject) {
     world.end_faults();
     world.run_for(SECOND * 10);
 
-    if world.status().expect("a coordinator answers").incomplete.is_empty() {
+    if world
+        .status()
+        .expect("a coordinator answers")
+        .incomplete
+        .is_empty()
+    {
         // The log went on in a head elsewhere. If not, this finds a write missing.
         return world.demand_recovery(false);
     }
@@ -171,7 +207,9 @@ pub fn power_is_lost_after_a_clean_stop(world: &mut World) {
     world.run_for(SECOND);
     for group in [world.coordinators(), world.nodes()] {
         group.clone().for_each(|id| world.stop(id));
-        assert!(world.run_until(SECOND, |world| !group.clone().any(|id| world.is_running(id))));
+        assert!(world.run_until(SECOND, |world| {
+            !group.clone().any(|id| world.is_running(id))
+        }));
     }
     assert!(world.exits.iter().all(|(_, result)| result.is_ok()));
     world.cut_all_power();

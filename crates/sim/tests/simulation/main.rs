@@ -26,7 +26,12 @@ fn random_seeds_keep_every_promise_and_reach_every_rare_path() {
     let (mut seeds, mut missed) = (0..SHARE, Mark::ALL.to_vec());
     while !missed.is_empty() {
         assert!(seeds.start < SEEDS_MAX, "no seed reached {missed:?}");
-        let sweep = Sweep { seeds: seeds.clone(), threads: stage::threads(), mutant: None, failures_max: 1 };
+        let sweep = Sweep {
+            seeds: seeds.clone(),
+            threads: stage::threads(),
+            mutant: None,
+            failures_max: 1,
+        };
         let findings = sweep.run(|_, _| ());
         if let Some((seed, failure)) = findings.failures.first_key_value() {
             panic!("{failure}\nTo see it: cargo simulate --seed {seed} --trace");

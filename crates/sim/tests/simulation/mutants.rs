@@ -30,11 +30,17 @@ fn script(mutant: Mutant) -> Option<Script> {
         IgnoreHorizon => races::key_expires_while_writes_are_refused_and_the_clocks_go_back,
         WatchOutlivesTenure => races::watched_slot_leaves_and_returns,
         ReplayOtherTenures => {
-            return Some((races::setup_nearly_empty, races::slot_moves_away_loses_keys_and_returns));
+            return Some((
+                races::setup_nearly_empty,
+                races::slot_moves_away_loses_keys_and_returns,
+            ));
         }
         QuoteAnyTenure => once::write_is_repeated_to_the_next_owner,
         OverlookOwnReceipt => {
-            return Some((once::rebalancing, once::write_is_repeated_after_its_lender_died));
+            return Some((
+                once::rebalancing,
+                once::write_is_repeated_after_its_lender_died,
+            ));
         }
         LendBeforeSaved => races::slot_is_lent_with_an_unsaved_write_and_both_sides_die,
         ReuseUnsettledJournal => races::power_is_lost_while_only_the_journal_is_synced,
@@ -42,9 +48,14 @@ fn script(mutant: Mutant) -> Option<Script> {
         IgnoreDiskLimit => return Some((limits::slow_disks, limits::recovery_on_slow_disks)),
         NoDiskCleaning => limits::one_key_is_overwritten_for_long,
         IgnoreGrowthLimit => {
-            return Some((limits::small_memories, limits::cluster_is_filled_and_loses_two_masters));
+            return Some((
+                limits::small_memories,
+                limits::cluster_is_filled_and_loses_two_masters,
+            ));
         }
-        StopWithoutSettling => return Some((losses::in_memory, losses::power_is_lost_after_a_clean_stop)),
+        StopWithoutSettling => {
+            return Some((losses::in_memory, losses::power_is_lost_after_a_clean_stop));
+        }
         ThawBeforeLent => return Some((stranded::crowdable, stranded::first_heir_is_slow_to_lend)),
         IgnoreMilestone => losses::all_three_disks_of_a_head_go_back,
         LateWatermark => losses::all_three_disks_of_a_head_are_cut_short,
@@ -62,19 +73,36 @@ fn hunt(mutant: Mutant) -> Option<(u64, Failure)> {
         Mutant::activate(None);
         return caught;
     }
-    let sweep = Sweep { seeds: 0..SEEDS_MAX, threads: threads(), mutant: Some(mutant), failures_max: 1 };
-    sweep.run(|_, _| ()).failures.into_iter().find(|(seed, _)| run_seed(*seed).is_ok())
+    let sweep = Sweep {
+        seeds: 0..SEEDS_MAX,
+        threads: threads(),
+        mutant: Some(mutant),
+        failures_max: 1,
+    };
+    sweep
+        .run(|_, _| ())
+        .failures
+        .into_iter()
+        .find(|(seed, _)| run_seed(*seed).is_ok())
 }
 
 #[test]
 fn every_mutant_is_caught() {
     let escapes = |&mutant: &Mutant| {
         let caught = hunt(mutant);
-        let verdict =
-            caught.as_ref().map(|(seed, failure)| format!("seed {seed} breaks {:?}", failure.broken));
+        let verdict = caught
+            .as_ref()
+            .map(|(seed, failure)| format!("seed {seed} breaks {:?}", failure.broken));
         println!("{mutant:?}: {}", verdict.as_deref().unwrap_or("escaped"));
         // A panic may be the script's own, and shows no harm to a client.
         caught.is_none_or(|(_, failure)| failure.broken == Promise::NoPanic)
     };
-    assert_eq!(Mutant::ALL.iter().copied().filter(escapes).collect::<Vec<_>>(), []);
+    assert_eq!(
+        Mutant::ALL
+            .iter()
+            .copied()
+            .filter(escapes)
+            .collect::<Vec<_>>(),
+        []
+    );
 }

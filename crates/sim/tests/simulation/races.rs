@@ -14,16 +14,27 @@ use scatterback_sim::{Setup, World};
 
 /// One slot has all the keys, so that a script knows where each write goes.
 pub fn setup(seed: u64) -> Setup {
-    Setup { slots_used: 1, ..Setup::plain(seed, 9) }
+    Setup {
+        slots_used: 1,
+        ..Setup::plain(seed, 9)
+    }
 }
 
 pub fn setup_in_memory(seed: u64) -> Setup {
-    Setup { durability: Durability::Memory, ..setup(seed) }
+    Setup {
+        durability: Durability::Memory,
+        ..setup(seed)
+    }
 }
 
 /// So little data that a master which gives it away sees no need to clean.
 pub fn setup_nearly_empty(seed: u64) -> Setup {
-    Setup { hot_keys: 1, cold_keys: 4, value_bytes_max: 200, ..setup(seed) }
+    Setup {
+        hot_keys: 1,
+        cold_keys: 4,
+        value_bytes_max: 200,
+        ..setup(seed)
+    }
 }
 
 macro_rules! tests {
@@ -82,7 +93,10 @@ fn limit_seal(world: &mut World, dead: LogId, to: &[Id]) {
 
 fn keep_sources(world: &mut World) {
     world.obstruct(Fate::Lost, FOREVER, |packet| {
-        matches!(packet.message, Coordinator(ToCoordinator::DropSources { .. }))
+        matches!(
+            packet.message,
+            Coordinator(ToCoordinator::DropSources { .. })
+        )
     });
 }
 
@@ -101,7 +115,12 @@ pub fn master_wrongly_declared_dead_is_asked_at_once(world: &mut World) {
 }
 
 pub fn zombie_wakes_after_its_backups_restarted(world: &mut World) {
-    let subject @ Subject { key, master, log, backups } = world.subject();
+    let subject @ Subject {
+        key,
+        master,
+        log,
+        backups,
+    } = world.subject();
     let coordinators = world.coordinators();
     world.run_for(SECOND / 100);
     world.pause(master, Step::Receive, FOREVER);
@@ -123,7 +142,12 @@ pub fn zombie_wakes_after_its_backups_restarted(world: &mut World) {
 }
 
 pub fn zombie_opens_a_head_where_it_is_not_sealed(world: &mut World) {
-    let subject @ Subject { key, master, log, backups } = world.subject();
+    let subject @ Subject {
+        key,
+        master,
+        log,
+        backups,
+    } = world.subject();
     limit_seal(world, log, &backups);
     world.obstruct(Fate::Lost, FOREVER, move |packet| {
         let is_about_heads = matches!(packet.message, Master(_));
@@ -136,8 +160,18 @@ pub fn zombie_opens_a_head_where_it_is_not_sealed(world: &mut World) {
 }
 
 pub fn open_is_repeated_to_a_wiped_backup(world: &mut World) {
-    let Subject { master, log, backups: [wiped, second, third], .. } = world.subject();
-    let open = world.observer.head(log).expect("it has a head").open.clone();
+    let Subject {
+        master,
+        log,
+        backups: [wiped, second, third],
+        ..
+    } = world.subject();
+    let open = world
+        .observer
+        .head(log)
+        .expect("it has a head")
+        .open
+        .clone();
     let packet = world.await_sent(|packet| (packet.from, packet.to) == (master, wiped));
     let life = world.observer.log_of(wiped).expect("it is a member");
     limit_seal(world, log, &[]);
@@ -149,22 +183,35 @@ pub fn open_is_repeated_to_a_wiped_backup(world: &mut World) {
     world.transmit(Box::new(Packet { message, ..packet }));
     world.run_for(SECOND / 10);
     world.heal_network();
-    let others: Vec<Id> = world.nodes().filter(|node| ![second, third].contains(node)).collect();
+    let others: Vec<Id> = world
+        .nodes()
+        .filter(|node| ![second, third].contains(node))
+        .collect();
     limit_seal(world, log, &others);
     world.run_for(SECOND);
 }
 
 pub fn only_backup_with_the_chosen_end_is_wiped(world: &mut World) {
-    let Subject { key, master, log, backups: [only, second, third] } = world.subject();
+    let Subject {
+        key,
+        master,
+        log,
+        backups: [only, second, third],
+    } = world.subject();
     world.obstruct(Fate::Lost, FOREVER, move |packet| {
         is_data(packet) && packet.from == master && packet.to != only
     });
     let write = world.new_value(key);
     world.begin_at(master, write);
     world.run_for(SECOND / 200);
-    let others: Vec<Id> = world.nodes().filter(|node| ![second, third].contains(node)).collect();
+    let others: Vec<Id> = world
+        .nodes()
+        .filter(|node| ![second, third].contains(node))
+        .collect();
     limit_seal(world, log, &others);
-    world.obstruct(Fate::Lost, FOREVER, |packet| matches!(packet.message, Backup(ToBackup::Split { .. })));
+    world.obstruct(Fate::Lost, FOREVER, |packet| {
+        matches!(packet.message, Backup(ToBackup::Split { .. }))
+    });
     // The copies that were ordered before the end was recorded must be all that saves it.
     world.obstruct(Fate::Delayed(SECOND / 2), FOREVER, |packet| {
         matches!(packet.message, Backup(ToBackup::Fetch(_)))
@@ -178,7 +225,12 @@ pub fn only_backup_with_the_chosen_end_is_wiped(world: &mut World) {
 }
 
 pub fn two_old_disks_show_a_freed_head(world: &mut World) {
-    let subject @ Subject { master, log, backups: [first, second, third], .. } = world.subject();
+    let subject @ Subject {
+        master,
+        log,
+        backups: [first, second, third],
+        ..
+    } = world.subject();
     world.obstruct(Fate::Lost, FOREVER, |packet| {
         matches!(
             packet.message,
@@ -210,11 +262,28 @@ pub fn two_old_disks_show_a_freed_head(world: &mut World) {
 }
 
 pub fn two_replicas_of_the_head_are_rotten(world: &mut World) {
-    let Subject { master, log, backups, .. } = world.subject();
-    let name = format!("{log}-{}.head", world.observer.head(log).expect("it has a head").open.segment).into();
+    let Subject {
+        master,
+        log,
+        backups,
+        ..
+    } = world.subject();
+    let name = format!(
+        "{log}-{}.head",
+        world
+            .observer
+            .head(log)
+            .expect("it has a head")
+            .open
+            .segment
+    )
+    .into();
     for &backup in &backups[..2] {
-        let (_, bytes) =
-            world.processes[backup].disk.files().find(|(other, _)| **other == name).expect("it is there");
+        let (_, bytes) = world.processes[backup]
+            .disk
+            .files()
+            .find(|(other, _)| **other == name)
+            .expect("it is there");
         // Within the last entry, and including its tenure: its own checksum would never be looked at.
         (bytes.len() - 44..bytes.len()).for_each(|offset| world.flip_bit(backup, &name, offset));
     }
@@ -259,7 +328,13 @@ pub fn recovery_masters_die_one_after_another(world: &mut World) {
         world.run_for(SECOND / 2);
         world.read_keys(|_| true);
     }
-    assert!(world.observer.map.tenures().any(|tenure| tenure.sources.len() == 4));
+    assert!(
+        world
+            .observer
+            .map
+            .tenures()
+            .any(|tenure| tenure.sources.len() == 4)
+    );
 }
 
 pub fn key_expires_and_its_next_master_has_a_slower_clock(world: &mut World) {
@@ -278,8 +353,14 @@ pub fn key_expires_and_its_next_master_has_a_slower_clock(world: &mut World) {
 
 pub fn key_expires_while_writes_are_refused_and_the_clocks_go_back(world: &mut World) {
     let Subject { key, master, .. } = expiring_key_on_three_machines(world);
-    world.everyone().for_each(|id| world.set_wall_clock(world.processes[id].machine, 120_000));
-    assert!(world.try_get_at(master, key).is_some_and(|reply| reply.is_error("TRYAGAIN")));
+    world
+        .everyone()
+        .for_each(|id| world.set_wall_clock(world.processes[id].machine, 120_000));
+    assert!(
+        world
+            .try_get_at(master, key)
+            .is_some_and(|reply| reply.is_error("TRYAGAIN"))
+    );
     world.run_for(SECOND / 2);
     assert_eq!(world.try_get_at(master, key), Some(Reply::Nil));
     world.kill(master);
@@ -292,12 +373,19 @@ pub fn all_clocks_but_one_run_ahead_while_writes_are_refused(world: &mut World) 
         world.set_wall_clock(world.processes[id].machine, 120_000);
     }
     for _ in 0..3 {
-        assert!(world.try_get_at(master, key).is_some_and(|reply| reply.is_error("TRYAGAIN")));
+        assert!(
+            world
+                .try_get_at(master, key)
+                .is_some_and(|reply| reply.is_error("TRYAGAIN"))
+        );
         world.run_for(SECOND);
     }
     world.end_faults();
     world.run_for(SECOND * 3);
-    assert!(matches!(world.try_get_at(master, key), Some(Reply::Bulk(_))));
+    assert!(matches!(
+        world.try_get_at(master, key),
+        Some(Reply::Bulk(_))
+    ));
 }
 
 /// It has a minute to live.
@@ -315,8 +403,17 @@ fn expiring_key_on_three_machines(world: &mut World) -> Subject {
 pub fn watched_slot_leaves_and_returns(world: &mut World) {
     let key = world.keys(|key| key.kind == KeyKind::Guarded)[0];
     let first = world.subject_of(key);
-    let watcher = world.begin_at(first.master, Request { key, command: Command::WatchAndGet });
-    assert_eq!(world.finish(watcher, SECOND), Some(Reply::Bulk(b"1".to_vec())));
+    let watcher = world.begin_at(
+        first.master,
+        Request {
+            key,
+            command: Command::WatchAndGet,
+        },
+    );
+    assert_eq!(
+        world.finish(watcher, SECOND),
+        Some(Reply::Bulk(b"1".to_vec()))
+    );
     world.isolate(&[first.master], SECOND);
     let mut owner = world.await_heir(first);
     world.write_keys(|key| key.kind == KeyKind::Guarded);
@@ -328,7 +425,13 @@ pub fn watched_slot_leaves_and_returns(world: &mut World) {
         owner = world.await_heir(subject);
     }
     world.run_for(SECOND);
-    world.go_on(watcher, Request { key, command: Command::SetIfUntouched(2) });
+    world.go_on(
+        watcher,
+        Request {
+            key,
+            command: Command::SetIfUntouched(2),
+        },
+    );
     world.finish(watcher, SECOND);
 }
 
@@ -337,7 +440,10 @@ pub fn slot_moves_away_loses_keys_and_returns(world: &mut World) {
     let first = world.subject();
     world.drain(first.master, false);
     let mut owner = world.await_heir(first);
-    world.keys(|key| key.kind == KeyKind::Cold).into_iter().for_each(|key| world.delete(key));
+    world
+        .keys(|key| key.kind == KeyKind::Cold)
+        .into_iter()
+        .for_each(|key| world.delete(key));
     world.drain(first.master, true);
     world.run_for(SECOND);
     while owner != first.master {
@@ -363,7 +469,9 @@ pub fn slot_is_lent_with_an_unsaved_write_and_both_sides_die(world: &mut World) 
     world.run_for(SECOND / 100);
     world.drain(master, false);
     let slot = world.workload.keys[key].slot;
-    world.run_until(SECOND * 2, |world| world.observer.owner(slot) != Some(master));
+    world.run_until(SECOND * 2, |world| {
+        world.observer.owner(slot) != Some(master)
+    });
     world.run_for(SECOND / 10);
     let heir = world.observer.owner(slot).expect("nobody has died");
     world.try_get_at(heir, key);
@@ -398,7 +506,12 @@ pub fn segment_becomes_unreadable_after_serving_began(world: &mut World) {
     world.fill_heads(subject, 1);
     world.run_for(SECOND);
     let subject @ Subject { key, log, .. } = world.subject();
-    let head = world.observer.head(log).expect("it has a head").open.segment;
+    let head = world
+        .observer
+        .head(log)
+        .expect("it has a head")
+        .open
+        .segment;
     world.obstruct(Fate::Lost, FOREVER, move |packet| {
         matches!(&packet.message, Backup(ToBackup::Split { log: of, segment, .. }) if *of == log && segment.id != head)
     });
@@ -408,7 +521,8 @@ pub fn segment_becomes_unreadable_after_serving_began(world: &mut World) {
     let segment = world.observer.digest(log).expect("it has a head").segments[0].id;
     let holds_it = |node: &Id| {
         world.processes[*node].disk.files().any(|(name, _)| {
-            name.starts_with(&format!("{log}-{segment}.")) || name.starts_with(&format!("{log}-{segment}-"))
+            name.starts_with(&format!("{log}-{segment}."))
+                || name.starts_with(&format!("{log}-{segment}-"))
         })
     };
     let holders: Vec<Id> = world.nodes().filter(holds_it).collect();
@@ -419,7 +533,11 @@ pub fn segment_becomes_unreadable_after_serving_began(world: &mut World) {
     world.run_for(SECOND * 3);
     world.set(key);
     let cold = world.keys(|key| key.kind == KeyKind::Cold)[0];
-    assert!(world.try_get_at(heir, cold).is_some_and(|reply| reply.is_error("UNAVAILABLE")));
+    assert!(
+        world
+            .try_get_at(heir, cold)
+            .is_some_and(|reply| reply.is_error("UNAVAILABLE"))
+    );
 }
 
 pub fn power_is_lost_everywhere(world: &mut World) {
@@ -452,11 +570,24 @@ fn a_move_does_not_wait_for_an_unsaved_write_to_another_slot() {
         world.drain(master, false);
         world.run_for(SECOND);
         for other in others {
-            let tenure_of = |key| world.observer.map.tenure_of(slot_of(world, key)).map(|tenure| tenure.id);
-            let heir = world.observer.owner(slot_of(world, other)).expect("nobody has died");
+            let tenure_of = |key| {
+                world
+                    .observer
+                    .map
+                    .tenure_of(slot_of(world, key))
+                    .map(|tenure| tenure.id)
+            };
+            let heir = world
+                .observer
+                .owner(slot_of(world, other))
+                .expect("nobody has died");
             if heir != master && tenure_of(other) != tenure_of(key) {
                 moves_seen.set(moves_seen.get() + 1);
-                assert!(world.try_get_at(heir, other).is_some_and(|reply| !reply.is_error("")));
+                assert!(
+                    world
+                        .try_get_at(heir, other)
+                        .is_some_and(|reply| !reply.is_error(""))
+                );
             }
         }
         world.drain(master, true);

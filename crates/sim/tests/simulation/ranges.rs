@@ -74,17 +74,34 @@ fn a_node_whose_share_has_shrunk_gets_only_part_of_its_slots_back() {
 
 #[test]
 fn a_node_that_is_too_full_of_busy_slots_gives_some_away() {
-    let setup =
-        |seed| Setup { absorb: 0, cold_keys: 1200, slots_used: 80, value_bytes_max: 8, ..setup(seed) };
+    let setup = |seed| Setup {
+        absorb: 0,
+        cold_keys: 1200,
+        slots_used: 80,
+        value_bytes_max: 8,
+        ..setup(seed)
+    };
     play_with(setup, |world| {
         world.obstruct(Fate::Lost, FOREVER, |packet| {
-            matches!(packet.message, Message::Coordinator(ToCoordinator::Loads { .. }))
+            matches!(
+                packet.message,
+                Message::Coordinator(ToCoordinator::Loads { .. })
+            )
         });
         await_rest(world);
         let owner = |world: &World, key: usize| world.observer.owner(world.workload.keys[key].slot);
         let cold = world.keys(|key| key.kind == KeyKind::Cold);
-        let keys_of = |node| cold.iter().copied().filter(|&key| owner(world, key) == Some(node)).collect();
-        let keys = world.nodes().map(keys_of).max_by_key(Vec::len).expect("there are nodes");
+        let keys_of = |node| {
+            cold.iter()
+                .copied()
+                .filter(|&key| owner(world, key) == Some(node))
+                .collect()
+        };
+        let keys = world
+            .nodes()
+            .map(keys_of)
+            .max_by_key(Vec::len)
+            .expect("there are nodes");
         let (node, mut busy) = (owner(world, keys[0]), BTreeMap::new());
         for key in keys.into_iter().take(180) {
             let command = Command::Set(world.workload.values.issue(800));
@@ -95,7 +112,8 @@ fn a_node_that_is_too_full_of_busy_slots_gives_some_away() {
         let reader = world.begin(&[]);
         let moves_within = |world: &mut World, seconds: u32| {
             (0..seconds * 100).any(|_| {
-                busy.values().for_each(|&key| world.go_on(reader, world.workload.read(key)));
+                busy.values()
+                    .for_each(|&key| world.go_on(reader, world.workload.read(key)));
                 world.run_for(SECOND / 100);
                 busy.values().any(|&key| owner(world, key) != node)
             })
@@ -107,7 +125,11 @@ fn a_node_that_is_too_full_of_busy_slots_gives_some_away() {
 }
 
 fn setup(seed: u64) -> Setup {
-    Setup { rebalance: true, value_bytes_max: 50, ..Setup::plain(seed, NODES) }
+    Setup {
+        rebalance: true,
+        value_bytes_max: 50,
+        ..Setup::plain(seed, NODES)
+    }
 }
 
 fn ranges_survive(script: impl Fn(&mut World)) {
@@ -121,7 +143,10 @@ fn ranges_survive(script: impl Fn(&mut World)) {
 
 fn crash(world: &mut World) -> Id {
     let node = world.rng.usize(..NODES);
-    assert!(world.run_until(SECOND * 20, |world| world.observer.map.up().count() == NODES));
+    assert!(
+        world.run_until(SECOND * 20, |world| world.observer.map.up().count()
+            == NODES)
+    );
     let log = world.observer.log_of(node).expect("it is a member");
     world.kill(node);
     world.await_death(log);
@@ -136,13 +161,20 @@ fn restart_coordinators(world: &mut World) {
 
 fn slots_of(world: &World, node: Id) -> usize {
     let log = world.observer.log_of(node);
-    world.observer.map.tenures().filter(|it| Some(it.log) == log).map(|it| it.slots.count()).sum()
+    world
+        .observer
+        .map
+        .tenures()
+        .filter(|it| Some(it.log) == log)
+        .map(|it| it.slots.count())
+        .sum()
 }
 
 fn is_recovering(world: &World) -> bool {
     let map = &world.observer.map;
     let is_dead = |log| map.master_of(log).is_none();
-    map.tenures().any(|it| is_dead(it.log) || it.sources.iter().any(|source| is_dead(source.log)))
+    map.tenures()
+        .any(|it| is_dead(it.log) || it.sources.iter().any(|source| is_dead(source.log)))
 }
 
 /// Returns the ranges, once nothing has moved for five seconds.
@@ -155,7 +187,12 @@ fn await_rest(world: &mut World) -> Vec<(Slot, NodeId)> {
         }
         assert!(world.now < deadline, "slots keep moving");
     }
-    let mut ranges: Vec<_> = world.observer.map.tenures().map(|it| (it.slots.first, it.node)).collect();
+    let mut ranges: Vec<_> = world
+        .observer
+        .map
+        .tenures()
+        .map(|it| (it.slots.first, it.node))
+        .collect();
     ranges.dedup_by_key(|(_, node)| *node);
     ranges
 }

@@ -15,15 +15,29 @@ const NODES: usize = 6;
 fn a_move_does_not_queue_behind_the_cleaners() {
     saturated(|world| {
         let healths = healths(world);
-        assert!(healths.iter().map(|health| health.segments_staged).sum::<u64>() > 2 * NODES as u64);
+        assert!(
+            healths
+                .iter()
+                .map(|health| health.segments_staged)
+                .sum::<u64>()
+                > 2 * NODES as u64
+        );
         let log = world.observer.log_of(0);
         let began = world.now;
         world.stop(0);
         assert!(world.run_until(SECOND * 60, |world| !world.is_running(0)));
         assert!(
-            world.observer.map.tenures().all(|tenure| Some(tenure.log) != log && tenure.sources.is_empty())
+            world
+                .observer
+                .map
+                .tenures()
+                .all(|tenure| Some(tenure.log) != log && tenure.sources.is_empty())
         );
-        assert!(world.now - began < SECOND * 9, "it took {:?}", world.now - began);
+        assert!(
+            world.now - began < SECOND * 9,
+            "it took {:?}",
+            world.now - began
+        );
     });
 }
 
@@ -33,23 +47,34 @@ fn small_files_are_deleted_as_fast_as_they_are_made() {
         let healths = healths(world);
         let needed = healths.iter().map(|health| health.segments).sum::<u64>() * COPIES as u64;
         let files: u64 = healths.iter().map(|health| health.replicas).sum();
-        assert!(files < needed + needed / 5, "{files} files, and {needed} are needed");
+        assert!(
+            files < needed + needed / 5,
+            "{files} files, and {needed} are needed"
+        );
     });
 }
 
 #[test]
 fn a_node_that_is_hot_and_full_gives_its_heat_away_first() {
-    let setup = |seed| Setup { rebalance: true, slots_used: 60, cold_keys: 120, ..Setup::plain(seed, NODES) };
+    let setup = |seed| Setup {
+        rebalance: true,
+        slots_used: 60,
+        cold_keys: 120,
+        ..Setup::plain(seed, NODES)
+    };
     play_with(setup, |world| {
         // The balancer is kept waiting until the node is both.
         world.obstruct(Fate::Lost, FOREVER, |packet| {
             matches!(packet.message, Message::Node(ToNode::WantLoads { .. }))
         });
         world.run_for(SECOND * 5);
-        let Subject { master: node, log, .. } = world.subject();
-        let is_given = move |tenure: &&Tenure| tenure.sources.iter().any(|source| source.log == log);
-        let mut keys =
-            world.keys(|key| key.kind == KeyKind::Cold && world.observer.owner(key.slot) == Some(node));
+        let Subject {
+            master: node, log, ..
+        } = world.subject();
+        let is_given =
+            move |tenure: &&Tenure| tenure.sources.iter().any(|source| source.log == log);
+        let mut keys = world
+            .keys(|key| key.kind == KeyKind::Cold && world.observer.owner(key.slot) == Some(node));
         for &key in &keys {
             let command = Command::Set(world.workload.values.issue(800));
             let client = world.begin(&[Request { key, command }]);
@@ -68,9 +93,15 @@ fn a_node_that_is_hot_and_full_gives_its_heat_away_first() {
                 break;
             }
         }
-        let hot: Vec<_> = keys.iter().map(|&key| world.workload.keys[key].slot).collect();
+        let hot: Vec<_> = keys
+            .iter()
+            .map(|&key| world.workload.keys[key].slot)
+            .collect();
         for tenure in world.observer.map.tenures().filter(is_given) {
-            assert!(tenure.slots.iter().all(|slot| hot.contains(&slot)), "{tenure:?} is not hot");
+            assert!(
+                tenure.slots.iter().all(|slot| hot.contains(&slot)),
+                "{tenure:?} is not hot"
+            );
         }
     });
 }
@@ -98,5 +129,11 @@ fn saturated(script: impl Fn(&mut World)) {
 }
 
 fn healths(world: &mut World) -> Vec<Health> {
-    world.status().expect("a coordinator answers").nodes.iter().filter_map(|node| node.health).collect()
+    world
+        .status()
+        .expect("a coordinator answers")
+        .nodes
+        .iter()
+        .filter_map(|node| node.health)
+        .collect()
 }

@@ -37,7 +37,10 @@ pub fn play_with(setup: impl Fn(u64) -> Setup, script: impl Fn(&mut World)) {
 }
 
 /// The script gets a healthy cluster with every key written, and must leave one that can recover.
-pub fn try_play(setup: impl Fn(u64) -> Setup, script: impl Fn(&mut World)) -> Result<(), (u64, Failure)> {
+pub fn try_play(
+    setup: impl Fn(u64) -> Setup,
+    script: impl Fn(&mut World),
+) -> Result<(), (u64, Failure)> {
     let run = |seed| {
         let result = run_script(setup(seed), |world| {
             world.await_service();
@@ -53,7 +56,9 @@ pub fn try_play(setup: impl Fn(u64) -> Setup, script: impl Fn(&mut World)) -> Re
         result.map(drop).map_err(|failure| (seed, failure))
     };
     match std::env::var("TRACE_SEED") {
-        Ok(seed) => traced(tracing::Level::DEBUG, || run(seed.parse().expect("a number"))),
+        Ok(seed) => traced(tracing::Level::DEBUG, || {
+            run(seed.parse().expect("a number"))
+        }),
         Err(_) => (0..SEEDS).try_for_each(run),
     }
 }
@@ -87,14 +92,27 @@ impl Stage for World {
     }
 
     fn subject_of(&mut self, key: usize) -> Subject {
-        let master = self.observer.owner(self.workload.keys[key].slot).expect("the key has a master");
+        let master = self
+            .observer
+            .owner(self.workload.keys[key].slot)
+            .expect("the key has a master");
         let log = self.observer.log_of(master).expect("a master has a log");
-        let backups = self.observer.backups(self.observer.head(log).expect("it has a head"));
-        Subject { key, master, log, backups: backups.try_into().expect("it has three backups") }
+        let backups = self
+            .observer
+            .backups(self.observer.head(log).expect("it has a head"));
+        Subject {
+            key,
+            master,
+            log,
+            backups: backups.try_into().expect("it has three backups"),
+        }
     }
 
     fn new_value(&mut self, key: usize) -> Request {
-        Request { key, command: Command::Set(self.workload.values.issue(16)) }
+        Request {
+            key,
+            command: Command::Set(self.workload.values.issue(16)),
+        }
     }
 
     fn set(&mut self, key: usize) {
@@ -104,7 +122,10 @@ impl Stage for World {
     }
 
     fn delete(&mut self, key: usize) {
-        let client = self.begin(&[Request { key, command: Command::Delete }]);
+        let client = self.begin(&[Request {
+            key,
+            command: Command::Delete,
+        }]);
         self.finish(client, SECOND * 20);
     }
 
@@ -119,7 +140,13 @@ impl Stage for World {
     }
 
     fn fill_heads(&mut self, subject: Subject, heads: u64) {
-        let head = |world: &World| world.observer.head(subject.log).expect("it has a head").opened_at;
+        let head = |world: &World| {
+            world
+                .observer
+                .head(subject.log)
+                .expect("it has a head")
+                .opened_at
+        };
         for _ in 0..heads {
             let first = head(self);
             while head(self) == first {
@@ -132,12 +159,18 @@ impl Stage for World {
 
     fn add_traffic(&mut self) {
         for stubborn in [false, false, true] {
-            self.add_load(Habits { pause_max: SECOND / 20, patience: SECOND, pipeline_max: 4, stubborn });
+            self.add_load(Habits {
+                pause_max: SECOND / 20,
+                patience: SECOND,
+                pipeline_max: 4,
+                stubborn,
+            });
         }
     }
 
     fn await_sent(&mut self, wanted: impl FnMut(&Packet) -> bool) -> Packet {
-        self.run_until_sent(SECOND * 20, wanted).expect("the awaited message is sent")
+        self.run_until_sent(SECOND * 20, wanted)
+            .expect("the awaited message is sent")
     }
 
     fn await_death(&mut self, log: LogId) {
@@ -147,14 +180,19 @@ impl Stage for World {
     fn await_heir(&mut self, subject: Subject) -> Id {
         let slot = self.workload.keys[subject.key].slot;
         let has_heir = |world: &World| {
-            world.observer.map.tenure_of(slot).is_some_and(|tenure| tenure.log != subject.log)
+            world
+                .observer
+                .map
+                .tenure_of(slot)
+                .is_some_and(|tenure| tenure.log != subject.log)
         };
         assert!(self.run_until(SECOND * 20, has_heir));
         self.observer.owner(slot).expect("it has just been named")
     }
 
     fn cut_all_power(&mut self) {
-        (0..self.setup.machines + self.setup.coordinators).for_each(|machine| self.cut_power(machine));
+        (0..self.setup.machines + self.setup.coordinators)
+            .for_each(|machine| self.cut_power(machine));
     }
 
     fn active_coordinator(&self) -> Id {

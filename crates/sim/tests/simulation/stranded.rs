@@ -23,7 +23,11 @@ fn a_master_that_reaches_only_two_backups_loses_its_slots_for_good() {
 fn master_reaches_only(count: usize, world: &mut World) {
     let subject = world.subject();
     let master = subject.master;
-    let unreached: Vec<Id> = world.nodes().filter(|&node| node != master).skip(count).collect();
+    let unreached: Vec<Id> = world
+        .nodes()
+        .filter(|&node| node != master)
+        .skip(count)
+        .collect();
     world.add_traffic();
     world.obstruct(Fate::Lost, FOREVER, move |packet| {
         packet.from == master && unreached.contains(&packet.to)
@@ -40,9 +44,14 @@ fn master_reaches_only(count: usize, world: &mut World) {
 fn two_masters_that_reach_only_each_other_are_recovered() {
     play(8, |world| {
         let subject = world.subject();
-        let other = world.nodes().find(|node| *node != subject.master && !subject.backups.contains(node));
-        let (master, other, nodes) =
-            (subject.master, other.expect("there are more than four nodes"), world.nodes());
+        let other = world
+            .nodes()
+            .find(|node| *node != subject.master && !subject.backups.contains(node));
+        let (master, other, nodes) = (
+            subject.master,
+            other.expect("there are more than four nodes"),
+            world.nodes(),
+        );
         // One is cut off sooner, and so is back in its next life to answer for the other's log.
         world.obstruct(Fate::Lost, FOREVER, move |packet| {
             packet.from == other && nodes.contains(&packet.to) && packet.to != master
@@ -64,7 +73,11 @@ fn no_slots_are_moved_between_nodes_that_do_not_reach_each_other() {
         world.drain(0, false);
         world.run_for(SECOND * 10);
         assert!(
-            world.observer.map.tenures().all(|tenure| world.observer.owner(tenure.slots.first) != Some(0))
+            world
+                .observer
+                .map
+                .tenures()
+                .all(|tenure| world.observer.owner(tenure.slots.first) != Some(0))
         );
         world.read_keys(|_| true);
         assert_eq!(world.observer.deaths, []);
@@ -77,14 +90,24 @@ fn no_slots_are_moved_off_a_master_that_has_just_lost_its_backups() {
     play(6, |world| {
         let subject = world.subject();
         world.drain(subject.master, false);
-        world.await_sent(|packet| matches!(packet.message, Message::Node(ToNode::WantLoads { .. })));
+        world
+            .await_sent(|packet| matches!(packet.message, Message::Node(ToNode::WantLoads { .. })));
         let side = world.nodes().filter(|node| !subject.backups.contains(node));
         split(world, side.collect());
         let write = world.new_value(subject.key);
         world.begin_at(subject.master, write);
         world.run_for(SECOND * 3);
-        assert!(world.observer.map.tenures().all(|tenure| tenure.sources.is_empty()));
-        assert!(matches!(world.try_get_at(subject.master, subject.key), Some(Reply::Bulk(_))));
+        assert!(
+            world
+                .observer
+                .map
+                .tenures()
+                .all(|tenure| tenure.sources.is_empty())
+        );
+        assert!(matches!(
+            world.try_get_at(subject.master, subject.key),
+            Some(Reply::Bulk(_))
+        ));
     });
 }
 
@@ -103,7 +126,11 @@ fn reads_go_on_without_a_break_when_no_master_reaches_three_backups() {
 #[test]
 fn reads_go_on_without_a_break_when_three_machines_are_left_and_a_link_fails() {
     play(4, |world| {
-        let subject @ Subject { master, backups: [dead, near, _], .. } = world.subject();
+        let subject @ Subject {
+            master,
+            backups: [dead, near, _],
+            ..
+        } = world.subject();
         world.kill(dead);
         world.run_for(SECOND * 3);
         split(world, vec![master, near]);
@@ -114,7 +141,10 @@ fn reads_go_on_without_a_break_when_three_machines_are_left_and_a_link_fails() {
 fn serves_reads_without_a_break(world: &mut World, subject: Subject) {
     world.run_for(SECOND * 6);
     for _ in 0..100 {
-        assert!(matches!(world.try_get_at(subject.master, subject.key), Some(Reply::Bulk(_))));
+        assert!(matches!(
+            world.try_get_at(subject.master, subject.key),
+            Some(Reply::Bulk(_))
+        ));
         world.run_for(SECOND / 20);
     }
 }
@@ -163,12 +193,19 @@ fn a_lost_piece_is_soon_sent_again_when_a_source_is_read_a_second_time() {
     play_with(races::setup, |world| {
         let first = world.subject();
         world.obstruct(Fate::Lost, FOREVER, |packet| {
-            matches!(packet.message, Message::Coordinator(ToCoordinator::DropSources { .. }))
+            matches!(
+                packet.message,
+                Message::Coordinator(ToCoordinator::DropSources { .. })
+            )
         });
         world.kill(first.master);
         world.read_keys(|_| true);
         world.run_for(SECOND * 10);
-        let segments = world.observer.digest(first.log).expect("it has a head").segments;
+        let segments = world
+            .observer
+            .digest(first.log)
+            .expect("it has a head")
+            .segments;
         let lost = segments.first().expect("the log is long").id;
         world.obstruct(Fate::Lost, SECOND / 2, move |packet| {
             matches!(packet.message, Message::Master(ToMaster::Piece { source, segment, .. }) if (source, segment) == (first.log, lost))
@@ -177,7 +214,14 @@ fn a_lost_piece_is_soon_sent_again_when_a_source_is_read_a_second_time() {
         world.kill(heir);
         world.run_for(SECOND * 2);
         let status = world.status().expect("a coordinator answers");
-        assert_eq!(status.nodes.iter().map(|node| node.slots_served).sum::<usize>(), SLOT_COUNT);
+        assert_eq!(
+            status
+                .nodes
+                .iter()
+                .map(|node| node.slots_served)
+                .sum::<usize>(),
+            SLOT_COUNT
+        );
     });
 }
 
@@ -206,7 +250,8 @@ fn a_move_ends_although_its_two_sides_cannot_reach_each_other() {
 fn a_recovery_ends_although_the_heir_cannot_reach_the_dead_masters_lender() {
     play(8, |world| {
         let lender = world.subject();
-        let block_loans = move |packet: &Packet| matches!(packet.message, Message::Master(ToMaster::Lent(_)));
+        let block_loans =
+            move |packet: &Packet| matches!(packet.message, Message::Master(ToMaster::Lent(_)));
         world.obstruct(Fate::Lost, FOREVER, block_loans);
         world.drain(lender.master, false);
         world.await_heir(lender);
@@ -240,9 +285,12 @@ fn slots_that_are_handed_on_keep_the_writes_of_their_first_heir() {
 fn slots_that_are_handed_on_survive_the_death_of_either_side() {
     play_with(crowdable, |world| {
         let (heir, thawed) = strand_an_heir(world);
-        let borrow =
-            world.await_sent(|packet| matches!(packet.message, Message::Master(ToMaster::Borrow(_))));
-        let (delay, victim) = (world.rng.u32(..20), if world.rng.bool() { heir } else { borrow.from });
+        let borrow = world
+            .await_sent(|packet| matches!(packet.message, Message::Master(ToMaster::Borrow(_))));
+        let (delay, victim) = (
+            world.rng.u32(..20),
+            if world.rng.bool() { heir } else { borrow.from },
+        );
         world.run_for(SECOND / 1000 * delay);
         world.kill(victim);
         world.start_after(victim, SECOND / 1000);
@@ -254,7 +302,10 @@ fn slots_that_are_handed_on_survive_the_death_of_either_side() {
 
 /// The growth limit is off, so that one master can be filled while the others have room.
 pub fn crowdable(seed: u64) -> Setup {
-    Setup { absorb: 0, ..small_memories(seed) }
+    Setup {
+        absorb: 0,
+        ..small_memories(seed)
+    }
 }
 
 /// The next owners have the dead log's values long before those that have replaced them.
@@ -275,13 +326,19 @@ pub fn first_heir_is_slow_to_lend(world: &mut World) {
 fn strand_an_heir(world: &mut World) -> (Id, Vec<usize>) {
     let cold = world.keys(|key| key.kind == KeyKind::Cold);
     let keys_of = |world: &World, master| -> Vec<usize> {
-        let is_its = |key: &usize| world.observer.owner(world.workload.keys[*key].slot) == Some(master);
+        let is_its =
+            |key: &usize| world.observer.owner(world.workload.keys[*key].slot) == Some(master);
         cold.iter().copied().filter(is_its).collect()
     };
     let subject = world.subject_of(cold[0]);
-    let inherited: Vec<usize> = keys_of(world, subject.master).into_iter().take(70).collect();
+    let inherited: Vec<usize> = keys_of(world, subject.master)
+        .into_iter()
+        .take(70)
+        .collect();
     let own: Vec<Vec<usize>> = world.nodes().map(|node| keys_of(world, node)).collect();
-    inherited.iter().for_each(|&key| assert!(grow(world, subject.master, key)));
+    inherited
+        .iter()
+        .for_each(|&key| assert!(grow(world, subject.master, key)));
 
     world.obstruct(Fate::Lost, FOREVER, |packet| {
         matches!(packet.message, Message::Backup(ToBackup::Split { .. }))
@@ -290,10 +347,16 @@ fn strand_an_heir(world: &mut World) -> (Id, Vec<usize>) {
     let heir = world.await_heir(subject);
     world.run_for(SECOND);
     let heirs_keys = keys_of(world, heir);
-    let thawed: Vec<usize> =
-        inherited.into_iter().filter(|key| heirs_keys.contains(key)).step_by(3).collect();
+    let thawed: Vec<usize> = inherited
+        .into_iter()
+        .filter(|key| heirs_keys.contains(key))
+        .step_by(3)
+        .collect();
     thawed.iter().for_each(|&key| world.set(key));
-    assert!(!own[heir].iter().all(|&key| grow(world, heir, key)), "it should be full");
+    assert!(
+        !own[heir].iter().all(|&key| grow(world, heir, key)),
+        "it should be full"
+    );
     world.heal_network();
     (heir, thawed)
 }
@@ -301,7 +364,10 @@ fn strand_an_heir(world: &mut World) -> (Id, Vec<usize>) {
 /// Returns whether there was room.
 fn grow(world: &mut World, master: Id, key: usize) -> bool {
     let command = Command::Set(world.workload.values.issue(800));
-    !world.try_at(master, Request { key, command }).as_ref().is_some_and(Reply::is_refusal)
+    !world
+        .try_at(master, Request { key, command })
+        .as_ref()
+        .is_some_and(Reply::is_refusal)
 }
 
 /// Each key has a client to itself, so that one that is held does not keep the others from being tried.
@@ -312,5 +378,8 @@ fn read_at_once(world: &mut World, keys: &[usize]) {
 }
 
 fn delete_cold_keys(world: &mut World) {
-    world.keys(|key| key.kind == KeyKind::Cold).into_iter().for_each(|key| world.delete(key));
+    world
+        .keys(|key| key.kind == KeyKind::Cold)
+        .into_iter()
+        .for_each(|key| world.delete(key));
 }

@@ -92,7 +92,9 @@ impl Segment {
     }
 
     fn passes_over(&self, holder: Addr, now: Time) -> bool {
-        self.failures.iter().any(|&(failed, until)| failed == holder && now < until)
+        self.failures
+            .iter()
+            .any(|&(failed, until)| failed == holder && now < until)
             || now < self.others_until && self.senders.contains(&holder)
     }
 }
@@ -113,7 +115,10 @@ impl Reading {
         let mut reading = Reading {
             log,
             missing: segments.clone(),
-            segments: segments.into_iter().map(|info| (info.id, segment(info))).collect(),
+            segments: segments
+                .into_iter()
+                .map(|info| (info.id, segment(info)))
+                .collect(),
             readers: BTreeMap::new(),
             ready: BTreeSet::new(),
             census_revision: None,
@@ -176,20 +181,30 @@ impl Reading {
         if self.census_revision.replace(census.revision) == Some(census.revision) {
             return;
         }
-        self.readers.values_mut().for_each(|reader| reader.holds.clear());
+        self.readers
+            .values_mut()
+            .for_each(|reader| reader.holds.clear());
         for segment in self.segments.values_mut() {
-            segment.holders = census.holders(segment.info).map(|(answer, _)| answer.addr).collect();
+            segment.holders = census
+                .holders(segment.info)
+                .map(|(answer, _)| answer.addr)
+                .collect();
             segment.holders.dedup();
             for &holder in &segment.holders {
                 let holds = &mut self.readers.entry(holder).or_default().holds;
                 holds.extend((!segment.wanted_by.is_empty()).then(|| segment.rank()));
             }
         }
-        let unheld = self.segments.values().filter(|segment| segment.holders.is_empty());
+        let unheld = self
+            .segments
+            .values()
+            .filter(|segment| segment.holders.is_empty());
         self.missing = unheld.map(|segment| segment.info).collect();
         for (addr, reader) in &mut self.readers {
             reader.order.take_if(|order| {
-                self.segments.get(&order.segment).is_none_or(|segment| !segment.holders.contains(addr))
+                self.segments
+                    .get(&order.segment)
+                    .is_none_or(|segment| !segment.holders.contains(addr))
             });
         }
         self.ready.extend(self.readers.keys());
@@ -198,7 +213,9 @@ impl Reading {
     /// The tenure has been sent its manifest, and will say what it lacks.
     pub fn expect_answer(&mut self, tenure: TenureId, turn: &Turn) {
         if !self.answered.contains_key(&tenure) {
-            self.expected.entry(tenure).or_insert(turn.now + turn.config.timing.renewal());
+            self.expected
+                .entry(tenure)
+                .or_insert(turn.now + turn.config.timing.renewal());
         }
     }
 
@@ -212,9 +229,12 @@ impl Reading {
         self.expected.remove(&tenure);
         lacking.sort_unstable();
         let last = self.answered.remove(&tenure);
-        let lacked = last.inspect(|last| self.time_trips(last, &lacking)).map(|last| last.lacking);
+        let lacked = last
+            .inspect(|last| self.time_trips(last, &lacking))
+            .map(|last| last.lacking);
         // Each master says this ten times a second, of thousands of segments: too many to look up.
-        let (mut ids, mut lacked_now, mut last_to_come) = (lacking.iter().peekable(), Vec::new(), None);
+        let (mut ids, mut lacked_now, mut last_to_come) =
+            (lacking.iter().peekable(), Vec::new(), None);
         for (id, segment) in &mut self.segments {
             while ids.next_if(|&unknown| unknown < id).is_some() {}
             match ids.next_if_eq(&id) {
@@ -228,13 +248,23 @@ impl Reading {
         let is_lost = |sent_at| sent_at + patience <= horizon;
         let mut under_way = Vec::new();
         let knows_all = lacked_now.len() == lacking.len();
-        self.reach = self.reach.min(window_end(&lacked_now, self.partitions.len()));
+        self.reach = self
+            .reach
+            .min(window_end(&lacked_now, self.partitions.len()));
         for segment in lacked_now {
             if (lacked.is_none() || segment.sent_at.is_none_or(is_lost))
                 && !segment.wanted_by.contains(&tenure)
             {
-                for &holder in segment.holders.iter().filter(|_| segment.wanted_by.is_empty()) {
-                    self.readers.entry(holder).or_default().holds.insert(segment.rank());
+                for &holder in segment
+                    .holders
+                    .iter()
+                    .filter(|_| segment.wanted_by.is_empty())
+                {
+                    self.readers
+                        .entry(holder)
+                        .or_default()
+                        .holds
+                        .insert(segment.rank());
                 }
                 segment.wanted_by.push(tenure);
                 if lacked.is_some() {
@@ -242,10 +272,19 @@ impl Reading {
                 }
             }
             // While it is wanted, its last sending was to others, perhaps long ago, or is taken for lost.
-            let sent_at = segment.sent_at.filter(|_| !segment.wanted_by.contains(&tenure));
+            let sent_at = segment
+                .sent_at
+                .filter(|_| !segment.wanted_by.contains(&tenure));
             under_way.extend(sent_at.map(|at| (segment.info.id, at)));
         }
-        self.answered.insert(tenure, Answer { at: turn.now, lacking: lacking.len(), under_way });
+        self.answered.insert(
+            tenure,
+            Answer {
+                at: turn.now,
+                lacking: lacking.len(),
+                under_way,
+            },
+        );
         if lacked.is_none() {
             self.ready.extend(self.readers.keys());
         }
@@ -253,41 +292,68 @@ impl Reading {
     }
 
     pub fn split_done(&mut self, backup: Addr, id: SegmentId, sent: bool, turn: &mut Turn) {
-        let running = self.readers.get(&backup).and_then(|reader| reader.order.as_ref());
+        let running = self
+            .readers
+            .get(&backup)
+            .and_then(|reader| reader.order.as_ref());
         let was_overdue = running.is_some_and(|order| {
             order.segment == id && self.segments.contains_key(&id) && self.is_overdue(order, turn)
         });
-        let (Some(reader), Some(segment)) = (self.readers.get_mut(&backup), self.segments.get_mut(&id))
+        let (Some(reader), Some(segment)) =
+            (self.readers.get_mut(&backup), self.segments.get_mut(&id))
         else {
             return;
         };
-        let Some(order) = reader.order.take_if(|order| order.segment == id) else { return };
+        let Some(order) = reader.order.take_if(|order| order.segment == id) else {
+            return;
+        };
         self.ready.insert(backup);
         if !sent {
             segment.failures.retain(|&(other, _)| other != backup);
-            segment.failures.push((backup, turn.now + turn.config.timing.failure_timeout));
+            segment
+                .failures
+                .push((backup, turn.now + turn.config.timing.failure_timeout));
             return self.ready.extend(&segment.holders);
         }
         reader.is_slow = was_overdue;
         self.have_read.insert(backup);
-        self.finished =
-            (self.finished.0 + u64::from(segment.info.length), self.finished.1 + (turn.now - order.given));
-        segment
-            .wanted_by
-            .retain(|&tenure| order.partitions.iter().all(|partition| partition.tenure != tenure));
+        self.finished = (
+            self.finished.0 + u64::from(segment.info.length),
+            self.finished.1 + (turn.now - order.given),
+        );
+        segment.wanted_by.retain(|&tenure| {
+            order
+                .partitions
+                .iter()
+                .all(|partition| partition.tenure != tenure)
+        });
         segment.sent_at = Some(turn.now);
         segment.senders.retain(|&other| other != backup);
-        if segment.holders.iter().all(|holder| *holder == backup || segment.senders.contains(holder)) {
+        if segment
+            .holders
+            .iter()
+            .all(|holder| *holder == backup || segment.senders.contains(holder))
+        {
             segment.senders.clear();
         }
         segment.senders.push(backup);
-        for &holder in segment.holders.iter().filter(|_| segment.wanted_by.is_empty()) {
+        for &holder in segment
+            .holders
+            .iter()
+            .filter(|_| segment.wanted_by.is_empty())
+        {
             let rival = self.readers.entry(holder).or_default();
             rival.holds.remove(&segment.rank());
             if let Some(lost) = rival.order.take_if(|other| other.segment == id) {
                 rival.is_slow |= lost.given < order.given;
                 self.ready.insert(holder);
-                turn.out.send(holder, ToBackup::CancelSplit { log: self.log, segment: id });
+                turn.out.send(
+                    holder,
+                    ToBackup::CancelSplit {
+                        log: self.log,
+                        segment: id,
+                    },
+                );
             }
         }
     }
@@ -302,21 +368,35 @@ impl Reading {
         }
         for addr in std::mem::take(&mut self.ready) {
             if self.readers[&addr].order.is_none() {
-                let order = self.choose(addr, turn).and_then(|id| self.order(id, turn.now));
+                let order = self
+                    .choose(addr, turn)
+                    .and_then(|id| self.order(id, turn.now));
                 self.readers.entry(addr).or_default().order = order;
             }
             let order = self.readers.entry(addr).or_default().order.as_mut();
             if let Some(order) = order.filter(|order| turn.now >= order.repeat_at) {
                 order.repeat_at = turn.now + turn.config.timing.failure_timeout;
-                let (segment, partitions) = (self.segments[&order.segment].info, order.partitions.clone());
-                turn.out.send(addr, ToBackup::Split { log: self.log, segment, partitions });
+                let (segment, partitions) =
+                    (self.segments[&order.segment].info, order.partitions.clone());
+                turn.out.send(
+                    addr,
+                    ToBackup::Split {
+                        log: self.log,
+                        segment,
+                        partitions,
+                    },
+                );
             }
         }
     }
 
     /// Learns from the pieces that have come since a tenure's `last` answer.
     fn time_trips(&mut self, last: &Answer, lacking: &[SegmentId]) {
-        for &(_, sent_at) in last.under_way.iter().filter(|(id, _)| lacking.binary_search(id).is_err()) {
+        for &(_, sent_at) in last
+            .under_way
+            .iter()
+            .filter(|(id, _)| lacking.binary_search(id).is_err())
+        {
             self.usual_trip = (self.usual_trip * 3 + (last.at - sent_at)) / 4;
         }
     }
@@ -330,19 +410,33 @@ impl Reading {
             .copied()
             .collect();
         // The others have died since they asked.
-        *wanted_by = partitions.iter().map(|partition| partition.tenure).collect();
-        (!partitions.is_empty()).then_some(Order { segment: id, partitions, given: now, repeat_at: now })
+        *wanted_by = partitions
+            .iter()
+            .map(|partition| partition.tenure)
+            .collect();
+        (!partitions.is_empty()).then_some(Order {
+            segment: id,
+            partitions,
+            given: now,
+            repeat_at: now,
+        })
     }
 }
 
 /// The oldest segment in the window of an heir that lacks these.
 fn window_end(lacked: &[&mut Segment], heirs: usize) -> Seq {
-    let bytes: u64 = lacked.iter().map(|segment| u64::from(segment.info.length)).sum();
+    let bytes: u64 = lacked
+        .iter()
+        .map(|segment| u64::from(segment.info.length))
+        .sum();
     let window = WINDOW_BYTES * heirs as u64;
     if bytes <= window {
         return Seq(0);
     }
-    let mut seqs: Vec<Seq> = lacked.iter().map(|segment| segment.info.highest_seq).collect();
+    let mut seqs: Vec<Seq> = lacked
+        .iter()
+        .map(|segment| segment.info.highest_seq)
+        .collect();
     let outside = (seqs.len() - 1) as f64 * (1.0 - window as f64 / bytes as f64);
     *seqs.select_nth_unstable(outside as usize).1
 }

@@ -21,7 +21,11 @@ pub fn replace(folder: &Path, model: &Path) -> Result<()> {
     for entry in fs::read_dir(model)? {
         let entry = entry?;
         let (from, to) = (entry.path(), folder.join(entry.file_name()));
-        match if from.is_dir() { replace(&to, &from) } else { fs::copy(from, to).map(drop) } {
+        match if from.is_dir() {
+            replace(&to, &from)
+        } else {
+            fs::copy(from, to).map(drop)
+        } {
             Err(error) if error.kind() == ErrorKind::NotFound => {}
             result => result?,
         }

@@ -17,8 +17,10 @@ pub struct Firewall(());
 impl Firewall {
     /// Packets are dropped as they arrive, so that their sender notices nothing.
     pub fn install() -> Result<Firewall> {
-        nft(&format!("add table {TABLE}; add chain {TABLE} cuts {{ type filter hook input priority 0; }}"))
-            .context("cutting the network needs nft, and the right to use it")?;
+        nft(&format!(
+            "add table {TABLE}; add chain {TABLE} cuts {{ type filter hook input priority 0; }}"
+        ))
+        .context("cutting the network needs nft, and the right to use it")?;
         Ok(Firewall(()))
     }
 
@@ -31,16 +33,31 @@ impl Firewall {
                 .collect::<Vec<_>>()
                 .join(",")
         };
-        let rule_start =
-            format!("add rule {TABLE} cuts meta time < {}", (UNIX_EPOCH.elapsed()? + RULE_LIFE).as_secs());
-        let rule =
-            |from, to| format!("; {rule_start} ip saddr {{ {} }} ip daddr {{ {} }} drop", ips(from), ips(to));
+        let rule_start = format!(
+            "add rule {TABLE} cuts meta time < {}",
+            (UNIX_EPOCH.elapsed()? + RULE_LIFE).as_secs()
+        );
+        let rule = |from, to| {
+            format!(
+                "; {rule_start} ip saddr {{ {} }} ip daddr {{ {} }} drop",
+                ips(from),
+                ips(to)
+            )
+        };
         let mut script = format!("flush chain {TABLE} cuts");
         for fault in faults {
             match fault {
                 Fault::Cut { from, to, .. } if from.is_empty() || to.is_empty() => {}
-                Fault::Cut { from, to, both_ways: true } => script += &(rule(from, to) + &rule(to, from)),
-                Fault::Cut { from, to, both_ways: false } => script += &rule(from, to),
+                Fault::Cut {
+                    from,
+                    to,
+                    both_ways: true,
+                } => script += &(rule(from, to) + &rule(to, from)),
+                Fault::Cut {
+                    from,
+                    to,
+                    both_ways: false,
+                } => script += &rule(from, to),
                 _ => {}
             }
         }
@@ -58,6 +75,10 @@ impl Drop for Firewall {
 
 fn nft(script: &str) -> Result<()> {
     let output = Command::new("nft").arg(script).output()?;
-    ensure!(output.status.success(), "nft: {}", String::from_utf8_lossy(&output.stderr).trim());
+    ensure!(
+        output.status.success(),
+        "nft: {}",
+        String::from_utf8_lossy(&output.stderr).trim()
+    );
     Ok(())
 }

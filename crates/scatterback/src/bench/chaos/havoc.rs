@@ -28,9 +28,21 @@ pub struct Havoc<'a> {
 }
 
 impl<'a> Havoc<'a> {
-    pub fn new(cluster: &'a mut Cluster, began: Instant, partitions: bool, rng: Rng) -> Result<Havoc<'a>> {
+    pub fn new(
+        cluster: &'a mut Cluster,
+        began: Instant,
+        partitions: bool,
+        rng: Rng,
+    ) -> Result<Havoc<'a>> {
         let firewall = partitions.then(Firewall::install).transpose()?;
-        Ok(Havoc { counts: BTreeMap::new(), slowest_healing: Duration::ZERO, cluster, firewall, began, rng })
+        Ok(Havoc {
+            counts: BTreeMap::new(),
+            slowest_healing: Duration::ZERO,
+            cluster,
+            firewall,
+            began,
+            rng,
+        })
     }
 
     pub fn play(&mut self, round: &[Strike]) -> Result<()> {
@@ -40,8 +52,10 @@ impl<'a> Havoc<'a> {
             }
         }
         // An undoing sorts before a fault of the same instant.
-        let mut steps: Vec<_> =
-            round.iter().flat_map(|s| [(s.from, true, &s.fault), (s.until, false, &s.fault)]).collect();
+        let mut steps: Vec<_> = round
+            .iter()
+            .flat_map(|s| [(s.from, true, &s.fault), (s.until, false, &s.fault)])
+            .collect();
         steps.sort_by_key(|&(at, begins, _)| (at, begins));
         let (start, mut in_force) = (Instant::now(), Vec::new());
         for (at, begins, fault) in steps {
@@ -64,9 +78,12 @@ impl<'a> Havoc<'a> {
     fn begin(&mut self, fault: &Fault) -> Result<()> {
         match *fault {
             Fault::Kill(target, _) => self.cluster.kill(&[self.name(target)]),
-            Fault::KillEverything => {
-                self.cluster.kill(&self.everyone().map(|target| self.name(target)).collect::<Vec<_>>())
-            }
+            Fault::KillEverything => self.cluster.kill(
+                &self
+                    .everyone()
+                    .map(|target| self.name(target))
+                    .collect::<Vec<_>>(),
+            ),
             Fault::Pause(target) => self.cluster.pause(&self.name(target)),
             Fault::Stop(target) => self.cluster.ask_to_stop(&self.name(target)),
             Fault::Drain(target) => {
@@ -90,9 +107,9 @@ impl<'a> Havoc<'a> {
                 }
                 self.cluster.restart(&self.name(target))
             }
-            Fault::KillEverything => {
-                self.everyone().try_for_each(|target| self.undo(&Fault::Kill(target, Damage::None)))
-            }
+            Fault::KillEverything => self
+                .everyone()
+                .try_for_each(|target| self.undo(&Fault::Kill(target, Damage::None))),
             Fault::Pause(target) => self.cluster.resume(&self.name(target)),
             Fault::Stop(target) => {
                 self.cluster.kill(&[self.name(target)])?;
@@ -109,19 +126,26 @@ impl<'a> Havoc<'a> {
 
     /// Health comes with heartbeats, so the cluster must look whole for longer than one of them.
     fn await_healing(&mut self) -> Result<()> {
-        let (undone, steady) = (Instant::now(), scatterback_protocol::Timing::default().heartbeat() * 5 / 4);
+        let (undone, steady) = (
+            Instant::now(),
+            scatterback_protocol::Timing::default().heartbeat() * 5 / 4,
+        );
         let mut last_hurt = undone;
         while last_hurt.elapsed() < steady {
             sleep(Duration::from_millis(50));
             if let Some(death) = self.cluster.unasked_death() {
                 bail!(death);
             }
-            if let Err(hurt) = self.cluster.status().and_then(|status| self.is_whole(&status)) {
+            if let Err(hurt) = self
+                .cluster
+                .status()
+                .and_then(|status| self.is_whole(&status))
+            {
                 last_hurt = Instant::now();
                 if undone.elapsed() > HEALING_PATIENCE {
-                    return Err(
-                        hurt.context(format!("not whole {HEALING_PATIENCE:?} after the faults ended"))
-                    );
+                    return Err(hurt.context(format!(
+                        "not whole {HEALING_PATIENCE:?} after the faults ended"
+                    )));
                 }
             }
         }
@@ -130,25 +154,48 @@ impl<'a> Havoc<'a> {
     }
 
     fn is_whole(&mut self, status: &Status) -> Result<()> {
-        if let Some(node) = status.nodes.iter().find(|node| node.member.up && node.member.duty != Duty::Full)
+        if let Some(node) = status
+            .nodes
+            .iter()
+            .find(|node| node.member.up && node.member.duty != Duty::Full)
         {
             self.drain(node.member.profile.name.clone(), true);
             bail!("{} is {:?}", node.member.profile.name, node.member.duty);
         }
-        ensure!(status.incomplete.is_empty(), "logs are incomplete: {:?}", status.incomplete);
-        for process in self.cluster.processes().iter().filter(|process| process.role == Role::Node) {
-            let node =
-                status.nodes.iter().find(|node| node.member.profile.name == process.name && node.member.up);
-            let health =
-                node.and_then(|node| node.health).with_context(|| format!("{} is not up", process.name))?;
+        ensure!(
+            status.incomplete.is_empty(),
+            "logs are incomplete: {:?}",
+            status.incomplete
+        );
+        for process in self
+            .cluster
+            .processes()
+            .iter()
+            .filter(|process| process.role == Role::Node)
+        {
+            let node = status
+                .nodes
+                .iter()
+                .find(|node| node.member.profile.name == process.name && node.member.up);
+            let health = node
+                .and_then(|node| node.health)
+                .with_context(|| format!("{} is not up", process.name))?;
             ensure!(
                 health.takes_writes && !health.is_copying() && health.slots_waiting == 0,
                 "{} has {health:?}",
                 process.name
             );
         }
-        ensure!(status.slots_served == SLOT_COUNT, "only {} slots are served", status.slots_served);
-        if let Some(recovery) = status.recoveries.iter().find(|recovery| recovery.copied.is_none()) {
+        ensure!(
+            status.slots_served == SLOT_COUNT,
+            "only {} slots are served",
+            status.slots_served
+        );
+        if let Some(recovery) = status
+            .recoveries
+            .iter()
+            .find(|recovery| recovery.copied.is_none())
+        {
             bail!("a recovery has not ended: {recovery:?}");
         }
         Ok(())
@@ -165,19 +212,26 @@ impl<'a> Havoc<'a> {
     }
 
     fn old_disk(&self, target: Target) -> PathBuf {
-        self.cluster.processes()[target].data_dir.with_extension("old")
+        self.cluster.processes()[target]
+            .data_dir
+            .with_extension("old")
     }
 
     /// With the coordinators in trouble the request may come to nothing, or be heard late.
     fn drain(&mut self, node: String, cancel: bool) {
-        let answer = self.cluster.admin().ask(&AdminRequest::Drain { node, cancel }, Duration::ZERO);
+        let answer = self
+            .cluster
+            .admin()
+            .ask(&AdminRequest::Drain { node, cancel }, Duration::ZERO);
         if !matches!(answer, Ok(AdminReply::Done)) {
             eprintln!("  not done: {answer:?}");
         }
     }
 
     fn set_disk_rate(&self, target: Target, rate: u64) -> Result<()> {
-        let node = self.cluster.processes()[target].client_addr.context("only a node has a disk rate")?;
+        let node = self.cluster.processes()[target]
+            .client_addr
+            .context("only a node has a disk rate")?;
         let crew = Crew::of(self.cluster)?;
         block_on(async { set_disk_rate(&crew.connect().await?, node, rate).await })
     }
@@ -192,7 +246,11 @@ impl<'a> Havoc<'a> {
 
     fn announce(&mut self, fault: &Fault, begins: bool) {
         let names = |targets: &[Target]| {
-            targets.iter().map(|&target| self.name(target)).collect::<Vec<_>>().join(",")
+            targets
+                .iter()
+                .map(|&target| self.name(target))
+                .collect::<Vec<_>>()
+                .join(",")
         };
         let (kind, who) = match fault {
             Fault::Kill(target, Damage::None) => ("kill", self.name(*target)),
@@ -204,9 +262,19 @@ impl<'a> Havoc<'a> {
             Fault::Stop(target) => ("clean stop", self.name(*target)),
             Fault::Drain(target) => ("drain", self.name(*target)),
             Fault::SlowDisk(target) => ("slow disk", self.name(*target)),
-            Fault::Cut { from, to, both_ways } => {
-                ("cut", format!("{} {} {}", names(from), if *both_ways { "<->" } else { "->" }, names(to)))
-            }
+            Fault::Cut {
+                from,
+                to,
+                both_ways,
+            } => (
+                "cut",
+                format!(
+                    "{} {} {}",
+                    names(from),
+                    if *both_ways { "<->" } else { "->" },
+                    names(to)
+                ),
+            ),
         };
         *self.counts.entry(kind).or_default() += u32::from(begins);
         let time = humantime::format_rfc3339_millis(std::time::SystemTime::now());

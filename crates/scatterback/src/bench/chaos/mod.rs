@@ -68,7 +68,11 @@ impl Chaos {
             nodes: rng.usize(7..=9),
             memory_bytes: MEMORY_BYTES,
             segment_bytes: (64 << 10) << rng.u32(0..3),
-            durability: if rng.u32(..4) == 0 { Durability::Memory } else { Durability::Disk },
+            durability: if rng.u32(..4) == 0 {
+                Durability::Memory
+            } else {
+                Durability::Disk
+            },
             store: self.store,
             rebalance: rng.u32(..4) > 0,
             tls: self.tls,
@@ -89,7 +93,12 @@ impl Chaos {
         print_report(&scratch.finish(result)?, self.json)
     }
 
-    fn torment(&self, cluster: &mut Cluster, shape: String, mut rng: fastrand::Rng) -> Result<Report> {
+    fn torment(
+        &self,
+        cluster: &mut Cluster,
+        shape: String,
+        mut rng: fastrand::Rng,
+    ) -> Result<Report> {
         let crew = Crew::of(cluster)?;
         let ballast = Keys::weighing("ballast", BALLAST_BYTES, Sizes(100, 4000), Vec::new());
         crew.load(&ballast)?;
@@ -121,7 +130,8 @@ impl Chaos {
         });
         let totals = faults.and(totals)?;
         crew.check(&ballast)?;
-        let (seconds, slowest_healing_ms) = (began.elapsed().as_secs(), havoc.slowest_healing.as_millis());
+        let (seconds, slowest_healing_ms) =
+            (began.elapsed().as_secs(), havoc.slowest_healing.as_millis());
         Ok(Report {
             seed: self.seed,
             seconds,
@@ -135,8 +145,16 @@ impl Chaos {
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let faults: Vec<_> = self.faults.iter().map(|(fault, count)| format!("{count} {fault}")).collect();
-        writeln!(f, "Seed {} is clean after {} s, with {}", self.seed, self.seconds, self.cluster)?;
+        let faults: Vec<_> = self
+            .faults
+            .iter()
+            .map(|(fault, count)| format!("{count} {fault}"))
+            .collect();
+        writeln!(
+            f,
+            "Seed {} is clean after {} s, with {}",
+            self.seed, self.seconds, self.cluster
+        )?;
         writeln!(f, "  faults      {}", faults.join(", "))?;
         writeln!(
             f,

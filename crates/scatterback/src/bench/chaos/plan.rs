@@ -58,12 +58,23 @@ pub struct Planner {
 
 impl Planner {
     pub fn new(processes: &[Process], partitions: bool, mut rng: Rng) -> Planner {
-        let with =
-            |role| (0..processes.len()).filter(|&index| processes[index].role == role).collect::<Vec<_>>();
-        let (nodes, coordinators, stores) = (with(Role::Node), with(Role::Coordinator), with(Role::Store));
+        let with = |role| {
+            (0..processes.len())
+                .filter(|&index| processes[index].role == role)
+                .collect::<Vec<_>>()
+        };
+        let (nodes, coordinators, stores) =
+            (with(Role::Node), with(Role::Coordinator), with(Role::Store));
         let mut bad_disks = rng.choose_multiple(nodes.iter().copied(), 2);
         bad_disks.extend(rng.choice(&stores));
-        Planner { nodes, coordinators, stores, bad_disks, partitions, rng }
+        Planner {
+            nodes,
+            coordinators,
+            stores,
+            bad_disks,
+            partitions,
+            rng,
+        }
     }
 
     pub fn next_round(&mut self) -> Vec<Strike> {
@@ -88,7 +99,11 @@ impl Planner {
 
     /// The later ones come at the same instant, or in the middle of the first's recovery.
     fn together(&mut self, targets: Vec<Target>) -> Vec<Strike> {
-        let gap = if self.rng.u32(..3) == 0 { Duration::ZERO } else { self.between(5, 700) };
+        let gap = if self.rng.u32(..3) == 0 {
+            Duration::ZERO
+        } else {
+            self.between(5, 700)
+        };
         let strike = |(index, target)| {
             let fault = self.fault_for(target);
             self.strike(fault, gap * index)
@@ -105,10 +120,27 @@ impl Planner {
     /// A master lives on while another is given its keys.
     fn zombie(&mut self) -> Vec<Strike> {
         let node = self.pick_node();
-        let others = self.nodes.iter().chain(&self.coordinators).copied().filter(|&other| other != node);
-        let cut = Fault::Cut { from: vec![node], to: others.collect(), both_ways: true };
-        let fault = if self.partitions && self.rng.u32(..3) > 0 { cut } else { Fault::Pause(node) };
-        vec![Strike { fault, from: Duration::ZERO, until: self.between(700, 2500) }]
+        let others = self
+            .nodes
+            .iter()
+            .chain(&self.coordinators)
+            .copied()
+            .filter(|&other| other != node);
+        let cut = Fault::Cut {
+            from: vec![node],
+            to: others.collect(),
+            both_ways: true,
+        };
+        let fault = if self.partitions && self.rng.u32(..3) > 0 {
+            cut
+        } else {
+            Fault::Pause(node)
+        };
+        vec![Strike {
+            fault,
+            from: Duration::ZERO,
+            until: self.between(700, 2500),
+        }]
     }
 
     /// Nodes are killed in turn, each restarted as the next dies, with no time for their recoveries to end.
@@ -130,7 +162,11 @@ impl Planner {
         let strike = |_| {
             let from = until + self.between(10, 300);
             until = from + self.between(100, 600);
-            Strike { fault: Fault::Pause(target), from, until }
+            Strike {
+                fault: Fault::Pause(target),
+                from,
+                until,
+            }
         };
         (0..6).map(strike).collect()
     }
@@ -163,18 +199,40 @@ impl Planner {
             _ => {}
         }
         others.retain(|&other| other != target);
-        let (from, to) = if self.rng.bool() { (vec![target], others) } else { (others, vec![target]) };
-        Fault::Cut { from, to, both_ways: self.rng.bool() }
+        let (from, to) = if self.rng.bool() {
+            (vec![target], others)
+        } else {
+            (others, vec![target])
+        };
+        Fault::Cut {
+            from,
+            to,
+            both_ways: self.rng.bool(),
+        }
     }
 
     /// From too short to be noticed, to long enough for a whole recovery.
     fn strike(&mut self, fault: Fault, from: Duration) -> Strike {
-        let length = if self.rng.u32(..3) == 0 { self.between(20, 500) } else { self.between(300, 3000) };
-        Strike { fault, from, until: from + length }
+        let length = if self.rng.u32(..3) == 0 {
+            self.between(20, 500)
+        } else {
+            self.between(300, 3000)
+        };
+        Strike {
+            fault,
+            from,
+            until: from + length,
+        }
     }
 
     fn anyone(&mut self) -> Target {
-        let all = [&self.nodes[..], &self.coordinators, &self.coordinators, &self.stores].concat();
+        let all = [
+            &self.nodes[..],
+            &self.coordinators,
+            &self.coordinators,
+            &self.stores,
+        ]
+        .concat();
         all[self.rng.usize(..all.len())]
     }
 

@@ -44,14 +44,25 @@ struct Flood<'a> {
 
 pub fn compare(flags: &Churn, case: Case) -> Result<Comparison> {
     Rig::with(flags, flags.memory, |one| {
-        Rig::with(flags, flags.memory, |other| alternate(flags, case, one, other))
+        Rig::with(flags, flags.memory, |other| {
+            alternate(flags, case, one, other)
+        })
     })
 }
 
 fn alternate(flags: &Churn, case: Case, one: &Rig, other: &Rig) -> Result<Comparison> {
-    let skew = if let Case::SmallZipf | Case::LargeZipf | Case::ShiftZipf = case { 0.99 } else { 0.0 };
-    let value_bytes = if let Case::LargeEven | Case::LargeZipf = case { 1000 } else { 100 };
-    let load = |rig, percent| Flood::load(rig, flags.memory * u64::from(percent) / 100, value_bytes);
+    let skew = if let Case::SmallZipf | Case::LargeZipf | Case::ShiftZipf = case {
+        0.99
+    } else {
+        0.0
+    };
+    let value_bytes = if let Case::LargeEven | Case::LargeZipf = case {
+        1000
+    } else {
+        100
+    };
+    let load =
+        |rig, percent| Flood::load(rig, flags.memory * u64::from(percent) / 100, value_bytes);
     let mut floods = [load(one, 50)?, load(other, flags.live)?];
     for time in 0..flags.times {
         for flood in &mut floods {
@@ -93,12 +104,18 @@ impl<'a> Flood<'a> {
     /// Each large value takes the place of a few small ones from all over the log, so the master stays full.
     fn shift(&mut self) -> Result<()> {
         let (small, large) = (&self.keys, keys_taking("later", self.live_bytes, 1000));
-        self.rig.crew.sweep("shifting", large.count(), async |client, id| {
-            for old in (id..small.count()).step_by(large.count() as usize) {
-                ensure!(client.delete(small.name(old)).await?, "{} was lost", small.name(old));
-            }
-            Ok(large.write(client, id).await?)
-        })?;
+        self.rig
+            .crew
+            .sweep("shifting", large.count(), async |client, id| {
+                for old in (id..small.count()).step_by(large.count() as usize) {
+                    ensure!(
+                        client.delete(small.name(old)).await?,
+                        "{} was lost",
+                        small.name(old)
+                    );
+                }
+                Ok(large.write(client, id).await?)
+            })?;
         self.writes += u64::from(small.count() + large.count());
         self.appended_bytes += self.live_bytes;
         self.deleted = Some(std::mem::replace(&mut self.keys, large));
@@ -106,14 +123,22 @@ impl<'a> Flood<'a> {
     }
 
     fn finish(&self) -> Result<Run> {
-        let (written, reading) = (self.rig.disk_bytes_written()? - self.written_before, self.rig.read_now()?);
+        let (written, reading) = (
+            self.rig.disk_bytes_written()? - self.written_before,
+            self.rig.read_now()?,
+        );
         self.rig.crew.check(&self.keys)?;
         if let Some(deleted) = &self.deleted {
-            self.rig.crew.sweep("checking", deleted.count(), async |client, id| {
-                let name = deleted.name(id);
-                ensure!(client.get(&name).await?.is_none(), "{name} was deleted, and is back");
-                Ok(())
-            })?;
+            self.rig
+                .crew
+                .sweep("checking", deleted.count(), async |client, id| {
+                    let name = deleted.name(id);
+                    ensure!(
+                        client.get(&name).await?.is_none(),
+                        "{name} was deleted, and is back"
+                    );
+                    Ok(())
+                })?;
         }
         Ok(Run {
             live_percent: 100.0 * reading.live,
@@ -133,11 +158,28 @@ impl Comparison {
 impl fmt::Display for Comparison {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         for (run, ratio) in [(&self.half_full, 1.0), (&self.full, self.throughput_ratio)] {
-            let Run { live_percent, writes_per_second, amplification, disk_ratio, turns, .. } = run;
-            write!(f, "  {:<12}{live_percent:>5.1}%{writes_per_second:>11.0}{ratio:>8.2}", self.case)?;
-            write!(f, "{amplification:>13.2}x{disk_ratio:>10.2}x{:>18.3}%", turns.percent_under_1_ms)?;
+            let Run {
+                live_percent,
+                writes_per_second,
+                amplification,
+                disk_ratio,
+                turns,
+                ..
+            } = run;
+            write!(
+                f,
+                "  {:<12}{live_percent:>5.1}%{writes_per_second:>11.0}{ratio:>8.2}",
+                self.case
+            )?;
+            write!(
+                f,
+                "{amplification:>13.2}x{disk_ratio:>10.2}x{:>18.3}%",
+                turns.percent_under_1_ms
+            )?;
             write!(f, "{:>7.1} ms", turns.longest_us as f64 / 1e3)?;
-            run.peak_resident_bytes.iter().try_for_each(|bytes| write!(f, "{:>10} MiB", bytes >> 20))?;
+            run.peak_resident_bytes
+                .iter()
+                .try_for_each(|bytes| write!(f, "{:>10} MiB", bytes >> 20))?;
             writeln!(f)?;
         }
         Ok(())

@@ -65,7 +65,11 @@ struct Report {
 impl Churn {
     pub fn run(self) -> Result<()> {
         let mut report = Report::default();
-        for &case in if self.cases.is_empty() { Case::value_variants() } else { &self.cases } {
+        for &case in if self.cases.is_empty() {
+            Case::value_variants()
+        } else {
+            &self.cases
+        } {
             eprintln!("{case}");
             match case {
                 Case::Steady => report.steady = Some(steady::run(&self)?),
@@ -78,7 +82,11 @@ impl Churn {
 
 impl fmt::Display for Case {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.pad(self.to_possible_value().expect("no case is hidden").get_name())
+        f.pad(
+            self.to_possible_value()
+                .expect("no case is hidden")
+                .get_name(),
+        )
     }
 }
 
@@ -87,9 +95,13 @@ impl fmt::Display for Report {
         writeln!(f, "No request failed, and every value was right.\n")?;
         if !self.floods.is_empty() {
             writeln!(f, "{}", flood::Comparison::HEADING)?;
-            self.floods.iter().try_for_each(|flood| write!(f, "{flood}"))?;
+            self.floods
+                .iter()
+                .try_for_each(|flood| write!(f, "{flood}"))?;
             writeln!(f)?;
         }
-        self.steady.iter().try_for_each(|steady| write!(f, "{steady}"))
+        self.steady
+            .iter()
+            .try_for_each(|steady| write!(f, "{steady}"))
     }
 }

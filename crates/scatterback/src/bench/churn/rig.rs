@@ -45,11 +45,20 @@ pub struct Turns {
 /// As many keys as take `bytes` of a master's memory. `prefix` has five letters.
 pub fn keys_taking(prefix: &'static str, bytes: u64, value_bytes: usize) -> Keys {
     let count = bytes.div_ceil((value_bytes + BYTES_BEYOND_VALUE) as u64) as u32;
-    Keys::new(prefix, count, Sizes(value_bytes, value_bytes), (0..SLOTS).map(Slot::at).collect())
+    Keys::new(
+        prefix,
+        count,
+        Sizes(value_bytes, value_bytes),
+        (0..SLOTS).map(Slot::at).collect(),
+    )
 }
 
 impl Rig {
-    pub fn with<T>(flags: &Churn, memory_bytes: u64, work: impl FnOnce(&Rig) -> Result<T>) -> Result<T> {
+    pub fn with<T>(
+        flags: &Churn,
+        memory_bytes: u64,
+        work: impl FnOnce(&Rig) -> Result<T>,
+    ) -> Result<T> {
         let mut scratch = Scratch::start(Settings {
             nodes: 6,
             masters: Some(1),
@@ -63,7 +72,10 @@ impl Rig {
         let crew = Crew::of(&scratch.cluster)?;
         let result = Rig::new(crew, &scratch.cluster, memory_bytes).and_then(|rig| {
             let outcome = work(&rig)?;
-            ensure!(scratch.cluster.status()?.recoveries.is_empty(), "a living node was declared dead");
+            ensure!(
+                scratch.cluster.status()?.recoveries.is_empty(),
+                "a living node was declared dead"
+            );
             Ok(outcome)
         });
         scratch.finish(result)
@@ -71,27 +83,40 @@ impl Rig {
 
     fn new(crew: Crew, cluster: &Cluster, memory_bytes: u64) -> Result<Rig> {
         let master = block_on(async { Ok(crew.connect().await?.owner(Slot::at(0))) })?;
-        let process = cluster.nodes().iter().find(|node| node.client_addr == Some(master));
-        Ok(Rig { crew, master, master_pid: process.context("the master is a stranger")?.pid, memory_bytes })
+        let process = cluster
+            .nodes()
+            .iter()
+            .find(|node| node.client_addr == Some(master));
+        Ok(Rig {
+            crew,
+            master,
+            master_pid: process.context("the master is a stranger")?.pid,
+            memory_bytes,
+        })
     }
 
     /// Overwrites keys as fast as it can, until the log has taken `bytes`. Returns how many writes that was.
     pub fn overwrite(&self, keys: &Keys, skew: f64, bytes: u64) -> Result<u64> {
         let entry_bytes = keys.bytes() / u64::from(keys.count()) + ENTRY_HEADER_BYTES as u64;
         let (ranks, writes) = (Zipf::new(keys.count(), skew), bytes.div_ceil(entry_bytes));
-        self.crew.sweep("overwriting", writes.try_into()?, async |client, number| {
-            let draw = || ranks.draw(&mut fastrand::Rng::new());
-            if number % READ_EVERY == 0 {
-                keys.read(client, draw()).await?;
-            }
-            Ok(keys.write(client, draw()).await?)
-        })?;
+        self.crew
+            .sweep("overwriting", writes.try_into()?, async |client, number| {
+                let draw = || ranks.draw(&mut fastrand::Rng::new());
+                if number % READ_EVERY == 0 {
+                    keys.read(client, draw()).await?;
+                }
+                Ok(keys.write(client, draw()).await?)
+            })?;
         Ok(writes)
     }
 
     pub async fn read(&self, client: &Client) -> Result<Reading> {
         let info = info(client, self.master).await?;
-        let laps = |line| info.get(line).and_then(|text| Laps::parse(text)).context("INFO lacks the turns");
+        let laps = |line| {
+            info.get(line)
+                .and_then(|text| Laps::parse(text))
+                .context("INFO lacks the turns")
+        };
         let (cleaning, growth) = (laps("cleaner_turns_us")?, laps("index_growth_us")?);
         let under = |us| (cleaning.count_under(us) + growth.count_under(us)) as f64;
         Ok(Reading {
@@ -124,12 +149,17 @@ impl Rig {
 }
 
 fn number(info: &HashMap<String, String>, line: &str) -> Result<f64> {
-    Ok(info.get(line).with_context(|| format!("INFO has no {line}"))?.parse()?)
+    Ok(info
+        .get(line)
+        .with_context(|| format!("INFO has no {line}"))?
+        .parse()?)
 }
 
 /// The most memory that the process has ever had, its program included.
 fn resident_bytes(pid: u32) -> Option<u64> {
     let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
-    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
+    let line = status
+        .lines()
+        .find_map(|line| line.strip_prefix("VmHWM:"))?;
     Some(line.split_whitespace().next()?.parse::<u64>().ok()? << 10)
 }

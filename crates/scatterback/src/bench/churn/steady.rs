@@ -60,11 +60,30 @@ fn measure(flags: &Churn, full: &Rig, roomy: &Rig) -> Result<Report> {
         let (to_full, to_roomy) = (full.crew.connect().await?, roomy.crew.connect().await?);
         for _ in 0..rounds {
             for _ in 0..WINDOWS_PER_ROUND {
-                window(&to_full, &full_keys, &ranks, |id| (&full_keys, id), &mut cleaning).await?;
+                window(
+                    &to_full,
+                    &full_keys,
+                    &ranks,
+                    |id| (&full_keys, id),
+                    &mut cleaning,
+                )
+                .await?;
                 disk_ratios.push(full.read(&to_full).await?.disk);
             }
-            window(&to_roomy, &roomy_keys, &ranks, |id| (&roomy_keys, id), &mut at_rest).await?;
-            let new_key = |_| (&new_keys, next_new.replace(next_new.get() + 1) % new_keys.count());
+            window(
+                &to_roomy,
+                &roomy_keys,
+                &ranks,
+                |id| (&roomy_keys, id),
+                &mut at_rest,
+            )
+            .await?;
+            let new_key = |_| {
+                (
+                    &new_keys,
+                    next_new.replace(next_new.get() + 1) % new_keys.count(),
+                )
+            };
             window(&to_roomy, &roomy_keys, &ranks, new_key, &mut growing).await?;
         }
         Ok(())
@@ -75,7 +94,9 @@ fn measure(flags: &Churn, full: &Rig, roomy: &Rig) -> Result<Report> {
     roomy.crew.check(&roomy_keys)?;
     Ok(Report {
         live_percent: 100.0 * reading.live,
-        backup_megabytes_per_second: written / 1e6 / (WINDOW.as_secs_f64() * disk_ratios.len() as f64),
+        backup_megabytes_per_second: written
+            / 1e6
+            / (WINDOW.as_secs_f64() * disk_ratios.len() as f64),
         disk_ratio_mean: disk_ratios.iter().sum::<f64>() / disk_ratios.len() as f64,
         disk_ratio_max: disk_ratios.iter().copied().fold(0.0, f64::max),
         reads_at_rest: at_rest.percentiles(),
@@ -105,21 +126,40 @@ async fn window<'a>(
             }
         }
     };
-    let (pace, until) =
-        (Pace { per_second, waiting: Waiting::Spin, rng: Rng::new() }, Instant::now() + WINDOW);
-    pace.run(|now| now < until, begin, |wait| wait.into_iter().for_each(|wait| reads.record(wait))).await
+    let (pace, until) = (
+        Pace {
+            per_second,
+            waiting: Waiting::Spin,
+            rng: Rng::new(),
+        },
+        Instant::now() + WINDOW,
+    );
+    pace.run(
+        |now| now < until,
+        begin,
+        |wait| wait.into_iter().for_each(|wait| reads.record(wait)),
+    )
+    .await
 }
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Report {
-            live_percent, backup_megabytes_per_second, disk_ratio_mean, disk_ratio_max, turns, ..
+            live_percent,
+            backup_megabytes_per_second,
+            disk_ratio_mean,
+            disk_ratio_max,
+            turns,
+            ..
         } = self;
         writeln!(
             f,
             "At {READS_PER_SECOND} reads and {WRITES_PER_SECOND} writes a second, {live_percent:.1}% live:"
         )?;
-        writeln!(f, "  a backup writes {backup_megabytes_per_second:.1} MB/s, cleaning included")?;
+        writeln!(
+            f,
+            "  a backup writes {backup_megabytes_per_second:.1} MB/s, cleaning included"
+        )?;
         writeln!(
             f,
             "  the log on disk is {disk_ratio_mean:.2} times the live entries, and {disk_ratio_max:.2} at most"
@@ -130,13 +170,22 @@ impl fmt::Display for Report {
             "  {:.3}% of the turns took under 1 ms, the longest {longest_ms:.1} ms",
             turns.percent_under_1_ms
         )?;
-        writeln!(f, "\n  {:<28}{}   p99 ratio", "reads, microseconds", Percentiles::HEADING)?;
+        writeln!(
+            f,
+            "\n  {:<28}{}   p99 ratio",
+            "reads, microseconds",
+            Percentiles::HEADING
+        )?;
         for (what, reads) in [
             ("at rest", self.reads_at_rest),
             ("while cleaning", self.reads_while_cleaning),
             ("while the index grows", self.reads_while_growing),
         ] {
-            writeln!(f, "  {what:<28}{reads}{:>12.2}", reads.p99_us / self.reads_at_rest.p99_us)?;
+            writeln!(
+                f,
+                "  {what:<28}{reads}{:>12.2}",
+                reads.p99_us / self.reads_at_rest.p99_us
+            )?;
         }
         Ok(())
     }

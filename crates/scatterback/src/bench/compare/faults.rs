@@ -45,11 +45,17 @@ pub fn freeze(subject: &Subject, bytes: u64) -> Result<()> {
         data.check_owner(crew, subject.master())?;
         Freeze::time(crew, &data, &players, RECENT, strike)
     })?;
-    println!("recent keys back, s: {:.2}", freeze.recent.back.as_secs_f64());
+    println!(
+        "recent keys back, s: {:.2}",
+        freeze.recent.back.as_secs_f64()
+    );
     println!("every key back, s: {:.2}", freeze.all_back.as_secs_f64());
     crew.check(&data.doomed)?;
     crew.check(&data.others)?;
-    println!("values found right: {}", data.doomed.count() + data.others.count());
+    println!(
+        "values found right: {}",
+        data.doomed.count() + data.others.count()
+    );
     Ok(())
 }
 
@@ -58,7 +64,12 @@ pub fn loss(subject: &Subject, fault: Fault, per_second: u16) -> Result<()> {
     let mut survivors = subject.crew.clone();
     survivors.seeds.remove(0);
     let count = u32::from(per_second) * 2 * FAILOVER_PATIENCE.as_secs() as u32;
-    let keys = Keys::new("match", count, Sizes(100, 100), survivors.split_slots(subject.master())?.0);
+    let keys = Keys::new(
+        "match",
+        count,
+        Sizes(100, 100),
+        survivors.split_slots(subject.master())?.0,
+    );
     let (over, mut sent, mut saved) = (AtomicBool::new(false), 0, 0);
     let write = async {
         let (client, keys) = (&subject.crew.connect().await?, &keys);
@@ -67,8 +78,17 @@ pub fn loss(subject: &Subject, fault: Fault, per_second: u16) -> Result<()> {
             sent += 1;
             async move { Ok(keys.write(client, id).await.is_ok()) }
         };
-        let pace = Pace { per_second: per_second.into(), waiting: Waiting::Sleep, rng: Rng::new() };
-        pace.run(|_| !over.load(Relaxed), begin, |is_ok| saved += u32::from(is_ok)).await
+        let pace = Pace {
+            per_second: per_second.into(),
+            waiting: Waiting::Sleep,
+            rng: Rng::new(),
+        };
+        pace.run(
+            |_| !over.load(Relaxed),
+            begin,
+            |is_ok| saved += u32::from(is_ok),
+        )
+        .await
     };
     std::thread::scope(|scope| {
         let failure = scope.spawn(|| {
@@ -79,11 +99,16 @@ pub fn loss(subject: &Subject, fault: Fault, per_second: u16) -> Result<()> {
         block_on(write).and(failure.join().expect("a thread panicked"))
     })?;
     let lost = AtomicU32::new(0);
-    survivors.sweep("checking", sent.min(count), async |client, id| match keys.read(client, id).await {
-        Err(Failure::Wrong(_)) => Ok(_ = lost.fetch_add(1, Relaxed)),
-        result => Ok(result?),
+    survivors.sweep("checking", sent.min(count), async |client, id| {
+        match keys.read(client, id).await {
+            Err(Failure::Wrong(_)) => Ok(_ = lost.fetch_add(1, Relaxed)),
+            result => Ok(result?),
+        }
     })?;
-    println!("writes sent: {sent}\nwrites answered OK: {saved}\nwrites lost: {}", lost.into_inner());
+    println!(
+        "writes sent: {sent}\nwrites answered OK: {saved}\nwrites lost: {}",
+        lost.into_inner()
+    );
     Ok(())
 }
 
@@ -92,7 +117,10 @@ fn fail_master(subject: &Subject, survivors: &Crew, fault: Fault) -> Result<()> 
     let await_failover = || {
         let began = Instant::now();
         while !survivors.split_slots(subject.master())?.0.is_empty() {
-            ensure!(began.elapsed() < FAILOVER_PATIENCE, "the master is not replaced");
+            ensure!(
+                began.elapsed() < FAILOVER_PATIENCE,
+                "the master is not replaced"
+            );
             sleep(Duration::from_millis(100));
         }
         sleep(MARGIN);
@@ -102,8 +130,14 @@ fn fail_master(subject: &Subject, survivors: &Crew, fault: Fault) -> Result<()> 
     match fault {
         Fault::Cut => {
             let (firewall, to) = (Firewall::install()?, (1..subject.processes.len()).collect());
-            firewall
-                .enforce(&[&plan::Fault::Cut { from: vec![0], to, both_ways: true }], &subject.processes)?;
+            firewall.enforce(
+                &[&plan::Fault::Cut {
+                    from: vec![0],
+                    to,
+                    both_ways: true,
+                }],
+                &subject.processes,
+            )?;
             await_failover()?;
         }
         Fault::Pause => {
@@ -111,7 +145,9 @@ fn fail_master(subject: &Subject, survivors: &Crew, fault: Fault) -> Result<()> 
             await_failover()?;
             subject.signal_master(Signal::CONT)?;
         }
-        Fault::Kill => subject.signal_master(Signal::KILL).and_then(|()| await_failover())?,
+        Fault::Kill => subject
+            .signal_master(Signal::KILL)
+            .and_then(|()| await_failover())?,
     }
     sleep(MARGIN);
     Ok(())

@@ -66,14 +66,27 @@ impl Compare {
         let (masters, bytes, durability) = match self.row {
             Row::Freeze { masters, size } => (masters, size, Durability::Disk),
             Row::Loss { .. } => (MASTERS, 0, Durability::Disk),
-            Row::Memory { keys } => (MASTERS, u64::from(keys) * KEY_AND_VALUE_BYTES, Durability::Disk),
-            Row::Speed { keys, .. } => (MASTERS, u64::from(keys) * KEY_AND_VALUE_BYTES, Durability::Memory),
+            Row::Memory { keys } => (
+                MASTERS,
+                u64::from(keys) * KEY_AND_VALUE_BYTES,
+                Durability::Disk,
+            ),
+            Row::Speed { keys, .. } => (
+                MASTERS,
+                u64::from(keys) * KEY_AND_VALUE_BYTES,
+                Durability::Memory,
+            ),
         };
-        self.choice.start(masters, bytes, durability)?.measure(|subject| match self.row {
-            Row::Freeze { size, .. } => faults::freeze(subject, size),
-            Row::Loss { fault, rate } => faults::loss(subject, fault, rate),
-            Row::Memory { keys } => memory::run(subject, keys),
-            Row::Speed { keys, redis_benchmark } => speed::run(subject, keys, &redis_benchmark),
-        })
+        self.choice
+            .start(masters, bytes, durability)?
+            .measure(|subject| match self.row {
+                Row::Freeze { size, .. } => faults::freeze(subject, size),
+                Row::Loss { fault, rate } => faults::loss(subject, fault, rate),
+                Row::Memory { keys } => memory::run(subject, keys),
+                Row::Speed {
+                    keys,
+                    redis_benchmark,
+                } => speed::run(subject, keys, &redis_benchmark),
+            })
     }
 }

@@ -43,21 +43,48 @@ pub struct Subject {
 impl Choice {
     /// Each master has room for `bytes` of keys and values, and disks are not limited.
     pub fn start(&self, masters: u8, bytes: u64, durability: Durability) -> Result<Subject> {
-        ensure!(masters <= MASTERS_MAX, "there may be at most {MASTERS_MAX} masters");
+        ensure!(
+            masters <= MASTERS_MAX,
+            "there may be at most {MASTERS_MAX} masters"
+        );
         let (folder, port) = (scratch_folder()?, free_ports(masters.into())?);
         let crew = Crew::new(Vec::new(), Options::default());
-        let mut subject = Subject { processes: Vec::new(), crew, has_disks: self.valkey.is_none(), folder };
+        let mut subject = Subject {
+            processes: Vec::new(),
+            crew,
+            has_disks: self.valkey.is_none(),
+            folder,
+        };
         let dir = subject.folder.path();
         if let Some(program) = &self.valkey {
-            valkey::start(program, dir, port, masters, self.replicas, self.node_timeout)?;
+            valkey::start(
+                program,
+                dir,
+                port,
+                masters,
+                self.replicas,
+                self.node_timeout,
+            )?;
         } else {
             let (memory, durability) = ((bytes * 3 / 2).max(4 << 30), word(&durability));
-            let flags =
-                format!("--nodes {masters} --base-port {port} --memory {memory} --durability {durability}");
-            local_up(&self.scatterback.clone().map_or_else(std::env::current_exe, Ok)?, dir, &flags)?;
+            let flags = format!(
+                "--nodes {masters} --base-port {port} --memory {memory} --durability {durability}"
+            );
+            local_up(
+                &self
+                    .scatterback
+                    .clone()
+                    .map_or_else(std::env::current_exe, Ok)?,
+                dir,
+                &flags,
+            )?;
         }
         subject.processes = local::read_processes(dir)?;
-        subject.crew.seeds = subject.processes.iter().filter_map(|process| process.client_addr).collect();
+        subject.crew.seeds = subject
+            .processes
+            .iter()
+            .filter_map(|process| process.client_addr)
+            .collect();
         Ok(subject)
     }
 }
@@ -65,11 +92,13 @@ impl Choice {
 impl Subject {
     /// With two replicas, and the node timeout that Valkey comes with.
     pub fn valkey(program: &Path, masters: u8) -> Result<Subject> {
-        Choice { scatterback: None, valkey: Some(program.into()), replicas: 2, node_timeout: 15_000 }.start(
-            masters,
-            0,
-            Durability::Memory,
-        )
+        Choice {
+            scatterback: None,
+            valkey: Some(program.into()),
+            replicas: 2,
+            node_timeout: 15_000,
+        }
+        .start(masters, 0, Durability::Memory)
     }
 
     /// If the measurement fails, the folder stays and the error says where.
@@ -83,7 +112,8 @@ impl Subject {
     }
 
     pub fn signal_master(&self, signal: Signal) -> Result<()> {
-        let pid = Pid::from_raw(self.processes[0].pid.try_into()?).context("the master has no pid")?;
+        let pid =
+            Pid::from_raw(self.processes[0].pid.try_into()?).context("the master has no pid")?;
         Ok(kill_process(pid, signal)?)
     }
 }
@@ -100,7 +130,13 @@ fn local_up(program: &Path, dir: &Path, flags: &str) -> Result<()> {
     let mut command = Command::new(program);
     command.args("local up --detach --rebalance off --segment-size 8MiB --disk-rate 0".split(' '));
     command.args(flags.split(' ')).arg("--dir").arg(dir);
-    let output = command.output().with_context(|| format!("cannot run {}", program.display()))?;
-    ensure!(output.status.success(), "local up: {}", String::from_utf8_lossy(&output.stderr).trim());
+    let output = command
+        .output()
+        .with_context(|| format!("cannot run {}", program.display()))?;
+    ensure!(
+        output.status.success(),
+        "local up: {}",
+        String::from_utf8_lossy(&output.stderr).trim()
+    );
     Ok(())
 }

@@ -38,7 +38,9 @@ pub fn start(
         let (name, ip) = (format!("valkey-{index}"), [127, 81, 0, index + 1]);
         let data_dir = dir.join(&name);
         Process {
-            argv: [program, &data_dir.join("valkey.conf")].map(|path| path.display().to_string()).into(),
+            argv: [program, &data_dir.join("valkey.conf")]
+                .map(|path| path.display().to_string())
+                .into(),
             client_addr: Some((ip, port).into()),
             peer_addr: (ip, port + 1).into(),
             machine: name.clone(),
@@ -49,16 +51,31 @@ pub fn start(
         }
     };
     let mut servers: Vec<Process> = (0..masters * (1 + replicas)).map(server).collect();
-    let addrs: Vec<SocketAddr> = servers.iter().filter_map(|server| server.client_addr).collect();
+    let addrs: Vec<SocketAddr> = servers
+        .iter()
+        .filter_map(|server| server.client_addr)
+        .collect();
     fs::create_dir(dir.join("logs"))?;
     local::write_processes(dir, &servers)?;
     for (server, addr) in servers.iter_mut().zip(&addrs) {
         let (ip, folder) = (addr.ip(), &server.data_dir);
-        let place = format!("port {port}\ncluster-port {}\nbind {ip}\nbind-source-addr {ip}\n", port + 1);
-        let more = format!("cluster-node-timeout {timeout_ms}\ndir '{}'\n", folder.display());
+        let place = format!(
+            "port {port}\ncluster-port {}\nbind {ip}\nbind-source-addr {ip}\n",
+            port + 1
+        );
+        let more = format!(
+            "cluster-node-timeout {timeout_ms}\ndir '{}'\n",
+            folder.display()
+        );
         fs::create_dir(folder)?;
-        fs::write(folder.join("valkey.conf"), format!("{SETTINGS}{place}{more}"))?;
-        fs::write(folder.join("nodes.conf"), members(&addrs, masters.into(), *addr))?;
+        fs::write(
+            folder.join("valkey.conf"),
+            format!("{SETTINGS}{place}{more}"),
+        )?;
+        fs::write(
+            folder.join("nodes.conf"),
+            members(&addrs, masters.into(), *addr),
+        )?;
         server.spawn()?;
     }
     local::write_processes(dir, &servers)?;
@@ -67,11 +84,17 @@ pub fn start(
 
 /// The file in which a server remembers its cluster. With it in place, nothing needs to be introduced.
 fn members(addrs: &[SocketAddr], masters: usize, reader: SocketAddr) -> String {
-    let (id, first_slot) = (|index| format!("{:040}", index + 1), |master| master * SLOT_COUNT / masters);
+    let (id, first_slot) = (
+        |index| format!("{:040}", index + 1),
+        |master| master * SLOT_COUNT / masters,
+    );
     let line = |(index, &addr): (usize, &SocketAddr)| {
         let (master, myself) = (index % masters, if addr == reader { "myself," } else { "" });
         let (role, slots) = if index == master {
-            ("master -".into(), format!(" {}-{}", first_slot(master), first_slot(master + 1) - 1))
+            (
+                "master -".into(),
+                format!(" {}-{}", first_slot(master), first_slot(master + 1) - 1),
+            )
         } else {
             (format!("slave {}", id(master)), String::new())
         };
@@ -82,19 +105,29 @@ fn members(addrs: &[SocketAddr], masters: usize, reader: SocketAddr) -> String {
             master + 1
         )
     };
-    addrs.iter().enumerate().map(line).collect::<String>() + &format!("vars currentEpoch {masters}\n")
+    addrs.iter().enumerate().map(line).collect::<String>()
+        + &format!("vars currentEpoch {masters}\n")
 }
 
 async fn await_ready(crew: Crew) -> Result<()> {
     let (began, client) = (Instant::now(), crew.connect().await?);
     let is_ready = async |server| {
-        let cluster = client.call_node(server, Command::keyless("CLUSTER").arg("INFO")).await?.into_bytes();
-        let has_link = info(&client, server).await?.get("master_link_status").is_none_or(|link| link == "up");
+        let cluster = client
+            .call_node(server, Command::keyless("CLUSTER").arg("INFO"))
+            .await?
+            .into_bytes();
+        let has_link = info(&client, server)
+            .await?
+            .get("master_link_status")
+            .is_none_or(|link| link == "up");
         anyhow::Ok(has_link && cluster.is_some_and(|text| text.starts_with(b"cluster_state:ok")))
     };
     for &server in &crew.seeds {
         while !is_ready(server).await.unwrap_or(false) {
-            ensure!(began.elapsed() < START_PATIENCE, "Valkey at {server} does not get ready");
+            ensure!(
+                began.elapsed() < START_PATIENCE,
+                "Valkey at {server} does not get ready"
+            );
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
     }

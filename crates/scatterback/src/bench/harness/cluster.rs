@@ -22,13 +22,22 @@ pub struct Scratch {
 impl Scratch {
     /// It takes ports of its own, and never moves slots by itself.
     pub fn start(settings: Settings) -> Result<Scratch> {
-        Scratch::start_with_room(Settings { rebalance: false, ..settings }, 0)
+        Scratch::start_with_room(
+            Settings {
+                rebalance: false,
+                ..settings
+            },
+            0,
+        )
     }
 
     /// The same with just these settings, and with ports for so many more nodes.
     pub fn start_with_room(settings: Settings, more_nodes: usize) -> Result<Scratch> {
         let folder = scratch_folder()?;
-        let settings = Settings { base_port: free_ports(settings.nodes + more_nodes)?, ..settings };
+        let settings = Settings {
+            base_port: free_ports(settings.nodes + more_nodes)?,
+            ..settings
+        };
         let cluster = Cluster::start(&std::env::current_exe()?, folder.path(), &settings)?;
         Ok(Scratch { cluster, folder })
     }
@@ -46,7 +55,10 @@ impl Scratch {
 pub fn keep_if_failed<T>(folder: &mut TempDir, result: Result<T>) -> Result<T> {
     folder.disable_cleanup(result.is_err());
     result.with_context(|| {
-        format!("the run failed (its logs and disks are kept in {})", folder.path().display())
+        format!(
+            "the run failed (its logs and disks are kept in {})",
+            folder.path().display()
+        )
     })
 }
 
@@ -66,13 +78,23 @@ pub fn cpu_time(cluster: &Cluster) -> Option<Duration> {
         let user_and_system = stat.rsplit_once(") ")?.1.split(' ').skip(11).take(2);
         user_and_system.map(|ticks| ticks.parse::<u64>().ok()).sum()
     };
-    let ticks: u64 = cluster.processes().iter().map(|process| ticks_of(process.pid)).sum::<Option<_>>()?;
-    Some(Duration::from_secs_f64(ticks as f64 / rustix::param::clock_ticks_per_second() as f64))
+    let ticks: u64 = cluster
+        .processes()
+        .iter()
+        .map(|process| ticks_of(process.pid))
+        .sum::<Option<_>>()?;
+    Some(Duration::from_secs_f64(
+        ticks as f64 / rustix::param::clock_ticks_per_second() as f64,
+    ))
 }
 
 /// The lines of a node's `INFO`.
 pub async fn info(client: &Client, node: SocketAddr) -> Result<HashMap<String, String>> {
-    let text = client.call_node(node, Command::keyless("INFO")).await?.into_bytes().unwrap_or_default();
+    let text = client
+        .call_node(node, Command::keyless("INFO"))
+        .await?
+        .into_bytes()
+        .unwrap_or_default();
     let text = String::from_utf8(text)?;
     Ok(text
         .lines()
@@ -82,8 +104,15 @@ pub async fn info(client: &Client, node: SocketAddr) -> Result<HashMap<String, S
 }
 
 pub async fn set_disk_rate(client: &Client, node: SocketAddr, bytes_per_second: u64) -> Result<()> {
-    let command = Command::keyless("CONFIG").arg("SET").arg("disk-rate").arg(bytes_per_second.to_string());
-    client.call_node(node, command).await.map(drop).context("cannot set a node's disk rate")
+    let command = Command::keyless("CONFIG")
+        .arg("SET")
+        .arg("disk-rate")
+        .arg(bytes_per_second.to_string());
+    client
+        .call_node(node, command)
+        .await
+        .map(drop)
+        .context("cannot set a node's disk rate")
 }
 
 /// Sets the disk rate of every node that the crew began with.
@@ -101,7 +130,9 @@ pub fn limit_disks(crew: &Crew, bytes_per_second: u64) -> Result<()> {
 pub fn free_ports(count: usize) -> Result<u16> {
     let is_free = |port| local::try_port((Ipv4Addr::LOCALHOST, port).into()).is_ok();
     let mut firsts = std::iter::repeat_with(|| fastrand::u16(12_000..14_000)).take(100);
-    firsts.find(|&first| (first..).take(count).all(is_free)).context("there are too few free ports")
+    firsts
+        .find(|&first| (first..).take(count).all(is_free))
+        .context("there are too few free ports")
 }
 
 /// The processes are in groups of their own, so Ctrl-C does not reach them. A run may start several clusters.
@@ -116,7 +147,8 @@ fn clear_up_on_signal(folder: PathBuf) -> Result<()> {
     std::thread::spawn(move || {
         if let Some(signal) = signals.forever().next() {
             for folder in folders().iter().filter(|folder| folder.exists()) {
-                if let Err(error) = local::stop_in(folder).and_then(|_| Ok(std::fs::remove_dir_all(folder)?))
+                if let Err(error) =
+                    local::stop_in(folder).and_then(|_| Ok(std::fs::remove_dir_all(folder)?))
                 {
                     eprintln!("error: {error:#}");
                 }

@@ -28,7 +28,9 @@ pub struct Crew {
 
 /// Runs the future on an event loop on this thread.
 pub fn block_on<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()?;
     // Tokio would otherwise interrupt a future that holds thousands of requests after every 128 of them.
     runtime.block_on(tokio::task::coop::unconstrained(future))
 }
@@ -36,8 +38,17 @@ pub fn block_on<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
 impl Crew {
     /// A few threads, whose writes are plain, so that the servers hold nothing but keys and values.
     pub fn new(seeds: Vec<SocketAddr>, access: Options) -> Crew {
-        let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(2).min(4));
-        Crew { seeds, options: Options { timeout: PATIENCE, exactly_once: false, ..access }, threads }
+        let threads =
+            std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(2).min(4));
+        Crew {
+            seeds,
+            options: Options {
+                timeout: PATIENCE,
+                exactly_once: false,
+                ..access
+            },
+            threads,
+        }
     }
 
     pub fn of(cluster: &Cluster) -> Result<Crew> {
@@ -52,18 +63,27 @@ impl Crew {
     pub fn split_slots(&self, master: SocketAddr) -> Result<(Vec<Slot>, Vec<Slot>)> {
         block_on(async {
             let client = self.connect().await?;
-            Ok(SlotRange::ALL.iter().partition(|&slot| client.owner(slot) == master))
+            Ok(SlotRange::ALL
+                .iter()
+                .partition(|&slot| client.owner(slot) == master))
         })
     }
 
     /// Runs `work` once on each thread, and waits for them all.
-    pub fn run<T: Send>(&self, work: impl AsyncFn(usize, Client) -> Result<T> + Sync) -> Result<Vec<T>> {
+    pub fn run<T: Send>(
+        &self,
+        work: impl AsyncFn(usize, Client) -> Result<T> + Sync,
+    ) -> Result<Vec<T>> {
         let work = &work;
         std::thread::scope(|scope| {
-            let start =
-                |index| scope.spawn(move || block_on(async { work(index, self.connect().await?).await }));
+            let start = |index| {
+                scope.spawn(move || block_on(async { work(index, self.connect().await?).await }))
+            };
             let threads: Vec<_> = (0..self.threads).map(start).collect();
-            threads.into_iter().map(|thread| thread.join().expect("a thread panicked")).collect()
+            threads
+                .into_iter()
+                .map(|thread| thread.join().expect("a thread panicked"))
+                .collect()
         })
     }
 
@@ -77,17 +97,26 @@ impl Crew {
         let style = ProgressStyle::with_template(
             "{prefix:>12} {bar:40} {human_pos} of {human_len} keys, {eta} left",
         )?;
-        let bar = ProgressBar::new(count.into()).with_style(style).with_prefix(label);
+        let bar = ProgressBar::new(count.into())
+            .with_style(style)
+            .with_prefix(label);
         let result = self.run(async |thread, client| {
-            let numbers = (thread as u32..count).step_by(self.threads).inspect(|number| {
-                if number % SWEEP_STEP == 0 {
-                    bar.inc(SWEEP_STEP.into());
-                }
-            });
-            stream::iter(numbers).map(Ok).try_for_each_concurrent(SWEEP_DEPTH, |id| visit(&client, id)).await
+            let numbers = (thread as u32..count)
+                .step_by(self.threads)
+                .inspect(|number| {
+                    if number % SWEEP_STEP == 0 {
+                        bar.inc(SWEEP_STEP.into());
+                    }
+                });
+            stream::iter(numbers)
+                .map(Ok)
+                .try_for_each_concurrent(SWEEP_DEPTH, |id| visit(&client, id))
+                .await
         });
         bar.finish_and_clear();
-        result.map(drop).with_context(|| format!("while {label} keys"))
+        result
+            .map(drop)
+            .with_context(|| format!("while {label} keys"))
     }
 
     /// Writes every key, key 0 last: skewed traffic then favours the newest, as it does in life.
@@ -104,13 +133,17 @@ impl Crew {
     /// Overwrites keys at random, until the log has taken about `memory_bytes` in all and so must be cleaned.
     pub fn overwrite(&self, keys: &Keys, memory_bytes: u64) -> Result<()> {
         let rounds = memory_bytes as f64 / keys.bytes() as f64 - 0.75;
-        self.sweep("overwriting", (rounds * f64::from(keys.count())) as u32, async |client, _| {
-            Ok(keys.write(client, fastrand::u32(..keys.count())).await?)
-        })
+        self.sweep(
+            "overwriting",
+            (rounds * f64::from(keys.count())) as u32,
+            async |client, _| Ok(keys.write(client, fastrand::u32(..keys.count())).await?),
+        )
     }
 
     /// Reads every key, and checks its value.
     pub fn check(&self, keys: &Keys) -> Result<()> {
-        self.sweep("checking", keys.count(), async |client, id| Ok(keys.read(client, id).await?))
+        self.sweep("checking", keys.count(), async |client, id| {
+            Ok(keys.read(client, id).await?)
+        })
     }
 }

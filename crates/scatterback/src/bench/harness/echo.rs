@@ -11,15 +11,21 @@ const DURATION: Duration = Duration::from_millis(500);
 /// `client` says how the client waits for each answer.
 pub fn round_trip(client: Waiting) -> io::Result<Percentiles> {
     let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
-    let (mut near, (mut far, _)) = (TcpStream::connect(listener.local_addr()?)?, listener.accept()?);
+    let (mut near, (mut far, _)) = (
+        TcpStream::connect(listener.local_addr()?)?,
+        listener.accept()?,
+    );
     for (stream, waiting) in [(&near, client), (&far, Waiting::Spin)] {
         stream.set_nodelay(true)?;
         stream.set_nonblocking(waiting == Waiting::Spin)?;
     }
     // It ends when `near` is dropped.
-    std::thread::spawn(
-        move || while receive(&mut far).and_then(|message| far.write_all(&message)).is_ok() {},
-    );
+    std::thread::spawn(move || {
+        while receive(&mut far)
+            .and_then(|message| far.write_all(&message))
+            .is_ok()
+        {}
+    });
     let (began, mut latencies) = (Instant::now(), Latencies::default());
     while began.elapsed() < DURATION {
         let sent = Instant::now();

@@ -46,14 +46,30 @@ struct Versions {
 impl Keys {
     pub fn new(prefix: &'static str, count: u32, sizes: Sizes, slots: Vec<Slot>) -> Keys {
         let versions = vec![Versions::default(); count.div_ceil(SHARDS) as usize];
-        let ledger = |_| Mutex::new(Ledger { versions: versions.clone(), ..Ledger::default() });
-        Keys { prefix, count, sizes, slots, ledgers: (0..SHARDS).map(ledger).collect() }
+        let ledger = |_| {
+            Mutex::new(Ledger {
+                versions: versions.clone(),
+                ..Ledger::default()
+            })
+        };
+        Keys {
+            prefix,
+            count,
+            sizes,
+            slots,
+            ledgers: (0..SHARDS).map(ledger).collect(),
+        }
     }
 
     /// As many keys as make about `bytes`, names and values together.
     pub fn weighing(prefix: &'static str, bytes: u64, sizes: Sizes, slots: Vec<Slot>) -> Keys {
         let one = Keys::new(prefix, 1, sizes, slots);
-        Keys::new(prefix, (bytes / one.bytes()).clamp(3, u32::MAX.into()) as u32, sizes, one.slots)
+        Keys::new(
+            prefix,
+            (bytes / one.bytes()).clamp(3, u32::MAX.into()) as u32,
+            sizes,
+            one.slots,
+        )
     }
 
     pub fn count(&self) -> u32 {
@@ -71,7 +87,11 @@ impl Keys {
 
     pub fn name(&self, id: u32) -> String {
         match (id as usize).checked_rem(self.slots.len()) {
-            Some(index) => format!("{}:{{{:06}}}:{id:09}", self.prefix, TAGS[self.slots[index].index()]),
+            Some(index) => format!(
+                "{}:{{{:06}}}:{id:09}",
+                self.prefix,
+                TAGS[self.slots[index].index()]
+            ),
             None => format!("{}:{id:09}", self.prefix),
         }
     }
@@ -89,8 +109,11 @@ impl Keys {
     /// Gives the key a value that it has never had.
     pub async fn write(&self, client: &Client, id: u32) -> Result<(), Error> {
         let (name, (version, oldest_rival)) = (self.name(id), self.ledger(id).begin_write(id));
-        let result = client.set(&name, make_value(&name, version, self.sizes)).await;
-        self.ledger(id).end_write(id, version, oldest_rival, &result);
+        let result = client
+            .set(&name, make_value(&name, version, self.sizes))
+            .await;
+        self.ledger(id)
+            .end_write(id, version, oldest_rival, &result);
         result
     }
 
@@ -119,7 +142,9 @@ impl Keys {
         let name = self.absent_name(id);
         match client.get(&name).await? {
             None => Ok(()),
-            Some(_) => Err(Failure::Wrong(format!("{name} has a value, and was never written"))),
+            Some(_) => Err(Failure::Wrong(format!(
+                "{name} has a value, and was never written"
+            ))),
         }
     }
 
@@ -130,8 +155,9 @@ impl Keys {
         let (name, oldest) = (self.name(id), self.ledger(id).versions(id).oldest);
         let version = match send(Command::read("GET", &name)).await?.into_bytes() {
             None => 0,
-            Some(value) => check_value(&name, &value, self.sizes)
-                .ok_or_else(|| Failure::Wrong(format!("{name} has a value that was never written to it")))?,
+            Some(value) => check_value(&name, &value, self.sizes).ok_or_else(|| {
+                Failure::Wrong(format!("{name} has a value that was never written to it"))
+            })?,
         };
         let newest = self.ledger(id).versions(id).newest;
         if (oldest..=newest).contains(&version) {
@@ -143,7 +169,9 @@ impl Keys {
     }
 
     fn ledger(&self, id: u32) -> MutexGuard<'_, Ledger> {
-        self.ledgers[(id % SHARDS) as usize].lock().expect("nothing panics under this lock")
+        self.ledgers[(id % SHARDS) as usize]
+            .lock()
+            .expect("nothing panics under this lock")
     }
 }
 
@@ -156,7 +184,11 @@ impl Ledger {
     fn begin_write(&mut self, id: u32) -> (u32, u32) {
         self.versions(id).newest += 1;
         let version = self.versions(id).newest;
-        let rival = self.open.range((id, 0)..(id, version)).next().map_or(version, |&(_, rival)| rival);
+        let rival = self
+            .open
+            .range((id, 0)..(id, version))
+            .next()
+            .map_or(version, |&(_, rival)| rival);
         self.open.insert((id, version));
         (version, rival)
     }
@@ -188,16 +220,25 @@ mod tests {
     #[test]
     fn keys_can_be_put_in_any_slot() {
         let keys = Keys::new("k", 1, Sizes(8, 8), (0..SLOT_COUNT).map(Slot::at).collect());
-        assert!((0..SLOT_COUNT).all(|slot| Slot::of(keys.name(slot as u32).as_bytes()).index() == slot));
+        assert!(
+            (0..SLOT_COUNT).all(|slot| Slot::of(keys.name(slot as u32).as_bytes()).index() == slot)
+        );
     }
 
     #[test]
     fn a_value_is_stale_once_a_write_that_began_after_it_is_saved() {
-        let mut ledger = Ledger { versions: vec![Versions::default()], ..Ledger::default() };
+        let mut ledger = Ledger {
+            versions: vec![Versions::default()],
+            ..Ledger::default()
+        };
         let (first, second) = (ledger.begin_write(0), ledger.begin_write(0));
         ledger.end_write(0, second.0, second.1, &Ok(()));
         ledger.end_write(0, first.0, first.1, &Ok(()));
-        assert_eq!(ledger.versions(0).oldest, 1, "writes that overlap may land in either order");
+        assert_eq!(
+            ledger.versions(0).oldest,
+            1,
+            "writes that overlap may land in either order"
+        );
         let third = ledger.begin_write(0);
         ledger.end_write(0, third.0, third.1, &Ok(()));
         assert_eq!(ledger.versions(0).oldest, 3);

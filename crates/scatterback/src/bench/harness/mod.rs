@@ -27,8 +27,15 @@ pub fn ms(duration: Duration) -> f64 {
 }
 
 /// Prints a report to the standard output, for a person or for a program.
-pub fn print_report(report: &(impl std::fmt::Display + serde::Serialize), json: bool) -> anyhow::Result<()> {
-    let text = if json { serde_json::to_string_pretty(report)? } else { report.to_string() };
+pub fn print_report(
+    report: &(impl std::fmt::Display + serde::Serialize),
+    json: bool,
+) -> anyhow::Result<()> {
+    let text = if json {
+        serde_json::to_string_pretty(report)?
+    } else {
+        report.to_string()
+    };
     println!("{}", text.trim_end());
     Ok(())
 }

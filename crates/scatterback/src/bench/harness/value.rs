@@ -10,7 +10,11 @@ pub struct Sizes(pub usize, pub usize);
 impl Sizes {
     pub fn mean(self) -> f64 {
         let (least, most) = (self.0 as f64, self.1 as f64);
-        if self.0 == self.1 { least } else { (most - least) / (most / least).ln() }
+        if self.0 == self.1 {
+            least
+        } else {
+            (most - least) / (most / least).ln()
+        }
     }
 }
 

@@ -66,16 +66,31 @@ impl Limits {
 
     fn measure(&self, scratch: &mut Scratch, each: Duration) -> Result<Report> {
         let load = |node| Keys::load(node, self.keys as usize, 100);
-        let all: Vec<_> = scratch.cluster.client_addrs().into_iter().map(load).collect::<Result<_>>()?;
-        let mut report = Report { waits: waits(&all[0], scratch.folder(), each)?, ..Report::default() };
+        let all: Vec<_> = scratch
+            .cluster
+            .client_addrs()
+            .into_iter()
+            .map(load)
+            .collect::<Result<_>>()?;
+        let mut report = Report {
+            waits: waits(&all[0], scratch.folder(), each)?,
+            ..Report::default()
+        };
         for connections in [50, self.connections as usize] {
             let rate = take_turns(&all[0], connections, each)?;
-            report.rates.push((format!("one node, {connections} connections"), rate));
+            report
+                .rates
+                .push((format!("one node, {connections} connections"), rate));
         }
         // The last is more than sockets hold: clients that offer requests as fast as they can write.
         for batches in [2, 8, 32, 4096] {
             let rates = in_parallel(&all, |keys| {
-                stream(keys.node, &keys.script(BATCH_REQUESTS, WRITES_SHARE), batches, each)
+                stream(
+                    keys.node,
+                    &keys.script(BATCH_REQUESTS, WRITES_SHARE),
+                    batches,
+                    each,
+                )
             })?;
             let case = format!("all nodes, {} in flight to each", batches * BATCH_REQUESTS);
             report.rates.push((case, rates.iter().sum()));
@@ -86,18 +101,28 @@ impl Limits {
 }
 
 fn waits(small: &Keys, folder: &Path, each: Duration) -> Result<Vec<(&'static str, Percentiles)>> {
-    let (node, reads, large) = (small.node, small.script(1, 0.0), Keys::load(small.node, 8, 1_000_000)?);
+    let (node, reads, large) = (
+        small.node,
+        small.script(1, 0.0),
+        Keys::load(small.node, 8, 1_000_000)?,
+    );
     let mut waits = vec![
         ("bare round trip", echo::round_trip(Waiting::Sleep)?),
         ("bare sync", bare_sync(folder, each)?),
         // A write's three backups share this computer's disk.
-        ("the same, three at once", in_parallel(&[(); 3], |()| bare_sync(folder, each))?[0]),
+        (
+            "the same, three at once",
+            in_parallel(&[(); 3], |()| bare_sync(folder, each))?[0],
+        ),
         ("lone GET", one_by_one(node, &reads, each)?),
         ("lone SET", one_by_one(node, &small.script(1, 1.0), each)?),
     ];
     for (case, script) in [
         ("GET beside lone SETs", small.script(1, 1.0)),
-        ("GET beside a flood of SETs", small.script(BATCH_REQUESTS, 1.0)),
+        (
+            "GET beside a flood of SETs",
+            small.script(BATCH_REQUESTS, 1.0),
+        ),
         ("GET beside GETs of 1 MB", large.script(1, 0.0)),
         ("GET beside SETs of 1 MB", large.script(1, 1.0)),
     ] {
@@ -107,14 +132,20 @@ fn waits(small: &Keys, folder: &Path, each: Duration) -> Result<Vec<(&'static st
             true => stream(node, &script, batches, each).map(|_| None),
             false => one_by_one(node, &reads, each).map(Some),
         })?;
-        waits.extend(both.into_iter().flatten().map(|percentiles| (case, percentiles)));
+        waits.extend(
+            both.into_iter()
+                .flatten()
+                .map(|percentiles| (case, percentiles)),
+        );
     }
     Ok(waits)
 }
 
 fn one_by_one(node: SocketAddr, script: &[Batch], duration: Duration) -> Result<Percentiles> {
     let stream = connect(node)?;
-    time_each(duration, |number| script[number % script.len()].call(&stream))
+    time_each(duration, |number| {
+        script[number % script.len()].call(&stream)
+    })
 }
 
 /// The cheapest kind: in a file that has been written before.
@@ -141,15 +172,24 @@ fn time_each(duration: Duration, mut step: impl FnMut(usize) -> Result<()>) -> R
 
 /// Requests a second, with one in flight on each of so many connections.
 fn take_turns(keys: &Keys, connections: usize, duration: Duration) -> Result<u64> {
-    let streams: Vec<_> = (0..connections).map(|_| connect(keys.node)).collect::<Result<_>>()?;
+    let streams: Vec<_> = (0..connections)
+        .map(|_| connect(keys.node))
+        .collect::<Result<_>>()?;
     let shares: Vec<_> = streams
         .chunks(connections.div_ceil(CLIENT_THREADS))
         .map(|streams| (streams, keys.script(1, WRITES_SHARE)))
         .collect();
     let rates = in_parallel(&shares, |(streams, script)| {
         let (began, mut answered) = (Instant::now(), 0);
-        let call = |number: usize| (&script[number % script.len()], &streams[number % streams.len()]);
-        (0..streams.len()).map(call).try_for_each(|(batch, stream)| batch.send(stream))?;
+        let call = |number: usize| {
+            (
+                &script[number % script.len()],
+                &streams[number % streams.len()],
+            )
+        };
+        (0..streams.len())
+            .map(call)
+            .try_for_each(|(batch, stream)| batch.send(stream))?;
         let mut sent = streams.len();
         while answered < sent {
             let (batch, stream) = call(answered);
@@ -171,29 +211,53 @@ fn stream(node: SocketAddr, script: &[Batch], batches: usize, duration: Duration
     let (sent, unanswered) = sync_channel::<&Batch>(batches - 1);
     std::thread::scope(|scope| {
         let checker = scope.spawn(move || {
-            unanswered.iter().map(|batch| batch.check(stream).map(|()| batch.count)).sum::<Result<u64>>()
+            unanswered
+                .iter()
+                .map(|batch| batch.check(stream).map(|()| batch.count))
+                .sum::<Result<u64>>()
         });
-        let mut due = script.iter().cycle().take_while(|_| began.elapsed() < duration);
-        let sending = due.try_for_each(|batch| sent.send(batch).map_or(Ok(()), |()| batch.send(stream)));
+        let mut due = script
+            .iter()
+            .cycle()
+            .take_while(|_| began.elapsed() < duration);
+        let sending =
+            due.try_for_each(|batch| sent.send(batch).map_or(Ok(()), |()| batch.send(stream)));
         drop(sent);
         let answered = checker.join().expect("a thread panicked")?;
         sending.map(|()| (answered as f64 / began.elapsed().as_secs_f64()) as u64)
     })
 }
 
-fn in_parallel<T: Sync, R: Send>(items: &[T], work: impl Fn(&T) -> Result<R> + Sync) -> Result<Vec<R>> {
+fn in_parallel<T: Sync, R: Send>(
+    items: &[T],
+    work: impl Fn(&T) -> Result<R> + Sync,
+) -> Result<Vec<R>> {
     std::thread::scope(|scope| {
-        let threads: Vec<_> = items.iter().map(|item| scope.spawn(|| work(item))).collect();
-        threads.into_iter().map(|thread| thread.join().expect("a thread panicked")).collect()
+        let threads: Vec<_> = items
+            .iter()
+            .map(|item| scope.spawn(|| work(item)))
+            .collect();
+        threads
+            .into_iter()
+            .map(|thread| thread.join().expect("a thread panicked"))
+            .collect()
     })
 }
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "  {:<28}{}", "microseconds", Percentiles::HEADING)?;
-        self.waits.iter().try_for_each(|(case, percentiles)| writeln!(f, "  {case:<28}{percentiles}"))?;
+        self.waits
+            .iter()
+            .try_for_each(|(case, percentiles)| writeln!(f, "  {case:<28}{percentiles}"))?;
         writeln!(f, "\n  requests a second, a fifth of them writes")?;
-        self.rates.iter().try_for_each(|(case, rate)| writeln!(f, "  {case:<38}{rate:>10}"))?;
-        writeln!(f, "\nNo answer was wrong, and {} nodes were declared dead.", self.declared_dead)
+        self.rates
+            .iter()
+            .try_for_each(|(case, rate)| writeln!(f, "  {case:<38}{rate:>10}"))?;
+        writeln!(
+            f,
+            "\nNo answer was wrong, and {} nodes were declared dead.",
+            self.declared_dead
+        )
     }
 }

@@ -28,10 +28,16 @@ pub struct Batch {
 
 impl Keys {
     pub fn load(node: SocketAddr, count: usize, value_bytes: usize) -> Result<Keys> {
-        let keys = Keys { node, tag: owned_tag(node)?, count, value_bytes };
+        let keys = Keys {
+            node,
+            tag: owned_tag(node)?,
+            count,
+            value_bytes,
+        };
         let stream = connect(node)?;
         for first in (0..count).step_by(1000) {
-            keys.batch((first..count).take(1000).map(|id| (id, true))).call(&stream)?;
+            keys.batch((first..count).take(1000).map(|id| (id, true)))
+                .call(&stream)?;
         }
         Ok(keys)
     }
@@ -73,15 +79,23 @@ impl Batch {
     }
 
     pub fn check(&self, mut stream: &TcpStream) -> Result<()> {
-        let (mut buffer, mut expected) = (vec![0; self.replies.len().min(64 << 10)], &self.replies[..]);
+        let (mut buffer, mut expected) =
+            (vec![0; self.replies.len().min(64 << 10)], &self.replies[..]);
         while !expected.is_empty() {
             let room = buffer.len().min(expected.len());
             let length = stream.read(&mut buffer[..room])?;
             ensure!(length > 0, "the node closed a connection");
             let got = &buffer[..length];
             let Some(rest) = expected.strip_prefix(got) else {
-                let start = got.iter().zip(expected).take_while(|(got, expected)| got == expected).count();
-                bail!("a wrong answer: {}", got[start..length.min(start + 80)].escape_ascii());
+                let start = got
+                    .iter()
+                    .zip(expected)
+                    .take_while(|(got, expected)| got == expected)
+                    .count();
+                bail!(
+                    "a wrong answer: {}",
+                    got[start..length.min(start + 80)].escape_ascii()
+                );
             };
             expected = rest;
         }
@@ -101,7 +115,9 @@ fn owned_tag(node: SocketAddr) -> Result<u32> {
     let mut stream = BufReader::new(connect(node)?);
     for tag in 0..100_000 {
         let mut reply = String::new();
-        stream.get_mut().write_all(format!("EXISTS {tag}\r\n").as_bytes())?;
+        stream
+            .get_mut()
+            .write_all(format!("EXISTS {tag}\r\n").as_bytes())?;
         stream.read_line(&mut reply)?;
         if reply.starts_with(':') {
             return Ok(tag);

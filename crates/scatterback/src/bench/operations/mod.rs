@@ -23,7 +23,11 @@ use waits::Waits;
 #[derive(clap::Args)]
 pub struct Operations {
     /// What to do, in order
-    #[arg(long, value_delimiter = ',', default_value = "grow,heat,roll,drain,crash")]
+    #[arg(
+        long,
+        value_delimiter = ',',
+        default_value = "grow,heat,roll,drain,crash"
+    )]
     steps: Vec<Step>,
     /// How many nodes to start with
     #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u16).range(5..=500))]
@@ -83,7 +87,11 @@ impl Operations {
             store: self.store,
             ..Settings::default()
         };
-        let growths = self.steps.iter().filter(|step| **step == Step::Grow).count();
+        let growths = self
+            .steps
+            .iter()
+            .filter(|step| **step == Step::Grow)
+            .count();
         let mut scratch = Scratch::start_with_room(settings, nodes * growths)?;
         let result = self.operate(&mut scratch.cluster);
         print_report(&scratch.finish(result)?, self.json)
@@ -94,13 +102,26 @@ impl Operations {
         let keys = Keys::weighing("data", self.size, SIZES, Vec::new());
         crew.load(&keys)?;
         let (began, rng, over) = (Instant::now(), fastrand::Rng::new(), AtomicBool::new(false));
-        let workload =
-            Workload { crew: &crew, prefix: "", ballast: &keys, began, per_second: self.rate, rng };
-        let mut operator = Operator { flags: self, cluster, crew: &crew, keys: &keys };
+        let workload = Workload {
+            crew: &crew,
+            prefix: "",
+            ballast: &keys,
+            began,
+            per_second: self.rate,
+            rng,
+        };
+        let mut operator = Operator {
+            flags: self,
+            cluster,
+            crew: &crew,
+            keys: &keys,
+        };
         let (steps, totals) = std::thread::scope(|scope| {
             let clients = scope.spawn(|| workload.run(&over));
             let take = |&step| {
-                let outcome = operator.take(step).with_context(|| format!("in the step {}", word(&step)))?;
+                let outcome = operator
+                    .take(step)
+                    .with_context(|| format!("in the step {}", word(&step)))?;
                 eprintln!("{}: done after {} s", outcome.step, outcome.seconds);
                 Ok(outcome)
             };
@@ -111,23 +132,55 @@ impl Operations {
         let (totals, steps) = (totals?, steps?);
         crew.check(&keys)?;
         let (segments, replica_files) = survey::await_no_leaks(cluster)?;
-        Ok(Report { steps, segments, replica_files, totals })
+        Ok(Report {
+            steps,
+            segments,
+            replica_files,
+            totals,
+        })
     }
 }
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "{:47}waits, in ms", "")?;
-        writeln!(f, "step      seconds  nodes  uneven  ranges  tenures     p50     p99     max    late")?;
-        for Outcome { step, seconds, shape, waits, remark } in &self.steps {
-            let Shape { nodes, uneven_percent, ranges, tenures } = shape;
-            write!(f, "{step:9}{seconds:8.1}{nodes:7}{uneven_percent:7.1}%{ranges:8}{tenures:9}")?;
-            for us in [waits.answered.p50_us, waits.answered.p99_us, waits.answered.max_us] {
+        writeln!(
+            f,
+            "step      seconds  nodes  uneven  ranges  tenures     p50     p99     max    late"
+        )?;
+        for Outcome {
+            step,
+            seconds,
+            shape,
+            waits,
+            remark,
+        } in &self.steps
+        {
+            let Shape {
+                nodes,
+                uneven_percent,
+                ranges,
+                tenures,
+            } = shape;
+            write!(
+                f,
+                "{step:9}{seconds:8.1}{nodes:7}{uneven_percent:7.1}%{ranges:8}{tenures:9}"
+            )?;
+            for us in [
+                waits.answered.p50_us,
+                waits.answered.p99_us,
+                waits.answered.max_us,
+            ] {
                 write!(f, "{:8.1}", us / 1000.0)?;
             }
             writeln!(f, "{:8.1}  {remark}", waits.sender_late_ms)?;
         }
-        let Totals { writes_saved, writes_unknown, reads, .. } = self.totals;
+        let Totals {
+            writes_saved,
+            writes_unknown,
+            reads,
+            ..
+        } = self.totals;
         writeln!(
             f,
             "\nUneven: the farthest that a node's memory is from the mean. Late: the sender's own worst delay."
@@ -136,6 +189,10 @@ impl fmt::Display for Report {
             f,
             "History: {writes_saved} writes saved, {writes_unknown} unknown, {reads} reads: linearizable."
         )?;
-        writeln!(f, "Disks: {} files for {} segments, so none has leaked.", self.replica_files, self.segments)
+        writeln!(
+            f,
+            "Disks: {} files for {} segments, so none has leaked.",
+            self.replica_files, self.segments
+        )
     }
 }

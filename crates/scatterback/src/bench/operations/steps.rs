@@ -46,15 +46,28 @@ impl Operator<'_> {
         let (own_keys, rate) = match step {
             Step::Heat => {
                 let least = HEAT_PER_NODE_MIN * self.cluster.nodes().len() as u32;
-                (Some(self.hot_keys()?), self.flags.rate.saturating_mul(HEAT).max(least))
+                (
+                    Some(self.hot_keys()?),
+                    self.flags.rate.saturating_mul(HEAT).max(least),
+                )
             }
-            Step::BigSlot => {
-                (Some(Keys::weighing("big", self.flags.size, SIZES, vec![Slot::at(0)])), self.flags.rate)
-            }
+            Step::BigSlot => (
+                Some(Keys::weighing(
+                    "big",
+                    self.flags.size,
+                    SIZES,
+                    vec![Slot::at(0)],
+                )),
+                self.flags.rate,
+            ),
             _ => (None, self.flags.rate),
         };
         own_keys.iter().try_for_each(|keys| self.crew.load(keys))?;
-        let (crew, keys, began) = (self.crew, own_keys.as_ref().unwrap_or(self.keys), Instant::now());
+        let (crew, keys, began) = (
+            self.crew,
+            own_keys.as_ref().unwrap_or(self.keys),
+            Instant::now(),
+        );
         let work = || {
             let remark = match step {
                 Step::Grow => self.grow()?,
@@ -75,35 +88,55 @@ impl Operator<'_> {
         let ((remark, shape), waits) = waits::during(crew, keys, rate, work)?;
         let seconds = (began.elapsed().as_secs_f64() * 10.0).round() / 10.0;
         own_keys.iter().try_for_each(|keys| self.crew.check(keys))?;
-        Ok(Outcome { step: word(&step), seconds, shape, waits, remark })
+        Ok(Outcome {
+            step: word(&step),
+            seconds,
+            shape,
+            waits,
+            remark,
+        })
     }
 
     fn grow(&mut self) -> Result<String> {
-        let added = self.cluster.add_nodes(&std::env::current_exe()?, self.flags.nodes.into())?;
+        let added = self
+            .cluster
+            .add_nodes(&std::env::current_exe()?, self.flags.nodes.into())?;
         Ok(format!("{} nodes added", added.len()))
     }
 
     fn heat(&mut self) -> Result<String> {
         let mut worst = until(self.cluster, Duration::ZERO, |_, status| {
-            Some(survey::busiest(status)).filter(|&busiest| busiest > BUSIEST_MAX).context("no node gets hot")
+            Some(survey::busiest(status))
+                .filter(|&busiest| busiest > BUSIEST_MAX)
+                .context("no node gets hot")
         })?;
         let last = until(self.cluster, Duration::from_secs(3), |_, status| {
             let busiest = survey::busiest(status);
             worst = worst.max(busiest);
-            ensure!(busiest <= BUSIEST_MAX, "a node has {busiest:.2} times the mean of requests");
+            ensure!(
+                busiest <= BUSIEST_MAX,
+                "a node has {busiest:.2} times the mean of requests"
+            );
             Ok(busiest)
         })?;
-        Ok(format!("the busiest node went from {worst:.1} to {last:.2} times the mean"))
+        Ok(format!(
+            "the busiest node went from {worst:.1} to {last:.2} times the mean"
+        ))
     }
 
     fn roll(&mut self) -> Result<String> {
         let mut slowest = Duration::ZERO;
         for process in self.cluster.processes().to_vec() {
             let (name, began) = (&process.name, Instant::now());
-            let life = (process.role == Role::Node).then(|| self.life(name)).transpose()?;
+            let life = (process.role == Role::Node)
+                .then(|| self.life(name))
+                .transpose()?;
             let exit = self.cluster.terminate(name)?;
             // etcd ends by raising the signal again.
-            ensure!(exit.success() || process.role == Role::Store, "{name} ended with {exit}");
+            ensure!(
+                exit.success() || process.role == Role::Store,
+                "{name} ended with {exit}"
+            );
             match life {
                 Some(life) => {
                     slowest = slowest.max(began.elapsed());
@@ -111,12 +144,16 @@ impl Operator<'_> {
                 }
                 None => {
                     self.cluster.restart(name)?;
-                    until(self.cluster, Duration::from_secs(1), |_, status| is_served(status))?;
+                    until(self.cluster, Duration::from_secs(1), |_, status| {
+                        is_served(status)
+                    })?;
                 }
             }
         }
         let count = self.cluster.processes().len();
-        Ok(format!("{count} processes, no recovery; a node took up to {slowest:.1?} to stop"))
+        Ok(format!(
+            "{count} processes, no recovery; a node took up to {slowest:.1?} to stop"
+        ))
     }
 
     fn drain(&mut self, index: usize) -> Result<String> {
@@ -125,16 +162,23 @@ impl Operator<'_> {
         drain(self.cluster.admin(), &name, false)?;
         let took = began.elapsed();
         let files = survey::replica_files(&self.cluster.nodes()[index])?;
-        ensure!(files == 0, "{name} was said to be empty, and has {files} replicas");
+        ensure!(
+            files == 0,
+            "{name} was said to be empty, and has {files} replicas"
+        );
         self.cluster.kill(&[&name])?;
         self.bring_back_without_recovery(&name, life)?;
-        Ok(format!("{name} was empty after {took:.1?}; killing it started no recovery"))
+        Ok(format!(
+            "{name} was empty after {took:.1?}; killing it started no recovery"
+        ))
     }
 
     /// Most crashes come while slots are still moving to the node that came back last.
     fn crash(&mut self) -> Result<String> {
         for _ in 0..self.flags.crashes {
-            let name = self.cluster.nodes()[fastrand::usize(..self.cluster.nodes().len())].name.clone();
+            let name = self.cluster.nodes()[fastrand::usize(..self.cluster.nodes().len())]
+                .name
+                .clone();
             let life = self.life(&name)?;
             self.cluster.kill(&[&name])?;
             std::thread::sleep(Duration::from_millis(fastrand::u64(..500)));
@@ -147,7 +191,13 @@ impl Operator<'_> {
     fn bring_back_without_recovery(&mut self, name: &str, life: LogId) -> Result<()> {
         self.bring_back(name, life)?;
         let status = await_whole(self.cluster, Duration::ZERO, |_| Ok(()))?;
-        ensure!(status.recoveries.iter().all(|recovery| recovery.log != life), "{name} had to be recovered");
+        ensure!(
+            status
+                .recoveries
+                .iter()
+                .all(|recovery| recovery.log != life),
+            "{name} had to be recovered"
+        );
         Ok(())
     }
 
@@ -155,7 +205,10 @@ impl Operator<'_> {
         self.cluster.restart(name)?;
         until(self.cluster, Duration::ZERO, |_, status| {
             let node = find(status, name)?;
-            ensure!(node.member.log != life && node.health.is_some(), "{name} has not joined again");
+            ensure!(
+                node.member.log != life && node.health.is_some(),
+                "{name} has not joined again"
+            );
             Ok(())
         })
     }
@@ -167,19 +220,30 @@ impl Operator<'_> {
     /// Its place among the nodes.
     fn owner(&self, slot: Slot) -> Result<usize> {
         let addr = block_on(async { Ok(self.crew.connect().await?.owner(slot)) })?;
-        self.cluster.client_addrs().iter().position(|&node| node == addr).context("the slot has no owner")
+        self.cluster
+            .client_addrs()
+            .iter()
+            .position(|&node| node == addr)
+            .context("the slot has no owner")
     }
 
     /// In slots that all have one owner now.
     fn hot_keys(&self) -> Result<Keys> {
         let client = block_on(self.crew.connect())?;
-        let slots = SlotRange::ALL.iter().filter(|&slot| client.owner(slot) == client.owner(Slot::at(0)));
-        let slots: Vec<Slot> = slots.take(HOT_SLOTS_PER_NODE * self.cluster.nodes().len()).collect();
+        let slots = SlotRange::ALL
+            .iter()
+            .filter(|&slot| client.owner(slot) == client.owner(Slot::at(0)));
+        let slots: Vec<Slot> = slots
+            .take(HOT_SLOTS_PER_NODE * self.cluster.nodes().len())
+            .collect();
         Ok(Keys::new("hot", 8 * slots.len() as u32, SIZES, slots))
     }
 }
 
 fn find<'a>(status: &'a Status, name: &str) -> Result<&'a NodeStatus> {
-    let node = status.nodes.iter().find(|node| node.member.profile.name == name);
+    let node = status
+        .nodes
+        .iter()
+        .find(|node| node.member.profile.name == name);
     node.with_context(|| format!("{name} is not a member"))
 }

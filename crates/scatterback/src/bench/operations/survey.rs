@@ -44,9 +44,13 @@ fn until_from<T>(
             bail!(death);
         }
         match cluster.status().and_then(|status| check(cluster, &status)) {
-            Ok(found) if since.get_or_insert_with(Instant::now).elapsed() >= steady => return Ok(found),
+            Ok(found) if since.get_or_insert_with(Instant::now).elapsed() >= steady => {
+                return Ok(found);
+            }
             Ok(_) => {}
-            Err(error) if began.elapsed() > PATIENCE => return Err(error.context("gave up waiting")),
+            Err(error) if began.elapsed() > PATIENCE => {
+                return Err(error.context("gave up waiting"));
+            }
             Err(_) => since = None,
         }
         std::thread::sleep(Duration::from_millis(25));
@@ -54,8 +58,18 @@ fn until_from<T>(
 }
 
 pub fn is_served(status: &Status) -> Result<()> {
-    ensure!(status.slots_served == SLOT_COUNT, "only {} slots are served", status.slots_served);
-    ensure!(status.recoveries.iter().all(|recovery| recovery.copied.is_some()), "a recovery goes on");
+    ensure!(
+        status.slots_served == SLOT_COUNT,
+        "only {} slots are served",
+        status.slots_served
+    );
+    ensure!(
+        status
+            .recoveries
+            .iter()
+            .all(|recovery| recovery.copied.is_some()),
+        "a recovery goes on"
+    );
     Ok(())
 }
 
@@ -68,14 +82,19 @@ pub fn await_whole(
 ) -> Result<Status> {
     let began = Instant::now();
     let whole = until_from(began, cluster, steady, |cluster, status| {
-        check(status).and_then(|()| is_whole(cluster, status)).map(|()| status.clone())
+        check(status)
+            .and_then(|()| is_whole(cluster, status))
+            .map(|()| status.clone())
     })?;
     let staged = |node: &NodeStatus| Some((node.member.log, node.health?.staged?));
     let then: HashMap<_, _> = whole.nodes.iter().filter_map(staged).collect();
     until_from(began, cluster, Duration::ZERO, |cluster, status| {
         for (log, (oldest, _)) in status.nodes.iter().filter_map(staged) {
             let is_new = then.get(&log).is_none_or(|&(_, newest)| oldest > newest);
-            ensure!(is_new, "segment {oldest} of log {log} does not get its copies");
+            ensure!(
+                is_new,
+                "segment {oldest} of log {log} does not get its copies"
+            );
         }
         is_whole(cluster, status)
     })?;
@@ -85,8 +104,13 @@ pub fn await_whole(
 /// Every node is up, every slot is served, and every segment of every log has its copies.
 fn is_whole(cluster: &Cluster, status: &Status) -> Result<()> {
     is_served(status)?;
-    let sound = healths(status).filter(|health| health.takes_writes && health.segments_short == 0).count();
-    ensure!(sound == cluster.nodes().len(), "only {sound} nodes take writes and have all their copies");
+    let sound = healths(status)
+        .filter(|health| health.takes_writes && health.segments_short == 0)
+        .count();
+    ensure!(
+        sound == cluster.nodes().len(),
+        "only {sound} nodes take writes and have all their copies"
+    );
     Ok(())
 }
 
@@ -96,7 +120,11 @@ pub fn await_even(cluster: &mut Cluster) -> Result<Shape> {
         let slots: Vec<usize> = status.nodes.iter().map(|node| node.slots).collect();
         let has_rested = std::mem::replace(&mut slots_before, slots) == slots_before;
         let shape = shape(status);
-        ensure!(shape.uneven_percent <= UNEVEN_PERCENT_MAX, "a node is {}% from even", shape.uneven_percent);
+        ensure!(
+            shape.uneven_percent <= UNEVEN_PERCENT_MAX,
+            "a node is {}% from even",
+            shape.uneven_percent
+        );
         ensure!(has_rested && status.slots_moving == 0, "slots keep moving");
         Ok(())
     })?;
@@ -106,10 +134,20 @@ pub fn await_even(cluster: &mut Cluster) -> Result<Shape> {
 /// Counts the files themselves, and not what the backups say of them. Returns the segments and the files.
 pub fn await_no_leaks(cluster: &mut Cluster) -> Result<(u64, u64)> {
     until(cluster, Duration::ZERO, |cluster, status| {
-        ensure!(!healths(status).any(|health| health.is_copying()), "copying goes on without any load");
+        ensure!(
+            !healths(status).any(|health| health.is_copying()),
+            "copying goes on without any load"
+        );
         let segments: u64 = healths(status).map(|health| health.segments).sum();
-        let files = cluster.nodes().iter().map(replica_files).sum::<Result<u64>>()?;
-        ensure!(files == segments * COPIES as u64, "the disks hold {files} files for {segments} segments");
+        let files = cluster
+            .nodes()
+            .iter()
+            .map(replica_files)
+            .sum::<Result<u64>>()?;
+        ensure!(
+            files == segments * COPIES as u64,
+            "the disks hold {files} files for {segments} segments"
+        );
         Ok((segments, files))
     })
 }
@@ -117,24 +155,44 @@ pub fn await_no_leaks(cluster: &mut Cluster) -> Result<(u64, u64)> {
 pub fn replica_files(node: &Process) -> Result<u64> {
     let entries = std::fs::read_dir(&node.data_dir)?;
     entries
-        .map(|entry| Ok(u64::from(entry?.file_name().to_str().and_then(Key::from_file_name).is_some())))
+        .map(|entry| {
+            Ok(u64::from(
+                entry?
+                    .file_name()
+                    .to_str()
+                    .and_then(Key::from_file_name)
+                    .is_some(),
+            ))
+        })
         .sum()
 }
 
 pub fn shape(status: &Status) -> Shape {
     let bytes = over_mean(status, |health| health.live_bytes);
-    let uneven = bytes.iter().map(|share| (share - 1.0).abs()).fold(0.0, f64::max);
+    let uneven = bytes
+        .iter()
+        .map(|share| (share - 1.0).abs())
+        .fold(0.0, f64::max);
     let uneven_percent = (uneven * 1000.0).round() / 10.0;
-    Shape { nodes: bytes.len(), uneven_percent, ranges: status.ranges, tenures: status.tenures }
+    Shape {
+        nodes: bytes.len(),
+        uneven_percent,
+        ranges: status.ranges,
+        tenures: status.tenures,
+    }
 }
 
 /// The busiest node's requests, as a multiple of the mean.
 pub fn busiest(status: &Status) -> f64 {
-    over_mean(status, |health| health.requests_per_second).into_iter().fold(0.0, f64::max)
+    over_mean(status, |health| health.requests_per_second)
+        .into_iter()
+        .fold(0.0, f64::max)
 }
 
 fn over_mean(status: &Status, figure: fn(Health) -> u64) -> Vec<f64> {
-    let figures: Vec<f64> = healths(status).map(|health| figure(health) as f64).collect();
+    let figures: Vec<f64> = healths(status)
+        .map(|health| figure(health) as f64)
+        .collect();
     let mean = figures.iter().sum::<f64>() / figures.len() as f64;
     figures.iter().map(|figure| figure / mean).collect()
 }

@@ -33,8 +33,14 @@ pub fn during<T>(
 }
 
 async fn send(crew: &Crew, keys: &Keys, rate: u32, over: &AtomicBool) -> Result<Waits> {
-    let client =
-        &Client::connect(&crew.seeds, Options { exactly_once: true, ..crew.options.clone() }).await?;
+    let client = &Client::connect(
+        &crew.seeds,
+        Options {
+            exactly_once: true,
+            ..crew.options.clone()
+        },
+    )
+    .await?;
     let (mut waits, mut late) = (Latencies::default(), Duration::ZERO);
     let begin = |due: Instant, rng: &mut Rng| {
         late = late.max(due.elapsed());
@@ -42,12 +48,24 @@ async fn send(crew: &Crew, keys: &Keys, rate: u32, over: &AtomicBool) -> Result<
         async move {
             match kind {
                 0 => keys.read_absent(client, id).await?,
-                _ => ensure!(keys.request(client, id, kind >= 10).await?, "{} got no answer", keys.name(id)),
+                _ => ensure!(
+                    keys.request(client, id, kind >= 10).await?,
+                    "{} got no answer",
+                    keys.name(id)
+                ),
             }
             Ok(due.elapsed())
         }
     };
-    let pace = Pace { per_second: rate.into(), waiting: Waiting::Sleep, rng: Rng::new() };
-    pace.run(|_| !over.load(Relaxed), begin, |wait| waits.record(wait)).await?;
-    Ok(Waits { answered: waits.percentiles(), sender_late_ms: ms(late) })
+    let pace = Pace {
+        per_second: rate.into(),
+        waiting: Waiting::Sleep,
+        rng: Rng::new(),
+    };
+    pace.run(|_| !over.load(Relaxed), begin, |wait| waits.record(wait))
+        .await?;
+    Ok(Waits {
+        answered: waits.percentiles(),
+        sender_late_ms: ms(late),
+    })
 }

@@ -35,7 +35,11 @@ impl Data {
         let others = Keys::new("other", doomed.count().min(200_000), sizes, other_slots);
         crew.load(&others)?;
         crew.load(&doomed)?;
-        Ok(Data { doomed, doomed_slots, others })
+        Ok(Data {
+            doomed,
+            doomed_slots,
+            others,
+        })
     }
 
     pub fn check_owner(&self, crew: &Crew, victim: SocketAddr) -> Result<()> {
@@ -68,7 +72,9 @@ impl<'a> Freeze<'a> {
         };
         let recent = async |warming| {
             let (client, at, probes) = await_fault(warming).await?;
-            probes.time_recent(&client, at, &players.written_since(at - window)).await
+            probes
+                .time_recent(&client, at, &players.written_since(at - window))
+                .await
         };
         let cold = async |warming| {
             let (client, at, probes) = await_fault(warming).await?;
@@ -91,6 +97,12 @@ impl<'a> Freeze<'a> {
             ))
         })?;
         let (at, probes) = go.into_inner().expect("it was set before the strike");
-        Ok(Freeze { at, wall, all_back: cold_back.max(recent.back), recent, probes })
+        Ok(Freeze {
+            at,
+            wall,
+            all_back: cold_back.max(recent.back),
+            recent,
+            probes,
+        })
     }
 }

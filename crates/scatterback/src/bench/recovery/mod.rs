@@ -88,7 +88,10 @@ const COPY_PATIENCE: Duration = Duration::from_secs(300);
 
 impl Recovery {
     pub fn run(self) -> Result<()> {
-        ensure!(self.disk_rate > 0, "--disk-rate must be above 0, or there is no floor to compare with");
+        ensure!(
+            self.disk_rate > 0,
+            "--disk-rate must be above 0, or there is no floor to compare with"
+        );
         let mut scratch = Scratch::start(Settings {
             nodes: self.nodes.into(),
             memory_bytes: self.memory_bytes(),
@@ -101,7 +104,8 @@ impl Recovery {
         let result = self.measure(&mut scratch.cluster);
         let (report, picture) = scratch.finish(result)?;
         print_report(&report, self.json)?;
-        std::fs::write(&self.svg, picture).with_context(|| format!("cannot write {}", self.svg.display()))?;
+        std::fs::write(&self.svg, picture)
+            .with_context(|| format!("cannot write {}", self.svg.display()))?;
         eprintln!("\nThe picture is in {}.", self.svg.display());
         Ok(())
     }
@@ -119,8 +123,9 @@ impl Recovery {
             self.recent_seconds,
             ByteSize(self.size).display().si()
         );
-        let (crash, requests) =
-            players.during(&senders, || self.crash(cluster, &victim.name, &senders, &data, &players))?;
+        let (crash, requests) = players.during(&senders, || {
+            self.crash(cluster, &victim.name, &senders, &data, &players)
+        })?;
         crew.check(&data.doomed)?;
         crew.check(&data.others)?;
         let report = Report::new(self, &data, &crash, &requests, &cluster.status()?);
@@ -156,16 +161,33 @@ impl Recovery {
             Fault::Kill => cluster.kill(&[victim]),
             Fault::Freeze => cluster.pause(victim),
         };
-        let Freeze { at, wall, recent, all_back, probes } =
-            Freeze::time(crew, data, players, window, strike)?;
+        let Freeze {
+            at,
+            wall,
+            recent,
+            all_back,
+            probes,
+        } = Freeze::time(crew, data, players, window, strike)?;
         let (phases, last_short) = await_copies(cluster, victim, at)?;
         let probe_cost = block_on(async { probes.cost(&warm_client(crew, data).await?).await })?;
-        Ok(Crash { at, wall, all_back, recent, probe_cost, phases, last_short })
+        Ok(Crash {
+            at,
+            wall,
+            all_back,
+            recent,
+            probe_cost,
+            phases,
+            last_short,
+        })
     }
 }
 
 /// Waits until the dead log is retired, and no other log lacks a replica.
-fn await_copies(cluster: &mut Cluster, victim: &str, fault: Instant) -> Result<(RecoveryReport, Duration)> {
+fn await_copies(
+    cluster: &mut Cluster,
+    victim: &str,
+    fault: Instant,
+) -> Result<(RecoveryReport, Duration)> {
     // Masters say what they lack only with a heartbeat, so an early "nothing" may be from before the fault.
     let heard_from_all = Instant::now() + scatterback_protocol::Timing::default().heartbeat();
     let mut last_short = Duration::ZERO;
@@ -173,7 +195,10 @@ fn await_copies(cluster: &mut Cluster, victim: &str, fault: Instant) -> Result<(
         let status = cluster.status()?;
         let mut living = status.nodes.iter().filter(|node| node.member.up);
         let short = living.any(|node| node.health.is_some_and(|health| health.segments_short > 0));
-        let phases = status.recoveries.into_iter().rfind(|report| report.node == victim);
+        let phases = status
+            .recoveries
+            .into_iter()
+            .rfind(|report| report.node == victim);
         match phases {
             _ if short => last_short = fault.elapsed(),
             Some(phases) if phases.copied.is_some() && Instant::now() > heard_from_all => {

@@ -43,15 +43,28 @@ struct Canvas {
 }
 
 pub fn draw(report: &Report, fault: Instant, requests: &[Request]) -> String {
-    let last_ms = report.all_back_ms.max(report.phases.declared_ms + report.floor_ms);
-    let mut canvas = Canvas { svg: String::new(), from_ms: -0.2 * last_ms, to_ms: 1.4 * last_ms };
+    let last_ms = report
+        .all_back_ms
+        .max(report.phases.declared_ms + report.floor_ms);
+    let mut canvas = Canvas {
+        svg: String::new(),
+        from_ms: -0.2 * last_ms,
+        to_ms: 1.4 * last_ms,
+    };
     canvas.heading(report);
     canvas.axis();
     let served_ms = |doomed: bool| {
-        let served = requests.iter().filter(move |request| request.answered && request.doomed == doomed);
+        let served = requests
+            .iter()
+            .filter(move |request| request.answered && request.doomed == doomed);
         let from_fault = |at: Instant| (at - fault).as_secs_f64() - (fault - at).as_secs_f64();
         served
-            .map(|request| (from_fault(request.ended) * 1e3, request.ended - request.due > PROMPT))
+            .map(|request| {
+                (
+                    from_fault(request.ended) * 1e3,
+                    request.ended - request.due > PROMPT,
+                )
+            })
             .collect::<Vec<_>>()
     };
     canvas.chart("Its keys", DOOMED_Y, 116.0, ORANGE, &served_ms(true));
@@ -60,7 +73,8 @@ pub fn draw(report: &Report, fault: Instant, requests: &[Request]) -> String {
     canvas.mark(0.0, RED, "end", "crash", "0 ms");
     let (recent, all) = (report.recent_back_ms, report.all_back_ms);
     // The middle label goes to the side that has more room, unless the last mark is in the way.
-    let crowded = canvas.x(recent) - canvas.x(0.0) < 150.0 && canvas.x(all) - canvas.x(recent) > 150.0;
+    let crowded =
+        canvas.x(recent) - canvas.x(0.0) < 150.0 && canvas.x(all) - canvas.x(recent) > 150.0;
     canvas.mark(
         recent,
         GREEN,
@@ -89,28 +103,61 @@ impl Canvas {
         );
         self.text(32.0, 66.0, 14, FAINT, "", &summary);
         self.rect((RIGHT - 150.0, 32.0), (10.0, 10.0), ORANGE, "opacity='.3'");
-        self.text(RIGHT - 134.0, 41.0, 12, FAINT, "", &format!("had waited over {} ms", PROMPT.as_millis()));
+        self.text(
+            RIGHT - 134.0,
+            41.0,
+            12,
+            FAINT,
+            "",
+            &format!("had waited over {} ms", PROMPT.as_millis()),
+        );
     }
 
     fn axis(&mut self) {
         let steps = (1..7).flat_map(|power| [1.0, 2.0, 5.0].map(|digit| digit * 10f64.powi(power)));
-        let step = steps.rev().take_while(|step| self.to_ms / step <= 9.0).last().unwrap_or(self.to_ms);
+        let step = steps
+            .rev()
+            .take_while(|step| self.to_ms / step <= 9.0)
+            .last()
+            .unwrap_or(self.to_ms);
         for tick in (self.from_ms / step).ceil() as i32..=(self.to_ms / step) as i32 {
             let (at_ms, x) = (f64::from(tick) * step, self.x(f64::from(tick) * step));
             self.line((x, DOOMED_Y), (x, AXIS_Y + 4.0), RULE, "");
-            self.text(x, AXIS_Y + 22.0, 12, FAINT, "text-anchor='middle'", &format!("{} s", at_ms / 1e3));
+            self.text(
+                x,
+                AXIS_Y + 22.0,
+                12,
+                FAINT,
+                "text-anchor='middle'",
+                &format!("{} s", at_ms / 1e3),
+            );
         }
         self.line((LEFT, AXIS_Y), (RIGHT, AXIS_Y), FAINT, "");
     }
 
     /// `served_ms` has the time of each answer, and whether it was late.
-    fn chart(&mut self, title: &str, top: f64, height: f64, colour: &str, served_ms: &[(f64, bool)]) {
+    fn chart(
+        &mut self,
+        title: &str,
+        top: f64,
+        height: f64,
+        colour: &str,
+        served_ms: &[(f64, bool)],
+    ) {
         let column_ms = (self.to_ms - self.from_ms) / COLUMNS as f64;
         let mut counts = [[0.0; 2]; COLUMNS];
-        for &(at, late) in served_ms.iter().filter(|(at, _)| (self.from_ms..self.to_ms).contains(at)) {
-            counts[(((at - self.from_ms) / column_ms) as usize).min(COLUMNS - 1)][usize::from(late)] += 1.0;
+        for &(at, late) in served_ms
+            .iter()
+            .filter(|(at, _)| (self.from_ms..self.to_ms).contains(at))
+        {
+            counts[(((at - self.from_ms) / column_ms) as usize).min(COLUMNS - 1)]
+                [usize::from(late)] += 1.0;
         }
-        let last_second = served_ms.iter().filter(|(at, _)| (-1e3..0.0).contains(at)).count().max(1) as f64;
+        let last_second = served_ms
+            .iter()
+            .filter(|(at, _)| (-1e3..0.0).contains(at))
+            .count()
+            .max(1) as f64;
         let bottom = top + height;
         let y = |rate: f64| bottom - height * rate.min(RATE_SHOWN_MAX) / RATE_SHOWN_MAX;
         let width = (RIGHT - LEFT) / COLUMNS as f64 - 1.5;
@@ -123,7 +170,11 @@ impl Canvas {
                 }
             }
             if prompt + late > 2.0 * RATE_SHOWN_MAX {
-                let tip = format!("M{x:.1} {:.1}h{width:.1}l{:.1} -6z", top - 2.0, -width / 2.0);
+                let tip = format!(
+                    "M{x:.1} {:.1}h{width:.1}l{:.1} -6z",
+                    top - 2.0,
+                    -width / 2.0
+                );
                 self.svg += &format!("<path d='{tip}' fill='{colour}' opacity='.3'/>\n");
             }
         }
@@ -142,13 +193,48 @@ impl Canvas {
 
     fn phases(&mut self, report: &Report) {
         let phases = &report.phases;
-        self.text(32.0, PHASES_Y + 17.0, 15, INK, "font-weight='600'", "Phases");
+        self.text(
+            32.0,
+            PHASES_Y + 17.0,
+            15,
+            INK,
+            "font-weight='600'",
+            "Phases",
+        );
         if !self.bar(PHASES_Y, 0.0, phases.declared_ms, "#fecaca", INK, "detect") {
-            self.text(self.x(0.0) - 6.0, PHASES_Y + 16.0, 12, INK, "text-anchor='end'", "detect");
+            self.text(
+                self.x(0.0) - 6.0,
+                PHASES_Y + 16.0,
+                12,
+                INK,
+                "text-anchor='end'",
+                "detect",
+            );
         }
-        self.bar(PHASES_Y, phases.declared_ms, phases.replayed_ms, "#334155", "#fff", "replay");
-        self.bar(PHASES_Y, phases.replayed_ms, report.three_copies_ms, "#e2e8f0", INK, "make three copies");
-        self.text(32.0, FLOOR_Y + 17.0, 15, INK, "font-weight='600'", "Disk floor");
+        self.bar(
+            PHASES_Y,
+            phases.declared_ms,
+            phases.replayed_ms,
+            "#334155",
+            "#fff",
+            "replay",
+        );
+        self.bar(
+            PHASES_Y,
+            phases.replayed_ms,
+            report.three_copies_ms,
+            "#e2e8f0",
+            INK,
+            "make three copies",
+        );
+        self.text(
+            32.0,
+            FLOOR_Y + 17.0,
+            15,
+            INK,
+            "font-weight='600'",
+            "Disk floor",
+        );
         let (disks, rate) = (report.nodes - 1, ByteSize(report.disk_rate).display().si());
         let label = format!("{:.0} ms on {disks} disks of {rate:.0}/s", report.floor_ms);
         let to_ms = phases.declared_ms + report.floor_ms;
@@ -158,12 +244,32 @@ impl Canvas {
     }
 
     /// Says whether the label fitted.
-    fn bar(&mut self, top: f64, from_ms: f64, to_ms: f64, fill: &str, ink: &str, label: &str) -> bool {
+    fn bar(
+        &mut self,
+        top: f64,
+        from_ms: f64,
+        to_ms: f64,
+        fill: &str,
+        ink: &str,
+        label: &str,
+    ) -> bool {
         let (left, right) = (self.x(from_ms), self.x(to_ms).min(RIGHT));
-        self.rect((left, top), ((right - left - 1.0).max(1.0), 24.0), fill, "rx='3'");
+        self.rect(
+            (left, top),
+            ((right - left - 1.0).max(1.0), 24.0),
+            fill,
+            "rx='3'",
+        );
         let fits = right - left > 6.4 * label.len() as f64;
         if fits {
-            self.text((left + right) / 2.0, top + 16.0, 12, ink, "text-anchor='middle'", label);
+            self.text(
+                (left + right) / 2.0,
+                top + 16.0,
+                12,
+                ink,
+                "text-anchor='middle'",
+                label,
+            );
         }
         fits
     }
@@ -171,11 +277,25 @@ impl Canvas {
     /// A moment, labelled to its left (`end`) or right (`start`).
     fn mark(&mut self, at_ms: f64, colour: &str, anchor: &str, what: &str, when: &str) {
         let x = self.x(at_ms);
-        self.line((x, MARKS_Y), (x, PHASES_Y - 6.0), colour, "stroke-width='1.5' stroke-dasharray='4 3'");
-        let (x, anchor) =
-            (if anchor == "end" { x - 8.0 } else { x + 8.0 }, format!("text-anchor='{anchor}'"));
+        self.line(
+            (x, MARKS_Y),
+            (x, PHASES_Y - 6.0),
+            colour,
+            "stroke-width='1.5' stroke-dasharray='4 3'",
+        );
+        let (x, anchor) = (
+            if anchor == "end" { x - 8.0 } else { x + 8.0 },
+            format!("text-anchor='{anchor}'"),
+        );
         self.text(x, MARKS_Y + 10.0, 13, colour, &anchor, what);
-        self.text(x, MARKS_Y + 32.0, 20, colour, &format!("{anchor} font-weight='600'"), when);
+        self.text(
+            x,
+            MARKS_Y + 32.0,
+            20,
+            colour,
+            &format!("{anchor} font-weight='600'"),
+            when,
+        );
     }
 
     fn x(&self, at_ms: f64) -> f64 {
@@ -183,12 +303,14 @@ impl Canvas {
     }
 
     fn text(&mut self, x: f64, y: f64, size: u32, fill: &str, more: &str, text: &str) {
-        self.svg +=
-            &format!("<text x='{x:.1}' y='{y:.1}' font-size='{size}' fill='{fill}' {more}>{text}</text>\n");
+        self.svg += &format!(
+            "<text x='{x:.1}' y='{y:.1}' font-size='{size}' fill='{fill}' {more}>{text}</text>\n"
+        );
     }
 
     fn line(&mut self, (x1, y1): (f64, f64), (x2, y2): (f64, f64), stroke: &str, more: &str) {
-        self.svg += &format!("<path d='M{x1:.1} {y1:.1}L{x2:.1} {y2:.1}' stroke='{stroke}' {more}/>\n");
+        self.svg +=
+            &format!("<path d='M{x1:.1} {y1:.1}L{x2:.1} {y2:.1}' stroke='{stroke}' {more}/>\n");
     }
 
     fn rect(&mut self, (x, y): (f64, f64), (width, height): (f64, f64), fill: &str, more: &str) {

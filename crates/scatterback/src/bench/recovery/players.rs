@@ -52,14 +52,23 @@ impl<'a> Players<'a> {
     }
 
     /// Sends traffic for as long as `events` takes. Returns its result and the requests of the skewed traffic.
-    pub fn during<T>(&self, crew: &Crew, events: impl FnOnce() -> Result<T>) -> Result<(T, Vec<Request>)> {
+    pub fn during<T>(
+        &self,
+        crew: &Crew,
+        events: impl FnOnce() -> Result<T>,
+    ) -> Result<(T, Vec<Request>)> {
         std::thread::scope(|scope| {
-            let traffic = scope.spawn(|| {
-                crew.run(async |_, client| {
-                    let share = 1.0 / crew.threads as f64;
-                    Ok(tokio::try_join!(self.play(&client, share), self.overwrite(&client, share))?.0)
-                })
-            });
+            let traffic =
+                scope.spawn(|| {
+                    crew.run(async |_, client| {
+                        let share = 1.0 / crew.threads as f64;
+                        Ok(tokio::try_join!(
+                            self.play(&client, share),
+                            self.overwrite(&client, share)
+                        )?
+                        .0)
+                    })
+                });
             let result = events();
             self.over.store(true, Relaxed);
             let requests = traffic.join().expect("a thread panicked")?;
@@ -69,10 +78,17 @@ impl<'a> Players<'a> {
 
     /// The doomed master's keys that have been written since then, the one whose last write is oldest first.
     pub fn written_since(&self, since: Instant) -> Vec<u32> {
-        let written = self.written.lock().expect("nothing panics under this lock").clone();
+        let written = self
+            .written
+            .lock()
+            .expect("nothing panics under this lock")
+            .clone();
         let mut seen = HashSet::new();
         let newest_first = written.iter().rev().take_while(|(at, _)| *at >= since);
-        let mut ids: Vec<u32> = newest_first.map(|&(_, id)| id).filter(|&id| seen.insert(id)).collect();
+        let mut ids: Vec<u32> = newest_first
+            .map(|&(_, id)| id)
+            .filter(|&id| seen.insert(id))
+            .collect();
         ids.reverse();
         ids
     }
@@ -80,20 +96,30 @@ impl<'a> Players<'a> {
     async fn play(&self, client: &Client, share: f64) -> Result<Vec<Request>> {
         let begin = |due, rng: &mut Rng| {
             let doomed = rng.f64() < DOOMED_SHARE;
-            let id = if doomed { &self.doomed_ranks } else { &self.other_ranks }.draw(rng);
+            let id = if doomed {
+                &self.doomed_ranks
+            } else {
+                &self.other_ranks
+            }
+            .draw(rng);
             self.request(client, due, doomed, id, rng.f64() < WRITE_SHARE)
         };
         let mut requests = Vec::new();
         pace(self.per_second * share)
-            .run(|_| !self.over.load(Relaxed), begin, |request| requests.push(request))
+            .run(
+                |_| !self.over.load(Relaxed),
+                begin,
+                |request| requests.push(request),
+            )
             .await?;
         Ok(requests)
     }
 
     /// Even writes leave garbage in every segment, which is the cleaner's hardest case.
     async fn overwrite(&self, client: &Client, share: f64) -> Result<()> {
-        let begin =
-            |due, rng: &mut Rng| self.request(client, due, true, rng.u32(..self.data.doomed.count()), true);
+        let begin = |due, rng: &mut Rng| {
+            self.request(client, due, true, rng.u32(..self.data.doomed.count()), true)
+        };
         pace(OVERWRITES_PER_SECOND * share)
             .run(|_| self.overwrite && !self.over.load(Relaxed), begin, drop)
             .await
@@ -107,16 +133,33 @@ impl<'a> Players<'a> {
         id: u32,
         writes: bool,
     ) -> Result<Request> {
-        let keys = if doomed { &self.data.doomed } else { &self.data.others };
+        let keys = if doomed {
+            &self.data.doomed
+        } else {
+            &self.data.others
+        };
         let began = Instant::now();
         let answered = keys.request(client, id, writes).await?;
         if answered && doomed && writes {
-            self.written.lock().expect("nothing panics under this lock").push((Instant::now(), id));
+            self.written
+                .lock()
+                .expect("nothing panics under this lock")
+                .push((Instant::now(), id));
         }
-        Ok(Request { doomed, due, began, ended: Instant::now(), answered })
+        Ok(Request {
+            doomed,
+            due,
+            began,
+            ended: Instant::now(),
+            answered,
+        })
     }
 }
 
 fn pace(per_second: f64) -> Pace {
-    Pace { per_second, waiting: Waiting::Sleep, rng: Rng::new() }
+    Pace {
+        per_second,
+        waiting: Waiting::Sleep,
+        rng: Rng::new(),
+    }
 }

@@ -48,9 +48,17 @@ enum Probe {
 /// A client whose connections to the other masters are open already, as a running service's would be.
 pub async fn warm_client(crew: &Crew, data: &Data) -> Result<Client> {
     let client = crew.connect().await?;
-    let touch = async |id| data.others.request(&client, id, id % 8 == 0).await.map(drop);
+    let touch = async |id| {
+        data.others
+            .request(&client, id, id % 8 == 0)
+            .await
+            .map(drop)
+    };
     let in_every_fourth_slot = (0..data.others.count().min(SLOT_COUNT as u32)).step_by(4);
-    stream::iter(in_every_fourth_slot).map(Ok).try_for_each_concurrent(COLD_UNDER_WAY, touch).await?;
+    stream::iter(in_every_fourth_slot)
+        .map(Ok)
+        .try_for_each_concurrent(COLD_UNDER_WAY, touch)
+        .await?;
     Ok(client)
 }
 
@@ -58,10 +66,14 @@ impl<'a> Probes<'a> {
     /// `recent` has the recently written keys, oldest first.
     pub fn new(data: &'a Data, recent: &[u32]) -> Probes<'a> {
         let (count, mut slots_seen) = (data.doomed.count(), HashSet::new());
-        let recent = recent.iter().filter(|&id| slots_seen.insert(id % data.doomed_slots));
+        let recent = recent
+            .iter()
+            .filter(|&id| slots_seen.insert(id % data.doomed_slots));
         let first_loaded = count.saturating_sub(data.doomed_slots)..count;
         let cold = first_loaded.flat_map(|id| [Probe::AbsentBeside(id), Probe::Read(id)]);
-        let sample = (0..count).step_by(count.div_ceil(SAMPLE) as usize).map(Probe::Read);
+        let sample = (0..count)
+            .step_by(count.div_ceil(SAMPLE) as usize)
+            .map(Probe::Read);
         Probes {
             keys: &data.doomed,
             recent: recent.map(|&id| Probe::ReadThenWrite(id)).collect(),
@@ -70,7 +82,12 @@ impl<'a> Probes<'a> {
     }
 
     /// `recent` lists all the recently written keys, up to the fault.
-    pub async fn time_recent(&self, client: &Client, fault: Instant, recent: &[u32]) -> Result<Recent> {
+    pub async fn time_recent(
+        &self,
+        client: &Client,
+        fault: Instant,
+        recent: &[u32],
+    ) -> Result<Recent> {
         if let Some(&newest) = recent.last() {
             self.keys.read(client, newest).await?;
         }
@@ -104,7 +121,10 @@ impl<'a> Probes<'a> {
                 Ok(self.keys.write(client, id).await?)
             }
         };
-        stream::iter(probes).map(Ok).try_for_each_concurrent(under_way, send).await?;
+        stream::iter(probes)
+            .map(Ok)
+            .try_for_each_concurrent(under_way, send)
+            .await?;
         Ok(Instant::now())
     }
 
@@ -112,12 +132,17 @@ impl<'a> Probes<'a> {
     async fn read_all(&self, client: &Client, ids: &[u32]) -> Result<Option<Instant>> {
         let last_refused = Cell::new(None);
         let read = async |id: &u32| match self.keys.try_read(client, *id).await {
-            Err(Failure::Unanswered(Error::NoEffect(_))) => {
-                self.keys.read(client, *id).await.inspect(|()| last_refused.set(Some(Instant::now())))
-            }
+            Err(Failure::Unanswered(Error::NoEffect(_))) => self
+                .keys
+                .read(client, *id)
+                .await
+                .inspect(|()| last_refused.set(Some(Instant::now()))),
             result => result,
         };
-        stream::iter(ids).map(Ok).try_for_each_concurrent(RECENT_UNDER_WAY, read).await?;
+        stream::iter(ids)
+            .map(Ok)
+            .try_for_each_concurrent(RECENT_UNDER_WAY, read)
+            .await?;
         Ok(last_refused.get())
     }
 }

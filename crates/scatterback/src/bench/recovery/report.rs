@@ -69,8 +69,11 @@ impl Report {
         let ended = |phase: Option<Duration>| ms(declared + phase.unwrap_or_default());
         let disks_rate = f64::from(flags.nodes - 1) * flags.disk_rate as f64;
         let floor = |bytes: u64| ms(Duration::from_secs_f64(bytes as f64 / disks_rate));
-        let others = requests.iter().filter(|request| !request.doomed && request.ended >= crash.at);
-        let worst = |wait: fn(&Request) -> Duration| ms(others.clone().map(wait).max().unwrap_or_default());
+        let others = requests
+            .iter()
+            .filter(|request| !request.doomed && request.ended >= crash.at);
+        let worst =
+            |wait: fn(&Request) -> Duration| ms(others.clone().map(wait).max().unwrap_or_default());
         Report {
             nodes: flags.nodes,
             fault: flags.fault,
@@ -101,7 +104,11 @@ impl Report {
             segments: phases.segments,
             backups_read: phases.backups_read,
             recovery_masters: phases.recovery_masters,
-            wrongly_declared_dead: status.recoveries.iter().filter(|other| other.log != phases.log).count(),
+            wrongly_declared_dead: status
+                .recoveries
+                .iter()
+                .filter(|other| other.log != phases.log)
+                .count(),
             values_checked: data.doomed.count() + data.others.count(),
             requests: requests.len(),
             requests_unanswered: requests.iter().filter(|request| !request.answered).count(),
@@ -109,8 +116,16 @@ impl Report {
     }
 
     pub fn headline(&self) -> String {
-        let verb = if self.fault == Fault::Kill { "killed" } else { "frozen" };
-        format!("One of {} nodes {verb}, holding {}", self.nodes, ByteSize(self.dead_bytes).display().si())
+        let verb = if self.fault == Fault::Kill {
+            "killed"
+        } else {
+            "frozen"
+        };
+        format!(
+            "One of {} nodes {verb}, holding {}",
+            self.nodes,
+            ByteSize(self.dead_bytes).display().si()
+        )
     }
 }
 
@@ -118,22 +133,53 @@ impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let size = |bytes| ByteSize(bytes).display().si();
         let row = |f: &mut fmt::Formatter<'_>, what: &str, ms: f64, note: fmt::Arguments<'_>| {
-            writeln!(f, "{}", format!("  {what:<28}{ms:>6.0} ms   {note}").trim_end())
+            writeln!(
+                f,
+                "{}",
+                format!("  {what:<28}{ms:>6.0} ms   {note}").trim_end()
+            )
         };
         let Report {
-            recent_keys, recent_seconds, recent_all_read_ms, backups_read, recovery_masters, ..
+            recent_keys,
+            recent_seconds,
+            recent_all_read_ms,
+            backups_read,
+            recovery_masters,
+            ..
         } = self;
-        writeln!(f, "{} in {} keys.\n\nAs clients saw it, from the fault:", self.headline(), self.dead_keys)?;
+        writeln!(
+            f,
+            "{} in {} keys.\n\nAs clients saw it, from the fault:",
+            self.headline(),
+            self.dead_keys
+        )?;
         let note = format_args!(
             "{recent_keys} keys of the last {recent_seconds} s; all read by {recent_all_read_ms:.0} ms"
         );
         row(f, "recently written keys back", self.recent_back_ms, note)?;
-        let note = format_args!("disk floor {:.0} ms, at {}/s a disk", self.floor_ms, size(self.disk_rate));
+        let note = format_args!(
+            "disk floor {:.0} ms, at {}/s a disk",
+            self.floor_ms,
+            size(self.disk_rate)
+        );
         row(f, "every key back", self.all_back_ms, note)?;
-        let note = format_args!("the sender itself was up to {:.0} ms late", self.sender_worst_lag_ms);
-        row(f, "worst wait of other keys", self.others_worst_wait_ms, note)?;
+        let note = format_args!(
+            "the sender itself was up to {:.0} ms late",
+            self.sender_worst_lag_ms
+        );
+        row(
+            f,
+            "worst wait of other keys",
+            self.others_worst_wait_ms,
+            note,
+        )?;
         writeln!(f, "\nPhases, each until:")?;
-        row(f, "death declared", self.phases.declared_ms, format_args!(""))?;
+        row(
+            f,
+            "death declared",
+            self.phases.declared_ms,
+            format_args!(""),
+        )?;
         let note = format_args!(
             "{} in {} segments; floor {:.0} ms",
             size(self.log_bytes),
@@ -141,10 +187,20 @@ impl fmt::Display for Report {
             self.log_floor_ms
         );
         row(f, "log proven complete", self.phases.proven_ms, note)?;
-        row(f, "old master fenced", self.phases.fenced_ms, format_args!(""))?;
+        row(
+            f,
+            "old master fenced",
+            self.phases.fenced_ms,
+            format_args!(""),
+        )?;
         let note = format_args!("from {backups_read} backups, by {recovery_masters} new owners");
         row(f, "all replayed", self.phases.replayed_ms, note)?;
-        row(f, "three copies of everything", self.three_copies_ms, format_args!(""))?;
+        row(
+            f,
+            "three copies of everything",
+            self.three_copies_ms,
+            format_args!(""),
+        )?;
         writeln!(
             f,
             "\nAll {} values are right. Of {} requests, {} failed and none got a wrong answer.",
@@ -156,7 +212,11 @@ impl fmt::Display for Report {
             self.recent_probe_cost_ms, self.all_probe_cost_ms
         )?;
         if self.wrongly_declared_dead > 0 {
-            writeln!(f, "Besides, {} living nodes were declared dead.", self.wrongly_declared_dead)?;
+            writeln!(
+                f,
+                "Besides, {} living nodes were declared dead.",
+                self.wrongly_declared_dead
+            )?;
         }
         Ok(())
     }

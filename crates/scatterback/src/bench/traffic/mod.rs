@@ -83,9 +83,18 @@ const WARM_UP: Duration = Duration::from_secs(1);
 
 impl Traffic {
     pub fn run(self) -> Result<()> {
-        let keys = Keys::new(self.prefix.clone().leak(), self.keys, self.mix.sizes(), Vec::new());
+        let keys = Keys::new(
+            self.prefix.clone().leak(),
+            self.keys,
+            self.mix.sizes(),
+            Vec::new(),
+        );
         let masters = self.nodes.try_into().unwrap_or(u8::MAX);
-        let valkey = self.valkey.as_ref().map(|program| Subject::valkey(program, masters)).transpose()?;
+        let valkey = self
+            .valkey
+            .as_ref()
+            .map(|program| Subject::valkey(program, masters))
+            .transpose()?;
         let report = match self.cluster.or(valkey.as_ref().map(Subject::master)) {
             Some(seed) => {
                 self.load_and_measure(Crew::new(vec![seed], self.access.options()?), &keys, None)?
@@ -100,8 +109,11 @@ impl Traffic {
                     auth: self.tls,
                     ..Settings::default()
                 })?;
-                let result =
-                    self.load_and_measure(Crew::of(&scratch.cluster)?, &keys, Some(&mut scratch.cluster));
+                let result = self.load_and_measure(
+                    Crew::of(&scratch.cluster)?,
+                    &keys,
+                    Some(&mut scratch.cluster),
+                );
                 scratch.finish(result)?
             }
         };
@@ -113,23 +125,43 @@ impl Traffic {
         keys.bytes() * 2 + u64::from(self.nodes) * (128 << 20)
     }
 
-    fn load_and_measure(&self, loaders: Crew, keys: &Keys, own: Option<&mut Cluster>) -> Result<Report> {
+    fn load_and_measure(
+        &self,
+        loaders: Crew,
+        keys: &Keys,
+        own: Option<&mut Cluster>,
+    ) -> Result<Report> {
         loaders.load(keys)?;
         if self.overwrite {
             loaders.overwrite(keys, self.memory_bytes(keys))?;
         }
-        let bare = [echo::round_trip(Waiting::Sleep)?, echo::round_trip(Waiting::Spin)?];
+        let bare = [
+            echo::round_trip(Waiting::Sleep)?,
+            echo::round_trip(Waiting::Spin)?,
+        ];
         let mut senders = loaders.clone();
-        senders.threads = self.threads.map_or(self.rate.div_ceil(20_000) as usize, usize::from);
+        senders.threads = self
+            .threads
+            .map_or(self.rate.div_ceil(20_000) as usize, usize::from);
         senders.options.exactly_once = !self.plain_writes && block_on(has_once(&loaders))?;
         let (tally, server_cpu) = self.measure(&senders, keys, own.as_deref())?;
         loaders.check(keys)?;
-        let deaths = own.map(Cluster::status).transpose()?.map(|status| status.recoveries.len());
-        Ok(Report::new(self, &senders, &tally, server_cpu, bare, deaths))
+        let deaths = own
+            .map(Cluster::status)
+            .transpose()?
+            .map(|status| status.recoveries.len());
+        Ok(Report::new(
+            self, &senders, &tally, server_cpu, bare, deaths,
+        ))
     }
 
     /// Also returns the CPU time that the servers took meanwhile, if they tell.
-    fn measure(&self, crew: &Crew, keys: &Keys, own: Option<&Cluster>) -> Result<(Tally, Option<Duration>)> {
+    fn measure(
+        &self,
+        crew: &Crew,
+        keys: &Keys,
+        own: Option<&Cluster>,
+    ) -> Result<(Tally, Option<Duration>)> {
         let ranks = Zipf::new(keys.count(), 0.99);
         let from = Instant::now() + WARM_UP;
         let until = from + Duration::from_secs(self.seconds);
@@ -140,11 +172,26 @@ impl Traffic {
         let send = async |_, client: Client| {
             let mut tally = Tally::default();
             let begin = |due, rng: &mut Rng| {
-                request(&client, keys, due, ranks.draw(rng), rng.f64() >= self.mix.reads())
+                request(
+                    &client,
+                    keys,
+                    due,
+                    ranks.draw(rng),
+                    rng.f64() >= self.mix.reads(),
+                )
             };
             let per_second = f64::from(self.rate) / crew.threads as f64;
-            let pace = Pace { per_second, waiting: Waiting::Spin, rng: Rng::new() };
-            pace.run(|now| now < until, begin, |sample| tally.count(&sample, from..until)).await?;
+            let pace = Pace {
+                per_second,
+                waiting: Waiting::Spin,
+                rng: Rng::new(),
+            };
+            pace.run(
+                |now| now < until,
+                begin,
+                |sample| tally.count(&sample, from..until),
+            )
+            .await?;
             Ok(tally)
         };
         std::thread::scope(|scope| {
@@ -153,7 +200,9 @@ impl Traffic {
             let tallies = senders.join().expect("a thread panicked")?;
             Ok((
                 Tally::sum(&tallies),
-                after.zip(before).and_then(|(after, before)| after.checked_sub(before)),
+                after
+                    .zip(before)
+                    .and_then(|(after, before)| after.checked_sub(before)),
             ))
         })
     }
@@ -170,7 +219,11 @@ impl Mix {
     }
 
     fn sizes(self) -> Sizes {
-        if let Mix::Game = self { Sizes(50, 3000) } else { Sizes(1000, 1000) }
+        if let Mix::Game = self {
+            Sizes(50, 3000)
+        } else {
+            Sizes(1000, 1000)
+        }
     }
 }
 
@@ -182,15 +235,30 @@ struct Sample {
     ended: Instant,
 }
 
-async fn request(client: &Client, keys: &Keys, due: Instant, id: u32, writes: bool) -> Result<Sample> {
+async fn request(
+    client: &Client,
+    keys: &Keys,
+    due: Instant,
+    id: u32,
+    writes: bool,
+) -> Result<Sample> {
     let began = Instant::now();
     let answered = keys.request(client, id, writes).await?;
-    Ok(Sample { writes, answered, due, began, ended: Instant::now() })
+    Ok(Sample {
+        writes,
+        answered,
+        due,
+        began,
+        ended: Instant::now(),
+    })
 }
 
 async fn has_once(crew: &Crew) -> Result<bool> {
     let ask = Command::keyless("COMMAND").arg("INFO").arg("ONCE");
-    Ok(crew.connect().await?.call_node(crew.seeds[0], ask).await? != Reply::Array(vec![Reply::Nil]))
+    Ok(
+        crew.connect().await?.call_node(crew.seeds[0], ask).await?
+            != Reply::Array(vec![Reply::Nil]),
+    )
 }
 
 /// The CPU time of the masters and of any replicas, by their own account.
@@ -199,14 +267,22 @@ async fn reported_cpu(crew: &Crew) -> Result<Option<Duration>> {
     let (mut nodes, mut seconds) = (client.nodes(), Vec::new());
     while let Some(node) = nodes.pop() {
         let info = info(&client, node).await?;
-        seconds.extend(["used_cpu_user", "used_cpu_sys"].map(|line| info.get(line)?.parse::<f64>().ok()));
+        seconds.extend(
+            ["used_cpu_user", "used_cpu_sys"].map(|line| info.get(line)?.parse::<f64>().ok()),
+        );
         nodes.extend((0..).map_while(|number| replica_addr(info.get(&format!("slave{number}"))?)));
     }
-    Ok(seconds.into_iter().sum::<Option<f64>>().and_then(|sum| Duration::try_from_secs_f64(sum).ok()))
+    Ok(seconds
+        .into_iter()
+        .sum::<Option<f64>>()
+        .and_then(|sum| Duration::try_from_secs_f64(sum).ok()))
 }
 
 /// From `ip=10.0.0.2,port=7000,state=online,...`.
 fn replica_addr(line: &str) -> Option<SocketAddr> {
     let field = |name| line.split(',').find_map(|field| field.strip_prefix(name));
-    Some(SocketAddr::new(field("ip=")?.parse().ok()?, field("port=")?.parse().ok()?))
+    Some(SocketAddr::new(
+        field("ip=")?.parse().ok()?,
+        field("port=")?.parse().ok()?,
+    ))
 }

@@ -40,7 +40,12 @@ impl Tally {
         self.answered_in_time += u64::from(sample.answered && measured.contains(&sample.ended));
         // By when it ended, so that an overloaded cluster's backlog from the warm-up counts too.
         if sample.ended >= measured.start {
-            if sample.writes { &mut self.writes } else { &mut self.reads }.record(sample.ended - sample.due);
+            if sample.writes {
+                &mut self.writes
+            } else {
+                &mut self.reads
+            }
+            .record(sample.ended - sample.due);
             self.lateness.record(sample.began - sample.due);
         }
     }
@@ -68,8 +73,9 @@ impl Report {
         bare: [Percentiles; 2],
         declared_dead: Option<usize>,
     ) -> Report {
-        let per_request =
-            |cpu: Duration| (cpu.as_secs_f64() * 1e7 / tally.answered_in_time as f64).round() / 10.0;
+        let per_request = |cpu: Duration| {
+            (cpu.as_secs_f64() * 1e7 / tally.answered_in_time as f64).round() / 10.0
+        };
         Report {
             mix: flags.mix,
             exactly_once: crew.options.exactly_once,
@@ -90,7 +96,12 @@ impl Report {
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Report { answered_per_second, offered_per_second, failed, .. } = self;
+        let Report {
+            answered_per_second,
+            offered_per_second,
+            failed,
+            ..
+        } = self;
         writeln!(
             f,
             "{answered_per_second} requests a second of {offered_per_second} offered; {failed} failed, none wrong."
@@ -98,10 +109,20 @@ impl fmt::Display for Report {
         writeln!(f, "\n  {:<34}{}", "microseconds", Percentiles::HEADING)?;
         for (what, percentiles) in [
             ("reads", self.reads),
-            (if self.exactly_once { "writes, exactly once" } else { "writes" }, self.writes),
+            (
+                if self.exactly_once {
+                    "writes, exactly once"
+                } else {
+                    "writes"
+                },
+                self.writes,
+            ),
             ("of which the sender was late", self.generator_lag),
             ("bare round trip, blocking client", self.bare_round_trip),
-            ("bare round trip, spinning client", self.bare_round_trip_spinning),
+            (
+                "bare round trip, spinning client",
+                self.bare_round_trip_spinning,
+            ),
         ] {
             if percentiles.count > 0 {
                 writeln!(f, "  {what:<34}{percentiles}")?;

@@ -84,19 +84,40 @@ impl Witness {
         crew.threads = self.threads.into();
         crew.options.timeout = Duration::from_secs(self.patience.into());
         crew.options.outwait_unavailable = self.allow_unavailable;
-        let keys = Keys::weighing(self.prefix.clone().leak(), self.size, Sizes(100, 4000), Vec::new());
+        let keys = Keys::weighing(
+            self.prefix.clone().leak(),
+            self.size,
+            Sizes(100, 4000),
+            Vec::new(),
+        );
         let per_second = |sweep: fn(&Crew, &Keys) -> Result<()>| {
             let began = Instant::now();
-            sweep(&crew, &keys).map(|()| (f64::from(keys.count()) / began.elapsed().as_secs_f64()) as u64)
+            sweep(&crew, &keys)
+                .map(|()| (f64::from(keys.count()) / began.elapsed().as_secs_f64()) as u64)
         };
         let loaded_per_second = per_second(Crew::load)?;
-        eprintln!("Loaded {} keys, {loaded_per_second} a second.", keys.count());
-        let timed = Timed { keys: &keys, ranks: Zipf::new(keys.count(), 0.99), outages: Outages::default() };
+        eprintln!(
+            "Loaded {} keys, {loaded_per_second} a second.",
+            keys.count()
+        );
+        let timed = Timed {
+            keys: &keys,
+            ranks: Zipf::new(keys.count(), 0.99),
+            outages: Outages::default(),
+        };
         let (history, [reads, writes]) = self.watch(&crew, &timed)?;
         eprintln!("The history is right. Reading every key.");
         let checked_per_second = per_second(Crew::check)?;
         let (keys, outages) = (keys.count(), timed.outages.all());
-        let report = Report { keys, loaded_per_second, checked_per_second, reads, writes, outages, history };
+        let report = Report {
+            keys,
+            loaded_per_second,
+            checked_per_second,
+            reads,
+            writes,
+            outages,
+            history,
+        };
         print_report(&report, self.json)
     }
 
@@ -109,16 +130,31 @@ impl Witness {
         flag::register(SIGINT, was_interrupted)?;
         flag::register(SIGINT, over.clone())?;
         // A history begins with keys that are absent, so each run has its own.
-        let prefix = &format!("{}:{}:", self.prefix, SystemTime::UNIX_EPOCH.elapsed()?.as_secs());
+        let prefix = &format!(
+            "{}:{}:",
+            self.prefix,
+            SystemTime::UNIX_EPOCH.elapsed()?.as_secs()
+        );
         let (ballast, per_second) = (timed.keys, self.history_rate);
-        let workload = Workload { crew, prefix, ballast, began, per_second, rng: Rng::new() };
+        let workload = Workload {
+            crew,
+            prefix,
+            ballast,
+            began,
+            per_second,
+            rng: Rng::new(),
+        };
         let mut senders = crew.clone();
         senders.options.exactly_once = true;
         let go_on = |now| !over.load(Relaxed) && now - began < Duration::from_secs(self.seconds);
         let send = async |thread, client: Client| {
             let mut waits = [Latencies::default(), Latencies::default()];
             let per_second = f64::from(self.rate) / f64::from(self.threads);
-            let pace = Pace { per_second, waiting: Waiting::Sleep, rng: Rng::new() };
+            let pace = Pace {
+                per_second,
+                waiting: Waiting::Sleep,
+                rng: Rng::new(),
+            };
             let begin = |due, rng: &mut Rng| timed.request(&client, due, rng.fork());
             let result = tokio::select! {
                 result = pace.run(go_on, begin, |(writes, wait)| waits[usize::from(writes)].record(wait)) => result,
@@ -135,10 +171,14 @@ impl Witness {
             let history = workload.run(&over);
             over.store(true, Relaxed);
             let waits = waits.join().expect("a thread panicked");
-            let history =
-                history.inspect_err(|_| _ = waits.as_ref().inspect_err(|also| eprintln!("{also:#}")))?;
+            let history = history
+                .inspect_err(|_| _ = waits.as_ref().inspect_err(|also| eprintln!("{also:#}")))?;
             let mut sums = [Latencies::default(), Latencies::default()];
-            waits?.iter().for_each(|waits| sums.iter_mut().zip(waits).for_each(|(sum, one)| sum.add(one)));
+            waits?.iter().for_each(|waits| {
+                sums.iter_mut()
+                    .zip(waits)
+                    .for_each(|(sum, one)| sum.add(one))
+            });
             Ok((history, sums.map(|sum| sum.percentiles())))
         })
     }
@@ -147,18 +187,38 @@ impl Witness {
 impl Timed<'_> {
     /// Says whether it wrote, and how long it waited. Six in ten follow Zipf 0.99, and a third of those write. The
     /// rest are even reads, most of them of absent keys: those get no answer until their whole slot is back.
-    async fn request(&self, client: &Client, due: Instant, mut rng: Rng) -> Result<(bool, Duration)> {
+    async fn request(
+        &self,
+        client: &Client,
+        due: Instant,
+        mut rng: Rng,
+    ) -> Result<(bool, Duration)> {
         let kind = rng.u32(..10);
-        let id = if kind < 6 { self.ranks.draw(&mut rng) } else { rng.u32(..self.keys.count()) };
+        let id = if kind < 6 {
+            self.ranks.draw(&mut rng)
+        } else {
+            rng.u32(..self.keys.count())
+        };
         let (writes, is_absent) = (kind < 2, kind >= 7);
-        let name = if is_absent { self.keys.absent_name(id) } else { self.keys.name(id) };
+        let name = if is_absent {
+            self.keys.absent_name(id)
+        } else {
+            self.keys.name(id)
+        };
         let request = async {
             if is_absent {
                 return self.keys.read_absent(client, id).await;
             }
-            if writes { Ok(self.keys.write(client, id).await?) } else { self.keys.read(client, id).await }
+            if writes {
+                Ok(self.keys.write(client, id).await?)
+            } else {
+                self.keys.read(client, id).await
+            }
         };
-        let result = self.outages.time(client, Slot::of(name.as_bytes()), writes, due, request).await;
+        let result = self
+            .outages
+            .time(client, Slot::of(name.as_bytes()), writes, due, request)
+            .await;
         ensure!(result.is_ok(), "{name}: {}", result.unwrap_err());
         Ok((writes, due.elapsed()))
     }
@@ -166,7 +226,14 @@ impl Timed<'_> {
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Report { keys, loaded_per_second, checked_per_second, reads, writes, .. } = self;
+        let Report {
+            keys,
+            loaded_per_second,
+            checked_per_second,
+            reads,
+            writes,
+            ..
+        } = self;
         writeln!(f, "No answer was wrong, and nothing saved was lost.")?;
         writeln!(
             f,
@@ -177,7 +244,10 @@ impl fmt::Display for Report {
         freezes.sort_unstable();
         if let Some(worst) = freezes.last() {
             let (count, median) = (freezes.len(), freezes[freezes.len() / 2]);
-            writeln!(f, "  freezes     {count}: median {median} ms, worst {worst} ms")?;
+            writeln!(
+                f,
+                "  freezes     {count}: median {median} ms, worst {worst} ms"
+            )?;
         }
         writeln!(f, "  waits, µs {}", Percentiles::HEADING)?;
         writeln!(f, "    reads   {reads}\n    writes  {writes}")

@@ -73,7 +73,13 @@ impl Outages {
             }
         };
         if due.elapsed() >= SLOW {
-            self.state().delays.push(Delay { slot, writes, sent_to, from: due, until: Instant::now() });
+            self.state().delays.push(Delay {
+                slot,
+                writes,
+                sent_to,
+                from: due,
+                until: Instant::now(),
+            });
         }
         result
     }
@@ -86,7 +92,12 @@ impl Outages {
             tokio::time::sleep(LOOK_INTERVAL).await;
             let (now, mut state) = (owners(client), self.state());
             state.look(now);
-            if state.waiting == 0 && state.delays.last().is_none_or(|delay| delay.until.elapsed() >= QUIET) {
+            if state.waiting == 0
+                && state
+                    .delays
+                    .last()
+                    .is_none_or(|delay| delay.until.elapsed() >= QUIET)
+            {
                 state.close();
             }
         }
@@ -119,7 +130,11 @@ impl State {
         for (before, after) in self.owners.iter().zip(&now) {
             *kept_less_lost.entry(*before).or_default() += if before == after { 1 } else { -1 };
         }
-        for (slot, before) in self.owners.iter().enumerate().filter(|(_, before)| kept_less_lost[before] < 0)
+        for (slot, before) in self
+            .owners
+            .iter()
+            .enumerate()
+            .filter(|(_, before)| kept_less_lost[before] < 0)
         {
             self.taken_from.entry(slot).or_insert(*before);
         }
@@ -128,28 +143,46 @@ impl State {
 
     /// Ends the present outage, if there is one.
     fn close(&mut self) {
-        let (mut delays, taken_from) =
-            (std::mem::take(&mut self.delays), std::mem::take(&mut self.taken_from));
+        let (mut delays, taken_from) = (
+            std::mem::take(&mut self.delays),
+            std::mem::take(&mut self.taken_from),
+        );
         delays.sort_by_key(|delay| delay.from);
-        let Some(until) = delays.iter().map(|delay| delay.until).max() else { return };
+        let Some(until) = delays.iter().map(|delay| delay.until).max() else {
+            return;
+        };
         let replaced: HashSet<&SocketAddr> = taken_from.values().collect();
-        let (mut stretches, mut frozen_ms, mut others_ms) = (HashMap::new(), BTreeMap::new(), [0, 0]);
+        let (mut stretches, mut frozen_ms, mut others_ms) =
+            (HashMap::new(), BTreeMap::new(), [0, 0]);
         for delay in &delays {
             // A slot may have moved to the master since the last look before its death.
-            let master = taken_from.get(&delay.slot.index()).or(replaced.get(&delay.sent_to).copied());
+            let master = taken_from
+                .get(&delay.slot.index())
+                .or(replaced.get(&delay.sent_to).copied());
             let (longest, wait) = match master {
                 Some(&master) => {
-                    let (from, until) = stretches.entry(master).or_insert((delay.from, delay.until));
-                    (*from, *until) =
-                        (if delay.from > *until { delay.from } else { *from }, delay.until.max(*until));
+                    let (from, until) =
+                        stretches.entry(master).or_insert((delay.from, delay.until));
+                    (*from, *until) = (
+                        if delay.from > *until {
+                            delay.from
+                        } else {
+                            *from
+                        },
+                        delay.until.max(*until),
+                    );
                     (frozen_ms.entry(master).or_default(), *until - *from)
                 }
-                None => (&mut others_ms[usize::from(delay.writes)], delay.until - delay.from),
+                None => (
+                    &mut others_ms[usize::from(delay.writes)],
+                    delay.until - delay.from,
+                ),
             };
             *longest = (wait.as_millis() as u64).max(*longest);
         }
         let outage = Outage {
-            began: humantime::format_rfc3339_millis(SystemTime::now() - delays[0].from.elapsed()).to_string(),
+            began: humantime::format_rfc3339_millis(SystemTime::now() - delays[0].from.elapsed())
+                .to_string(),
             length_ms: (until - delays[0].from).as_millis() as u64,
             frozen_ms,
             other_reads_ms: others_ms[0],
@@ -161,7 +194,9 @@ impl State {
 }
 
 fn owners(client: &Client) -> Vec<SocketAddr> {
-    (0..SLOT_COUNT).map(|index| client.owner(Slot::at(index))).collect()
+    (0..SLOT_COUNT)
+        .map(|index| client.owner(Slot::at(index)))
+        .collect()
 }
 
 impl fmt::Display for Outage {
@@ -170,12 +205,23 @@ impl fmt::Display for Outage {
         write!(f, "{} for {} ms: ", self.began, self.length_ms)?;
         match self.frozen_ms.len() {
             0 => write!(f, "no master replaced; ")?,
-            1..=NAMED_MAX => {
-                self.frozen_ms.iter().try_for_each(|(node, ms)| write!(f, "{node} froze {ms} ms; "))?
-            }
-            count => write!(f, "{count} masters froze, up to {} ms; ", self.freeze_ms().unwrap_or(0))?,
+            1..=NAMED_MAX => self
+                .frozen_ms
+                .iter()
+                .try_for_each(|(node, ms)| write!(f, "{node} froze {ms} ms; "))?,
+            count => write!(
+                f,
+                "{count} masters froze, up to {} ms; ",
+                self.freeze_ms().unwrap_or(0)
+            )?,
         }
-        let wait = |ms| if ms == 0 { format!("under {}", SLOW.as_millis()) } else { format!("up to {ms}") };
+        let wait = |ms| {
+            if ms == 0 {
+                format!("under {}", SLOW.as_millis())
+            } else {
+                format!("up to {ms}")
+            }
+        };
         write!(
             f,
             "other reads waited {} ms, writes {} ms",
@@ -196,7 +242,12 @@ mod tests {
         let at = |ms| start + Duration::from_millis(ms);
         state.look(vec![dead, dead, living]);
         state.look(vec![living; 3]);
-        let delays = [(0, dead, 0, 60), (0, dead, 200, 700), (1, living, 500, 1100), (2, living, 210, 330)];
+        let delays = [
+            (0, dead, 0, 60),
+            (0, dead, 200, 700),
+            (1, living, 500, 1100),
+            (2, living, 210, 330),
+        ];
         for (slot, sent_to, from, until) in delays {
             state.delays.push(Delay {
                 slot: Slot::at(slot),

@@ -21,14 +21,26 @@ pub struct Bank<'a> {
 
 impl<'a> Bank<'a> {
     pub fn new(shared: &'a Shared) -> Bank<'a> {
-        Bank { shared, expected: RefCell::new(vec![[0; ACCOUNTS]; BRANCHES]) }
+        Bank {
+            shared,
+            expected: RefCell::new(vec![[0; ACCOUNTS]; BRANCHES]),
+        }
     }
 
     pub async fn transfer(&self, mut rng: Rng) -> Result<()> {
-        let (branch, from, amount) = (rng.usize(..BRANCHES), rng.usize(..ACCOUNTS), rng.i64(1..1000));
+        let (branch, from, amount) = (
+            rng.usize(..BRANCHES),
+            rng.usize(..ACCOUNTS),
+            rng.i64(1..1000),
+        );
         let to = (from + rng.usize(1..ACCOUNTS)) % ACCOUNTS;
         let change = |name, account| Command::write(name, self.key(branch, account)).number(amount);
-        match self.shared.patient.transaction(&[change("DECRBY", from), change("INCRBY", to)]).await {
+        match self
+            .shared
+            .patient
+            .transaction(&[change("DECRBY", from), change("INCRBY", to)])
+            .await
+        {
             Ok(replies) if matches!(replies[..], [Reply::Integer(_), Reply::Integer(_)]) => {
                 let balances = &mut self.expected.borrow_mut()[branch];
                 balances[from] -= amount;
@@ -56,21 +68,31 @@ impl<'a> Bank<'a> {
     /// No transfer may be under way.
     pub async fn check(&self) -> Result<()> {
         for branch in 0..BRANCHES {
-            let found =
-                self.balances(branch).await?.with_context(|| format!("branch {branch} cannot be read"))?;
+            let found = self
+                .balances(branch)
+                .await?
+                .with_context(|| format!("branch {branch} cannot be read"))?;
             let expected = self.expected.borrow()[branch];
-            ensure!(found == expected, "branch {branch} has {found:?}, and its transfers make {expected:?}");
+            ensure!(
+                found == expected,
+                "branch {branch} has {found:?}, and its transfers make {expected:?}"
+            );
         }
         Ok(())
     }
 
     async fn balances(&self, branch: usize) -> Result<Option<Vec<i64>>> {
         let first = Command::read("MGET", self.key(branch, 0));
-        let all = (1..ACCOUNTS).fold(first, |command, account| command.arg(self.key(branch, account)));
+        let all = (1..ACCOUNTS).fold(first, |command, account| {
+            command.arg(self.key(branch, account))
+        });
         match self.shared.patient.call(all).await {
-            Ok(Reply::Array(values)) => {
-                Ok(Some(values.iter().map(|value| value.as_integer().unwrap_or(0)).collect()))
-            }
+            Ok(Reply::Array(values)) => Ok(Some(
+                values
+                    .iter()
+                    .map(|value| value.as_integer().unwrap_or(0))
+                    .collect(),
+            )),
             Err(Error::NoEffect(_)) => Ok(None),
             other => unexpected(&self.key(branch, 0), other),
         }

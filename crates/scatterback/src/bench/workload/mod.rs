@@ -60,7 +60,11 @@ impl Workload<'_> {
             let connect = |timeout, exactly_once| {
                 Client::connect(
                     &self.crew.seeds,
-                    Options { timeout, exactly_once, ..self.crew.options.clone() },
+                    Options {
+                        timeout,
+                        exactly_once,
+                        ..self.crew.options.clone()
+                    },
                 )
             };
             let haste = Duration::from_secs(2);
@@ -72,8 +76,13 @@ impl Workload<'_> {
                 totals: RefCell::default(),
             };
             let (registers, bank) = (Registers::new(&shared, self.began), Bank::new(&shared));
-            let begin = |_, rng: &mut Rng| request(&shared, &registers, &bank, self.ballast, rng.fork());
-            let pace = Pace { per_second: self.per_second.into(), waiting: Waiting::Sleep, rng: self.rng };
+            let begin =
+                |_, rng: &mut Rng| request(&shared, &registers, &bank, self.ballast, rng.fork());
+            let pace = Pace {
+                per_second: self.per_second.into(),
+                waiting: Waiting::Sleep,
+                rng: self.rng,
+            };
             pace.run(|_| !over.load(Relaxed), begin, drop).await?;
             registers.check().await?;
             bank.check().await?;
@@ -91,15 +100,30 @@ async fn request(
 ) -> Result<()> {
     let sender = [Sender::Patient, Sender::Hasty, Sender::Hasty, Sender::Stale][rng.usize(..4)];
     match rng.u32(..100) {
-        0..35 => registers.request(Register::text(&mut rng), sender, rng).await,
-        35..45 => registers.request(Register::field(&mut rng), sender, rng).await,
-        45..85 => registers.request(Register::counter(&mut rng), sender, rng).await,
+        0..35 => {
+            registers
+                .request(Register::text(&mut rng), sender, rng)
+                .await
+        }
+        35..45 => {
+            registers
+                .request(Register::field(&mut rng), sender, rng)
+                .await
+        }
+        45..85 => {
+            registers
+                .request(Register::counter(&mut rng), sender, rng)
+                .await
+        }
         85..92 => bank.transfer(rng).await,
         92..95 => bank.audit(rng).await,
         _ => {
             let (writes, id) = (rng.u32(..4) == 0, rng.u32(..ballast.count()));
             let result = match writes {
-                true => ballast.write(&shared.patient, id).await.map_err(Failure::Unanswered),
+                true => ballast
+                    .write(&shared.patient, id)
+                    .await
+                    .map_err(Failure::Unanswered),
                 false => ballast.read(&shared.patient, id).await,
             };
             match result {
@@ -117,8 +141,15 @@ pub fn unexpected<T>(key: &str, what: impl fmt::Debug) -> Result<T> {
 
 impl fmt::Display for Totals {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Totals { writes_saved, writes_unknown, reads, increments, increments_delayed, transfers, audits } =
-            self;
+        let Totals {
+            writes_saved,
+            writes_unknown,
+            reads,
+            increments,
+            increments_delayed,
+            transfers,
+            audits,
+        } = self;
         writeln!(
             f,
             "  history     {writes_saved} writes saved, {writes_unknown} unknown, {reads} reads: linearizable"

@@ -84,7 +84,11 @@ impl Register {
         let key = prefix.to_owned() + &self.key();
         let value = |version| make_value(&self.identity(), version as u32, SIZES);
         let begin = |plain, on_hash| {
-            let new = if action == Action::Get { Command::read } else { Command::write };
+            let new = if action == Action::Get {
+                Command::read
+            } else {
+                Command::write
+            };
             if let Register::Field(id) = self {
                 new(on_hash, &key).number(id.into())
             } else {
@@ -94,9 +98,10 @@ impl Register {
         match action {
             Action::Get => begin("GET", "HGET"),
             Action::Set(version) => begin("SET", "HSET").arg(value(version)),
-            Action::SetExpiring(version) => {
-                Command::write("SET", &key).arg(value(version)).arg("PX").number(300)
-            }
+            Action::SetExpiring(version) => Command::write("SET", &key)
+                .arg(value(version))
+                .arg("PX")
+                .number(300),
             Action::SetIfAbsent(version) => begin("SETNX", "HSETNX").arg(value(version)),
             Action::Delete => begin("DEL", "HDEL"),
             Action::Add(amount) => begin("INCRBY", "HINCRBY").number(amount),
@@ -109,10 +114,12 @@ impl Register {
             (Register::Counter(_), _, reply) if reply.as_integer().is_some() => {
                 Outcome::Value(reply.as_integer())
             }
-            (_, Action::Get, Reply::Bytes(value)) => match check_value(&self.identity(), &value, SIZES) {
-                Some(version) => Outcome::Value(Some(version.into())),
-                None => bail!("{self:?} has a value that was never written to it"),
-            },
+            (_, Action::Get, Reply::Bytes(value)) => {
+                match check_value(&self.identity(), &value, SIZES) {
+                    Some(version) => Outcome::Value(Some(version.into())),
+                    None => bail!("{self:?} has a value that was never written to it"),
+                }
+            }
             (_, Action::Set(_) | Action::SetExpiring(_), Reply::Status(_) | Reply::Integer(_)) => {
                 Outcome::Done
             }
@@ -125,7 +132,11 @@ impl Register {
 
 impl<'a> Registers<'a> {
     pub fn new(shared: &'a Shared, began: Instant) -> Registers<'a> {
-        Registers { shared, began, records: RefCell::default() }
+        Registers {
+            shared,
+            began,
+            records: RefCell::default(),
+        }
     }
 
     pub async fn request(&self, register: Register, sender: Sender, mut rng: Rng) -> Result<()> {
@@ -150,7 +161,10 @@ impl<'a> Registers<'a> {
         let result = self.send(register, action, sender).await;
         self.with(register, |record| record.under_way -= u32::from(counted));
         // Chance seldom does this: hot keys hang at a cut-off master, and cold ones are not written in time.
-        if result?.is_some() && action != Action::Get && self.stale_master(register) != self.owner(register) {
+        if result?.is_some()
+            && action != Action::Get
+            && self.stale_master(register) != self.owner(register)
+        {
             self.send(register, Action::Get, Sender::Stale).await?;
         }
         Ok(())
@@ -162,10 +176,15 @@ impl<'a> Registers<'a> {
         let read = async |register: Register| {
             let outcome = self.send(register, Action::Get, Sender::Patient).await?;
             let operations = self.with(register, |record| std::mem::take(&mut record.operations));
-            check_key(&operations)
-                .with_context(|| format!("{register:?}, in {}, with times in µs", register.key()))?;
-            let Some(Outcome::Value(last)) = outcome else { bail!("{register:?} cannot be read at the end") };
-            let added = operations.iter().filter(|operation| matches!(operation.action, Action::Add(_)));
+            check_key(&operations).with_context(|| {
+                format!("{register:?}, in {}, with times in µs", register.key())
+            })?;
+            let Some(Outcome::Value(last)) = outcome else {
+                bail!("{register:?} cannot be read at the end")
+            };
+            let added = operations
+                .iter()
+                .filter(|operation| matches!(operation.action, Action::Add(_)));
             let (saved, unknown): (Vec<&Operation>, _) =
                 added.partition(|add| add.outcome != Outcome::Unknown);
             ensure!(
@@ -173,16 +192,32 @@ impl<'a> Registers<'a> {
                 "{register:?}: an exactly-once increment has no outcome: {}",
                 unknown[0]
             );
-            let exact = !matches!(register, Register::Counter(_)) || last.unwrap_or(0) == saved.len() as i64;
-            ensure!(exact, "{register:?} is {last:?} after {} increments", saved.len());
+            let exact = !matches!(register, Register::Counter(_))
+                || last.unwrap_or(0) == saved.len() as i64;
+            ensure!(
+                exact,
+                "{register:?} is {last:?} after {} increments",
+                saved.len()
+            );
             Ok(())
         };
-        stream::iter(all).map(Ok).try_for_each_concurrent(64, read).await
+        stream::iter(all)
+            .map(Ok)
+            .try_for_each_concurrent(64, read)
+            .await
     }
 
     /// Records the operation and returns its outcome, unless it had no effect.
-    async fn send(&self, register: Register, action: Action, sender: Sender) -> Result<Option<Outcome>> {
-        let (command, sent) = (register.command(&self.shared.prefix, action), self.began.elapsed());
+    async fn send(
+        &self,
+        register: Register,
+        action: Action,
+        sender: Sender,
+    ) -> Result<Option<Outcome>> {
+        let (command, sent) = (
+            register.command(&self.shared.prefix, action),
+            self.began.elapsed(),
+        );
         let result = match sender {
             Sender::Patient => self.shared.patient.call(command).await,
             Sender::Hasty => self.shared.hasty.call(command).await,
@@ -205,15 +240,26 @@ impl<'a> Registers<'a> {
             totals.increments += 1;
             totals.increments_delayed += u64::from(answered - sent > DELAYED);
         }
-        let (client, sent, answered) = (sender as u32, sent.as_micros() as u64, answered.as_micros() as u64);
+        let (client, sent, answered) = (
+            sender as u32,
+            sent.as_micros() as u64,
+            answered.as_micros() as u64,
+        );
         self.with(register, |record| {
-            record.operations.push(Operation { client, sent, answered, action, outcome })
+            record.operations.push(Operation {
+                client,
+                sent,
+                answered,
+                action,
+                outcome,
+            })
         });
         Ok(Some(outcome))
     }
 
     async fn send_stale(&self, register: Register, command: Command) -> Result<Reply, Error> {
-        let client = &self.shared.stale[register.slot(&self.shared.prefix).index() % self.shared.stale.len()];
+        let client = &self.shared.stale
+            [register.slot(&self.shared.prefix).index() % self.shared.stale.len()];
         let result = client.call_node(self.stale_master(register), command).await;
         if matches!(&result, Err(Error::NoEffect(why)) if why.starts_with("MOVED")) {
             self.with(register, |record| record.stale_master = None);
@@ -222,11 +268,17 @@ impl<'a> Registers<'a> {
     }
 
     fn owner(&self, register: Register) -> SocketAddr {
-        self.shared.patient.owner(register.slot(&self.shared.prefix))
+        self.shared
+            .patient
+            .owner(register.slot(&self.shared.prefix))
     }
 
     fn stale_master(&self, register: Register) -> SocketAddr {
-        self.with(register, |record| *record.stale_master.get_or_insert_with(|| self.owner(register)))
+        self.with(register, |record| {
+            *record
+                .stale_master
+                .get_or_insert_with(|| self.owner(register))
+        })
     }
 
     fn with<T>(&self, register: Register, visit: impl FnOnce(&mut Record) -> T) -> T {

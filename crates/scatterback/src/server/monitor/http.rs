@@ -26,7 +26,10 @@ pub type Response = (&'static str, String);
 pub fn serve(listener: &TcpListener, answer: impl Fn(&str) -> Response + Send + Sync + 'static) {
     // Each caller's thread holds a clone, so that they can be counted.
     let answer = Arc::new(answer);
-    for caller in listener.incoming().filter(|_| Arc::strong_count(&answer) <= CALLERS_MAX) {
+    for caller in listener
+        .incoming()
+        .filter(|_| Arc::strong_count(&answer) <= CALLERS_MAX)
+    {
         let answer = answer.clone();
         let spawn = |caller| std::thread::Builder::new().spawn(move || converse(caller, &*answer));
         // The process may be out of files or threads for a while.
@@ -85,7 +88,8 @@ mod tests {
             &"x".repeat(HEAD_BYTES_MAX + 1),
         ]
         .map(send);
-        let response = io::read_to_string(send("GET /ready?verbose HTTP/1.1\r\nHost: a\r\n\r\n")).unwrap();
+        let response =
+            io::read_to_string(send("GET /ready?verbose HTTP/1.1\r\nHost: a\r\n\r\n")).unwrap();
         assert!(
             response.starts_with("HTTP/1.1 200 OK\r\n") && response.ends_with("\r\n\r\n/ready"),
             "{response}"

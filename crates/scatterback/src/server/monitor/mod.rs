@@ -48,12 +48,15 @@ impl Options {
         driver: &mut Driver<M>,
         take_snapshot: fn(&mut M) -> S,
     ) -> Result<()> {
-        let Some(addr) = self.metrics_addr else { return Ok(()) };
+        let Some(addr) = self.metrics_addr else {
+            return Ok(());
+        };
         ensure!(
             addr.ip().is_loopback() || self.public_metrics,
             "--metrics-addr {addr} lets anyone on that network read the metrics: add --public-metrics"
         );
-        let listener = TcpListener::bind(addr).with_context(|| format!("cannot listen on {addr}"))?;
+        let listener =
+            TcpListener::bind(addr).with_context(|| format!("cannot listen on {addr}"))?;
         let inspector = Mutex::new(driver.inspector());
         let ask = move || {
             let inspector = inspector.lock().expect("nothing panics under this lock");
@@ -61,7 +64,9 @@ impl Options {
             inspector.ask(PATIENCE, take_snapshot)
         };
         let serve = move || http::serve(&listener, move |path| answer(path, &ask));
-        std::thread::Builder::new().name("monitor".into()).spawn(serve)?;
+        std::thread::Builder::new()
+            .name("monitor".into())
+            .spawn(serve)?;
         Ok(())
     }
 }
@@ -76,11 +81,18 @@ fn answer<S: Snapshot>(path: &str, take_snapshot: impl FnOnce() -> Option<S>) ->
         "/metrics" => |snapshot| {
             let mut page = Page::default();
             page.build_info();
-            page.gauge("ready", snapshot.readiness().is_ok(), "Whether /ready says so");
+            page.gauge(
+                "ready",
+                snapshot.readiness().is_ok(),
+                "Whether /ready says so",
+            );
             snapshot.write_metrics(&mut page);
             (OK, page.text)
         },
         _ => return (NOT_FOUND, "try /metrics, /health or /ready\n".into()),
     };
-    take_snapshot().map_or((UNAVAILABLE, "the serving thread is stuck\n".into()), answer)
+    take_snapshot().map_or(
+        (UNAVAILABLE, "the serving thread is stuck\n".into()),
+        answer,
+    )
 }

@@ -42,7 +42,9 @@ impl Snapshot for Report {
         match self.health {
             _ if self.is_stopping => Err("it is stopping"),
             None => Err("it has not joined the cluster"),
-            Some(health) if !health.takes_writes => Err("it has no lease, or too few backups for writes"),
+            Some(health) if !health.takes_writes => {
+                Err("it has no lease, or too few backups for writes")
+            }
             Some(_) => Ok(()),
         }
     }

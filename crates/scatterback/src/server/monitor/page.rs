@@ -15,7 +15,13 @@ impl Page {
     }
 
     pub fn counter(&mut self, name: &str, value: impl Figure, help: &str) {
-        self.add(&format!("{name}_total"), "counter", "", value.as_f64(), help);
+        self.add(
+            &format!("{name}_total"),
+            "counter",
+            "",
+            value.as_f64(),
+            help,
+        );
     }
 
     pub fn build_info(&mut self) {
@@ -25,7 +31,8 @@ impl Page {
 
     fn add(&mut self, name: &str, kind: &str, labels: &str, value: f64, help: &str) {
         let name = format!("scatterback_{name}");
-        self.text += &format!("# HELP {name} {help}.\n# TYPE {name} {kind}\n{name}{labels} {value}\n");
+        self.text +=
+            &format!("# HELP {name} {help}.\n# TYPE {name} {kind}\n{name}{labels} {value}\n");
     }
 }
 

@@ -20,7 +20,8 @@ pub struct Pair {
 impl Pair {
     pub fn run(&mut self, episodes: usize) {
         for _ in 0..episodes / EPISODES_PER_PIPELINE {
-            let commands = (0..EPISODES_PER_PIPELINE).flat_map(|_| script::episode(&mut self.random));
+            let commands =
+                (0..EPISODES_PER_PIPELINE).flat_map(|_| script::episode(&mut self.random));
             let commands: Vec<_> = commands.collect();
             self.compare(&commands);
             self.compare_repeated_once();
@@ -28,15 +29,26 @@ impl Pair {
     }
 
     pub fn compare_all_data(&mut self) {
-        let reads =
-            |key: String| ["GET", "HGETALL", "PEXPIRETIME"].map(|read| vec![read.to_owned(), key.clone()]);
-        self.compare(&script::keys().flat_map(reads).chain([vec!["DBSIZE".into()]]).collect::<Vec<_>>());
+        let reads = |key: String| {
+            ["GET", "HGETALL", "PEXPIRETIME"].map(|read| vec![read.to_owned(), key.clone()])
+        };
+        self.compare(
+            &script::keys()
+                .flat_map(reads)
+                .chain([vec!["DBSIZE".into()]])
+                .collect::<Vec<_>>(),
+        );
     }
 
     pub fn compare(&mut self, commands: &[Command]) {
-        let (ours, valkey) = (self.ours.pipeline(commands).unwrap(), self.valkey.pipeline(commands).unwrap());
+        let (ours, valkey) = (
+            self.ours.pipeline(commands).unwrap(),
+            self.valkey.pipeline(commands).unwrap(),
+        );
         let mut queued = Vec::new();
-        for (position, ((command, ours), valkey)) in commands.iter().zip(ours).zip(valkey).enumerate() {
+        for (position, ((command, ours), valkey)) in
+            commands.iter().zip(ours).zip(valkey).enumerate()
+        {
             let name = command[0].to_uppercase();
             match (name.as_str(), valkey.text.as_str()) {
                 ("MULTI", "OK") => queued.clear(),
@@ -50,11 +62,21 @@ impl Pair {
     /// Sending a command twice within `ONCE` is as sending it once to Valkey.
     fn compare_repeated_once(&mut self) {
         let command = script::on_keys(&mut self.random);
-        let now_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis();
+        let now_ms = SystemTime::now()
+            .duration_since(UNIX_EPOCH)
+            .unwrap()
+            .as_millis();
         let prefix = format!("ONCE test {} {} {now_ms}", self.compared + 1, self.compared);
-        let wrapped: Command = prefix.split(' ').map(str::to_owned).chain(command.clone()).collect();
+        let wrapped: Command = prefix
+            .split(' ')
+            .map(str::to_owned)
+            .chain(command.clone())
+            .collect();
         let ours = self.ours.pipeline(&[wrapped.clone(), wrapped]).unwrap();
-        let valkey = self.valkey.pipeline(std::slice::from_ref(&command)).unwrap();
+        let valkey = self
+            .valkey
+            .pipeline(std::slice::from_ref(&command))
+            .unwrap();
         assert_eq!(ours[0], ours[1], "{command:?}");
         self.check(&[command], &[], &ours[0], &valkey[0]);
     }
@@ -64,17 +86,21 @@ impl Pair {
         self.compared += 1;
         let (number, recent) = (self.compared, &sent[sent.len().saturating_sub(12)..]);
         let same = agree(&sent[sent.len() - 1], queued, ours, valkey);
-        assert!(same, "reply {number}, after {recent:?}:\n{ours:?}\nbut Valkey:\n{valkey:?}");
+        assert!(
+            same,
+            "reply {number}, after {recent:?}:\n{ours:?}\nbut Valkey:\n{valkey:?}"
+        );
     }
 }
 
 fn agree(command: &Command, queued: &[Command], ours: &Frame, valkey: &Frame) -> bool {
-    let close = |step: i64, exact_from: i64| match (ours.text.parse::<i64>(), valkey.text.parse::<i64>()) {
-        (Ok(ours @ 0..), Ok(valkey @ 0..)) if valkey / step < exact_from => {
-            (ours - valkey).abs() < SKEW_SECONDS * step
-        }
-        _ => ours == valkey,
-    };
+    let close =
+        |step: i64, exact_from: i64| match (ours.text.parse::<i64>(), valkey.text.parse::<i64>()) {
+            (Ok(ours @ 0..), Ok(valkey @ 0..)) if valkey / step < exact_from => {
+                (ours - valkey).abs() < SKEW_SECONDS * step
+            }
+            _ => ours == valkey,
+        };
     if ours.kind != valkey.kind || ours.items.len() != valkey.items.len() {
         return false;
     }
@@ -85,12 +111,18 @@ fn agree(command: &Command, queued: &[Command], ours: &Frame, valkey: &Frame) ->
         "EXPIRETIME" => close(1, YEAR_2100),
         "PEXPIRETIME" => close(1000, YEAR_2100),
         _ if ours.items.is_empty() && ours.kind != '$' => ours == valkey,
-        "EXEC" => items.zip(queued).all(|((ours, valkey), command)| agree(command, &[], ours, valkey)),
+        "EXEC" => items
+            .zip(queued)
+            .all(|((ours, valkey), command)| agree(command, &[], ours, valkey)),
         "HRANDFIELD" => shape(ours) == shape(valkey),
         "HKEYS" | "HVALS" | "KEYS" => sorted(ours, 1) == sorted(valkey, 1),
         "HGETALL" => sorted(ours, 2) == sorted(valkey, 2),
         name @ ("SCAN" | "HSCAN") => {
-            let width = if name == "SCAN" || command.contains(&"NOVALUES".into()) { 1 } else { 2 };
+            let width = if name == "SCAN" || command.contains(&"NOVALUES".into()) {
+                1
+            } else {
+                2
+            };
             ours.items[0] == valkey.items[0]
                 && sorted(&ours.items[1], width) == sorted(&valkey.items[1], width)
         }
@@ -106,6 +138,14 @@ fn sorted(frame: &Frame, width: usize) -> Vec<&[Frame]> {
 
 /// Without the strings' contents.
 fn shape(frame: &Frame) -> Frame {
-    let text = if frame.text.starts_with('\'') { String::new() } else { frame.text.clone() };
-    Frame { kind: frame.kind, text, items: frame.items.iter().map(shape).collect() }
+    let text = if frame.text.starts_with('\'') {
+        String::new()
+    } else {
+        frame.text.clone()
+    };
+    Frame {
+        kind: frame.kind,
+        text,
+        items: frame.items.iter().map(shape).collect(),
+    }
 }

@@ -17,8 +17,10 @@ use wire::Wire;
 const EPISODES: usize = 10_000;
 
 /// These speak of the server itself, so the two are meant to differ.
-const NOT_COMPARED: &[&str] =
-    &["auth", "client", "cluster", "command", "config", "hello", "info", "quit", "reset", "slowlog", "time"];
+const NOT_COMPARED: &[&str] = &[
+    "auth", "client", "cluster", "command", "config", "hello", "info", "quit", "reset", "slowlog",
+    "time",
+];
 
 #[test]
 fn every_reply_is_valkeys_in_both_protocols_and_across_recoveries() {
@@ -33,10 +35,16 @@ fn every_reply_is_valkeys_in_both_protocols_and_across_recoveries() {
         failure_timeout,
         ..Settings::default()
     };
-    let mut cluster = Cluster::start(Path::new(PROGRAM), &dir.path().join("cluster"), &settings).unwrap();
+    let mut cluster =
+        Cluster::start(Path::new(PROGRAM), &dir.path().join("cluster"), &settings).unwrap();
     let seed = std::env::var("SEED").map_or(1, |seed| seed.parse().unwrap());
     let (ours, random) = (owner(&cluster).1, fastrand::Rng::with_seed(seed));
-    let mut pair = Pair { ours, valkey: Wire::connect(valkey.addr).unwrap(), random, compared: 0 };
+    let mut pair = Pair {
+        ours,
+        valkey: Wire::connect(valkey.addr).unwrap(),
+        random,
+        compared: 0,
+    };
     assert_all_are_scripted(&mut pair.ours);
 
     for recoveries in 0..=2 {
@@ -59,12 +67,23 @@ fn every_reply_is_valkeys_in_both_protocols_and_across_recoveries() {
 }
 
 fn assert_all_are_scripted(ours: &mut Wire) {
-    let templates =
-        [script::ON_KEYS, script::KEYLESS, script::OUTSIDE_TRANSACTIONS, &["MULTI", "ONCE"], NOT_COMPARED];
-    let scripted: Vec<_> =
-        templates.concat().iter().map(|line| line.split(' ').next().unwrap().to_lowercase()).collect();
+    let templates = [
+        script::ON_KEYS,
+        script::KEYLESS,
+        script::OUTSIDE_TRANSACTIONS,
+        &["MULTI", "ONCE"],
+        NOT_COMPARED,
+    ];
+    let scripted: Vec<_> = templates
+        .concat()
+        .iter()
+        .map(|line| line.split(' ').next().unwrap().to_lowercase())
+        .collect();
     for name in ours.call("COMMAND LIST").unwrap().items {
-        assert!(scripted.contains(&name.text[1..].to_owned()), "{name:?} is never tried");
+        assert!(
+            scripted.contains(&name.text[1..].to_owned()),
+            "{name:?} is never tried"
+        );
     }
 }
 
@@ -73,11 +92,15 @@ fn owner(cluster: &Cluster) -> (String, Wire) {
     let serves = |addr| {
         let mut wire = Wire::connect(addr).ok()?;
         let mut probes = ["SET {t}probe 1", "DEL {t}probe", "DBSIZE"].into_iter();
-        probes.all(|probe| wire.call(probe).is_ok_and(|reply| reply.kind != '-')).then_some(wire)
+        probes
+            .all(|probe| wire.call(probe).is_ok_and(|reply| reply.kind != '-'))
+            .then_some(wire)
     };
     eventually("a node serves the keys", || {
         let mut nodes = cluster.nodes().iter();
-        nodes.find_map(|node| Some((node.name.clone(), serves(node.client_addr?)?))).ok_or("none does")
+        nodes
+            .find_map(|node| Some((node.name.clone(), serves(node.client_addr?)?)))
+            .ok_or("none does")
     })
 }
 
@@ -90,18 +113,40 @@ struct Valkey {
 impl Valkey {
     fn start(dir: &Path, port: u16) -> Valkey {
         let process = Command::new(valkey_server())
-            .args(["--bind", "127.0.0.1", "--save", "", "--cluster-enabled", "yes"])
-            .args(["--port", &port.to_string(), "--cluster-port", &(port + 1).to_string()])
+            .args([
+                "--bind",
+                "127.0.0.1",
+                "--save",
+                "",
+                "--cluster-enabled",
+                "yes",
+            ])
+            .args([
+                "--port",
+                &port.to_string(),
+                "--cluster-port",
+                &(port + 1).to_string(),
+            ])
             .current_dir(dir)
             .stdout(Stdio::null())
             .spawn()
             .expect("scripts/install installs Valkey, or VALKEY_SERVER names it");
-        let valkey = Valkey { process, addr: ([127, 0, 0, 1], port).into() };
+        let valkey = Valkey {
+            process,
+            addr: ([127, 0, 0, 1], port).into(),
+        };
         let mut wire = eventually("Valkey listens", || Wire::connect(valkey.addr));
-        assert!(wire.call("INFO server").unwrap().text.contains("valkey_version:9."));
+        assert!(
+            wire.call("INFO server")
+                .unwrap()
+                .text
+                .contains("valkey_version:9.")
+        );
         wire.call("CLUSTER ADDSLOTSRANGE 0 16383").unwrap();
         eventually("Valkey serves", || {
-            Some(wire.call("GET k").unwrap()).filter(|reply| reply.kind != '-').ok_or(())
+            Some(wire.call("GET k").unwrap())
+                .filter(|reply| reply.kind != '-')
+                .ok_or(())
         });
         valkey
     }

@@ -58,14 +58,28 @@ pub fn episode(random: &mut Rng) -> Vec<Command> {
         0 => vec![one(random, KEYLESS)],
         // Valkey counts a key that has expired until something looks at it.
         1..4 => {
-            vec![["EXISTS".into()].into_iter().chain(keys()).collect(), one(random, OUTSIDE_TRANSACTIONS)]
+            vec![
+                ["EXISTS".into()].into_iter().chain(keys()).collect(),
+                one(random, OUTSIDE_TRANSACTIONS),
+            ]
         }
         4..12 => {
-            let mut commands = vec![one(random, &["WATCH key [key]", "PING"]), one(random, ON_KEYS)];
+            let mut commands = vec![
+                one(random, &["WATCH key [key]", "PING"]),
+                one(random, ON_KEYS),
+            ];
             commands.push(vec!["MULTI".into()]);
             for _ in 0..random.u8(..6) {
-                let templates = if random.u8(..20) == 0 { &["MULTI", "WATCH key"] } else { KEYLESS };
-                let templates = if random.u8(..10) == 0 { templates } else { ON_KEYS };
+                let templates = if random.u8(..20) == 0 {
+                    &["MULTI", "WATCH key"]
+                } else {
+                    KEYLESS
+                };
+                let templates = if random.u8(..10) == 0 {
+                    templates
+                } else {
+                    ON_KEYS
+                };
                 commands.push(one(random, templates));
             }
             commands.push(vec![pick(random, &["EXEC", "EXEC", "EXEC", "DISCARD"])]);
@@ -77,8 +91,18 @@ pub fn episode(random: &mut Rng) -> Vec<Command> {
 
 /// Makes sure that there is a hash in many pieces.
 pub fn large_hash(random: &mut Rng) -> Vec<Command> {
-    let set = |field| vec!["HSET".into(), "{t}1".into(), format!("f{field}"), argument(random, "long")];
-    [vec!["DEL".into(), "{t}1".into()]].into_iter().chain((0..300).map(set)).collect()
+    let set = |field| {
+        vec![
+            "HSET".into(),
+            "{t}1".into(),
+            format!("f{field}"),
+            argument(random, "long"),
+        ]
+    };
+    [vec!["DEL".into(), "{t}1".into()]]
+        .into_iter()
+        .chain((0..300).map(set))
+        .collect()
 }
 
 pub fn keys() -> impl Iterator<Item = String> {
@@ -91,7 +115,11 @@ fn command(random: &mut Rng, template: &str) -> Command {
         let brackets = word.matches('[').count() as u32;
         if random.u32(..1 << (brackets * brackets)) == 0 {
             let choices: Vec<_> = word.trim_matches(['[', ']']).split('|').collect();
-            command.extend(pick(random, &choices).split('+').map(|part| argument(random, part)));
+            command.extend(
+                pick(random, &choices)
+                    .split('+')
+                    .map(|part| argument(random, part)),
+            );
         }
     }
     match random.u8(..50) {

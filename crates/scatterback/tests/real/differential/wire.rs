@@ -23,14 +23,17 @@ impl Wire {
     }
 
     pub fn call(&mut self, command: &str) -> io::Result<Frame> {
-        Ok(self.pipeline(&[command.split(' ').map(str::to_owned).collect()])?.remove(0))
+        Ok(self
+            .pipeline(&[command.split(' ').map(str::to_owned).collect()])?
+            .remove(0))
     }
 
     pub fn pipeline(&mut self, commands: &[Vec<String>]) -> io::Result<Vec<Frame>> {
         let mut bytes = Vec::new();
         for args in commands {
             write!(bytes, "*{}\r\n", args.len())?;
-            args.iter().try_for_each(|arg| write!(bytes, "${}\r\n{arg}\r\n", arg.len()))?;
+            args.iter()
+                .try_for_each(|arg| write!(bytes, "${}\r\n{arg}\r\n", arg.len()))?;
         }
         self.0.get_mut().write_all(&bytes)?;
         commands.iter().map(|_| self.read()).collect()
@@ -39,9 +42,18 @@ impl Wire {
     fn read(&mut self) -> io::Result<Frame> {
         let mut line = String::new();
         self.0.read_line(&mut line)?;
-        let (kind, text) = line.split_at_checked(1).ok_or(io::ErrorKind::UnexpectedEof)?;
-        let text = text.strip_suffix("\r\n").ok_or(io::ErrorKind::InvalidData)?.to_owned();
-        let mut frame = Frame { kind: kind.as_bytes()[0].into(), text, items: Vec::new() };
+        let (kind, text) = line
+            .split_at_checked(1)
+            .ok_or(io::ErrorKind::UnexpectedEof)?;
+        let text = text
+            .strip_suffix("\r\n")
+            .ok_or(io::ErrorKind::InvalidData)?
+            .to_owned();
+        let mut frame = Frame {
+            kind: kind.as_bytes()[0].into(),
+            text,
+            items: Vec::new(),
+        };
         match (frame.kind, frame.text.parse::<usize>()) {
             ('$' | '=', Ok(length)) => {
                 let mut bytes = vec![0; length + 2];

@@ -34,10 +34,17 @@ pub struct Tally {
 impl Game {
     /// A match has only two swords, so trades compete for them and some must be refused.
     pub fn new(service: Service) -> Game {
-        let game = Game { service, books: Mutex::default() };
+        let game = Game {
+            service,
+            books: Mutex::default(),
+        };
         assert_eq!(game.service.ask("login m0 guest brief 1"), "ok");
         for (number, player) in everyone() {
-            assert_eq!(game.service.ask(&format!("login m{number} {player} token{number} 600")), "ok");
+            assert_eq!(
+                game.service
+                    .ask(&format!("login m{number} {player} token{number} 600")),
+                "ok"
+            );
             game.grant(number, player, "sword");
             game.grant(number, player, "potion");
             game.reward(number, player);
@@ -77,8 +84,9 @@ impl Game {
         for (number, player) in everyone() {
             let key = |what| format!("{{m{number}}}:{player}:{what}");
             let coins = eventually("coins are read", || client.get(key("coins")));
-            let (potions, swords) =
-                eventually("items are read", || client.hmget(key("items"), &["potion", "sword"]));
+            let (potions, swords) = eventually("items are read", || {
+                client.hmget(key("items"), &["potion", "sword"])
+            });
             let inventory = self.service.ask(&format!("inventory m{number} {player}"));
             assert_eq!(inventory, format!("potion={potions} sword={swords}"));
             for (what, count) in [("coins", coins), ("potion", potions), ("sword", swords)] {
@@ -98,7 +106,10 @@ impl Game {
         let (began, mut sold) = (Instant::now(), None);
         match random.u8(..6) {
             0 => {
-                assert_eq!(self.service.ask(&format!("session m{number} {player}")), format!("token{number}"))
+                assert_eq!(
+                    self.service.ask(&format!("session m{number} {player}")),
+                    format!("token{number}")
+                )
             }
             1 => self.grant(number, player, "potion"),
             2 | 3 => self.reward(number, player),
@@ -117,16 +128,22 @@ impl Game {
     }
 
     fn grant(&self, number: usize, player: &'static str, item: &'static str) {
-        self.service.ask(&format!("grant m{number} {player} {item}"));
+        self.service
+            .ask(&format!("grant m{number} {player} {item}"));
         self.book(number, player, item, 1);
     }
 
     fn trade(&self, number: usize, seller: &'static str, buyer: &'static str) -> bool {
-        let answer = self.service.ask(&format!("trade m{number} {seller} {buyer} sword {PRICE}"));
+        let answer = self
+            .service
+            .ask(&format!("trade m{number} {seller} {buyer} sword {PRICE}"));
         if answer == "refused" {
             return false;
         }
-        assert!(["sold 0", "sold 1"].contains(&answer.as_str()), "a sword that was not there: {answer}");
+        assert!(
+            ["sold 0", "sold 1"].contains(&answer.as_str()),
+            "a sword that was not there: {answer}"
+        );
         for (player, sign) in [(seller, -1), (buyer, 1)] {
             self.book(number, player, "sword", sign);
             self.book(number, player, "coins", -sign * PRICE);
@@ -135,7 +152,12 @@ impl Game {
     }
 
     fn book(&self, number: usize, player: &'static str, what: &'static str, change: i64) {
-        *self.books.lock().unwrap().entry((number, player, what)).or_default() += change;
+        *self
+            .books
+            .lock()
+            .unwrap()
+            .entry((number, player, what))
+            .or_default() += change;
     }
 }
 

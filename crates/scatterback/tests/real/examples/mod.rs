@@ -42,7 +42,12 @@ fn lettuce_rides_out_failures() {
 fn without_once_the_totals_are_wrong() {
     let _turn = ONE_AT_A_TIME.lock();
     let (books, stored) = lose_replies(Example::RedisPyWithoutOnce);
-    let coins = |all: Holdings| all.iter().filter(|(key, _)| key.2 == "coins").map(|it| it.1).sum::<i64>();
+    let coins = |all: Holdings| {
+        all.iter()
+            .filter(|(key, _)| key.2 == "coins")
+            .map(|it| it.1)
+            .sum::<i64>()
+    };
     let (earned, held) = (coins(books), coins(stored));
     println!("{earned} coins were earned, and {held} are held");
     assert!(held > earned);
@@ -58,7 +63,10 @@ fn ride_out_failures(example: Example) {
 /// Kills one master and freezes another, with the failure timeout that a cluster has by default.
 fn lose_masters(example: Example) {
     let _turn = Turn::alone();
-    let mut fixture = Fixture::start_keeping_timeout(Settings { rebalance: false, ..Settings::default() });
+    let mut fixture = Fixture::start_keeping_timeout(Settings {
+        rebalance: false,
+        ..Settings::default()
+    });
     let game = Game::new(Service::start(example, &fixture.cluster));
     let calm = game.play(|| sleep(2 * MOMENT));
     assert!(calm.sold > 0 && calm.refused > 0, "{calm:?}");
@@ -71,7 +79,11 @@ fn lose_masters(example: Example) {
     });
     println!("{example:?}, master killed: {killed:?}");
 
-    let witness = fixture.names(Role::Node).into_iter().find(|name| *name != victim).unwrap();
+    let witness = fixture
+        .names(Role::Node)
+        .into_iter()
+        .find(|name| *name != victim)
+        .unwrap();
     let victim = busiest_master(&fixture, &witness);
     let frozen = game.play(|| {
         sleep(MOMENT / 2);
@@ -87,14 +99,22 @@ fn lose_masters(example: Example) {
     });
     assert_eq!(game.stored(&fixture), game.books());
     game.check_that_the_brief_session_expired();
-    assert!(killed.longest_wait.max(frozen.longest_wait) < BACK_WITHIN, "{killed:?}, {frozen:?}");
+    assert!(
+        killed.longest_wait.max(frozen.longest_wait) < BACK_WITHIN,
+        "{killed:?}, {frozen:?}"
+    );
 }
 
 /// A crash swallows a saved write's reply only by luck. A stalled backup makes it certain: writes are made,
 /// their replies wait, and clients time out and send them again. Returns the books, and what is stored.
 fn lose_replies(example: Example) -> (Holdings, Holdings) {
     let failure_timeout = Duration::from_secs(8);
-    let settings = Settings { nodes: 4, rebalance: false, failure_timeout, ..Settings::default() };
+    let settings = Settings {
+        nodes: 4,
+        rebalance: false,
+        failure_timeout,
+        ..Settings::default()
+    };
     let fixture = Fixture::start_keeping_timeout(settings);
     let game = Game::new(Service::start(example, &fixture.cluster));
     // Of four nodes, each is a backup of all the others.
@@ -110,6 +130,12 @@ fn lose_replies(example: Example) -> (Holdings, Holdings) {
 }
 
 fn busiest_master(fixture: &Fixture, witness: &str) -> String {
-    let owners: Vec<_> = (0..MATCHES).map(|number| fixture.owner(witness, &format!("m{number}"))).collect();
-    owners.iter().max_by_key(|name| owners.iter().filter(|other| other == name).count()).unwrap().clone()
+    let owners: Vec<_> = (0..MATCHES)
+        .map(|number| fixture.owner(witness, &format!("m{number}")))
+        .collect();
+    owners
+        .iter()
+        .max_by_key(|name| owners.iter().filter(|other| other == name).count())
+        .unwrap()
+        .clone()
 }

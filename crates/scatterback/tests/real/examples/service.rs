@@ -39,14 +39,30 @@ impl Service {
         command.args(cluster.client_addrs().iter().map(ToString::to_string));
         command.stdin(Stdio::piped()).stdout(Stdio::piped());
         command.stderr(std::fs::File::create(cluster.dir().join("logs/service.log")).unwrap());
-        let mut process = command.spawn().expect("scripts/install builds the examples");
-        let (input, output) = (process.stdin.take().unwrap(), process.stdout.take().unwrap());
-        let requests = Arc::new(Mutex::new(Requests { input, sent: 0, waiting: HashMap::new() }));
-        let service = Service { process, requests: requests.clone() };
+        let mut process = command
+            .spawn()
+            .expect("scripts/install builds the examples");
+        let (input, output) = (
+            process.stdin.take().unwrap(),
+            process.stdout.take().unwrap(),
+        );
+        let requests = Arc::new(Mutex::new(Requests {
+            input,
+            sent: 0,
+            waiting: HashMap::new(),
+        }));
+        let service = Service {
+            process,
+            requests: requests.clone(),
+        };
         std::thread::spawn(move || {
             for line in BufReader::new(output).lines().map(Result::unwrap) {
                 let (tag, answer) = line.split_once(' ').unwrap();
-                let asker = requests.lock().unwrap().waiting.remove(&tag.parse().unwrap());
+                let asker = requests
+                    .lock()
+                    .unwrap()
+                    .waiting
+                    .remove(&tag.parse().unwrap());
                 let _ = asker.unwrap().send(answer.into());
             }
             requests.lock().unwrap().waiting.clear();
@@ -62,9 +78,14 @@ impl Service {
             requests.sent += 1;
             let tag = requests.sent;
             requests.waiting.insert(tag, asker);
-            requests.input.write_all(format!("{tag} {request}\n").as_bytes()).unwrap();
+            requests
+                .input
+                .write_all(format!("{tag} {request}\n").as_bytes())
+                .unwrap();
         }
-        let answer = answer.recv_timeout(PATIENCE).unwrap_or_else(|why| format!("error {why}"));
+        let answer = answer
+            .recv_timeout(PATIENCE)
+            .unwrap_or_else(|why| format!("error {why}"));
         assert!(!answer.starts_with("error"), "{request}: {answer}");
         answer
     }
@@ -83,16 +104,24 @@ impl Example {
         let classes = format!("{0}:{0}/*", tool("lettuce"));
         let (folder, program, arguments) = match self {
             Example::RedisPy => ("redis-py", tool("python/bin/python"), vec!["service.py"]),
-            Example::RedisPyWithoutOnce => ("redis-py", tool("python/bin/python"), vec!["-c", WITHOUT_ONCE]),
+            Example::RedisPyWithoutOnce => (
+                "redis-py",
+                tool("python/bin/python"),
+                vec!["-c", WITHOUT_ONCE],
+            ),
             Example::GoRedis => ("go-redis", tool("go-redis"), vec![]),
             Example::Ioredis => ("ioredis", tool("node"), vec!["service.js"]),
             // When its file of counters is taken, Java says so among the answers.
-            Example::Lettuce => {
-                ("lettuce", "java".into(), vec!["-XX:-UsePerfData", "-cp", &classes, "Service"])
-            }
+            Example::Lettuce => (
+                "lettuce",
+                "java".into(),
+                vec!["-XX:-UsePerfData", "-cp", &classes, "Service"],
+            ),
         };
         let mut command = Command::new(program);
-        command.args(arguments).current_dir(format!("{ROOT}/examples/{folder}"));
+        command
+            .args(arguments)
+            .current_dir(format!("{ROOT}/examples/{folder}"));
         command
     }
 }

@@ -50,7 +50,11 @@ const CASES: [(&str, f64, usize, bool, usize); 8] = [
 pub fn run(options: &Options) -> bool {
     println!("Everything is simulated. Times are in ms from the fault, one for each seed.\n");
     let log = figures::customer_log();
-    let (count, bytes, recent) = (log.segments().count(), log.bytes() as f64, log.recent_bytes() as f64);
+    let (count, bytes, recent) = (
+        log.segments().count(),
+        log.bytes() as f64,
+        log.recent_bytes() as f64,
+    );
     println!(
         "The cleaner left {count} segments, {:.0} MB. Recent keys need {:.0} MB.\n",
         bytes / MB,
@@ -62,11 +66,14 @@ pub fn run(options: &Options) -> bool {
         "\n| nodes | Gbit/s | case | declared | recent keys | every key | aim | floor | read | coordinator | its longest turn |"
     );
     println!("{}|", "|---".repeat(11));
-    for (&nodes, &gbit) in
-        options.nodes.iter().flat_map(|nodes| options.gbit.iter().map(move |gbit| (nodes, gbit)))
+    for (&nodes, &gbit) in options
+        .nodes
+        .iter()
+        .flat_map(|nodes| options.gbit.iter().map(move |gbit| (nodes, gbit)))
     {
-        for (name, on_disk, failures, is_dark, slow) in
-            CASES.into_iter().filter(|case| case.0.contains(&options.only))
+        for (name, on_disk, failures, is_dark, slow) in CASES
+            .into_iter()
+            .filter(|case| case.0.contains(&options.only))
         {
             let mut scenario = figures::customer(nodes, &log, on_disk);
             (scenario.failures, scenario.slow_disks) = (failures, (nodes * slow / 100, 10.0 * MB));
@@ -75,7 +82,10 @@ pub fn run(options: &Options) -> bool {
             scenario.disk.head_share = options.head_share.unwrap_or(scenario.disk.head_share);
             let row = run_seeds(&scenario, options).map(|outcomes| row(&scenario, &outcomes));
             all_ended &= row.is_some();
-            println!("| {nodes} | {gbit} | {name} | {} |", row.as_deref().unwrap_or("never ended"));
+            println!(
+                "| {nodes} | {gbit} | {name} | {} |",
+                row.as_deref().unwrap_or("never ended")
+            );
         }
     }
     all_ended
@@ -101,17 +111,27 @@ fn compare_with_measured(options: &Options) -> Option<()> {
 }
 
 fn run_seeds(scenario: &Scenario, options: &Options) -> Option<Vec<Outcome>> {
-    let clock: fn() -> Duration = || clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default();
-    let scenario = &Scenario { cpu_clock: (!options.free_coordinator).then_some(clock), ..scenario.clone() };
+    let clock: fn() -> Duration = || {
+        clock_gettime(ClockId::ThreadCPUTime)
+            .try_into()
+            .unwrap_or_default()
+    };
+    let scenario = &Scenario {
+        cpu_clock: (!options.free_coordinator).then_some(clock),
+        ..scenario.clone()
+    };
     std::thread::scope(|scope| {
-        let runs: Vec<_> = (0..options.seeds).map(|seed| scope.spawn(move || scenario.run(seed))).collect();
+        let runs: Vec<_> = (0..options.seeds)
+            .map(|seed| scope.spawn(move || scenario.run(seed)))
+            .collect();
         runs.into_iter().map(|run| run.join().ok()?).collect()
     })
 }
 
 /// The columns that give one figure give the worst.
 fn row(scenario: &Scenario, outcomes: &[Outcome]) -> String {
-    let worst = |figure: fn(&Outcome) -> Duration| outcomes.iter().map(figure).max().unwrap_or_default();
+    let worst =
+        |figure: fn(&Outcome) -> Duration| outcomes.iter().map(figure).max().unwrap_or_default();
     let is_one_of_400 = scenario.nodes == 400 && scenario.failures == 1;
     let is_plain = scenario.layout.bytes() <= scenario.live_bytes && scenario.slow_disks.0 == 0;
     let declared = worst(|outcome| outcome.declared);
@@ -121,7 +141,11 @@ fn row(scenario: &Scenario, outcomes: &[Outcome]) -> String {
         declared + scenario.floor().mul_f64(FLOORS_AIM)
     };
     let verdict = |is_met| if is_met { "" } else { " **missed**" };
-    let read = outcomes.iter().map(|outcome| outcome.bytes_read).max().unwrap_or_default();
+    let read = outcomes
+        .iter()
+        .map(|outcome| outcome.bytes_read)
+        .max()
+        .unwrap_or_default();
     format!(
         "{} | {}{} | {}{} | {} | {} | {:.2} | {} | {}",
         declared.as_millis(),
@@ -138,5 +162,9 @@ fn row(scenario: &Scenario, outcomes: &[Outcome]) -> String {
 }
 
 fn list(outcomes: &[Outcome], figure: fn(&Outcome) -> Duration) -> String {
-    outcomes.iter().map(|outcome| figure(outcome).as_millis().to_string()).collect::<Vec<_>>().join(", ")
+    outcomes
+        .iter()
+        .map(|outcome| figure(outcome).as_millis().to_string())
+        .collect::<Vec<_>>()
+        .join(", ")
 }

@@ -48,12 +48,18 @@ fn main() -> ExitCode {
         (None, Some(seed)) => one_seed(seed, &options),
         (None, None) => sweep(&options),
     };
-    if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+    if passed {
+        ExitCode::SUCCESS
+    } else {
+        ExitCode::FAILURE
+    }
 }
 
 fn one_seed(seed: u64, options: &Options) -> bool {
     Mutant::activate(options.mutant);
-    let result = options.trace.map_or_else(|| run_seed(seed), |level| traced(level, || run_seed(seed)));
+    let result = options
+        .trace
+        .map_or_else(|| run_seed(seed), |level| traced(level, || run_seed(seed)));
     match &result {
         Ok(summary) => println!("seed {seed} passed: {summary:#?}"),
         Err(failure) => println!("seed {seed} failed: {failure}"),
@@ -71,8 +77,13 @@ fn sweep(options: &Options) -> bool {
         failures_max: options.failures,
     };
     let findings = sweep.run(|seed, findings| match findings.failures.get(&seed) {
-        Some(failure) => println!("seed {seed} failed: {}", failure.to_string().lines().next().unwrap_or("")),
-        None if findings.passed.is_multiple_of(5000) => println!("{} seeds passed", findings.passed),
+        Some(failure) => println!(
+            "seed {seed} failed: {}",
+            failure.to_string().lines().next().unwrap_or("")
+        ),
+        None if findings.passed.is_multiple_of(5000) => {
+            println!("{} seeds passed", findings.passed)
+        }
         None => {}
     });
     report(&findings);
@@ -81,20 +92,44 @@ fn sweep(options: &Options) -> bool {
 
 fn report(findings: &Findings) {
     println!("\nSeeds that reached each rare path:");
-    findings.marks.iter().for_each(|(mark, seeds)| println!("{seeds:>9} {mark:?}"));
-    findings.marks_missed().iter().for_each(|mark| println!("    NEVER {mark:?}"));
-    let Summary { events, simulated, deaths, losses_accepted, known_limits_met, requests, .. } =
-        findings.total;
-    println!("\n{events} events in {} simulated seconds", simulated.as_secs());
+    findings
+        .marks
+        .iter()
+        .for_each(|(mark, seeds)| println!("{seeds:>9} {mark:?}"));
+    findings
+        .marks_missed()
+        .iter()
+        .for_each(|mark| println!("    NEVER {mark:?}"));
+    let Summary {
+        events,
+        simulated,
+        deaths,
+        losses_accepted,
+        known_limits_met,
+        requests,
+        ..
+    } = findings.total;
+    println!(
+        "\n{events} events in {} simulated seconds",
+        simulated.as_secs()
+    );
     println!("{deaths} masters declared dead");
     println!(
         "{losses_accepted} logs incomplete for good, {known_limits_met} of them with only two disks harmed"
     );
     println!("{requests:?}");
-    println!("{} seeds passed, {} failed", findings.passed, findings.failures.len());
+    println!(
+        "{} seeds passed, {} failed",
+        findings.passed,
+        findings.failures.len()
+    );
 }
 
 fn mutant(name: &str) -> Result<Mutant, String> {
-    let found = Mutant::ALL.iter().find(|mutant| format!("{mutant:?}") == name);
-    found.copied().ok_or_else(|| format!("the mutants are {:?}", Mutant::ALL))
+    let found = Mutant::ALL
+        .iter()
+        .find(|mutant| format!("{mutant:?}") == name);
+    found
+        .copied()
+        .ok_or_else(|| format!("the mutants are {:?}", Mutant::ALL))
 }
