@@ -3,6 +3,23 @@
 One file for each decision: the problem, the options with their measurements, and our wrong guesses.
 Start with [the freeze](freeze.md).
 
+Entries from before the renaming of terms keep the words of their time:
+
+| then | now |
+|---|---|
+| life | incarnation |
+| heir; taker | recovery master; the target of a migration |
+| tenure; its batch | assignment; slot epoch |
+| lend, borrow, loan | migrate, pull, migration |
+| floor (of a log); milestone | min open segment; durable mark |
+| horizon | expiry watermark, or dedup watermark |
+| piece | chunk of a transfer, or page of a collection |
+| patience; knock; shun | timeout; probe; penalize |
+| census; shelf; settle | replica map; catalog; checkpoint |
+| hearsay; courtesy | gossip; pacing |
+| courier; undertaker; stock | send thread; exit helper; page pool |
+| cramped; stranger | low on disk; unauthenticated client |
+
 ## Recovery
 - [freeze.md](freeze.md): how long a crash makes keys wait, and what each step takes
 - [baseline.md](baseline.md): RAMCloud's plain recovery, which the others are measured against

@@ -1,4 +1,5 @@
-//! One job of the disk's head lane: what has come for several heads, written and then synced together.
+//! One job of the disk's head lane: what has come for several heads, written and then synced
+//! together.
 
 use crate::file::{Block, Key, Watermark};
 use crate::journal::{self, Journal};
@@ -62,8 +63,9 @@ impl Batch {
         }
     }
 
-    /// Notes in each head how much of it is about to be confirmed, so that a file which later loses its end does
-    /// not pass for a shorter head (rule 4). These writes cost no sync: only a loss of power can take them.
+    /// Notes in each head how much of it is about to be confirmed, so that a file which later loses
+    /// its end does not pass for a shorter head (rule 4). These writes cost no sync: only a loss of
+    /// power can take them.
     pub fn add_watermarks(&self, ops: &mut Vec<DiskOp>) {
         ops.push(DiskOp::StopOnFailure);
         for share in &self.shares {

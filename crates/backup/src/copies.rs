@@ -1,13 +1,14 @@
-//! Copies: whole segments that this backup is told to fetch, from their master or from another backup.
+//! Copies: whole segments that this backup is told to fetch, from their master or from another
+//! backup.
 //!
-//! One mechanism stores a master's side segments, repairs lost replicas and brings a dead log's end to
-//! three copies. The backup asks for each piece when it is ready for it, so a slow disk holds up only
-//! its own copies, and needs no memory for them.
+//! One mechanism stores a master's side segments, repairs lost replicas and brings a dead log's end
+//! to three copies. The backup asks for each chunk when it is ready for it, so a slow disk holds up
+//! only its own copies, and needs no memory for them.
 
 use crate::Backup;
+use crate::catalog::Stored;
 use crate::file::{BLOCKS_BYTES, Block, Closing, Header, Key};
 use crate::reads::Urgency;
-use crate::shelf::Stored;
 use crate::throttle::Class;
 use bytes::Bytes;
 use scatterback_probes::Mark;
@@ -27,7 +28,8 @@ const TRIES_MAX: u32 = 6;
 #[derive(Default)]
 pub struct Copies {
     jobs: BTreeMap<Key, Job>,
-    /// The job whose piece is on the disk's background lane. The inner None: it has been dropped since.
+    /// The job whose chunk is on the disk's background lane. The inner None: it has been dropped
+    /// since.
     writing: Option<Option<Key>>,
 }
 
@@ -69,8 +71,9 @@ impl Copies {
         }
     }
 
-    /// Each purpose has a line of its own, and an empty one starts level with the front of its equal's.
-    /// So a move does not wait behind all that the cleaners have queued, nor they behind a whole recovery.
+    /// Each purpose has a line of its own, and an empty one starts level with the front of its
+    /// equal's. So a move does not wait behind all that the cleaners have queued, nor they behind a
+    /// whole recovery.
     fn next_turn(&self, purpose: Purpose) -> u64 {
         let equals = || {
             self.jobs
@@ -94,30 +97,34 @@ impl Backup {
             self.inventories.stamp,
         );
         let expires = now + self.config.timing.heartbeat() * 2;
-        let existing =
-            self.shelf
-                .of_segment(order.log, order.segment.id)
-                .find_map(|(key, stored)| {
-                    let replica = stored.replica.as_ref()?;
-                    (replica.covers(&order.segment)
-                        && (replica.has_digest || order.digest.is_empty()))
+        let existing = self
+            .catalog
+            .of_segment(order.log, order.segment.id)
+            .find_map(|(key, stored)| {
+                let replica = stored.replica.as_ref()?;
+                (replica.covers(&order.segment) && (replica.has_digest || order.digest.is_empty()))
                     .then_some(key)
-                });
-        if let Some(stored) = self.shelf.get_mut(existing.unwrap_or(key)) {
+            });
+        if let Some(stored) = self.catalog.get_mut(existing.unwrap_or(key)) {
             stored.wanted_at = stamp;
         }
         let is_unwelcome = self.is_unwelcome(order.log);
         let outcome = match (existing, self.copies.jobs.get_mut(&key)) {
-            (Some(found), _) if self.upkeep.will_settle(found) => CopyOutcome::Working,
-            (Some(found), _) if self.shelf.get(found).is_some_and(|stored| stored.verified) => {
+            (Some(found), _) if self.upkeep.will_checkpoint(found) => CopyOutcome::Working,
+            (Some(found), _)
+                if self
+                    .catalog
+                    .get(found)
+                    .is_some_and(|stored| stored.verified) =>
+            {
                 CopyOutcome::Held
             }
             (Some(found), _) => {
                 Mark::OldReplicaChecked.hit();
                 self.scrub(found, Urgency::Repair);
                 // An earlier process may have left it in the page cache.
-                self.upkeep.settle(found);
-                self.upkeep.hurry_settling();
+                self.upkeep.checkpoint(found);
+                self.upkeep.hurry_checkpointing();
                 CopyOutcome::Working
             }
             (None, _) if is_unwelcome => CopyOutcome::CannotStore,
@@ -172,7 +179,7 @@ impl Backup {
             if let Stage::Fetching { again_at, tries } = &mut job.stage {
                 if *tries == 0
                     && job.order.purpose != Purpose::End
-                    && let Err(later) = self.courtesy.admit_fetch(now, self.config.timing)
+                    && let Err(later) = self.pacing.admit_fetch(now, self.config.timing)
                 {
                     Mark::CopyGaveWayToReplay.hit();
                     deadline = deadline.min(later);
@@ -187,7 +194,7 @@ impl Backup {
                         ..
                     } = job.order;
                     let length =
-                        (segment.length - job.received).min(self.throttle.piece_bytes() as u32);
+                        (segment.length - job.received).min(self.throttle.chunk_bytes() as u32);
                     let fetch = Fetch {
                         log,
                         segment,
@@ -255,7 +262,7 @@ impl Backup {
         }
     }
 
-    /// Each piece is synced before the next, so that a head's sync never waits behind much.
+    /// Each chunk is synced before the next, so that a head's sync never waits behind much.
     pub(crate) fn write_copies(&mut self, now: Time, out: &mut Outbox) -> Time {
         if self.copies.jobs.is_empty() || self.copies.is_writing() || self.upkeep.is_busy() {
             return Time::NEVER;
@@ -274,16 +281,17 @@ impl Backup {
                 Purpose::Repair => Class::Repair,
                 Purpose::Replayed | Purpose::Merged => Class::Other,
             };
-            if class != Class::Recovery && now < self.courtesy.copy_at {
-                return deadline.min(self.courtesy.copy_at);
+            if class != Class::Recovery && now < self.pacing.copy_at {
+                return deadline.min(self.pacing.copy_at);
             }
             match self.throttle.admit(now, class) {
                 Ok(()) => {
                     let header = self
-                        .shelf
+                        .catalog
                         .get(key)
                         .and_then(|stored| stored.header.as_ref());
-                    let ops = job.next_write(key, header.expect("a running copy is on the shelf"));
+                    let ops =
+                        job.next_write(key, header.expect("a running copy is on the catalog"));
                     self.copies.writing = Some(Some(key));
                     self.throttle.start(DiskLane::Background, ops, out);
                     return Time::NEVER;
@@ -324,13 +332,13 @@ impl Backup {
             return;
         }
         let job = self.copies.jobs.remove(&key).expect("it is there");
-        self.shelf
+        self.catalog
             .get_mut(key)
-            .expect("a running copy is on the shelf")
+            .expect("a running copy is on the catalog")
             .advance(job.order.segment, ReplicaState::Copy);
         self.report(job.requester, &job.order, CopyOutcome::Held, out);
         let damaged = self
-            .shelf
+            .catalog
             .of_segment(key.log, key.segment)
             .filter(|(_, stored)| stored.is_damaged());
         for replaced in damaged.map(|(key, _)| key).collect::<Vec<_>>() {
@@ -381,7 +389,7 @@ impl Backup {
                 break;
             }
             let header = Header::new(self.identity.cluster, key, &job.order.digest, None);
-            self.shelf
+            self.catalog
                 .insert(key, Stored::being_written(header, self.inventories.stamp));
             job.stage = Stage::Fetching {
                 again_at: now,
@@ -400,7 +408,7 @@ impl Backup {
     fn drop_job(&mut self, key: Key) {
         self.copies.forget(key);
         if self
-            .shelf
+            .catalog
             .get(key)
             .is_some_and(|stored| stored.replica.is_none())
         {
@@ -415,7 +423,7 @@ impl Backup {
             log,
             segment,
             backup: me.node,
-            life: me.life,
+            incarnation: me.incarnation,
             stamp,
             outcome,
         };

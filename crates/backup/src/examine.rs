@@ -1,9 +1,10 @@
-//! Reading files to learn what they really hold: all of them at start-up, and again and again by scrubbing.
+//! Reading files to learn what they really hold: all of them at start-up, and again and again by
+//! scrubbing.
 
+use crate::catalog::Stored;
 use crate::file::{BLOCKS_BYTES, Block, IDENTITY_FILE, Key, Unread};
 use crate::finding::{Finding, find_out, still_holds};
 use crate::reads::{Goal, ReadFailed, Urgency};
-use crate::shelf::Stored;
 use crate::{Backup, Identity};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::disk::FileName;
@@ -25,15 +26,15 @@ pub struct Examiner {
     scrubbed_at: Time,
     /// The least time after that, so that scrubbing keeps to its share of the disk.
     rest: Duration,
-    /// Damage seldom comes alone. After finding some, this many replicas are scrubbed as fast as `rest`
-    /// allows.
+    /// Damage seldom comes alone. After finding some, this many replicas are scrubbed as fast as
+    /// `rest` allows.
     hurried: usize,
     /// Files that the disk could not read, and when to try each again.
     unreadable: VecDeque<(Time, Key)>,
 }
 
-/// Start-up: the folder is listed, the journal restored, the folder listed again, and then each file
-/// examined.
+/// Start-up: the folder is listed, the journal restored, the folder listed again, and then each
+/// file examined.
 #[derive(PartialEq, Eq)]
 enum Stage {
     Listing { at: Time },
@@ -101,7 +102,7 @@ impl Backup {
                 wanted_at: 0,
                 lease_until: now,
             };
-            self.shelf.insert(key, stored);
+            self.catalog.insert(key, stored);
             self.reads.add(
                 name,
                 0..BLOCKS_BYTES,
@@ -125,7 +126,7 @@ impl Backup {
     pub(crate) fn examine_next(&mut self, now: Time) -> Time {
         match self.examiner.stage {
             Stage::Listing { at } => return if at > now { at } else { Time::NEVER },
-            Stage::Loading if self.reads.is_idle() && self.is_settled() => {
+            Stage::Loading if self.reads.is_idle() && self.is_checkpointed() => {
                 self.examiner.stage = Stage::Loaded
             }
             Stage::Loading => return Time::NEVER,
@@ -146,14 +147,14 @@ impl Backup {
 
     /// Another backup has fetched this segment from here, and found it wrong.
     pub(crate) fn verify(&mut self, log: LogId, segment: &SegmentInfo) {
-        if let Some((key, _)) = self.shelf.covering(log, segment) {
+        if let Some((key, _)) = self.catalog.covering(log, segment) {
             self.scrub(key, Urgency::Repair);
         }
     }
 
     /// Checks a replica that is thought to be sound.
     pub(crate) fn scrub(&mut self, key: Key, urgency: Urgency) {
-        let Some(stored) = self.shelf.get(key).filter(|stored| !stored.is_damaged()) else {
+        let Some(stored) = self.catalog.get(key).filter(|stored| !stored.is_damaged()) else {
             return;
         };
         if let Some(replica) = &stored.replica {
@@ -175,7 +176,7 @@ impl Backup {
         out: &mut Outbox,
     ) {
         let is_believed = |stored: &&mut Stored| stored.replica.is_some() && !stored.is_damaged();
-        let Some(stored) = self.shelf.get_mut(key).filter(is_believed) else {
+        let Some(stored) = self.catalog.get_mut(key).filter(is_believed) else {
             return;
         };
         stored.verified = stored
@@ -186,7 +187,7 @@ impl Backup {
         if stored.verified {
             return;
         }
-        self.examiner.hurried = 2 * self.shelf.len(); // Its repairs will be among them.
+        self.examiner.hurried = 2 * self.catalog.len(); // Its repairs will be among them.
         match read {
             Ok(_) => Mark::ScrubberFoundDamage.hit(),
             Err(ReadFailed) => self.read_later(now, key),
@@ -208,7 +209,7 @@ impl Backup {
     ) {
         // It may have been deleted since, and written anew.
         let is_unknown = |stored: &&mut Stored| stored.header.is_none() || stored.is_damaged();
-        let Some(stored) = self.shelf.get_mut(key).filter(is_unknown) else {
+        let Some(stored) = self.catalog.get_mut(key).filter(is_unknown) else {
             return;
         };
         let Ok(bytes) = read else {
@@ -229,7 +230,7 @@ impl Backup {
                     // An earlier process may have granted a lease until the moment this one began.
                     stored.lease_until = now + head.lease;
                     // What was read may be only in the page cache.
-                    self.upkeep.settle(key);
+                    self.upkeep.checkpoint(key);
                 }
                 stored.advance(segment, state);
                 self.inventories.announce(key.log, now);
@@ -242,7 +243,7 @@ impl Backup {
 
     pub(crate) fn mark_damaged(&mut self, key: Key) {
         if let Some(stored) = self
-            .shelf
+            .catalog
             .get_mut(key)
             .filter(|stored| !stored.is_damaged())
         {
@@ -262,9 +263,9 @@ impl Backup {
             .push_back((now + self.config.timing.heartbeat(), key));
     }
 
-    /// Worked out each time: the pace of an empty shelf is far too slow for a full one.
+    /// Worked out each time: the pace of an empty catalog is far too slow for a full one.
     fn scrub_at(&self) -> Time {
-        let pause = self.config.scrub_interval / self.shelf.len().max(1) as u32;
+        let pause = self.config.scrub_interval / self.catalog.len().max(1) as u32;
         let Examiner {
             scrubbed_at,
             rest,
@@ -277,7 +278,7 @@ impl Backup {
     fn scrub_one(&mut self, now: Time) {
         let mut pause = self.config.timing.renewal();
         if let Some(key) = self
-            .shelf
+            .catalog
             .after(self.examiner.last_scrubbed)
             .filter(|_| self.reads.is_idle())
         {
@@ -286,7 +287,7 @@ impl Backup {
             if !Mutant::NoScrubbing.is_on() {
                 self.scrub(key, Urgency::Scrub);
             }
-            let bytes = self.shelf.get(key).map_or(0, |stored| stored.file_bytes);
+            let bytes = self.catalog.get(key).map_or(0, |stored| stored.file_bytes);
             if self.throttle.rate() != 0 {
                 pause = pause.max(Duration::from_secs_f64(
                     bytes as f64 * SCRUB_SHARE / self.throttle.rate() as f64,
@@ -297,7 +298,7 @@ impl Backup {
     }
 
     fn read_whole(&mut self, key: Key, urgency: Urgency) {
-        if let Some(stored) = self.shelf.get(key) {
+        if let Some(stored) = self.catalog.get(key) {
             self.reads.add(
                 key.file_name(),
                 0..stored.file_bytes,

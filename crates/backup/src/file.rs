@@ -5,8 +5,8 @@
 //! | header | closing | watermark | digest, if any | the segment's records ...
 //! ```
 //!
-//! The first three are *blocks*, each written whole and in place. They share one sector, which a disk
-//! writes atomically. A block that was never written is all zeros; any other is
+//! The first three are *blocks*, each written whole and in place. They share one sector, which a
+//! disk writes atomically. A block that was never written is all zeros; any other is
 //!
 //! ```text
 //! | checksum of the rest: u32 | version: u8 | encoded value | zeros ...
@@ -27,8 +27,8 @@ pub const BLOCKS_BYTES: usize = 256;
 pub const IDENTITY_FILE: &str = "identity";
 const VERSION: u8 = 3;
 
-/// Names a file. No file is ever replaced by one of another kind: a head may be evidence of where its
-/// log ends, and another coordinator may be counting on a copy of another length.
+/// Names a file. No file is ever replaced by one of another kind: a head may be evidence of where
+/// its log ends, and another coordinator may be counting on a copy of another length.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Key {
     pub log: LogId,
@@ -64,7 +64,8 @@ pub struct Header {
 pub struct HeadHeader {
     pub backups: Vec<NodeId>,
     pub lease: Duration,
-    /// Set if writes are confirmed before they are synced: they are sure to last only for this boot.
+    /// Set if writes are confirmed before they are synced: they are sure to last only for this
+    /// boot.
     pub boot_id: Option<u64>,
 }
 
@@ -72,8 +73,9 @@ pub struct HeadHeader {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Closing(pub SegmentInfo);
 
-/// How far an open head is synced, itself or in the journal, which tells damage from a write that was cut short.
-/// Its checksum also catches sound entries in the wrong place, which their own checksums do not.
+/// How far an open head is synced, itself or in the journal, which tells damage from a write that
+/// was cut short. Its checksum also catches sound entries in the wrong place, which their own
+/// checksums do not.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Watermark {
     pub segment: SegmentInfo,
@@ -127,7 +129,8 @@ pub trait Block: Serialize + DeserializeOwned {
 }
 
 impl Closing {
-    /// One write brings the watermark up to date too, which vouches for the records if this block is damaged.
+    /// One write brings the watermark up to date too, which vouches for the records if this block
+    /// is damaged.
     pub fn write_to_head(&self, file: &FileName) -> DiskOp {
         const { assert!(Closing::PLACE.end == Watermark::PLACE.start) };
         let bytes = [

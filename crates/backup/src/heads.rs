@@ -1,11 +1,12 @@
-//! Heads: the replicas that masters are writing. Each answer about one also renews its master's lease.
+//! Heads: the replicas that masters are writing. Each answer about one also renews its master's
+//! lease.
 //!
-//! Only a head that this process opened is ever here. So a seal cannot be forgotten by restarting, and
-//! an old disk cannot confirm a write (rule 6).
+//! Only a head that this process opened is ever here. So a seal cannot be forgotten by restarting,
+//! and an old disk cannot confirm a write (rule 6).
 
 use crate::batch::{Achievement, Batch, Share};
+use crate::catalog::Stored;
 use crate::file::{BLOCKS_BYTES, Closing, HeadHeader, Header, Key};
-use crate::shelf::Stored;
 use crate::throttle::Class;
 use crate::{Backup, Membership, Syncs};
 use bytes::Bytes;
@@ -93,22 +94,23 @@ impl Backup {
         me: Membership,
         out: &mut Outbox,
     ) {
-        let (key, is_cramped) = (Key::head(open.log, open.segment), self.space.is_cramped);
+        let (key, is_disk_low) = (Key::head(open.log, open.segment), self.space.is_disk_low);
         if let Some(head) = self.heads.open.get(&key) {
-            return head.acknowledge(key, is_cramped, out);
+            return head.acknowledge(key, is_disk_low, out);
         }
-        // A repeat of an open that was carried out before, by this process or an earlier one, would make
-        // an empty replica that looks unbroken.
+        // A repeat of an open that was carried out before, by this process or an earlier one, would
+        // make an empty replica that looks unbroken.
         let highest = self.heads.highest.entry(key.log).or_default();
         let is_late = key.segment <= *highest
-            || open.life < me.first_life && !Mutant::OpenFromEarlierLife.is_on();
+            || open.incarnation < me.first_incarnation
+                && !Mutant::OpenFromEarlierIncarnation.is_on();
         *highest = key.segment.max(*highest);
         // Not sooner, since a master that is refused needs a coordinator to move on (rule 2).
-        let is_drained = me.is_draining && self.shelf.len() == 0;
+        let is_drained = me.is_draining && self.catalog.len() == 0;
         if is_late
             || is_drained
             || self.sealed.contains(&key.log)
-            || self.shelf.get(key).is_some()
+            || self.catalog.get(key).is_some()
             || open.backups.len() > COPIES
         {
             return self.refuse(master, key, out);
@@ -127,11 +129,11 @@ impl Backup {
                 .map(|op| Step { op, achieves: None }),
         );
         head.queue(BLOCKS_BYTES as u64, open.digest, head.received);
-        self.shelf
+        self.catalog
             .insert(key, Stored::being_written(header, self.inventories.stamp));
         self.heads.open.insert(key, head);
         self.grant(now, key, open.ticket)
-            .acknowledge(key, is_cramped, out);
+            .acknowledge(key, is_disk_low, out);
     }
 
     pub(crate) fn append(&mut self, now: Time, master: Addr, append: Append, out: &mut Outbox) {
@@ -141,7 +143,7 @@ impl Backup {
             ticket,
             records,
         } = append;
-        let (key, is_cramped) = (Key::head(log, segment.id), self.space.is_cramped);
+        let (key, is_disk_low) = (Key::head(log, segment.id), self.space.is_disk_low);
         if Mutant::AppendAfterRestart.is_on() {
             self.revive_head(master, key);
         }
@@ -170,7 +172,7 @@ impl Backup {
         let head = self.grant(now, key, ticket);
         // New records are answered when they are held. A renewal must not wait for the disk.
         if !is_news {
-            head.acknowledge(key, is_cramped, out);
+            head.acknowledge(key, is_disk_low, out);
         }
     }
 
@@ -196,12 +198,13 @@ impl Backup {
         }
     }
 
-    /// From now on nothing is confirmed for these heads, so what the shelf says of them is final.
+    /// From now on nothing is confirmed for these heads, so what the catalog says of them is final.
     pub(crate) fn give_up_heads(&mut self, chosen: impl Fn(Key) -> bool) {
         for (key, head) in self.heads.open.extract_if(.., |key, _| chosen(*key)) {
-            // A close that is on its way to the disk may still land, so nothing beyond it can be counted on.
+            // A close that is on its way to the disk may still land, so nothing beyond it can be
+            // counted on.
             let replica = self
-                .shelf
+                .catalog
                 .get_mut(key)
                 .and_then(|stored| stored.replica.as_mut());
             if let Some((replica, closed)) = replica
@@ -210,7 +213,7 @@ impl Backup {
             {
                 replica.segment = closed;
             }
-            self.upkeep.settle(key);
+            self.upkeep.checkpoint(key);
         }
     }
 
@@ -276,7 +279,7 @@ impl Backup {
         waiting.rotate_left(served);
 
         let (mut batch, mut ops, mut room) =
-            (Batch::default(), Vec::new(), self.throttle.piece_bytes());
+            (Batch::default(), Vec::new(), self.throttle.chunk_bytes());
         for (&key, head) in waiting {
             let (first, was_split) = (ops.len(), head.is_split);
             let achieves = head.take_steps(&mut room, &mut ops);
@@ -328,7 +331,7 @@ impl Backup {
             let is_journalled = batch.journal_record.as_ref() == Some(&syncs);
             self.upkeep.has_new_files |= is_new && self.config.durability == Durability::Memory;
             if is_journalled || self.config.durability == Durability::Memory {
-                self.upkeep.settle(key);
+                self.upkeep.checkpoint(key);
             }
             if has_failed(syncs.clone()) && !is_journalled {
                 self.condemn(key, out);
@@ -340,10 +343,11 @@ impl Backup {
         }
     }
 
-    /// A write has failed, perhaps on a full disk. What was held before is unharmed, and may be all there is.
+    /// A write has failed, perhaps on a full disk. What was held before is unharmed, and may be all
+    /// there is.
     fn end_early(&mut self, key: Key, out: &mut Outbox) {
         if self
-            .shelf
+            .catalog
             .get(key)
             .is_some_and(|stored| stored.replica.is_none())
         {
@@ -366,7 +370,7 @@ impl Backup {
 
     fn confirm(&mut self, key: Key, achievement: Achievement, out: &mut Outbox) {
         // If the log was sealed while the disk was busy, the master must hear nothing.
-        let (Some(head), Some(stored)) = (self.heads.open.get_mut(&key), self.shelf.get_mut(key))
+        let (Some(head), Some(stored)) = (self.heads.open.get_mut(&key), self.catalog.get_mut(key))
         else {
             return;
         };
@@ -374,8 +378,8 @@ impl Backup {
             Achievement::Holds(segment) => {
                 stored.advance(segment, ReplicaState::Open(head.terms.clone()));
                 head.held = Some(segment.length);
-                head.acknowledge(key, self.space.is_cramped, out);
-                self.upkeep.settle(key);
+                head.acknowledge(key, self.space.is_disk_low, out);
+                self.upkeep.checkpoint(key);
             }
             Achievement::Closed(segment) => {
                 stored.advance(segment, ReplicaState::Closed);
@@ -394,9 +398,9 @@ impl Backup {
     /// Notes a request from an open head's master. The lease that it asks for began before now.
     fn grant(&mut self, now: Time, key: Key, ticket: u64) -> &Head {
         let head = self.heads.open.get_mut(&key).expect("the head is open");
-        self.shelf
+        self.catalog
             .get_mut(key)
-            .expect("an open head is on the shelf")
+            .expect("an open head is on the catalog")
             .lease_until = now + head.terms.lease;
         head.ticket = head.ticket.max(ticket);
         (head.report_at, head.reports) = (now + self.config.timing.silence(), 0);
@@ -418,7 +422,7 @@ impl Backup {
             header: Some(header),
             replica: Some(replica),
             ..
-        }) = self.shelf.get(key)
+        }) = self.catalog.get(key)
             && let ReplicaState::Open(terms) = &replica.state
             && !self.heads.is_open(key)
             && !self.sealed.contains(&key.log)
@@ -502,7 +506,7 @@ impl Head {
         achieved
     }
 
-    fn acknowledge(&self, Key { log, segment, .. }: Key, is_cramped: bool, out: &mut Outbox) {
+    fn acknowledge(&self, Key { log, segment, .. }: Key, is_disk_low: bool, out: &mut Outbox) {
         out.send(
             self.master,
             ToMaster::Ack {
@@ -510,7 +514,7 @@ impl Head {
                 segment,
                 ticket: self.ticket,
                 held: self.held,
-                is_cramped,
+                is_disk_low,
             },
         );
     }

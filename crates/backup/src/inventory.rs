@@ -1,7 +1,7 @@
 //! Telling others what is here, and freeing what they no longer need.
 //!
-//! A backup never decides that a replica is garbage (rule 14). It keeps sending inventories, to a live
-//! log's master and otherwise to the coordinator, and they answer with what may go.
+//! A backup never decides that a replica is garbage (rule 14). It keeps sending inventories, to a
+//! live log's master and otherwise to the coordinator, and they answer with what may go.
 
 use crate::file::Key;
 use crate::{Backup, Membership};
@@ -39,7 +39,7 @@ impl Inventories {
 
 impl Backup {
     pub(crate) fn announce_everything(&mut self, at: Time) {
-        self.inventories.due = self.shelf.logs().map(|log| (at, log)).collect();
+        self.inventories.due = self.catalog.logs().map(|log| (at, log)).collect();
     }
 
     /// Once this has been answered, the log's master can save no write and renew no lease here.
@@ -77,9 +77,11 @@ impl Backup {
         }
         let files = segments
             .iter()
-            .flat_map(|&segment| self.shelf.of_segment(log, segment));
+            .flat_map(|&segment| self.catalog.of_segment(log, segment));
         let unwanted = files.filter(|(_, stored)| {
-            stamp.is_none_or(|(life, stamp)| life == me.life && stored.wanted_at < stamp)
+            stamp.is_none_or(|(incarnation, stamp)| {
+                incarnation == me.incarnation && stored.wanted_at < stamp
+            })
         });
         for key in unwanted.map(|(key, _)| key).collect::<Vec<Key>>() {
             self.delete(key);
@@ -89,7 +91,7 @@ impl Backup {
     pub(crate) fn retire(&mut self, log: LogId) {
         self.cancel_copies(log);
         for key in self
-            .shelf
+            .catalog
             .of_log(log)
             .map(|(key, _)| key)
             .collect::<Vec<Key>>()
@@ -112,7 +114,7 @@ impl Backup {
             self.inventories.round_at = now + heartbeat;
             if me.is_draining {
                 self.announce_everything(now);
-            } else if let Some(log) = self.shelf.log_after(self.inventories.last_in_round) {
+            } else if let Some(log) = self.catalog.log_after(self.inventories.last_in_round) {
                 self.inventories.last_in_round = log;
                 self.inventories.announce(log, now);
             }
@@ -131,7 +133,7 @@ impl Backup {
                 out.send(coordinator.addr, ToCoordinator::Inventory(inventory));
             }
             if self
-                .shelf
+                .catalog
                 .of_log(log)
                 .any(|(_, stored)| stored.is_damaged())
             {
@@ -148,7 +150,7 @@ impl Backup {
     fn inventory(&mut self, now: Time, log: LogId, me: Membership) -> Inventory {
         self.inventories.stamp += 1;
         let lease_until = self
-            .shelf
+            .catalog
             .of_log(log)
             .map(|(_, stored)| stored.lease_until)
             .max()
@@ -156,11 +158,11 @@ impl Backup {
         Inventory {
             log,
             backup: me.node,
-            life: me.life,
+            incarnation: me.incarnation,
             stamp: self.inventories.stamp,
             sealed: self.sealed.contains(&log).then_some(lease_until - now),
             replicas: self
-                .shelf
+                .catalog
                 .of_log(log)
                 .filter_map(|(_, stored)| stored.replica.clone())
                 .collect(),

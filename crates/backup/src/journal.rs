@@ -1,17 +1,18 @@
 //! The journal, with which one sync covers the small writes to all heads.
 //!
-//! Syncing three growing files takes a disk about nine operations, one after another. So a batch goes
-//! to the heads' files unsynced, and also, as one record, to a file that never grows. Only that is
-//! synced. The journal has two halves, and one is reused only when all the files it names are settled.
+//! Syncing three growing files takes a disk about nine operations, one after another. So a batch
+//! goes to the heads' files unsynced, and also, as one record, to a file that never grows. Only
+//! that is synced. The journal has two halves, and one is reused only when all the files it names
+//! are checkpointed.
 //!
 //! ```text
 //! record: | checksum of the rest: u32 | length of the writes: u32 | pass: u64 | encoded writes |
 //! ```
 //!
-//! Each byte of a head's file only ever gets one value, apart from the watermark, which comes through here
-//! only with a close. So doing a record's writes again is harmless, in any order and however old it is. Each
-//! *pass* over a half has a random number, which keeps what is left of the last one, clients' values
-//! included, from being taken for a record.
+//! Each byte of a head's file only ever gets one value, apart from the watermark, which comes
+//! through here only with a close. So doing a record's writes again is harmless, in any order and
+//! however old it is. Each *pass* over a half has a random number, which keeps what is left of the
+//! last one, clients' values included, from being taken for a record.
 
 use crate::Backup;
 use crate::file::Key;
@@ -28,7 +29,8 @@ use std::collections::BTreeSet;
 
 const FILE: &str = "journal";
 const HEADER_BYTES: usize = 16;
-/// The most, and what a real node has. Settling one half must take far less time than filling the other.
+/// The most, and what a real node has. Checkpointing one half must take far less time than filling
+/// the other.
 pub const JOURNAL_BYTES_MAX: usize = 2 << 20;
 /// A larger write is worth a sync of its own, rather than being written twice.
 pub const WRITE_BYTES_MAX: usize = 32 << 10;
@@ -44,8 +46,8 @@ pub struct Journal {
     offset: usize,
     /// The records that have been written.
     pub records: u64,
-    /// The files of this many of them have been settled since.
-    pub settled: u64,
+    /// The files of this many of them have been checkpointed since.
+    pub checkpointed: u64,
     /// The last one in the other half.
     last_in_other: u64,
 }
@@ -82,7 +84,7 @@ impl Journal {
             pass,
             offset: 0,
             records: 0,
-            settled: 0,
+            checkpointed: 0,
             last_in_other: 0,
         }
     }
@@ -92,8 +94,8 @@ impl Journal {
     }
 
     /// The other half will be needed before long.
-    pub fn wants_settling(&self) -> bool {
-        self.settled < self.last_in_other
+    pub fn wants_checkpointing(&self) -> bool {
+        self.checkpointed < self.last_in_other
     }
 
     /// The operations that make these writes last, unless there is no room.
@@ -105,7 +107,7 @@ impl Journal {
         encode_into(&writes, &mut record);
         if self.offset + record.len() > self.half_bytes {
             if record.len() > self.half_bytes
-                || self.wants_settling() && !Mutant::ReuseUnsettledJournal.is_on()
+                || self.wants_checkpointing() && !Mutant::ReuseDirtyJournal.is_on()
             {
                 Mark::JournalFull.hit();
                 return None;
@@ -293,7 +295,7 @@ mod tests {
     }
 
     #[test]
-    fn a_half_is_reused_only_when_settled_and_its_old_records_are_gone() {
+    fn a_half_is_reused_only_when_checkpointed_and_its_old_records_are_gone() {
         let (mut journal, mut disk) = (
             Journal {
                 stage: Stage::InUse,
@@ -310,7 +312,7 @@ mod tests {
             (numbers(&disk[..100]), numbers(&disk[100..])),
             (vec![1, 2], vec![3, 4])
         );
-        journal.settled = 2;
+        journal.checkpointed = 2;
         assert!(append(&mut journal, &mut disk, 5, &[7; 29]));
         assert_eq!(numbers(&disk[..100]), [5]);
     }

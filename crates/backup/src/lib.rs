@@ -4,7 +4,7 @@
 //! | file | concept |
 //! |---|---|
 //! | `file` | what a replica looks like on disk |
-//! | `shelf` | which replicas there are |
+//! | `catalog` | which replicas there are |
 //! | `heads` | replicas that a master is still writing |
 //! | `batch`, `journal` | one sync for the small writes to all heads |
 //! | `copies` | replicas that are fetched whole |
@@ -13,19 +13,19 @@
 //! | `inventory` | telling others what is here, and freeing it |
 //! | `upkeep` | deletions and late syncs |
 //! | `syncs`, `space` | how slow the disk is, and how full |
-//! | `throttle`, `courtesy` | the disk limit, and who goes first |
+//! | `throttle`, `pacing` | the disk limit, and who goes first |
 
 mod batch;
+mod catalog;
 mod copies;
-mod courtesy;
 mod examine;
 pub mod file;
 mod finding;
 mod heads;
 mod inventory;
 mod journal;
+mod pacing;
 mod reads;
-mod shelf;
 mod space;
 mod split;
 mod syncs;
@@ -77,7 +77,7 @@ pub struct DiskStats {
     pub bytes_read: u64,
     pub bytes_written: u64,
     pub replicas: usize,
-    pub is_cramped: bool,
+    pub is_disk_low: bool,
     pub syncs: Syncs,
 }
 
@@ -86,7 +86,7 @@ pub struct Backup {
     identity: Identity,
     /// None until the cluster has admitted this process, and again once it is stopping.
     membership: Option<Membership>,
-    shelf: shelf::Shelf,
+    catalog: catalog::Catalog,
     /// Kept only in memory: a later process refuses every head of an earlier one anyway (rule 6).
     sealed: BTreeSet<LogId>,
     heads: heads::Heads,
@@ -98,15 +98,15 @@ pub struct Backup {
     upkeep: upkeep::Upkeep,
     space: space::Space,
     throttle: throttle::Throttle,
-    courtesy: courtesy::Courtesy,
+    pacing: pacing::Pacing,
 }
 
 #[derive(Clone, Copy)]
 struct Membership {
     node: NodeId,
-    life: LogId,
-    /// A node that is wrongly declared dead has several lives in one process.
-    first_life: LogId,
+    incarnation: LogId,
+    /// A node that is wrongly declared dead has several incarnations in one process.
+    first_incarnation: LogId,
     is_draining: bool,
 }
 
@@ -119,7 +119,7 @@ impl Backup {
             config,
             identity: Identity::default(),
             membership: None,
-            shelf: Default::default(),
+            catalog: Default::default(),
             sealed: Default::default(),
             heads: Default::default(),
             copies: Default::default(),
@@ -127,7 +127,7 @@ impl Backup {
             examiner: Default::default(),
             inventories: Default::default(),
             upkeep: Default::default(),
-            courtesy: Default::default(),
+            pacing: Default::default(),
         }
     }
 
@@ -136,18 +136,18 @@ impl Backup {
     }
 
     /// Called each time the node has joined.
-    pub fn admit(&mut self, now: Time, cluster: ClusterId, node: NodeId, life: LogId) {
-        let first_life = self
+    pub fn admit(&mut self, now: Time, cluster: ClusterId, node: NodeId, incarnation: LogId) {
+        let first_incarnation = self
             .membership
-            .map_or(life, |membership| membership.first_life);
+            .map_or(incarnation, |membership| membership.first_incarnation);
         self.membership = Some(Membership {
             node,
-            life,
-            first_life,
+            incarnation,
+            first_incarnation,
             is_draining: false,
         });
         self.identity.cluster = cluster;
-        // Rule 15. The masters need a moment to hear of this life from the coordinator.
+        // Rule 15. The masters need a moment to hear of this incarnation from the coordinator.
         self.announce_everything(now + self.config.timing.retry());
     }
 
@@ -191,7 +191,7 @@ impl Backup {
                 self.journal_started(now, &done.results, out)
             }
             DiskLane::Head => {
-                self.courtesy.heads_written(now);
+                self.pacing.heads_written(now);
                 self.heads_written(now, &done.results, out);
             }
             DiskLane::Read => self.read_done(now, done.results, out),
@@ -199,7 +199,7 @@ impl Backup {
                 self.upkeep_done(now, &done.results, out)
             }
             DiskLane::Background => {
-                self.courtesy.copied(now);
+                self.pacing.copied(now);
                 self.copy_written(&done.results, out);
             }
         }
@@ -209,7 +209,7 @@ impl Backup {
     pub fn poll(&mut self, now: Time, map: &ClusterMap, out: &mut Outbox) -> Time {
         if let Some(me) = &mut self.membership {
             me.is_draining = map
-                .alive(me.node, me.life)
+                .alive(me.node, me.incarnation)
                 .is_some_and(|member| member.duty == Duty::Draining);
         }
         let jobs_before = out.disk.len();
@@ -223,13 +223,14 @@ impl Backup {
             self.report_silent_masters(now, map, out),
             self.send_inventories(now, map, out),
         ];
-        self.courtesy.started(now, &out.disk[jobs_before..]);
+        self.pacing.started(now, &out.disk[jobs_before..]);
         deadlines.into_iter().fold(Time::NEVER, Time::min)
     }
 
-    /// This node has work to do for a recovery, from which copies would take the processor and the network.
+    /// This node has work to do for a recovery, from which copies would take the processor and the
+    /// network.
     pub fn give_way_to_replay(&mut self, now: Time) {
-        self.courtesy.replay_goes_on(now, self.config.timing);
+        self.pacing.replay_goes_on(now, self.config.timing);
     }
 
     /// Confirms nothing more, and syncs all that it has confirmed.
@@ -239,8 +240,8 @@ impl Backup {
         self.upkeep.hurry();
     }
 
-    /// If so, it takes no copies from masters that have not heard of it yet, and no heads once it is
-    /// empty. Otherwise it could be found empty, and then fill again.
+    /// If so, it takes no copies from masters that have not heard of it yet, and no heads once it
+    /// is empty. Otherwise it could be found empty, and then fill again.
     pub fn is_draining(&self) -> bool {
         self.membership.is_some_and(|me| me.is_draining)
     }
@@ -254,8 +255,8 @@ impl Backup {
             rate: self.throttle.rate(),
             bytes_read: self.throttle.bytes_read,
             bytes_written: self.throttle.bytes_written,
-            replicas: self.shelf.len() + self.upkeep.files_to_delete(),
-            is_cramped: self.space.is_cramped,
+            replicas: self.catalog.len() + self.upkeep.files_to_delete(),
+            is_disk_low: self.space.is_disk_low,
             syncs: self.heads.syncs,
         }
     }

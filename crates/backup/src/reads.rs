@@ -1,4 +1,4 @@
-//! The disk's read lane: each task reads one range of one file, a piece at a time.
+//! The disk's read lane: each task reads one range of one file, a chunk at a time.
 
 use crate::Backup;
 use crate::file::Key;
@@ -191,7 +191,7 @@ impl Backup {
         out: &mut Outbox,
     ) {
         let found = self
-            .shelf
+            .catalog
             .of_segment(log, segment)
             .find_map(|(key, stored)| {
                 stored
@@ -221,7 +221,7 @@ impl Backup {
 
     pub(crate) fn serve_fetch(&mut self, backup: Addr, fetch: Fetch, out: &mut Outbox) {
         let (Some((key, start)), Some(range)) = (
-            self.shelf.covering(fetch.log, &fetch.segment),
+            self.catalog.covering(fetch.log, &fetch.segment),
             fetch.range(),
         ) else {
             return out.send(backup, ToBackup::Fetched { fetch, bytes: None });
@@ -248,7 +248,7 @@ impl Backup {
         partitions: Vec<Partition>,
         out: &mut Outbox,
     ) {
-        let Some((key, start)) = self.shelf.covering(log, &segment) else {
+        let Some((key, start)) = self.catalog.covering(log, &segment) else {
             return out.send(
                 coordinator,
                 ToCoordinator::SplitDone {
@@ -290,7 +290,7 @@ impl Backup {
                 continue;
             }
             let task = queue.pop_front().expect("it is not empty");
-            let length = task.unread.len().min(self.throttle.piece_bytes());
+            let length = task.unread.len().min(self.throttle.chunk_bytes());
             let read = DiskOp::Read {
                 file: task.file.clone(),
                 offset: task.unread.start as u64,
@@ -309,13 +309,13 @@ impl Backup {
                 self.listed(now, Some(files), out)
             }
             (Lane::Listing, _) => self.listed(now, None, out),
-            (Lane::Reading(mut task), Some(Ok(DiskValue::Bytes(piece)))) => {
-                task.unread.start += piece.len();
+            (Lane::Reading(mut task), Some(Ok(DiskValue::Bytes(chunk)))) => {
+                task.unread.start += chunk.len();
                 match &mut task.goal {
-                    Goal::Split { splitter, .. } => splitter.feed(&piece),
-                    _ => task.bytes.extend_from_slice(&piece),
+                    Goal::Split { splitter, .. } => splitter.feed(&chunk),
+                    _ => task.bytes.extend_from_slice(&chunk),
                 }
-                if task.unread.is_empty() || piece.is_empty() {
+                if task.unread.is_empty() || chunk.is_empty() {
                     self.finish(now, task.goal, Ok(task.bytes), out);
                 } else {
                     self.reads.waiting[task.urgency as usize].push_front(*task);

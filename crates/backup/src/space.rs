@@ -1,25 +1,26 @@
 //! Keeping the disk from filling up.
 //!
-//! A master that cannot open a head has no lease, and so cannot even serve reads. The last of the disk is
-//! therefore kept for heads. Clients' writes go elsewhere well before that, and copies may use the room in
-//! between, because finishing them is what lets sources and the cleaner's victims be freed.
+//! A master that cannot open a head has no lease, and so cannot even serve reads. The last of the
+//! disk is therefore kept for heads. Clients' writes go elsewhere well before that, and copies may
+//! use the room in between, because finishing them is what lets sources and the cleaner's victims
+//! be freed.
 //!
 //! ```text
-//! free:  ... anything | cramped: no new heads or copies, if others have room | heads only |
+//! free:  ... anything | low on disk: no new heads or copies, if others have room | heads only |
 //!                    32 segments                                           16            0
 //! ```
 
 use scatterback_protocol::Time;
 use std::time::Duration;
 
-const CRAMPED_BELOW_SEGMENTS: u64 = 32;
+const DISK_LOW_BELOW_SEGMENTS: u64 = 32;
 /// Higher, because each change is sent to the whole cluster.
 const ROOMY_FROM_SEGMENTS: u64 = 40;
 const HEADS_ONLY_BELOW_SEGMENTS: u64 = 16;
 
 pub struct Space {
     segment_bytes: u64,
-    pub is_cramped: bool,
+    pub is_disk_low: bool,
     pub takes_copies: bool,
     /// When it was last measured, and how much the backup had written by then.
     measured: Option<(Time, u64)>,
@@ -29,16 +30,16 @@ impl Space {
     pub fn new(segment_bytes: usize) -> Space {
         Space {
             segment_bytes: segment_bytes as u64,
-            is_cramped: false,
+            is_disk_low: false,
             takes_copies: true,
             measured: None,
         }
     }
 
-    /// Says whether to measure now: after each segment's worth of writes, and after `pause`, because
-    /// others may use or free the same disk.
+    /// Says whether to measure now: after each segment's worth of writes, and after `pause`,
+    /// because others may use or free the same disk.
     pub fn start_measuring(&mut self, now: Time, bytes_written: u64, pause: Duration) -> bool {
-        let pause = if self.is_cramped { pause } else { pause * 8 };
+        let pause = if self.is_disk_low { pause } else { pause * 8 };
         let is_due = self.measured.is_none_or(|(at, written)| {
             now >= at + pause || bytes_written >= written + self.segment_bytes
         });
@@ -50,18 +51,18 @@ impl Space {
 
     pub fn found(&mut self, free_bytes: u64) {
         let free = free_bytes / self.segment_bytes;
-        let is_cramped = free
-            < if self.is_cramped {
+        let is_disk_low = free
+            < if self.is_disk_low {
                 ROOMY_FROM_SEGMENTS
             } else {
-                CRAMPED_BELOW_SEGMENTS
+                DISK_LOW_BELOW_SEGMENTS
             };
-        if is_cramped && !self.is_cramped {
+        if is_disk_low && !self.is_disk_low {
             tracing::warn!(
                 free_bytes,
                 "the disk is nearly full; asking masters to use other backups"
             );
         }
-        (self.is_cramped, self.takes_copies) = (is_cramped, free >= HEADS_ONLY_BELOW_SEGMENTS);
+        (self.is_disk_low, self.takes_copies) = (is_disk_low, free >= HEADS_ONLY_BELOW_SEGMENTS);
     }
 }

@@ -1,4 +1,4 @@
-//! Splitting a segment of a dead log into one piece for each partition.
+//! Splitting a segment of a dead log into one chunk for each partition.
 
 use scatterback_probes::Mutant;
 use scatterback_protocol::machine::Outbox;
@@ -11,9 +11,9 @@ use scatterback_protocol::{LogId, checksum};
 pub struct Splitter {
     log: LogId,
     expected: SegmentInfo,
-    /// In the order of their slots. Those with the same slots differ in their source's tenure.
+    /// In the order of their slots. Those with the same slots differ in their source's assignment.
     partitions: Vec<Partition>,
-    pieces: Vec<Vec<u8>>,
+    chunks: Vec<Vec<u8>>,
     length: usize,
     checksum: u32,
     /// The start of an entry whose end has not been read yet.
@@ -23,10 +23,10 @@ pub struct Splitter {
 impl Splitter {
     pub fn new(log: LogId, expected: SegmentInfo, mut partitions: Vec<Partition>) -> Splitter {
         partitions.sort_by_key(|partition| partition.slots);
-        // Partitions are about even, and growing a piece would copy it.
+        // Partitions are about even, and growing a chunk would copy it.
         let usual = (expected.length as usize / partitions.len().max(1) * 9 / 8)
             .min(expected.length as usize);
-        let pieces = partitions
+        let chunks = partitions
             .iter()
             .map(|_| Vec::with_capacity(usual))
             .collect();
@@ -34,7 +34,7 @@ impl Splitter {
             log,
             expected,
             partitions,
-            pieces,
+            chunks,
             length: 0,
             checksum: 0,
             unsplit: Vec::new(),
@@ -58,36 +58,43 @@ impl Splitter {
                 .partition_point(|partition| partition.slots.last < entry.slot);
             let candidates = self.partitions[first..]
                 .iter()
-                .zip(&mut self.pieces[first..]);
-            for (partition, piece) in
+                .zip(&mut self.chunks[first..]);
+            for (partition, chunk) in
                 candidates.take_while(|(partition, _)| partition.slots.contains(entry.slot))
             {
-                // Rule 12: this log may have had the slot in another tenure, whose deletions are elsewhere.
-                if partition.source.batch == entry.tenure || Mutant::ReplayOtherTenures.is_on() {
-                    piece.extend_from_slice(entry.bytes);
+                // Rule 12: this log may have had the slot in another assignment, whose deletions
+                // are elsewhere.
+                if partition.source.epoch == entry.assignment
+                    || Mutant::ReplayOtherAssignments.is_on()
+                {
+                    chunk.extend_from_slice(entry.bytes);
                 }
             }
         }
         self.unsplit.drain(..split);
     }
 
-    /// An empty piece is sent too: its master has to know that this segment holds nothing for it.
+    /// An empty chunk is sent too: its master has to know that this segment holds nothing for it.
     pub fn send_if_sound(self, out: &mut Outbox) -> bool {
         let matches =
             (self.length, self.checksum) == (self.expected.length as usize, self.expected.checksum);
         if !(matches && self.unsplit.is_empty() || Mutant::BelieveAnyReplica.is_on()) {
             return false;
         }
-        for (Partition { master, tenure, .. }, piece) in
-            self.partitions.into_iter().zip(self.pieces)
+        for (
+            Partition {
+                master, assignment, ..
+            },
+            chunk,
+        ) in self.partitions.into_iter().zip(self.chunks)
         {
             out.send(
                 master,
-                ToMaster::Piece {
-                    tenure,
+                ToMaster::Chunk {
+                    assignment,
                     source: self.log,
                     segment: self.expected.id,
-                    entries: piece.into(),
+                    entries: chunk.into(),
                 },
             );
         }

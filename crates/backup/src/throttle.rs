@@ -1,8 +1,8 @@
 //! The disk limit (rule 16): a token bucket that every byte is charged to, page cache or not.
 //!
 //! Each class of work may go only while the bucket is above its own level. While a class keeps the
-//! bucket at that level, those below it wait and those above it find tokens ready, so the levels give
-//! priorities across lanes without ever leaving the disk idle.
+//! bucket at that level, those below it wait and those above it find tokens ready, so the levels
+//! give priorities across lanes without ever leaving the disk idle.
 
 use scatterback_probes::Mutant;
 use scatterback_protocol::Time;
@@ -13,13 +13,13 @@ use std::time::Duration;
 
 /// The bucket holds this much of the disk's time, which forgives a thread that wakes late.
 const BURST: Duration = Duration::from_millis(20);
-const PIECE_BYTES_MAX: u64 = 256_000;
-const PIECE_BYTES_MIN: u64 = 4096;
-/// Work that has waited this long gets one piece regardless.
-const PATIENCE: Duration = Duration::from_millis(100);
-/// Those pieces would cost a recovery a twentieth of the disk, while keys are frozen. So for the first
-/// `RUSH_MAX` of its reads, what is below it waits this long instead. A fetch outlasts that.
-const PATIENCE_IN_RUSH: Duration = Duration::from_millis(800);
+const CHUNK_BYTES_MAX: u64 = 256_000;
+const CHUNK_BYTES_MIN: u64 = 4096;
+/// Work that has waited this long gets one chunk regardless.
+const TIMEOUT: Duration = Duration::from_millis(100);
+/// Those chunks would cost a recovery a twentieth of the disk, while keys are frozen. So for the
+/// first `RUSH_MAX` of its reads, what is below it waits this long instead. A fetch outlasts that.
+const TIMEOUT_IN_RUSH: Duration = Duration::from_millis(800);
 const RUSH_MAX: Duration = Duration::from_secs(5);
 
 /// Most urgent first. Each one's level is a quarter of the bucket above that of the one before.
@@ -33,7 +33,7 @@ pub enum Class {
 
 pub struct Throttle {
     rate: u64,
-    /// The disk's time that is saved up, in seconds. Negative after a piece taken on credit.
+    /// The disk's time that is saved up, in seconds. Negative after a chunk taken on credit.
     balance: f64,
     refilled: Time,
     waiting_since: [Option<Time>; 4],
@@ -61,8 +61,8 @@ impl Throttle {
         self.rate
     }
 
-    /// A debt is paid off at the higher rate. One piece at a mistyped rate could otherwise stop the disk
-    /// for hours.
+    /// A debt is paid off at the higher rate. One chunk at a mistyped rate could otherwise stop the
+    /// disk for hours.
     pub fn set_rate(&mut self, rate: u64) {
         if self.balance < 0.0 {
             self.balance = if rate == 0 {
@@ -75,16 +75,16 @@ impl Throttle {
     }
 
     /// Small enough that a slow disk, too, gets to urgent work within a few milliseconds.
-    pub fn piece_bytes(&self) -> usize {
+    pub fn chunk_bytes(&self) -> usize {
         let bytes = if self.rate == 0 {
-            PIECE_BYTES_MAX
+            CHUNK_BYTES_MAX
         } else {
             self.rate / 400
         };
-        bytes.clamp(PIECE_BYTES_MIN, PIECE_BYTES_MAX) as usize
+        bytes.clamp(CHUNK_BYTES_MIN, CHUNK_BYTES_MAX) as usize
     }
 
-    /// Says whether one piece may go now, or else when to ask again.
+    /// Says whether one chunk may go now, or else when to ask again.
     pub fn admit(&mut self, now: Time, class: Class) -> Result<(), Time> {
         self.balance =
             (self.balance + (now - self.refilled).as_secs_f64()).min(BURST.as_secs_f64());
@@ -95,19 +95,19 @@ impl Throttle {
                 self.rush.start
             } else {
                 now
-            }..now + PATIENCE;
+            }..now + TIMEOUT;
         }
         let rush_ends = self.rush.end.min(self.rush.start + RUSH_MAX);
         let waiting_since = &mut self.waiting_since[class as usize];
         let starves_at = match class {
             Class::Head => Time::NEVER,
-            Class::Recovery => *waiting_since.get_or_insert(now) + PATIENCE,
+            Class::Recovery => *waiting_since.get_or_insert(now) + TIMEOUT,
             Class::Repair | Class::Other => {
                 let since = *waiting_since.get_or_insert(now);
-                rush_ends.clamp(since + PATIENCE, since + PATIENCE_IN_RUSH)
+                rush_ends.clamp(since + TIMEOUT, since + TIMEOUT_IN_RUSH)
             }
         };
-        let in_debt = self.balance < -PATIENCE.as_secs_f64();
+        let in_debt = self.balance < -TIMEOUT.as_secs_f64();
         if self.rate == 0 || lacking <= 0.0 || (now >= starves_at && !in_debt) {
             *waiting_since = None;
             return Ok(());
@@ -116,7 +116,7 @@ impl Throttle {
         Err(if starves_at > now {
             refills_at.min(starves_at)
         } else {
-            refills_at.min(now + PATIENCE)
+            refills_at.min(now + TIMEOUT)
         })
     }
 
@@ -142,7 +142,8 @@ impl Throttle {
 mod tests {
     use super::*;
 
-    /// The bytes that each of these classes gets in that second, if they all want as much as they can have.
+    /// The bytes that each of these classes gets in that second, if they all want as much as they
+    /// can have.
     fn shares<const N: usize>(classes: [Class; N], second: u64) -> [usize; N] {
         let (mut throttle, mut shares) = (Throttle::new(100_000_000), [0; N]);
         for millisecond in 0..(second + 1) * 1000 {
@@ -154,10 +155,10 @@ mod tests {
                     let read = DiskOp::Read {
                         file: "".into(),
                         offset: 0,
-                        length: throttle.piece_bytes(),
+                        length: throttle.chunk_bytes(),
                     };
                     throttle.start(DiskLane::Read, vec![read], &mut Outbox::default());
-                    *share += throttle.piece_bytes();
+                    *share += throttle.chunk_bytes();
                 }
             }
         }
@@ -175,7 +176,7 @@ mod tests {
         let read = DiskOp::Read {
             file: "".into(),
             offset: 0,
-            length: throttle.piece_bytes(),
+            length: throttle.chunk_bytes(),
         };
         throttle.start(DiskLane::Read, vec![read], &mut Outbox::default());
         throttle.set_rate(100_000_000);

@@ -1,11 +1,11 @@
-//! Disk work that nobody waits for: deleting files, settling heads, saving the node's identity, and
-//! measuring the free space.
+//! Disk work that nobody waits for: deleting files, checkpointing heads, saving the node's
+//! identity, and measuring the free space.
 //!
-//! To *settle* a head is to write its watermark and sync it. Under `Durability::Memory` that is the
-//! sync which follows a confirmation, and otherwise it makes room in the journal.
+//! To *checkpoint* a head is to write its watermark and sync it. Under `Durability::Memory` that is
+//! the sync which follows a confirmation, and otherwise it makes room in the journal.
 
+use crate::catalog::Stored;
 use crate::file::{Block, IDENTITY_FILE, Key, Watermark};
-use crate::shelf::Stored;
 use crate::{Backup, Identity};
 use scatterback_protocol::Time;
 use scatterback_protocol::disk::{DiskLane, DiskOp, DiskResult, DiskValue, Durability};
@@ -14,23 +14,25 @@ use scatterback_protocol::segment::{Custody, ReplicaState};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
-/// Freeing a file's blocks can hold up a whole disk, so a job deletes about this much, or one larger file.
+/// Freeing a file's blocks can hold up a whole disk, so a job deletes about this much, or one
+/// larger file.
 const DELETION_BYTES: usize = 1 << 20;
 /// What even the smallest file counts for.
 const FILE_BYTES_MIN: usize = DELETION_BYTES / 16;
 /// Files must not pile up, so a job does that once more for each so many that are waiting.
 const BACKLOG_PER_DELETION: usize = 128;
 /// Under `Durability::Memory`, this bounds how long a saved write stays unsynced.
-const HEARTBEATS_PER_SETTLING: u32 = 3;
-/// The counter moves all the time, and a slightly old one still exposes a store that was rolled back.
+const HEARTBEATS_PER_CHECKPOINTING: u32 = 3;
+/// The counter moves all the time, and a slightly old one still exposes a store that was rolled
+/// back.
 const HEARTBEATS_PER_IDENTITY: u32 = 8;
 
 #[derive(Default)]
 pub struct Upkeep {
     /// With their sizes.
     deletions: BTreeMap<Key, usize>,
-    unsettled: BTreeSet<Key>,
-    settle_at: Time,
+    dirty: BTreeSet<Key>,
+    checkpoint_at: Time,
     /// What the identity file holds, if it exists.
     pub saved_identity: Option<Identity>,
     identity_at: Time,
@@ -45,7 +47,7 @@ pub struct Upkeep {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Chore {
-    Settle(Key),
+    Checkpoint(Key),
     /// Done, however the others went: a head that could not be synced is given up.
     ReleaseJournal {
         records: u64,
@@ -56,12 +58,12 @@ enum Chore {
 }
 
 impl Upkeep {
-    pub fn settle(&mut self, key: Key) {
-        self.unsettled.insert(key);
+    pub fn checkpoint(&mut self, key: Key) {
+        self.dirty.insert(key);
     }
 
-    pub fn hurry_settling(&mut self) {
-        self.settle_at = Time(0);
+    pub fn hurry_checkpointing(&mut self) {
+        self.checkpoint_at = Time(0);
     }
 
     pub fn hurry(&mut self) {
@@ -72,13 +74,13 @@ impl Upkeep {
         self.running.is_some()
     }
 
-    pub fn will_settle(&self, key: Key) -> bool {
-        self.unsettled.contains(&key)
+    pub fn will_checkpoint(&self, key: Key) -> bool {
+        self.dirty.contains(&key)
             || self
                 .running
                 .iter()
                 .flatten()
-                .any(|(chore, _)| *chore == Chore::Settle(key))
+                .any(|(chore, _)| *chore == Chore::Checkpoint(key))
     }
 
     pub fn will_delete(&self, key: Key) -> bool {
@@ -97,16 +99,16 @@ impl Upkeep {
 
 impl Backup {
     /// Everything that was confirmed or found at start-up is synced.
-    pub fn is_settled(&self) -> bool {
-        self.upkeep.unsettled.is_empty() && !self.upkeep.is_busy() && !self.heads.is_writing()
+    pub fn is_checkpointed(&self) -> bool {
+        self.upkeep.dirty.is_empty() && !self.upkeep.is_busy() && !self.heads.is_writing()
     }
 
     pub(crate) fn delete(&mut self, key: Key) {
         self.upkeep.deletions.insert(
             key,
-            self.shelf.get(key).map_or(0, |stored| stored.file_bytes),
+            self.catalog.get(key).map_or(0, |stored| stored.file_bytes),
         );
-        self.shelf.remove(key);
+        self.catalog.remove(key);
         self.heads.forget(key);
         self.copies.forget(key);
     }
@@ -118,15 +120,16 @@ impl Backup {
         let heartbeat = self.config.timing.heartbeat();
         let (mut ops, mut chores) = (Vec::new(), Vec::new());
         let urgent =
-            self.upkeep.hurried || self.membership.is_none() || self.journal.wants_settling();
-        if !self.upkeep.unsettled.is_empty() && (urgent || now >= self.upkeep.settle_at) {
-            self.upkeep.settle_at = now + heartbeat * HEARTBEATS_PER_SETTLING;
-            for key in std::mem::take(&mut self.upkeep.unsettled) {
+            self.upkeep.hurried || self.membership.is_none() || self.journal.wants_checkpointing();
+        if !self.upkeep.dirty.is_empty() && (urgent || now >= self.upkeep.checkpoint_at) {
+            self.upkeep.checkpoint_at = now + heartbeat * HEARTBEATS_PER_CHECKPOINTING;
+            for key in std::mem::take(&mut self.upkeep.dirty) {
                 let first = ops.len();
-                self.settle(key, &mut ops);
-                // Without its watermark a head is as good as it was. After a failed sync, it may not be.
+                self.checkpoint(key, &mut ops);
+                // Without its watermark a head is as good as it was. After a failed sync, it may
+                // not be.
                 let syncs = (first..ops.len()).filter(|&op| matches!(ops[op], DiskOp::Sync(_)));
-                chores.extend(syncs.map(|op| (Chore::Settle(key), op..op + 1)));
+                chores.extend(syncs.map(|op| (Chore::Checkpoint(key), op..op + 1)));
             }
             chores.push((
                 Chore::ReleaseJournal {
@@ -161,15 +164,15 @@ impl Backup {
             ops.push(DiskOp::FreeSpace);
         }
         if ops.is_empty() {
-            let settle_at = if self.upkeep.unsettled.is_empty() {
+            let checkpoint_at = if self.upkeep.dirty.is_empty() {
                 Time::NEVER
             } else {
-                self.upkeep.settle_at
+                self.upkeep.checkpoint_at
             };
-            return if now < self.courtesy.delete_at && !self.upkeep.deletions.is_empty() {
-                settle_at.min(self.courtesy.delete_at)
+            return if now < self.pacing.delete_at && !self.upkeep.deletions.is_empty() {
+                checkpoint_at.min(self.pacing.delete_at)
             } else {
-                settle_at
+                checkpoint_at
             };
         }
         self.upkeep.running = Some(chores);
@@ -180,17 +183,17 @@ impl Backup {
     pub(crate) fn upkeep_done(&mut self, now: Time, results: &[DiskResult], out: &mut Outbox) {
         for (chore, ops) in self.upkeep.running.take().expect("upkeep had a job") {
             if matches!(chore, Chore::Delete(_)) {
-                self.courtesy.deleted(now);
+                self.pacing.deleted(now);
             }
             match chore {
-                Chore::ReleaseJournal { records } => self.journal.settled = records,
+                Chore::ReleaseJournal { records } => self.journal.checkpointed = records,
                 Chore::MeasureSpace => {
                     if let Ok(DiskValue::FreeSpace(bytes)) = results[ops.start] {
                         self.space.found(bytes);
                     }
                 }
                 _ if results[ops].iter().all(Result::is_ok) => {}
-                Chore::Settle(key) => self.condemn(key, out),
+                Chore::Checkpoint(key) => self.condemn(key, out),
                 Chore::SaveIdentity => self.upkeep.saved_identity = None,
                 Chore::Delete(key) => self
                     .upkeep
@@ -210,7 +213,7 @@ impl Backup {
         while let Some((_, key)) = undeleted.pop_front_if(|(at, _)| *at <= now) {
             // The file may have been written anew since.
             deletions.extend(
-                self.shelf
+                self.catalog
                     .get(key)
                     .is_none()
                     .then_some((key, DELETION_BYTES)),
@@ -220,7 +223,7 @@ impl Backup {
         // Lanes do not wait for each other, so a deletion could overtake its file's creation.
         let mut due = deletions.extract_if(.., |&key, _| !self.heads.is_in_batch(key));
         let mut taken = Vec::new();
-        while now >= self.courtesy.delete_at
+        while now >= self.pacing.delete_at
             && room >= FILE_BYTES_MIN
             && let Some((key, bytes)) = due.next()
         {
@@ -230,8 +233,8 @@ impl Backup {
         taken
     }
 
-    fn settle(&self, key: Key, ops: &mut Vec<DiskOp>) {
-        let Some(Stored { replica, .. }) = self.shelf.get(key) else {
+    fn checkpoint(&self, key: Key, ops: &mut Vec<DiskOp>) {
+        let Some(Stored { replica, .. }) = self.catalog.get(key) else {
             return;
         };
         let file = key.file_name();

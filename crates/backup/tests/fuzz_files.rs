@@ -15,7 +15,7 @@ use scatterback_protocol::message::{
 use scatterback_protocol::message::{Purpose, ToBackup, ToCoordinator, ToMaster};
 use scatterback_protocol::segment::{Custody, Replica, ReplicaState, SegmentInfo};
 use scatterback_protocol::{
-    Addr, ClusterId, LogId, NodeId, SegmentId, Slot, SlotRange, TenureId, Time, Timing,
+    Addr, AssignmentId, ClusterId, LogId, NodeId, SegmentId, Slot, SlotRange, Time, Timing,
 };
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -24,7 +24,7 @@ use std::time::Duration;
 
 const LOG: LogId = LogId(7);
 const SEGMENT: SegmentId = SegmentId(3);
-const TENURE: TenureId = TenureId(1);
+const ASSIGNMENT: AssignmentId = AssignmentId(1);
 const PEER: Addr = Addr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::LOCALHOST), 1);
 const DIGEST: &[u8] = b"a digest, which backups do not decode";
 const RECORDS_START: usize = BLOCKS_BYTES + DIGEST.len();
@@ -38,7 +38,7 @@ type Mutation = (u8, u16, u8, u8);
 fn sound_files_are_believed() {
     for (name, bytes) in &TRUTH.files {
         let seen = start_on(name, bytes);
-        assert!(seen.is_held && seen.piece.is_some(), "{name}");
+        assert!(seen.is_held && seen.chunk.is_some(), "{name}");
         assert_eq!(seen.digest.is_some(), !name.ends_with(".copy"));
         assert_eq!(
             seen.scrubbed.map(|replica| replica.segment),
@@ -129,7 +129,7 @@ fn fuzz_arbitrary_files() {
                 seen.loaded
                     .is_some_and(|replica| replica.state == ReplicaState::Damaged)
             );
-            assert!(!seen.is_held && seen.piece.is_none() && seen.digest.is_none());
+            assert!(!seen.is_held && seen.chunk.is_none() && seen.digest.is_none());
             start_on(&IDENTITY_FILE.into(), &bytes);
         });
 }
@@ -146,7 +146,7 @@ fn check_damaged(name: &FileName, sound: &[u8], damaged: &[u8]) {
         |length: u32| is_intact(Header::PLACE) && is_intact(BLOCKS_BYTES..start + length as usize);
 
     assert!(!seen.exits, "damage was taken for another version");
-    assert!(seen.piece.is_none_or(|piece| piece == TRUTH.records));
+    assert!(seen.chunk.is_none_or(|chunk| chunk == TRUTH.records));
     assert!(seen.digest.is_none_or(|digest| digest == DIGEST));
     assert!(!seen.is_held || holds(TRUTH.whole().length));
     if let Some(Replica {
@@ -154,7 +154,8 @@ fn check_damaged(name: &FileName, sound: &[u8], damaged: &[u8]) {
         ..
     }) = &seen.loaded
     {
-        // It may prove the log's end. Only a block wiped clean, as on an old disk, may go unnoticed.
+        // It may prove the log's end. Only a block wiped clean, as on an old disk, may go
+        // unnoticed.
         assert!(head.custody != Custody::Unbroken);
         assert!(damaged[Closing::PLACE].iter().all(|&byte| byte == 0));
     }
@@ -181,7 +182,8 @@ fn check_damaged(name: &FileName, sound: &[u8], damaged: &[u8]) {
     }
 }
 
-/// The format's known limit: without either block, nothing says in which order a head's entries were.
+/// The format's known limit: without either block, nothing says in which order a head's entries
+/// were.
 fn has_only_entry_checksums(file: &[u8]) -> bool {
     Watermark::read_from(file).is_err() && Closing::read_from(file).is_err()
 }
@@ -212,7 +214,7 @@ fn mutate(sound: &[u8], mutations: &[Mutation]) -> Vec<u8> {
 #[derive(Default)]
 struct Seen {
     loaded: Option<Replica>,
-    piece: Option<Bytes>,
+    chunk: Option<Bytes>,
     digest: Option<Bytes>,
     is_held: bool,
     scrubbed: Option<Replica>,
@@ -223,17 +225,21 @@ fn start_on(name: &FileName, bytes: &[u8]) -> Seen {
     let (log, segment) = (LOG, TRUTH.whole());
     let mut seen = Seen::default();
     let allocated = allocation_counter::measure(|| {
-        // Each question goes to a new process, so that none profits from what another made it find out.
+        // Each question goes to a new process, so that none profits from what another made it find
+        // out.
         let start = || Rig::start([(name.clone(), bytes.to_vec())].into());
         let mut rig = start();
         (seen.loaded, seen.exits) = (rig.inventory(), rig.exits);
         rig.wait(Duration::from_secs(3));
         seen.scrubbed = rig.inventory();
 
-        let source = Source { log, batch: TENURE };
+        let source = Source {
+            log,
+            epoch: ASSIGNMENT,
+        };
         let partitions = vec![Partition {
             master: PEER,
-            tenure: TenureId(2),
+            assignment: AssignmentId(2),
             slots: SlotRange::ALL,
             source,
         }];
@@ -261,7 +267,7 @@ fn start_on(name: &FileName, bytes: &[u8]) -> Seen {
             let mut rig = start();
             for answer in (0..3).flat_map(|_| rig.ask(question.clone())) {
                 match answer {
-                    Message::Master(ToMaster::Piece { entries, .. }) => seen.piece = Some(entries),
+                    Message::Master(ToMaster::Chunk { entries, .. }) => seen.chunk = Some(entries),
                     Message::Master(ToMaster::Copy(report)) => {
                         seen.is_held |= report.outcome == CopyOutcome::Held
                     }
@@ -296,7 +302,7 @@ static TRUTH: LazyLock<Truth> = LazyLock::new(|| {
         segment_bytes: 1 << 16,
         hash_seed: [1, 2],
     });
-    log.adopt(SlotRange::ALL, TENURE, SlotState::Owned);
+    log.adopt(SlotRange::ALL, ASSIGNMENT, SlotState::Owned);
     let (mut records, mut prefixes) = (
         Vec::new(),
         vec![SegmentInfo {
@@ -347,7 +353,7 @@ impl Truth {
         let open = Open {
             log,
             segment: SEGMENT,
-            life: LogId(9),
+            incarnation: LogId(9),
             backups,
             lease,
             ticket: 1,

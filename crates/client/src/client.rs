@@ -20,12 +20,12 @@ const TIMEOUT_MAX: Duration = Duration::from_secs(365 * 24 * 3600);
 pub struct Options {
     /// How long a request is tried before it fails. The default, 5 s, outlasts a recovery.
     pub timeout: Duration,
-    /// Whether writes are wrapped in `ONCE`, as they are by default. It costs the servers a small receipt for
-    /// each slot that this client writes to. Turn it off for Redis and Valkey, which lack the command; a write
-    /// whose answer is lost then ends in [`Error::Unknown`].
+    /// Whether writes are wrapped in `ONCE`, as they are by default. It costs the servers a small
+    /// receipt for each slot that this client writes to. Turn it off for Redis and Valkey, which
+    /// lack the command; a write whose answer is lost then ends in [`Error::Unknown`].
     pub exactly_once: bool,
-    /// Whether `-UNAVAILABLE` is tried again until the timeout. By default it is reported at once, since it lasts
-    /// until some machine is brought back.
+    /// Whether `-UNAVAILABLE` is tried again until the timeout. By default it is reported at once,
+    /// since it lasts until some machine is brought back.
     pub outwait_unavailable: bool,
     /// For a cluster that has users.
     pub login: Option<Login>,
@@ -33,7 +33,8 @@ pub struct Options {
     pub tls: Option<Tls>,
 }
 
-/// A connection to a whole cluster. Its clones share their sockets, which close when the last is dropped.
+/// A connection to a whole cluster. Its clones share their sockets, which close when the last is
+/// dropped.
 #[derive(Clone, Debug)]
 pub struct Client {
     map: Arc<Map>,
@@ -55,7 +56,8 @@ impl Default for Options {
 }
 
 impl Client {
-    /// Reads the cluster's map from any of these nodes. A refused login or certificate is reported at once.
+    /// Reads the cluster's map from any of these nodes. A refused login or certificate is reported
+    /// at once.
     pub async fn connect(seeds: &[SocketAddr], options: Options) -> Result<Client, Error> {
         let first = seeds
             .first()
@@ -96,7 +98,8 @@ impl Client {
         self.request(&[], command).run(&self.map).await
     }
 
-    /// Sends a command once, and hands back a redirection or any other refusal as [`Error::NoEffect`].
+    /// Sends a command once, and hands back a redirection or any other refusal as
+    /// [`Error::NoEffect`].
     pub async fn try_call(&self, command: Command) -> Result<Reply, Error> {
         Request {
             retries: false,
@@ -118,11 +121,13 @@ impl Client {
         }
     }
 
-    /// Runs the transaction that `decide` returns, provided that none of `keys` has changed since `decide` was
-    /// called. Otherwise it calls `decide` again, until the timeout has passed. All keys must share a slot.
+    /// Runs the transaction that `decide` returns, provided that none of `keys` has changed since
+    /// `decide` was called. Otherwise it calls `decide` again, until the timeout has passed. All
+    /// keys must share a slot.
     ///
-    /// `decide` reads the keys as usual, and should write nothing. It may see them halfway through a change, but its
-    /// decision is then not used. To do nothing, it returns no commands, and there are then no replies.
+    /// `decide` reads the keys as usual, and should write nothing. It may see them halfway through
+    /// a change, but its decision is then not used. To do nothing, it returns no commands, and
+    /// there are then no replies.
     ///
     /// ```no_run
     /// # use scatterback_client::{Client, Command, Error};
@@ -183,7 +188,8 @@ impl Client {
         reply.as_integer().ok_or_else(|| unexpected(reply))
     }
 
-    /// Sends a command once to one node, wherever its key may belong. It is meant for `INFO` and the like.
+    /// Sends a command once to one node, wherever its key may belong. It is meant for `INFO` and
+    /// the like.
     pub async fn call_node(&self, node: SocketAddr, command: Command) -> Result<Reply, Error> {
         let answer = self
             .map
@@ -214,7 +220,8 @@ impl Client {
 
 /// `MULTI` with the commands, and the `EXEC` that follows them.
 fn multi_and_exec(slot: Slot, commands: &[Command]) -> Result<(Vec<Command>, Command), Error> {
-    // A server would answer `MOVED` for the stray key, and we would follow that to and fro until the timeout.
+    // A server would answer `MOVED` for the stray key, and we would follow that to and fro until
+    // the timeout.
     if commands.iter().any(|command| command.slot != slot) {
         return Err(Error::NoEffect(
             "CROSSSLOT the keys of a transaction must share a slot".into(),

@@ -2,7 +2,8 @@
 
 use crate::Slot;
 
-/// A command with its arguments. Its constructor says where it goes, and whether it may be repeated freely.
+/// A command with its arguments. Its constructor says where it goes, and whether it may be repeated
+/// freely.
 #[derive(Clone, Debug)]
 pub struct Command {
     pub(crate) slot: Slot,

@@ -1,7 +1,7 @@
 //! Opens a TCP connection without waiting for TCP's own retry.
 //!
-//! If the first packet is lost, the kernel sends it again only after a second. An attempt that began during a cut
-//! would keep requests waiting for that long after the cut had healed.
+//! If the first packet is lost, the kernel sends it again only after a second. An attempt that
+//! began during a cut would keep requests waiting for that long after the cut had healed.
 
 use std::io;
 use std::time::Duration;
@@ -12,7 +12,8 @@ use tokio::time::sleep;
 const STAGGER: Duration = Duration::from_millis(100);
 const ATTEMPTS_MAX: usize = 10;
 
-/// The result of whichever attempt ends first. Earlier ones go on, since the network may be merely slow.
+/// The result of whichever attempt ends first. Earlier ones go on, since the network may be merely
+/// slow.
 pub async fn staggered<T: Send + 'static, F: Future<Output = io::Result<T>> + Send + 'static>(
     mut attempt: impl FnMut() -> F,
 ) -> io::Result<T> {
@@ -33,7 +34,8 @@ mod tests {
     use super::*;
     use tokio::time::Instant;
 
-    /// When a connection is made, if attempts take so long and all that begin during the cut are lost.
+    /// When a connection is made, if attempts take so long and all that begin during the cut are
+    /// lost.
     async fn connected_after(cut_ms: u64, round_trip_ms: u64) -> Option<u128> {
         let began = Instant::now();
         let attempt = || async move {

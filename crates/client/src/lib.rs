@@ -18,24 +18,27 @@
 //!
 //! # What it promises
 //!
-//! - **It follows a failover within 50 ms of the new map.** While any request is refused or overdue, it
-//!   reads the map every 10 ms, and a new owner wakes the requests that wait for it.
-//! - **It leaves a silent node by itself.** An overdue request goes to its slot's new owner, without
-//!   waiting for the old connection to fail.
-//! - **One recovering slot never delays another.** It asks nodes to refuse a request for a key that is not
-//!   back yet, where they would otherwise hold it, so that request waits here and not in a pipeline.
-//! - **A write takes effect once**, however often it has to be sent: each goes inside the server's `ONCE`
-//!   command. So a crash shows only as a delay.
+//! - **It follows a failover within 50 ms of the new map.** While any request is refused or
+//!   overdue, it reads the map every 10 ms, and a new owner wakes the requests that wait for it.
+//! - **It leaves a silent node by itself.** An overdue request goes to its slot's new owner,
+//!   without waiting for the old connection to fail.
+//! - **One recovering slot never delays another.** It asks nodes to refuse a request for a key that
+//!   is not back yet, where they would otherwise hold it, so that request waits here and not in a
+//!   pipeline.
+//! - **A write takes effect once**, however often it has to be sent: each goes inside the server's
+//!   `ONCE` command. So a crash shows only as a delay.
 //! - **An [`Error`] says whether a write may have happened.**
 //!
 //! # Concurrency
 //!
-//! A [`Client`] is cheap to clone. Requests that are made at the same time are pipelined, on two connections
-//! to each node: one for reads and one for writes, so that a read never queues behind a write that is being
-//! saved. They may take effect in any order; await one request before making another that depends on it.
+//! A [`Client`] is cheap to clone. Requests that are made at the same time are pipelined, on two
+//! connections to each node: one for reads and one for writes, so that a read never queues behind a
+//! write that is being saved. They may take effect in any order; await one request before making
+//! another that depends on it.
 //!
-//! Since connections are shared, never send `MULTI` or `WATCH` yourself: use [`Client::transaction`] and
-//! [`Client::watch`]. For a condition on one string, `SET ... IFEQ` and `DELIFEQ` are cheaper.
+//! Since connections are shared, never send `MULTI` or `WATCH` yourself: use
+//! [`Client::transaction`] and [`Client::watch`]. For a condition on one string, `SET ... IFEQ` and
+//! `DELIFEQ` are cheaper.
 //!
 //! Dropping a request's future gives the request up. A write may then still take effect.
 
@@ -61,8 +64,9 @@ pub use scatterback_protocol::Slot;
 /// Why a request has no result.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
-    /// The command had no effect, and never will have: it was never sent, or it was refused with `MOVED`,
-    /// `ASK`, `TRYAGAIN`, `LOADING`, `OOM` or `UNAVAILABLE`. A read that got no answer ends this way too.
+    /// The command had no effect, and never will have: it was never sent, or it was refused with
+    /// `MOVED`, `ASK`, `TRYAGAIN`, `LOADING`, `OOM` or `UNAVAILABLE`. A read that got no answer
+    /// ends this way too.
     #[error("not done: {0}")]
     NoEffect(String),
     /// The write was sent, and its answer was lost for good. It may have taken effect, or may yet.

@@ -19,10 +19,12 @@ const UNSENT_BYTES_MAX: usize = 256 << 10;
 
 const READ_BYTES: usize = 16 << 10;
 
-/// Once this is dropped, the connection closes as soon as nobody waits for an answer. It is never opened again.
+/// Once this is dropped, the connection closes as soon as nobody waits for an answer. It is never
+/// opened again.
 #[derive(Debug)]
 pub struct Link {
-    /// Bounded by the callers: each waits for its request, and the requests of those who left are skipped.
+    /// Bounded by the callers: each waits for its request, and the requests of those who left are
+    /// skipped.
     queue: mpsc::UnboundedSender<Job>,
 }
 
@@ -98,8 +100,8 @@ impl Outcome {
 }
 
 impl Link {
-    /// If it owes answers and says nothing for a whole timeout, it closes: its machine may have rebooted. Failover
-    /// does not wait for that.
+    /// If it owes answers and says nothing for a whole timeout, it closes: its machine may have
+    /// rebooted. Failover does not wait for that.
     pub fn open(addr: SocketAddr, dialer: Arc<Dialer>) -> Link {
         let (queue, jobs) = mpsc::unbounded_channel();
         tokio::spawn(run(addr, dialer, jobs));
@@ -172,7 +174,8 @@ impl Pipeline {
         if let Some(login) = &options.login {
             timeout(options.timeout, log_in(&mut reader, &mut writer, login)).await??;
         }
-        // Nobody waits for this reply: Redis and Valkey refuse the command, and hold nothing anyway.
+        // Nobody waits for this reply: Redis and Valkey refuse the command, and hold nothing
+        // anyway.
         self.push(
             Frames::new([&Command::keyless("CLIENT").arg("NO-HOLD").arg("ON")]),
             oneshot::channel().0,

@@ -16,12 +16,14 @@ use tokio::time::{Instant, sleep, sleep_until};
 const POLL_PAUSE: Duration = Duration::from_millis(10);
 
 /// How long one node has to show its map before the next is asked as well.
-const POLL_PATIENCE: Duration = Duration::from_millis(20);
+const POLL_TIMEOUT: Duration = Duration::from_millis(20);
 
-/// Maps have no version, so staying with one node keeps them in order. Moving on escapes a stale node.
+/// Maps have no version, so staying with one node keeps them in order. Moving on escapes a stale
+/// node.
 const POLLS_PER_NODE: usize = 16;
 
-/// For each node. More transactions than this may watch at once, but then some open a connection each.
+/// For each node. More transactions than this may watch at once, but then some open a connection
+/// each.
 const SPARES_MAX: usize = 32;
 
 #[derive(Debug)]
@@ -66,7 +68,8 @@ impl Lane {
 }
 
 impl Map {
-    /// `seeds` must not be empty. Until a map has been read, the first stands for the owner of every slot.
+    /// `seeds` must not be empty. Until a map has been read, the first stands for the owner of
+    /// every slot.
     pub fn new(seeds: &[SocketAddr], options: Options) -> Map {
         Map {
             dialer: Arc::new(Dialer {
@@ -118,8 +121,9 @@ impl Map {
             .await;
     }
 
-    /// Returns when the slot belongs to another node, and this one has left the map. A redirection is not enough:
-    /// a master that is briefly without a lease sends new requests away, and still answers those it has taken.
+    /// Returns when the slot belongs to another node, and this one has left the map. A redirection
+    /// is not enough: a master that is briefly without a lease sends new requests away, and still
+    /// answers those it has taken.
     pub async fn outlived(&self, slot: Slot, node: SocketAddr) {
         let is_gone = |owners: &Owners| {
             owners.by_slot[slot.index()] != node && owners.nodes.binary_search(&node).is_err()
@@ -176,7 +180,8 @@ impl Map {
         let mut polls = JoinSet::new();
         let mut newest_used = Instant::now();
         loop {
-            // Even a worry that is over counts: one redirection means that other slots have moved too.
+            // Even a worry that is over counts: one redirection means that other slots have moved
+            // too.
             if *worries.borrow() == 0 {
                 let _ = worries.changed().await;
             }
@@ -191,7 +196,7 @@ impl Map {
             let answered = loop {
                 let (started, owners) = tokio::select! {
                     Some(Ok(poll)) = polls.join_next() => poll,
-                    () = sleep_until(asked + POLL_PATIENCE) => break false,
+                    () = sleep_until(asked + POLL_TIMEOUT) => break false,
                 };
                 let usable = owners.is_some();
                 if let Some(owners) = owners.filter(|_| started >= newest_used) {
@@ -207,8 +212,8 @@ impl Map {
         }
     }
 
-    /// A node that has left gets new connections if it returns. If it was cut off, TCP would keep the old ones
-    /// dumb for up to as long again as the cut lasted.
+    /// A node that has left gets new connections if it returns. If it was cut off, TCP would keep
+    /// the old ones dumb for up to as long again as the cut lasted.
     fn adopt(&self, owners: Owners) {
         for left in self
             .nodes()

@@ -1,8 +1,9 @@
 //! The names under which writes are sent, so that a server can tell a repeat from a new write.
 //!
-//! A server keeps a receipt for each slot and sender, with the replies that the sender may still ask for.
-//! Here each sender has one write under way at most, and a client has as many senders on a slot as it needs.
-//! So a receipt holds one reply, and no write ever waits for a stuck one to leave a window.
+//! A server keeps a receipt for each slot and sender, with the replies that the sender may still
+//! ask for. Here each sender has one write under way at most, and a client has as many senders on a
+//! slot as it needs. So a receipt holds one reply, and no write ever waits for a stuck one to leave
+//! a window.
 
 use crate::{Command, Slot};
 use std::collections::HashMap;
@@ -23,10 +24,12 @@ pub struct Ticket<'a> {
     sender: u32,
     seq: i64,
     sent_ms: u128,
-    /// False if the clock has gone back. This write's receipt must then not replace earlier ones unread, as
-    /// they would be forgotten with its time, and a late duplicate of theirs could run again.
+    /// False if the clock has gone back. This write's receipt must then not replace earlier ones
+    /// unread, as they would be forgotten with its time, and a late duplicate of theirs could run
+    /// again.
     is_latest: bool,
-    /// A tenure of the slot before which this write cannot have run. It spares the write the wait for its receipt.
+    /// An assignment of the slot before which this write cannot have run. It spares the write the
+    /// wait for its receipt.
     pub untried_before: Option<u64>,
 }
 
@@ -77,8 +80,8 @@ impl Senders {
 }
 
 impl Ticket<'_> {
-    /// `ONCE sender seq acked sent-ms[@tenure] command...`. Acknowledging all before it also keeps a write that this
-    /// sender gave up from taking effect after this one.
+    /// `ONCE sender seq acked sent-ms[@assignment] command...`. Acknowledging all before it also
+    /// keeps a write that this sender gave up from taking effect after this one.
     pub fn wrap(&self, command: &Command) -> Command {
         let mut name = [0; 16];
         name[..12].copy_from_slice(&self.senders.identity);
@@ -88,7 +91,9 @@ impl Ticket<'_> {
             .number(self.seq)
             .number(self.seq - 1);
         match self.untried_before.filter(|_| self.is_latest) {
-            Some(tenure) => once.arg(format!("{}@{tenure}", self.sent_ms)).then(command),
+            Some(assignment) => once
+                .arg(format!("{}@{assignment}", self.sent_ms))
+                .then(command),
             None => once.number(self.sent_ms as i64).then(command),
         }
     }

@@ -16,11 +16,13 @@ pub enum Reply {
     Bytes(Vec<u8>),
     /// Several replies.
     Array(Vec<Reply>),
-    /// Seen only within an array, as for one command of a transaction. Elsewhere it is an [`Error`](crate::Error).
+    /// Seen only within an array, as for one command of a transaction. Elsewhere it is an
+    /// [`Error`](crate::Error).
     Error(String),
 }
 
-/// Remembers how far it got, so that a long array which arrives in many reads is gone through only once.
+/// Remembers how far it got, so that a long array which arrives in many reads is gone through only
+/// once.
 #[derive(Default)]
 pub struct Parser {
     /// The outermost first.
@@ -32,7 +34,7 @@ struct OpenArray {
     items: Vec<Reply>,
 }
 
-enum Piece {
+enum Chunk {
     Whole(Reply),
     ArrayOf(usize),
 }
@@ -67,13 +69,13 @@ impl Parser {
             let whole = self.open.pop_if(|array| array.items.len() == array.length);
             let reply = match whole {
                 Some(array) => Reply::Array(array.items),
-                None => match take_piece(wire)? {
+                None => match take_chunk(wire)? {
                     None => return Ok(None),
-                    Some(Piece::Whole(reply)) => reply,
-                    Some(Piece::ArrayOf(_)) if self.open.len() == DEPTH_MAX => {
+                    Some(Chunk::Whole(reply)) => reply,
+                    Some(Chunk::ArrayOf(_)) if self.open.len() == DEPTH_MAX => {
                         return Err(malformed());
                     }
-                    Some(Piece::ArrayOf(length)) => {
+                    Some(Chunk::ArrayOf(length)) => {
                         self.open.push(OpenArray {
                             length,
                             items: Vec::new(),
@@ -90,8 +92,8 @@ impl Parser {
     }
 }
 
-/// Takes nothing unless all of the piece has arrived.
-fn take_piece(wire: &mut BytesMut) -> io::Result<Option<Piece>> {
+/// Takes nothing unless all of the chunk has arrived.
+fn take_chunk(wire: &mut BytesMut) -> io::Result<Option<Chunk>> {
     let Some(end) = wire.windows(2).position(|pair| pair == b"\r\n") else {
         return Ok(None);
     };
@@ -102,23 +104,23 @@ fn take_piece(wire: &mut BytesMut) -> io::Result<Option<Piece>> {
             .ok_or_else(malformed)
     };
     let mut length = end + 2;
-    let piece = match kind {
-        b'+' => Piece::Whole(Reply::Status(String::from_utf8_lossy(line).into())),
-        b'-' => Piece::Whole(Reply::Error(String::from_utf8_lossy(line).into())),
-        b':' => Piece::Whole(Reply::Integer(number(line).ok_or_else(malformed)?)),
-        b'$' | b'*' if line == b"-1" => Piece::Whole(Reply::Nil),
+    let chunk = match kind {
+        b'+' => Chunk::Whole(Reply::Status(String::from_utf8_lossy(line).into())),
+        b'-' => Chunk::Whole(Reply::Error(String::from_utf8_lossy(line).into())),
+        b':' => Chunk::Whole(Reply::Integer(number(line).ok_or_else(malformed)?)),
+        b'$' | b'*' if line == b"-1" => Chunk::Whole(Reply::Nil),
         b'$' => {
             let Some([value @ .., _, _]) = wire[length..].get(..count()? + 2) else {
                 return Ok(None);
             };
             length += value.len() + 2;
-            Piece::Whole(Reply::Bytes(value.to_vec()))
+            Chunk::Whole(Reply::Bytes(value.to_vec()))
         }
-        b'*' => Piece::ArrayOf(count()?),
+        b'*' => Chunk::ArrayOf(count()?),
         _ => return Err(malformed()),
     };
     wire.advance(length);
-    Ok(Some(piece))
+    Ok(Some(chunk))
 }
 
 fn number(digits: &[u8]) -> Option<i64> {

@@ -1,4 +1,4 @@
-//! One request's life: sent, redirected, refused or lost, and sent again when that is safe.
+//! One request's incarnation: sent, redirected, refused or lost, and sent again when that is safe.
 
 use crate::link::{Frames, Outcome};
 use crate::map::{Lane, Map, Worry, address};
@@ -11,11 +11,13 @@ use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 /// A request that has waited this long starts to look for a new owner.
 const OVERDUE: Duration = Duration::from_millis(20);
 
-/// A refused request pauses for an eighth of the time that it has waited so far, within these bounds.
+/// A refused request pauses for an eighth of the time that it has waited so far, within these
+/// bounds.
 const PAUSE_MIN: Duration = Duration::from_millis(2);
 const PAUSE_MAX: Duration = Duration::from_millis(25);
 
-/// With thousands waiting the upper bound rises, or their retries would take the CPU from healthy requests.
+/// With thousands waiting the upper bound rises, or their retries would take the CPU from healthy
+/// requests.
 const PAUSE_MAX_PER_WAITER: Duration = Duration::from_micros(50);
 
 /// The errors after which a command has had no effect, and never will have.
@@ -80,7 +82,7 @@ impl<'a> Request<'a> {
                 .await;
             let (why, may_retry) = match result_of(outcome, writes) {
                 Err(Error::NoEffect(why)) => {
-                    self.note_tenure(&why);
+                    self.note_assignment(&why);
                     let lasting = is_lasting(&why, map);
                     (why, self.in_doubt || !lasting)
                 }
@@ -110,7 +112,8 @@ impl<'a> Request<'a> {
             } else {
                 map.redirect(slot, target);
             }
-            // Two nodes whose maps differ point at each other, so only every other redirection is prompt.
+            // Two nodes whose maps differ point at each other, so only every other redirection is
+            // prompt.
             if !may_hurry {
                 sleep_until(pause_end).await;
             }
@@ -130,8 +133,8 @@ impl<'a> Request<'a> {
         )
     }
 
-    /// A slot that is being replayed refuses with `TRYAGAIN ... @tenure`.
-    fn note_tenure(&mut self, refusal: &str) {
+    /// A slot that is being replayed refuses with `TRYAGAIN ... @assignment`.
+    fn note_assignment(&mut self, refusal: &str) {
         if let Some(ticket) = self
             .ticket
             .as_mut()
@@ -139,7 +142,7 @@ impl<'a> Request<'a> {
         {
             ticket.untried_before = refusal
                 .rsplit_once(" @")
-                .and_then(|(_, tenure)| tenure.parse().ok());
+                .and_then(|(_, assignment)| assignment.parse().ok());
         }
     }
 

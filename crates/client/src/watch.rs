@@ -1,8 +1,9 @@
 //! Optimistic transactions: `WATCH`, decide, and commit unless a watched key has changed.
 //!
-//! A watch lives in one connection, so the commit can be sent only there, and only once. Anywhere else it would
-//! run unguarded. If its answer is lost, a harmless command is sent under the same [`Ticket`] instead. That either
-//! finds the commit's saved reply, or takes its place, so that the commit can never run.
+//! A watch lives in one connection, so the commit can be sent only there, and only once. Anywhere
+//! else it would run unguarded. If its answer is lost, a harmless command is sent under the same
+//! [`Ticket`] instead. That either finds the commit's saved reply, or takes its place, so that the
+//! commit can never run.
 
 use crate::link::Link;
 use crate::map::Map;
@@ -89,7 +90,8 @@ impl<'a> Watch<'a> {
         }
     }
 
-    /// Waits before the next try, for a random time so that rivals fall out of step. Fails if the time is up.
+    /// Waits before the next try, for a random time so that rivals fall out of step. Fails if the
+    /// time is up.
     pub async fn back_off(&self, why: String) -> Result<(), Error> {
         let waited = self.began.elapsed();
         if waited >= self.map.dialer.options.timeout {

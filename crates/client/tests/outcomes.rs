@@ -72,17 +72,17 @@ async fn a_refusal_does_not_settle_an_earlier_sending() {
 }
 
 #[tokio::test]
-async fn a_write_vouches_for_a_tenure_only_if_it_cannot_have_run_before() {
+async fn a_write_vouches_for_an_assignment_only_if_it_cannot_have_run_before() {
     let (_, seen) = increment(
         true,
         &["-TRYAGAIN soon @7", HANG_UP, "-TRYAGAIN soon @8", ":1"],
     )
     .await;
-    let tenures: Vec<_> = seen
+    let assignments: Vec<_> = seen
         .iter()
         .map(|words| words[4].split(|&byte| byte == b'@').nth(1))
         .collect();
-    assert_eq!(tenures, [None, Some(&b"7"[..]), Some(b"7"), Some(b"7")]);
+    assert_eq!(assignments, [None, Some(&b"7"[..]), Some(b"7"), Some(b"7")]);
 }
 
 #[tokio::test]
@@ -91,7 +91,8 @@ async fn a_node_that_returns_after_a_cut_gets_new_connections() {
     let addrs = listeners
         .each_ref()
         .map(|listener| listener.local_addr().unwrap());
-    // In stage 1 the first node is cut off, and the second owns the slots. A connection that was cut stays dumb.
+    // In stage 1 the first node is cut off, and the second owns the slots. A connection that was
+    // cut stays dumb.
     let stage = Arc::new(AtomicUsize::new(0));
     for (node, listener) in listeners.into_iter().enumerate() {
         let stage = stage.clone();
@@ -200,8 +201,8 @@ fn commands(seen: &[Words]) -> Vec<&str> {
         .collect()
 }
 
-/// The node gives the script's answers in turn, and the last for ever. Also returns what it answered so, and
-/// each `WATCH`.
+/// The node gives the script's answers in turn, and the last for ever. Also returns what it
+/// answered so, and each `WATCH`.
 async fn against<T>(
     options: Options,
     script: &[&'static str],

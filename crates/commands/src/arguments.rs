@@ -15,7 +15,8 @@ impl Keyword {
         if word.is_empty() || word.len() > 16 || word.contains(&0) {
             return Keyword([0; 16]);
         }
-        // Gathered in registers: reading back as one number what was stored bytewise stalls the processor.
+        // Gathered in registers: reading back as one number what was stored bytewise stalls the
+        // processor.
         let letters = word.iter().fold(0, |letters, byte| {
             letters << 8 | u128::from(byte.to_ascii_lowercase())
         });

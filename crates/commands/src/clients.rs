@@ -17,8 +17,8 @@ use scatterback_protocol::{Clock, Seq, Time};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-/// Work is counted in bytes copied, since there is no clock (see `view`). These allow about 70 small
-/// requests in a connection's turn, and 600 in one call to `serve`.
+/// Work is counted in bytes copied, since there is no clock (see `view`). These allow about 70
+/// small requests in a connection's turn, and 600 in one call to `serve`.
 const TURN_WORK: usize = 256 << 10;
 const SERVE_WORK: usize = 2 << 20;
 /// A connection that has had the node to itself for this long may have several turns in one call.
@@ -28,7 +28,7 @@ const PREVIEW_CONNECTIONS: usize = 16;
 /// A connection is closed when a reply has waited this long to be saved.
 const UNSAVED_MAX: Duration = Duration::from_secs(10);
 /// A connection that has not authenticated is closed after one to two of these.
-const STRANGER_PATIENCE: Duration = Duration::from_secs(10);
+const UNAUTHENTICATED_TIMEOUT: Duration = Duration::from_secs(10);
 /// What an empty buffer keeps for next time: much while memory is plentiful, and little otherwise.
 const SPARE_BYTES_PLENTY: usize = 256 << 10;
 const SPARE_BYTES_SCARCE: usize = 1 << 10;
@@ -49,8 +49,8 @@ pub struct Config {
 pub struct Clients {
     /// By [`ClientId`].
     seats: Vec<Option<Box<Seat>>>,
-    /// Those that may have a request to run. This queue and the next may name a client that has gone,
-    /// so an item counts only if its seat's flag is set.
+    /// Those that may have a request to run. This queue and the next may name a client that has
+    /// gone, so an item counts only if its seat's flag is set.
     runnable: VecDeque<ClientId>,
     /// Those that the driver should look at.
     ready: VecDeque<ClientId>,
@@ -60,7 +60,7 @@ pub struct Clients {
     gated: BTreeSet<(Seq, ClientId)>,
     /// No reply will have been kept back for too long before this.
     overdue_at: Time,
-    strangers_due: Time,
+    unauthenticated_due: Time,
     /// Who had the last turn, and since when nobody else has had one.
     last_served: (ClientId, Time),
     shared: Shared,
@@ -124,7 +124,7 @@ impl Clients {
             held: BTreeMap::new(),
             gated: BTreeSet::new(),
             overdue_at: Time::NEVER,
-            strangers_due: if config.users.is_empty() {
+            unauthenticated_due: if config.users.is_empty() {
                 Time::NEVER
             } else {
                 Time(0)
@@ -139,15 +139,17 @@ impl Clients {
         }
     }
 
-    /// Releases the replies that are saved, and runs a bounded share of the requests. Returns when to
-    /// be called again if nothing else happens.
+    /// Releases the replies that are saved, and runs a bounded share of the requests. Returns when
+    /// to be called again if nothing else happens.
     pub fn serve(&mut self, clock: Clock, host: &mut impl Host) -> Time {
         self.release_saved(host);
         self.close_overdue(clock.now);
-        if self.strangers_due <= clock.now {
-            self.close_strangers(clock.now);
+        if self.unauthenticated_due <= clock.now {
+            self.close_unauthenticated(clock.now);
         }
-        let mut wake = self.retry_held(clock.now, host).min(self.strangers_due);
+        let mut wake = self
+            .retry_held(clock.now, host)
+            .min(self.unauthenticated_due);
         wake = wake.min(self.take_turns(clock, host));
         let mut context = Context {
             clock,
@@ -224,23 +226,25 @@ impl Clients {
         }
     }
 
-    /// Closes the connections that had not authenticated at the last call either. Otherwise strangers could
-    /// take every seat, and keep it.
-    fn close_strangers(&mut self, now: Time) {
-        self.strangers_due = now + STRANGER_PATIENCE;
+    /// Closes the connections that had not authenticated at the last call either. Otherwise
+    /// unauthenticated clients could take every seat, and keep it.
+    fn close_unauthenticated(&mut self, now: Time) {
+        self.unauthenticated_due = now + UNAUTHENTICATED_TIMEOUT;
         for client in (0..self.seats.len()).map(ClientId) {
             let Some(seat) = self.seat_mut(client) else {
                 continue;
             };
             let session = &mut seat.connection.session;
-            if session.role.is_none() && std::mem::replace(&mut session.was_seen_as_stranger, true)
+            if session.role.is_none()
+                && std::mem::replace(&mut session.was_seen_as_unauthenticated, true)
             {
                 self.abort(client);
             }
         }
     }
 
-    /// Makes runnable the held requests that may fare differently now, and says when the next one will.
+    /// Makes runnable the held requests that may fare differently now, and says when the next one
+    /// will.
     fn retry_held(&mut self, now: Time, host: &dyn Host) -> Time {
         let mut wake = Time::NEVER;
         let mut due = Vec::new();
@@ -256,8 +260,8 @@ impl Clients {
         wake
     }
 
-    /// Nobody hears an answer until this returns, so a flood gets only one turn while there are others.
-    /// Returns when the first request that was held is to be run again.
+    /// Nobody hears an answer until this returns, so a flood gets only one turn while there are
+    /// others. Returns when the first request that was held is to be run again.
     fn take_turns(&mut self, clock: Clock, host: &mut dyn Host) -> Time {
         let (waiting, mut work, mut wake) = (self.runnable.len(), 0, Time::NEVER);
         for turn in 0.. {
@@ -296,7 +300,8 @@ impl Clients {
         host.log().prefetch(&keys);
     }
 
-    /// Runs a connection's requests until it is idle, held or out of time, and returns the work done.
+    /// Runs a connection's requests until it is idle, held or out of time, and returns the work
+    /// done.
     fn take_turn(&mut self, client: ClientId, clock: Clock, host: &mut dyn Host) -> usize {
         let Some(Some(seat)) = self.seats.get_mut(client.0) else {
             return 0;
@@ -406,8 +411,8 @@ impl Clients {
         }
     }
 
-    /// The buffers are over their limit. Even released replies go, or a client that never reads could
-    /// keep them.
+    /// The buffers are over their limit. Even released replies go, or a client that never reads
+    /// could keep them.
     fn evict_largest(&mut self) {
         let footprint = |seat: &Option<Box<Seat>>| seat.as_ref().map_or(0, |seat| seat.footprint);
         let largest = self

@@ -1,7 +1,7 @@
 //! One client: runs its requests in order, and decides how long one of them may be held.
 
 use crate::clients::{Config, Shared};
-use crate::families::auth::{STRANGER_BYTES_MAX, STRANGER_REQUESTS_MAX};
+use crate::families::auth::{UNAUTHENTICATED_BYTES_MAX, UNAUTHENTICATED_REQUESTS_MAX};
 use crate::families::slowlog;
 use crate::families::transactions::{self, Transaction};
 use crate::host::{Access, Conditions, Host};
@@ -19,11 +19,13 @@ use std::time::Duration;
 
 /// What parsing and answering a request costs, in bytes copied.
 const REQUEST_WORK: usize = 1024;
-/// How long a request waits for its slot before it gets `-TRYAGAIN`. Most clients send all requests for a
-/// node over one connection, so it waits only briefly once others, perhaps for healthy keys, are behind it.
+/// How long a request waits for its slot before it gets `-TRYAGAIN`. Most clients send all requests
+/// for a node over one connection, so it waits only briefly once others, perhaps for healthy keys,
+/// are behind it.
 const HOLD_AHEAD_OF_OTHERS: Duration = Duration::from_millis(100);
 const HOLD_ALONE: Duration = Duration::from_secs(2);
-/// Waiting for the backups or the cleaner is backpressure, which a refusal would only turn into retries.
+/// Waiting for the backups or the cleaner is backpressure, which a refusal would only turn into
+/// retries.
 const HOLD_FOR_BACKLOG: Duration = Duration::from_secs(30);
 /// Nothing announces that the cleaner has made room.
 const RETRY_FOR_CLEANER: Duration = Duration::from_millis(1);
@@ -33,7 +35,8 @@ pub struct Connection {
     pub input: Input,
     pub output: Output,
     pub session: Session,
-    /// The last hold was given up. Requests that have waited behind it are then not held in their turn.
+    /// The last hold was given up. Requests that have waited behind it are then not held in their
+    /// turn.
     shedding: bool,
     /// When the front request was first run, if that was in an earlier turn.
     began: Option<Time>,
@@ -46,10 +49,10 @@ pub struct Connection {
 pub struct Session {
     pub id: u64,
     pub name: Vec<u8>,
-    /// None until it has authenticated. Until then it is a stranger.
+    /// None until it has authenticated. Until then it is an unauthenticated client.
     pub role: Option<Role>,
-    pub requests_as_stranger: u8,
-    pub was_seen_as_stranger: bool,
+    pub requests_as_unauthenticated: u8,
+    pub was_seen_as_unauthenticated: bool,
     /// The client would rather retry than have a request held.
     pub no_hold: bool,
     pub transaction: Option<Transaction>,
@@ -76,7 +79,8 @@ pub enum Step {
     Held(Hold),
 }
 
-/// The request is to be run again at `until`, or as soon as the conditions of its slot are different.
+/// The request is to be run again at `until`, or as soon as the conditions of its slot are
+/// different.
 pub struct Hold {
     pub slot: Slot,
     pub conditions: Conditions,
@@ -104,7 +108,7 @@ impl Connection {
         self.output.reply.begin();
         let parsed = self.input.parse();
         if self.session.role.is_none()
-            && !self.admit_stranger(matches!(parsed, Ok(Parsed::Incomplete)))
+            && !self.admit_unauthenticated(matches!(parsed, Ok(Parsed::Incomplete)))
         {
             self.output
                 .reply
@@ -182,8 +186,8 @@ impl Connection {
         self.output.first_gate().is_some() || self.session.flush_cursor.is_some()
     }
 
-    /// Ends the connection after the replies that are released. Silence is the only true answer to a
-    /// request that was appended and may or may not be saved (rule 8).
+    /// Ends the connection after the replies that are released. Silence is the only true answer to
+    /// a request that was appended and may or may not be saved (rule 8).
     pub fn abort(&mut self) {
         let lies = self.is_in_doubt() && Mutant::RefuseAfterAppend.is_on();
         self.output.discard_gated();
@@ -213,11 +217,12 @@ impl Connection {
         self.input.footprint() + self.output.footprint() + queued + self.session.watched.footprint()
     }
 
-    /// Counts a request that comes before authentication, and returns whether it is within the limits.
-    fn admit_stranger(&mut self, is_incomplete: bool) -> bool {
-        self.session.requests_as_stranger += u8::from(!is_incomplete);
-        self.session.requests_as_stranger <= STRANGER_REQUESTS_MAX
-            && !self.input.front_exceeds(STRANGER_BYTES_MAX)
+    /// Counts a request that comes before authentication, and returns whether it is within the
+    /// limits.
+    fn admit_unauthenticated(&mut self, is_incomplete: bool) -> bool {
+        self.session.requests_as_unauthenticated += u8::from(!is_incomplete);
+        self.session.requests_as_unauthenticated <= UNAUTHENTICATED_REQUESTS_MAX
+            && !self.input.front_exceeds(UNAUTHENTICATED_BYTES_MAX)
     }
 
     fn run(&mut self, context: &mut Context) -> (Outcome, Tally) {
@@ -247,7 +252,8 @@ impl Connection {
         (outcome, request.tally)
     }
 
-    /// Says that the front request had no effect. Of a `FLUSHALL` that has begun, that would be a lie.
+    /// Says that the front request had no effect. Of a `FLUSHALL` that has begun, that would be a
+    /// lie.
     fn refuse(&mut self, text: &str, context: &mut Context) {
         if self.session.flush_cursor.is_some() {
             return self.abort();
@@ -283,12 +289,12 @@ impl Connection {
     }
 }
 
-/// The refusal names the slot's tenure once no earlier one can take a write. A client may quote that to
-/// spare its `ONCE` request the wait for old receipts: see `receipts`.
+/// The refusal names the slot's assignment once no earlier one can take a write. A client may quote
+/// that to spare its `ONCE` request the wait for old receipts: see `receipts`.
 fn not_ready(slot: Slot, host: &mut dyn Host) -> String {
-    match (host.log().tenure(slot), host.access(slot)) {
-        (Some(tenure), Access::Thawing { .. }) => {
-            format!("TRYAGAIN slot {slot} is not ready yet @{tenure}")
+    match (host.log().assignment(slot), host.access(slot)) {
+        (Some(assignment), Access::Thawing { .. }) => {
+            format!("TRYAGAIN slot {slot} is not ready yet @{assignment}")
         }
         _ => format!("TRYAGAIN slot {slot} is not ready yet"),
     }

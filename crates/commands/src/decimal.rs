@@ -1,5 +1,6 @@
 //! The arithmetic of `INCRBYFLOAT`. Redis adds in x86's 80-bit floats and prints 17 decimals, which
-//! makes 0.1 + 0.2 come out as 0.3. Applications rely on that, so it is reproduced on every processor.
+//! makes 0.1 + 0.2 come out as 0.3. Applications rely on that, so it is reproduced on every
+//! processor.
 
 use crate::outcome::{Outcome, error};
 use crate::view::View;
@@ -15,7 +16,8 @@ const DECIMALS: usize = 17;
 pub struct Decimal(X87DoubleExtended);
 
 impl Decimal {
-    /// None if it is not a number. Huge and tiny ones take long, so the work is charged to the view.
+    /// None if it is not a number. Huge and tiny ones take long, so the work is charged to the
+    /// view.
     pub fn read(keys: &mut View, text: &[u8]) -> Outcome<Option<Decimal>> {
         let Some(Ok(text)) = (text.len() < TEXT_BYTES_MAX).then(|| str::from_utf8(text)) else {
             return Ok(None);

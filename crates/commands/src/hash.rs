@@ -1,18 +1,18 @@
 //! How a hash is stored.
 //!
 //! A small hash is one value: its fields in the order they came, each as two lengths (LEB128), the
-//! name and the value. One that outgrows [`PIECE_BYTES_MAX`] is cut into *pieces* of that format, so
-//! that changing a field appends one piece and not the whole:
+//! name and the value. One that outgrows [`PAGE_BYTES_MAX`] is cut into *pages* of that format, so
+//! that changing a field appends one page and not the whole:
 //!
 //! ```text
-//! key                     -> LargeHash: id, number of fields, depth of the deepest piece
-//! hidden 'p' id node      -> Piece:     the fields whose names' hashes begin with the node's bits
-//! hidden 'a' id           -> Anchor:    how far the pieces are swept, and the key
+//! key                     -> LargeHash: id, number of fields, depth of the deepest page
+//! hidden 'p' id node      -> Page:     the fields whose names' hashes begin with the node's bits
+//! hidden 'a' id           -> Anchor:    how far the pages are swept, and the key
 //! ```
 //!
-//! The pieces are the leaves of a binary trie, whose inner nodes are not stored. Deleting, overwriting
-//! or expiring the key touches none of them: the sweeper finds an anchor that its key no longer refers
-//! to, and calls [`sweep`].
+//! The pages are the leaves of a binary trie, whose inner nodes are not stored. Deleting,
+//! overwriting or expiring the key touches none of them: the sweeper finds an anchor that its key
+//! no longer refers to, and calls [`sweep`].
 
 use crate::outcome::{CORRUPT, Outcome, WRONG_TYPE};
 use crate::view::{Value, View};
@@ -21,10 +21,10 @@ use scatterback_probes::Mark;
 use siphasher::sip::SipHasher13;
 use std::ops::Range;
 
-/// A split appends one full piece, the new field and a few headers, which stays under 4 kB.
-const PIECE_BYTES_MAX: usize = 2048;
+/// A split appends one full page, the new field and a few headers, which stays under 4 kB.
+const PAGE_BYTES_MAX: usize = 2048;
 const DEPTH_MAX: u8 = 32;
-const PIECES_PER_SWEEP: usize = 16;
+const PAGES_PER_SWEEP: usize = 16;
 
 /// The hash at one key, of either shape, for the length of one command.
 pub struct Hash<'a, 'log> {
@@ -45,7 +45,7 @@ enum Shape<'log> {
     Large(Large),
 }
 
-/// The value of a `LargeHash` entry. Its pieces are named by `id`, so `RENAME` need not touch them.
+/// The value of a `LargeHash` entry. Its pages are named by `id`, so `RENAME` need not touch them.
 #[derive(Clone, Copy)]
 struct Large {
     id: u64,
@@ -93,42 +93,42 @@ impl<'a: 'log, 'log> Hash<'a, 'log> {
     }
 
     pub fn get(&self, keys: &mut View<'a, 'log>, name: &[u8]) -> Outcome<Option<&'log [u8]>> {
-        let (_, piece) = self.piece_of(keys, name)?;
-        Ok(find(piece, name).map(|(_, field)| field.value))
+        let (_, page) = self.page_of(keys, name)?;
+        Ok(find(page, name).map(|(_, field)| field.value))
     }
 
     /// Returns whether the field is new.
     pub fn set(&mut self, keys: &mut View<'a, 'log>, name: &[u8], value: &[u8]) -> Outcome<bool> {
-        let (node, piece) = self.piece_of(keys, name)?;
-        let old = find(piece, name).map(|(place, _)| place);
-        let place = old.clone().unwrap_or(piece.len()..piece.len());
+        let (node, page) = self.page_of(keys, name)?;
+        let old = find(page, name).map(|(place, _)| place);
+        let place = old.clone().unwrap_or(page.len()..page.len());
         let mut lengths = [0; 20];
         let lengths = encode_lengths([name.len(), value.len()], &mut lengths);
-        let piece = keys.join(&[
-            &piece[..place.start],
+        let page = keys.join(&[
+            &page[..place.start],
             lengths,
             name,
             value,
-            &piece[place.end..],
+            &page[place.end..],
         ]);
         match self.shape {
-            Shape::Whole(_) if !is_too_large(keys, piece) => self.store_whole(keys, piece),
+            Shape::Whole(_) if !is_too_large(keys, page) => self.store_whole(keys, page),
             Shape::Whole(_) => {
-                Mark::HashCutIntoPieces.hit();
+                Mark::HashCutIntoPages.hit();
                 let mut large = Large {
                     id: new_id(keys)?,
-                    fields: fields(piece).count() as u64,
+                    fields: fields(page).count() as u64,
                     depth: 0,
                 };
                 put_anchor(keys, large.id, 0, self.key);
-                large.split(keys, node, piece);
+                large.split(keys, node, page);
                 self.store_large(keys, large);
             }
             Shape::Large(mut large) => {
-                if node.depth < DEPTH_MAX && is_too_large(keys, piece) {
-                    large.delete_piece(keys, node);
+                if node.depth < DEPTH_MAX && is_too_large(keys, page) {
+                    large.delete_page(keys, node);
                 }
-                large.split(keys, node, piece);
+                large.split(keys, node, page);
                 large.fields += u64::from(old.is_none());
                 self.store_large(keys, large);
             }
@@ -142,13 +142,13 @@ impl<'a: 'log, 'log> Hash<'a, 'log> {
         keys: &mut View<'a, 'log>,
         name: &[u8],
     ) -> Outcome<Option<&'log [u8]>> {
-        let (node, piece) = self.piece_of(keys, name)?;
-        let Some((place, field)) = find(piece, name) else {
+        let (node, page) = self.page_of(keys, name)?;
+        let Some((place, field)) = find(page, name) else {
             return Ok(None);
         };
-        let piece = keys.join(&[&piece[..place.start], &piece[place.end..]]);
+        let page = keys.join(&[&page[..place.start], &page[place.end..]]);
         match self.shape {
-            Shape::Large(large) if large.fields > 1 => match large.merge(keys, node, piece)? {
+            Shape::Large(large) if large.fields > 1 => match large.merge(keys, node, page)? {
                 Some(whole) => self.store_whole(keys, whole),
                 None => self.store_large(
                     keys,
@@ -158,12 +158,12 @@ impl<'a: 'log, 'log> Hash<'a, 'log> {
                     },
                 ),
             },
-            _ => self.store_whole(keys, piece),
+            _ => self.store_whole(keys, page),
         }
         Ok(Some(field.value))
     }
 
-    /// Whole pieces from `cursor` on, until there are `count` fields, and the cursor to go on from.
+    /// Whole pages from `cursor` on, until there are `count` fields, and the cursor to go on from.
     pub fn scan(
         &self,
         keys: &mut View<'a, 'log>,
@@ -172,9 +172,9 @@ impl<'a: 'log, 'log> Hash<'a, 'log> {
     ) -> Outcome<(Vec<Field<'log>>, Option<u32>)> {
         let mut found = Vec::new();
         loop {
-            let (node, piece) = self.piece_at(keys, || cursor)?;
+            let (node, page) = self.page_at(keys, || cursor)?;
             let before = found.len();
-            found.extend(fields(piece));
+            found.extend(fields(page));
             keys.charge((found.len() - before) * 4 * size_of::<Field>())?;
             match node.end() {
                 Some(next) if found.len() < count => cursor = next,
@@ -187,27 +187,28 @@ impl<'a: 'log, 'log> Hash<'a, 'log> {
         Ok(self.scan(keys, 0, usize::MAX)?.0)
     }
 
-    fn piece_of(&self, keys: &mut View<'a, 'log>, name: &[u8]) -> Outcome<(Node, &'log [u8])> {
-        self.piece_at(keys, || position(name))
+    fn page_of(&self, keys: &mut View<'a, 'log>, name: &[u8]) -> Outcome<(Node, &'log [u8])> {
+        self.page_at(keys, || position(name))
     }
 
-    fn piece_at(
+    fn page_at(
         &self,
         keys: &mut View<'a, 'log>,
         position: impl Fn() -> u32,
     ) -> Outcome<(Node, &'log [u8])> {
-        let (node, piece) = match self.shape {
+        let (node, page) = match self.shape {
             Shape::Whole(bytes) => (Node::ROOT, bytes),
             Shape::Large(large) => {
-                // A piece is missing only once an operator has accepted a loss. What is left should be readable.
+                // A page is missing only once an operator has accepted a loss. What is left should
+                // be readable.
                 let position = position();
                 large
                     .leaf(keys, position)?
                     .unwrap_or((Node::around(position, large.depth), &[]))
             }
         };
-        keys.charge(piece.len().min(PIECE_BYTES_MAX))?;
-        Ok((node, piece))
+        keys.charge(page.len().min(PAGE_BYTES_MAX))?;
+        Ok((node, page))
     }
 
     fn store_whole(&mut self, keys: &mut View<'a, 'log>, bytes: &'a [u8]) {
@@ -239,7 +240,7 @@ pub fn note_renamed(keys: &mut View, value: Value, new_key: &[u8]) -> Outcome {
     Ok(())
 }
 
-/// If the anchor's hash is gone, deletes some of its pieces, or at last the anchor. Returns whether
+/// If the anchor's hash is gone, deletes some of its pages, or at last the anchor. Returns whether
 /// there is more to delete.
 pub fn sweep<'a>(keys: &mut View<'a, '_>, anchor_key: &'a [u8], anchor: &[u8]) -> Outcome<bool> {
     let id = u64::from_le_bytes(*anchor_key.last_chunk().ok_or(CORRUPT)?);
@@ -254,17 +255,17 @@ pub fn sweep<'a>(keys: &mut View<'a, '_>, anchor_key: &'a [u8], anchor: &[u8]) -
     {
         return Ok(false);
     }
-    Mark::HashPiecesSwept.hit();
+    Mark::HashPagesSwept.hit();
     let gone = Large {
         id,
         fields: 0,
         depth: DEPTH_MAX,
     };
     let mut swept = u32::from_le_bytes(swept);
-    for _ in 0..PIECES_PER_SWEEP {
+    for _ in 0..PAGES_PER_SWEEP {
         let node = gone.leaf(keys, swept)?.map(|(node, _)| node);
         node.into_iter()
-            .for_each(|node| gone.delete_piece(keys, node));
+            .for_each(|node| gone.delete_page(keys, node));
         let Some(next) = node.and_then(Node::end) else {
             keys.delete(anchor_key);
             return Ok(false);
@@ -287,7 +288,8 @@ impl Large {
         })
     }
 
-    /// The piece that covers a position. Leaves lie at nearly the same depth, so this takes few lookups.
+    /// The page that covers a position. Leaves lie at nearly the same depth, so this takes few
+    /// lookups.
     fn leaf<'log>(
         self,
         keys: &mut View<'_, 'log>,
@@ -298,72 +300,72 @@ impl Large {
             .rev()
             .map(|depth| Node::around(position, depth))
         {
-            if let Some(piece) = self.piece(keys, node)? {
-                return Ok(Some((node, piece)));
+            if let Some(page) = self.page(keys, node)? {
+                return Ok(Some((node, page)));
             }
         }
         Ok(None)
     }
 
-    /// Stores fields under `node`, in as many pieces as they need.
-    fn split<'a>(&mut self, keys: &mut View<'a, '_>, node: Node, piece: &'a [u8]) {
-        if node.depth == DEPTH_MAX || !is_too_large(keys, piece) {
+    /// Stores fields under `node`, in as many pages as they need.
+    fn split<'a>(&mut self, keys: &mut View<'a, '_>, node: Node, page: &'a [u8]) {
+        if node.depth == DEPTH_MAX || !is_too_large(keys, page) {
             self.depth = self.depth.max(node.depth);
-            return self.put_piece(keys, node, piece);
+            return self.put_page(keys, node, page);
         }
         for child in node.children() {
             let inside = |field: &Field| Node::around(position(field.name), child.depth) == child;
-            let parts: Vec<_> = walk(piece)
+            let parts: Vec<_> = walk(page)
                 .filter(|(_, field)| inside(field))
-                .map(|(at, _)| &piece[at])
+                .map(|(at, _)| &page[at])
                 .collect();
             let half = keys.join(&parts);
             self.split(keys, child, half);
         }
     }
 
-    /// Stores a piece that has shrunk, joined with its siblings while they are small together. If that
-    /// leaves only one, it is returned and not stored.
+    /// Stores a page that has shrunk, joined with its siblings while they are small together. If
+    /// that leaves only one, it is returned and not stored.
     fn merge<'a>(
         self,
         keys: &mut View<'a, '_>,
         leaf: Node,
-        mut piece: &'a [u8],
+        mut page: &'a [u8],
     ) -> Outcome<Option<&'a [u8]>> {
         let mut node = leaf;
         while let Some((parent, sibling)) = node.parent_and_sibling()
-            && let Some(other) = self.piece(keys, sibling)?
-            && piece.len() + other.len() <= piece_bytes_max(keys) / 2
+            && let Some(other) = self.page(keys, sibling)?
+            && page.len() + other.len() <= page_bytes_max(keys) / 2
         {
-            self.delete_piece(keys, sibling);
-            (node, piece) = (parent, keys.join(&[piece, other]));
+            self.delete_page(keys, sibling);
+            (node, page) = (parent, keys.join(&[page, other]));
         }
         if node != leaf {
-            self.delete_piece(keys, leaf);
+            self.delete_page(keys, leaf);
         }
         if node == Node::ROOT {
-            return Ok(Some(piece));
+            return Ok(Some(page));
         }
-        self.put_piece(keys, node, piece);
+        self.put_page(keys, node, page);
         Ok(None)
     }
 
-    fn piece<'log>(self, keys: &mut View<'_, 'log>, node: Node) -> Outcome<Option<&'log [u8]>> {
-        let key = self.piece_key(keys, node);
+    fn page<'log>(self, keys: &mut View<'_, 'log>, node: Node) -> Outcome<Option<&'log [u8]>> {
+        let key = self.page_key(keys, node);
         Ok(keys.get(key)?.map(|value| value.bytes))
     }
 
-    fn put_piece<'a>(self, keys: &mut View<'a, '_>, node: Node, piece: &'a [u8]) {
-        let key = self.piece_key(keys, node);
-        keys.put(key, Kind::Piece, None, piece);
+    fn put_page<'a>(self, keys: &mut View<'a, '_>, node: Node, page: &'a [u8]) {
+        let key = self.page_key(keys, node);
+        keys.put(key, Kind::Page, None, page);
     }
 
-    fn delete_piece(self, keys: &mut View, node: Node) {
-        let key = self.piece_key(keys, node);
+    fn delete_page(self, keys: &mut View, node: Node) {
+        let key = self.page_key(keys, node);
         keys.delete(key);
     }
 
-    fn piece_key<'a>(self, keys: &mut View<'a, '_>, node: Node) -> &'a [u8] {
+    fn page_key<'a>(self, keys: &mut View<'a, '_>, node: Node) -> &'a [u8] {
         keys.join(&[
             &keys.hidden_prefix(b'p'),
             &self.id.to_le_bytes(),
@@ -403,12 +405,13 @@ impl Node {
     }
 }
 
-/// Where a field lies in the trie. This is part of the format: the same on every node and in every version.
+/// Where a field lies in the trie. This is part of the format: the same on every node and in every
+/// version.
 fn position(name: &[u8]) -> u32 {
     SipHasher13::new().hash(name) as u32
 }
 
-/// An id without an anchor has no pieces, since the anchor is deleted last.
+/// An id without an anchor has no pages, since the anchor is deleted last.
 fn new_id(keys: &mut View) -> Outcome<u64> {
     let mut id = keys.fresh_number();
     loop {
@@ -432,34 +435,34 @@ fn put_anchor(keys: &mut View, id: u64, swept: u32, key: &[u8]) {
     keys.put(anchor_key, Kind::Anchor, None, anchor);
 }
 
-fn piece_bytes_max(keys: &View) -> usize {
-    PIECE_BYTES_MAX.min(keys.value_bytes_max() / 2)
+fn page_bytes_max(keys: &View) -> usize {
+    PAGE_BYTES_MAX.min(keys.value_bytes_max() / 2)
 }
 
 /// A single field is never too large, since nothing could be gained.
-fn is_too_large(keys: &View, piece: &[u8]) -> bool {
-    piece.len() > piece_bytes_max(keys) && fields(piece).nth(1).is_some()
+fn is_too_large(keys: &View, page: &[u8]) -> bool {
+    page.len() > page_bytes_max(keys) && fields(page).nth(1).is_some()
 }
 
-fn find<'v>(piece: &'v [u8], name: &[u8]) -> Option<(Range<usize>, Field<'v>)> {
-    walk(piece).find(|(_, field)| field.name == name)
+fn find<'v>(page: &'v [u8], name: &[u8]) -> Option<(Range<usize>, Field<'v>)> {
+    walk(page).find(|(_, field)| field.name == name)
 }
 
-fn fields(piece: &[u8]) -> impl Iterator<Item = Field<'_>> {
-    walk(piece).map(|(_, field)| field)
+fn fields(page: &[u8]) -> impl Iterator<Item = Field<'_>> {
+    walk(page).map(|(_, field)| field)
 }
 
 /// Each field, and where it lies.
-fn walk(piece: &[u8]) -> impl Iterator<Item = (Range<usize>, Field<'_>)> {
-    let mut rest = piece;
+fn walk(page: &[u8]) -> impl Iterator<Item = (Range<usize>, Field<'_>)> {
+    let mut rest = page;
     std::iter::from_fn(move || {
-        let start = piece.len() - rest.len();
+        let start = page.len() - rest.len();
         let (name, value) = (decode_length(&mut rest)?, decode_length(&mut rest)?);
         let field = Field {
             name: rest.split_off(..name)?,
             value: rest.split_off(..value)?,
         };
-        Some((start..piece.len() - rest.len(), field))
+        Some((start..page.len() - rest.len(), field))
     })
 }
 

@@ -18,9 +18,9 @@ pub trait Host {
 
     fn writes(&self) -> Writes;
 
-    /// Whether this wall time has passed for every later owner of any slot, whatever its clock says. If not,
-    /// the node sees to it that it will.
-    fn reach_horizon(&mut self, _wall_ms: u64) -> bool {
+    /// Whether this wall time has passed for every later owner of any slot, whatever its clock
+    /// says. If not, the node sees to it that it will.
+    fn reach_expiry_watermark(&mut self, _wall_ms: u64) -> bool {
         false
     }
 
@@ -42,9 +42,9 @@ pub trait Host {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Access<'a> {
     Open,
-    /// The slot is being replayed. An entry or tombstone above `final_above` is final. Anything else,
-    /// "not found" included, is not known yet: the request is held, or gets `-UNAVAILABLE` if there
-    /// is a reason why replay is `blocked`.
+    /// The slot is being replayed. An entry or tombstone above `final_above` is final. Anything
+    /// else, "not found" included, is not known yet: the request is held, or gets `-UNAVAILABLE` if
+    /// there is a reason why replay is `blocked`.
     Thawing {
         final_above: Seq,
         /// Changes when more entries may have become final although `final_above` is the same.

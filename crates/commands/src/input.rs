@@ -111,7 +111,8 @@ impl Input {
         length
     }
 
-    /// Notes that all input has arrived by `now`. Only a held request asks, so others pay nothing for this.
+    /// Notes that all input has arrived by `now`. Only a held request asks, so others pay nothing
+    /// for this.
     pub fn waiting(&mut self, now: Time) -> Waiting {
         let (front_end, end) = (self.offset + self.parser.extent(), self.offset + self.len());
         match self.arrivals.back_mut() {

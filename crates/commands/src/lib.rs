@@ -1,9 +1,10 @@
 //! A node's client port: the Redis Cluster protocol, without I/O.
 //!
-//! Bytes come in through [`Clients`], which takes turns among the connections. The `parser` cuts them
-//! into requests, and the `table` names the function that runs each. Those functions, in `families`,
-//! know nothing of leases, recovery or replication. They see keys only through a `View`, which notes
-//! what they read and collects what they write, and `Request::on_slot` applies the rules to that:
+//! Bytes come in through [`Clients`], which takes turns among the connections. The `parser` cuts
+//! them into requests, and the `table` names the function that runs each. Those functions, in
+//! `families`, know nothing of leases, recovery or replication. They see keys only through a
+//! `View`, which notes what they read and collects what they write, and `Request::on_slot` applies
+//! the rules to that:
 //!
 //! - A request has no effect, or is appended as one record. Once appended it gets its result or a
 //!   closed connection, never a reply that denies its effect (rule 8).

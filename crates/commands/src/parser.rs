@@ -65,7 +65,8 @@ enum State {
 }
 
 impl Parser {
-    /// `input` begins with the request, and only grows between calls. A typed line is unquoted in place.
+    /// `input` begins with the request, and only grows between calls. A typed line is unquoted in
+    /// place.
     pub fn parse(&mut self, input: &mut [u8]) -> Result<Parsed, Malformed> {
         if matches!(self.state, State::Start) {
             if self.common_request(input).is_some() {

@@ -1,19 +1,20 @@
-//! Exactly once, after RAMCloud's RIFL: a request's reply is saved in the same record as its writes,
-//! and a duplicate gets that reply and is not run.
+//! Exactly once, after RAMCloud's RIFL: a request's reply is saved in the same record as its
+//! writes, and a duplicate gets that reply and is not run.
 //!
 //! ```text
 //! hidden 'r' client  -> Receipts: that client's unacknowledged replies in this slot
-//! hidden 'h'         -> Horizon:  the latest sending time in any receipts that this slot has dropped
+//! hidden 'h'         -> Dedup watermark:  the latest sending time in any receipts that this slot has dropped
 //! ```
 //!
-//! Receipts lie in their slot, so they follow it through recovery like any key. Those of a quiet client
-//! are dropped in the record that raises the horizon, and a request without a receipt runs only if it
-//! was sent after the horizon. So clocks decide when to forget, but never whether a request runs twice.
+//! Receipts lie in their slot, so they follow it through recovery like any key. Those of a quiet
+//! client are dropped in the record that raises the dedup watermark, and a request without a
+//! receipt runs only if it was sent after the dedup watermark. So clocks decide when to forget, but
+//! never whether a request runs twice.
 //!
-//! During a recovery, an old or absent receipt is certain only once the whole slot is replayed, and would
-//! hold up a write to a key that is long back. So a refusal then names the slot's tenure. A client that
-//! has had nothing but refusals for its newest request may quote it, and in that tenure needs no earlier
-//! receipts.
+//! During a recovery, an old or absent receipt is certain only once the whole slot is replayed, and
+//! would hold up a write to a key that is long back. So a refusal then names the slot's assignment.
+//! A client that has had nothing but refusals for its newest request may quote it, and in that
+//! assignment needs no earlier receipts.
 
 use crate::outcome::{CORRUPT, Outcome, Stop, refused};
 use crate::request::Call;
@@ -37,15 +38,16 @@ pub struct RequestId<'a> {
     pub acked: u64,
     /// By the client's clock, of the first attempt.
     pub sent_ms: u64,
-    /// The client vouches that neither this request nor a later one of its own ran before this tenure,
-    /// and that none of its earlier ones has a later `sent_ms`.
+    /// The client vouches that neither this request nor a later one of its own ran before this
+    /// assignment, and that none of its earlier ones has a later `sent_ms`.
     pub untried_before: Option<u64>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
 struct Receipts<'v> {
-    /// The slot's horizon when this entry was made. The client's receipts up to then may have been dropped.
-    horizon_ms: u64,
+    /// The slot's dedup watermark when this entry was made. The client's receipts up to then may
+    /// have been dropped.
+    dedup_watermark_ms: u64,
     last_sent_ms: u64,
     acked: u64,
     /// By `seq`, all above `acked`.
@@ -61,21 +63,25 @@ pub fn run_once<'a, 'log>(
 ) -> Outcome {
     let Some(id) = id else { return body(call) };
     let key = call.keys.join(&[&call.keys.hidden_prefix(b'r'), id.client]);
-    // Whether the client vouches that only this tenure's receipts can matter.
+    // Whether the client vouches that only this assignment's receipts can matter.
     let needs_no_sources = |keys: &View| {
-        let is_present = |quoted| keys.tenure().is_some_and(|it| u64::from(it.0) == quoted);
+        let is_present = |quoted| {
+            keys.assignment()
+                .is_some_and(|it| u64::from(it.0) == quoted)
+        };
         id.acked + 1 == id.seq
             && id
                 .untried_before
-                .is_some_and(|quoted| is_present(quoted) || Mutant::QuoteAnyTenure.is_on())
+                .is_some_and(|quoted| is_present(quoted) || Mutant::QuoteAnyAssignment.is_on())
     };
     let mut receipts = match call.keys.get(key) {
         Ok(Some(value)) => Receipts::decode(value.bytes)?,
         Ok(None) => Receipts {
-            horizon_ms: horizon_ms(&mut call.keys)?,
+            dedup_watermark_ms: dedup_watermark_ms(&mut call.keys)?,
             ..Receipts::default()
         },
-        // A receipt of this very tenure stops being final if a lender dies, and its disks take its place.
+        // A receipt of this very assignment stops being final if a migration source dies, and its
+        // disks take its place.
         Err(Stop::Held(..)) if needs_no_sources(&call.keys) => {
             let tentative = call
                 .keys
@@ -99,7 +105,7 @@ pub fn run_once<'a, 'log>(
         }
         Ok(place) | Err(place) => place,
     };
-    if id.seq <= receipts.acked || id.sent_ms <= receipts.horizon_ms {
+    if id.seq <= receipts.acked || id.sent_ms <= receipts.dedup_watermark_ms {
         return Err(refused(
             "FORGOTTEN this request may have run before, and its reply is no longer kept",
         ));
@@ -126,9 +132,12 @@ pub fn sweep<'a>(keys: &mut View<'a, '_>, key: &'a [u8], receipts: &[u8], kept_m
     }
     Mark::ReceiptsDropped.hit();
     keys.delete(key);
-    if last_sent_ms > horizon_ms(keys)? && !Mutant::ForgetWithoutHorizon.is_on() {
-        let (key, value) = (horizon_key(keys), keys.keep(&last_sent_ms.to_le_bytes()));
-        keys.put(key, Kind::Horizon, None, value);
+    if last_sent_ms > dedup_watermark_ms(keys)? && !Mutant::ForgetWithoutDedupWatermark.is_on() {
+        let (key, value) = (
+            dedup_watermark_key(keys),
+            keys.keep(&last_sent_ms.to_le_bytes()),
+        );
+        keys.put(key, Kind::DedupWatermark, None, value);
     }
     Ok(())
 }
@@ -161,8 +170,8 @@ impl<'v> Receipts<'v> {
     }
 }
 
-fn horizon_ms(keys: &mut View) -> Outcome<u64> {
-    let key = horizon_key(keys);
+fn dedup_watermark_ms(keys: &mut View) -> Outcome<u64> {
+    let key = dedup_watermark_key(keys);
     let Some(value) = keys.get(key)? else {
         return Ok(0);
     };
@@ -173,6 +182,6 @@ fn horizon_ms(keys: &mut View) -> Outcome<u64> {
         .map_err(|_| CORRUPT)
 }
 
-fn horizon_key<'a>(keys: &mut View<'a, '_>) -> &'a [u8] {
+fn dedup_watermark_key<'a>(keys: &mut View<'a, '_>) -> &'a [u8] {
     keys.keep(&keys.hidden_prefix(b'h'))
 }

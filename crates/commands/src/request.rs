@@ -15,7 +15,8 @@ use scatterback_log::{AppendError, Write};
 use scatterback_probes::Mark;
 use scatterback_protocol::{Clock, Seq, Slot};
 
-/// One request, and all that it may touch. Commands about the node or the connection are given this.
+/// One request, and all that it may touch. Commands about the node or the connection are given
+/// this.
 pub struct Request<'a> {
     pub args: Args<'a>,
     pub clock: Clock,
@@ -76,7 +77,8 @@ impl<'a> Request<'a> {
         body: impl FnOnce(&mut Call<'a, '_>) -> Outcome<T>,
     ) -> Outcome<T> {
         let result = self.on_slot_uncounted(slot, body)?;
-        // Only now, or a write that is held and tried again every millisecond would make its slot look hot.
+        // Only now, or a write that is held and tried again every millisecond would make its slot
+        // look hot.
         if let Some(slot) = slot {
             self.host.count_request(slot);
         }
@@ -127,8 +129,8 @@ impl<'a> Request<'a> {
         Ok(result)
     }
 
-    /// For scans and counts, which read the log without a view: all of the slot must be here, and the
-    /// reply waits for every write so far.
+    /// For scans and counts, which read the log without a view: all of the slot must be here, and
+    /// the reply waits for every write so far.
     pub fn admit_whole_slot(&mut self, slot: Slot) -> Outcome {
         if self.admit(slot)?.is_some() {
             return Err(self.unless_blocked(Stop::Held(slot, Cause::NotReady)));
@@ -138,8 +140,8 @@ impl<'a> Request<'a> {
         Ok(())
     }
 
-    /// Whether the slot may be served now, which includes the check of the lease. While it is being replayed,
-    /// returns the number above which entries are final.
+    /// Whether the slot may be served now, which includes the check of the lease. While it is being
+    /// replayed, returns the number above which entries are final.
     pub fn admit(&self, slot: Slot) -> Outcome<Option<Seq>> {
         match self.host.access(slot) {
             Access::Open => Ok(None),
@@ -152,8 +154,8 @@ impl<'a> Request<'a> {
         }
     }
 
-    /// A read has met an unsaved write, and its reply would have to wait. Replaces that reply, if it can, by
-    /// the one that the read would have got just before that write.
+    /// A read has met an unsaved write, and its reply would have to wait. Replaces that reply, if
+    /// it can, by the one that the read would have got just before that write.
     #[cold]
     fn answer_from_saved(&mut self, slot: Slot, run: fn(&mut Call) -> Outcome) {
         let Ok(final_above) = self.admit(slot) else {
@@ -220,11 +222,12 @@ impl<'a> Request<'a> {
         }
     }
 
-    /// Whether keys that had expired by `at_ms` need no tombstones, because none can be written and the horizon
-    /// has passed them. If it has not, it soon will. Holding the request would hold up its whole connection.
+    /// Whether keys that had expired by `at_ms` need no tombstones, because none can be written and
+    /// the expiry watermark has passed them. If it has not, it soon will. Holding the request would
+    /// hold up its whole connection.
     #[cold]
     fn may_expire_unwritten(&mut self, at_ms: u64) -> bool {
-        matches!(self.host.writes(), Writes::Refused(_)) && self.host.reach_horizon(at_ms)
+        matches!(self.host.writes(), Writes::Refused(_)) && self.host.reach_expiry_watermark(at_ms)
     }
 
     fn append(&mut self, slot: Slot, writes: &[Write]) -> Outcome<Seq> {
@@ -254,8 +257,8 @@ impl<'a> Request<'a> {
 }
 
 impl<'a> Call<'a, '_> {
-    /// Runs one command, whose own error is a reply like any other. So a command must not write before
-    /// it has checked all that can fail.
+    /// Runs one command, whose own error is a reply like any other. So a command must not write
+    /// before it has checked all that can fail.
     pub fn run(&mut self, command: fn(&mut Call) -> Outcome, args: Args<'a>) -> Outcome {
         self.keys.charge(STEP_WORK)?;
         self.args = args;

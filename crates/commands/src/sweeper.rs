@@ -1,5 +1,6 @@
-//! Deletes the hidden entries that nobody needs any more: the pieces of hashes that are gone, and the
-//! receipts of quiet clients. It goes round the log's roster, and its deletions are requests like any.
+//! Deletes the hidden entries that nobody needs any more: the pages of hashes that are gone, and
+//! the receipts of quiet clients. It goes round the log's roster, and its deletions are requests
+//! like any.
 
 use crate::connection::{Context, Session};
 use crate::host::Access;
@@ -56,7 +57,8 @@ impl Sweeper {
     }
 }
 
-/// Returns whether there is more to do for this entry at once. What fails is left for the next round.
+/// Returns whether there is more to do for this entry at once. What fails is left for the next
+/// round.
 fn sweep_entry(context: &mut Context, place: RosterPlace, key: &[u8], work: &mut usize) -> bool {
     context.arena.reset();
     let kept_ms = context.shared.config.receipts_kept.as_millis() as u64;

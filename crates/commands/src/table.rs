@@ -132,7 +132,7 @@ static FAMILIES: &[(&str, &[Command])] = &[
         control(1, Keys::None, transactions::discard, "DISCARD"),
         control(1, Keys::None, transactions::exec, "EXEC"),
         control(1, Keys::None, transactions::multi, "MULTI"),
-        control(-6, Keys::Wrapped, once::once, "ONCE client seq acked sent-ms[@tenure] command [argument ...]").writing(),
+        control(-6, Keys::Wrapped, once::once, "ONCE client seq acked sent-ms[@assignment] command [argument ...]").writing(),
         control(1, Keys::None, transactions::unwatch, "UNWATCH"),
         control(-2, All, transactions::watch, "WATCH key [key ...]"),
     ]),
@@ -145,12 +145,12 @@ static FAMILIES: &[(&str, &[Command])] = &[
     ]),
     ("The connection", &[
         read(1, Keys::None, session::accept, "ASKING"),
-        server(-2, auth::auth, "AUTH [user] password").for_strangers(),
+        server(-2, auth::auth, "AUTH [user] password").for_unauthenticated(),
         server(-2, session::client, "CLIENT ID | GETNAME | SETNAME name | SETINFO attribute value | NO-HOLD ON|OFF"),
         read(2, Keys::None, session::echo, "ECHO message"),
-        server(-1, session::hello, "HELLO [2 | 3 [AUTH user password] [SETNAME name]]").for_strangers(),
+        server(-1, session::hello, "HELLO [2 | 3 [AUTH user password] [SETNAME name]]").for_unauthenticated(),
         read(-1, Keys::None, session::ping, "PING [message]"),
-        control(-1, Keys::None, session::quit, "QUIT").for_strangers(),
+        control(-1, Keys::None, session::quit, "QUIT").for_unauthenticated(),
         read(1, Keys::None, session::accept, "READONLY"),
         read(1, Keys::None, session::accept, "READWRITE"),
         control(1, Keys::None, session::reset, "RESET"),
@@ -262,7 +262,7 @@ impl Command {
         }
     }
 
-    const fn for_strangers(self) -> Command {
+    const fn for_unauthenticated(self) -> Command {
         Command {
             needs: Needs::Nothing,
             ..self
@@ -285,7 +285,8 @@ impl Command {
 }
 
 impl Keys {
-    /// As `COMMAND` gives them: the first, the last (counted from the end if negative), and the step.
+    /// As `COMMAND` gives them: the first, the last (counted from the end if negative), and the
+    /// step.
     pub fn positions(self) -> [i8; 3] {
         match self {
             Keys::None | Counted => [0, 0, 0],

@@ -18,7 +18,8 @@ pub enum Role {
     Admin,
 }
 
-/// SHA-256. A slow hash would let strangers stall the serving thread, so passwords must be long and random.
+/// SHA-256. A slow hash would let unauthenticated clients stall the serving thread, so passwords
+/// must be long and random.
 #[derive(Clone)]
 pub struct PasswordHash(pub [u8; 32]);
 

@@ -8,14 +8,15 @@ use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
 use scatterback_log::{Kind, Log, Superseded, Write};
 use scatterback_probes::{Mark, Mutant};
-use scatterback_protocol::{Seq, Slot, TenureId};
+use scatterback_protocol::{AssignmentId, Seq, Slot};
 use std::collections::BTreeMap;
 
 /// Work is counted in bytes copied. Finding an entry that is in no cache is like copying this many.
 pub const LOOKUP_WORK: usize = 2048;
 /// For a small step, such as running a command or touching what it has just written.
 pub const STEP_WORK: usize = 256;
-/// Some tens of milliseconds: one request may not keep the node from its lease, nor fill its memory.
+/// Some tens of milliseconds: one request may not keep the node from its lease, nor fill its
+/// memory.
 pub const REQUEST_WORK_MAX: usize = 64 << 20;
 /// So many writes are searched one by one, which spares most requests an index.
 const UNINDEXED_WRITES: usize = 8;
@@ -85,7 +86,8 @@ impl<'a, 'log> View<'a, 'log> {
         }
     }
 
-    /// The key's value, with this request's own writes applied. Holds the request if that is not final yet.
+    /// The key's value, with this request's own writes applied. Holds the request if that is not
+    /// final yet.
     pub fn get(&mut self, key: &'a [u8]) -> Outcome<Option<Value<'log>>> {
         self.charge(STEP_WORK)?;
         let value = match self
@@ -182,8 +184,8 @@ impl<'a, 'log> View<'a, 'log> {
         joined.into_bump_slice()
     }
 
-    /// Begins the key of an entry that is ours and not a client's. Its hash tag belongs to another slot
-    /// than the one that it is stored in, so no client can name it.
+    /// Begins the key of an entry that is ours and not a client's. Its hash tag belongs to another
+    /// slot than the one that it is stored in, so no client can name it.
     pub fn hidden_prefix(&self, purpose: u8) -> [u8; 4] {
         [
             b'{',
@@ -202,7 +204,8 @@ impl<'a, 'log> View<'a, 'log> {
         self.seed.wrapping_add(self.effects.work as u64)
     }
 
-    /// For an answer that one entry cannot give: holds the request until the slot is replayed (rule 13).
+    /// For an answer that one entry cannot give: holds the request until the slot is replayed (rule
+    /// 13).
     pub fn require_whole_slot(&self) -> Outcome {
         self.final_above
             .map_or(Ok(()), |_| Err(Stop::Held(self.slot, Cause::NotReady)))
@@ -232,8 +235,8 @@ impl<'a, 'log> View<'a, 'log> {
         ))
     }
 
-    pub fn tenure(&self) -> Option<TenureId> {
-        self.log.tenure(self.slot)
+    pub fn assignment(&self) -> Option<AssignmentId> {
+        self.log.assignment(self.slot)
     }
 
     pub fn is_past(&self, expires_at_ms: Option<u64>) -> bool {

@@ -2,11 +2,11 @@
 //!
 //! The log cannot tell: a key that was set and deleted again leaves no trace once its tombstone is
 //! cleaned. So writes to watched keys are counted here. The count covers only this process and this
-//! tenure of the slot, and a watch that outlives either fails.
+//! assignment of the slot, and a watch that outlives either fails.
 
 use scatterback_log::Write;
 use scatterback_probes::Mutant;
-use scatterback_protocol::{Slot, TenureId};
+use scatterback_protocol::{AssignmentId, Slot};
 use std::collections::BTreeMap;
 
 /// The keys that anybody watches.
@@ -29,7 +29,7 @@ pub struct Watched {
 
 struct Seen {
     writes: u64,
-    tenure: Option<TenureId>,
+    assignment: Option<AssignmentId>,
     existed: bool,
 }
 
@@ -45,7 +45,13 @@ impl Watches {
 }
 
 impl Watched {
-    pub fn add(&mut self, all: &mut Watches, key: &[u8], tenure: Option<TenureId>, existed: bool) {
+    pub fn add(
+        &mut self,
+        all: &mut Watches,
+        key: &[u8],
+        assignment: Option<AssignmentId>,
+        existed: bool,
+    ) {
         if !self.keys.contains_key(key) {
             let counts = all.0.entry(key.to_vec()).or_default();
             counts.watchers += 1;
@@ -53,7 +59,7 @@ impl Watched {
                 key.to_vec(),
                 Seen {
                     writes: counts.writes,
-                    tenure,
+                    assignment,
                     existed,
                 },
             );
@@ -85,21 +91,22 @@ impl Watched {
         self.keys.keys().map(|key| Slot::of(key))
     }
 
-    /// Each key, and whether it existed. The log expires keys by itself, uncounted, so the caller must
-    /// see that this has not changed.
+    /// Each key, and whether it existed. The log expires keys by itself, uncounted, so the caller
+    /// must see that this has not changed.
     pub fn keys(&self) -> impl Iterator<Item = (&[u8], bool)> {
         self.keys
             .iter()
             .map(|(key, seen)| (key.as_slice(), seen.existed))
     }
 
-    /// Whether nothing has been written to its keys, whose slot now has this tenure.
-    pub fn is_untouched(&self, all: &Watches, tenure: Option<TenureId>) -> bool {
+    /// Whether nothing has been written to its keys, whose slot now has this assignment.
+    pub fn is_untouched(&self, all: &Watches, assignment: Option<AssignmentId>) -> bool {
         let is_same = |(key, seen): (&Vec<u8>, &Seen)| {
-            let same_tenure = seen.tenure == tenure && tenure.is_some();
-            all.0[key].writes == seen.writes && (same_tenure || Mutant::WatchOutlivesTenure.is_on())
+            let same_assignment = seen.assignment == assignment && assignment.is_some();
+            all.0[key].writes == seen.writes
+                && (same_assignment || Mutant::WatchOutlivesAssignment.is_on())
         };
-        (!self.spoiled || Mutant::WatchOutlivesTenure.is_on()) && self.keys.iter().all(is_same)
+        (!self.spoiled || Mutant::WatchOutlivesAssignment.is_on()) && self.keys.iter().all(is_same)
     }
 
     pub fn footprint(&self) -> usize {

@@ -5,21 +5,21 @@ use crate::assignment::Assigner;
 use crate::balance::Balancer;
 use crate::cut_off::CutOff;
 use crate::detector::Detector;
+use crate::durable_marks::DurableMarks;
 use crate::ledger::Ledger;
-use crate::milestones::Milestones;
 use crate::recovery::{Decision, Recovery, View};
 use crate::state::{Change, LogRecord};
 use scatterback_probes::Mutant;
 use scatterback_protocol::admin::RecoveryReport;
 use scatterback_protocol::map::MapChange;
 use scatterback_protocol::message::{ToBackup, ToCoordinator, ToMaster, ToNode, encode};
-use scatterback_protocol::{Addr, LogId, TenureId, Time, Timing};
+use scatterback_protocol::{Addr, AssignmentId, LogId, Time, Timing};
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 const REPORTS_KEPT: usize = 32;
-/// A recovery asks every backup. When a whole cluster restarts, that is a million questions, which are
-/// put this many at a time so that the coordinator stays responsive.
+/// A recovery asks every backup. When a whole cluster restarts, that is a million questions, which
+/// are put this many at a time so that the coordinator stays responsive.
 const SEALS_AWAITED_MAX: usize = 16_384;
 
 pub struct Active {
@@ -30,7 +30,7 @@ pub struct Active {
     pub cut_off: CutOff,
     pub assigner: Assigner,
     pub balancer: Balancer,
-    pub milestones: Milestones,
+    pub durable_marks: DurableMarks,
     /// One for each dead log that some slot needs.
     pub recoveries: BTreeMap<LogId, Recovery>,
     /// Such logs whose recoveries have not begun.
@@ -38,7 +38,7 @@ pub struct Active {
     pub reports: VecDeque<RecoveryReport>,
     pub recoveries_ended: u64,
     /// Each change of the map goes to every node, so those that can wait are gathered.
-    pub sources_to_drop: BTreeSet<(LogId, TenureId)>,
+    pub sources_to_drop: BTreeSet<(LogId, AssignmentId)>,
     /// Encoding it for each of a thousand nodes takes so long that a standby would take over.
     whole_map: OnceCell<ToNode>,
 }
@@ -53,7 +53,7 @@ impl Active {
             cut_off: CutOff::default(),
             assigner: Assigner::default(),
             balancer: Balancer::default(),
-            milestones: Milestones::default(),
+            durable_marks: DurableMarks::default(),
             recoveries: BTreeMap::new(),
             queued: VecDeque::new(),
             reports: VecDeque::new(),
@@ -77,25 +77,29 @@ impl Active {
             ToCoordinator::WantMap { have } if have < state.map.version => {
                 turn.out.send(from, self.whole_map())
             }
-            ToCoordinator::Pong { node, life, .. } => {
-                self.detector.ponged(node, life.map(|life| *life), turn)
-            }
+            ToCoordinator::Pong {
+                node, incarnation, ..
+            } => self
+                .detector
+                .ponged(node, incarnation.map(|incarnation| *incarnation), turn),
             ToCoordinator::Leave { log } => self.let_leave(log),
             ToCoordinator::Loads {
                 log,
                 slots,
                 reached,
             } => self.plan_moves(log, &slots, &reached, turn),
-            ToCoordinator::CannotReplay { log, tenure } => self.hand_on(log, tenure, turn),
+            ToCoordinator::CannotReplay { log, assignment } => self.hand_on(log, assignment, turn),
             ToCoordinator::Suspect { log } => self.detector.suspect(log, state, turn),
-            ToCoordinator::RaiseFloor {
+            ToCoordinator::RaiseMinOpenSegment {
                 log,
-                floor,
+                min_open_segment,
                 read_only,
-            } => self.raise_floor(from, log, floor, read_only, turn),
-            ToCoordinator::Reached { log, milestone } => self.milestones.heard(log, milestone),
-            ToCoordinator::DropSources { log, tenure } => {
-                self.sources_to_drop.insert((log, tenure));
+            } => self.raise_min_open_segment(from, log, min_open_segment, read_only, turn),
+            ToCoordinator::Reached { log, durable_mark } => {
+                self.durable_marks.heard(log, durable_mark)
+            }
+            ToCoordinator::DropSources { log, assignment } => {
+                self.sources_to_drop.insert((log, assignment));
             }
             ToCoordinator::Inventory(inventory) if state.is_retired(inventory.log) => {
                 turn.out
@@ -149,15 +153,15 @@ impl Active {
             {
                 self.declare_cut_off_masters(turn);
                 self.drop_sources();
-                self.note_cramped();
-                self.advance_horizon();
+                self.note_disk_low();
+                self.advance_expiry_watermark();
                 self.ask_donors(turn);
             }
             if turn
                 .ticks
                 .is_multiple_of(turn.config.ticks_in(Timing::heartbeat))
             {
-                self.milestones.record_all(&mut self.ledger);
+                self.durable_marks.record_all(&mut self.ledger);
             }
         }
         for log in self.detector.verdicts(&self.ledger.committed, turn) {
@@ -191,11 +195,11 @@ impl Active {
                     if let Some(master) = state
                         .map
                         .alive(record.node, log)
-                        .filter(|_| record.has_floor())
+                        .filter(|_| record.has_min_open_segment())
                     {
-                        let raised = ToMaster::FloorRaised {
+                        let raised = ToMaster::MinOpenSegmentRaised {
                             log,
-                            floor: record.floor,
+                            min_open_segment: record.min_open_segment,
                             counter: state.counter,
                         };
                         turn.out.send(master.profile.peer_addr, raised);
@@ -220,7 +224,7 @@ impl Active {
                             .drain(..self.reports.len().saturating_sub(REPORTS_KEPT));
                     }
                 }
-                Change::Found { .. } | Change::Milestone(..) => {}
+                Change::Found { .. } | Change::DurableMark(..) => {}
             }
         }
         if !map_changes.is_empty() {
@@ -307,10 +311,16 @@ impl Active {
     fn follow_dead_logs(&mut self, turn: &mut Turn) {
         let state = &self.ledger.committed;
         let mut needed = BTreeSet::new();
-        for tenure in state.map.tenures() {
-            needed.extend(state.map.owner(tenure).is_none().then_some(tenure.log));
+        for assignment in state.map.assignments() {
             needed.extend(
-                tenure
+                state
+                    .map
+                    .owner(assignment)
+                    .is_none()
+                    .then_some(assignment.log),
+            );
+            needed.extend(
+                assignment
                     .sources
                     .iter()
                     .map(|source| source.log)
@@ -328,7 +338,7 @@ impl Active {
                 unneeded.extend(self.ledger.draft.logs.contains_key(&log).then_some(log));
             } else if let Some(recovery) = self.recoveries.get_mut(&log) {
                 recovery.follow_map(view, turn);
-            } else if record.has_floor() {
+            } else if record.has_min_open_segment() {
                 self.queued.push_back(log);
             }
         }

@@ -1,15 +1,16 @@
-//! New owners for *orphans*, the tenures whose master is dead, and for those that their owner cannot replay.
+//! New owners for *orphans*, the assignments whose master is dead, and for those that their owner
+//! cannot replay.
 //!
-//! Either way the old owner's log becomes one more source of the new tenures.
+//! Either way the old owner's log becomes one more source of the new assignments.
 
 use crate::Turn;
 use crate::active::Active;
 use crate::partition::{self, Candidate};
 use crate::state::{Change, State};
 use scatterback_probes::{Mark, Mutant};
-use scatterback_protocol::map::{Duty, MapChange, Member, Source, Tenure};
+use scatterback_protocol::map::{Assignment, Duty, MapChange, Member, Source};
 use scatterback_protocol::segment::Size;
-use scatterback_protocol::{LogId, NodeId, Slot, SlotRange, TenureId, Time};
+use scatterback_protocol::{AssignmentId, LogId, NodeId, Slot, SlotRange, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
@@ -17,7 +18,7 @@ use std::ops::Range;
 const HEARTBEATS_OF_OUTAGE: u32 = 6;
 const ORPHANED_LOGS_PER_TURN_MAX: usize = 16;
 /// Each handing on adds one, so slots cannot go round for ever.
-const LENDERS_MAX: usize = 6;
+const MIGRATION_SOURCES_MAX: usize = 6;
 /// About what an entry takes in an index, which the sizes in a digest leave out.
 const INDEX_BYTES_PER_ENTRY: u64 = 12;
 
@@ -25,18 +26,18 @@ const INDEX_BYTES_PER_ENTRY: u64 = 12;
 pub struct Assigner {
     /// The dead logs that have orphans, and since when.
     orphaned: BTreeMap<LogId, Time>,
-    /// Most of the cluster went down together, and is probably starting again. Its slots must not all
-    /// land on the first few nodes to return, so each node waits for its own.
+    /// Most of the cluster went down together, and is probably starting again. Its slots must not
+    /// all land on the first few nodes to return, so each node waits for its own.
     outage_until: Option<Time>,
     last_join: Time,
     /// Memory that recovery masters have been asked for, and may not have counted yet.
-    promised: BTreeMap<TenureId, (NodeId, u64)>,
+    promised: BTreeMap<AssignmentId, (NodeId, u64)>,
 }
 
-/// Some tenures of one log, cut up among new owners.
+/// Some assignments of one log, cut up among new owners.
 struct Division {
-    old: Vec<Tenure>,
-    /// Each of their slots, with its tenure's place in `old`.
+    old: Vec<Assignment>,
+    /// Each of their slots, with its assignment's place in `old`.
     slots: Vec<(usize, Slot)>,
     sizes: Vec<Size>,
     /// Ranges of `slots`, and who gets them.
@@ -47,9 +48,9 @@ impl Assigner {
     pub fn follow_map(&mut self, draft: &State, turn: &Turn) {
         let logs: BTreeSet<LogId> = draft
             .map
-            .tenures()
-            .filter(|tenure| draft.map.owner(tenure).is_none())
-            .map(|tenure| tenure.log)
+            .assignments()
+            .filter(|assignment| draft.map.owner(assignment).is_none())
+            .map(|assignment| assignment.log)
             .collect();
         self.orphaned = logs
             .into_iter()
@@ -76,8 +77,8 @@ impl Assigner {
         }
     }
 
-    pub fn release(&mut self, tenure: TenureId) {
-        self.promised.remove(&tenure);
+    pub fn release(&mut self, assignment: AssignmentId) {
+        self.promised.remove(&assignment);
     }
 }
 
@@ -110,8 +111,8 @@ impl Active {
         }
         let is_outage = self.is_outage(turn);
         for (log, since) in self.assigner.orphaned.clone() {
-            // The sizes come with the log's end. Without it the slots still need an owner, to say why
-            // they are unavailable.
+            // The sizes come with the log's end. Without it the slots still need an owner, to say
+            // why they are unavailable.
             let knows_sizes = self
                 .recoveries
                 .get(&log)
@@ -134,29 +135,32 @@ impl Active {
                     .ledger
                     .draft
                     .map
-                    .tenures()
-                    .filter(|tenure| tenure.log == log);
+                    .assignments()
+                    .filter(|assignment| assignment.log == log);
                 self.assign(self.divide(orphans.cloned().collect(), candidates));
                 self.assigner.orphaned.remove(&log);
             }
         }
     }
 
-    /// An owner is out of memory, or cannot reach its lender. Others take over, and it lends them what it
-    /// has.
-    pub fn hand_on(&mut self, log: LogId, tenure: TenureId, turn: &mut Turn) {
+    /// An owner is out of memory, or cannot reach its migration source. Others take over, and it
+    /// migrates them what it has.
+    pub fn hand_on(&mut self, log: LogId, assignment: AssignmentId, turn: &mut Turn) {
         let draft = &self.ledger.draft;
-        if draft.live_log(log).is_none_or(|record| !record.has_floor()) {
+        if draft
+            .live_log(log)
+            .is_none_or(|record| !record.has_min_open_segment())
+        {
             return;
         }
-        let Some(tenure) = draft
+        let Some(assignment) = draft
             .map
-            .tenures()
-            .find(|it| (it.log, it.id) == (log, tenure))
+            .assignments()
+            .find(|it| (it.log, it.id) == (log, assignment))
         else {
             return;
         };
-        let (lenders, dead): (Vec<&Source>, Vec<_>) = tenure
+        let (migration_sources, dead): (Vec<&Source>, Vec<_>) = assignment
             .sources
             .iter()
             .partition(|source| draft.live_log(source.log).is_some());
@@ -165,13 +169,18 @@ impl Active {
                 .get(&source.log)
                 .is_some_and(|it| it.has_digest())
         };
-        if tenure.sources.is_empty() || lenders.len() >= LENDERS_MAX || !dead.iter().all(has_digest)
+        if assignment.sources.is_empty()
+            || migration_sources.len() >= MIGRATION_SOURCES_MAX
+            || !dead.iter().all(has_digest)
         {
             return;
         }
         let is_fit = |member: &&Member| {
             member.log != log
-                && tenure.sources.iter().all(|source| source.log != member.log)
+                && assignment
+                    .sources
+                    .iter()
+                    .all(|source| source.log != member.log)
                 && member.duty == Duty::Full
                 && self.is_available(member)
                 && self
@@ -180,8 +189,8 @@ impl Active {
                     .is_some_and(|health| health.takes_writes)
         };
         let mut candidates = self.with_free_bytes(draft.map.up().filter(is_fit).collect(), turn);
-        if !lenders.is_empty() {
-            // What the lenders have is not known, but a move is small.
+        if !migration_sources.is_empty() {
+            // What the migration sources have is not known, but a move is small.
             candidates = Vec::from_iter(
                 candidates
                     .into_iter()
@@ -191,9 +200,9 @@ impl Active {
         if candidates.is_empty() {
             return;
         }
-        let division = self.divide(vec![tenure.clone()], candidates.clone());
+        let division = self.divide(vec![assignment.clone()], candidates.clone());
         if division.fits(&candidates) {
-            tracing::warn!(%log, slots = %tenure.slots, "an owner cannot replay its slots; handing them on");
+            tracing::warn!(%log, slots = %assignment.slots, "an owner cannot replay its slots; handing them on");
             self.assign(division);
         }
     }
@@ -227,7 +236,8 @@ impl Active {
             .is_some_and(|until| turn.now < until)
     }
 
-    /// Who may inherit this log's slots. In an outage, that is only the same node in its next life.
+    /// Who may inherit this log's slots. In an outage, that is only the same node in its next
+    /// incarnation.
     fn candidates(&self, log: LogId, is_outage: bool, turn: &mut Turn) -> Vec<Candidate> {
         let draft = &self.ledger.draft;
         let dead = &draft.map.members[&draft.logs[&log].node];
@@ -236,16 +246,16 @@ impl Active {
             .up()
             .filter(|member| self.is_available(member) && (!is_outage || member.id == dead.id))
             .collect();
-        // A master that is lending these slots still has them under their old tenure.
+        // A master that is migrating these slots still has them under their old assignment.
         let sources = || {
             draft
                 .map
-                .tenures()
-                .filter(|tenure| tenure.log == log)
-                .flat_map(|tenure| &tenure.sources)
+                .assignments()
+                .filter(|assignment| assignment.log == log)
+                .flat_map(|assignment| &assignment.sources)
         };
-        let lenders: BTreeSet<LogId> = sources().map(|source| source.log).collect();
-        fit.retain(|member| !lenders.contains(&member.log));
+        let migration_sources: BTreeSet<LogId> = sources().map(|source| source.log).collect();
+        fit.retain(|member| !migration_sources.contains(&member.log));
         // The dead node's neighbours may be just as dead, and not be missed yet.
         let is_doubtful = |member: &&Member| {
             member.profile.machine == dead.profile.machine && !dead.up
@@ -258,7 +268,7 @@ impl Active {
         self.with_free_bytes(fit, turn)
     }
 
-    /// It answers, and the store knows of its present life.
+    /// It answers, and the store knows of its present incarnation.
     pub fn is_available(&self, member: &Member) -> bool {
         self.detector.is_responsive(member.id)
             && self.ledger.committed.live_log(member.log).is_some()
@@ -285,9 +295,10 @@ impl Active {
         members.into_iter().map(candidate).collect()
     }
 
-    fn divide(&self, old: Vec<Tenure>, candidates: Vec<Candidate>) -> Division {
-        let slots_of =
-            |(place, tenure): (usize, &Tenure)| tenure.slots.iter().map(move |slot| (place, slot));
+    fn divide(&self, old: Vec<Assignment>, candidates: Vec<Candidate>) -> Division {
+        let slots_of = |(place, assignment): (usize, &Assignment)| {
+            assignment.slots.iter().map(move |slot| (place, slot))
+        };
         let slots: Vec<_> = old.iter().enumerate().flat_map(slots_of).collect();
         let sizes: Vec<Size> = slots
             .iter()
@@ -301,7 +312,8 @@ impl Active {
         }
     }
 
-    /// Each share becomes a batch, with one tenure for each of the old ones that it has slots from.
+    /// Each share becomes a slot epoch, with one assignment for each of the old ones that it has
+    /// slots from.
     fn assign(
         &mut self,
         Division {
@@ -312,15 +324,16 @@ impl Active {
         }: Division,
     ) {
         old.iter()
-            .for_each(|tenure| self.assigner.release(tenure.id));
+            .for_each(|assignment| self.assigner.release(assignment.id));
         for (run, node) in shares {
-            let batch = self.ledger.draft.last_tenure.next();
+            let epoch = self.ledger.draft.last_assignment.next();
             let log = self.ledger.draft.map.members[&node].log;
             let mut sizes = sizes[run.clone()].iter();
             for stretch in slots[run].chunk_by(|(one, _), (other, _)| one == other) {
                 let ((place, first), (_, last)) = (stretch[0], stretch[stretch.len() - 1]);
-                // Rule 12: a new tenure, whose entries cannot be mistaken for those of an earlier one.
-                let id = self.ledger.draft.last_tenure.next();
+                // Rule 12: a new assignment, whose entries cannot be mistaken for those of an
+                // earlier one.
+                let id = self.ledger.draft.last_assignment.next();
                 let sources = self.sources_after(&old[place]);
                 let bytes = sizes
                     .by_ref()
@@ -330,22 +343,24 @@ impl Active {
                 if !sources.is_empty() {
                     self.assigner.promised.insert(id, (node, bytes));
                 }
-                let tenure = Tenure {
+                let assignment = Assignment {
                     id,
-                    batch,
+                    epoch,
                     slots: SlotRange { first, last },
                     node,
                     log,
                     sources,
                 };
-                self.ledger.propose(Change::Map(MapChange::Tenure(tenure)));
+                self.ledger
+                    .propose(Change::Map(MapChange::Assignment(assignment)));
             }
         }
     }
 
-    /// The sources of a tenure that follows this one, oldest first. A log without a floor saved nothing.
-    fn sources_after(&self, old: &Tenure) -> Vec<Source> {
-        let has_entries = self.ledger.draft.logs[&old.log].has_floor();
+    /// The sources of an assignment that follows this one, oldest first. A log without a min open
+    /// segment saved nothing.
+    fn sources_after(&self, old: &Assignment) -> Vec<Source> {
+        let has_entries = self.ledger.draft.logs[&old.log].has_min_open_segment();
         let inherited = old
             .sources
             .iter()
@@ -354,18 +369,18 @@ impl Active {
         inherited
             .chain(has_entries.then_some(Source {
                 log: old.log,
-                batch: old.batch,
+                epoch: old.epoch,
             }))
             .collect()
     }
 
     /// A log and its sources mostly hold the same keys, so the largest of them is the best guess.
-    fn size_of(&self, tenure: &Tenure, slot: Slot) -> Size {
-        let logs = tenure
+    fn size_of(&self, assignment: &Assignment, slot: Slot) -> Size {
+        let logs = assignment
             .sources
             .iter()
             .map(|source| source.log)
-            .chain([tenure.log]);
+            .chain([assignment.log]);
         logs.filter_map(|log| self.recoveries.get(&log)?.size_of(slot))
             .max_by_key(|size| size.bytes)
             .unwrap_or_default()

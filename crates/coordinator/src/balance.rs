@@ -1,9 +1,10 @@
-//! Deciding which slots should move: off nodes that are leaving, back to those that return, and from full or
-//! busy nodes to others.
+//! Deciding which slots should move: off nodes that are leaving, back to those that return, and
+//! from full or busy nodes to others.
 //!
-//! The coordinator knows only each node's totals. It picks a *donor* by those, asks it for the load of each
-//! slot and whom it reaches, and decides when the answer comes. A node takes one move at a time, and a move
-//! lasts until its entries have three new copies, so the disks' lowest priority sets the pace.
+//! The coordinator knows only each node's totals. It picks a *donor* by those, asks it for the load
+//! of each slot and whom it reaches, and decides when the answer comes. A node takes one move at a
+//! time, and a move lasts until its entries have three new copies, so the disks' lowest priority
+//! sets the pace.
 
 use crate::Turn;
 use crate::active::Active;
@@ -12,7 +13,7 @@ use crate::selection::{Holdings, SLOT_WEIGHT};
 use crate::shares::{MOVE_BYTES_MAX, MOVES_PER_LEAVER_MAX, Reason, Share, Survey};
 use crate::state::Change;
 use scatterback_probes::Mark;
-use scatterback_protocol::map::{Duty, MapChange, Source, Tenure};
+use scatterback_protocol::map::{Assignment, Duty, MapChange, Source};
 use scatterback_protocol::message::{SlotLoad, ToNode};
 use scatterback_protocol::{COPIES, LogId, NodeId, SlotRange, Time};
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,7 +24,8 @@ const MOVES_MAX: usize = 16;
 #[derive(Default)]
 pub struct Balancer {
     pub homes: Homes,
-    /// A node's figures count only once it has seen this version of the map, in which its last move ended.
+    /// A node's figures count only once it has seen this version of the map, in which its last move
+    /// ended.
     stale_before: BTreeMap<NodeId, u64>,
     /// A donor that was asked, or had nothing to give, is left alone until then.
     resting: BTreeMap<NodeId, Time>,
@@ -78,13 +80,13 @@ impl Active {
             .filter(|share| survey.reason(share).is_some())
             .collect();
         donors.sort_by(|one, other| other.excess().total_cmp(&one.excess()));
-        let takers = survey
+        let targets = survey
             .shares
             .iter()
             .filter(|share| share.can_take && share.excess() < 0.0)
             .count();
-        donors.truncate(takers.clamp(1, MOVES_MAX));
-        // All are told of the same takers, so there must be enough for the last that answers.
+        donors.truncate(targets.clamp(1, MOVES_MAX));
+        // All are told of the same targets, so there must be enough for the last that answers.
         let leavers = donors.iter().filter(|donor| donor.is_leaving).count();
         let count = MOVES_MAX.max(leavers * MOVES_PER_LEAVER_MAX);
         for donor in donors {
@@ -92,18 +94,18 @@ impl Active {
                 .resting
                 .insert(donor.node, turn.now + turn.config.timing.heartbeat());
             let members = &self.ledger.draft.map.members;
-            let takers = survey.likely_takers(donor, count).into_iter();
-            let takers = takers
+            let targets = survey.likely_targets(donor, count).into_iter();
+            let targets = targets
                 .map(|node| (members[&node].log, members[&node].profile.peer_addr))
                 .collect();
             turn.out.send(
                 members[&donor.node].profile.peer_addr,
-                ToNode::WantLoads { takers },
+                ToNode::WantLoads { targets },
             );
         }
     }
 
-    /// A donor has answered. One whose log has no floor yet cannot be a source.
+    /// A donor has answered. One whose log has no min open segment yet cannot be a source.
     pub fn plan_moves(
         &mut self,
         log: LogId,
@@ -115,18 +117,18 @@ impl Active {
             .ledger
             .draft
             .live_log(log)
-            .filter(|record| record.has_floor())
+            .filter(|record| record.has_min_open_segment())
             .map(|record| record.node)
         else {
             return;
         };
         // The donor's figures are those of before these moves, so only a leaver can go round again.
-        while let Some(survey) = self.survey(turn, |taker| reached.contains(&taker))
+        while let Some(survey) = self.survey(turn, |target| reached.contains(&target))
             && let Some(donor) = survey.shares.iter().find(|share| share.node == node)
             && let Some(reason) = survey.reason(donor)
         {
-            // Heat goes before memory. Busy slots take their memory along, and while they stay they may grow faster
-            // than cold ones can be moved out of their way.
+            // Heat goes before memory. Busy slots take their memory along, and while they stay they
+            // may grow faster than cold ones can be moved out of their way.
             let is_hot =
                 matches!(reason, Reason::Memory | Reason::Requests) && survey.is_too_busy(donor);
             if is_hot && self.spread_requests(donor, log, loads, &survey, turn) {
@@ -137,18 +139,18 @@ impl Active {
                 Reason::Requests => return,
                 Reason::Leaving | Reason::Memory => {}
             }
-            let takers = survey
+            let targets = survey
                 .shares
                 .iter()
                 .filter(|share| share.can_take && share.node != node);
-            let Some(taker) = takers.min_by(|one, other| one.excess().total_cmp(&other.excess()))
+            let Some(target) = targets.min_by(|one, other| one.excess().total_cmp(&other.excess()))
             else {
                 return;
             };
             // Guests go first: they will move again anyway, and leave no scar.
             let edges = |free: Vec<SlotRange>| {
-                Holdings::new(&self.ledger.draft.map, &free, loads, taker.node)
-                    .edges(survey.quota(donor, taker))
+                Holdings::new(&self.ledger.draft.map, &free, loads, target.node)
+                    .edges(survey.quota(donor, target))
             };
             let mut ranges = edges(self.guests(log, |_| true));
             if ranges.is_empty() {
@@ -158,7 +160,7 @@ impl Active {
                 return;
             }
             self.balancer.resting.remove(&node);
-            self.start_move(log, &ranges, taker.node);
+            self.start_move(log, &ranges, target.node);
         }
         // Another donor may have been quicker, which says nothing against this one.
         self.balancer.resting.remove(&node);
@@ -201,12 +203,12 @@ impl Active {
         survey: &Survey,
         turn: &Turn,
     ) -> bool {
-        let is_taker =
+        let is_target =
             |share: &&Share| share.can_take && share.knows_requests && share.node != donor.node;
-        let mut takers: Vec<_> = survey.shares.iter().filter(is_taker).collect();
-        takers.sort_by(|one, other| one.requests.total_cmp(&other.requests));
+        let mut targets: Vec<_> = survey.shares.iter().filter(is_target).collect();
+        targets.sort_by(|one, other| one.requests.total_cmp(&other.requests));
         let (mut left, hot) = (donor.requests, survey.hot_slot());
-        for taker in takers.into_iter().take(MOVES_MAX) {
+        for target in targets.into_iter().take(MOVES_MAX) {
             if left <= survey.mean_requests + f64::from(hot) {
                 break;
             }
@@ -214,15 +216,16 @@ impl Active {
                 &self.ledger.draft.map,
                 &self.free_slots(log),
                 loads,
-                taker.node,
+                target.node,
             );
             let hottest = |most: f64| {
-                holdings.hottest(most as u32, hot / 2, taker.room().min(MOVE_BYTES_MAX))
+                holdings.hottest(most as u32, hot / 2, target.room().min(MOVE_BYTES_MAX))
             };
-            // Up to the mean. Failing that, one slot that is hotter still, if that brings the two closer.
-            let half_way = (left - taker.requests) / 2.0;
+            // Up to the mean. Failing that, one slot that is hotter still, if that brings the two
+            // closer.
+            let half_way = (left - target.requests) / 2.0;
             let mut slots =
-                hottest(half_way.min(survey.mean_requests + f64::from(hot) - taker.requests));
+                hottest(half_way.min(survey.mean_requests + f64::from(hot) - target.requests));
             if slots.is_empty() {
                 slots.extend(hottest(half_way).into_iter().take(1));
             }
@@ -231,7 +234,8 @@ impl Active {
                     .iter()
                     .map(|load| f64::from(load.requests_per_second))
                     .sum::<f64>();
-                self.balancer.requests_shift([donor.node, taker.node], turn);
+                self.balancer
+                    .requests_shift([donor.node, target.node], turn);
                 let ranges: Vec<_> = slots
                     .iter()
                     .map(|it| SlotRange {
@@ -239,31 +243,31 @@ impl Active {
                         last: it.slot,
                     })
                     .collect();
-                self.start_move(log, &ranges, taker.node);
+                self.start_move(log, &ranges, target.node);
             }
         }
         left < donor.requests
     }
 
-    fn free_tenures(&self, donor: LogId) -> impl Iterator<Item = &Tenure> {
+    fn free_assignments(&self, donor: LogId) -> impl Iterator<Item = &Assignment> {
         self.ledger
             .draft
             .map
-            .tenures()
-            .filter(move |tenure| tenure.log == donor && tenure.sources.is_empty())
+            .assignments()
+            .filter(move |assignment| assignment.log == donor && assignment.sources.is_empty())
     }
 
     fn free_slots(&self, donor: LogId) -> Vec<SlotRange> {
-        self.free_tenures(donor)
-            .map(|tenure| tenure.slots)
+        self.free_assignments(donor)
+            .map(|assignment| assignment.slots)
             .collect()
     }
 
     /// Those of the free slots that belong to other nodes.
     fn guests(&self, donor: LogId, is_wanted: impl Fn(NodeId) -> bool) -> Vec<SlotRange> {
         let guests = self
-            .free_tenures(donor)
-            .flat_map(|tenure| self.balancer.homes.guests(tenure));
+            .free_assignments(donor)
+            .flat_map(|assignment| self.balancer.homes.guests(assignment));
         guests
             .filter_map(|(slots, home)| is_wanted(home).then_some(slots))
             .collect()
@@ -271,34 +275,37 @@ impl Active {
 
     fn start_move(&mut self, from: LogId, ranges: &[SlotRange], node: NodeId) {
         Mark::SlotsMoved.hit();
-        let batch = self.ledger.draft.last_tenure.next();
+        let epoch = self.ledger.draft.last_assignment.next();
         for range in ranges {
             let map = &self.ledger.draft.map;
             let log = map.members[&node].log;
-            let overlapping = map.tenures().filter(|tenure| tenure.slots.overlaps(*range));
+            let overlapping = map
+                .assignments()
+                .filter(|assignment| assignment.slots.overlaps(*range));
             for old in overlapping.cloned().collect::<Vec<_>>() {
                 let (first, last) = (
                     old.slots.first.max(range.first),
                     old.slots.last.min(range.last),
                 );
                 let (id, slots) = (
-                    self.ledger.draft.last_tenure.next(),
+                    self.ledger.draft.last_assignment.next(),
                     SlotRange { first, last },
                 );
                 tracing::debug!(%slots, %from, to = %log, "moving");
                 let sources = vec![Source {
                     log: from,
-                    batch: old.batch,
+                    epoch: old.epoch,
                 }];
-                let tenure = Tenure {
+                let assignment = Assignment {
                     id,
-                    batch,
+                    epoch,
                     slots,
                     node,
                     log,
                     sources,
                 };
-                self.ledger.propose(Change::Map(MapChange::Tenure(tenure)));
+                self.ledger
+                    .propose(Change::Map(MapChange::Assignment(assignment)));
             }
         }
     }
@@ -311,13 +318,12 @@ impl Active {
         }
         // Each move is in the set twice, once under either log.
         let (mut slots, mut moves) = (BTreeMap::<LogId, usize>::new(), BTreeSet::new());
-        for tenure in map.tenures() {
-            *slots.entry(tenure.log).or_default() += tenure.slots.count();
+        for assignment in map.assignments() {
+            *slots.entry(assignment.log).or_default() += assignment.slots.count();
             moves.extend(
-                tenure
-                    .sources
-                    .iter()
-                    .flat_map(|source| [(tenure.log, source.log), (source.log, tenure.log)]),
+                assignment.sources.iter().flat_map(|source| {
+                    [(assignment.log, source.log), (source.log, assignment.log)]
+                }),
             );
         }
         let any_starts_full = map
@@ -401,8 +407,8 @@ impl Active {
         })
     }
 
-    /// Other moves wait for these, so it leaves out whatever could take long: a home that cannot take its
-    /// slots now, a host that cannot give them, and all of them while a recovery is stuck.
+    /// Other moves wait for these, so it leaves out whatever could take long: a home that cannot
+    /// take its slots now, a host that cannot give them, and all of them while a recovery is stuck.
     fn hosts(&self, shares: &[Share]) -> BTreeMap<NodeId, BTreeSet<NodeId>> {
         let takes_writes = |node: &NodeId| {
             self.detector
@@ -416,15 +422,16 @@ impl Active {
             .filter(takes_writes)
             .collect();
         let mut hosts = BTreeMap::<_, BTreeSet<_>>::new();
-        let may_give = |tenure: &&Tenure| self.recoveries.is_empty() && takes_writes(&tenure.node);
-        for tenure in self.ledger.draft.map.tenures().filter(may_give) {
+        let may_give =
+            |assignment: &&Assignment| self.recoveries.is_empty() && takes_writes(&assignment.node);
+        for assignment in self.ledger.draft.map.assignments().filter(may_give) {
             for (_, home) in self
                 .balancer
                 .homes
-                .guests(tenure)
+                .guests(assignment)
                 .filter(|(_, home)| open.contains(home))
             {
-                hosts.entry(home).or_default().insert(tenure.node);
+                hosts.entry(home).or_default().insert(assignment.node);
             }
         }
         hosts

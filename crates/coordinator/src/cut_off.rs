@@ -1,22 +1,23 @@
 //! Masters that answer the coordinator, but reach too few backups.
 //!
-//! Such a master takes no writes, and with no backups serves nothing at all, yet the [detector](crate::detector)
-//! finds it alive. So it is declared dead here, once it has said for a while that it is cut off and most others
-//! have said that they are not. Without that majority the fault is the network's, and an heir would fare no better.
+//! Such a master takes no writes, and with no backups serves nothing at all, yet the
+//! [detector](crate::detector) finds it alive. So it is declared dead here, once it has said for a
+//! while that it is cut off and most others have said that they are not. Without that majority the
+//! fault is the network's, and a recovery master would fare no better.
 
 use crate::active::Active;
 use crate::{Ticks, Turn};
 use scatterback_protocol::{LogId, NodeId, Timing};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// Long enough to try many heads, and to give shunned backups another chance.
+/// Long enough to try many heads, and to give penalized backups another chance.
 const HEARTBEATS_CUT_OFF: Ticks = 3;
 
 #[derive(Default)]
 pub struct CutOff {
     since: BTreeMap<LogId, Ticks>,
-    /// Nodes that were declared dead for it, and have not reached enough backups since. They rejoin at once, and
-    /// would otherwise inherit their own slots.
+    /// Nodes that were declared dead for it, and have not reached enough backups since. They rejoin
+    /// at once, and would otherwise inherit their own slots.
     declared: BTreeSet<NodeId>,
 }
 

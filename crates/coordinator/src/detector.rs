@@ -1,8 +1,9 @@
 //! Finding out who is dead.
 //!
-//! A silent node is declared dead only when three things agree: another node has reported it, it does
-//! not answer the coordinator, and some *witnesses* do. So neither one bad link nor a coordinator that
-//! is itself cut off can kill anyone. A wrong verdict is safe, but costs a recovery.
+//! A silent node is declared dead only when three things agree: another node has reported it, it
+//! does not answer the coordinator, and some *witnesses* do. So neither one bad link nor a
+//! coordinator that is itself cut off can kill anyone. A wrong verdict is safe, but costs a
+//! recovery.
 
 use crate::growth::Reserve;
 use crate::state::State;
@@ -17,15 +18,15 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// Nodes that are pinged along with a suspect, to show that the coordinator itself is heard.
 const WITNESSES: usize = 5;
-/// Nodes that are asked to knock on one that only the coordinator misses.
+/// Nodes that are asked to probe on one that only the coordinator misses.
 const SECOND_OPINIONS: usize = 2;
-/// When more machines than this fall silent together, and more than an eighth of all nodes, overload
-/// or the network is the likelier cause.
+/// When more machines than this fall silent together, and more than an eighth of all nodes,
+/// overload or the network is the likelier cause.
 const WAVE_MACHINES: usize = 4;
 /// How long a verdict then waits, and how long one waits that few witnesses support.
 const HEARTBEATS_OF_DOUBT: Ticks = 3;
-/// When this many nodes have lately been slow to answer, the suspect may be just the slowest of them.
-/// It then gets so many times as long as they took.
+/// When this many nodes have lately been slow to answer, the suspect may be just the slowest of
+/// them. It then gets so many times as long as they took.
 const SLOW_NODES: usize = 3;
 const SLOW_ALLOWANCE: Ticks = 4;
 
@@ -38,7 +39,8 @@ pub struct Detector {
     answers: u64,
     /// For the nodes whose answers have lately taken over a tick: how long at most, and when.
     slow_answers: BTreeMap<NodeId, (Ticks, Ticks)>,
-    /// Each ping tells its node how far it may grow. None while some node's figures are still to come.
+    /// Each ping tells its node how far it may grow. None while some node's figures are still to
+    /// come.
     reserve: Option<Reserve>,
     /// And whether the store answers.
     pub can_record: bool,
@@ -83,7 +85,7 @@ impl Detector {
         self.contacts.get(&node)?.health
     }
 
-    /// It has answered in this life, and there is no reason to doubt it.
+    /// It has answered in this incarnation, and there is no reason to doubt it.
     pub fn is_responsive(&self, node: NodeId) -> bool {
         self.health(node).is_some() && !self.is_in_doubt(node)
     }
@@ -117,8 +119,9 @@ impl Detector {
         }
     }
 
-    pub fn ponged(&mut self, node: NodeId, life: Option<(LogId, Health)>, turn: &Turn) {
-        let is_its_answer = |contact: &&mut Contact| life.is_none_or(|(log, _)| log == contact.log);
+    pub fn ponged(&mut self, node: NodeId, incarnation: Option<(LogId, Health)>, turn: &Turn) {
+        let is_its_answer =
+            |contact: &&mut Contact| incarnation.is_none_or(|(log, _)| log == contact.log);
         let Some(contact) = self.contacts.get_mut(&node).filter(is_its_answer) else {
             return;
         };
@@ -133,7 +136,7 @@ impl Detector {
         }
         (contact.asked, contact.is_overdue, contact.last_answer) = (None, false, self.answers);
         (contact.health, contact.is_between_lives) =
-            (life.map(|(_, health)| health), life.is_none());
+            (incarnation.map(|(_, health)| health), incarnation.is_none());
         if self.probes.remove(&node).is_some() {
             Mark::SuspectWasAlive.hit();
         }
@@ -164,7 +167,8 @@ impl Detector {
         }
     }
 
-    /// The heartbeat, spread evenly over the ticks. It catches a master that died with its head's backups.
+    /// The heartbeat, spread evenly over the ticks. It catches a master that died with its head's
+    /// backups.
     pub fn tick(&mut self, state: &State, turn: &mut Turn) {
         let (heartbeat, retry) = (
             turn.config.ticks_in(Timing::heartbeat),
@@ -222,7 +226,7 @@ impl Detector {
             .collect();
         let is_wave = machines.len() > WAVE_MACHINES.max(self.contacts.len() / 8);
         let doubt = turn.config.ticks_in(Timing::heartbeat) * HEARTBEATS_OF_DOUBT;
-        let patience = self.patience(turn);
+        let timeout = self.timeout(turn);
         let (mut dead, mut unsupported) = (Vec::new(), Vec::new());
         for (&node, probe) in &self.probes {
             let has_answered = |witness: &&NodeId| {
@@ -233,7 +237,7 @@ impl Detector {
             let support = probe.witnesses.iter().filter(has_answered).count();
             let age = turn.ticks - probe.since;
             let is_supported = support * 2 > probe.witnesses.len();
-            let is_overdue = age > patience && is_supported && !is_wave;
+            let is_overdue = age > timeout && is_supported && !is_wave;
             if (probe.was_refused || age >= doubt) && support > 0 || is_overdue {
                 dead.push(self.contacts[&node].log);
             } else if age >= doubt {
@@ -248,7 +252,7 @@ impl Detector {
     }
 
     /// How long a suspect has to answer.
-    fn patience(&self, turn: &Turn) -> Ticks {
+    fn timeout(&self, turn: &Turn) -> Ticks {
         let mut times: Vec<Ticks> = self.slow_answers.values().map(|(took, _)| *took).collect();
         times.sort_unstable();
         let slow = times.iter().nth_back(SLOW_NODES - 1).copied().unwrap_or(0);

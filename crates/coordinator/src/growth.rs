@@ -1,8 +1,8 @@
 //! How far each master's data may grow, so that there is always room for dead masters' (rule 18).
 //!
-//! The others have room for some masters' data exactly when all the free memory, those masters' included,
-//! is at least those masters' capacity. So that much is held back, and each node holds back the same share
-//! of what it has free.
+//! The others have room for some masters' data exactly when all the free memory, those masters'
+//! included, is at least those masters' capacity. So that much is held back, and each node holds
+//! back the same share of what it has free.
 
 use scatterback_protocol::admin::Health;
 use std::cmp::Reverse;

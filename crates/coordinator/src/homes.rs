@@ -1,10 +1,11 @@
-//! Where slots belong. A node that returns gets back the very slots that it lost, so that a crash or a
-//! restart leaves the map with the ranges that it had. See `journal/slot-ranges.md`.
+//! Where slots belong. A node that returns gets back the very slots that it lost, so that a crash
+//! or a restart leaves the map with the ranges that it had. See `journal/slot-ranges.md`.
 //!
-//! This is only a hint, and is not stored. Without it a node is filled with whatever others can spare.
+//! This is only a hint, and is not stored. Without it a node is filled with whatever others can
+//! spare.
 
 use rangemap::RangeMap;
-use scatterback_protocol::map::{ClusterMap, Duty, Tenure};
+use scatterback_protocol::map::{Assignment, ClusterMap, Duty};
 use scatterback_protocol::{NodeId, Slot, SlotRange, Time};
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -13,7 +14,8 @@ use std::time::Duration;
 /// After this long away from home, slots belong where they are.
 const CLAIM_LASTS: Duration = Duration::from_secs(3600);
 
-/// Only a death or a departure makes a claim, and a move home ends it. So such moves come to an end.
+/// Only a death or a departure makes a claim, and a move home ends it. So such moves come to an
+/// end.
 #[derive(Default)]
 pub struct Homes {
     claims: RangeMap<usize, Claim>,
@@ -29,19 +31,23 @@ impl Homes {
     pub fn follow_map(&mut self, map: &ClusterMap, now: Time) {
         let claims = std::mem::take(&mut self.claims).into_iter();
         self.claims = claims.filter(|(_, claim)| now < claim.until).collect();
-        for tenure in map.tenures() {
+        for assignment in map.assignments() {
             if map
-                .owner(tenure)
+                .owner(assignment)
                 .is_some_and(|owner| owner.duty == Duty::Full)
             {
-                self.forget(tenure.slots, tenure.node);
+                self.forget(assignment.slots, assignment.node);
             } else {
                 // What it had only inherited still belongs to the first owner.
-                for gap in self.claims.gaps(&indices(tenure.slots)).collect::<Vec<_>>() {
+                for gap in self
+                    .claims
+                    .gaps(&indices(assignment.slots))
+                    .collect::<Vec<_>>()
+                {
                     self.claims.insert(
                         gap,
                         Claim {
-                            home: tenure.node,
+                            home: assignment.node,
                             until: now + CLAIM_LASTS,
                         },
                     );
@@ -51,17 +57,17 @@ impl Homes {
         self.adopt(map);
     }
 
-    /// The parts of a tenure that belong elsewhere, and where.
-    pub fn guests(&self, tenure: &Tenure) -> impl Iterator<Item = (SlotRange, NodeId)> {
-        let claims = self.claims.overlapping(indices(tenure.slots));
+    /// The parts of an assignment that belong elsewhere, and where.
+    pub fn guests(&self, assignment: &Assignment) -> impl Iterator<Item = (SlotRange, NodeId)> {
+        let claims = self.claims.overlapping(indices(assignment.slots));
         claims
-            .filter(|(_, claim)| claim.home != tenure.node)
+            .filter(|(_, claim)| claim.home != assignment.node)
             .map(|(claimed, claim)| {
                 let (first, last) = (Slot::at(claimed.start), Slot::at(claimed.end - 1));
                 (
                     SlotRange {
-                        first: first.max(tenure.slots.first),
-                        last: last.min(tenure.slots.last),
+                        first: first.max(assignment.slots.first),
+                        last: last.min(assignment.slots.last),
                     },
                     claim.home,
                 )
@@ -93,8 +99,8 @@ impl Homes {
             return;
         }
         let placed: BTreeSet<NodeId> = map
-            .tenures()
-            .map(|tenure| tenure.node)
+            .assignments()
+            .map(|assignment| assignment.node)
             .chain(homes)
             .collect();
         let new =
@@ -126,7 +132,7 @@ fn indices(slots: SlotRange) -> Range<usize> {
 mod tests {
     use super::*;
     use scatterback_protocol::map::{MapChange, Member, Profile};
-    use scatterback_protocol::{LogId, TenureId};
+    use scatterback_protocol::{AssignmentId, LogId};
 
     #[derive(Default)]
     struct Story {
@@ -167,7 +173,7 @@ mod tests {
                 log,
                 up,
                 duty: Duty::Full,
-                is_cramped: false,
+                is_disk_low: false,
             }));
         }
 
@@ -176,10 +182,10 @@ mod tests {
                 first: Slot::at(slots.start),
                 last: Slot::at(slots.end - 1),
             };
-            let (id, log) = (TenureId(1), LogId(node.into()));
-            self.apply(MapChange::Tenure(Tenure {
+            let (id, log) = (AssignmentId(1), LogId(node.into()));
+            self.apply(MapChange::Assignment(Assignment {
                 id,
-                batch: id,
+                epoch: id,
                 slots,
                 node: NodeId(node),
                 log,
@@ -195,8 +201,8 @@ mod tests {
         fn guests(&self) -> Vec<String> {
             let guests = self
                 .map
-                .tenures()
-                .flat_map(|tenure| self.homes.guests(tenure));
+                .assignments()
+                .flat_map(|assignment| self.homes.guests(assignment));
             guests
                 .map(|(slots, home)| format!("{slots} of {home}"))
                 .collect()

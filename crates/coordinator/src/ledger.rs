@@ -1,8 +1,8 @@
 //! Writing to the store (rule 10).
 //!
-//! Decisions are checked against the *draft*, which includes all that has been proposed, so that they
-//! do not contradict each other. Only what is *committed* is ever acted on. Whatever is proposed while
-//! one write is under way goes together in the next.
+//! Decisions are checked against the *draft*, which includes all that has been proposed, so that
+//! they do not contradict each other. Only what is *committed* is ever acted on. Whatever is
+//! proposed while one write is under way goes together in the next.
 
 use crate::state::{Change, State};
 use scatterback_probes::Mark;

@@ -1,5 +1,5 @@
-//! The coordinator: it admits nodes, declares them dead, gives their slots to others and directs the
-//! recovery of their logs. It keeps nothing of its own, and no read or write passes through it.
+//! The coordinator: it admits nodes, declares them dead, gives their slots to others and directs
+//! the recovery of their logs. It keeps nothing of its own, and no read or write passes through it.
 //!
 //! | file | concept |
 //! |---|---|
@@ -7,14 +7,14 @@
 //! | `ledger` | writing to the store, before acting |
 //! | `standby` | watching the active coordinator, and taking over |
 //! | `active` | the active coordinator |
-//! | `membership` | joining, dying, floors |
-//! | `milestones` | how far each log has been saved |
+//! | `membership` | joining, dying, min open segments |
+//! | `durable_marks` | how far each log has been saved |
 //! | `detector`, `cut_off` | finding out who is dead, or as good as dead |
 //! | `assignment`, `partition` | new owners for a dead master's slots |
 //! | `recovery` | proving a dead log complete, and having it read |
 //! | `balance`, `shares`, `selection` | moving slots between live masters: when, how many, and which |
 //! | `homes` | whose slots they were, for when a node returns |
-//! | `horizon` | letting keys expire while writes are refused |
+//! | `expiry_watermark` | letting keys expire while writes are refused |
 //! | `growth` | keeping room for dead masters' data |
 //! | `status` | what operators see |
 
@@ -23,12 +23,12 @@ mod assignment;
 mod balance;
 mod cut_off;
 mod detector;
+mod durable_marks;
+mod expiry_watermark;
 mod growth;
 mod homes;
-mod horizon;
 mod ledger;
 mod membership;
-mod milestones;
 mod partition;
 mod recovery;
 mod selection;

@@ -1,12 +1,13 @@
-//! The decisions about live logs: nodes join, raise their floors, drop their sources, and die.
+//! The decisions about live logs: nodes join, raise their min open segments, drop their sources,
+//! and die.
 
 use crate::Turn;
 use crate::active::Active;
 use crate::state::{Change, LogRecord};
 use scatterback_probes::{Mark, Mutant};
-use scatterback_protocol::map::{Duty, MapChange, Member, Profile, Tenure};
+use scatterback_protocol::map::{Assignment, Duty, MapChange, Member, Profile};
 use scatterback_protocol::message::{ToMaster, ToNode};
-use scatterback_protocol::segment::{Milestone, ReadOnly};
+use scatterback_protocol::segment::{DurableMark, ReadOnly};
 use scatterback_protocol::slot::SLOT_COUNT;
 use scatterback_protocol::{Addr, COPIES, LogId, NodeId, SegmentId, Slot, SlotRange};
 use std::collections::BTreeSet;
@@ -52,7 +53,7 @@ impl Active {
         tracing::info!(node = profile.name, %log, "joining");
         // Its earlier log dies with the entry that this one replaces.
         if let Some(earlier) = replaces {
-            self.milestones.record(earlier, &mut self.ledger);
+            self.durable_marks.record(earlier, &mut self.ledger);
         }
         self.ledger.propose(Change::Map(MapChange::Member(Member {
             id,
@@ -61,15 +62,15 @@ impl Active {
             log,
             up: true,
             duty: Duty::Full,
-            is_cramped: false,
+            is_disk_low: false,
         })));
         self.ledger.propose(Change::Log(
             log,
             LogRecord {
                 node: id,
-                floor: SegmentId(0),
+                min_open_segment: SegmentId(0),
                 read_only: None,
-                milestone: Milestone::default(),
+                durable_mark: DurableMark::default(),
                 end: None,
             },
         ));
@@ -98,12 +99,12 @@ impl Active {
     }
 
     /// Passes on to the masters which disks are nearly full.
-    pub fn note_cramped(&mut self) {
+    pub fn note_disk_low(&mut self) {
         let changed = self.ledger.draft.map.up().filter_map(|member| {
             self.ledger.committed.map.alive(member.id, member.log)?;
-            let is_cramped = self.detector.health(member.id)?.is_cramped;
-            (is_cramped != member.is_cramped).then(|| Member {
-                is_cramped,
+            let is_disk_low = self.detector.health(member.id)?.is_disk_low;
+            (is_disk_low != member.is_disk_low).then(|| Member {
+                is_disk_low,
                 ..member.clone()
             })
         });
@@ -155,39 +156,40 @@ impl Active {
                 up: false,
                 ..member.clone()
             })));
-            self.milestones.record(log, &mut self.ledger);
+            self.durable_marks.record(log, &mut self.ledger);
         }
     }
 
-    /// A dead log's floor never moves (rule 2): its end may have been chosen already.
-    pub fn raise_floor(
+    /// A dead log's min open segment never moves (rule 2): its end may have been chosen already.
+    pub fn raise_min_open_segment(
         &mut self,
         master: Addr,
         log: LogId,
-        floor: SegmentId,
+        min_open_segment: SegmentId,
         read_only: Option<ReadOnly>,
         turn: &mut Turn,
     ) {
         let (committed, draft) = (&self.ledger.committed, &self.ledger.draft);
         match (committed.logs.get(&log), draft.live_log(log)) {
             (Some(record), _)
-                if record.floor >= floor
-                    || Mutant::RaiseDeadFloor.is_on() && committed.live_log(log).is_none() =>
+                if record.min_open_segment >= min_open_segment
+                    || Mutant::RaiseDeadMinOpenSegment.is_on()
+                        && committed.live_log(log).is_none() =>
             {
                 turn.out.send(
                     master,
-                    ToMaster::FloorRaised {
+                    ToMaster::MinOpenSegmentRaised {
                         log,
-                        floor,
+                        min_open_segment,
                         counter: committed.counter,
                     },
                 );
             }
-            (_, Some(record)) if record.floor < floor => {
+            (_, Some(record)) if record.min_open_segment < min_open_segment => {
                 let change = Change::Log(
                     log,
                     LogRecord {
-                        floor,
+                        min_open_segment,
                         read_only,
                         ..record.clone()
                     },
@@ -195,9 +197,9 @@ impl Active {
                 if Mutant::ActBeforeRecording.is_on() {
                     turn.out.send(
                         master,
-                        ToMaster::FloorRaised {
+                        ToMaster::MinOpenSegmentRaised {
                             log,
-                            floor,
+                            min_open_segment,
                             counter: committed.counter,
                         },
                     );
@@ -205,43 +207,47 @@ impl Active {
                 self.ledger.propose(change);
             }
             _ if log <= committed.last_log && committed.live_log(log).is_none() => {
-                Mark::DeadFloorRefused.hit();
+                Mark::DeadMinOpenSegmentRefused.hit();
                 turn.out.send(master, ToMaster::Sealed { log });
             }
             _ => {}
         }
     }
 
-    /// Only a live owner's word counts: a dead one's log may end before the copies that it speaks of.
+    /// Only a live owner's word counts: a dead one's log may end before the copies that it speaks
+    /// of.
     pub fn drop_sources(&mut self) {
         let (asked, draft) = (
             std::mem::take(&mut self.sources_to_drop),
             &self.ledger.draft,
         );
-        let may_drop = |tenure: &&Tenure| {
-            !tenure.sources.is_empty()
-                && asked.contains(&(tenure.log, tenure.id))
-                && draft.map.owner(tenure).is_some()
+        let may_drop = |assignment: &&Assignment| {
+            !assignment.sources.is_empty()
+                && asked.contains(&(assignment.log, assignment.id))
+                && draft.map.owner(assignment).is_some()
         };
-        for tenure in draft
+        for assignment in draft
             .map
-            .tenures()
+            .assignments()
             .filter(may_drop)
             .cloned()
             .collect::<Vec<_>>()
         {
-            self.assigner.release(tenure.id);
+            self.assigner.release(assignment.id);
             let draft = &self.ledger.draft;
-            let lenders = tenure
+            let migration_sources = assignment
                 .sources
                 .iter()
                 .filter_map(|source| Some(draft.live_log(source.log)?.node));
-            self.balancer
-                .move_ends(lenders.chain([tenure.node]), draft.counter + 1);
-            self.ledger.propose(Change::Map(MapChange::Tenure(Tenure {
-                sources: Vec::new(),
-                ..tenure
-            })));
+            self.balancer.move_ends(
+                migration_sources.chain([assignment.node]),
+                draft.counter + 1,
+            );
+            self.ledger
+                .propose(Change::Map(MapChange::Assignment(Assignment {
+                    sources: Vec::new(),
+                    ..assignment
+                })));
         }
     }
 
@@ -262,16 +268,17 @@ impl Active {
                 first: Slot::at(boundary(place)),
                 last: Slot::at(boundary(place + 1) - 1),
             };
-            let id = self.ledger.draft.last_tenure.next();
-            let tenure = Tenure {
+            let id = self.ledger.draft.last_assignment.next();
+            let assignment = Assignment {
                 id,
-                batch: id,
+                epoch: id,
                 slots,
                 node: master.id,
                 log: master.log,
                 sources: Vec::new(),
             };
-            self.ledger.propose(Change::Map(MapChange::Tenure(tenure)));
+            self.ledger
+                .propose(Change::Map(MapChange::Assignment(assignment)));
         }
     }
 }

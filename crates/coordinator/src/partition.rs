@@ -5,10 +5,12 @@ use scatterback_protocol::segment::Size;
 use std::cmp::Reverse;
 use std::ops::Range;
 
-/// A master takes in this much in 30 to 50 ms. More partitions than that only mean more, smaller pieces.
+/// A master takes in this much in 30 to 50 ms. More partitions than that only mean more, smaller
+/// chunks.
 const PARTITION_BYTES: u64 = 48 << 20;
-/// On a slow machine that takes several times as long, so a small log is cut finer than that, within
-/// these counts. Even the smallest master's requests are worth spreading. See `journal/replay.md`.
+/// On a slow machine that takes several times as long, so a small log is cut finer than that,
+/// within these counts. Even the smallest master's requests are worth spreading. See
+/// `journal/replay.md`.
 const SMALL_PARTITION_BYTES: u64 = 12 << 20;
 const SMALL_PARTITIONS_MIN: u128 = 4;
 const SMALL_PARTITIONS_MAX: u128 = 8;
@@ -113,14 +115,17 @@ mod tests {
     }
 
     #[test]
-    fn a_larger_log_gets_more_heirs() {
-        let heirs = |mb| {
+    fn a_larger_log_gets_more_recovery_masters() {
+        let recovery_masters = |mb| {
             shares(&vec![1; mb], &[9000; 50])
                 .iter()
                 .filter(|&&share| share > 0)
                 .count()
         };
-        assert_eq!([20, 80, 150, 400, 1000].map(heirs), [4, 6, 8, 8, 19]);
+        assert_eq!(
+            [20, 80, 150, 400, 1000].map(recovery_masters),
+            [4, 6, 8, 8, 19]
+        );
     }
 
     #[test]

@@ -23,7 +23,7 @@ pub struct Quota {
     pub least: u64,
     pub wanted: u64,
     pub most: u64,
-    /// The bytes that the taker has room for.
+    /// The bytes that the target has room for.
     pub room: u64,
     /// Slots with this many requests a second stay where they are.
     pub hot: u32,
@@ -31,8 +31,8 @@ pub struct Quota {
 
 struct Run {
     slots: SlotRange,
-    /// Whether the taker owns the slot before it, and the one after it.
-    borders_taker: (bool, bool),
+    /// Whether the target owns the slot before it, and the one after it.
+    borders_target: (bool, bool),
 }
 
 impl Holdings {
@@ -41,24 +41,24 @@ impl Holdings {
         map: &ClusterMap,
         free: &[SlotRange],
         loads: &[SlotLoad],
-        taker: NodeId,
+        target: NodeId,
     ) -> Holdings {
-        let is_takers = |index: Option<usize>| {
+        let is_targets = |index: Option<usize>| {
             let slot = index.filter(|&index| index < SLOT_COUNT).map(Slot::at);
-            slot.and_then(|slot| map.tenure_of(slot))
-                .is_some_and(|tenure| tenure.node == taker)
+            slot.and_then(|slot| map.assignment_of(slot))
+                .is_some_and(|assignment| assignment.node == target)
         };
         let runs = free
             .chunk_by(|one, next| one.last.index() + 1 == next.first.index())
             .map(|run| {
                 let (first, last) = (run[0].first, run[run.len() - 1].last);
-                let borders_taker = (
-                    is_takers(first.index().checked_sub(1)),
-                    is_takers(Some(last.index() + 1)),
+                let borders_target = (
+                    is_targets(first.index().checked_sub(1)),
+                    is_targets(Some(last.index() + 1)),
                 );
                 Run {
                     slots: SlotRange { first, last },
-                    borders_taker,
+                    borders_target,
                 }
             });
         Holdings {
@@ -67,7 +67,8 @@ impl Holdings {
         }
     }
 
-    /// Slots from the ends of runs: first from those that border the taker's, then from the shortest.
+    /// Slots from the ends of runs: first from those that border the target's, then from the
+    /// shortest.
     pub fn edges(
         mut self,
         Quota {
@@ -80,14 +81,14 @@ impl Holdings {
     ) -> Vec<SlotRange> {
         self.runs.sort_by_key(|run| {
             (
-                Reverse(u8::from(run.borders_taker.0) + u8::from(run.borders_taker.1)),
+                Reverse(u8::from(run.borders_target.0) + u8::from(run.borders_target.1)),
                 run.slots.count(),
             )
         });
         let (mut taken, mut ranges) = (0, Vec::new());
         for run in &self.runs {
             let mut slots: Vec<Slot> = run.slots.iter().collect();
-            if run.borders_taker == (false, true) {
+            if run.borders_target == (false, true) {
                 slots.reverse();
             }
             let mut chosen = Vec::new();
@@ -142,7 +143,8 @@ impl Holdings {
         front
     }
 
-    /// The busiest slots that have `least` requests a second each, `most` together, and fit in `room` bytes.
+    /// The busiest slots that have `least` requests a second each, `most` together, and fit in
+    /// `room` bytes.
     pub fn hottest(&self, mut most: u32, least: u32, mut room: u64) -> Vec<SlotLoad> {
         let is_free = |load: &&SlotLoad| self.runs.iter().any(|run| run.slots.contains(load.slot));
         let mut loads: Vec<_> = self
@@ -178,11 +180,11 @@ impl Holdings {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use scatterback_protocol::map::{MapChange, Tenure};
-    use scatterback_protocol::{LogId, TenureId};
+    use scatterback_protocol::map::{Assignment, MapChange};
+    use scatterback_protocol::{AssignmentId, LogId};
 
     /// Node 1 has slots 0-99 and 200-209, node 2 has 100-199, and node 3 the rest. Slot 50 is busy.
-    fn holdings(taker: u32) -> Holdings {
+    fn holdings(target: u32) -> Holdings {
         let mut map = ClusterMap::default();
         for (id, (node, first, last)) in
             (1..).zip([(1, 0, 99), (2, 100, 199), (1, 200, 209), (3, 210, 16_383)])
@@ -191,15 +193,15 @@ mod tests {
                 first: Slot::at(first),
                 last: Slot::at(last),
             };
-            let tenure = Tenure {
-                id: TenureId(id),
-                batch: TenureId(id),
+            let assignment = Assignment {
+                id: AssignmentId(id),
+                epoch: AssignmentId(id),
                 slots,
                 node: NodeId(node),
                 log: LogId(node.into()),
                 sources: vec![],
             };
-            map.apply(MapChange::Tenure(tenure));
+            map.apply(MapChange::Assignment(assignment));
         }
         let load = |slot| SlotLoad {
             slot: Slot::at(slot),
@@ -207,7 +209,7 @@ mod tests {
             requests_per_second: if slot == 50 { 900 } else { 1 },
         };
         let free: Vec<_> = map
-            .tenures()
+            .assignments()
             .filter(|it| it.log == LogId(1))
             .map(|it| it.slots)
             .collect();
@@ -215,7 +217,7 @@ mod tests {
             &map,
             &free,
             &(0..100).chain(200..210).map(load).collect::<Vec<_>>(),
-            NodeId(taker),
+            NodeId(target),
         )
     }
 
@@ -234,7 +236,7 @@ mod tests {
     }
 
     #[test]
-    fn slots_next_to_the_takers_go_first_and_short_runs_go_whole() {
+    fn slots_next_to_the_targets_go_first_and_short_runs_go_whole() {
         assert_eq!(text(holdings(2).edges(quota(30_000))), ["200-209", "80-99"]);
         assert_eq!(text(holdings(3).edges(quota(4_000))), ["206-209"]);
     }

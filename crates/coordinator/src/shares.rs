@@ -6,7 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// Memory is left alone while every node is this near its fair share.
 const MEMORY_TOLERANCE: f64 = 0.04;
-/// A node gets its own slots back until it is this far above its share. The margin spares the map slivers.
+/// A node gets its own slots back until it is this far above its share. The margin spares the map
+/// slivers.
 const HOME_TOLERANCE: f64 = 2.0 * MEMORY_TOLERANCE;
 /// If it has guests it may go further, but from here on it must wait until some have left.
 const CROWDED: f64 = 0.5;
@@ -30,10 +31,11 @@ pub struct Share {
     pub knows_requests: bool,
     pub free_bytes: u64,
     pub is_leaving: bool,
-    /// How many other logs it is taking slots from or lending them to.
+    /// How many other logs it is taking slots from or migrating them to.
     pub moves: usize,
     pub can_take: bool,
-    /// If not, it may be cut off from some nodes, and a move to one of those would freeze the slots.
+    /// If not, it may be cut off from some nodes, and a move to one of those would freeze the
+    /// slots.
     pub takes_writes: bool,
 }
 
@@ -72,7 +74,8 @@ impl Survey {
         let is_wanting = |share: &Share| {
             share.can_take && share.excess() < 0.0 && (is_uneven(share) || is_uneven(donor))
         };
-        // Slots that are going home will even memory out, and any other move would only have to be undone.
+        // Slots that are going home will even memory out, and any other move would only have to be
+        // undone.
         if self.hosts.is_empty() && donor.excess() > 0.0 && self.shares.iter().any(is_wanting) {
             Some(Reason::Memory)
         } else {
@@ -80,8 +83,9 @@ impl Survey {
         }
     }
 
-    /// Those that the donor may be told to give to: its guests' homes, the `count` emptiest, and the coolest.
-    pub fn likely_takers(&self, donor: &Share, count: usize) -> BTreeSet<NodeId> {
+    /// Those that the donor may be told to give to: its guests' homes, the `count` emptiest, and
+    /// the coolest.
+    pub fn likely_targets(&self, donor: &Share, count: usize) -> BTreeSet<NodeId> {
         let lowest = |figure: fn(&Share) -> f64| {
             let mut others: Vec<_> = self
                 .shares
@@ -115,10 +119,10 @@ impl Survey {
         share.knows_requests && share.requests > self.mean_requests + too_many
     }
 
-    pub fn quota(&self, donor: &Share, taker: &Share) -> Quota {
-        let room = taker.room();
+    pub fn quota(&self, donor: &Share, target: &Share) -> Quota {
+        let room = target.room();
         if donor.is_leaving {
-            let wanted = (-taker.excess()).max(donor.weight / MOVES_PER_LEAVER_MAX as f64) as u64;
+            let wanted = (-target.excess()).max(donor.weight / MOVES_PER_LEAVER_MAX as f64) as u64;
             return Quota {
                 least: 0,
                 wanted: wanted.min(MOVE_BYTES_MAX),
@@ -131,10 +135,10 @@ impl Survey {
         // for ever. And more than the difference between the two would only turn it round.
         let wanted = donor
             .excess()
-            .min(-taker.excess())
-            .max(taker.fair * MEMORY_TOLERANCE / 2.0);
-        let least = ((taker.fair * MEMORY_TOLERANCE / 8.0) as u64).min(MOVE_BYTES_MAX / 2);
-        let most = ((donor.excess() - taker.excess()) * 0.75) as u64;
+            .min(-target.excess())
+            .max(target.fair * MEMORY_TOLERANCE / 2.0);
+        let least = ((target.fair * MEMORY_TOLERANCE / 8.0) as u64).min(MOVE_BYTES_MAX / 2);
+        let most = ((donor.excess() - target.excess()) * 0.75) as u64;
         Quota {
             least,
             wanted: (wanted as u64).min(MOVE_BYTES_MAX),
@@ -169,7 +173,8 @@ impl Share {
         self.free_bytes / 2
     }
 
-    /// The most that one move home may bring it. Its guests, if it has any, will make more room later.
+    /// The most that one move home may bring it. Its guests, if it has any, will make more room
+    /// later.
     pub fn welcome(&self, has_guests: bool) -> u64 {
         let lacking = (self.fair * HOME_TOLERANCE - self.excess()) as u64;
         if has_guests {

@@ -10,7 +10,7 @@ use scatterback_protocol::admin::AdminReply;
 use scatterback_protocol::map::{Leader, MapChange};
 use scatterback_protocol::message::{ToCoordinator, ToNode};
 use scatterback_protocol::store::{StoreReply, StoreRequest};
-use scatterback_protocol::{Addr, ClusterId, LogId, TenureId, Time, Timing};
+use scatterback_protocol::{Addr, AssignmentId, ClusterId, LogId, Time, Timing};
 
 const NODES_CANVASSED: usize = 8;
 
@@ -20,7 +20,7 @@ pub struct Standby {
     leader: Option<Addr>,
     /// The store's cluster and counter then.
     known: Option<(ClusterId, u64)>,
-    /// Its patience with the active coordinator is doubled this many times.
+    /// Its timeout with the active coordinator is doubled this many times.
     backoff: u32,
     /// Reads of the store that have failed in a row. The log tells of ever fewer of them.
     failed_loads: u64,
@@ -99,7 +99,7 @@ impl Standby {
 
     /// `must_reach` is a value that the store's counter is known to have had.
     pub fn poll(&mut self, is_tick: bool, must_reach: u64, turn: &mut Turn) -> Time {
-        let patience = turn
+        let timeout = turn
             .config
             .ticks_in(|timing| timing.silence() + timing.renewal());
         match &mut self.step {
@@ -110,7 +110,7 @@ impl Standby {
                     leader_is_gone: *leader_is_gone,
                 };
             }
-            Step::Watching { heard } if turn.ticks - *heard > patience << self.backoff => {
+            Step::Watching { heard } if turn.ticks - *heard > timeout << self.backoff => {
                 self.step = Step::Load {
                     at: 0,
                     leader_is_gone: true,
@@ -128,7 +128,7 @@ impl Standby {
                     .for_each(|leader| turn.out.send(leader, ToCoordinator::Watching));
             }
             Step::Canvassing { state, since, .. }
-                if state.counter < must_reach || turn.ticks - *since > patience =>
+                if state.counter < must_reach || turn.ticks - *since > timeout =>
             {
                 self.step = Step::Load {
                     at: 0,
@@ -234,7 +234,7 @@ fn claim(state: State, turn: &mut Turn) -> Ledger {
         ledger.propose(Change::Found {
             cluster: ClusterId(turn.rng.u64(1..)),
             last_log: LogId(0),
-            last_tenure: TenureId(0),
+            last_assignment: AssignmentId(0),
         });
     }
     ledger.propose(Change::Map(MapChange::Coordinator(Leader {

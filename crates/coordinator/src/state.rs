@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use scatterback_protocol::map::{ClusterMap, MapChange};
 use scatterback_protocol::message::{decode, encode};
-use scatterback_protocol::segment::{Milestone, ReadOnly, SegmentInfo};
-use scatterback_protocol::{ClusterId, LogId, NodeId, SegmentId, TenureId};
+use scatterback_protocol::segment::{DurableMark, ReadOnly, SegmentInfo};
+use scatterback_protocol::{AssignmentId, ClusterId, LogId, NodeId, SegmentId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,17 +19,17 @@ pub struct State {
     /// Every log up to `last_log` that is not here has been retired.
     pub logs: BTreeMap<LogId, LogRecord>,
     pub last_log: LogId,
-    pub last_tenure: TenureId,
+    pub last_assignment: AssignmentId,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogRecord {
     pub node: NodeId,
     /// No earlier segment may be taken for the end.
-    pub floor: SegmentId,
+    pub min_open_segment: SegmentId,
     pub read_only: Option<ReadOnly>,
     /// No end may fall short of this.
-    pub milestone: Milestone,
+    pub durable_mark: DurableMark,
     /// Only a dead log has one.
     pub end: Option<End>,
 }
@@ -50,11 +50,11 @@ pub enum Change {
     Found {
         cluster: ClusterId,
         last_log: LogId,
-        last_tenure: TenureId,
+        last_assignment: AssignmentId,
     },
     Map(MapChange),
     Log(LogId, LogRecord),
-    Milestone(LogId, Milestone),
+    DurableMark(LogId, DurableMark),
     Retire(LogId),
 }
 
@@ -65,9 +65,10 @@ struct Record {
 }
 
 impl LogRecord {
-    /// A log without one has never saved or served anything. It needs no recovery, and cannot be a source.
-    pub fn has_floor(&self) -> bool {
-        self.floor > SegmentId(0)
+    /// A log without one has never saved or served anything. It needs no recovery, and cannot be a
+    /// source.
+    pub fn has_min_open_segment(&self) -> bool {
+        self.min_open_segment > SegmentId(0)
     }
 }
 
@@ -113,13 +114,14 @@ impl State {
             Change::Found {
                 cluster,
                 last_log,
-                last_tenure,
+                last_assignment,
             } => {
-                (self.cluster, self.last_log, self.last_tenure) = (cluster, last_log, last_tenure);
+                (self.cluster, self.last_log, self.last_assignment) =
+                    (cluster, last_log, last_assignment);
             }
             Change::Map(change) => {
-                if let MapChange::Tenure(tenure) = &change {
-                    self.last_tenure = self.last_tenure.max(tenure.id);
+                if let MapChange::Assignment(assignment) = &change {
+                    self.last_assignment = self.last_assignment.max(assignment.id);
                 }
                 self.map.apply(change);
             }
@@ -127,10 +129,10 @@ impl State {
                 self.last_log = self.last_log.max(log);
                 self.logs.insert(log, record);
             }
-            Change::Milestone(log, milestone) => {
+            Change::DurableMark(log, durable_mark) => {
                 self.logs
                     .entry(log)
-                    .and_modify(|record| record.milestone = milestone);
+                    .and_modify(|record| record.durable_mark = durable_mark);
             }
             Change::Retire(log) => drop(self.logs.remove(&log)),
         }
@@ -141,7 +143,7 @@ impl State {
         let found = Change::Found {
             cluster: self.cluster,
             last_log: self.last_log,
-            last_tenure: self.last_tenure,
+            last_assignment: self.last_assignment,
         };
         let logs = self
             .logs

@@ -38,15 +38,18 @@ impl Active {
         let map = &view.state.map;
         // Each node's slots, and those of them that have a dead source.
         let mut slots: BTreeMap<NodeId, (usize, usize)> = BTreeMap::new();
-        for tenure in map.tenures().filter(|tenure| map.owner(tenure).is_some()) {
-            let (all, inherited) = slots.entry(tenure.node).or_default();
-            *all += tenure.slots.count();
-            if tenure
+        for assignment in map
+            .assignments()
+            .filter(|assignment| map.owner(assignment).is_some())
+        {
+            let (all, inherited) = slots.entry(assignment.node).or_default();
+            *all += assignment.slots.count();
+            if assignment
                 .sources
                 .iter()
                 .any(|source| view.state.live_log(source.log).is_none())
             {
-                *inherited += tenure.slots.count();
+                *inherited += assignment.slots.count();
             }
         }
         let nodes = map.members.values().map(|member| {
@@ -62,17 +65,21 @@ impl Active {
             }
         });
         let nodes: Vec<NodeStatus> = nodes.collect();
-        let tenures: Vec<_> = map.tenures().collect();
+        let assignments: Vec<_> = map.assignments().collect();
         let is_moving = |sources: &[Source]| {
             sources
                 .iter()
                 .any(|it| view.state.live_log(it.log).is_some())
         };
-        let moving = tenures.iter().filter(|tenure| is_moving(&tenure.sources));
+        let moving = assignments
+            .iter()
+            .filter(|assignment| is_moving(&assignment.sources));
         Status {
-            slots_moving: moving.map(|tenure| tenure.slots.count()).sum(),
-            ranges: tenures.chunk_by(|one, next| one.log == next.log).count(),
-            tenures: tenures.len(),
+            slots_moving: moving.map(|assignment| assignment.slots.count()).sum(),
+            ranges: assignments
+                .chunk_by(|one, next| one.log == next.log)
+                .count(),
+            assignments: assignments.len(),
             absorb: turn.config.absorb,
             failure_timeout: turn.config.timing.failure_timeout,
             coordinator: turn.config.name.clone(),

@@ -1,8 +1,9 @@
 //! Records what clients sent and got back, and checks that each key was linearizable.
 //!
-//! A key is a register that starts absent and holds a number. To check strings, put a number in each
-//! one, and never write the same number to a key twice: that makes the check both strict and fast.
-//! To check a hash, treat each field as a key. A command that was refused without effect is left out.
+//! A key is a register that starts absent and holds a number. To check strings, put a number in
+//! each one, and never write the same number to a key twice: that makes the check both strict and
+//! fast. To check a hash, treat each field as a key. A command that was refused without effect is
+//! left out.
 //!
 //! ```
 //! use scatterback_history::{Action, History, Operation, Outcome};
@@ -59,8 +60,8 @@ impl<K: Ord> History<K> {
     }
 }
 
-/// Takes about linear time on a correct history. Additions of unknown outcome are the exception: with
-/// many different amounts on one key, explaining a total is the subset-sum problem.
+/// Takes about linear time on a correct history. Additions of unknown outcome are the exception:
+/// with many different amounts on one key, explaining a total is the subset-sum problem.
 pub fn check_key(operations: &[Operation]) -> Result<(), Violation> {
     search::run(&problem::Problem::new(operations)).map_err(|stuck| {
         let stuck_at = operations[stuck.operation];

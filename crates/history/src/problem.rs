@@ -1,8 +1,8 @@
 //! Simplifies a key's history without changing whether it is linearizable.
 //!
-//! A write of unknown outcome is concurrent with all that follows it, so each one would double a plain
-//! search. But if its value was seen, it did happen, and before that read ended. And those whose values
-//! nobody saw are all alike, so that only their number matters.
+//! A write of unknown outcome is concurrent with all that follows it, so each one would double a
+//! plain search. But if its value was seen, it did happen, and before that read ended. And those
+//! whose values nobody saw are all alike, so that only their number matters.
 
 use crate::{Action, Operation, Outcome};
 use std::collections::BTreeMap;
@@ -11,7 +11,8 @@ pub struct Problem {
     /// The operations that certainly took effect, by the time they were sent.
     pub steps: Vec<Step>,
     pub doubts: Vec<Doubts>,
-    /// For each value that was written once and seen: how many steps must come before it is replaced.
+    /// For each value that was written once and seen: how many steps must come before it is
+    /// replaced.
     pub readers: Vec<u32>,
     /// The key is a counter that never goes down.
     pub only_grows: bool,

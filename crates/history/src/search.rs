@@ -235,7 +235,8 @@ impl<'a> Search<'a> {
         self.problem.only_grows && self.open.iter().any(is_passed)
     }
 
-    /// An earlier visit that had used up no more of the doubtful writes could do all that this one can.
+    /// An earlier visit that had used up no more of the doubtful writes could do all that this one
+    /// can.
     fn is_first_visit(&mut self) -> bool {
         let open = self.open.iter().fold(0u64, |hash, &step| {
             (hash.rotate_left(29) ^ (step as u64 + 1)).wrapping_mul(0x9e37_79b9_7f4a_7c15)

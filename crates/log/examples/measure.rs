@@ -1,5 +1,5 @@
-//! Measures the log alone, with backups that answer at once. The figures are in `journal/cleaning.md` and
-//! `journal/replay.md`.
+//! Measures the log alone, with backups that answer at once. The figures are in
+//! `journal/cleaning.md` and `journal/replay.md`.
 //!
 //! ```text
 //! measure churn  MEMORY_MIB SEGMENT_KIB LIVE_PERCENT VALUE_BYTES ZIPF DELETE_PERCENT
@@ -11,7 +11,7 @@
 use fastrand::Rng;
 use scatterback_log::{AppendError, BufferId, Config, Kind, Log, ReplayError, SlotState, Write};
 use scatterback_protocol::pages::PageOrder;
-use scatterback_protocol::{Seq, Slot, SlotRange, TenureId};
+use scatterback_protocol::{AssignmentId, Seq, Slot, SlotRange};
 use std::collections::BTreeMap;
 use std::sync::mpsc::channel;
 use std::time::{Duration, Instant};
@@ -70,8 +70,8 @@ fn main() {
     }
 }
 
-/// Overwrites the memory four times to warm up, and four times to measure. A delete is followed by the
-/// write of a new key, which takes the old one's place.
+/// Overwrites the memory four times to warm up, and four times to measure. A delete is followed by
+/// the write of a new key, which takes the old one's place.
 fn churn(config: Config, live: f64, value: &[u8], zipf: f64, deletes: f64) {
     let (mut master, mut rng) = (Master::new(config, 41), Rng::with_seed(1));
     let mut keys: Vec<u64> = (0..master.fill(live, value)).collect();
@@ -129,28 +129,29 @@ fn draw_rank(rng: &mut Rng, count: f64, zipf: f64) -> usize {
 
 /// Replays one slot into a master that has run for long enough to fill its memory with garbage.
 fn inherit(config: Config, live: f64, value: &[u8], inherited: f64) {
-    let (mut old, mut heir, mut rng) = (
+    let (mut old, mut recovery_master, mut rng) = (
         Master::new(config, 1),
         Master::new(config, 41),
         Rng::with_seed(1),
     );
     old.first_slot = 41;
     old.fill(inherited, value);
-    let mut keys: Vec<u64> = (0..heir.fill(live, value)).collect();
+    let mut keys: Vec<u64> = (0..recovery_master.fill(live, value)).collect();
     rng.shuffle(&mut keys);
     for _ in 0..keys.len() / 2 {
-        heir.write(
+        recovery_master.write(
             keys[draw_rank(&mut rng, keys.len() as f64, 0.7)],
             Some(value),
         );
         // At a server's usual load, the cleaner has all the turns that it wants.
-        while heir.poll() {}
+        while recovery_master.poll() {}
     }
-    let cleaning = heir.turns.iter().sum::<Duration>() / (keys.len() / 2) as u32;
-    let free = 100.0 - heir.log.usage().used_bytes as f64 / config.memory_bytes as f64 * 100.0;
+    let cleaning = recovery_master.turns.iter().sum::<Duration>() / (keys.len() / 2) as u32;
+    let free =
+        100.0 - recovery_master.log.usage().used_bytes as f64 / config.memory_bytes as f64 * 100.0;
     println!(
         "{}, {free:.1}% was free, cleaning took {cleaning:?} a write",
-        heir.take_in(&old)
+        recovery_master.take_in(&old)
     );
 }
 
@@ -176,7 +177,7 @@ fn replay(config: Config, slots: u64, value: &[u8]) {
 impl Master {
     fn new(config: Config, slots: u64) -> Master {
         let mut log = Log::new(config);
-        log.adopt(SlotRange::ALL, TenureId(1), SlotState::Owned);
+        log.adopt(SlotRange::ALL, AssignmentId(1), SlotState::Owned);
         let (start, disk) = (Instant::now(), BTreeMap::new());
         Master {
             log,
@@ -234,7 +235,8 @@ impl Master {
 
     /// Replays the other's log, newest first, and says how fast that was.
     fn take_in(&mut self, old: &Master) -> String {
-        // The test machine's host takes back memory that has been free for a while, as after a quiet spell.
+        // The test machine's host takes back memory that has been free for a while, as after a
+        // quiet spell.
         std::thread::sleep(Duration::from_secs(4));
         let (mut turns, mut received, mut left) = (Vec::new(), Vec::new(), old.appended_bytes);
         let ((order, orders), (deliver, delivered)) = (channel(), channel());
@@ -256,13 +258,16 @@ impl Master {
                 .bytes(buffer, 0..length)
                 .expect("nothing was cleaned");
             while !(unsent.is_empty() && received.is_empty()) {
-                // Not timed: it stands for the read from a socket, which leaves the bytes in the cache.
+                // Not timed: it stands for the read from a socket, which leaves the bytes in the
+                // cache.
                 let more = unsent
                     .len()
                     .min(TURN_BYTES + ENTRY_BYTES_MAX - received.len());
                 received.extend_from_slice(unsent.split_off(..more).expect("there is that much"));
                 let start = Instant::now();
-                delivered.try_iter().for_each(|pages| self.log.stock(pages));
+                delivered
+                    .try_iter()
+                    .for_each(|pages| self.log.page_pool(pages));
                 self.log
                     .order_pages(left as u64)
                     .for_each(|pages| _ = order.send(pages));

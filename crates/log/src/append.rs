@@ -18,12 +18,12 @@ pub enum AppendError {
 }
 
 impl Log {
-    /// Appends one record, which survives a crash whole or not at all, and returns its last sequence
-    /// number. Of two writes to one key the later wins. The slot must have been adopted.
+    /// Appends one record, which survives a crash whole or not at all, and returns its last
+    /// sequence number. Of two writes to one key the later wins. The slot must have been adopted.
     pub fn append(&mut self, slot: Slot, writes: &[Write]) -> Result<Seq, AppendError> {
-        let tenure = self
+        let assignment = self
             .index
-            .tenure(slot)
+            .assignment(slot)
             .expect("only adopted slots are written to");
         if writes.is_empty() {
             return Ok(self.last_seq);
@@ -38,7 +38,7 @@ impl Log {
             let hash = self.index.hash(slot, write.key);
             self.index.prefetch(hash);
             let encode =
-                |out: &mut [u8]| write.encode(slot, tenure, seq, number == writes.len(), out);
+                |out: &mut [u8]| write.encode(slot, assignment, seq, number == writes.len(), out);
             let location = self.buffers.push(head, write.encoded_bytes(), encode);
             let old = self.find(hash, write.key);
             self.note_replacement(slot, location, old.map(|old| old.location));
@@ -64,7 +64,8 @@ impl Log {
         }
     }
 
-    /// A full log refuses only growth: deletes and overwrites that are no larger are how it gets room again.
+    /// A full log refuses only growth: deletes and overwrites that are no larger are how it gets
+    /// room again.
     fn admit(&mut self, slot: Slot, writes: &[Write], bytes: usize) -> Result<(), AppendError> {
         let too_large = |write: &Write| {
             write.key.len() > KEY_BYTES_MAX || write.value.len() > self.value_bytes_max()
@@ -74,7 +75,8 @@ impl Log {
         }
         // A deletion stays one when it brings its receipt along.
         let is_tombstone = |write: &Write| write.kind == Kind::Tombstone;
-        let is_receipt = |write: &Write| matches!(write.kind, Kind::Receipts | Kind::Horizon);
+        let is_receipt =
+            |write: &Write| matches!(write.kind, Kind::Receipts | Kind::DedupWatermark);
         let only_deletes = writes.iter().any(is_tombstone)
             && writes
                 .iter()

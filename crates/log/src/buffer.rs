@@ -41,7 +41,8 @@ pub struct Buffer {
     pub held: Range<usize>,
     /// The length of its replicas, which compaction leaves alone.
     pub disk_bytes: usize,
-    /// False once cleaning has moved its entries, so that it can no longer stand in for a lost replica.
+    /// False once cleaning has moved its entries, so that it can no longer stand in for a lost
+    /// replica.
     pub matches_disk: bool,
     /// The entries that the index refers to. All else in it is garbage.
     pub live_bytes: usize,
@@ -71,8 +72,8 @@ pub struct Buffers {
     /// The memory of all buffers together: their entries, and their lists of graves.
     pub held_bytes: usize,
     pub grave_bytes: usize,
-    /// Segments' worth of memory for the next buffers. See [`crate::stock`].
-    pub stock: Vec<Pages>,
+    /// Segments' worth of memory for the next buffers. See [`crate::page_pool`].
+    pub page_pool: Vec<Pages>,
     /// The bytes ever appended to a head: the cleaner's measure of time.
     pub clock: u64,
 }
@@ -87,7 +88,8 @@ impl Buffer {
         Encoded::parse(&self.region[offset..]).expect("the log refers only to whole entries")
     }
 
-    /// Reads only what was added since the last call, which is best done while that is in the cache.
+    /// Reads only what was added since the last call, which is best done while that is in the
+    /// cache.
     pub fn checksum(&mut self) -> u32 {
         let (length, sum) = self.summed;
         self.summed = (
@@ -105,8 +107,8 @@ impl Buffer {
         self.disk_bytes - self.live_bytes
     }
 
-    /// For a walk that has just passed these bytes. The processor's own guesses stop at each page's end, and lose
-    /// track of walks that take turns.
+    /// For a walk that has just passed these bytes. The processor's own guesses stop at each page's
+    /// end, and lose track of walks that take turns.
     #[inline]
     pub fn prefetch_after(&self, passed: Range<usize>) {
         let ahead = self
@@ -120,7 +122,8 @@ impl Buffer {
             .for_each(prefetch);
     }
 
-    /// Starts loading the place of these bytes, counted from its end, if writing there would miss the cache.
+    /// Starts loading the place of these bytes, counted from its end, if writing there would miss
+    /// the cache.
     #[inline]
     pub fn prefetch_room(&self, bytes: Range<usize>) {
         self.region
@@ -169,7 +172,7 @@ impl Buffers {
             handle_bits: handles.next_power_of_two().ilog2(),
             held_bytes: 0,
             grave_bytes: 0,
-            stock: Vec::new(),
+            page_pool: Vec::new(),
             clock: 0,
         }
     }
@@ -194,7 +197,8 @@ impl Buffers {
         self.handles.get(&id).copied()
     }
 
-    /// The oldest buffer among these ids. A walk that goes by ids survives buffers coming and going.
+    /// The oldest buffer among these ids. A walk that goes by ids survives buffers coming and
+    /// going.
     pub fn first_of(&self, ids: Range<BufferId>) -> Option<Handle> {
         self.handles.range(ids).next().map(|(_, &handle)| handle)
     }
@@ -216,7 +220,7 @@ impl Buffers {
         self.next_id.0 += 1;
         self.handles.insert(id, handle);
         let bytes = self.segment_bytes.max(first_entry_bytes);
-        let pages = self.stock.pop_if(|pages| pages.0.len() == bytes);
+        let pages = self.page_pool.pop_if(|pages| pages.0.len() == bytes);
         self.places[handle.0] = Some(Buffer {
             id,
             stage,
@@ -274,13 +278,14 @@ impl Buffers {
         let entry = source.entry(offset);
         self.held_bytes += entry.len();
         let offset = target.push(entry.len(), self.clock, |out| {
-            entry.copy_to(entry.tenure(), out)
+            entry.copy_to(entry.assignment(), out)
         });
         self.kill(from, None);
         self.location(to, offset)
     }
 
-    /// The index no longer refers to this entry. A value that a tombstone may have to hide leaves a `grave`.
+    /// The index no longer refers to this entry. A value that a tombstone may have to hide leaves a
+    /// `grave`.
     #[inline]
     pub fn kill(&mut self, location: Location, grave: Option<u32>) {
         let (handle, offset) = self.unpack(location);

@@ -1,8 +1,9 @@
 //! Decides when to clean, and how hard. [`crate::victims`] chooses the buffers.
 //!
-//! Memory is short long before the disk's garbage matters, and copying within memory is far cheaper than
-//! copying to three backups. So there are two levels, each with its own trigger: [`crate::compaction`] runs
-//! when memory is nearly used up, and [`crate::merge`] when a recovery would have too much to read.
+//! Memory is short long before the disk's garbage matters, and copying within memory is far cheaper
+//! than copying to three backups. So there are two levels, each with its own trigger:
+//! [`crate::compaction`] runs when memory is nearly used up, and [`crate::merge`] when a recovery
+//! would have too much to read.
 
 use crate::Log;
 use crate::buffer::{BufferId, Handle};
@@ -13,11 +14,13 @@ use crate::turn::Turn;
 use scatterback_probes::{Mark, Mutant, Stopwatch};
 use std::collections::BTreeSet;
 
-/// Merging starts when the garbage on disk is this share of the live entries. See `journal/cleaning.md`.
+/// Merging starts when the garbage on disk is this share of the live entries. See
+/// `journal/cleaning.md`.
 const DISK_GARBAGE_PERCENT: usize = 20;
 /// More would only queue up behind each other on the backups' disks.
 const MERGES_PENDING_MAX: usize = 4;
-/// The head and a merge's survivors hold about this many segments, whose garbage cannot be compacted yet.
+/// The head and a merge's survivors hold about this many segments, whose garbage cannot be
+/// compacted yet.
 const OPEN_BUFFERS: usize = 4;
 
 #[derive(Default)]
@@ -30,8 +33,8 @@ pub(crate) struct Cleaner {
     pub rewrites: BTreeSet<BufferId>,
     /// Whether a write has found no room since the last turn.
     pub write_waits: bool,
-    /// While merging is far behind for want of turns, writes wait rather than take `Buffers::clock` past
-    /// this.
+    /// While merging is far behind for want of turns, writes wait rather than take `Buffers::clock`
+    /// past this.
     pub clock_max: Option<u64>,
     /// A tighter bound on the disk's garbage, while that keeps too many tombstones alive.
     disk_garbage_max: Option<usize>,
@@ -70,15 +73,17 @@ impl Log {
         self.cleaner.rewrites.insert(buffer);
     }
 
-    /// A tombstone stays while a dead value of its key is on disk, and such ones now take `needed_bytes`.
-    /// Scales the garbage that the disk may have so that they would take a quarter of the room.
+    /// A tombstone stays while a dead value of its key is on disk, and such ones now take
+    /// `needed_bytes`. Scales the garbage that the disk may have so that they would take a quarter
+    /// of the room.
     pub(crate) fn limit_garbage_for_tombstones(&mut self, needed_bytes: usize) {
         let scaled = (self.disk_garbage() as u128 * (self.room_bytes() / 4) as u128)
             .checked_div(needed_bytes as u128);
         self.cleaner.disk_garbage_max = scaled.and_then(|bytes| bytes.try_into().ok());
     }
 
-    /// Comes before all other cleaning, which would take these entries for dead without counting them so.
+    /// Comes before all other cleaning, which would take these entries for dead without counting
+    /// them so.
     fn kill_dropped(&mut self, first: Table) {
         let (mut next, mut turn) = (Some(first), Turn::new(0, 1));
         while let Some(table) = next {
@@ -93,7 +98,8 @@ impl Log {
 
     /// Returns whether a buffer is being compacted.
     fn compaction_turn(&mut self, wall_ms: u64, write_waits: bool) -> bool {
-        // More garbage makes cleaning cheaper, so under pressure only enough is kept free to ride out one job.
+        // More garbage makes cleaning cheaper, so under pressure only enough is kept free to ride
+        // out one job.
         let headroom = (self.slack_bytes() / 4).min(
             self.config
                 .segment_bytes
@@ -106,8 +112,8 @@ impl Log {
         if !(write_waits || short > 0 || is_quiet) {
             return self.cleaner.compaction.is_some();
         }
-        let wants_more =
-            short > 0 || self.used_bytes() + self.heirs_headroom() > self.ceiling_bytes();
+        let wants_more = short > 0
+            || self.used_bytes() + self.recovery_masters_headroom() > self.ceiling_bytes();
         let is_due =
             write_waits || (wants_more && self.cleaner.no_compaction_at_ms != Some(wall_ms));
         if self.cleaner.compaction.is_none() && is_due {
@@ -129,9 +135,10 @@ impl Log {
         true
     }
 
-    /// What is kept free in turns without writes or replay, so that a replay need not wait for compaction.
-    /// It is half the slack that is within the cleaner's reach. See `journal/replay.md`.
-    fn heirs_headroom(&self) -> usize {
+    /// What is kept free in turns without writes or replay, so that a replay need not wait for
+    /// compaction. It is half the slack that is within the cleaner's reach. See
+    /// `journal/replay.md`.
+    fn recovery_masters_headroom(&self) -> usize {
         self.slack_bytes()
             .saturating_sub(OPEN_BUFFERS * self.config.segment_bytes)
             / 2
@@ -177,8 +184,8 @@ impl Log {
         true
     }
 
-    /// The head and replayed buffers are out of the cleaner's reach. Hands them over if they hold more
-    /// than `garbage_max`, and returns whether they did.
+    /// The head and replayed buffers are out of the cleaner's reach. Hands them over if they hold
+    /// more than `garbage_max`, and returns whether they did.
     fn hand_over_open_buffers(&mut self, garbage_max: usize) -> bool {
         let garbage = |&handle: &Handle| self.buffers[handle].disk_garbage();
         let close_head = self.head.iter().map(garbage).sum::<usize>() > garbage_max;
@@ -204,7 +211,8 @@ impl Log {
             .saturating_sub(self.index.total.bytes as usize)
     }
 
-    /// The least of what recovery time, the memory for graves and the memory for tombstones each allow.
+    /// The least of what recovery time, the memory for graves and the memory for tombstones each
+    /// allow.
     fn disk_garbage_allowed(&self) -> usize {
         let (garbage, segment) = (self.disk_garbage(), self.config.segment_bytes);
         let for_recovery =

@@ -1,7 +1,7 @@
 //! The first level of cleaning: squeezing the garbage out of one buffer's memory.
 //!
-//! Live entries slide towards the front, in place, so this needs no memory in order to free some. The
-//! replicas stay as they are, and the backups never hear of it.
+//! Live entries slide towards the front, in place, so this needs no memory in order to free some.
+//! The replicas stay as they are, and the backups never hear of it.
 
 use crate::Log;
 use crate::buffer::{Handle, Stage};

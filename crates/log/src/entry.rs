@@ -3,19 +3,21 @@
 //! ```text
 //! 0          4       6        10     11    18       20         23
 //! +----------+-------+--------+------+-----+--------+----------+-----------+-----+-------+
-//! | checksum | label | tenure | kind | seq | key    | value    | expiry: 8 | key | value |
+//! | checksum | label | assignment | kind | seq | key    | value    | expiry: 8 | key | value |
 //! |          |       |        |      |     | length | length   | bytes or 0|     |       |
 //! +----------+-------+--------+------+-----+--------+----------+-----------+-----+-------+
 //!
 //! label: bits 0-13 the slot, bit 14 "has an expiry", bit 15 "the record goes on"
 //! ```
 //!
-//! A *record* is a run of entries of which only the last has bit 15 clear. It counts whole or not at all.
+//! A *record* is a run of entries of which only the last has bit 15 clear. It counts whole or not
+//! at all.
 //!
-//! The checksum is the CRC-32C of everything from `kind` on, xored with a scramble of label and tenure.
-//! So a copy can be restamped without reading its value, and still has the checksum it was born with.
+//! The checksum is the CRC-32C of everything from `kind` on, xored with a scramble of label and
+//! assignment. So a copy can be restamped without reading its value, and still has the checksum it
+//! was born with.
 
-use scatterback_protocol::{Seq, Slot, TenureId, checksum::checksum};
+use scatterback_protocol::{AssignmentId, Seq, Slot, checksum::checksum};
 
 pub const FORMAT_VERSION: u8 = 1;
 pub const KEY_BYTES_MAX: usize = u16::MAX as usize;
@@ -24,7 +26,7 @@ pub(crate) const SEQ_MAX: Seq = Seq((1 << 56) - 1);
 const HEADER_BYTES: usize = 23;
 const EXPIRY_BYTES: usize = 8;
 const LABEL_AT: usize = 4;
-const TENURE_AT: usize = 6;
+const ASSIGNMENT_AT: usize = 6;
 const KIND_AT: usize = 10;
 const KEY_LENGTH_AT: usize = 18;
 const VALUE_LENGTH_AT: usize = 20;
@@ -38,23 +40,23 @@ pub enum Kind {
     Tombstone = 1,
     String = 2,
     Hash = 3,
-    /// The key of a hash that is stored in pieces.
+    /// The key of a hash that is stored in pages.
     LargeHash = 4,
     // Clients never see the rest.
-    Piece = 5,
-    /// Says which key a hash's pieces belong to.
+    Page = 5,
+    /// Says which key a hash's pages belong to.
     Anchor = 6,
     /// The replies that one client may ask for again.
     Receipts = 7,
     /// Says which receipts a slot has dropped.
-    Horizon = 8,
+    DedupWatermark = 8,
 }
 
 /// An entry as readers see it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Entry<'a> {
     pub slot: Slot,
-    pub tenure: TenureId,
+    pub assignment: AssignmentId,
     pub seq: Seq,
     pub kind: Kind,
     pub expires_at_ms: Option<u64>,
@@ -62,7 +64,7 @@ pub struct Entry<'a> {
     pub value: &'a [u8],
 }
 
-/// An entry before it is appended, which is when it gets its slot, tenure and number.
+/// An entry before it is appended, which is when it gets its slot, assignment and number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Write<'a> {
     pub kind: Kind,
@@ -75,7 +77,7 @@ pub struct Write<'a> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RawEntry<'a> {
     pub slot: Slot,
-    pub tenure: TenureId,
+    pub assignment: AssignmentId,
     pub bytes: &'a [u8],
 }
 
@@ -107,7 +109,7 @@ pub fn entries(mut bytes: &[u8]) -> impl Iterator<Item = Result<RawEntry<'_>, Co
         bytes = entry.map_or(&[], |entry| &bytes[entry.len()..]);
         Some(entry.map(|entry| RawEntry {
             slot: entry.slot(),
-            tenure: entry.tenure(),
+            assignment: entry.assignment(),
             bytes: entry.bytes,
         }))
     })
@@ -127,7 +129,14 @@ impl Kind {
     fn from_byte(byte: u8) -> Option<Kind> {
         use Kind::*;
         const ALL: [Kind; 8] = [
-            Tombstone, String, Hash, LargeHash, Piece, Anchor, Receipts, Horizon,
+            Tombstone,
+            String,
+            Hash,
+            LargeHash,
+            Page,
+            Anchor,
+            Receipts,
+            DedupWatermark,
         ];
         ALL.get(usize::from(byte).wrapping_sub(1)).copied()
     }
@@ -155,7 +164,7 @@ impl<'a> Write<'a> {
     pub(crate) fn encode(
         &self,
         slot: Slot,
-        tenure: TenureId,
+        assignment: AssignmentId,
         seq: Seq,
         ends_record: bool,
         out: &mut [u8],
@@ -170,7 +179,7 @@ impl<'a> Write<'a> {
         }
         put(out, key_at(label), self.key);
         put(out, key_at(label) + self.key.len(), self.value);
-        stamp(out, checksum(&out[KIND_AT..]), label, tenure);
+        stamp(out, checksum(&out[KIND_AT..]), label, assignment);
     }
 }
 
@@ -214,7 +223,7 @@ impl<'a> Encoded<'a> {
     pub fn decode(self) -> Entry<'a> {
         Entry {
             slot: self.slot(),
-            tenure: self.tenure(),
+            assignment: self.assignment(),
             seq: self.seq(),
             kind: self.kind(),
             expires_at_ms: self.expires_at_ms(),
@@ -229,9 +238,9 @@ impl<'a> Encoded<'a> {
 
     /// Fills `out` with a copy that is a record by itself, since its companions may be left behind.
     #[inline]
-    pub fn copy_to(self, tenure: TenureId, out: &mut [u8]) {
+    pub fn copy_to(self, assignment: AssignmentId, out: &mut [u8]) {
         out.copy_from_slice(self.bytes);
-        stamp(out, self.crc(), self.label() & !GOES_ON, tenure);
+        stamp(out, self.crc(), self.label() & !GOES_ON, assignment);
     }
 
     pub fn len(self) -> usize {
@@ -242,8 +251,8 @@ impl<'a> Encoded<'a> {
         Slot::at(usize::from(self.label() & !(EXPIRES | GOES_ON)))
     }
 
-    pub fn tenure(self) -> TenureId {
-        TenureId(u32::from_le_bytes(self.field(TENURE_AT)))
+    pub fn assignment(self) -> AssignmentId {
+        AssignmentId(u32::from_le_bytes(self.field(ASSIGNMENT_AT)))
     }
 
     pub fn seq(self) -> Seq {
@@ -277,7 +286,7 @@ impl<'a> Encoded<'a> {
     }
 
     fn crc(self) -> u32 {
-        u32::from_le_bytes(self.field(0)) ^ scramble(self.label(), self.tenure())
+        u32::from_le_bytes(self.field(0)) ^ scramble(self.label(), self.assignment())
     }
 
     fn field<const N: usize>(self, at: usize) -> [u8; N] {
@@ -294,15 +303,15 @@ fn key_at(label: u16) -> usize {
         }
 }
 
-fn stamp(out: &mut [u8], crc: u32, label: u16, tenure: TenureId) {
-    put(out, 0, &(crc ^ scramble(label, tenure)).to_le_bytes());
+fn stamp(out: &mut [u8], crc: u32, label: u16, assignment: AssignmentId) {
+    put(out, 0, &(crc ^ scramble(label, assignment)).to_le_bytes());
     put(out, LABEL_AT, &label.to_le_bytes());
-    put(out, TENURE_AT, &tenure.0.to_le_bytes());
+    put(out, ASSIGNMENT_AT, &assignment.0.to_le_bytes());
 }
 
 /// The factors are odd, so any change to one of the two fields changes the result.
-fn scramble(label: u16, tenure: TenureId) -> u32 {
-    u32::from(label).wrapping_mul(0x9e37_79b1) ^ tenure.0.wrapping_mul(0x85eb_ca6b)
+fn scramble(label: u16, assignment: AssignmentId) -> u32 {
+    u32::from(label).wrapping_mul(0x9e37_79b1) ^ assignment.0.wrapping_mul(0x85eb_ca6b)
 }
 
 #[inline]
@@ -325,8 +334,8 @@ mod tests {
         let delete = Write::tombstone(b"gone");
         let mut bytes = vec![0; SET.encoded_bytes() + delete.encoded_bytes()];
         let (first, second) = bytes.split_at_mut(SET.encoded_bytes());
-        SET.encode(Slot::at(0x123), TenureId(7), Seq(0x0405), false, first);
-        delete.encode(Slot::at(0x123), TenureId(7), Seq(0x0406), true, second);
+        SET.encode(Slot::at(0x123), AssignmentId(7), Seq(0x0405), false, first);
+        delete.encode(Slot::at(0x123), AssignmentId(7), Seq(0x0406), true, second);
         bytes
     }
 
@@ -362,14 +371,14 @@ mod tests {
     }
 
     #[test]
-    fn a_copy_has_a_new_tenure_and_stands_alone() {
+    fn a_copy_has_a_new_assignment_and_stands_alone() {
         let bytes = record();
         let original = Encoded::checked(&bytes).unwrap();
         let mut copy = vec![0; original.len()];
-        original.copy_to(TenureId(8), &mut copy);
+        original.copy_to(AssignmentId(8), &mut copy);
         assert_eq!(whole_records(&copy), (copy.len(), Seq(0x0405)));
         let expected = Entry {
-            tenure: TenureId(8),
+            assignment: AssignmentId(8),
             ..original.decode()
         };
         assert_eq!(Encoded::checked(&copy).unwrap().decode(), expected);

@@ -12,8 +12,8 @@ impl Log {
         })
     }
 
-    /// Appends the key's entry to `out`. For a key that has none, that is a tombstone older than any write,
-    /// so that the borrower can tell "absent" from "not here yet".
+    /// Appends the key's entry to `out`. For a key that has none, that is a tombstone older than
+    /// any write, so that the target can tell "absent" from "not here yet".
     pub fn export_key(&self, slot: Slot, key: &[u8], out: &mut Vec<u8>) {
         let (start, absence) = (out.len(), Write::tombstone(key));
         if let Some(found) = self.find(self.index.hash(slot, key), key) {
@@ -22,7 +22,7 @@ impl Log {
             out.resize(start + absence.encoded_bytes(), 0);
             absence.encode(
                 slot,
-                self.tenure(slot).unwrap_or_default(),
+                self.assignment(slot).unwrap_or_default(),
                 Seq(1),
                 true,
                 &mut out[start..],

@@ -1,7 +1,8 @@
 //! Finds the newest entry of a key. It holds only locations: the keys stay in the log.
 //!
-//! Each slot that has entries has a [`Shard`] of its own, so a slot can be counted, scanned and dropped
-//! alone. A shard grows by splitting one small table at a time, so no insertion ever pauses for long.
+//! Each slot that has entries has a [`Shard`] of its own, so a slot can be counted, scanned and
+//! dropped alone. A shard grows by splitting one small table at a time, so no insertion ever pauses
+//! for long.
 
 use crate::buffer::Location;
 use crate::entry::{Encoded, Kind};
@@ -9,7 +10,7 @@ use crate::table::Table;
 use scatterback_probes::Stopwatch;
 use scatterback_protocol::segment::Size;
 use scatterback_protocol::slot::SLOT_COUNT;
-use scatterback_protocol::{Slot, TenureId};
+use scatterback_protocol::{AssignmentId, Slot};
 use siphasher::sip::SipHasher13;
 
 /// A shard gets another table for every so many entries.
@@ -22,7 +23,8 @@ const SHARD_BYTES_AVERAGE: usize = 160;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SlotState {
     /// Its sources are being replayed. Entries may be stale, so none expires, and tombstones stay.
-    /// A slot that is lent to another master is in this state too, since nothing in it may change.
+    /// A slot that is migrated to another master is in this state too, since nothing in it may
+    /// change.
     Replaying,
     /// Served, but a recovery would still read its sources, so tombstones stay.
     Replayed,
@@ -66,7 +68,7 @@ pub struct Index {
 
 #[derive(Clone, Copy, Default)]
 struct SlotInfo {
-    tenure: TenureId,
+    assignment: AssignmentId,
     state: Option<SlotState>,
     /// One more than its shard's position, or zero.
     shard: u16,
@@ -76,7 +78,8 @@ struct SlotInfo {
 pub struct Shard {
     slot: Slot,
     tables: Vec<Table>,
-    /// How many entries a replay will bring, or 0. The tables are split for them while that is still cheap.
+    /// How many entries a replay will bring, or 0. The tables are split for them while that is
+    /// still cheap.
     expected: u32,
     tally: Tally,
 }
@@ -94,15 +97,16 @@ impl Index {
         }
     }
 
-    /// Unlike `memory_bytes` this does not jump when tables grow, so equal data always weighs the same.
+    /// Unlike `memory_bytes` this does not jump when tables grow, so equal data always weighs the
+    /// same.
     pub fn average_bytes(&self) -> usize {
         self.total.entries as usize * ENTRY_BYTES_AVERAGE + self.shards.len() * SHARD_BYTES_AVERAGE
     }
 
     /// `None` unless the slot is this log's.
-    pub fn tenure(&self, slot: Slot) -> Option<TenureId> {
+    pub fn assignment(&self, slot: Slot) -> Option<AssignmentId> {
         let info = self.slots[slot.index()];
-        info.state.map(|_| info.tenure)
+        info.state.map(|_| info.assignment)
     }
 
     pub fn state(&self, slot: Slot) -> Option<SlotState> {
@@ -114,8 +118,8 @@ impl Index {
         self.unowned_slots == 0
     }
 
-    pub fn assign(&mut self, slot: Slot, tenure: TenureId, state: SlotState) {
-        self.slots[slot.index()].tenure = tenure;
+    pub fn assign(&mut self, slot: Slot, assignment: AssignmentId, state: SlotState) {
+        self.slots[slot.index()].assignment = assignment;
         self.set_state(slot, Some(state));
     }
 
@@ -295,7 +299,8 @@ impl Shard {
         self.tally.keys
     }
 
-    /// Visits about `count` locations from the hash `cursor` on, and returns the hash to go on from, if any.
+    /// Visits about `count` locations from the hash `cursor` on, and returns the hash to go on
+    /// from, if any.
     pub fn scan(
         &self,
         mut cursor: u32,
@@ -332,7 +337,8 @@ impl Shard {
         &mut self.tables[position]
     }
 
-    /// Tables are split in order, a round at a time. One whose turn has not come still has both halves.
+    /// Tables are split in order, a round at a time. One whose turn has not come still has both
+    /// halves.
     #[inline]
     fn table_position(&self, hash: u32) -> usize {
         let round = 1 << self.tables.len().ilog2();

@@ -1,13 +1,16 @@
-//! A master's memory: every value is an entry in a log, and an index refers to the newest of each key.
+//! A master's memory: every value is an entry in a log, and an index refers to the newest of each
+//! key.
 //!
 //! The log knows nothing of backups. It is made of *buffers*, segments in memory, which reach the
 //! log on disk in one of two ways:
 //!
 //! - Writes go to the head buffer, and leave in order through [`Log::take_appended`].
-//! - Replayed entries and the cleaner's survivors go to side buffers, which a [`Revision`] adds whole.
+//! - Replayed entries and the cleaner's survivors go to side buffers, which a [`Revision`] adds
+//!   whole.
 //!
-//! Position means nothing: of the entries for one key, the one with the highest sequence number wins.
-//! So an overwrite needs no tombstone, and a delete's is kept while the disk has a value for it to hide.
+//! Position means nothing: of the entries for one key, the one with the highest sequence number
+//! wins. So an overwrite needs no tombstone, and a delete's is kept while the disk has a value for
+//! it to hide.
 //!
 //! | file | concept |
 //! |---|---|
@@ -18,7 +21,7 @@
 //! | `append`, `unsaved` | writes, and their way to the backups |
 //! | `saved` | reading a key as it was before its unsaved writes |
 //! | `replay`, `export` | entries that come from another master, or go to one |
-//! | `stock` | memory that another thread makes ready |
+//! | `page_pool` | memory that another thread makes ready |
 //! | `revision` | changing which buffers are on disk |
 //! | `memory` | what counts as full |
 //! | `cleaner`, `victims` | when to clean, and what |
@@ -37,12 +40,12 @@ mod index;
 mod log;
 mod memory;
 mod merge;
+mod page_pool;
 mod region;
 mod replay;
 mod revision;
 mod roster;
 mod saved;
-mod stock;
 mod survey;
 mod sweeper;
 mod table;

@@ -11,7 +11,7 @@ use crate::roster::RosterPlace;
 use crate::sweeper::Sweeper;
 use crate::unsaved::Unsaved;
 use scatterback_protocol::segment::Size;
-use scatterback_protocol::{Seq, Slot, SlotRange, TenureId};
+use scatterback_protocol::{AssignmentId, Seq, Slot, SlotRange};
 use std::collections::BTreeSet;
 use std::ops::Range;
 
@@ -62,35 +62,40 @@ impl Log {
         }
     }
 
-    /// Begins a tenure. Whatever the slots held under another one is dropped.
-    /// Here and in entries, a tenure goes by the id of its batch, which survives cutting and fusing.
-    pub fn adopt(&mut self, slots: SlotRange, tenure: TenureId, state: SlotState) {
+    /// Begins an assignment. Whatever the slots held under another one is dropped. Here and in
+    /// entries, an assignment goes by the id of its batch, which survives cutting and fusing.
+    pub fn adopt(&mut self, slots: SlotRange, assignment: AssignmentId, state: SlotState) {
         for slot in slots.iter() {
-            if self.index.tenure(slot).is_some_and(|old| old != tenure) {
+            if self
+                .index
+                .assignment(slot)
+                .is_some_and(|old| old != assignment)
+            {
                 self.drop_slot(slot);
             }
-            self.index.assign(slot, tenure, state);
+            self.index.assign(slot, assignment, state);
         }
         self.sweeper.has_news = true;
     }
 
     pub fn set_state(&mut self, slots: SlotRange, state: SlotState) {
         for slot in slots.iter() {
-            if let Some(tenure) = self.index.tenure(slot) {
-                self.index.assign(slot, tenure, state);
+            if let Some(assignment) = self.index.assignment(slot) {
+                self.index.assign(slot, assignment, state);
             }
         }
         self.sweeper.has_news = true;
     }
 
-    /// Their entries become garbage. They need no tombstones, as their tenure never returns (rule 12).
+    /// Their entries become garbage. They need no tombstones, as their assignment never returns
+    /// (rule 12).
     pub fn drop_slots(&mut self, slots: SlotRange) {
         slots.iter().for_each(|slot| self.drop_slot(slot));
     }
 
     /// `None` unless the slot is adopted.
-    pub fn tenure(&self, slot: Slot) -> Option<TenureId> {
-        self.index.tenure(slot)
+    pub fn assignment(&self, slot: Slot) -> Option<AssignmentId> {
+        self.index.assignment(slot)
     }
 
     /// The key's newest entry, even if that is a tombstone, has expired or is not saved yet.
@@ -100,8 +105,8 @@ impl Log {
         Some(self.buffers.entry(found.location).decode())
     }
 
-    /// Makes the next [`Self::get`] or [`Self::append`] of these keys faster. A lookup is a chain of
-    /// cache misses, and this takes each step for all the keys, so that their misses overlap.
+    /// Makes the next [`Self::get`] or [`Self::append`] of these keys faster. A lookup is a chain
+    /// of cache misses, and this takes each step for all the keys, so that their misses overlap.
     pub fn prefetch(&self, keys: &[&[u8]]) {
         for keys in keys.chunks(PREFETCH_KEYS) {
             let hashes: [_; PREFETCH_KEYS] = std::array::from_fn(|at| {
@@ -128,8 +133,9 @@ impl Log {
         }
     }
 
-    /// Visits about `count` of the entries that [`Self::get`] would return, and says where to go on.
-    /// A scan starts at 0. It meets each key that is there all along exactly once, whatever else changes.
+    /// Visits about `count` of the entries that [`Self::get`] would return, and says where to go
+    /// on. A scan starts at 0. It meets each key that is there all along exactly once, whatever
+    /// else changes.
     pub fn scan<'a>(
         &'a self,
         slot: Slot,
@@ -147,8 +153,8 @@ impl Log {
         self.index.shard(slot).map_or(0, |shard| shard.keys())
     }
 
-    /// A buffer's bytes, for sending to backups. `None` once cleaning has changed the buffer, which is only
-    /// after all of it was saved.
+    /// A buffer's bytes, for sending to backups. `None` once cleaning has changed the buffer, which
+    /// is only after all of it was saved.
     pub fn bytes(&self, buffer: BufferId, range: Range<usize>) -> Option<&[u8]> {
         let buffer = &self.buffers[self.buffers.find(buffer)?];
         buffer.matches_disk.then(|| buffer.bytes().get(range))?

@@ -7,11 +7,12 @@
 //!                    |<------------------- room ----------------->|
 //! ```
 //!
-//! Values and index may grow up to the capacity. Only tombstones may use the reserve. Beyond the memory
-//! there can be a merge's lead over its victims, half a segment at most, a survey of one byte for each dead
-//! value on disk, and the unused end of each buffer's last pages, 32 KiB at most. An open buffer that
-//! came from the [`crate::stock`] has all its pages, but there is a stock only while two segments are free.
-//! The index is on the heap, which may keep what the index gave up when the keys became fewer.
+//! Values and index may grow up to the capacity. Only tombstones may use the reserve. Beyond the
+//! memory there can be a merge's lead over its victims, half a segment at most, a survey of one
+//! byte for each dead value on disk, and the unused end of each buffer's last pages, 32 KiB at
+//! most. An open buffer that came from the [`crate::page_pool`] has all its pages, but there is a
+//! page pool only while two segments are free. The index is on the heap, which may keep what the
+//! index gave up when the keys became fewer.
 
 use crate::Log;
 use scatterback_probes::Mark;
@@ -51,11 +52,12 @@ impl Log {
         self.growth_limit = live_bytes_max;
     }
 
-    /// Whether `bytes` more can be taken now without using more than `ceiling`. If not, the cleaner hurries.
+    /// Whether `bytes` more can be taken now without using more than `ceiling`. If not, the cleaner
+    /// hurries.
     #[inline]
     pub(crate) fn claim(&mut self, bytes: usize, ceiling: usize) -> bool {
-        // Backups too slow for the cleaner's copies must slow the writes, or the disk log would grow for
-        // ever.
+        // Backups too slow for the cleaner's copies must slow the writes, or the disk log would
+        // grow for ever.
         let disk_bytes_max = self.config.memory_bytes / 2 * 3 + 8 * self.config.segment_bytes;
         let has_memory = self.used_bytes() + bytes <= ceiling;
         self.cleaner.write_waits |= !has_memory;
@@ -72,7 +74,8 @@ impl Log {
         fits
     }
 
-    /// The memory that no cleaning can free, as things stand. Tombstones count while some slot has a source.
+    /// The memory that no cleaning can free, as things stand. Tombstones count while some slot has
+    /// a source.
     pub(crate) fn lasting_bytes(&self) -> usize {
         self.needed_bytes()
             .saturating_sub(if self.index.all_owned() {
@@ -94,8 +97,8 @@ impl Log {
         self.buffers.held_bytes + self.buffers.grave_bytes + self.index.memory_bytes
     }
 
-    /// 95% of the memory, or less if that is needed to overwrite the largest value and still clean at a
-    /// profit.
+    /// 95% of the memory, or less if that is needed to overwrite the largest value and still clean
+    /// at a profit.
     pub(crate) fn capacity_bytes(&self) -> usize {
         let memory = self.config.memory_bytes;
         memory

@@ -1,8 +1,9 @@
-//! The second level of cleaning: replacing some buffers, in memory and on disk, by their live entries.
+//! The second level of cleaning: replacing some buffers, in memory and on disk, by their live
+//! entries.
 //!
-//! The victims are merged by sequence number, so survivors are sorted by age. That keeps hot entries apart
-//! from cold ones, and lets a recovery read the newest first. Each victim's memory is given back from the
-//! front as its entries leave, so this too needs next to no memory of its own.
+//! The victims are merged by sequence number, so survivors are sorted by age. That keeps hot
+//! entries apart from cold ones, and lets a recovery read the newest first. Each victim's memory is
+//! given back from the front as its entries leave, so this too needs next to no memory of its own.
 
 use crate::Log;
 use crate::buffer::{Buffer, Handle, Stage};
@@ -54,7 +55,8 @@ impl Log {
         }
     }
 
-    /// How far the clock may have run if writes are not to make garbage faster than this job removes it.
+    /// How far the clock may have run if writes are not to make garbage faster than this job
+    /// removes it.
     pub(crate) fn earned_clock(&self, job: &Merge) -> u64 {
         let left: usize = job
             .cursors

@@ -8,7 +8,8 @@ use std::ops::{Deref, DerefMut, Range};
 pub const MAPPED_BYTES_MIN: usize = 256 << 10;
 const POPULATE_BYTES: usize = 32 << 10;
 
-/// A large region is mapped by itself: its pages are taken when first touched, and really given back.
+/// A large region is mapped by itself: its pages are taken when first touched, and really given
+/// back.
 pub enum Region {
     Heap(Vec<u8>),
     Mapped {
@@ -30,8 +31,8 @@ impl Region {
         }
     }
 
-    /// The bytes to write next. Their pages are taken several at a time, which costs less than a fault
-    /// for each.
+    /// The bytes to write next. Their pages are taken several at a time, which costs less than a
+    /// fault for each.
     #[inline]
     pub fn fresh(&mut self, range: Range<usize>) -> &mut [u8] {
         let ahead = range.start.next_multiple_of(POPULATE_BYTES);
@@ -48,7 +49,8 @@ impl Region {
         &mut self[range]
     }
 
-    /// Pages that [`Self::fresh`] takes come zeroed, and so in the cache. Those of another thread do not.
+    /// Pages that [`Self::fresh`] takes come zeroed, and so in the cache. Those of another thread
+    /// do not.
     #[inline]
     pub fn prefetch_fresh(&self, range: Range<usize>) {
         if let Region::Mapped {
@@ -89,7 +91,8 @@ impl Region {
                 let front = held.start / page * page..keep.start / page * page;
                 let back = keep.end.next_multiple_of(page)..held.end;
                 for pages in [front, back].into_iter().filter(|pages| !pages.is_empty()) {
-                    // SAFETY: the pages turn to zeros, which is like writing to them, and we hold `&mut`.
+                    // SAFETY: the pages turn to zeros, which is like writing to them, and we hold
+                    // `&mut`.
                     let advice = unsafe {
                         map.unchecked_advise_range(
                             UncheckedAdvice::DontNeed,

@@ -38,7 +38,7 @@ pub(crate) struct Replayed {
 impl Log {
     /// Says that a replay will bring the slot to about so many entries. Only speed depends on it.
     pub fn expect_entries(&mut self, slot: Slot, entries: u64) {
-        if entries > 0 && self.index.tenure(slot).is_some() {
+        if entries > 0 && self.index.assignment(slot).is_some() {
             self.index
                 .expect(slot, entries.try_into().unwrap_or(u32::MAX));
         }
@@ -46,8 +46,8 @@ impl Log {
 
     /// Replays about `bytes_max` of `entries`, and returns how many bytes that was.
     ///
-    /// An entry is kept, under its slot's present tenure, if it is newer than what the log has for its
-    /// key. Entries of slots that are not adopted are skipped.
+    /// An entry is kept, under its slot's present assignment, if it is newer than what the log has
+    /// for its key. Entries of slots that are not adopted are skipped.
     pub fn replay(&mut self, entries: &[u8], bytes_max: usize) -> Result<usize, ReplayError> {
         (self.replayed.unfinished, self.replayed.is_busy) = (true, true);
         let mut consumed = 0;
@@ -63,8 +63,8 @@ impl Log {
         Ok(consumed)
     }
 
-    /// Offers all that was replayed as revisions, and returns those that are not done yet. When they
-    /// are, this log on disk no longer needs the logs that were replayed.
+    /// Offers all that was replayed as revisions, and returns those that are not done yet. When
+    /// they are, this log on disk no longer needs the logs that were replayed.
     pub fn finish_replay(&mut self) -> Vec<RevisionId> {
         if std::mem::take(&mut self.replayed.unfinished) {
             self.offer_replayed();
@@ -77,7 +77,8 @@ impl Log {
 
     pub(crate) fn offer_replayed(&mut self) {
         let buffers = std::mem::take(&mut self.replayed.buffers);
-        // Even with nothing to add, a revision must wait for the writes to which replayed entries lost.
+        // Even with nothing to add, a revision must wait for the writes to which replayed entries
+        // lost.
         for added in buffers
             .chunks(BUFFERS_PER_REVISION)
             .chain(buffers.is_empty().then_some(&[][..]))
@@ -132,7 +133,7 @@ impl Log {
 
     #[inline]
     fn replay_entry(&mut self, entry: Encoded, hash: KeyHash) -> Result<(), ReplayError> {
-        let Some(tenure) = self.index.tenure(hash.slot) else {
+        let Some(assignment) = self.index.assignment(hash.slot) else {
             return Ok(());
         };
         let old = self.find(hash, entry.key());
@@ -152,7 +153,7 @@ impl Log {
             .side_with_room(&mut self.replayed.buffers, entry.len());
         let location = self
             .buffers
-            .push(side, entry.len(), |out| entry.copy_to(tenure, out));
+            .push(side, entry.len(), |out| entry.copy_to(assignment, out));
         self.link(hash, old, location);
         self.skip_past(entry.seq());
         self.revisions.planned_disk_bytes += entry.len();

@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, VecDeque};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RevisionId(pub u64);
 
-/// The master copies `added` to backups, waits until all that was appended before it took the revision
-/// is saved, swaps `added` for `removed` in one digest, and calls [`Log::revision_done`].
+/// The master copies `added` to backups, waits until all that was appended before it took the
+/// revision is saved, swaps `added` for `removed` in one digest, and calls [`Log::revision_done`].
 ///
 /// Revisions do not depend on each other. Either list may be empty, and even both.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -35,7 +35,8 @@ pub(crate) struct Revisions {
     pending: BTreeMap<RevisionId, Pending>,
     last_id: u64,
     merges_pending: usize,
-    /// The size of the log on disk: now, and once all that was replayed or merged so far has joined it.
+    /// The size of the log on disk: now, and once all that was replayed or merged so far has joined
+    /// it.
     pub disk_bytes: usize,
     pub planned_disk_bytes: usize,
 }

@@ -1,8 +1,9 @@
 //! The roster: a list of the hidden entries that commands have to look at now and then.
 //!
-//! A large hash's anchor and a client's receipts become garbage without being overwritten, and only the
-//! `commands` crate can tell when. The roster lets it find them without a scan of all other entries. It
-//! holds just their hashes, and one that no longer leads to such an entry is dropped when met.
+//! A large hash's anchor and a client's receipts become garbage without being overwritten, and only
+//! the `commands` crate can tell when. The roster lets it find them without a scan of all other
+//! entries. It holds just their hashes, and one that no longer leads to such an entry is dropped
+//! when met.
 
 use crate::Log;
 use scatterback_protocol::Slot;
@@ -19,7 +20,8 @@ impl Log {
         !self.roster.is_empty()
     }
 
-    /// The next place, and the keys there whose entries are [on the roster](crate::Kind::is_on_roster).
+    /// The next place, and the keys there whose entries are [on the
+    /// roster](crate::Kind::is_on_roster).
     pub fn next_on_roster(
         &mut self,
         after: Option<RosterPlace>,

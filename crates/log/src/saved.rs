@@ -1,8 +1,8 @@
 //! Reading a key as it was before its unsaved writes.
 //!
-//! Nobody has been told of an unsaved write, so a reader may be put before it, and need not wait. Each one
-//! therefore notes what it replaced. That entry is garbage, and the cleaner is not kept from moving it: the
-//! note only serves to tell whether it has.
+//! Nobody has been told of an unsaved write, so a reader may be put before it, and need not wait.
+//! Each one therefore notes what it replaced. That entry is garbage, and the cleaner is not kept
+//! from moving it: the note only serves to tell whether it has.
 
 use crate::Log;
 use crate::buffer::{BufferId, Location, Stage};
@@ -88,7 +88,8 @@ impl Log {
         });
     }
 
-    /// None if the entry is saved. Its number alone cannot tell: a replayed one was numbered by another log.
+    /// None if the entry is saved. Its number alone cannot tell: a replayed one was numbered by
+    /// another log.
     fn before(&self, seq: Seq, location: Location) -> Option<Before> {
         let replacements = &self.unsaved.replacements;
         let found = &replacements[replacements.binary_search_by_key(&seq, |it| it.seq).ok()?];

@@ -1,9 +1,9 @@
 //! Finds out which tombstones are still needed.
 //!
-//! A tombstone is needed while the log on disk holds an older value of its key. Each value that dies
-//! leaves a *grave*, a fingerprint of its key, with its buffer until that buffer is off the disk. A survey
-//! gathers all graves into a Bloom filter. It errs only by keeping a tombstone, and is salted so that the
-//! next survey errs elsewhere.
+//! A tombstone is needed while the log on disk holds an older value of its key. Each value that
+//! dies leaves a *grave*, a fingerprint of its key, with its buffer until that buffer is off the
+//! disk. A survey gathers all graves into a Bloom filter. It errs only by keeping a tombstone, and
+//! is salted so that the next survey errs elsewhere.
 
 use crate::buffer::{BufferId, Buffers};
 use crate::turn::Turn;

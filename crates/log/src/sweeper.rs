@@ -12,9 +12,11 @@ use scatterback_probes::{Mark, Mutant};
 use std::ops::Range;
 
 const SWEEP_INTERVAL_MS: u64 = 100;
-/// A sweep may find nothing, so it walks on credit, counted in entries. Time earns about 1% of a core.
+/// A sweep may find nothing, so it walks on credit, counted in entries. Time earns about 1% of a
+/// core.
 const CREDIT_PER_MS: usize = 200;
-/// Earned by each sign that sweeping pays: a tombstone written or dropped, a write to a nearly full log.
+/// Earned by each sign that sweeping pays: a tombstone written or dropped, a write to a nearly full
+/// log.
 const CREDIT_PER_SIGN: usize = 24;
 /// Time earns nothing for this long after a turn of replay, for which clients are waiting.
 const REST_AFTER_REPLAY_MS: u64 = 200;
@@ -32,7 +34,8 @@ pub(crate) struct Sweeper {
     started_at_ms: u64,
     /// Whether a tombstone may have come free since the last survey began.
     pub has_news: bool,
-    /// The tombstones that the last sweep with a survey left. Well beyond that, the next starts early.
+    /// The tombstones that the last sweep with a survey left. Well beyond that, the next starts
+    /// early.
     tombstone_bytes: usize,
 }
 

@@ -1,9 +1,10 @@
 //! A small hash table of locations, kept in the order of their hashes.
 //!
-//! A cell is eight bytes: as much of the key's hash as fits, above a location. A hash's *home* grows
-//! with the hash, and each cell lies at its home or is pushed to the right by smaller ones. The order
-//! gives three things: a table may have any size, so it grows in small steps and stays full; it is
-//! rebuilt or split in one pass that reads no keys; and a hash is a cursor that survives both.
+//! A cell is eight bytes: as much of the key's hash as fits, above a location. A hash's *home*
+//! grows with the hash, and each cell lies at its home or is pushed to the right by smaller ones.
+//! The order gives three things: a table may have any size, so it grows in small steps and stays
+//! full; it is rebuilt or split in one pass that reads no keys; and a hash is a cursor that
+//! survives both.
 
 use crate::buffer::Location;
 use crate::region::prefetch;
@@ -69,8 +70,8 @@ impl Table {
         self.cells[position] = self.tag_of(self.cells[position]) | location.0;
     }
 
-    /// While its share of the `expected` hashes is still to come, it grows sooner and in larger steps.
-    /// Growing to that size at once would have all tables do so in the same turn.
+    /// While its share of the `expected` hashes is still to come, it grows sooner and in larger
+    /// steps. Growing to that size at once would have all tables do so in the same turn.
     #[inline]
     pub fn insert(&mut self, hash: u32, location: Location, expected: u32) {
         let share = expected >> self.depth;
@@ -151,7 +152,8 @@ impl Table {
 
     /// A table of the occupied `cells`, which `count` of them make about two thirds full.
     fn rebuilt(&self, depth: u32, cells: &[u64], count: u32) -> Table {
-        // Tables fill at the same rate, so they differ in size by chance, or all would grow at once.
+        // Tables fill at the same rate, so they differ in size by chance, or all would grow at
+        // once.
         let chance = cells
             .iter()
             .take(8)

@@ -1,5 +1,5 @@
-//! Keeping background work short. It is metered in estimated nanoseconds, since the log has no clock, and
-//! it looks entries up in batches, since cache misses are most of its cost.
+//! Keeping background work short. It is metered in estimated nanoseconds, since the log has no
+//! clock, and it looks entries up in batches, since cache misses are most of its cost.
 
 use crate::Log;
 use crate::buffer::Location;
@@ -24,7 +24,8 @@ pub struct Lookup {
 impl Turn {
     /// Short enough to hide in a read's round trip.
     const SHORTEST_NS: usize = 10_000;
-    /// Two jobs may each take this, and the costs below are several times higher when memory is contended.
+    /// Two jobs may each take this, and the costs below are several times higher when memory is
+    /// contended.
     const LONGEST_NS: usize = 60_000;
 
     /// The further the work is `behind`, up to `behind_max`, the longer the turn.
@@ -73,7 +74,8 @@ impl Log {
         }
     }
 
-    /// All together: a prefetch stalls while its page is looked up, and only neighbours' stalls overlap.
+    /// All together: a prefetch stalls while its page is looked up, and only neighbours' stalls
+    /// overlap.
     pub(crate) fn prefetch_cells(&self, batch: &[Lookup]) {
         batch
             .iter()

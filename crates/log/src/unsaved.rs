@@ -92,8 +92,8 @@ impl Log {
             .is_none_or(|run| seq < run.first_seq)
     }
 
-    /// Whether the key's entry was written here, and is not saved yet. Its number alone cannot tell: a
-    /// replayed entry was numbered by another log.
+    /// Whether the key's entry was written here, and is not saved yet. Its number alone cannot
+    /// tell: a replayed entry was numbered by another log.
     pub fn is_unsaved(&self, slot: Slot, key: &[u8]) -> bool {
         self.find(self.index.hash(slot, key), key)
             .is_some_and(|found| {

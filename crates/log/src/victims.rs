@@ -9,7 +9,8 @@ const VICTIMS_MAX: usize = 32;
 
 impl Log {
     pub(crate) fn compaction_victim(&self, write_waits: bool) -> Option<Handle> {
-        // With far less garbage than its fair share, a buffer is not worth the work until a write waits.
+        // With far less garbage than its fair share, a buffer is not worth the work until a write
+        // waits.
         let share = if write_waits {
             0.0
         } else {
@@ -31,8 +32,8 @@ impl Log {
             .map(|(handle, _)| handle)
     }
 
-    /// In order of urgency: buffers whose replicas are lost, small ones if there are too many to keep
-    /// track of, and those with the most garbage for their age.
+    /// In order of urgency: buffers whose replicas are lost, small ones if there are too many to
+    /// keep track of, and those with the most garbage for their age.
     pub(crate) fn merge_victims(
         &mut self,
         too_much_garbage: bool,
@@ -65,7 +66,8 @@ impl Log {
         if !too_much_garbage {
             return Vec::new();
         }
-        // As in a compaction, a buffer needs a quarter of the average share of garbage to be worth the work.
+        // As in a compaction, a buffer needs a quarter of the average share of garbage to be worth
+        // the work.
         let share = if last_resort {
             0.0
         } else {
@@ -78,7 +80,8 @@ impl Log {
         })
     }
 
-    /// The candidates with the highest scores, as many as leave at most `live_bytes_max`, but at least one.
+    /// The candidates with the highest scores, as many as leave at most `live_bytes_max`, but at
+    /// least one.
     fn best(&self, live_bytes_max: usize, score: impl Fn(&Buffer) -> Option<f64>) -> Vec<Handle> {
         let mut scored: Vec<_> = self
             .candidates()
@@ -112,7 +115,8 @@ impl Log {
         })
     }
 
-    /// Cost against benefit: room freed where little changes stays free for longer, so it is worth more.
+    /// Cost against benefit: room freed where little changes stays free for longer, so it is worth
+    /// more.
     fn score(&self, garbage: usize, live: usize, since: u64) -> f64 {
         let age = self.buffers.clock - since + self.config.segment_bytes as u64;
         garbage as f64 / (live + 1) as f64 * (age as f64).sqrt()

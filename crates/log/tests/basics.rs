@@ -1,7 +1,7 @@
 //! The log's interface, one behaviour at a time.
 
 use scatterback_log::{AppendError, Config, Kind, Log, SlotState, Write, whole_records};
-use scatterback_protocol::{Seq, Slot, SlotRange, TenureId, checksum::checksum};
+use scatterback_protocol::{AssignmentId, Seq, Slot, SlotRange, checksum::checksum};
 use std::collections::BTreeSet;
 
 const SLOT: Slot = Slot::at(5);
@@ -12,7 +12,7 @@ fn log(memory_bytes: usize, segment_bytes: usize) -> Log {
         segment_bytes,
         hash_seed: [1, 2],
     });
-    log.adopt(SlotRange::ALL, TenureId(1), SlotState::Owned);
+    log.adopt(SlotRange::ALL, AssignmentId(1), SlotState::Owned);
     log
 }
 
@@ -25,7 +25,7 @@ fn set<'a>(key: &'a [u8], value: &'a [u8]) -> Write<'a> {
     }
 }
 
-/// Saves all that was appended, and returns it in pieces of at most `bytes_max`.
+/// Saves all that was appended, and returns it in pages of at most `bytes_max`.
 fn save(log: &mut Log, bytes_max: usize) -> Vec<Vec<u8>> {
     let take = || {
         let appended = log.take_appended(bytes_max)?;
@@ -51,18 +51,18 @@ fn records_leave_whole_and_replay_in_any_order() {
         .unwrap();
     }
     let last = old.append(SLOT, &[Write::tombstone(b"b")]).unwrap();
-    let pieces = save(&mut old, 200);
+    let pages = save(&mut old, 200);
     assert_eq!(old.unsaved_bytes(), 0);
 
     let mut new = log(1 << 20, 4096);
-    new.adopt(SlotRange::ALL, TenureId(2), SlotState::Replaying);
-    for piece in pieces.iter().rev() {
-        assert_eq!(new.replay(piece, usize::MAX), Ok(piece.len()));
+    new.adopt(SlotRange::ALL, AssignmentId(2), SlotState::Replaying);
+    for page in pages.iter().rev() {
+        assert_eq!(new.replay(page, usize::MAX), Ok(page.len()));
     }
     let a = new.get(SLOT, b"a").unwrap();
     assert_eq!(
-        (a.value, a.tenure),
-        (&199u32.to_le_bytes()[..], TenureId(2))
+        (a.value, a.assignment),
+        (&199u32.to_le_bytes()[..], AssignmentId(2))
     );
     assert_eq!(
         new.get(SLOT, b"b").map(|b| (b.kind, b.seq)),
@@ -142,15 +142,15 @@ fn pages_from_the_driver_change_nothing_and_stay_within_the_free_memory() {
             .append(SLOT, &[set(&key.to_le_bytes(), &[7; 1000])])
             .unwrap()
     });
-    let pieces = save(&mut old, 100_000);
+    let pages = save(&mut old, 100_000);
     let replay = |has_worker: bool| {
         let (mut new, mut filled) = (log(6 << 20, 256 << 10), 0);
-        for piece in &pieces {
+        for page in &pages {
             for order in new.order_pages(1 << 30).filter(|_| has_worker) {
                 filled += order.bytes;
-                new.stock(order.fill());
+                new.page_pool(order.fill());
             }
-            assert_eq!(new.replay(piece, usize::MAX), Ok(piece.len()));
+            assert_eq!(new.replay(page, usize::MAX), Ok(page.len()));
         }
         assert!(
             filled <= 6 << 20 && (filled > 4 << 20) == has_worker,

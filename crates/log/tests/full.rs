@@ -2,7 +2,7 @@
 
 use fastrand::Rng;
 use scatterback_log::{AppendError, Config, Kind, Log, SlotState, Usage, Write};
-use scatterback_protocol::{Slot, SlotRange, TenureId};
+use scatterback_protocol::{AssignmentId, Slot, SlotRange};
 
 const SLOT: Slot = Slot::at(0);
 /// Memory and segment: tiny, few and large, and mapped from the system.
@@ -27,7 +27,7 @@ impl Master {
             hash_seed: [3, 4],
         };
         let mut log = Log::new(config);
-        log.adopt(SlotRange::ALL, TenureId(1), SlotState::Owned);
+        log.adopt(SlotRange::ALL, AssignmentId(1), SlotState::Owned);
         Master {
             log,
             config,

@@ -1,7 +1,7 @@
 //! Random traffic through a small, full log, against a model of the keys and of the disk.
 //!
-//! Records are saved late, and revisions are done late and out of order. A crash may come at any step:
-//! a new log then replays exactly what is on disk, and must hold exactly what was saved.
+//! Records are saved late, and revisions are done late and out of order. A crash may come at any
+//! step: a new log then replays exactly what is on disk, and must hold exactly what was saved.
 
 use fastrand::Rng;
 use scatterback_log::{
@@ -9,7 +9,7 @@ use scatterback_log::{
 };
 use scatterback_log::{RevisionId, SlotState, Write, entries, whole_records};
 use scatterback_probes::{Mark, Mutant};
-use scatterback_protocol::{Seq, Slot, SlotRange, TenureId, checksum::checksum};
+use scatterback_protocol::{AssignmentId, Seq, Slot, SlotRange, checksum::checksum};
 use std::collections::{BTreeMap, VecDeque};
 
 const SLOTS: SlotRange = SlotRange {
@@ -27,12 +27,12 @@ struct Value {
 type Keys = BTreeMap<(Slot, Vec<u8>), Value>;
 type Outcome = Result<(), String>;
 
-/// One life of a master.
+/// One incarnation of a master.
 struct Master {
     log: Log,
     state: SlotState,
     disk: BTreeMap<BufferId, Vec<u8>>,
-    /// The segments of dead logs, less the entries of other tenures.
+    /// The segments of dead logs, less the entries of other assignments.
     sources: Vec<Vec<u8>>,
     unreplayed: Vec<Vec<u8>>,
     in_flight: VecDeque<Appended>,
@@ -48,7 +48,7 @@ struct World {
     value_bytes_max: usize,
     delete_percent: u32,
     wall_ms: u64,
-    tenures: [TenureId; 4],
+    assignments: [AssignmentId; 4],
     master: Master,
     /// What readers must see, and what a crash must leave.
     current: Keys,
@@ -96,15 +96,15 @@ fn a_tombstone_dropped_too_soon_is_noticed() {
 }
 
 impl Master {
-    fn new(config: Config, tenures: [TenureId; 4], sources: Vec<Vec<u8>>) -> Master {
+    fn new(config: Config, assignments: [AssignmentId; 4], sources: Vec<Vec<u8>>) -> Master {
         let mut log = Log::new(config);
-        for (slot, tenure) in SLOTS.iter().zip(tenures) {
+        for (slot, assignment) in SLOTS.iter().zip(assignments) {
             log.adopt(
                 SlotRange {
                     first: slot,
                     last: slot,
                 },
-                tenure,
+                assignment,
                 SlotState::Replaying,
             );
         }
@@ -137,16 +137,16 @@ impl World {
         };
         let value_bytes_max = rng.usize(8..=segment_bytes / 4);
         let fitting = config.memory_bytes / (value_bytes_max / 2 + 45);
-        let tenures = [TenureId(1); 4];
+        let assignments = [AssignmentId(1); 4];
         World {
             key_count: rng.u32(20..fitting as u32 + 40),
             delete_percent: rng.choice([2, 10, 40]).unwrap(),
-            master: Master::new(config, tenures, Vec::new()),
+            master: Master::new(config, assignments, Vec::new()),
             rng,
             config,
             value_bytes_max,
             wall_ms: 1000,
-            tenures,
+            assignments,
             current: Keys::new(),
             saved: Keys::new(),
         }
@@ -319,10 +319,11 @@ impl World {
         let replica = self.master.disk.entry(buffer).or_default();
         assert_eq!(replica.len(), range.start);
         replica.extend(bytes);
-        // Expiries are writes too, so what was saved is read from the bytes, through a log of their own.
+        // Expiries are writes too, so what was saved is read from the bytes, through a log of their
+        // own.
         let mut reader = self.recover(&[]);
         reader
-            .replay(&self.of_present_tenures(bytes), usize::MAX)
+            .replay(&self.of_present_assignments(bytes), usize::MAX)
             .unwrap();
         for slot in SLOTS.iter() {
             reader.scan(slot, 0, usize::MAX, |entry| {
@@ -375,9 +376,9 @@ impl World {
             master.enter(SlotState::Replayed);
             return compare(&self.saved, &contents(&self.master.log));
         };
-        let piece = &mut master.unreplayed[position];
-        match master.log.replay(piece, self.rng.usize(..3000)) {
-            Ok(consumed) => drop(piece.drain(..consumed)),
+        let page = &mut master.unreplayed[position];
+        match master.log.replay(page, self.rng.usize(..3000)) {
+            Ok(consumed) => drop(page.drain(..consumed)),
             Err(ReplayError::CleanerBehind) => {}
             // Stale values and old tombstones may not fit, and then a larger master must take over.
             Err(ReplayError::OutOfMemory) => {
@@ -386,7 +387,7 @@ impl World {
             }
             Err(ReplayError::Corrupt) => unreachable!(),
         }
-        self.master.unreplayed.retain(|piece| !piece.is_empty());
+        self.master.unreplayed.retain(|page| !page.is_empty());
         Ok(())
     }
 
@@ -397,7 +398,7 @@ impl World {
         }
     }
 
-    /// The slot leaves, and returns empty under a new tenure.
+    /// The slot leaves, and returns empty under a new assignment.
     fn reassign_slot(&mut self) {
         if self.master.state == SlotState::Owned {
             let slot = Slot::at(self.rng.usize(..4));
@@ -405,11 +406,11 @@ impl World {
                 first: slot,
                 last: slot,
             };
-            self.tenures[slot.index()].0 += 1;
+            self.assignments[slot.index()].0 += 1;
             self.master.log.drop_slots(range);
             self.master
                 .log
-                .adopt(range, self.tenures[slot.index()], SlotState::Owned);
+                .adopt(range, self.assignments[slot.index()], SlotState::Owned);
             self.saved.retain(|(other, _), _| *other != slot);
             self.current.retain(|(other, _), _| *other != slot);
         }
@@ -417,8 +418,8 @@ impl World {
 
     fn crash(&mut self) {
         let sources = self.segments();
-        self.tenures = self.tenures.map(TenureId::next);
-        self.master = Master::new(self.config, self.tenures, sources);
+        self.assignments = self.assignments.map(AssignmentId::next);
+        self.master = Master::new(self.config, self.assignments, sources);
         self.current = self.saved.clone();
     }
 
@@ -440,14 +441,14 @@ impl World {
             .master
             .disk
             .values()
-            .map(|replica| self.of_present_tenures(replica));
+            .map(|replica| self.of_present_assignments(replica));
         own.chain(self.master.sources.iter().cloned()).collect()
     }
 
-    fn of_present_tenures(&self, bytes: &[u8]) -> Vec<u8> {
+    fn of_present_assignments(&self, bytes: &[u8]) -> Vec<u8> {
         let present = entries(bytes)
             .map(Result::unwrap)
-            .filter(|raw| raw.tenure == self.tenures[raw.slot.index()]);
+            .filter(|raw| raw.assignment == self.assignments[raw.slot.index()]);
         present.map(|raw| raw.bytes).collect::<Vec<_>>().concat()
     }
 
@@ -456,7 +457,7 @@ impl World {
             memory_bytes: 16 << 20,
             ..self.config
         });
-        log.adopt(SLOTS, TenureId(0), SlotState::Replaying);
+        log.adopt(SLOTS, AssignmentId(0), SlotState::Replaying);
         segments
             .iter()
             .for_each(|bytes| assert_eq!(log.replay(bytes, usize::MAX), Ok(bytes.len())));

@@ -1,23 +1,24 @@
 //! From head to head: when a write is saved, and how long the lease lasts.
 //!
-//! Recovery takes an open head for the end of the log. So a new head is opened before the old one is
-//! closed, and it *counts*, for writes and for the lease, only when no earlier one can be taken for the
-//! end any more: because all its backups closed it, or because the coordinator's floor is above it.
+//! Recovery takes an open head for the end of the log. So a new head is opened before the old one
+//! is closed, and it *counts*, for writes and for the lease, only when no earlier one can be taken
+//! for the end any more: because all its backups closed it, or because the coordinator's min open
+//! segment is above it.
 //!
 //! ```text
-//! end N at what is saved -> open N+1 on all three -> close N, or raise the floor -> N+1 counts
+//! end N at what is saved -> open N+1 on all three -> close N, or raise the min open segment -> N+1 counts
 //!                                                 -> append to N+1
 //! ```
 
 use crate::head::{Answer, Head, Trouble};
-use crate::patience::DiskPatience;
 use crate::placement::BackupId;
+use crate::timeout::DiskTimeout;
 use crate::{Master, Turn};
 use scatterback_log::Appended;
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::map::{ClusterMap, Leader};
 use scatterback_protocol::message::{ToBackup, ToCoordinator, encode};
-use scatterback_protocol::segment::{Milestone, ReadOnly, SegmentInfo};
+use scatterback_protocol::segment::{DurableMark, ReadOnly, SegmentInfo};
 use scatterback_protocol::time::drift;
 use scatterback_protocol::{Addr, COPIES, SegmentId, Seq, Time};
 use std::collections::VecDeque;
@@ -41,16 +42,17 @@ pub struct Chain {
     pub answered_in_full: Time,
     began: Time,
     /// As the coordinator has recorded it. Until there is one, recovery takes the log to be empty.
-    floor: SegmentId,
-    /// Nothing waits for this floor but the freeing of replicas, so it is asked for at leisure.
-    floor_wanted: SegmentId,
+    min_open_segment: SegmentId,
+    /// Nothing waits for this min open segment but the freeing of replicas, so it is asked for at
+    /// leisure.
+    min_open_segment_wanted: SegmentId,
     /// The last head that counted and took writes. While a read-only one stands in for it, recovery
     /// may fall back on it, so nothing that it needs is freed and no revision is published.
     last_writable: Option<SegmentInfo>,
-    /// When `floor_wanted` may next be asked for.
-    lazy_floor_at: Time,
+    /// When `min_open_segment_wanted` may next be asked for.
+    lazy_min_open_segment_at: Time,
     /// How far the coordinator was last told that the log is saved, and when.
-    milestone: (Milestone, Time),
+    durable_mark: (DurableMark, Time),
     /// Which coordinator that was.
     coordinator: Option<Leader>,
     /// Earlier heads, to be closed once the present one is open.
@@ -62,7 +64,7 @@ pub struct Chain {
     changed: Time,
     /// How often that has happened since a head last counted.
     changes: u32,
-    disk_patience: DiskPatience,
+    disk_timeout: DiskTimeout,
     pub heads_abandoned: u64,
 }
 
@@ -76,8 +78,8 @@ enum Stage {
     /// It is open, but recovery could still take an earlier head for the end.
     Fencing {
         follows: Option<Predecessor>,
-        /// When to stop hoping for the closes alone, and ask for the floor.
-        floor_at: Time,
+        /// When to stop hoping for the closes alone, and ask for the min open segment.
+        min_open_segment_at: Time,
     },
     Counts,
 }
@@ -100,34 +102,35 @@ impl Chain {
             lease_until: now,
             answered_in_full: Time(0),
             began: now,
-            floor: SegmentId(0),
-            floor_wanted: SegmentId(0),
+            min_open_segment: SegmentId(0),
+            min_open_segment_wanted: SegmentId(0),
             last_writable: None,
-            lazy_floor_at: now,
-            milestone: (Milestone::default(), now),
+            lazy_min_open_segment_at: now,
+            durable_mark: (DurableMark::default(), now),
             coordinator: None,
             ended: VecDeque::new(),
             unsent: VecDeque::new(),
             last_appended: Seq(0),
             changed: now,
             changes: 0,
-            disk_patience: DiskPatience::new(),
+            disk_timeout: DiskTimeout::new(),
             heads_abandoned: 0,
         }
     }
 
-    /// Whether no recovery can end the log before `wanted`. If one could, a higher floor will be asked for.
-    pub fn require_floor(&mut self, wanted: SegmentId) -> bool {
-        self.floor_wanted = self.floor_wanted.max(wanted);
+    /// Whether no recovery can end the log before `wanted`. If one could, a higher min open segment
+    /// will be asked for.
+    pub fn require_min_open_segment(&mut self, wanted: SegmentId) -> bool {
+        self.min_open_segment_wanted = self.min_open_segment_wanted.max(wanted);
         self.last_writable
-            .is_some_and(|head| self.floor.min(head.id) >= wanted)
-            || Mutant::FreeAboveFloor.is_on()
+            .is_some_and(|head| self.min_open_segment.min(head.id) >= wanted)
+            || Mutant::FreeAboveMinOpenSegment.is_on()
     }
 
-    /// A new coordinator knows only the milestone that was last recorded.
+    /// A new coordinator knows only the durable mark that was last recorded.
     pub fn follow_coordinator(&mut self, map: &ClusterMap) {
         if self.coordinator != map.coordinator {
-            (self.coordinator, self.milestone) = (map.coordinator.clone(), Default::default());
+            (self.coordinator, self.durable_mark) = (map.coordinator.clone(), Default::default());
         }
     }
 
@@ -149,9 +152,9 @@ impl Master {
         };
         if let Some(backup) = head
             .backups()
-            .find(|backup| answer.is_cramped && backup.addr == from)
+            .find(|backup| answer.is_disk_low && backup.addr == from)
         {
-            self.placement.note_cramped(backup, turn);
+            self.placement.note_disk_low(backup, turn);
         }
         head.acked(from, answer, turn.now);
         let takes_writes = head.takes_writes();
@@ -161,17 +164,18 @@ impl Master {
                 after_trouble,
             } = &mut self.chain.stage
         {
-            // A head that takes no writes counts only by the floor, whose record then names the one before.
+            // A head that takes no writes counts only by the min open segment, whose record then
+            // names the one before.
             follows.take_if(|_| !takes_writes);
             let closes_will_do = follows.is_some() && !*after_trouble;
-            let floor_at = if closes_will_do {
+            let min_open_segment_at = if closes_will_do {
                 turn.now + self.timing.renewal()
             } else {
                 turn.now
             };
             self.chain.stage = Stage::Fencing {
                 follows: follows.take(),
-                floor_at,
+                min_open_segment_at,
             };
         }
     }
@@ -192,15 +196,15 @@ impl Master {
             .head_if(segment)
             .and_then(|head| head.lose_backup(from))
         {
-            self.placement.shun(backup, now);
+            self.placement.penalize(backup, now);
         } else if let Stage::Fencing {
             follows: Some(old),
-            floor_at,
+            min_open_segment_at,
         } = &mut self.chain.stage
             && old.id == segment
         {
             // That close will never come.
-            *floor_at = now;
+            *min_open_segment_at = now;
         }
     }
 
@@ -211,8 +215,8 @@ impl Master {
         }
     }
 
-    pub(crate) fn floor_raised(&mut self, floor: SegmentId) {
-        self.chain.floor = self.chain.floor.max(floor);
+    pub(crate) fn min_open_segment_raised(&mut self, min_open_segment: SegmentId) {
+        self.chain.min_open_segment = self.chain.min_open_segment.max(min_open_segment);
     }
 
     pub(crate) fn check_head_backups(&mut self, turn: &Turn) {
@@ -240,8 +244,8 @@ impl Master {
         }
         if let Stage::Fencing { follows, .. } = &chain.stage {
             let all_closed = follows.as_ref().is_some_and(|old| old.unclosed.is_empty());
-            let hasty = Mutant::HeadCountsAtOnce.is_on() && chain.floor > SegmentId(0);
-            if all_closed || chain.floor >= head.id() || hasty {
+            let hasty = Mutant::HeadCountsAtOnce.is_on() && chain.min_open_segment > SegmentId(0);
+            if all_closed || chain.min_open_segment >= head.id() || hasty {
                 (chain.stage, chain.changes) = (Stage::Counts, 0);
             }
         }
@@ -263,7 +267,8 @@ impl Master {
         }
     }
 
-    /// Takes the log's new records, and joins neighbours so that a backlog goes out in few messages.
+    /// Takes the log's new records, and joins neighbours so that a backlog goes out in few
+    /// messages.
     pub(crate) fn collect_appends(&mut self) {
         while let Some(appended) = self.log.take_appended(APPEND_BYTES) {
             self.chain.last_appended = appended.last_seq;
@@ -282,17 +287,18 @@ impl Master {
     /// Does whatever the head needs next, and returns when to look at it again.
     pub(crate) fn drive_head(&mut self, turn: &mut Turn) -> Time {
         // Earlier heads are closed only when recovery can do without them.
-        let may_close =
-            |head: &&Head| head.is_open() && (head.takes_writes() || head.id() <= self.chain.floor);
+        let may_close = |head: &&Head| {
+            head.is_open() && (head.takes_writes() || head.id() <= self.chain.min_open_segment)
+        };
         if let Some(successor) = self.chain.head.as_ref().filter(may_close).map(Head::id) {
             self.close_ended_heads(successor, turn);
         }
         if !self.takes_writes() {
-            self.placement.knock_on_shunned(turn);
+            self.placement.probe_on_penalized(turn);
         }
         let may_change = self.chain.changes < QUICK_CHANGES_MAX
             || turn.now >= self.chain.changed + self.timing.renewal();
-        let is_in_trouble = may_change && self.shun_troublemakers(turn);
+        let is_in_trouble = may_change && self.penalize_troublemakers(turn);
         let is_outdated = self.head_is_outdated(turn);
         let is_drained = self
             .chain
@@ -309,8 +315,8 @@ impl Master {
             .head
             .as_mut()
             .map_or(Time::NEVER, |head| head.renew(turn));
-        self.tell_milestone(turn);
-        renewal.min(self.ask_for_floor(turn))
+        self.tell_durable_mark(turn);
+        renewal.min(self.ask_for_min_open_segment(turn))
     }
 
     fn send_appends(&mut self, turn: &mut Turn) {
@@ -337,14 +343,14 @@ impl Master {
         }
     }
 
-    /// Gives up on stalled backups without waiting for a verdict on them (rule 1). Returns whether there
-    /// are any.
-    fn shun_troublemakers(&mut self, &Turn { now, map, .. }: &Turn) -> bool {
+    /// Gives up on stalled backups without waiting for a verdict on them (rule 1). Returns whether
+    /// there are any.
+    fn penalize_troublemakers(&mut self, &Turn { now, map, .. }: &Turn) -> bool {
         let chain = &mut self.chain;
         let Some(head) = &chain.head else {
             return false;
         };
-        let mut troubles = head.troubles(now, chain.disk_patience.current(now, self.timing));
+        let mut troubles = head.troubles(now, chain.disk_timeout.current(now, self.timing));
         // A slow backup is better than none.
         let mut has_spare = || {
             self.placement
@@ -357,14 +363,14 @@ impl Master {
             if let Trouble::Silent(backup) | Trouble::SlowDisk(backup) | Trouble::Lagging(backup) =
                 trouble
             {
-                self.placement.shun(*backup, now);
+                self.placement.penalize(*backup, now);
             }
         }
         if troubles
             .iter()
             .any(|trouble| matches!(trouble, Trouble::SlowDisk(_) | Trouble::Lagging(_)))
         {
-            chain.disk_patience.note_slow_disk(now);
+            chain.disk_timeout.note_slow_disk(now);
         }
         chain.heads_abandoned +=
             u64::from(troubles.iter().any(|trouble| *trouble != Trouble::Broken));
@@ -405,8 +411,8 @@ impl Master {
                 }
     }
 
-    /// With no coordinator the map may name the dead, and a head that fails on one of those could never be
-    /// left (rule 2). So a master then stays with the backups that it knows to be alive.
+    /// With no coordinator the map may name the dead, and a head that fails on one of those could
+    /// never be left (rule 2). So a master then stays with the backups that it knows to be alive.
     fn same_backups(&self, after_trouble: bool, turn: &Turn) -> Option<Vec<BackupId>> {
         let head = self
             .chain
@@ -419,8 +425,9 @@ impl Master {
         (turn.now >= self.supervised_until && are_eligible).then(|| head.backups().collect())
     }
 
-    /// Were a lone backup lost with its master, nobody could fence the log. So that is risked only once the
-    /// coordinator has had time to give the slots to a better connected node, and has found none.
+    /// Were a lone backup lost with its master, nobody could fence the log. So that is risked only
+    /// once the coordinator has had time to give the slots to a better connected node, and has
+    /// found none.
     fn one_backup_will_do(&self, now: Time) -> bool {
         now >= self.chain.answered_in_full.max(self.chain.began)
             + self.timing.heartbeat() * HEARTBEATS_BEFORE_LONE_BACKUP
@@ -432,8 +439,9 @@ impl Master {
             .same_backups(after_trouble, turn)
             .unwrap_or_else(|| self.placement.for_head(turn.map, turn.now, one_will_do));
         let mut follows = None;
-        // From here on the old head renews nothing, so its last lease began before the new one was opened.
-        // That is what lets recovery time the lease from any head that it takes for the end (rule 7).
+        // From here on the old head renews nothing, so its last lease began before the new one was
+        // opened. That is what lets recovery time the lease from any head that it takes for the end
+        // (rule 7).
         if let Some(old) = self.chain.head.take() {
             // The closes of fewer than three backups could be undone by two old disks.
             if matches!(self.chain.stage, Stage::Counts) && old.takes_writes() {
@@ -515,41 +523,46 @@ impl Master {
         }
     }
 
-    /// Often while writes are being saved. Seldom otherwise, for a coordinator that has restarted or missed it.
-    fn tell_milestone(&mut self, turn: &mut Turn) {
-        let Some(milestone) = self.chain.last_writable.map(Milestone::from) else {
+    /// Often while writes are being saved. Seldom otherwise, for a coordinator that has restarted
+    /// or missed it.
+    fn tell_durable_mark(&mut self, turn: &mut Turn) {
+        let Some(durable_mark) = self.chain.last_writable.map(DurableMark::from) else {
             return;
         };
-        let (told, told_at) = self.chain.milestone;
-        let pause = if milestone > told {
+        let (told, told_at) = self.chain.durable_mark;
+        let pause = if durable_mark > told {
             self.timing.silence()
         } else {
             self.timing.heartbeat() * HEARTBEATS_PER_REMINDER
         };
         if turn.now >= told_at + pause {
-            self.chain.milestone = (milestone, turn.now);
+            self.chain.durable_mark = (durable_mark, turn.now);
             turn.tell_coordinator(ToCoordinator::Reached {
                 log: self.me.log,
-                milestone,
+                durable_mark,
             });
         }
     }
 
-    /// Asks at once if the head cannot count without it, and at leisure if it only lets replicas be freed.
-    fn ask_for_floor(&mut self, turn: &mut Turn) -> Time {
+    /// Asks at once if the head cannot count without it, and at leisure if it only lets replicas be
+    /// freed.
+    fn ask_for_min_open_segment(&mut self, turn: &mut Turn) -> Time {
         let chain = &mut self.chain;
-        // The floor may only be a head that recovery can find.
+        // The min open segment may only be a head that recovery can find.
         let Some(head) = chain
             .head
             .as_ref()
-            .filter(|head| head.is_open() && head.id() > chain.floor)
+            .filter(|head| head.is_open() && head.id() > chain.min_open_segment)
         else {
             return Time::NEVER;
         };
         let (due, pause) = match &mut chain.stage {
-            Stage::Fencing { floor_at, .. } => (floor_at, self.timing.renewal()),
-            Stage::Counts if chain.floor_wanted > chain.floor => {
-                (&mut chain.lazy_floor_at, self.timing.heartbeat())
+            Stage::Fencing {
+                min_open_segment_at,
+                ..
+            } => (min_open_segment_at, self.timing.renewal()),
+            Stage::Counts if chain.min_open_segment_wanted > chain.min_open_segment => {
+                (&mut chain.lazy_min_open_segment_at, self.timing.heartbeat())
             }
             _ => return Time::NEVER,
         };
@@ -563,9 +576,9 @@ impl Master {
                 lease: self.timing.lease(),
                 last_writable: chain.last_writable,
             });
-            turn.tell_coordinator(ToCoordinator::RaiseFloor {
+            turn.tell_coordinator(ToCoordinator::RaiseMinOpenSegment {
                 log: self.me.log,
-                floor: head.id(),
+                min_open_segment: head.id(),
                 read_only,
             });
         }

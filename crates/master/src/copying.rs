@@ -1,7 +1,7 @@
 //! Keeping three copies of each segment: new side segments get them, and lost ones are made again.
 //!
-//! The master only gives orders. Each backup fetches the bytes at its own pace, from the master's memory if
-//! the segment is still there unchanged, and otherwise from another backup.
+//! The master only gives orders. Each backup fetches the bytes at its own pace, from the master's
+//! memory if the segment is still there unchanged, and otherwise from another backup.
 
 use crate::placement::BackupId;
 use crate::segments::{Kind, Segment};
@@ -15,7 +15,8 @@ use scatterback_protocol::message::{
 use scatterback_protocol::{Addr, COPIES, SegmentId, Time};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-/// Segments being copied at once, for each purpose, so that repairs, moves and the cleaner cannot hold each other up.
+/// Segments being copied at once, for each purpose, so that repairs, moves and the cleaner cannot
+/// hold each other up.
 const RUNNING_MAX: usize = 4;
 
 /// The segments that lack a copy.
@@ -28,7 +29,8 @@ pub struct Copying {
 struct Queue {
     waiting: VecDeque<SegmentId>,
     running: BTreeSet<SegmentId>,
-    /// Set when a segment could not be given a backup, which the next is unlikely to fare better at.
+    /// Set when a segment could not be given a backup, which the next is unlikely to fare better
+    /// at.
     paused_until: Time,
 }
 
@@ -99,7 +101,7 @@ impl Copying {
 }
 
 impl Master {
-    /// Rule 15: a backup that has died holds nothing, until its next life shows otherwise.
+    /// Rule 15: a backup that has died holds nothing, until its next incarnation shows otherwise.
     pub(crate) fn check_holders(&mut self, map: &ClusterMap) {
         let is_gone = |holder: &Holder| {
             !holder.backup.keeps_replicas(map) && !Mutant::TrustDeadHolders.is_on()
@@ -122,8 +124,9 @@ impl Master {
         if segment.holders.len() < COPIES {
             self.copying.enqueue(segment);
             if segment.kind == Kind::EndedHead {
-                // The lost replica was evidence that this head is not the end, and a copy will not be.
-                self.chain.require_floor(id.next());
+                // The lost replica was evidence that this head is not the end, and a copy will not
+                // be.
+                self.chain.require_min_open_segment(id.next());
             }
         }
     }
@@ -152,7 +155,7 @@ impl Master {
         let Some(place) = segment
             .transfers
             .iter()
-            .position(|transfer| transfer.backup.life == report.life)
+            .position(|transfer| transfer.backup.incarnation == report.incarnation)
         else {
             return;
         };
@@ -166,7 +169,7 @@ impl Master {
                     since_stamp: report.stamp,
                 });
             }
-            CopyOutcome::CannotStore => self.placement.shun(transfer.backup, now),
+            CopyOutcome::CannotStore => self.placement.penalize(transfer.backup, now),
             CopyOutcome::CannotFetch => {
                 self.copying.queue(purpose(segment)).paused_until = now + self.timing.renewal()
             }
@@ -205,7 +208,7 @@ impl Master {
                 || turn.now >= transfer.heard + self.timing.heartbeat()
         };
         for transfer in segment.transfers.extract_if(.., is_given_up) {
-            self.placement.shun(transfer.backup, turn.now);
+            self.placement.penalize(transfer.backup, turn.now);
         }
         // Looked at only when an order is due again, which is often enough.
         let due = |transfer: &&Transfer| turn.now >= transfer.repeat_at;
@@ -221,7 +224,8 @@ impl Master {
         }
     }
 
-    /// Starts the transfers that the segment needs, and returns when their orders are to be repeated.
+    /// Starts the transfers that the segment needs, and returns when their orders are to be
+    /// repeated.
     fn copy_segment(&mut self, id: SegmentId, purpose: Purpose, turn: &mut Turn) -> Time {
         self.drop_bad_transfers(id, turn);
         let segment = self
@@ -239,7 +243,8 @@ impl Master {
                 }
                 Some(holder) => Some(Origin::Backup(holder.backup.addr)),
                 None => {
-                    // No replica is left and memory has been compacted, so the cleaner must make it anew.
+                    // No replica is left and memory has been compacted, so the cleaner must make it
+                    // anew.
                     Mark::SegmentRewritten.hit();
                     self.log.rewrite(segment.buffer);
                     None

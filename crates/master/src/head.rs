@@ -15,7 +15,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 /// How many times longer a head waits when all three of its disks are slow.
-const ALL_SLOW_PATIENCE: u32 = 4;
+const ALL_SLOW_TIMEOUT: u32 = 4;
 
 pub struct Head {
     log: LogId,
@@ -39,8 +39,8 @@ pub struct Head {
 /// What is known of one backup of the head.
 struct Link {
     backup: BackupId,
-    /// When the newest request that it has answered was sent. Each request carries that time as its *ticket*,
-    /// and the answer brings it back, so the lease is timed by the master's clock alone.
+    /// When the newest request that it has answered was sent. Each request carries that time as its
+    /// *ticket*, and the answer brings it back, so the lease is timed by the master's clock alone.
     granted: Time,
     /// Since when it has owed an answer to a renewal, without a word.
     silent_since: Option<Time>,
@@ -50,14 +50,14 @@ struct Link {
     writing_since: Option<Time>,
     /// Since when another backup has held so much, and this one has not.
     behind: Option<(Time, Option<u32>)>,
-    is_cramped: bool,
+    is_disk_low: bool,
 }
 
 /// What a backup says in a [`ToMaster::Ack`](scatterback_protocol::message::ToMaster::Ack).
 pub struct Answer {
     pub ticket: u64,
     pub held: Option<u32>,
-    pub is_cramped: bool,
+    pub is_disk_low: bool,
 }
 
 /// A reason to leave a head.
@@ -89,7 +89,7 @@ impl Head {
             held: None,
             writing_since: Some(turn.now),
             behind: None,
-            is_cramped: false,
+            is_disk_low: false,
         };
         let empty = SegmentInfo {
             id,
@@ -128,8 +128,8 @@ impl Head {
         self.links.len() == COPIES || Mutant::WriteWithFewBackups.is_on()
     }
 
-    pub fn is_cramped(&self) -> bool {
-        self.links.iter().any(|link| link.is_cramped)
+    pub fn is_disk_low(&self) -> bool {
+        self.links.iter().any(|link| link.is_disk_low)
     }
 
     pub fn unsaved_bytes(&self) -> usize {
@@ -171,14 +171,14 @@ impl Head {
         Answer {
             ticket,
             held,
-            is_cramped,
+            is_disk_low,
         }: Answer,
         now: Time,
     ) {
         let Some(link) = self.links.iter_mut().find(|link| link.backup.addr == from) else {
             return;
         };
-        link.is_cramped = is_cramped;
+        link.is_disk_low = is_disk_low;
         link.granted = link.granted.max(Time(ticket).min(now));
         link.silent_since = (link.granted < self.renewed).then_some(now);
         if held > link.held {
@@ -219,27 +219,27 @@ impl Head {
         lost
     }
 
-    pub fn troubles(&self, now: Time, disk_patience: Duration) -> Vec<Trouble> {
-        // If all three disks are slow the next three probably are too, and a new head only adds to their
-        // work.
+    pub fn troubles(&self, now: Time, disk_timeout: Duration) -> Vec<Trouble> {
+        // If all three disks are slow the next three probably are too, and a new head only adds to
+        // their work.
         let all_are_slow = self.links.iter().all(|link| {
             link.writing_since
-                .is_some_and(|since| now >= since + disk_patience / 2)
+                .is_some_and(|since| now >= since + disk_timeout / 2)
         });
-        let disk_patience = if all_are_slow {
-            disk_patience * ALL_SLOW_PATIENCE
+        let disk_timeout = if all_are_slow {
+            disk_timeout * ALL_SLOW_TIMEOUT
         } else {
-            disk_patience
+            disk_timeout
         };
         let stalls = self.links.iter().filter_map(|link| {
             let overdue =
                 |since: Option<Time>, limit| since.is_some_and(|since| now >= since + limit);
             if overdue(link.silent_since, self.timing.stall()) {
                 Some(Trouble::Silent(link.backup))
-            } else if overdue(link.writing_since, disk_patience) {
+            } else if overdue(link.writing_since, disk_timeout) {
                 Some(Trouble::SlowDisk(link.backup))
             } else {
-                overdue(link.behind.map(|(since, _)| since), disk_patience)
+                overdue(link.behind.map(|(since, _)| since), disk_timeout)
                     .then_some(Trouble::Lagging(link.backup))
             }
         });
@@ -272,7 +272,7 @@ impl Head {
                 ToBackup::Open(Open {
                     log,
                     segment: self.id(),
-                    life: link.backup.life,
+                    incarnation: link.backup.incarnation,
                     backups: self.backups().map(|backup| backup.node).collect(),
                     lease: self.timing.lease(),
                     ticket,
@@ -294,8 +294,8 @@ impl Head {
     }
 }
 
-/// The next multiple of the interval, and so at most one interval later. Nodes that share a machine share
-/// its clock, so they renew together, and each wakes once for several messages.
+/// The next multiple of the interval, and so at most one interval later. Nodes that share a machine
+/// share its clock, so they renew together, and each wakes once for several messages.
 fn on_the_beat(last: Time, interval: Duration) -> Time {
     Time(last.0 - last.0 % interval.as_nanos() as u64) + interval
 }

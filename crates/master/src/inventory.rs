@@ -24,7 +24,7 @@ struct Listed {
 
 impl Master {
     pub(crate) fn reconcile(&mut self, inventory: Inventory, turn: &mut Turn) {
-        let Some(member) = turn.map.alive(inventory.backup, inventory.life) else {
+        let Some(member) = turn.map.alive(inventory.backup, inventory.incarnation) else {
             return;
         };
         let backup = BackupId::of(member);
@@ -56,13 +56,15 @@ impl Master {
             if is_sound {
                 self.adopt_if_needed(id, member, turn);
             }
-            // Rule 5: a head's file goes only when the floor is above it.
-            if self.is_spare(id, backup) && (!is_head || self.chain.require_floor(id.next())) {
+            // Rule 5: a head's file goes only when the min open segment is above it.
+            if self.is_spare(id, backup)
+                && (!is_head || self.chain.require_min_open_segment(id.next()))
+            {
                 spare.push(id);
             }
         }
         if !spare.is_empty() {
-            let stamp = Some((inventory.life, inventory.stamp));
+            let stamp = Some((inventory.incarnation, inventory.stamp));
             turn.out.send(
                 backup.addr,
                 ToBackup::Free {

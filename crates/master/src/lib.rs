@@ -1,5 +1,6 @@
-//! The master: one life of one log. It keeps the log on three backups, holds the lease that lets it
-//! answer, and replays the slots that it inherits. Commands reach the log through [`Master::log`].
+//! The master: one incarnation of one log. It keeps the log on three backups, holds the lease that
+//! lets it answer, and replays the slots that it inherits. Commands reach the log through
+//! [`Master::log`].
 //!
 //! | file | concept |
 //! |---|---|
@@ -7,23 +8,23 @@
 //! | `chain` | from head to head: when a write is saved, and how long the lease lasts |
 //! | `segments` | the rest of the log on disk, and how it is revised |
 //! | `copying`, `inventory` | keeping three copies of each segment, and checking that they are there |
-//! | `placement`, `patience` | choosing backups, and giving up on slow ones |
+//! | `placement`, `timeout` | choosing backups, and giving up on slow ones |
 //! | `slots`, `slot_set` | which slots are served |
 //! | `replay` | rebuilding inherited slots from their sources |
-//! | `lending`, `loan` | the two sides of moving slots |
+//! | `migrating`, `migration` | the two sides of moving slots |
 
 mod chain;
 mod copying;
 mod head;
 mod inventory;
-mod lending;
-mod loan;
-mod patience;
+mod migrating;
+mod migration;
 mod placement;
 mod replay;
 mod segments;
 mod slot_set;
 mod slots;
+mod timeout;
 
 pub use slots::Service;
 
@@ -51,14 +52,14 @@ pub struct Master {
     copying: copying::Copying,
     placement: placement::Placement,
     slots: slots::Slots,
-    lending: lending::Lending,
+    migrating: migrating::MigrationsOut,
     /// What the log's entries will add up to when a large share has been replayed, or else 0.
     expected_bytes: u64,
     /// Beyond this, writes are held until the backups catch up.
     unsaved_bytes_max: usize,
     /// A backup or the coordinator has said that this log is dead, perhaps before the map does.
     is_sealed: bool,
-    /// After this, no coordinator could be expected to raise its floor.
+    /// After this, no coordinator could be expected to raise its min open segment.
     pub supervised_until: Time,
 }
 
@@ -94,7 +95,7 @@ impl Master {
             copying: Default::default(),
             placement: placement::Placement::new(&me, config.timing, rng),
             slots: Default::default(),
-            lending: Default::default(),
+            migrating: Default::default(),
             expected_bytes: 0,
             unsaved_bytes_max: (memory_bytes / 16).min(4 << 20),
             is_sealed: false,
@@ -133,20 +134,27 @@ impl Master {
             .is_some_and(head::Head::takes_writes)
     }
 
-    /// Its backups have all answered within a stall. The coordinator learns only later when they have not.
+    /// Its backups have all answered within a stall. The coordinator learns only later when they
+    /// have not.
     pub fn is_in_touch(&self, now: Time) -> bool {
         now < self.chain.answered_in_full + self.timing.stall()
     }
 
-    /// False while too many disks are nearly full. Their last room is for the heads that keep reads going.
+    /// False while too many disks are nearly full. Their last room is for the heads that keep reads
+    /// going.
     pub fn has_disk_room(&self) -> bool {
         self.placement.has_room()
     }
 
-    /// Writes should wait: the backups are behind, or one is running out of room and is about to be left.
+    /// Writes should wait: the backups are behind, or one is running out of room and is about to be
+    /// left.
     pub fn is_backlogged(&self) -> bool {
         self.log.unsaved_bytes() >= self.unsaved_bytes_max
-            || self.chain.head.as_ref().is_some_and(head::Head::is_cramped)
+            || self
+                .chain
+                .head
+                .as_ref()
+                .is_some_and(head::Head::is_disk_low)
     }
 
     pub fn head_backups(&self) -> impl Iterator<Item = NodeId> {
@@ -159,7 +167,8 @@ impl Master {
 
     pub fn health(&self, now: Time) -> Health {
         let (usage, has_lease) = (self.log.usage(), self.has_lease(now));
-        // A head that is only waiting for the floor or for a disk is answered all the same.
+        // A head that is only waiting for the min open segment or for a disk is answered all the
+        // same.
         let is_cut_off = now >= self.chain.answered_in_full + self.timing.lease();
         Health {
             slots_served: if has_lease {
@@ -189,7 +198,7 @@ impl Master {
         self.placement.follow_map(turn.map);
         self.check_head_backups(turn);
         self.check_holders(turn.map);
-        self.follow_tenures(turn);
+        self.follow_assignments(turn);
         self.chain.follow_coordinator(turn.map);
     }
 
@@ -201,14 +210,14 @@ impl Master {
                 segment,
                 ticket,
                 held,
-                is_cramped,
+                is_disk_low,
             } if is_mine(log) => self.acked(
                 from,
                 segment,
                 head::Answer {
                     ticket,
                     held,
-                    is_cramped,
+                    is_disk_low,
                 },
                 turn,
             ),
@@ -217,7 +226,11 @@ impl Master {
                 self.refused(from, segment, turn.now)
             }
             ToMaster::Sealed { log } if is_mine(log) => self.is_sealed = true,
-            ToMaster::FloorRaised { log, floor, .. } if is_mine(log) => self.floor_raised(floor),
+            ToMaster::MinOpenSegmentRaised {
+                log,
+                min_open_segment,
+                ..
+            } if is_mine(log) => self.min_open_segment_raised(min_open_segment),
             ToMaster::Inventory(inventory) if is_mine(inventory.log) => {
                 self.reconcile(inventory, turn)
             }
@@ -230,30 +243,28 @@ impl Master {
                 sizes,
             } => self.take_manifest(source, &segments, fence, &sizes, turn),
             ToMaster::Incomplete { source, why } => self.note_incomplete(source, &why),
-            ToMaster::Piece {
+            ToMaster::Chunk {
                 source,
                 segment,
-                tenure,
+                assignment,
                 entries,
-            } => self.take_piece(tenure, source, segment, entries),
-            ToMaster::Borrow(borrow) if is_mine(borrow.source) => {
-                self.queue_borrow(from, borrow, turn.now)
-            }
-            ToMaster::Lent(lent) => self.take_lent(lent, turn.now),
-            // Meant for an earlier life of this node.
+            } => self.take_chunk(assignment, source, segment, entries),
+            ToMaster::Pull(pull) if is_mine(pull.source) => self.queue_pull(from, pull, turn.now),
+            ToMaster::MigrationChunk(migrated) => self.take_migrated(migrated, turn.now),
+            // Meant for an earlier incarnation of this node.
             _ => {}
         }
     }
 
-    pub fn knock_answered(&mut self, life: LogId) {
-        self.placement.knock_answered(life);
+    pub fn probe_answered(&mut self, incarnation: LogId) {
+        self.placement.probe_answered(incarnation);
     }
 
-    /// The first half of a turn, before commands run: take in what the backups have confirmed, and replay.
-    /// Both halves return when they want the next turn.
+    /// The first half of a turn, before commands run: take in what the backups have confirmed, and
+    /// replay. Both halves return when they want the next turn.
     pub fn prepare(&mut self, turn: &mut Turn) -> Time {
         self.count_confirmations();
-        self.lend(turn);
+        self.migrate(turn);
         self.replay(turn)
     }
 
@@ -261,7 +272,7 @@ impl Master {
     pub fn finish(&mut self, clock: Clock, turn: &mut Turn) -> Time {
         let may_append = self.has_lease(turn.now) && self.takes_writes() && !self.is_backlogged();
         let has_more = self.log.maintain(clock.wall_ms, may_append);
-        self.placement.forget_cramped(turn);
+        self.placement.forget_disk_low(turn);
         self.collect_appends();
         self.stage_revisions();
         self.free_retired(turn);

@@ -1,4 +1,5 @@
-//! Choosing backups: at random, on different machines, and avoiding those that have just let us down.
+//! Choosing backups: at random, on different machines, and avoiding those that have just let us
+//! down.
 
 use crate::Turn;
 use scatterback_probes::Mutant;
@@ -10,14 +11,14 @@ use std::time::Duration;
 
 /// How long a backup that was slow at a copy is chosen only if there is no other.
 const HEARTBEATS_SLOW: u32 = 8;
-const HEARTBEATS_CRAMPED: u32 = 4;
-const HEARTBEATS_SHUNNED: u32 = 2;
+const HEARTBEATS_DISK_LOW: u32 = 4;
+const HEARTBEATS_PENALIZED: u32 = 2;
 
-/// One life of a backup. What it held in an earlier one has to be checked again (rule 15).
+/// One incarnation of a backup. What it held in an earlier one has to be checked again (rule 15).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct BackupId {
     pub node: NodeId,
-    pub life: LogId,
+    pub incarnation: LogId,
     pub addr: Addr,
 }
 
@@ -30,12 +31,12 @@ pub struct Placement {
     /// They are on more than one machine.
     has_choice: bool,
     standard: Standard,
-    /// Backups that have told this master of a nearly full disk, and until when that is believed. The map says so
-    /// too, but later, and not at all without a coordinator.
-    cramped: BTreeMap<LogId, Time>,
-    /// Backups that have lately failed this master, by their lives.
-    shunned: BTreeMap<LogId, Shun>,
-    knock_at: Time,
+    /// Backups that have told this master of a nearly full disk, and until when that is believed.
+    /// The map says so too, but later, and not at all without a coordinator.
+    disk_low: BTreeMap<LogId, Time>,
+    /// Backups that have lately failed this master, by their incarnations.
+    penalized: BTreeMap<LogId, Penalize>,
+    probe_at: Time,
     /// Backups that work, but slowly, and until when others are preferred.
     slow: BTreeMap<LogId, Time>,
     usual_copy_time: Option<Duration>,
@@ -49,7 +50,7 @@ enum Standard {
     Any,
 }
 
-struct Shun {
+struct Penalize {
     backup: BackupId,
     until: Time,
     strikes: u32,
@@ -60,18 +61,19 @@ impl BackupId {
     pub fn of(member: &Member) -> BackupId {
         BackupId {
             node: member.id,
-            life: member.log,
+            incarnation: member.log,
             addr: member.profile.peer_addr,
         }
     }
 
     pub fn is_alive(self, map: &ClusterMap) -> bool {
-        map.alive(self.node, self.life).is_some()
+        map.alive(self.node, self.incarnation).is_some()
     }
 
-    /// A draining backup's replicas are made again as if they were lost, and freed when that is done.
+    /// A draining backup's replicas are made again as if they were lost, and freed when that is
+    /// done.
     pub fn keeps_replicas(self, map: &ClusterMap) -> bool {
-        map.alive(self.node, self.life)
+        map.alive(self.node, self.incarnation)
             .is_some_and(|member| member.duty != Duty::Draining)
     }
 }
@@ -86,9 +88,9 @@ impl Placement {
             candidates: Vec::new(),
             has_choice: false,
             standard: Standard::Staying,
-            cramped: BTreeMap::new(),
-            shunned: BTreeMap::new(),
-            knock_at: Time(0),
+            disk_low: BTreeMap::new(),
+            penalized: BTreeMap::new(),
+            probe_at: Time(0),
             slow: BTreeMap::new(),
             usual_copy_time: None,
         }
@@ -121,12 +123,12 @@ impl Placement {
             .is_some_and(|first| machines.any(|other| other != first));
     }
 
-    pub fn note_cramped(&mut self, backup: BackupId, turn: &Turn) {
+    pub fn note_disk_low(&mut self, backup: BackupId, turn: &Turn) {
         if self
-            .cramped
+            .disk_low
             .insert(
-                backup.life,
-                turn.now + self.timing.heartbeat() * HEARTBEATS_CRAMPED,
+                backup.incarnation,
+                turn.now + self.timing.heartbeat() * HEARTBEATS_DISK_LOW,
             )
             .is_none()
         {
@@ -134,9 +136,9 @@ impl Placement {
         }
     }
 
-    pub fn forget_cramped(&mut self, turn: &Turn) {
+    pub fn forget_disk_low(&mut self, turn: &Turn) {
         if self
-            .cramped
+            .disk_low
             .extract_if(.., |_, until| turn.now >= *until)
             .count()
             > 0
@@ -155,24 +157,24 @@ impl Placement {
         !self.has_room() && (backups > 1 || !self.has_choice)
     }
 
-    /// False once it is leaving or cramped, and can be done without.
+    /// False once it is leaving or low on disk, and can be done without.
     pub fn is_still_eligible(&self, backup: BackupId, map: &ClusterMap) -> bool {
         map.members
             .get(&backup.node)
             .is_some_and(|member| self.meets(self.standard, member))
     }
 
-    pub fn shun(&mut self, backup: BackupId, now: Time) {
-        self.shunned.retain(|_, shun| now < shun.until);
+    pub fn penalize(&mut self, backup: BackupId, now: Time) {
+        self.penalized.retain(|_, penalize| now < penalize.until);
         let strikes = self
-            .shunned
-            .get(&backup.life)
-            .map_or(0, |shun| shun.strikes)
+            .penalized
+            .get(&backup.incarnation)
+            .map_or(0, |penalize| penalize.strikes)
             + 1;
-        let until = now + self.timing.heartbeat() * HEARTBEATS_SHUNNED;
-        self.shunned.insert(
-            backup.life,
-            Shun {
+        let until = now + self.timing.heartbeat() * HEARTBEATS_PENALIZED;
+        self.penalized.insert(
+            backup.incarnation,
+            Penalize {
                 backup,
                 until,
                 strikes,
@@ -181,29 +183,29 @@ impl Placement {
         );
     }
 
-    /// For a master that lacks backups. Trying a silent one with a head would cost it its lease, so those stay
-    /// shunned until they answer a knock.
-    pub fn knock_on_shunned(&mut self, turn: &mut Turn) {
-        if turn.now < self.knock_at {
+    /// For a master that lacks backups. Trying a silent one with a head would cost it its lease, so
+    /// those stay penalized until they answer a probe.
+    pub fn probe_on_penalized(&mut self, turn: &mut Turn) {
+        if turn.now < self.probe_at {
             return;
         }
-        self.knock_at = turn.now + self.timing.silence();
-        for shun in self
-            .shunned
+        self.probe_at = turn.now + self.timing.silence();
+        for penalize in self
+            .penalized
             .values_mut()
-            .filter(|shun| turn.now < shun.until && shun.backup.is_alive(turn.map))
+            .filter(|penalize| turn.now < penalize.until && penalize.backup.is_alive(turn.map))
         {
-            if std::mem::replace(&mut shun.owes_answer, true) {
-                shun.until = shun.until.max(turn.now + self.timing.heartbeat());
+            if std::mem::replace(&mut penalize.owes_answer, true) {
+                penalize.until = penalize.until.max(turn.now + self.timing.heartbeat());
             }
-            turn.out.send(shun.backup.addr, ToNode::Knock);
+            turn.out.send(penalize.backup.addr, ToNode::Probe);
         }
     }
 
-    pub fn knock_answered(&mut self, life: LogId) {
-        self.shunned
-            .entry(life)
-            .and_modify(|shun| shun.owes_answer = false);
+    pub fn probe_answered(&mut self, incarnation: LogId) {
+        self.penalized
+            .entry(incarnation)
+            .and_modify(|penalize| penalize.owes_answer = false);
     }
 
     pub fn note_copy(&mut self, took: Duration) {
@@ -213,8 +215,8 @@ impl Placement {
         );
     }
 
-    /// Whether a copy that has taken this long should go to another backup. An equal share of the copies
-    /// would let one slow disk decide when there are three of everything again.
+    /// Whether a copy that has taken this long should go to another backup. An equal share of the
+    /// copies would let one slow disk decide when there are three of everything again.
     pub fn should_replace(
         &mut self,
         backup: BackupId,
@@ -230,17 +232,17 @@ impl Placement {
         }
         self.slow.retain(|_, until| turn.now < *until);
         self.slow.insert(
-            backup.life,
+            backup.incarnation,
             turn.now + self.timing.heartbeat() * HEARTBEATS_SLOW,
         );
         self.another(turn.map, turn.now, others)
-            .is_some_and(|other| !self.slow.contains_key(&other.life))
+            .is_some_and(|other| !self.slow.contains_key(&other.incarnation))
     }
 
     /// Three backups if at all possible. With fewer, the head takes no writes (rule 9).
     pub fn for_head(&mut self, map: &ClusterMap, now: Time, one_will_do: bool) -> Vec<BackupId> {
-        // In a small cluster a backup gets a second chance. After that a few that work are better than
-        // three that do not, since they keep reads going.
+        // In a small cluster a backup gets a second chance. After that a few that work are better
+        // than three that do not, since they keep reads going.
         for (strikes_max, enough) in [(0, COPIES), (1, if one_will_do { 1 } else { COPIES - 1 })] {
             let chosen = self.choose_all(map, now, strikes_max);
             if chosen.len() >= enough {
@@ -260,7 +262,8 @@ impl Placement {
         self.choose(map, now, others, 0)
     }
 
-    /// Whether it may hold a segment beside these others: no two of them and the master share a machine.
+    /// Whether it may hold a segment beside these others: no two of them and the master share a
+    /// machine.
     pub fn may_join(&self, map: &ClusterMap, member: &Member, others: &[BackupId]) -> bool {
         let machine = &member.profile.machine;
         let shares_machine = |other: &BackupId| {
@@ -269,7 +272,7 @@ impl Placement {
                 .is_some_and(|other| other.profile.machine == *machine)
                 && (other.node == member.id || !Mutant::BackupsShareMachine.is_on())
         };
-        // What a cramped backup holds already is as good as ever.
+        // What a backup that is low on disk holds already is as good as ever.
         let duty_max = if self.standard == Standard::Staying {
             Duty::Full
         } else {
@@ -279,7 +282,7 @@ impl Placement {
     }
 
     fn meets(&self, standard: Standard, member: &Member) -> bool {
-        let has_room = !member.is_cramped && !self.cramped.contains_key(&member.log);
+        let has_room = !member.is_disk_low && !self.disk_low.contains_key(&member.log);
         match standard {
             Standard::Staying => member.duty == Duty::Full && has_room,
             Standard::HasRoom => member.duty != Duty::Draining && has_room,
@@ -311,10 +314,10 @@ impl Placement {
             self.candidates.swap(dealt, pick);
             let member = &map.members[&self.candidates[dealt]];
             let strikes = self
-                .shunned
+                .penalized
                 .get(&member.log)
-                .filter(|shun| now < shun.until)
-                .map_or(0, |shun| shun.strikes);
+                .filter(|penalize| now < penalize.until)
+                .map_or(0, |penalize| penalize.strikes);
             if strikes <= strikes_max && self.may_join(map, member, others) {
                 if self.slow.get(&member.log).is_none_or(|&until| now >= until) {
                     return Some(BackupId::of(member));

@@ -1,55 +1,57 @@
-//! Rebuilding a tenure's slots from its sources.
+//! Rebuilding an assignment's slots from its sources.
 //!
-//! For a dead source the coordinator sends a *manifest*, and has backups send a *piece* for each segment
-//! in it. The master only says what it still lacks, again and again, so it does not matter which message
-//! was lost or which coordinator is listening. A live source is a [`Loan`].
+//! For a dead source the coordinator sends a *manifest*, and has backups send a *chunk* for each
+//! segment in it. The master only says what it still lacks, again and again, so it does not matter
+//! which message was lost or which coordinator is listening. A live source is a [`Migration`].
 //!
 //! ```text
 //! frozen -> thawing, newest keys first -> served -> copied to this log's backups -> sources dropped
 //! ```
 
-use crate::loan::Loan;
+use crate::migration::Migration;
 use crate::slots::Service;
 use crate::{Master, Turn};
 use bytes::{Buf, Bytes};
 use scatterback_log::{Log, ReplayError, RevisionId, SlotState};
 use scatterback_probes::{Mark, Mutant};
-use scatterback_protocol::map::{ClusterMap, Tenure};
-use scatterback_protocol::message::{Lent, ToCoordinator};
+use scatterback_protocol::map::{Assignment, ClusterMap};
+use scatterback_protocol::message::{MigrationChunk, ToCoordinator};
 use scatterback_protocol::segment::Size;
 use scatterback_protocol::time::drift;
-use scatterback_protocol::{LogId, SegmentId, Seq, Slot, SlotRange, TenureId, Time, Timing};
+use scatterback_protocol::{AssignmentId, LogId, SegmentId, Seq, Slot, SlotRange, Time, Timing};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// About half a millisecond's work, after which the master's other keys get their turn.
 const TURN_BYTES: usize = 512 << 10;
-/// A lender is asked for more only while fewer than this are waiting to be replayed.
-const LENT_PIECES_WAITING_MAX: usize = 2;
-/// A smaller share is replayed before the old lease ends. Another thread would only take a core from others.
+/// A migration source is asked for more only while fewer than this are waiting to be replayed.
+const MIGRATED_CHUNKS_WAITING_MAX: usize = 2;
+/// A smaller share is replayed before the old lease ends. Another thread would only take a core
+/// from others.
 const LARGE_SHARE_BYTES: u64 = 96 << 20;
 const NO_MEMORY: &str = "its new master has no memory left for it";
 
-/// One tenure, from when it is assigned until its sources are dropped.
+/// One assignment, from when it is assigned until its sources are dropped.
 pub struct Replay {
-    tenure: TenureId,
+    assignment: AssignmentId,
     pub slots: SlotRange,
     sources: BTreeMap<LogId, Source>,
-    /// All that is known to be unreplayed, each with its piece if that has come.
+    /// All that is known to be unreplayed, each with its chunk if that has come.
     unreplayed: BTreeMap<Part, Option<Bytes>>,
-    /// How many of those pieces have come.
-    pieces_waiting: usize,
-    /// Numbers the lenders' answers.
-    pieces_lent: u64,
-    /// Counts the lent pieces that have been replayed, each of which makes more keys final.
+    /// How many of those chunks have come.
+    chunks_waiting: usize,
+    /// Numbers the migration sources' answers.
+    chunks_migrated: u64,
+    /// Counts the migrated chunks that have been replayed, each of which makes more keys final.
     progress: u64,
     /// Until then, a source's master may still be answering (rule 7).
     fence: Time,
-    /// It needs most of the free memory, so no key thaws early: writes to those could take the memory for
-    /// good.
+    /// It needs most of the free memory, so no key thaws early: writes to those could take the
+    /// memory for good.
     is_tight: bool,
-    /// It comes from a live owner that could not replay it. That one's writes replace entries of the earlier
-    /// sources, and a loan does not come newest first, so no key is final until all are.
+    /// It comes from a live owner that could not replay it. That one's writes replace entries of
+    /// the earlier sources, and a migration does not come newest first, so no key is final until
+    /// all are.
     was_handed_on: bool,
     is_out_of_memory: bool,
     stage: Stage,
@@ -58,11 +60,11 @@ pub struct Replay {
     report_at: Time,
 }
 
-/// A segment of a source, or one answer of a lender.
+/// A segment of a source, or one answer of a migration source.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Part {
-    /// No entry above this can be replaced by one in this part. It is 0 for a lender's answer, since a
-    /// lender has only the last word on each key.
+    /// No entry above this can be replaced by one in this part. It is 0 for a migration source's
+    /// answer, since a migration source has only the last word on each key.
     highest_seq: Seq,
     source: LogId,
     segment: SegmentId,
@@ -70,53 +72,53 @@ struct Part {
 
 #[derive(Default)]
 struct Source {
-    /// The segments whose pieces have not come, once the manifest has.
+    /// The segments whose chunks have not come, once the manifest has.
     lacking: Option<BTreeMap<SegmentId, Seq>>,
-    /// Set if its master was alive when the tenure began, until a manifest takes its place.
-    loan: Option<Loan>,
+    /// Set if its master was alive when the assignment began, until a manifest takes its place.
+    migration: Option<Migration>,
     /// Why the coordinator cannot complete it.
     blocked: Option<String>,
 }
 
 enum Stage {
     Replaying,
-    /// Other masters are still replaying, and clients catching up. Copying would only slow them down.
+    /// Other masters are still replaying, and clients catching up. Copying would only slow them
+    /// down.
     Resting {
         until: Time,
     },
     /// The replayed entries join the master's own log with these.
     Copying(Vec<RevisionId>),
-    /// It tells the coordinator so, until the map shows the tenure without sources.
+    /// It tells the coordinator so, until the map shows the assignment without sources.
     DroppingSources,
 }
 
 impl Replay {
-    pub fn new(tenure: &Tenure, timing: Timing, turn: &Turn) -> Replay {
-        if tenure.sources.len() > 1 {
+    pub fn new(assignment: &Assignment, timing: Timing, turn: &Turn) -> Replay {
+        if assignment.sources.len() > 1 {
             Mark::ChainOfSources.hit();
         }
         let source = |log| Source {
-            loan: turn
-                .map
-                .master_of(log)
-                .map(|lender| Loan::new(lender.profile.peer_addr, tenure.slots)),
+            migration: turn.map.master_of(log).map(|migration_source| {
+                Migration::new(migration_source.profile.peer_addr, assignment.slots)
+            }),
             ..Source::default()
         };
         Replay {
-            tenure: tenure.id,
-            slots: tenure.slots,
-            sources: tenure
+            assignment: assignment.id,
+            slots: assignment.slots,
+            sources: assignment
                 .sources
                 .iter()
                 .map(|known| (known.log, source(known.log)))
                 .collect(),
             unreplayed: BTreeMap::new(),
-            pieces_waiting: 0,
-            pieces_lent: 0,
+            chunks_waiting: 0,
+            chunks_migrated: 0,
             progress: 0,
             fence: Time(0),
             is_tight: false,
-            was_handed_on: tenure
+            was_handed_on: assignment
                 .sources
                 .iter()
                 .skip(1)
@@ -137,7 +139,7 @@ impl Replay {
         let blocked = blocked.or(self.is_out_of_memory.then_some(NO_MEMORY));
         // Once memory has run out nothing can grow, and deleting what has thawed is the way out.
         let must_wait = self.is_tight && !self.is_out_of_memory
-            || self.was_handed_on && !Mutant::ThawBeforeLent.is_on();
+            || self.was_handed_on && !Mutant::ThawBeforeMigrated.is_on();
         if !self.sources.values().all(Source::is_known) || now < self.fence || must_wait {
             return blocked.map_or(Service::Frozen, Service::Unavailable);
         }
@@ -153,26 +155,25 @@ impl Replay {
     }
 
     /// It is a move under way, in which any key can be had within a round trip.
-    pub fn is_on_loan(&self) -> bool {
-        let answers = |loan: &Loan| loan.lender.is_some() && loan.has_answered;
+    pub fn is_migrating_in(&self) -> bool {
+        let answers =
+            |migration: &Migration| migration.migration_source.is_some() && migration.has_answered;
         !self.is_served
             && !self.is_out_of_memory
             && !self.was_handed_on
             && self
                 .sources
                 .values()
-                .all(|source| source.loan.as_ref().is_some_and(answers))
+                .all(|source| source.migration.as_ref().is_some_and(answers))
     }
 
     pub fn follow_map(&mut self, map: &ClusterMap) {
         for (&log, source) in &mut self.sources {
-            if let Some(loan) = source
-                .loan
-                .as_mut()
-                .filter(|loan| loan.lender.is_some() && map.master_of(log).is_none())
-            {
-                Mark::LenderDied.hit();
-                loan.lender = None;
+            if let Some(migration) = source.migration.as_mut().filter(|migration| {
+                migration.migration_source.is_some() && map.master_of(log).is_none()
+            }) {
+                Mark::MigrationSourceDied.hit();
+                migration.migration_source = None;
             }
         }
     }
@@ -188,23 +189,23 @@ impl Replay {
             self.unreplayed.remove(&part);
         } else {
             self.unreplayed.insert(part, Some(entries));
-            self.pieces_waiting += 1;
+            self.chunks_waiting += 1;
         }
     }
 
-    /// Replays the newest pieces that are here, and takes their size from `budget`.
+    /// Replays the newest chunks that are here, and takes their size from `budget`.
     fn replay_some(&mut self, log: &mut Log, budget: &mut usize) {
         self.is_out_of_memory = false;
-        while *budget > 0 && self.pieces_waiting > 0 {
+        while *budget > 0 && self.chunks_waiting > 0 {
             let newest = self
                 .unreplayed
                 .iter_mut()
                 .rev()
-                .find_map(|(part, piece)| Some((*part, piece.as_mut()?)));
-            let (part, piece) = newest.expect("a piece is waiting");
-            match log.replay(piece, *budget) {
-                Ok(consumed) if consumed < piece.len() => {
-                    piece.advance(consumed);
+                .find_map(|(part, chunk)| Some((*part, chunk.as_mut()?)));
+            let (part, chunk) = newest.expect("a chunk is waiting");
+            match log.replay(chunk, *budget) {
+                Ok(consumed) if consumed < chunk.len() => {
+                    chunk.advance(consumed);
                     *budget = budget.saturating_sub(consumed);
                     continue;
                 }
@@ -212,31 +213,32 @@ impl Replay {
                 Err(ReplayError::CleanerBehind) => return,
                 Err(ReplayError::OutOfMemory) => return self.is_out_of_memory = true,
                 Err(ReplayError::Corrupt) => {
-                    self.pieces_waiting -= 1;
+                    self.chunks_waiting -= 1;
                     return self.ask_again(part);
                 }
             }
             self.unreplayed.remove(&part);
-            self.pieces_waiting -= 1;
-            self.progress += u64::from(part.is_lent());
+            self.chunks_waiting -= 1;
+            self.progress += u64::from(part.is_migrated_out());
         }
     }
 
-    /// The part's piece was damaged on its way.
+    /// The part's chunk was damaged on its way.
     fn ask_again(&mut self, part: Part) {
-        tracing::warn!(source = %part.source, "a piece was damaged on its way; asking for it again");
+        tracing::warn!(source = %part.source, "a chunk was damaged on its way; asking for it again");
         self.unreplayed.remove(&part);
         let source = self
             .sources
             .get_mut(&part.source)
             .expect("parts come from sources");
-        match (&mut source.loan, &mut source.lacking) {
-            (Some(loan), _) => loan.start_again(self.slots),
-            (None, Some(lacking)) if !part.is_lent() => {
+        match (&mut source.migration, &mut source.lacking) {
+            (Some(migration), _) => migration.start_again(self.slots),
+            (None, Some(lacking)) if !part.is_migrated_out() => {
                 lacking.insert(part.segment, part.highest_seq);
                 self.unreplayed.insert(part, None);
             }
-            // It was lent, and the disks that have taken the lender's place will send all of it.
+            // It was migrated, and the disks that have taken the migration source's place will send
+            // all of it.
             (None, _) => {}
         }
     }
@@ -247,7 +249,10 @@ impl Replay {
             && self.unreplayed.is_empty()
             && self.sources.values().all(Source::has_sent_all)
         {
-            let is_move = self.sources.values().all(|source| source.loan.is_some());
+            let is_move = self
+                .sources
+                .values()
+                .all(|source| source.migration.is_some());
             self.stage = Stage::Resting {
                 until: if is_move {
                     turn.now
@@ -284,31 +289,33 @@ impl Replay {
             match self.stage {
                 Stage::Replaying => {
                     self.report_lacking(turn, false);
-                    let mut loans = self
+                    let mut migrations = self
                         .sources
                         .values()
-                        .filter_map(|source| source.loan.as_ref());
-                    if self.is_out_of_memory || loans.any(|loan| loan.is_stuck(timing)) {
+                        .filter_map(|source| source.migration.as_ref());
+                    if self.is_out_of_memory
+                        || migrations.any(|migration| migration.is_stuck(timing))
+                    {
                         turn.tell_coordinator(ToCoordinator::CannotReplay {
                             log: own_log,
-                            tenure: self.tenure,
+                            assignment: self.assignment,
                         });
                     }
                 }
                 Stage::Resting { .. } | Stage::Copying(_) => {}
                 Stage::DroppingSources => turn.tell_coordinator(ToCoordinator::DropSources {
                     log: own_log,
-                    tenure: self.tenure,
+                    assignment: self.assignment,
                 }),
             }
         }
-        let has_room = self.pieces_waiting < LENT_PIECES_WAITING_MAX;
-        let loans = self
+        let has_room = self.chunks_waiting < MIGRATED_CHUNKS_WAITING_MAX;
+        let migrations = self
             .sources
             .iter_mut()
-            .filter_map(|(&log, source)| Some((log, source.loan.as_mut()?)));
-        let deadline = loans
-            .map(|(log, loan)| loan.ask(log, self.tenure, has_room, timing, turn))
+            .filter_map(|(&log, source)| Some((log, source.migration.as_mut()?)));
+        let deadline = migrations
+            .map(|(log, migration)| migration.ask(log, self.assignment, has_room, timing, turn))
             .fold(self.report_at, Time::min);
         if self.fence > turn.now {
             deadline.min(self.fence)
@@ -319,9 +326,9 @@ impl Replay {
 
     fn report_lacking(&self, turn: &mut Turn, replayed: bool) {
         for (&log, source) in &self.sources {
-            let segments = match &source.loan {
-                Some(loan) if loan.lender.is_some() => continue,
-                Some(loan) => loan.is_complete().then(Vec::new),
+            let segments = match &source.migration {
+                Some(migration) if migration.migration_source.is_some() => continue,
+                Some(migration) => migration.is_complete().then(Vec::new),
                 None => source
                     .lacking
                     .as_ref()
@@ -329,7 +336,7 @@ impl Replay {
             };
             turn.tell_coordinator(ToCoordinator::Lacking {
                 source: log,
-                tenure: self.tenure,
+                assignment: self.assignment,
                 segments,
                 replayed,
             });
@@ -338,7 +345,7 @@ impl Replay {
 }
 
 impl Part {
-    fn is_lent(self) -> bool {
+    fn is_migrated_out(self) -> bool {
         self.highest_seq == Seq(0)
     }
 }
@@ -346,20 +353,24 @@ impl Part {
 impl Source {
     /// Its highest sequence number is known, and when its master stops answering.
     fn is_known(&self) -> bool {
-        self.lacking.is_some() || self.loan.as_ref().is_some_and(|loan| loan.has_answered)
+        self.lacking.is_some()
+            || self
+                .migration
+                .as_ref()
+                .is_some_and(|migration| migration.has_answered)
     }
 
     fn has_sent_all(&self) -> bool {
-        self.loan.as_ref().map_or(
+        self.migration.as_ref().map_or(
             self.lacking.as_ref().is_some_and(BTreeMap::is_empty),
-            Loan::is_complete,
+            Migration::is_complete,
         )
     }
 }
 
 impl Master {
-    /// `fence` is how much longer the dead master may answer, and `sizes` how much of its data is to come
-    /// here.
+    /// `fence` is how much longer the dead master may answer, and `sizes` how much of its data is
+    /// to come here.
     pub(crate) fn take_manifest(
         &mut self,
         log: LogId,
@@ -417,7 +428,8 @@ impl Master {
                     self.log
                         .skip_past(manifest.values().copied().max().unwrap_or_default());
                 }
-                (source.lacking, source.loan, replay.report_at) = (Some(manifest), None, turn.now);
+                (source.lacking, source.migration, replay.report_at) =
+                    (Some(manifest), None, turn.now);
             }
         }
     }
@@ -433,14 +445,14 @@ impl Master {
             .for_each(|source| source.blocked = Some(why.to_owned()));
     }
 
-    pub(crate) fn take_piece(
+    pub(crate) fn take_chunk(
         &mut self,
-        tenure: TenureId,
+        assignment: AssignmentId,
         log: LogId,
         segment: SegmentId,
         entries: Bytes,
     ) {
-        let Some(replay) = self.slots.replays.get_mut(&tenure) else {
+        let Some(replay) = self.slots.replays.get_mut(&assignment) else {
             return;
         };
         let Some(source) = replay.sources.get_mut(&log) else {
@@ -470,46 +482,47 @@ impl Master {
             .values_mut()
             .flat_map(|replay| replay.sources.values_mut());
         sources
-            .filter_map(|source| source.loan.as_mut())
-            .for_each(Loan::excuse_delay);
+            .filter_map(|source| source.migration.as_mut())
+            .for_each(Migration::excuse_delay);
     }
 
-    pub(crate) fn take_lent(
+    pub(crate) fn take_migrated(
         &mut self,
-        Lent {
+        MigrationChunk {
             source,
-            tenure,
+            assignment,
             highest_seq,
             span,
             entries,
-        }: Lent,
+        }: MigrationChunk,
         now: Time,
     ) {
-        let Some(replay) = self.slots.replays.get_mut(&tenure) else {
+        let Some(replay) = self.slots.replays.get_mut(&assignment) else {
             return;
         };
-        let Some(loan) = replay
+        let Some(migration) = replay
             .sources
             .get_mut(&source)
-            .and_then(|source| source.loan.as_mut())
+            .and_then(|source| source.migration.as_mut())
         else {
             return;
         };
         self.log.skip_past(highest_seq);
-        if loan.answered(span, now) {
-            replay.pieces_lent += 1;
+        if migration.answered(span, now) {
+            replay.chunks_migrated += 1;
             replay.receive(
                 Part {
                     highest_seq: Seq(0),
                     source,
-                    segment: SegmentId(replay.pieces_lent),
+                    segment: SegmentId(replay.chunks_migrated),
                 },
                 entries,
             );
         }
     }
 
-    /// A client is waiting for this key of a thawing slot. Without memory, the answers would only pile up.
+    /// A client is waiting for this key of a thawing slot. Without memory, the answers would only
+    /// pile up.
     pub fn hurry(&mut self, slot: Slot, key: &[u8]) {
         let sources = self
             .slots
@@ -519,8 +532,8 @@ impl Master {
             .flat_map(|replay| replay.sources.values_mut());
         if self.log.get(slot, key).is_none() {
             sources
-                .filter_map(|source| source.loan.as_mut())
-                .for_each(|loan| loan.want(slot, key));
+                .filter_map(|source| source.migration.as_mut())
+                .for_each(|migration| migration.want(slot, key));
         }
     }
 

@@ -1,7 +1,9 @@
-//! The log on disk, apart from its head: ended heads, and side segments from the cleaner and from replay.
+//! The log on disk, apart from its head: ended heads, and side segments from the cleaner and from
+//! replay.
 //!
-//! Side segments are *staged* until they have three copies, then *published* by the next head's digest,
-//! in the same step that drops the segments they replace. A crash at any point leaves one whole set.
+//! Side segments are *staged* until they have three copies, then *published* by the next head's
+//! digest, in the same step that drops the segments they replace. A crash at any point leaves one
+//! whole set.
 
 use crate::copying::{Holder, Transfer};
 use crate::placement::BackupId;
@@ -47,7 +49,8 @@ struct Staged {
     revision: RevisionId,
     added: Vec<SegmentId>,
     removed: Vec<BufferId>,
-    /// The cleaner has dropped entries that writes up to this one replaced, so those must be saved first.
+    /// The cleaner has dropped entries that writes up to this one replaced, so those must be saved
+    /// first.
     after: Seq,
 }
 
@@ -56,7 +59,7 @@ struct Retired {
     id: SegmentId,
     backups: Vec<BackupId>,
     /// The first head whose digest lacks it.
-    until_floor: SegmentId,
+    until_min_open_segment: SegmentId,
 }
 
 impl Segments {
@@ -86,11 +89,16 @@ impl Segments {
         std::mem::take(&mut self.published)
     }
 
-    pub fn retire(&mut self, id: SegmentId, backups: Vec<BackupId>, until_floor: SegmentId) {
+    pub fn retire(
+        &mut self,
+        id: SegmentId,
+        backups: Vec<BackupId>,
+        until_min_open_segment: SegmentId,
+    ) {
         self.retired.push_back(Retired {
             id,
             backups,
-            until_floor,
+            until_min_open_segment,
         });
     }
 
@@ -202,13 +210,12 @@ impl Master {
         }
     }
 
-    /// Rule 5: the floor passes a segment before that segment is freed.
+    /// Rule 5: the min open segment passes a segment before that segment is freed.
     pub(crate) fn free_retired(&mut self, turn: &mut Turn) {
-        while let Some(retired) = self
-            .segments
-            .retired
-            .pop_front_if(|retired| self.chain.require_floor(retired.until_floor))
-        {
+        while let Some(retired) = self.segments.retired.pop_front_if(|retired| {
+            self.chain
+                .require_min_open_segment(retired.until_min_open_segment)
+        }) {
             for backup in retired
                 .backups
                 .iter()

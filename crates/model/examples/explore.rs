@@ -2,8 +2,9 @@
 //!
 //! `cargo run --release -p scatterback-model --example explore -- 012,123,023 1 lease 3`
 //!
-//! The arguments are the backups (0 to 5) of up to three heads, the number of writes, `lease` or `no-lease`, and how many
-//! backups may restart. `THREADS` in the environment limits the cores used.
+//! The arguments are the backups (0 to 5) of up to three heads, the number of writes, `lease` or
+//! `no-lease`, and how many backups may restart. `THREADS` in the environment limits the cores
+//! used.
 
 use scatterback_model::fencing::Fencing;
 use stateright::{Checker, Model};

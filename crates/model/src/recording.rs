@@ -1,7 +1,7 @@
 //! Two coordinators race to end the same dead log, each with a different proof: rule 5.
 //!
-//! Both ends are safe, as [`fencing`](crate::fencing) shows, but one is longer. Either coordinator may
-//! have been deposed without knowing it, and may stop for good at any step.
+//! Both ends are safe, as [`fencing`](crate::fencing) shows, but one is longer. Either coordinator
+//! may have been deposed without knowing it, and may stop for good at any step.
 
 use stateright::{Model, Property};
 
@@ -28,7 +28,8 @@ pub enum Flaw {
     RecordUncopied,
     /// A copy replaces a longer one of the same segment.
     CopyShortens,
-    /// Whoever finds the end recorded takes the lease to be over, since none of its own answers objects.
+    /// Whoever finds the end recorded takes the lease to be over, since none of its own answers
+    /// objects.
     TakeOverWithoutWait,
 }
 
@@ -101,7 +102,8 @@ impl Model for Recording {
 
     fn next_state(&self, before: &State, step: Step) -> Option<State> {
         let mut state = before.clone();
-        // A recorded end was proven earlier, so a whole lease from now outlasts the proof's own wait.
+        // A recorded end was proven earlier, so a whole lease from now outlasts the proof's own
+        // wait.
         let found = before.recorded.map(|end| Phase::Settled {
             end,
             waits: !self.has(Flaw::TakeOverWithoutWait),

@@ -119,11 +119,12 @@ fn a_head_without_writes_is_safe_and_provable() {
     );
 }
 
-/// The backup answers that it has nothing, restarts, and only then becomes the head's one sound disk.
+/// The backup answers that it has nothing, restarts, and only then becomes the head's one sound
+/// disk.
 #[test]
 fn an_answer_from_before_a_head_began_must_not_count_for_it() {
     breaks(
-        Flaw::NameLifeFromAfterDeath,
+        Flaw::NameIncarnationFromAfterDeath,
         WRITES_SURVIVE,
         writing(ONE_REPLACED, 3),
     );
@@ -133,13 +134,13 @@ fn an_answer_from_before_a_head_began_must_not_count_for_it() {
 fn a_flawed_master_loses_writes() {
     for (flaw, model) in [
         (Flaw::OkAfterTwo, writing(ONE_HEAD, 0)),
-        (Flaw::FirstHeadNeedsNoFloor, writing(ONE_HEAD, 0)),
+        (Flaw::FirstHeadNeedsNoMinOpenSegment, writing(ONE_HEAD, 0)),
         (Flaw::OkFromEndedHead, writing(SAME_BACKUPS, 0)),
         (Flaw::CountAtOnce, writing(SAME_BACKUPS, 0)),
         (Flaw::CountAfterTwoCloses, writing(SAME_BACKUPS, 0)),
         (Flaw::CountPastAbandonedHead, writing(THREE_HEADS, 0)),
         (Flaw::CountAfterUncountedHead, writing(THREE_HEADS, 0)),
-        (Flaw::FreeAboveFloor, writing(SAME_BACKUPS, 3)),
+        (Flaw::FreeAboveMinOpenSegment, writing(SAME_BACKUPS, 3)),
     ] {
         breaks(flaw, WRITES_SURVIVE, model);
     }
@@ -151,7 +152,7 @@ fn a_flawed_backup_loses_writes() {
         (Flaw::ConfirmDataAfterSeal, writing(ONE_HEAD, 0)),
         (Flaw::ConfirmCloseAfterSeal, writing(ONE_REPLACED, 0)),
         (Flaw::ResumeAfterRestart, writing(ONE_HEAD, 1)),
-        (Flaw::OpenInAnyLife, writing(ONE_HEAD, 1)),
+        (Flaw::OpenInAnyIncarnation, writing(ONE_HEAD, 1)),
     ] {
         breaks(flaw, WRITES_SURVIVE, model);
     }
@@ -160,8 +161,8 @@ fn a_flawed_backup_loses_writes() {
 #[test]
 fn a_flawed_coordinator_loses_writes() {
     for (flaw, model) in [
-        (Flaw::FloorMovesAfterDeath, writing(ONE_HEAD, 0)),
-        (Flaw::IgnoreFloor, writing(SAME_BACKUPS, 0)),
+        (Flaw::MinOpenSegmentMovesAfterDeath, writing(ONE_HEAD, 0)),
+        (Flaw::IgnoreMinOpenSegment, writing(SAME_BACKUPS, 0)),
         (Flaw::RestartedProvesAlone, writing(ONE_HEAD, 1)),
         (Flaw::TwoAnswersSuffice, writing(ONE_HEAD, 2)),
         (Flaw::OneOpenSuffices, writing(ONE_HEAD, 3)),
@@ -190,7 +191,7 @@ fn a_flawed_lease_outlasts_the_wait() {
 #[test]
 fn a_hasty_change_of_head_leaves_no_provable_end() {
     for (flaw, model) in [
-        (Flaw::FloorBeforeOpen, writing(ONE_HEAD, 0)),
+        (Flaw::MinOpenSegmentBeforeOpen, writing(ONE_HEAD, 0)),
         (Flaw::CloseBeforeOpen, writing(SAME_BACKUPS, 0)),
         (Flaw::DataBeforeOpen, writing(SAME_BACKUPS, 3)),
     ] {

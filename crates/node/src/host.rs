@@ -18,7 +18,7 @@ pub struct NodeHost<'a> {
     pub backup: &'a mut Backup,
     pub no_log: &'a mut Log,
     pub traffic: &'a mut Traffic,
-    pub horizon_wanted_ms: &'a mut u64,
+    pub expiry_watermark_wanted_ms: &'a mut u64,
 }
 
 impl NodeHost<'_> {
@@ -58,8 +58,8 @@ impl Host for NodeHost<'_> {
         match master.service(slot, self.now) {
             None => match self
                 .map
-                .tenure_of(slot)
-                .and_then(|tenure| self.map.owner(tenure))
+                .assignment_of(slot)
+                .and_then(|assignment| self.map.owner(assignment))
             {
                 Some(owner) => Access::Moved(owner.profile.client_addr),
                 // Its master is dead, and the coordinator is about to name another.
@@ -98,10 +98,10 @@ impl Host for NodeHost<'_> {
         }
     }
 
-    fn reach_horizon(&mut self, wall_ms: u64) -> bool {
-        let is_reached = wall_ms <= self.map.horizon_ms;
+    fn reach_expiry_watermark(&mut self, wall_ms: u64) -> bool {
+        let is_reached = wall_ms <= self.map.expiry_watermark_ms;
         if !is_reached {
-            *self.horizon_wanted_ms = wall_ms;
+            *self.expiry_watermark_wanted_ms = wall_ms;
         }
         is_reached
     }

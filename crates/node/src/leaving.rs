@@ -8,11 +8,11 @@ use scatterback_protocol::map::Duty;
 use scatterback_protocol::message::ToCoordinator;
 use std::time::Duration;
 
-/// How long to wait for the next slots to be asked for, and for lent ones to be copied.
+/// How long to wait for the next slots to be asked for, and for migrated ones to be copied.
 const HEARTBEATS_IDLE: u32 = 3;
-const HEARTBEATS_LENDING: u32 = 40;
+const HEARTBEATS_MIGRATING: u32 = 40;
 /// A disk that takes longer than this to sync is not waited for.
-const SYNC_PATIENCE: Duration = Duration::from_secs(10);
+const SYNC_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub enum Leaving {
     No,
@@ -68,20 +68,20 @@ impl Node {
                     .members
                     .get(&master.member().id)
                     .is_some_and(|me| me.duty != Duty::Full);
-                let patience = match *slots_kept {
+                let timeout = match *slots_kept {
                     _ if !is_heard => timing.failure_timeout,
                     // Clients and heads need a moment to move on.
                     0 => timing.silence(),
                     _ => {
                         timing.heartbeat()
-                            * if master.is_lending() {
-                                HEARTBEATS_LENDING
+                            * if master.is_migrating_out() {
+                                HEARTBEATS_MIGRATING
                             } else {
                                 HEARTBEATS_IDLE
                             }
                     }
                 };
-                if now >= *progressed + patience {
+                if now >= *progressed + timeout {
                     self.stop_serving(now);
                     return now;
                 }
@@ -99,14 +99,14 @@ impl Node {
                         },
                     );
                 }
-                *progressed + patience
+                *progressed + timeout
             }
             (Leaving::HandingOver { .. }, None) => {
                 self.stop_serving(now);
                 now
             }
             (&mut Leaving::Syncing { until }, _) => {
-                if self.backup.is_settled() || Mutant::StopWithoutSettling.is_on() {
+                if self.backup.is_checkpointed() || Mutant::StopWithoutCheckpointing.is_on() {
                     out.exit = Some(Ok(()));
                 } else if now >= until {
                     out.exit = Some(Err("stopped before the disk had synced everything".into()));
@@ -118,9 +118,9 @@ impl Node {
 
     fn stop_serving(&mut self, now: Time) {
         self.leaving = Leaving::Syncing {
-            until: now + SYNC_PATIENCE,
+            until: now + SYNC_TIMEOUT,
         };
-        self.end_life();
+        self.end_incarnation();
         self.backup.stop();
     }
 }

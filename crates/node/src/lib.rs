@@ -1,18 +1,19 @@
 //! A node: a master, a backup and a client port in one state machine.
 //!
-//! The backup lasts as long as the process. A master lasts for one *life*, from joining the cluster to
-//! being declared dead; then its keys are dropped, and the node joins again with a new log.
+//! The backup lasts as long as the process. A master lasts for one *incarnation*, from joining the
+//! cluster to being declared dead; then its keys are dropped, and the node joins again with a new
+//! log.
 //!
 //! | file | concept |
 //! |---|---|
 //! | `host` | what commands see of the node |
 //! | `membership`, `leaving` | joining, following the map, and stopping cleanly |
-//! | `hearsay` | getting the map while no coordinator is heard |
+//! | `gossip` | getting the map while no coordinator is heard |
 //! | `offer` | what it could give away, and to whom |
 //! | `second_opinion` | checking on a peer for the coordinator |
 //! | `report`, `traffic` | figures for the coordinator and for operators |
 
-mod hearsay;
+mod gossip;
 mod host;
 mod leaving;
 mod membership;
@@ -62,13 +63,13 @@ pub struct Node {
     ask_around_at: Time,
     /// The wall clock at the last poll.
     wall_ms: u64,
-    /// The last expiry that could neither be written nor be left to the horizon.
-    horizon_wanted_ms: u64,
+    /// The last expiry that could neither be written nor be left to the expiry watermark.
+    expiry_watermark_wanted_ms: u64,
     joining: membership::Joining,
     master: Option<Master>,
     backup: Backup,
     clients: Clients,
-    /// Stands in for the master's log between lives, when no slot is served.
+    /// Stands in for the master's log between incarnations, when no slot is served.
     no_log: scatterback_log::Log,
     checks: second_opinion::Checks,
     offer: Option<offer::Offer>,
@@ -93,7 +94,7 @@ impl Node {
             map: ClusterMap::default(),
             ask_around_at: Time::NEVER,
             wall_ms: 0,
-            horizon_wanted_ms: 0,
+            expiry_watermark_wanted_ms: 0,
             joining: membership::Joining::new(&mut rng),
             master: None,
             backup: Backup::new(scatterback_backup::Config {
@@ -164,27 +165,27 @@ impl Node {
                 self.checks
                     .start(log, addr, from, now + self.config.timing.silence(), out)
             }
-            Message::Node(ToNode::KnockAnswered { log }) => {
+            Message::Node(ToNode::ProbeAnswered { log }) => {
                 self.checks.answered(log);
                 self.master
                     .iter_mut()
-                    .for_each(|master| master.knock_answered(log));
+                    .for_each(|master| master.probe_answered(log));
                 self.offer.iter_mut().for_each(|offer| offer.answered(log));
             }
             Message::Node(ToNode::ShareMap { have }) => self.share_map(from, have, out),
-            Message::Node(ToNode::WantLoads { takers }) => {
+            Message::Node(ToNode::WantLoads { targets }) => {
                 self.offer = Some(offer::Offer::start(
                     from,
-                    &takers,
+                    &targets,
                     now + self.config.timing.silence(),
                     out,
                 ))
             }
-            Message::Node(ToNode::Knock) => {
+            Message::Node(ToNode::Probe) => {
                 if let Some(master) = &self.master {
                     out.send(
                         from,
-                        ToNode::KnockAnswered {
+                        ToNode::ProbeAnswered {
                             log: master.member().log,
                         },
                     );
@@ -192,8 +193,10 @@ impl Node {
             }
             Message::Master(message) => {
                 match message {
-                    ToMaster::FloorRaised { counter, .. } => self.backup.remember_counter(counter),
-                    ToMaster::Piece { .. } => self.backup.give_way_to_replay(now),
+                    ToMaster::MinOpenSegmentRaised { counter, .. } => {
+                        self.backup.remember_counter(counter)
+                    }
+                    ToMaster::Chunk { .. } => self.backup.give_way_to_replay(now),
                     _ => {}
                 }
                 if let Some(master) = &mut self.master {
@@ -217,13 +220,13 @@ impl Node {
     /// confirmations and their writes leave at once.
     fn serve(&mut self, clock: Clock, out: &mut Outbox) -> Time {
         self.wall_ms = clock.wall_ms;
-        let horizon_ms = if Mutant::IgnoreHorizon.is_on() {
+        let expiry_watermark_ms = if Mutant::IgnoreExpiryWatermark.is_on() {
             0
         } else {
-            self.map.horizon_ms
+            self.map.expiry_watermark_ms
         };
         let clock = Clock {
-            wall_ms: clock.wall_ms.max(horizon_ms),
+            wall_ms: clock.wall_ms.max(expiry_watermark_ms),
             ..clock
         };
         let turn = &mut Turn {
@@ -243,7 +246,7 @@ impl Node {
             backup: &mut self.backup,
             no_log: &mut self.no_log,
             traffic: &mut self.traffic,
-            horizon_wanted_ms: &mut self.horizon_wanted_ms,
+            expiry_watermark_wanted_ms: &mut self.expiry_watermark_wanted_ms,
         };
         let commands = self.clients.serve(clock, &mut host);
         let replication = self
@@ -282,7 +285,7 @@ impl Machine for Node {
             Input::Disk(done) => self.backup.disk_done(now, done, out),
             Input::Pages(pages) => {
                 if let Some(master) = &mut self.master {
-                    master.log().stock(pages);
+                    master.log().page_pool(pages);
                 }
             }
             Input::Store(_) => {}
@@ -296,7 +299,7 @@ impl Machine for Node {
             .as_ref()
             .is_some_and(|master| master.is_dead(&self.map))
         {
-            self.end_life();
+            self.end_incarnation();
         }
         let deadline = self
             .serve(clock, out)

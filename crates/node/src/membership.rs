@@ -12,11 +12,12 @@ use std::ops::Range;
 
 /// A refusal may be about an earlier process that is not yet known to be dead.
 const HEARTBEATS_OF_REFUSAL: u32 = 8;
-/// The log says that a node has not joined after so many requests, and again each time that their number doubles.
+/// The log says that a node has not joined after so many requests, and again each time that their
+/// number doubles.
 const REQUESTS_BEFORE_COMPLAINT: u32 = 16;
 
 pub struct Joining {
-    /// Drawn anew for each life, and sent with each request to join.
+    /// Drawn anew for each incarnation, and sent with each request to join.
     nonce: u64,
     /// Whose map this node has, which matters only until it has joined for the first time.
     map_of: ClusterId,
@@ -38,13 +39,15 @@ impl Joining {
 }
 
 impl Node {
-    /// Asks to join while it has no life, and for the map while it has no lease. Returns when to ask again.
+    /// Asks to join while it has no incarnation, and for the map while it has no lease. Returns
+    /// when to ask again.
     pub(crate) fn stay_joined(&mut self, now: Time, out: &mut Outbox) -> Time {
         let timing = self.config.timing;
         let due = match &self.master {
             None if !self.backup.is_loaded() => return Time::NEVER,
             None => self.joining.ask_at,
-            // Without a lease it may have been declared dead, or have missed a change of coordinator.
+            // Without a lease it may have been declared dead, or have missed a change of
+            // coordinator.
             Some(master) => self
                 .joining
                 .ask_at
@@ -76,15 +79,14 @@ impl Node {
     }
 
     pub(crate) fn join_refused(&mut self, now: Time, why: String, out: &mut Outbox) {
-        let patience = self.config.timing.heartbeat() * HEARTBEATS_OF_REFUSAL;
-        if self.master.is_none() && now > *self.joining.refused_since.get_or_insert(now) + patience
-        {
+        let timeout = self.config.timing.heartbeat() * HEARTBEATS_OF_REFUSAL;
+        if self.master.is_none() && now > *self.joining.refused_since.get_or_insert(now) + timeout {
             out.exit = Some(Err(format!("cannot join: {why}")));
         }
     }
 
-    /// Applies the changes that lead from one of these versions to the other. If it has missed earlier
-    /// ones, it asks for the whole map.
+    /// Applies the changes that lead from one of these versions to the other. If it has missed
+    /// earlier ones, it asks for the whole map.
     pub(crate) fn update_map(
         &mut self,
         now: Time,
@@ -128,15 +130,17 @@ impl Node {
             .as_ref()
             .is_some_and(|master| master.is_dead(&self.map))
         {
-            self.end_life();
+            self.end_incarnation();
         } else if self.master.is_none() {
             match self.entry_in_map().cloned() {
                 // Declared dead before it heard that it had joined.
-                Some(member) if member.nonce == self.joining.nonce && !member.up => self.end_life(),
-                Some(member) if member.nonce == self.joining.nonce && self.map.is_formed() => {
-                    self.begin_life(now, cluster, member)
+                Some(member) if member.nonce == self.joining.nonce && !member.up => {
+                    self.end_incarnation()
                 }
-                // Now it knows which earlier life its request must name.
+                Some(member) if member.nonce == self.joining.nonce && self.map.is_formed() => {
+                    self.begin_incarnation(now, cluster, member)
+                }
+                // Now it knows which earlier incarnation its request must name.
                 Some(member) if Some(member.log) != replaced => self.joining.ask_at = now,
                 _ => {}
             }
@@ -167,7 +171,7 @@ impl Node {
             );
         }
         let counter = self.backup.identity().counter;
-        let life = self
+        let incarnation = self
             .master
             .as_ref()
             .map(|master| Box::new((master.member().log, self.health(master, now))));
@@ -176,13 +180,13 @@ impl Node {
             ToCoordinator::Pong {
                 node,
                 counter,
-                life,
+                incarnation,
             },
         );
     }
 
     /// Drops the keys. As a backup the node keeps its replicas, which may be the last there are.
-    pub(crate) fn end_life(&mut self) {
+    pub(crate) fn end_incarnation(&mut self) {
         if let Some(master) = self.master.take() {
             if matches!(self.leaving, Leaving::No) {
                 Mark::ZombieRejoined.hit();
@@ -200,7 +204,8 @@ impl Node {
         let requests = self.joining.requests.saturating_add(1);
         self.joining.requests = requests;
         if requests >= REQUESTS_BEFORE_COMPLAINT && requests.is_power_of_two() {
-            // Before a cluster has formed its coordinator is silent too, so the two cannot be told apart.
+            // Before a cluster has formed its coordinator is silent too, so the two cannot be told
+            // apart.
             tracing::warn!(
                 asked = ?self.config.coordinators,
                 "not joined yet: no active coordinator answers, or fewer than its --initial-nodes have asked"
@@ -208,7 +213,7 @@ impl Node {
         }
     }
 
-    fn begin_life(&mut self, now: Time, cluster: ClusterId, me: Member) {
+    fn begin_incarnation(&mut self, now: Time, cluster: ClusterId, me: Member) {
         tracing::info!(node = %me.id, log = %me.log, "joined");
         self.heard_of_map(now, self.map.version, true);
         self.backup.admit(now, cluster, me.id, me.log);

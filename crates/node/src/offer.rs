@@ -1,7 +1,7 @@
 //! Telling the coordinator what this node could give away, and to whom.
 //!
-//! A move stops its slots until the taker has heard from the giver. Both may answer the coordinator and yet not
-//! reach each other, so the giver first knocks on those that might take.
+//! A move stops its slots until the target has heard from the giver. Both may answer the
+//! coordinator and yet not reach each other, so the giver first probes on those that might take.
 
 use crate::Node;
 use scatterback_protocol::machine::Outbox;
@@ -19,14 +19,14 @@ pub struct Offer {
 impl Offer {
     pub fn start(
         coordinator: Addr,
-        takers: &[(LogId, Addr)],
+        targets: &[(LogId, Addr)],
         deadline: Time,
         out: &mut Outbox,
     ) -> Offer {
-        takers
+        targets
             .iter()
-            .for_each(|&(_, addr)| out.send(addr, ToNode::Knock));
-        let silent = takers.iter().map(|&(log, _)| log).collect();
+            .for_each(|&(_, addr)| out.send(addr, ToNode::Probe));
+        let silent = targets.iter().map(|&(log, _)| log).collect();
         Offer {
             coordinator,
             silent,
@@ -51,7 +51,7 @@ impl Node {
         }) = self.offer.take_if(is_due)
             && let Some(master) = &mut self.master
         {
-            // Slots cannot be lent until their last writes are saved.
+            // Slots cannot be migrated until their last writes are saved.
             if !master.is_in_touch(now) {
                 reached.clear();
             }

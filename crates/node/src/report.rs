@@ -10,7 +10,7 @@ use scatterback_protocol::Time;
 use scatterback_protocol::admin::Health;
 
 pub struct Report {
-    /// Both are None between lives.
+    /// Both are None between incarnations.
     pub health: Option<Health>,
     pub usage: Option<Usage>,
     pub is_stopping: bool,
@@ -34,7 +34,7 @@ impl Node {
         Health {
             replicas: disk.replicas as u64,
             is_draining: self.backup.is_draining(),
-            is_cramped: disk.is_cramped,
+            is_disk_low: disk.is_disk_low,
             disk_rate: disk.rate,
             sync_us: disk.syncs.recent(now).as_micros() as u64,
             requests_per_second: self.traffic.total_rate(),
@@ -45,8 +45,8 @@ impl Node {
                 .copied()
                 .max_by_key(|&(_, rate)| rate),
             wall_ms: self.wall_ms,
-            awaits_horizon: (self.map.horizon_ms + 1..=self.wall_ms)
-                .contains(&self.horizon_wanted_ms),
+            awaits_expiry_watermark: (self.map.expiry_watermark_ms + 1..=self.wall_ms)
+                .contains(&self.expiry_watermark_wanted_ms),
             map_version: self.map.version,
             ..master.health(now)
         }

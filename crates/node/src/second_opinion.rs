@@ -1,4 +1,4 @@
-//! Knocking on a peer that the coordinator cannot reach. The fault may be the coordinator's own.
+//! Probing on a peer that the coordinator cannot reach. The fault may be the coordinator's own.
 
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::message::{ToCoordinator, ToNode};
@@ -28,7 +28,7 @@ impl Checks {
             coordinator,
             deadline,
         });
-        out.send(peer, ToNode::Knock);
+        out.send(peer, ToNode::Probe);
     }
 
     pub fn answered(&mut self, log: LogId) {

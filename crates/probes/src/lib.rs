@@ -1,8 +1,8 @@
 //! Hooks through which the simulator watches and sabotages the protocol.
 //!
-//! A [`Mark`] names a rare path, so that a sweep which never reaches it can fail. A [`Mutant`] breaks
-//! one rule, so that a test can show that the simulator would notice. Both act on the current thread,
-//! and exist only with the `enabled` feature: a release build has no switches.
+//! A [`Mark`] names a rare path, so that a sweep which never reaches it can fail. A [`Mutant`]
+//! breaks one rule, so that a test can show that the simulator would notice. Both act on the
+//! current thread, and exist only with the `enabled` feature: a release build has no switches.
 //!
 //! A [`Stopwatch`] is the one hook for the real program instead.
 

@@ -9,7 +9,8 @@ listed_enum! {
         ReadShowsUnsaved,
         /// A read is answered from what is saved, although its own connection has a write waiting.
         SavedReadPassesOwnWrite,
-        /// A read is answered from an entry that a write replaced while the slot was being replayed.
+        /// A read is answered from an entry that a write replaced while the slot was being
+        /// replayed.
         SavedReadTrustsReplay,
         /// Rule 8: a request that was appended to a log that died is told that it had no effect.
         RefuseAfterAppend,
@@ -18,18 +19,18 @@ listed_enum! {
         /// A key is shown as expired without a tombstone, so a slower clock can revive it.
         ExpiryWithoutWrite,
         /// A key that expired without a write is left to its next owner's own clock.
-        IgnoreHorizon,
+        IgnoreExpiryWatermark,
         /// A `WATCH` passes although its slot has been with another owner.
-        WatchOutlivesTenure,
+        WatchOutlivesAssignment,
         /// `ONCE` runs a request again although it has a receipt.
         DuplicateRunsAgain,
-        /// `ONCE` does without older receipts whichever tenure the request quotes.
-        QuoteAnyTenure,
-        /// A request that quotes its tenure overlooks a receipt that is not final, although it may be its
-        /// own.
+        /// `ONCE` does without older receipts whichever assignment the request quotes.
+        QuoteAnyAssignment,
+        /// A request that quotes its assignment overlooks a receipt that is not final, although it
+        /// may be its own.
         OverlookOwnReceipt,
-        /// Receipts are dropped without raising the slot's horizon.
-        ForgetWithoutHorizon,
+        /// Receipts are dropped without raising the slot's expiry watermark.
+        ForgetWithoutDedupWatermark,
         /// A tombstone is dropped while the log on disk still holds a value that it hides.
         TombstoneDroppedEarly,
         /// A tombstone is dropped while a recovery would still read its slot's sources.
@@ -39,23 +40,24 @@ listed_enum! {
         /// A master answers reads although its lease has run out.
         ReadWithoutLease,
         /// Half of the journal is overwritten before the files that it names are synced.
-        ReuseUnsettledJournal,
-        /// A master goes on serving slots that it has lent.
-        ServeWhileLending,
-        /// A master lends slots before its last writes to them are saved.
-        LendBeforeSaved,
-        /// A dead log's entries are served while the heir that handed them on has yet to lend its own writes.
-        ThawBeforeLent,
+        ReuseDirtyJournal,
+        /// A master goes on serving slots that it has migrated.
+        ServeWhileMigrating,
+        /// A master migrates slots before its last writes to them are saved.
+        MigrateBeforeSaved,
+        /// A dead log's entries are served while the recovery master that handed them on has yet to
+        /// migrate its own writes.
+        ThawBeforeMigrated,
         /// Rule 1: a head ends with all that was sent to it, which then passes for saved.
         KeepUnsavedTail,
-        /// Rule 2: a new head counts without waiting for closes or the floor.
+        /// Rule 2: a new head counts without waiting for closes or the min open segment.
         HeadCountsAtOnce,
         /// Rule 2: the old head is closed before the new one is open.
         CloseBeforeOpen,
-        /// Rule 2: a dead master is told that its floor was raised.
-        RaiseDeadFloor,
-        /// Rule 2: recovery believes a head below the floor.
-        IgnoreFloor,
+        /// Rule 2: a dead master is told that its min open segment was raised.
+        RaiseDeadMinOpenSegment,
+        /// Rule 2: recovery believes a head below the min open segment.
+        IgnoreMinOpenSegment,
         /// Rule 3: a replica is used although it does not match the digest.
         BelieveAnyReplica,
         /// Rule 3: a log is replayed without the segments that cannot be found.
@@ -65,7 +67,7 @@ listed_enum! {
         /// Rule 4: a restarted backup's open replica proves the end alone.
         TrustRestartedReplica,
         /// Rule 4: old disks are believed although their master had saved more.
-        IgnoreMilestone,
+        IgnoreDurableMark,
         /// Rule 4: a head is confirmed beyond its watermark, so that a cut can pass for its end.
         LateWatermark,
         /// Rule 4: an unsynced head is believed after a reboot.
@@ -75,28 +77,28 @@ listed_enum! {
         /// Rule 5: the end is recorded without being brought to three copies.
         RecordEndUncopied,
         /// Rule 5: a clean stop does not wait for its heads to be synced and marked.
-        StopWithoutSettling,
-        /// Rule 5: replicas are freed before the floor has passed them.
-        FreeAboveFloor,
+        StopWithoutCheckpointing,
+        /// Rule 5: replicas are freed before the min open segment has passed them.
+        FreeAboveMinOpenSegment,
         /// Rule 6: a sealed log's heads stay open.
         AppendAfterSeal,
         /// Rule 6: a backup takes appends for a head that an earlier process opened.
         AppendAfterRestart,
         /// Rule 6: a backup takes an open that was meant for an earlier process.
-        OpenFromEarlierLife,
+        OpenFromEarlierIncarnation,
         /// Rule 7: a new owner does not wait for the old lease to run out.
         NoWaitForLease,
         /// Rule 9: a head with fewer than three backups takes writes.
         WriteWithFewBackups,
-        /// Rule 10: a floor is confirmed before the store has it.
+        /// Rule 10: a min open segment is confirmed before the store has it.
         ActBeforeRecording,
         /// Rule 11: a coordinator works from a store that is behind what nodes have seen.
         IgnoreOldStore,
-        /// Rule 12: replay takes entries of any tenure.
-        ReplayOtherTenures,
+        /// Rule 12: replay takes entries of any assignment.
+        ReplayOtherAssignments,
         /// A new owner does not number its writes above its sources'.
         ReuseSequenceNumbers,
-        /// A recovery master's heirs read its log, but not its sources.
+        /// A recovery master's recovery masters read its log, but not its sources.
         ForgetEarlierSources,
         /// Sources are dropped before the owner's log has copies of their entries.
         DropSourcesEarly,

@@ -1,7 +1,7 @@
 //! Times work that keeps the serving thread from its requests.
 //!
-//! State machines have no clock, so a stopwatch does nothing until the program lends it one. Its readings
-//! go to `INFO` and `SLOWLOG`, and never into a decision.
+//! State machines have no clock, so a stopwatch does nothing until the program lends it one. Its
+//! readings go to `INFO` and `SLOWLOG`, and never into a decision.
 
 use std::cell::{Cell, RefCell};
 use std::fmt;
@@ -13,7 +13,8 @@ pub enum Stopwatch {
     IndexGrowth,
 }
 
-/// How many laps took under each of [`Laps::BOUNDS_US`] and not under the one before, and the longest.
+/// How many laps took under each of [`Laps::BOUNDS_US`] and not under the one before, and the
+/// longest.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Laps {
     pub counts: [u64; Laps::BOUNDS_US.len()],

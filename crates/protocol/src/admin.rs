@@ -29,13 +29,14 @@ pub enum AdminReply {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
     pub coordinator: String,
-    /// Slots whose owner, when last heard, had a lease and all their keys, or a live lender of them.
+    /// Slots whose owner, when last heard, had a lease and all their keys, or a live migration
+    /// source of them.
     pub slots_served: usize,
     /// Slots that are going from one live master to another.
     pub slots_moving: usize,
-    /// Runs of slots with one owner, as clients see them, and the tenures that make them up.
+    /// Runs of slots with one owner, as clients see them, and the assignments that make them up.
     pub ranges: usize,
-    pub tenures: usize,
+    pub assignments: usize,
     /// How many masters' data the free memory is meant to have room for (rule 18).
     pub absorb: usize,
     pub failure_timeout: Duration,
@@ -52,7 +53,7 @@ pub struct NodeStatus {
     pub member: Member,
     pub slots: usize,
     pub slots_served: usize,
-    /// From its last answer in this life.
+    /// From its last answer in this incarnation.
     pub health: Option<Health>,
 }
 
@@ -62,7 +63,7 @@ pub struct Health {
     pub slots_served: usize,
     /// Slots that it owns and has not replayed yet.
     pub slots_waiting: usize,
-    /// Slots that it owns, or has lent to a new owner that has yet to copy them.
+    /// Slots that it owns, or has migrated to a new owner that has yet to copy them.
     pub slots_kept: usize,
     pub takes_writes: bool,
     /// Too few backups answer it, although the map has enough.
@@ -75,18 +76,20 @@ pub struct Health {
     pub segments: u64,
     /// Segments of its log that lack a copy.
     pub segments_short: u64,
-    /// New side segments, which join its log once they have their copies. Nothing depends on them yet.
+    /// New side segments, which join its log once they have their copies. Nothing depends on them
+    /// yet.
     pub segments_staged: u64,
-    /// The oldest and the newest of those. A busy cleaner always has some, so only this shows that they finish.
+    /// The oldest and the newest of those. A busy cleaner always has some, so only this shows that
+    /// they finish.
     pub staged: Option<(SegmentId, SegmentId)>,
-    /// Heads that it has left in this life because a backup was silent or slow.
+    /// Heads that it has left in this incarnation because a backup was silent or slow.
     pub heads_abandoned: u64,
     /// The files that it has as a backup, with those that it has yet to delete.
     pub replicas: u64,
     /// It knows that it is being drained, so once it has no replicas it takes none from masters.
     pub is_draining: bool,
     /// Its disk is nearly full.
-    pub is_cramped: bool,
+    pub is_disk_low: bool,
     /// Its limit, in bytes a second. 0 is none.
     pub disk_rate: u64,
     /// How long its disk has lately taken to hold a write: what that adds to other masters' writes.
@@ -96,8 +99,9 @@ pub struct Health {
     pub hottest: Option<(Slot, u32)>,
     /// Its own wall clock, a moment ago.
     pub wall_ms: u64,
-    /// It can write no tombstones, and a key that was asked for has expired since the map's horizon.
-    pub awaits_horizon: bool,
+    /// It can write no tombstones, and a key that was asked for has expired since the map's expiry
+    /// watermark.
+    pub awaits_expiry_watermark: bool,
     /// The map that these figures go with.
     pub map_version: u64,
 }
@@ -115,7 +119,8 @@ pub struct IncompleteLog {
     pub silent_backups: Vec<String>,
 }
 
-/// The phases of one dead log's recovery. Each is timed from the declaration, and None until it ends.
+/// The phases of one dead log's recovery. Each is timed from the declaration, and None until it
+/// ends.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecoveryReport {
     pub log: LogId,

@@ -1,4 +1,5 @@
-//! A backup's disk: one folder of files. The backup orders and paces the work; the driver only does it.
+//! A backup's disk: one folder of files. The backup orders and paces the work; the driver only does
+//! it.
 
 use bytes::Bytes;
 use std::sync::Arc;
@@ -14,7 +15,8 @@ pub enum DiskLane {
     Background,
 }
 
-/// Operations to do in order. One that fails does not stop the rest, up to a [`DiskOp::StopOnFailure`].
+/// Operations to do in order. One that fails does not stop the rest, up to a
+/// [`DiskOp::StopOnFailure`].
 #[derive(Clone, Debug)]
 pub struct DiskJob {
     pub lane: DiskLane,

@@ -32,7 +32,8 @@ id! {
     NodeId(u32)
 }
 id! {
-    /// A master's log. A node gets a new one each time it joins, so this also names one life of a node.
+    /// A master's log. A node gets a new one each time it joins, so this also names one incarnation
+    /// of a node.
     LogId(u64)
 }
 id! {
@@ -41,7 +42,7 @@ id! {
 }
 id! {
     /// One assignment of slots to a log.
-    TenureId(u32)
+    AssignmentId(u32)
 }
 id! {
     /// Orders the writes to a key, counted from 1. An entry keeps its number when it is copied.

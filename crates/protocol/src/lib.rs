@@ -16,7 +16,7 @@ pub mod slot;
 pub mod store;
 pub mod time;
 
-pub use ids::{ClusterId, LogId, NodeId, SegmentId, Seq, TenureId};
+pub use ids::{AssignmentId, ClusterId, LogId, NodeId, SegmentId, Seq};
 pub use slot::{Slot, SlotRange};
 pub use time::{Clock, Time, Timing};
 

@@ -9,9 +9,9 @@ use crate::{Addr, Clock, ClusterId, Time};
 /// A node or a coordinator.
 ///
 /// The driver works in turns: it hands over what has arrived, *then* reads the clock and calls
-/// [`poll`](Machine::poll), then carries out the [`Outbox`]. That order is what makes leases safe: a
-/// request is judged by a time that lies between its sending and its answer, however long the process
-/// was paused and wherever.
+/// [`poll`](Machine::poll), then carries out the [`Outbox`]. That order is what makes leases safe:
+/// a request is judged by a time that lies between its sending and its answer, however long the
+/// process was paused and wherever.
 pub trait Machine {
     /// `now` was read after the input arrived.
     fn handle(&mut self, now: Time, input: Input, out: &mut Outbox);

@@ -1,6 +1,6 @@
 //! The cluster map: who is a member, and who owns which slots. Every node has a recent copy.
 
-use crate::{Addr, LogId, NodeId, Slot, SlotRange, TenureId};
+use crate::{Addr, AssignmentId, LogId, NodeId, Slot, SlotRange};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -11,9 +11,10 @@ pub struct ClusterMap {
     pub coordinator: Option<Leader>,
     pub members: BTreeMap<NodeId, Member>,
     /// A wall time that has passed for every node, whatever its own clock says.
-    pub horizon_ms: u64,
-    /// By first slot. Empty until the cluster has formed; from then on every slot is in exactly one.
-    tenures: BTreeMap<Slot, Tenure>,
+    pub expiry_watermark_ms: u64,
+    /// By first slot. Empty until the cluster has formed; from then on every slot is in exactly
+    /// one.
+    assignments: BTreeMap<Slot, Assignment>,
 }
 
 /// The active coordinator.
@@ -40,17 +41,18 @@ pub struct Profile {
 pub struct Member {
     pub id: NodeId,
     pub profile: Profile,
-    /// From its request to join, by which the node knows that this entry is about its present life.
+    /// From its request to join, by which the node knows that this entry is about its present
+    /// incarnation.
     pub nonce: u64,
     pub log: LogId,
     /// Once false, `log` is dead for good.
     pub up: bool,
     pub duty: Duty,
     /// Its disk is nearly full, so it gets new replicas only if no other node can take them.
-    pub is_cramped: bool,
+    pub is_disk_low: bool,
 }
 
-/// What a member is asked to do, for the rest of its present life.
+/// What a member is asked to do, for the rest of its present incarnation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Duty {
     Full,
@@ -62,12 +64,12 @@ pub enum Duty {
 
 /// One assignment of slots to a log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Tenure {
-    pub id: TenureId,
-    /// The first of the tenures that were given to `log` together, and differ only in their sources.
-    /// Their entries all carry this, so they become one when the sources are dropped. Otherwise every
-    /// move and every recovery would cut the map into smaller pieces for good.
-    pub batch: TenureId,
+pub struct Assignment {
+    pub id: AssignmentId,
+    /// The first of the assignments that were given to `log` together, and differ only in their
+    /// sources. Their entries all carry this, so they become one when the sources are dropped.
+    /// Otherwise every move and every recovery would cut the map into smaller chunks for good.
+    pub epoch: AssignmentId,
     pub slots: SlotRange,
     pub node: NodeId,
     pub log: LogId,
@@ -75,46 +77,46 @@ pub struct Tenure {
     pub sources: Vec<Source>,
 }
 
-/// The entries that a log holds for an earlier tenure.
+/// The entries that a log holds for an earlier assignment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Source {
     pub log: LogId,
-    /// That tenure's batch, which its entries carry.
-    pub batch: TenureId,
+    /// That assignment's slot epoch, which its entries carry.
+    pub epoch: AssignmentId,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MapChange {
     Coordinator(Leader),
     Member(Member),
-    /// Takes its slots from whichever tenures had them.
-    Tenure(Tenure),
-    Horizon {
+    /// Takes its slots from whichever assignments had them.
+    Assignment(Assignment),
+    ExpiryWatermark {
         wall_ms: u64,
     },
 }
 
 impl ClusterMap {
     pub fn is_formed(&self) -> bool {
-        !self.tenures.is_empty()
+        !self.assignments.is_empty()
     }
 
     /// In the order of their slots.
-    pub fn tenures(&self) -> impl Iterator<Item = &Tenure> {
-        self.tenures.values()
+    pub fn assignments(&self) -> impl Iterator<Item = &Assignment> {
+        self.assignments.values()
     }
 
-    pub fn tenure_of(&self, slot: Slot) -> Option<&Tenure> {
-        let (_, tenure) = self.tenures.range(..=slot).next_back()?;
-        tenure.slots.contains(slot).then_some(tenure)
+    pub fn assignment_of(&self, slot: Slot) -> Option<&Assignment> {
+        let (_, assignment) = self.assignments.range(..=slot).next_back()?;
+        assignment.slots.contains(slot).then_some(assignment)
     }
 
     /// None from a master's death until its slots are given to others.
-    pub fn owner(&self, tenure: &Tenure) -> Option<&Member> {
-        self.alive(tenure.node, tenure.log)
+    pub fn owner(&self, assignment: &Assignment) -> Option<&Member> {
+        self.alive(assignment.node, assignment.log)
     }
 
-    /// The node, if it is still in the life in which it has this log.
+    /// The node, if it is still in the incarnation in which it has this log.
     pub fn alive(&self, node: NodeId, log: LogId) -> Option<&Member> {
         self.members
             .get(&node)
@@ -133,8 +135,8 @@ impl ClusterMap {
         match change {
             MapChange::Coordinator(leader) => self.coordinator = Some(leader),
             MapChange::Member(member) => drop(self.members.insert(member.id, member)),
-            MapChange::Tenure(tenure) => self.assign(tenure),
-            MapChange::Horizon { wall_ms } => self.horizon_ms = wall_ms,
+            MapChange::Assignment(assignment) => self.assign(assignment),
+            MapChange::ExpiryWatermark { wall_ms } => self.expiry_watermark_ms = wall_ms,
         }
     }
 
@@ -142,38 +144,38 @@ impl ClusterMap {
     pub fn to_changes(&self) -> Vec<MapChange> {
         let coordinator = self.coordinator.iter().cloned().map(MapChange::Coordinator);
         let members = self.members.values().cloned().map(MapChange::Member);
-        let tenures = self.tenures().cloned().map(MapChange::Tenure);
+        let assignments = self.assignments().cloned().map(MapChange::Assignment);
         coordinator
             .chain(members)
-            .chain(tenures)
-            .chain([MapChange::Horizon {
-                wall_ms: self.horizon_ms,
+            .chain(assignments)
+            .chain([MapChange::ExpiryWatermark {
+                wall_ms: self.expiry_watermark_ms,
             }])
             .collect()
     }
 
-    /// Tenures that it overlaps are cut short, cut in two or removed. Both parts of one that is cut keep
-    /// its id.
-    fn assign(&mut self, tenure: Tenure) {
-        let SlotRange { first, last } = tenure.slots;
+    /// Assignments that it overlaps are cut short, cut in two or removed. Both parts of one that is
+    /// cut keep its id.
+    fn assign(&mut self, assignment: Assignment) {
+        let SlotRange { first, last } = assignment.slots;
         if first > last {
             return;
         }
         if let Some(mut rest) = self
-            .tenure_of(last)
+            .assignment_of(last)
             .filter(|old| old.slots.last > last)
             .cloned()
         {
             rest.slots.first = Slot::at(last.index() + 1);
-            self.tenures.insert(rest.slots.first, rest);
+            self.assignments.insert(rest.slots.first, rest);
         }
-        if let Some((_, before)) = self.tenures.range_mut(..first).next_back() {
+        if let Some((_, before)) = self.assignments.range_mut(..first).next_back() {
             before.slots.last = before.slots.last.min(Slot::at(first.index() - 1));
         }
-        self.tenures
+        self.assignments
             .extract_if(first..=last, |_, _| true)
             .for_each(drop);
-        self.tenures.insert(first, tenure);
+        self.assignments.insert(first, assignment);
         if last < SlotRange::ALL.last {
             self.fuse_with_previous(Slot::at(last.index() + 1));
         }
@@ -182,18 +184,18 @@ impl ClusterMap {
 
     fn fuse_with_previous(&mut self, first: Slot) {
         let mut pair = self
-            .tenures
+            .assignments
             .range_mut(..=first)
             .rev()
-            .map(|(_, tenure)| tenure);
+            .map(|(_, assignment)| assignment);
         if let (Some(next), Some(previous)) = (pair.next(), pair.next())
             && previous.slots.last.index() + 1 == first.index()
-            && (previous.log, previous.batch) == (next.log, next.batch)
+            && (previous.log, previous.epoch) == (next.log, next.epoch)
             && previous.sources.is_empty()
             && next.sources.is_empty()
         {
             previous.slots.last = next.slots.last;
-            self.tenures.remove(&first);
+            self.assignments.remove(&first);
         }
     }
 }
@@ -204,7 +206,7 @@ mod tests {
 
     fn assign(
         map: &mut ClusterMap,
-        (id, batch): (TenureId, TenureId),
+        (id, epoch): (AssignmentId, AssignmentId),
         slots: [usize; 2],
         has_source: bool,
     ) -> String {
@@ -214,41 +216,52 @@ mod tests {
         };
         let sources = Vec::from_iter(has_source.then_some(Source {
             log: LogId(9),
-            batch: TenureId(1),
+            epoch: AssignmentId(1),
         }));
-        map.apply(MapChange::Tenure(Tenure {
+        map.apply(MapChange::Assignment(Assignment {
             id,
-            batch,
+            epoch,
             slots,
             node: NodeId(1),
             log: LogId(1),
             sources,
         }));
-        map.tenures()
-            .map(|tenure| format!("{}:{} ", tenure.id, tenure.slots))
+        map.assignments()
+            .map(|assignment| format!("{}:{} ", assignment.id, assignment.slots))
             .collect()
     }
 
     #[test]
-    fn a_new_tenure_cuts_its_slots_out_of_older_ones() {
+    fn a_new_assignment_cuts_its_slots_out_of_older_ones() {
         let mut map = ClusterMap::default();
-        let tenures = [
+        let assignments = [
             (1, [0, 16_383]),
             (2, [100, 199]),
             (3, [150, 300]),
             (4, [0, 149]),
         ];
-        let maps =
-            tenures.map(|(id, slots)| assign(&mut map, (TenureId(id), TenureId(id)), slots, false));
+        let maps = assignments.map(|(id, slots)| {
+            assign(&mut map, (AssignmentId(id), AssignmentId(id)), slots, false)
+        });
         assert_eq!(maps[3], "4:0-149 3:150-300 1:301-16383 ");
     }
 
     #[test]
-    fn a_batch_becomes_one_tenure_when_its_sources_are_dropped() {
+    fn a_epoch_becomes_one_assignment_when_its_sources_are_dropped() {
         let mut map = ClusterMap::default();
-        assign(&mut map, (TenureId(1), TenureId(1)), [0, 16_383], false);
+        assign(
+            &mut map,
+            (AssignmentId(1), AssignmentId(1)),
+            [0, 16_383],
+            false,
+        );
         let mut assign = |id, slots, has_source| {
-            assign(&mut map, (TenureId(id), TenureId(2)), slots, has_source)
+            assign(
+                &mut map,
+                (AssignmentId(id), AssignmentId(2)),
+                slots,
+                has_source,
+            )
         };
         for (id, slots) in [(2, [10, 19]), (3, [20, 29]), (4, [30, 39])] {
             assign(id, slots, true);

@@ -4,8 +4,8 @@
 
 use crate::admin::{AdminReply, AdminRequest, Health};
 use crate::map::{Profile, Source};
-use crate::segment::{Inventory, Milestone, ReadOnly, SEGMENT_BYTES_MAX, SegmentInfo, Size};
-use crate::{Addr, LogId, NodeId, SegmentId, Seq, Slot, SlotRange, TenureId};
+use crate::segment::{DurableMark, Inventory, ReadOnly, SEGMENT_BYTES_MAX, SegmentInfo, Size};
+use crate::{Addr, AssignmentId, LogId, NodeId, SegmentId, Seq, Slot, SlotRange};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -38,7 +38,8 @@ pub enum ToNode {
     Map {
         since: u64,
         version: u64,
-        /// An encoded list of [`MapChange`](crate::map::MapChange)s, which a thousand messages can share.
+        /// An encoded list of [`MapChange`](crate::map::MapChange)s, which a thousand messages can
+        /// share.
         changes: Bytes,
     },
     /// From a coordinator. `counter` is the store's.
@@ -56,14 +57,14 @@ pub enum ToNode {
         addr: Addr,
     },
     /// Asks a node whether it is there.
-    Knock,
-    KnockAnswered {
+    Probe,
+    ProbeAnswered {
         log: LogId,
     },
     JoinRefused(String),
     /// The coordinator is thinking of moving some of this node's slots, to some of these.
     WantLoads {
-        takers: Vec<(LogId, Addr)>,
+        targets: Vec<(LogId, Addr)>,
     },
     /// From another node that hears no coordinator. It is answered only with a newer `Map`.
     ShareMap {
@@ -80,8 +81,9 @@ pub enum ToMaster {
         segment: SegmentId,
         ticket: u64,
         held: Option<u32>,
-        /// Its disk is nearly full. The map will say so too, but a flood of writes would be quicker.
-        is_cramped: bool,
+        /// Its disk is nearly full. The map will say so too, but a flood of writes would be
+        /// quicker.
+        is_disk_low: bool,
     },
     Closed {
         log: LogId,
@@ -96,9 +98,9 @@ pub enum ToMaster {
     Sealed {
         log: LogId,
     },
-    FloorRaised {
+    MinOpenSegmentRaised {
         log: LogId,
-        floor: SegmentId,
+        min_open_segment: SegmentId,
         counter: u64,
     },
     Inventory(Inventory),
@@ -118,15 +120,15 @@ pub enum ToMaster {
         source: LogId,
         why: String,
     },
-    /// All the entries that one segment of a source has for a tenure.
-    Piece {
+    /// All the entries that one segment of a source has for an assignment.
+    Chunk {
         source: LogId,
         segment: SegmentId,
-        tenure: TenureId,
+        assignment: AssignmentId,
         entries: Bytes,
     },
-    Borrow(Borrow),
-    Lent(Lent),
+    Pull(Pull),
+    MigrationChunk(MigrationChunk),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -165,7 +167,7 @@ pub enum ToBackup {
         log: LogId,
         segment: SegmentId,
     },
-    /// Read a segment of a dead log, and send each partition its piece.
+    /// Read a segment of a dead log, and send each partition its chunk.
     Split {
         log: LogId,
         segment: SegmentInfo,
@@ -185,7 +187,7 @@ pub enum ToBackup {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToCoordinator {
     /// `counter` is the highest value of the store's that the node has seen. The request `replaces`
-    /// one earlier life, so that a late repeat of it cannot end another.
+    /// one earlier incarnation, so that a late repeat of it cannot end another.
     Join {
         profile: Profile,
         nonce: u64,
@@ -195,24 +197,24 @@ pub enum ToCoordinator {
     WantMap {
         have: u64,
     },
-    /// `life` is None between two of them.
+    /// `incarnation` is None between two of them.
     Pong {
         node: NodeId,
         counter: u64,
-        life: Option<Box<(LogId, Health)>>,
+        incarnation: Option<Box<(LogId, Health)>>,
     },
     /// A node has lost touch with the master of this log.
     Suspect {
         log: LogId,
     },
-    RaiseFloor {
+    RaiseMinOpenSegment {
         log: LogId,
-        floor: SegmentId,
+        min_open_segment: SegmentId,
         read_only: Option<ReadOnly>,
     },
     Reached {
         log: LogId,
-        milestone: Milestone,
+        durable_mark: DurableMark,
     },
     Inventory(Inventory),
     /// None if it could not be read.
@@ -227,17 +229,18 @@ pub enum ToCoordinator {
         segment: SegmentId,
         sent: bool,
     },
-    /// The segments of a source that a tenure's owner has not received. None if it lacks the manifest.
+    /// The segments of a source that an assignment's owner has not received. None if it lacks the
+    /// manifest.
     Lacking {
         source: LogId,
-        tenure: TenureId,
+        assignment: AssignmentId,
         segments: Option<Vec<SegmentId>>,
         replayed: bool,
     },
-    /// The tenure's log has its own copies of everything in its sources.
+    /// The assignment's log has its own copies of everything in its sources.
     DropSources {
         log: LogId,
-        tenure: TenureId,
+        assignment: AssignmentId,
     },
     /// From a standby to the active coordinator, which answers [`ToCoordinator::Leading`].
     Watching,
@@ -252,13 +255,14 @@ pub enum ToCoordinator {
     Loads {
         log: LogId,
         slots: Vec<SlotLoad>,
-        /// Those of the takers that have answered its knock.
+        /// Those of the targets that have answered its probe.
         reached: Vec<LogId>,
     },
-    /// The tenure's owner has no memory left for it, or gets no answer from its lender.
+    /// The assignment's owner has no memory left for it, or gets no answer from its migration
+    /// source.
     CannotReplay {
         log: LogId,
-        tenure: TenureId,
+        assignment: AssignmentId,
     },
 }
 
@@ -266,11 +270,12 @@ pub enum ToCoordinator {
 pub struct Open {
     pub log: LogId,
     pub segment: SegmentId,
-    /// The life of the backup that this is meant for.
-    pub life: LogId,
+    /// The incarnation of the backup that this is meant for.
+    pub incarnation: LogId,
     pub backups: Vec<NodeId>,
     pub lease: Duration,
-    /// When this was sent, by the master's clock. The answer repeats it, and the lease runs from then.
+    /// When this was sent, by the master's clock. The answer repeats it, and the lease runs from
+    /// then.
     pub ticket: u64,
     /// An encoded [`Digest`](crate::segment::Digest).
     pub digest: Bytes,
@@ -328,7 +333,7 @@ pub struct CopyReport {
     pub log: LogId,
     pub segment: SegmentInfo,
     pub backup: NodeId,
-    pub life: LogId,
+    pub incarnation: LogId,
     /// That of the backup's last inventory. Only later ones know of this copy.
     pub stamp: u64,
     pub outcome: CopyOutcome,
@@ -357,39 +362,41 @@ pub struct Fetch {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Partition {
     pub master: Addr,
-    pub tenure: TenureId,
+    pub assignment: AssignmentId,
     pub slots: SlotRange,
     pub source: Source,
 }
 
-/// The owner of a tenure asks a source's master, which is alive, for some of its entries.
+/// The owner of an assignment asks a source's master, which is alive, for some of its entries.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Borrow {
+pub struct Pull {
     pub source: LogId,
-    pub tenure: TenureId,
-    pub part: LoanPart,
+    pub assignment: AssignmentId,
+    pub part: MigrationPart,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum LoanPart {
+pub enum MigrationPart {
     From(Cursor),
     Keys(Vec<(Slot, Bytes)>),
 }
 
-/// A place in a lender's index.
+/// A place in a migration source's index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cursor {
     pub slot: Slot,
     pub position: u32,
 }
 
-/// The lender has stopped serving the tenure's slots, and all its writes to them are saved.
+/// The migration source has stopped serving the assignment's slots, and all its writes to them are
+/// saved.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Lent {
+pub struct MigrationChunk {
     pub source: LogId,
-    pub tenure: TenureId,
+    pub assignment: AssignmentId,
     pub highest_seq: Seq,
-    /// Unless keys were asked for: where the entries begin, and where the next do if there are more.
+    /// Unless keys were asked for: where the entries begin, and where the next do if there are
+    /// more.
     pub span: Option<(Cursor, Option<Cursor>)>,
     pub entries: Bytes,
 }
@@ -435,7 +442,8 @@ impl Message {
     pub fn lane(&self) -> Lane {
         match self {
             Message::Master(
-                ToMaster::Piece { .. } | ToMaster::Lent(Lent { span: Some(_), .. }),
+                ToMaster::Chunk { .. }
+                | ToMaster::MigrationChunk(MigrationChunk { span: Some(_), .. }),
             )
             | Message::Backup(ToBackup::Fetched { .. }) => Lane::Bulk,
             _ => Lane::Urgent,

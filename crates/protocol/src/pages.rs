@@ -1,7 +1,7 @@
 //! Memory that a driver takes from the system on a machine's behalf.
 //!
-//! The first touch of each page costs about as much as all the rest of a replay. It needs nothing of the
-//! machine's state, so another thread can do it.
+//! The first touch of each page costs about as much as all the rest of a replay. It needs nothing
+//! of the machine's state, so another thread can do it.
 
 use memmap2::{Advice, MmapMut};
 
@@ -28,7 +28,8 @@ impl PageOrder {
             // Where the system has none, the pages are small.
             drop(map.advise(Advice::HugePage));
         }
-        // One call could take them all, but the other threads could map and unmap nothing meanwhile.
+        // One call could take them all, but the other threads could map and unmap nothing
+        // meanwhile.
         map.iter_mut()
             .step_by(PAGE_BYTES_MIN)
             .for_each(|byte| *byte = 0);

@@ -17,7 +17,7 @@ pub struct SegmentInfo {
 
 /// A place in a log up to which everything has been saved. No true end of that log comes before it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Milestone {
+pub struct DurableMark {
     pub head: SegmentId,
     pub length: u32,
 }
@@ -36,11 +36,12 @@ pub struct Size {
     pub entries: u64,
 }
 
-/// Recorded with a floor whose head takes no writes. Its few backups could all be lost within our
-/// promises, so the log must be able to end without it.
+/// Recorded with a min open segment whose head takes no writes. Its few backups could all be lost
+/// within our promises, so the log must be able to end without it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadOnly {
-    /// They grant the master's lease. A namesake of one, at another address, cannot stop it from doing so.
+    /// They grant the master's lease. A namesake of one, at another address, cannot stop it from
+    /// doing so.
     pub backups: Vec<(NodeId, Addr)>,
     pub lease: Duration,
     /// The last head that counted and took writes, as far as it was saved.
@@ -52,9 +53,9 @@ pub struct ReadOnly {
 pub struct Inventory {
     pub log: LogId,
     pub backup: NodeId,
-    /// The backup's own log. An inventory from one of its earlier lives is out of date.
-    pub life: LogId,
-    /// Grows with each inventory of that life.
+    /// The backup's own log. An inventory from one of its earlier incarnations is out of date.
+    pub incarnation: LogId,
+    /// Grows with each inventory of that incarnation.
     pub stamp: u64,
     /// Set if the backup had sealed the log: how much longer a lease that it granted may last.
     pub sealed: Option<Duration>,
@@ -75,7 +76,8 @@ pub enum ReplicaState {
     /// A head that its master has not closed.
     Open(OpenHead),
     Closed,
-    /// Made whole from another replica or from a master's memory. It says nothing about a log's end.
+    /// Made whole from another replica or from a master's memory. It says nothing about a log's
+    /// end.
     Copy,
     Damaged,
 }
@@ -99,9 +101,9 @@ pub enum Custody {
     Rebooted,
 }
 
-impl From<SegmentInfo> for Milestone {
-    fn from(head: SegmentInfo) -> Milestone {
-        Milestone {
+impl From<SegmentInfo> for DurableMark {
+    fn from(head: SegmentInfo) -> DurableMark {
+        DurableMark {
             head: head.id,
             length: head.length,
         }
@@ -109,7 +111,8 @@ impl From<SegmentInfo> for Milestone {
 }
 
 impl Replica {
-    /// Whether it should hold these bytes. An open replica may run past them, so only a read can tell.
+    /// Whether it should hold these bytes. An open replica may run past them, so only a read can
+    /// tell.
     pub fn covers(&self, wanted: &SegmentInfo) -> bool {
         let held = &self.segment;
         held.id == wanted.id

@@ -70,7 +70,8 @@ impl Timing {
         self.renewal() * 2
     }
 
-    /// How long a renewal lets a master answer. It outlasts a renewal, a stall and a change of head.
+    /// How long a renewal lets a master answer. It outlasts a renewal, a stall and a change of
+    /// head.
     pub fn lease(self) -> Duration {
         self.renewal() * 5
     }

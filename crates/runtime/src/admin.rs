@@ -47,24 +47,25 @@ impl Admin {
         Admin { tls, ..self }
     }
 
-    pub fn status(&mut self, patience: Duration) -> Result<Status, NoCoordinator> {
-        match self.ask(&AdminRequest::Status, patience)? {
+    pub fn status(&mut self, timeout: Duration) -> Result<Status, NoCoordinator> {
+        match self.ask(&AdminRequest::Status, timeout)? {
             AdminReply::Status(status) => Ok(status),
             other => Err(NoCoordinator(format!("the answer was {other:?}"))),
         }
     }
 
-    /// Goes round the coordinators, at least once and for about `patience`. The request may arrive twice.
+    /// Goes round the coordinators, at least once and for about `timeout`. The request may arrive
+    /// twice.
     pub fn ask(
         &mut self,
         request: &AdminRequest,
-        patience: Duration,
+        timeout: Duration,
     ) -> Result<AdminReply, NoCoordinator> {
-        let (began, mut timeout) = (Instant::now(), FIRST_TIMEOUT);
+        let (began, mut attempt_timeout) = (Instant::now(), FIRST_TIMEOUT);
         loop {
             let mut problems = Vec::new();
             for addr in self.coordinators.clone() {
-                match self.ask_one(addr, request, timeout) {
+                match self.ask_one(addr, request, attempt_timeout) {
                     Ok(AdminReply::NotActive(active)) => {
                         problems.push(format!("{addr}: a standby"));
                         active.into_iter().for_each(|active| self.prefer(active));
@@ -81,10 +82,10 @@ impl Admin {
                     Err(error) => problems.push(format!("{addr}: {error}")),
                 }
             }
-            if began.elapsed() >= patience {
+            if began.elapsed() >= timeout {
                 return Err(NoCoordinator(problems.join("; ")));
             }
-            timeout = (timeout * 2).min(FIRST_TIMEOUT * 8);
+            attempt_timeout = (attempt_timeout * 2).min(FIRST_TIMEOUT * 8);
             std::thread::sleep(PAUSE_BETWEEN_ROUNDS);
         }
     }

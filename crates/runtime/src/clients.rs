@@ -1,9 +1,9 @@
 //! Moves bytes between clients' sockets and a node's [`ClientPort`].
 
-use crate::courier::Courier;
 use crate::driver::Source;
 use crate::listener::Listener;
 use crate::readiness::Readiness;
+use crate::send_thread::SendThread;
 use crate::stream::{HANDSHAKE_STEP_BYTES, Stream};
 use crate::tls::Acceptor;
 use mio::event::Event;
@@ -15,7 +15,8 @@ use std::collections::VecDeque;
 use std::io::{ErrorKind, IoSlice, Read, Write};
 use std::rc::Rc;
 
-// A turn must stay far shorter than a lease, however many clients there are. The rest wait for the next.
+// A turn must stay far shorter than a lease, however many clients there are. The rest wait for the
+// next.
 const READS_PER_TURN_MAX: usize = 256;
 const WRITES_PER_TURN_MAX: usize = 512;
 const BYTES_PER_TURN_MAX: usize = 2 << 20;
@@ -29,7 +30,7 @@ const FILES_RESERVED: usize = 4096;
 pub struct Clients {
     pub listener: Listener,
     pub tls: Option<Acceptor>,
-    courier: Rc<Courier>,
+    send_thread: Rc<SendThread>,
     sockets: Slab<Socket>,
     sockets_max: usize,
     to_read: VecDeque<usize>,
@@ -46,11 +47,11 @@ struct Socket {
 }
 
 impl Clients {
-    pub fn new(listener: Listener, courier: Rc<Courier>, files_max: usize) -> Clients {
+    pub fn new(listener: Listener, send_thread: Rc<SendThread>, files_max: usize) -> Clients {
         Clients {
             listener,
             tls: None,
-            courier,
+            send_thread,
             sockets: Slab::new(),
             sockets_max: files_max - FILES_RESERVED.min(files_max / 2),
             to_read: VecDeque::new(),
@@ -89,7 +90,7 @@ impl Clients {
         while let Some(ClientId(key)) = port.next_ready() {
             self.plan_write(key);
         }
-        self.courier.note_waiting(self.to_write.len());
+        self.send_thread.note_waiting(self.to_write.len());
         let (mut bytes, mut poll_again) = (0, false);
         for _ in 0..self
             .to_write
@@ -122,7 +123,10 @@ impl Clients {
             return;
         };
         let key = self.sockets.vacant_key();
-        if let Ok(stream) = self.courier.register(stream, Source::Client(key).into()) {
+        if let Ok(stream) = self
+            .send_thread
+            .register(stream, Source::Client(key).into())
+        {
             let readiness = Readiness::default();
             self.sockets.insert(Socket {
                 stream: Stream::new(stream, session.map(Into::into)),

@@ -5,16 +5,17 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
-const CENSUS_INTERVAL: Duration = Duration::from_millis(5);
+const REPLICA_MAP_INTERVAL: Duration = Duration::from_millis(5);
 const CENSUSES_AVERAGED: f32 = 4.0;
 /// The rest are left free, so that a thread which wakes finds a core at once.
 const BUSY_SHARE_MAX: f32 = 2.0 / 3.0;
 
 pub struct Cores {
-    /// Those that this process may use. Threads are counted on all, which errs on the side of modesty.
+    /// Those that this process may use. Threads are counted on all, which errs on the side of
+    /// modesty.
     count: f32,
     average_runnable: f32,
-    next_census: Time,
+    next_replica_map: Time,
     pub loadavg: Option<File>,
 }
 
@@ -28,14 +29,14 @@ impl Cores {
         Cores {
             count: count as f32,
             average_runnable: count as f32,
-            next_census: Time(0),
+            next_replica_map: Time(0),
             loadavg,
         }
     }
 
     pub fn are_spare(&mut self, now: Time) -> bool {
-        if now >= self.next_census {
-            self.next_census = now + CENSUS_INTERVAL;
+        if now >= self.next_replica_map {
+            self.next_replica_map = now + REPLICA_MAP_INTERVAL;
             // The cap lets a storm be forgotten as soon as it is over.
             let runnable = self
                 .runnable_threads()

@@ -1,7 +1,8 @@
 //! Does a backup's [`DiskJob`]s on real files, with a thread for each lane.
 //!
-//! Waking a thread and being woken by it costs far more than a small write to the page cache. So those,
-//! when clients are waiting for them, are done on the spot, for as long as the kernel takes them promptly.
+//! Waking a thread and being woken by it costs far more than a small write to the page cache. So
+//! those, when clients are waiting for them, are done on the spot, for as long as the kernel takes
+//! them promptly.
 
 use crate::worker::{Results, Worker};
 use crate::{Error, clock, sys};
@@ -24,13 +25,13 @@ use std::time::{Duration, Instant};
 
 const OPEN_FILES_MAX: usize = 64;
 /// A process that was just killed holds its lock until the kernel has freed its memory.
-const LOCK_PATIENCE: Duration = Duration::from_secs(2);
+const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 /// More than this would keep the serving thread from its readers for longer than a round trip.
 const ON_THE_SPOT_BYTES_MAX: usize = 32 << 10;
 /// A write of that size which takes longer has waited for the disk.
 const PROMPT_WRITE: Duration = Duration::from_millis(2);
-/// The serving thread then leaves all writes to the workers for this multiple of the time that it took. So it can
-/// lose only a small share of its own time to a slow disk.
+/// The serving thread then leaves all writes to the workers for this multiple of the time that it
+/// took. So it can lose only a small share of its own time to a slow disk.
 const WARINESS: u32 = 100;
 
 /// A private folder, which no other process can have while this exists.
@@ -54,7 +55,8 @@ struct OpenFiles {
 pub struct Disk {
     folder: Arc<DataDir>,
     results: Results,
-    /// Started when first needed: a thousand nodes on one machine should not need four thousand threads.
+    /// Started when first needed: a thousand nodes on one machine should not need four thousand
+    /// threads.
     workers: BTreeMap<DiskLane, Worker<Vec<DiskOp>>>,
 }
 
@@ -127,7 +129,7 @@ impl DataDir {
                     });
                 }
                 Err(TryLockError::Error(error)) => return Err(failed(error)),
-                Err(_) if began.elapsed() > LOCK_PATIENCE => {
+                Err(_) if began.elapsed() > LOCK_TIMEOUT => {
                     return Err(Error::FolderInUse(path.into()));
                 }
                 Err(_) => std::thread::sleep(Duration::from_millis(10)),
@@ -260,7 +262,8 @@ impl DataDir {
         self.open_anew(name, false)
     }
 
-    /// Opening and closing may wait for the disk, so neither is done while other lanes are locked out.
+    /// Opening and closing may wait for the disk, so neither is done while other lanes are locked
+    /// out.
     fn open_anew(&self, name: &FileName, create: bool) -> io::Result<Arc<File>> {
         let deletions = self.cache().deletions;
         let mut options = File::options();

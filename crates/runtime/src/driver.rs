@@ -2,11 +2,11 @@
 
 use crate::clients::Clients;
 use crate::cores::Cores;
-use crate::courier::Courier;
 use crate::disk::{DataDir, Disk};
 use crate::inspector::{Inspector, Question};
 use crate::listener::Listener;
 use crate::peers::Peers;
+use crate::send_thread::SendThread;
 use crate::spin::Spin;
 use crate::store::Store;
 use crate::tls::{Acceptor, PeerTls};
@@ -40,7 +40,7 @@ pub struct Driver<M> {
     poll: Poll,
     events: Events,
     spin: Option<Spin>,
-    courier: Rc<Courier>,
+    send_thread: Rc<SendThread>,
     scratch: Box<[u8]>,
     peers: Peers,
     clients: Option<(Clients, PortOf<M>)>,
@@ -82,8 +82,8 @@ impl<M: Machine> Driver<M> {
         sys::raise_file_limit();
         sys::grow_file_table(poll.registry());
         let listener = Listener::bind(listen, poll.registry(), Source::PeerListener.into())?;
-        let courier = Courier::new(poll.registry().try_clone()?);
-        let peers = Peers::new(listener, courier.clone(), listen.ip(), addr, timing);
+        let send_thread = SendThread::new(poll.registry().try_clone()?);
+        let peers = Peers::new(listener, send_thread.clone(), listen.ip(), addr, timing);
         let (sender, finished) = channel();
         let waker = Arc::new(Waker::new(poll.registry(), Source::Worker.into())?);
         Ok(Driver {
@@ -92,7 +92,7 @@ impl<M: Machine> Driver<M> {
             poll,
             events: Events::with_capacity(EVENTS_MAX),
             spin: None,
-            courier,
+            send_thread,
             scratch: vec![0; SCRATCH_BYTES].into(),
             peers,
             clients: None,
@@ -111,7 +111,7 @@ impl<M: Machine> Driver<M> {
     pub fn with_clients(mut self, listen: Addr, port: PortOf<M>) -> Result<Self, Error> {
         let listener = Listener::bind(listen, self.poll.registry(), Source::ClientListener.into())?;
         self.clients = Some((
-            Clients::new(listener, self.courier.clone(), sys::raise_file_limit()),
+            Clients::new(listener, self.send_thread.clone(), sys::raise_file_limit()),
             port,
         ));
         Ok(self)
@@ -126,10 +126,11 @@ impl<M: Machine> Driver<M> {
         self
     }
 
-    /// While it is busy and the computer has cores to spare, lets the thread wait awake, and have a courier.
+    /// While it is busy and the computer has cores to spare, lets the thread wait awake, and have a
+    /// send thread.
     pub fn with_spinning(mut self, is_allowed: bool) -> Self {
         self.spin = is_allowed.then(Cores::new).map(Spin::new);
-        self.courier.cores.replace(is_allowed.then(Cores::new));
+        self.send_thread.cores.replace(is_allowed.then(Cores::new));
         self
     }
 
@@ -185,11 +186,11 @@ impl<M: Machine> Driver<M> {
         }
     }
 
-    /// Returns when the next turn is due. Urgent traffic goes first in both directions, because leases
-    /// and other nodes' clients wait for it.
+    /// Returns when the next turn is due. Urgent traffic goes first in both directions, because
+    /// leases and other nodes' clients wait for it.
     fn turn(&mut self) -> io::Result<Time> {
         let now = clock::now();
-        self.courier.turn_began.set(now);
+        self.send_thread.turn_began.set(now);
         self.inputs.extend(self.finished.try_iter());
         self.peers.maintain(now);
         self.peers
@@ -206,7 +207,8 @@ impl<M: Machine> Driver<M> {
 
         let mut due = self.poll_machine()?;
         if !self.inputs.is_empty() {
-            // Mostly a write that was done on the spot, whose confirmation need not wait for another turn.
+            // Mostly a write that was done on the spot, whose confirmation need not wait for
+            // another turn.
             self.hand_over();
             due = self.poll_machine()?;
         }

@@ -21,7 +21,7 @@ impl<M> Inspector<M> {
     /// Runs `look` on the serving thread. None if that thread is stuck.
     pub fn ask<T: Send + 'static>(
         &self,
-        patience: Duration,
+        timeout: Duration,
         look: impl FnOnce(&mut M) -> T + Send + 'static,
     ) -> Option<T> {
         let (sender, answer) = sync_channel(1);
@@ -29,6 +29,6 @@ impl<M> Inspector<M> {
             .try_send(Box::new(move |machine| drop(sender.send(look(machine)))))
             .ok()?;
         self.waker.wake().ok()?;
-        answer.recv_timeout(patience).ok()
+        answer.recv_timeout(timeout).ok()
     }
 }

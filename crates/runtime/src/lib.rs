@@ -1,25 +1,25 @@
 //! The real driver: it gives a state machine sockets, a disk, a store and the time.
 //!
-//! One thread, the [`Driver`]'s, owns the machine and every socket. Whatever may block (files and the
-//! store) runs on workers, which report back through the same event loop.
+//! One thread, the [`Driver`]'s, owns the machine and every socket. Whatever may block (files and
+//! the store) runs on workers, which report back through the same event loop.
 
 pub mod admin;
 mod clients;
 pub mod clock;
 mod cores;
-mod courier;
 mod disk;
 mod driver;
+pub mod exit_helper;
 mod inspector;
 mod listener;
 mod peers;
 mod readiness;
+mod send_thread;
 mod spin;
 pub mod store;
 mod stream;
 mod sys;
 pub mod tls;
-pub mod undertaker;
 mod worker;
 
 pub use disk::DataDir;

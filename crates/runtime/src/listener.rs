@@ -12,8 +12,8 @@ use std::time::Duration;
 const BACKLOG: i32 = 16_384;
 const ACCEPTS_PER_TURN_MAX: usize = 128;
 const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(100);
-/// A client whose machine loses power closes nothing. Without probes, its idle connections would count against
-/// the limit on clients for good.
+/// A client whose machine loses power closes nothing. Without probes, its idle connections would
+/// count against the limit on clients for good.
 const QUIET_BEFORE_PROBES: Duration = Duration::from_secs(300);
 
 pub struct Listener {

@@ -1,7 +1,7 @@
 //! Whether to wait for the next event awake.
 //!
-//! Waking a sleeping core takes longer than a read does. Staying awake costs a core, so it is done only
-//! while events come thick and fast, and only while the computer has cores that nobody wants.
+//! Waking a sleeping core takes longer than a read does. Staying awake costs a core, so it is done
+//! only while events come thick and fast, and only while the computer has cores that nobody wants.
 
 use crate::cores::Cores;
 use scatterback_protocol::Time;
@@ -49,7 +49,8 @@ mod tests {
     use super::*;
     use std::os::unix::fs::FileExt;
 
-    /// Whether it stays awake, after a tenth of a second of such waits with so many threads runnable.
+    /// Whether it stays awake, after a tenth of a second of such waits with so many threads
+    /// runnable.
     fn settles_awake(spin: &mut Spin, now: &mut Time, wait_us: u64, runnable: usize) -> bool {
         let line = format!("0.20 0.18 0.12 {runnable}/8000 11206\n");
         spin.cores

@@ -1,22 +1,25 @@
 //! A socket that is plain or TLS, and behaves the same either way.
 
-use crate::courier::Socket;
+use crate::send_thread::Socket;
 use bytes::Bytes;
 use rustls::Connection;
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
 
-/// What a step of a handshake counts as in a turn: about as many bytes as could be read in its time.
+/// What a step of a handshake counts as in a turn: about as many bytes as could be read in its
+/// time.
 pub const HANDSHAKE_STEP_BYTES: usize = 128 << 10;
 
 /// The most plaintext that can come of ciphertext which an earlier read left incomplete.
 const RECORD_BYTES_MAX: usize = 17 << 10;
 
-/// More ciphertext than any handshake has. A caller that sends this much without a byte of plaintext is only
-/// keeping the serving thread to itself, which it can do before it has authenticated.
+/// More ciphertext than any handshake has. A caller that sends this much without a byte of
+/// plaintext is only keeping the serving thread to itself, which it can do before it has
+/// authenticated.
 const FRUITLESS_BYTES_MAX: usize = 128 << 10;
 
-/// Two things are asked of its user. A read's buffer must be well over [`RECORD_BYTES_MAX`]. And after a
-/// write that would block, the next must begin with the same bytes, since they may be encrypted already.
+/// Two things are asked of its user. A read's buffer must be well over [`RECORD_BYTES_MAX`]. And
+/// after a write that would block, the next must begin with the same bytes, since they may be
+/// encrypted already.
 pub struct Stream {
     pub socket: Socket,
     tls: Option<Box<Tls>>,
@@ -24,8 +27,8 @@ pub struct Stream {
 
 struct Tls {
     session: Connection,
-    /// Encrypted, but not reported as written until the socket has it all. So nothing lingers in here
-    /// that its owner takes for sent.
+    /// Encrypted, but not reported as written until the socket has it all. So nothing lingers in
+    /// here that its owner takes for sent.
     unreported: usize,
     stopped_early: bool,
 }
@@ -54,7 +57,8 @@ impl Stream {
             .is_some_and(|session| session.is_handshaking())
     }
 
-    /// Whether the last read may have left something in the socket, although it did not fill its buffer.
+    /// Whether the last read may have left something in the socket, although it did not fill its
+    /// buffer.
     pub fn stopped_early(&self) -> bool {
         self.tls.as_ref().is_some_and(|tls| tls.stopped_early)
     }
@@ -80,7 +84,8 @@ impl Read for Stream {
 }
 
 impl Drop for Stream {
-    /// Sends the alert that says why, or else the goodbye without which some libraries report an attack.
+    /// Sends the alert that says why, or else the goodbye without which some libraries report an
+    /// attack.
     fn drop(&mut self) {
         if let Some(tls) = &mut self.tls {
             tls.session.send_close_notify();
@@ -90,8 +95,8 @@ impl Drop for Stream {
 }
 
 impl Tls {
-    /// Left to itself, rustls reads 4 KiB a call. So the ciphertext is read into the back of the buffer,
-    /// and the plaintext, which is shorter, follows it from the front.
+    /// Left to itself, rustls reads 4 KiB a call. So the ciphertext is read into the back of the
+    /// buffer, and the plaintext, which is shorter, follows it from the front.
     fn read(&mut self, socket: &mut (impl Read + Write), buffer: &mut [u8]) -> io::Result<usize> {
         let (mut length, mut ciphertext_bytes) = (0, 0);
         while length == 0 {
@@ -130,7 +135,8 @@ impl Tls {
     }
 
     fn write(&mut self, socket: &mut Socket, slices: &[IoSlice]) -> io::Result<usize> {
-        // The session's own messages bypass the courier, as they do in `read`, where nobody would try again.
+        // The session's own messages bypass the send thread, as they do in `read`, where nobody
+        // would try again.
         if self.unreported == 0 {
             self.flush(&mut &**socket)
         } else {

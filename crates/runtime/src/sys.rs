@@ -23,17 +23,18 @@ pub fn raise_file_limit() -> usize {
         .map_or(usize::MAX, |files| files as usize)
 }
 
-/// Once a process has threads, each doubling of its table of files waits for every core to pass through
-/// the scheduler. That would happen in the middle of a recovery, when connections are made by the hundred.
+/// Once a process has threads, each doubling of its table of files waits for every core to pass
+/// through the scheduler. That would happen in the middle of a recovery, when connections are made
+/// by the hundred.
 pub fn grow_file_table(any: impl AsFd) {
     const FILES_EXPECTED: i32 = 4000;
     // The table grows to hold the copy, and does not shrink when that is closed.
     drop(rustix::io::fcntl_dupfd_cloexec(any, FILES_EXPECTED));
 }
 
-/// A thread that is woken normally pushes its waker off the core. When nodes far outnumber cores, a client or
-/// coordinator that writes to many of them is pushed off at every write. So this thread, and those that
-/// it starts, wait their turn instead.
+/// A thread that is woken normally pushes its waker off the core. When nodes far outnumber cores, a
+/// client or coordinator that writes to many of them is pushed off at every write. So this thread,
+/// and those that it starts, wait their turn instead.
 #[expect(unsafe_code)]
 pub fn yield_cpu() {
     const NICENESS: i32 = 5;
@@ -48,14 +49,15 @@ pub fn yield_cpu() {
     rustix::process::nice(NICENESS).ok();
 }
 
-/// Asks the scheduler for short turns on a core, for this thread and those that it starts. Where cores are
-/// scarce, a write passes through many threads, and would wait out a long turn of some replay at each.
-/// Before Linux 6.12 this does nothing.
+/// Asks the scheduler for short turns on a core, for this thread and those that it starts. Where
+/// cores are scarce, a write passes through many threads, and would wait out a long turn of some
+/// replay at each. Before Linux 6.12 this does nothing.
 #[expect(unsafe_code)]
 pub fn take_short_turns() {
     const TURN_NS: u64 = 300_000;
     let size = size_of::<libc::sched_attr>() as u32;
-    // SAFETY: all zeros is a valid `sched_attr`, and it outlives both calls, which are told its size.
+    // SAFETY: all zeros is a valid `sched_attr`, and it outlives both calls, which are told its
+    // size.
     unsafe {
         let mut attr: libc::sched_attr = std::mem::zeroed();
         if libc::syscall(libc::SYS_sched_getattr, 0, &raw mut attr, size, 0) == 0

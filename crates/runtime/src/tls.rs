@@ -18,7 +18,8 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-/// Every node's and coordinator's certificate is for all names in this domain, and no operator's is.
+/// Every node's and coordinator's certificate is for all names in this domain, and no operator's
+/// is.
 pub const MEMBER_DOMAIN: &str = "member.scatterback.invalid";
 
 /// rustls keeps eight for each peer.
@@ -197,7 +198,8 @@ pub fn read_secret(path: &Path) -> Result<Vec<u8>, Error> {
     std::fs::read(path).map_err(unusable(path))
 }
 
-/// Whether the other end has shown the certificate of a node or coordinator, and not just an operator's.
+/// Whether the other end has shown the certificate of a node or coordinator, and not just an
+/// operator's.
 pub(crate) fn is_member(session: &Connection) -> bool {
     let certificate = session.peer_certificates().and_then(<[_]>::first);
     let certificate = certificate.and_then(|der| ParsedCertificate::try_from(der).ok());

@@ -6,7 +6,8 @@ use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::{Sender, channel};
 
-/// A thread that does one job at a time. Its queue is bounded by the machine, which awaits each result.
+/// A thread that does one job at a time. Its queue is bounded by the machine, which awaits each
+/// result.
 pub struct Worker<Job>(Sender<Job>);
 
 /// The way back to the serving thread.

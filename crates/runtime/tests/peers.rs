@@ -1,8 +1,9 @@
-//! Drivers on real sockets, around machines that only pass on what the test tells them and what they hear.
+//! Drivers on real sockets, around machines that only pass on what the test tells them and what
+//! they hear.
 
 use scatterback_protocol::machine::{Input, Machine, Outbox};
 use scatterback_protocol::message::{Message, ToMaster, ToNode};
-use scatterback_protocol::{Addr, Clock, ClusterId, LogId, SegmentId, TenureId, Time, Timing};
+use scatterback_protocol::{Addr, AssignmentId, Clock, ClusterId, LogId, SegmentId, Time, Timing};
 use scatterback_runtime::Driver;
 use std::io::{Read, Write};
 use std::net::{Ipv4Addr, TcpListener, TcpStream};
@@ -10,10 +11,10 @@ use std::sync::atomic::{AtomicU8, Ordering};
 use std::sync::mpsc::{Receiver, Sender, TryRecvError, channel};
 use std::time::Duration;
 
-const PATIENCE: Duration = Duration::from_secs(30);
+const TIMEOUT: Duration = Duration::from_secs(30);
 /// So long that no timeout plays a part.
 const SLOW: Timing = Timing {
-    failure_timeout: PATIENCE,
+    failure_timeout: TIMEOUT,
 };
 
 struct Puppet {
@@ -82,7 +83,7 @@ impl Peer {
     }
 
     fn next_message(&self) -> (Addr, Message) {
-        match self.heard.recv_timeout(PATIENCE).unwrap() {
+        match self.heard.recv_timeout(TIMEOUT).unwrap() {
             Input::Message {
                 from,
                 cluster: ClusterId(7),
@@ -93,7 +94,7 @@ impl Peer {
     }
 
     fn next_disconnection(&self) -> (Addr, bool) {
-        match self.heard.recv_timeout(PATIENCE).unwrap() {
+        match self.heard.recv_timeout(TIMEOUT).unwrap() {
             Input::Disconnected { peer, refused } => (peer, refused),
             other => panic!("{other:?}"),
         }
@@ -113,15 +114,15 @@ fn unused_addr() -> Addr {
 }
 
 fn urgent(number: u64) -> Message {
-    ToNode::KnockAnswered { log: LogId(number) }.into()
+    ToNode::ProbeAnswered { log: LogId(number) }.into()
 }
 
 fn bulk(length: usize) -> Message {
     let entries = (0..length).map(|index| (index % 251) as u8).collect();
-    ToMaster::Piece {
+    ToMaster::Chunk {
         source: LogId(1),
         segment: SegmentId(1),
-        tenure: TenureId(1),
+        assignment: AssignmentId(1),
         entries,
     }
     .into()
@@ -145,8 +146,8 @@ fn messages_of_any_size_arrive_whole_and_in_order() {
 
 #[test]
 fn an_urgent_message_overtakes_bulk() {
-    let (a, b, piece) = (Peer::start(SLOW), Peer::start(SLOW), bulk(4 << 20));
-    (0..50).for_each(|_| a.send(b.addr, piece.clone()));
+    let (a, b, chunk) = (Peer::start(SLOW), Peer::start(SLOW), bulk(4 << 20));
+    (0..50).for_each(|_| a.send(b.addr, chunk.clone()));
     a.send(b.addr, urgent(1));
     assert!((0..50).any(|_| b.next_message().1 == urgent(1)));
 }
@@ -183,7 +184,7 @@ fn connections_come_from_the_own_ip_and_close_silently_when_idle() {
     a.send(relay.local_addr().unwrap(), urgent(1));
     let (mut from_a, source) = relay.accept().unwrap();
     assert_eq!(source.ip(), a.addr.ip());
-    from_a.set_read_timeout(Some(PATIENCE)).unwrap();
+    from_a.set_read_timeout(Some(TIMEOUT)).unwrap();
     std::io::copy(&mut from_a, &mut TcpStream::connect(b.addr).unwrap()).unwrap();
     assert_eq!(b.next_message(), (a.addr, urgent(1)));
     // Either would have reported the end before this exchange.
@@ -195,12 +196,12 @@ fn connections_come_from_the_own_ip_and_close_silently_when_idle() {
 
 #[test]
 fn a_peer_that_never_reads_loses_its_connection() {
-    let (a, deaf, piece) = (
+    let (a, deaf, chunk) = (
         Peer::start(SLOW),
         TcpListener::bind(unused_addr()).unwrap(),
         bulk(16 << 20),
     );
-    (0..20).for_each(|_| a.send(deaf.local_addr().unwrap(), piece.clone()));
+    (0..20).for_each(|_| a.send(deaf.local_addr().unwrap(), chunk.clone()));
     let (_first, _second) = (deaf.accept().unwrap(), deaf.accept().unwrap());
 }
 

@@ -9,7 +9,7 @@ use scatterback_protocol::admin::{AdminReply, AdminRequest};
 use std::io::Write;
 use std::time::Duration;
 
-const PATIENCE: Duration = Duration::from_secs(5);
+const TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Args)]
 pub struct Flags {
@@ -24,7 +24,7 @@ pub struct Flags {
 
 pub fn run(flags: &Flags) -> anyhow::Result<()> {
     let (mut admin, log) = (flags.target.admin()?, LogId(flags.log));
-    let status = admin.status(PATIENCE)?;
+    let status = admin.status(TIMEOUT)?;
     let incomplete = status
         .incomplete
         .iter()
@@ -49,7 +49,7 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
             "not confirmed, so nothing was done"
         );
     }
-    match admin.ask(&AdminRequest::AcceptLoss(log), PATIENCE)? {
+    match admin.ask(&AdminRequest::AcceptLoss(log), TIMEOUT)? {
         AdminReply::Done => println!("Accepted. The slots are being recovered from what is left."),
         AdminReply::Refused(why) => bail!("the coordinator refused: {why}"),
         other => bail!("the coordinator gave an unexpected answer: {other:?}"),

@@ -1,4 +1,5 @@
-//! `scatterback certs`: a cluster's authorities, and a folder of certificates for each machine and role.
+//! `scatterback certs`: a cluster's authorities, and a folder of certificates for each machine and
+//! role.
 //!
 //! ```text
 //! DIR/authority/          signs everything, and so stays off the servers
@@ -37,7 +38,8 @@ pub struct Flags {
     /// People or jobs that run `status` and the other tools
     #[arg(long, value_delimiter = ',', value_name = "NAME,...")]
     operators: Vec<String>,
-    /// More names or addresses by which these nodes or members are called, such as one that all share
+    /// More names or addresses by which these nodes or members are called, such as one that all
+    /// share
     #[arg(long, value_delimiter = ',', value_name = "HOST,...")]
     also_named: Vec<String>,
     /// For how long they are valid. To renew one, remove its folder and ask for it again
@@ -55,7 +57,7 @@ pub enum Holder {
 
 pub struct Authorities {
     dir: PathBuf,
-    life: Duration,
+    incarnation: Duration,
 }
 
 pub fn run(flags: &Flags) -> Result<()> {
@@ -108,7 +110,8 @@ impl Holder {
         }
     }
 
-    /// Its certificates, each with the names under which it may listen. One without names can only call.
+    /// Its certificates, each with the names under which it may listen. One without names can only
+    /// call.
     fn needs(self, host: &str, also_named: &[String]) -> Result<Vec<(Realm, Vec<String>)>> {
         let member = (Realm::Peer, vec![format!("*.{MEMBER_DOMAIN}")]);
         let names = || names_of(host).map(|names| [&names, also_named].concat());
@@ -130,7 +133,7 @@ impl Authorities {
     pub fn open(dir: &Path, days: u32) -> Result<Authorities> {
         let authorities = Authorities {
             dir: dir.into(),
-            life: DAY * days,
+            incarnation: DAY * days,
         };
         let is_used = Realm::Client.authority(dir).exists();
         ensure!(
@@ -181,7 +184,7 @@ impl Authorities {
             _ if names.is_empty() => vec![ClientAuth],
             _ => vec![ServerAuth, ClientAuth],
         };
-        let (mut params, key) = (describe(title, names, self.life)?, new_key(realm)?);
+        let (mut params, key) = (describe(title, names, self.incarnation)?, new_key(realm)?);
         (params.key_usages, params.extended_key_usages) =
             (vec![KeyUsagePurpose::DigitalSignature], uses);
         params.use_authority_key_identifier_extension = true;
@@ -211,7 +214,8 @@ fn new_key(realm: Realm) -> Result<KeyPair> {
     Ok(KeyPair::generate_for(kind)?)
 }
 
-/// Its name follows from its key, so that no two clusters' are alike and no certificate need be parsed.
+/// Its name follows from its key, so that no two clusters' are alike and no certificate need be
+/// parsed.
 fn authority(realm: Realm, key: &KeyPair) -> Result<CertificateParams> {
     let mark: String = hex::encode(key.public_key_raw())
         .chars()
@@ -228,12 +232,12 @@ fn authority(realm: Realm, key: &KeyPair) -> Result<CertificateParams> {
     Ok(params)
 }
 
-fn describe(title: &str, names: Vec<String>, life: Duration) -> Result<CertificateParams> {
+fn describe(title: &str, names: Vec<String>, incarnation: Duration) -> Result<CertificateParams> {
     let mut params = CertificateParams::new(names)?;
     params.distinguished_name.push(DnType::CommonName, title);
     let now = rcgen::date_time_ymd(1970, 1, 1) + SystemTime::now().duration_since(UNIX_EPOCH)?;
     // A machine's clock may be behind this one's.
-    (params.not_before, params.not_after) = (now - DAY, now + life);
+    (params.not_before, params.not_after) = (now - DAY, now + incarnation);
     Ok(params)
 }
 

@@ -1,8 +1,8 @@
 //! Makes every flag of a server an environment variable and a key in a TOML file as well.
 //!
-//! The flags are the one definition. `--data-dir` is also `SCATTERBACK_DATA_DIR` and `data-dir`, and the
-//! first of these three that is given wins. A key belongs to a command's table, such as `[node]`, or stands
-//! above the tables and then applies to every command that has it.
+//! The flags are the one definition. `--data-dir` is also `SCATTERBACK_DATA_DIR` and `data-dir`,
+//! and the first of these three that is given wins. A key belongs to a command's table, such as
+//! `[node]`, or stands above the tables and then applies to every command that has it.
 
 use anyhow::{Context, Result, bail};
 use clap::parser::ValueSource;
@@ -80,7 +80,8 @@ pub fn with_file(program: &Command, mut argv: Vec<OsString>) -> Result<Vec<OsStr
     Ok(argv)
 }
 
-/// They are not errors, because container platforms make up variables that begin with a service's name.
+/// They are not errors, because container platforms make up variables that begin with a service's
+/// name.
 pub fn unknown_variables(program: &Command) -> Vec<String> {
     let args = || {
         program

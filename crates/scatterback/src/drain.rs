@@ -9,7 +9,7 @@ use scatterback_protocol::map::Duty;
 use scatterback_runtime::admin::Admin;
 use std::time::{Duration, Instant};
 
-const PATIENCE: Duration = Duration::from_secs(5);
+const TIMEOUT: Duration = Duration::from_secs(5);
 const POLL: Duration = Duration::from_millis(200);
 
 #[derive(Args)]
@@ -37,9 +37,9 @@ pub fn drain(admin: &mut Admin, name: &str, cancel: bool) -> anyhow::Result<&'st
     let wanted = if cancel { Duty::Full } else { Duty::Draining };
     let style = ProgressStyle::with_template("{bar:30} {msg}")?;
     let bar = ProgressBar::new(0).with_style(style);
-    let (mut life, mut has_begun, mut ask_at) = (None, false, Instant::now());
+    let (mut incarnation, mut has_begun, mut ask_at) = (None, false, Instant::now());
     loop {
-        let status = admin.status(PATIENCE)?;
+        let status = admin.status(TIMEOUT)?;
         let node = status
             .nodes
             .iter()
@@ -47,7 +47,7 @@ pub fn drain(admin: &mut Admin, name: &str, cancel: bool) -> anyhow::Result<&'st
         let node = node.with_context(|| format!("there is no node named {name}"))?;
         let now = (node.member.log, node.member.up);
         ensure!(
-            *life.get_or_insert(now) == now,
+            *incarnation.get_or_insert(now) == now,
             "{name} has stopped or restarted, which ends a drain"
         );
         ensure!(
@@ -58,14 +58,15 @@ pub fn drain(admin: &mut Admin, name: &str, cancel: bool) -> anyhow::Result<&'st
         if !has_begun && Instant::now() < ask_at {
             // Asking again at once would undo a cancellation that we have not seen.
         } else if !has_begun {
-            // Asked until it shows, since a coordinator may fail before it has recorded the request.
-            ask_at = Instant::now() + PATIENCE;
+            // Asked until it shows, since a coordinator may fail before it has recorded the
+            // request.
+            ask_at = Instant::now() + TIMEOUT;
             match admin.ask(
                 &AdminRequest::Drain {
                     node: name.into(),
                     cancel,
                 },
-                PATIENCE,
+                TIMEOUT,
             )? {
                 AdminReply::Done => {}
                 AdminReply::Refused(why) => bail!("the coordinator refused: {why}"),

@@ -88,7 +88,8 @@ impl Target {
     }
 }
 
-/// Refuses an open port beyond loopback, unless that was asked for. `guard` is the flag that would close it.
+/// Refuses an open port beyond loopback, unless that was asked for. `guard` is the flag that would
+/// close it.
 pub fn check_exposure(listen: Addr, is_allowed: bool, guard: &str) -> anyhow::Result<()> {
     anyhow::ensure!(
         is_allowed || listen.ip().is_loopback(),
@@ -97,7 +98,8 @@ pub fn check_exposure(listen: Addr, is_allowed: bool, guard: &str) -> anyhow::Re
     Ok(())
 }
 
-/// A name is looked up once, here. IPv4 comes first, so that `localhost` means the same to everyone.
+/// A name is looked up once, here. IPv4 comes first, so that `localhost` means the same to
+/// everyone.
 pub fn address(text: &str) -> Result<Addr, String> {
     let found = text
         .to_socket_addrs()

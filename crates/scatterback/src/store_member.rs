@@ -14,11 +14,13 @@ pub struct Flags {
     /// Which of the members this is
     #[arg(long)]
     name: String,
-    /// Once for each member, this one included, and the same on all: where it listens for members and clients
+    /// Once for each member, this one included, and the same on all: where it listens for members
+    /// and clients
     #[arg(long = "member", required = true, value_name = "NAME=HOST:PORT,HOST:PORT", value_parser = member)]
     #[arg(value_delimiter = ' ')]
     members: Vec<Member>,
-    /// Every coordinator's peer address. On their word, two members that lost their disks rejoin the third
+    /// Every coordinator's peer address. On their word, two members that lost their disks rejoin
+    /// the third
     #[arg(long, value_delimiter = ',', value_name = "HOST:PORT,...", value_parser = flags::address)]
     coordinators: Vec<Addr>,
     /// etcd's folder. It is emptied whenever the other members can fill it again

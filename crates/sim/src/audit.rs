@@ -15,7 +15,8 @@ struct ReplicaFile<'a> {
 }
 
 impl World {
-    /// Each segment of each living log must be intact on three other machines, and no other replica file left.
+    /// Each segment of each living log must be intact on three other machines, and no other replica
+    /// file left.
     pub fn audit_replicas(&self) -> Result<(), String> {
         let mut files = self.replica_files();
         for member in self.observer.map.up() {

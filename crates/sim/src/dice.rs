@@ -29,7 +29,8 @@ impl Dice for fastrand::Rng {
     }
 
     fn spread(&mut self, range: Range<Duration>) -> Duration {
-        // Whole numbers only: floating-point functions differ between platforms, and a seed must not.
+        // Whole numbers only: floating-point functions differ between platforms, and a seed must
+        // not.
         let (low, high) = (
             range.start.as_nanos().max(1) as u64,
             range.end.as_nanos() as u64,

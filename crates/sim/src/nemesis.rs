@@ -1,7 +1,7 @@
 //! Chooses faults at random, and aims them where they hurt.
 //!
-//! Each seed has only some kinds of fault, so that those kinds meet each other often. Many faults strike
-//! just as a rare message leaves, and at its sender, its receiver or their head backups.
+//! Each seed has only some kinds of fault, so that those kinds meet each other often. Many faults
+//! strike just as a rare message leaves, and at its sender, its receiver or their head backups.
 
 use crate::dice::Dice;
 use crate::world::disk::{Disk, DiskTrouble};
@@ -31,11 +31,12 @@ pub struct Nemesis {
     pub budget: Budget,
 }
 
-/// The harm done to disks since the cluster was last whole. Crashes, pauses and partitions are free.
+/// The harm done to disks since the cluster was last whole. Crashes, pauses and partitions are
+/// free.
 #[derive(Default)]
 pub struct Budget {
-    /// If set, any number of disks may lose data, but only in ways that can be noticed: a head whose
-    /// every copy is old, rotten or gone cannot be told from a shorter one.
+    /// If set, any number of disks may lose data, but only in ways that can be noticed: a head
+    /// whose every copy is old, rotten or gone cannot be told from a shorter one.
     pub unlimited: bool,
     /// No two replicas share a machine, so all the disks of one count as one.
     pub machines: BTreeSet<usize>,

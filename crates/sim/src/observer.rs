@@ -21,7 +21,8 @@ pub struct Observer {
     pub ended: Vec<Time>,
     pub damaged: Vec<Time>,
     pub unwritable_until: Vec<Time>,
-    /// For each dead log, the moments at which its end could have been recorded with only two copies.
+    /// For each dead log, the moments at which its end could have been recorded with only two
+    /// copies.
     short_handed: BTreeMap<LogId, BTreeSet<Hands>>,
     /// The dead logs whose replay has begun, so that their ends are on record.
     recorded: BTreeSet<LogId>,
@@ -62,7 +63,10 @@ impl Observer {
 
     pub fn owner(&self, slot: Slot) -> Option<Id> {
         Some(id_of(
-            self.map.owner(self.map.tenure_of(slot)?)?.profile.peer_addr,
+            self.map
+                .owner(self.map.assignment_of(slot)?)?
+                .profile
+                .peer_addr,
         ))
     }
 
@@ -98,12 +102,13 @@ impl Observer {
             .collect()
     }
 
-    /// The two cases in which the design lets a log stay incomplete although only two disks were harmed.
-    /// In each, at least four machines have failed in some way.
+    /// The two cases in which the design lets a log stay incomplete although only two disks were
+    /// harmed. In each, at least four machines have failed in some way.
     pub fn is_known_limit(&self, lost: &IncompleteLog) -> bool {
         let mut heads = self.heads.get(&lost.log).into_iter().flatten();
         if lost.end_proven {
-            // Rule 5: its end was recorded when only two machines could hold it, and those were harmed.
+            // Rule 5: its end was recorded when only two machines could hold it, and those were
+            // harmed.
             let Some(head) = heads.find(|head| lost.missing_segments == [head.open.segment]) else {
                 return false;
             };
@@ -163,7 +168,7 @@ impl Observer {
                 self.count_hands(now);
             }
             Message::Master(ToMaster::Manifest { source, .. }) => {
-                drop(self.recorded.insert(*source))
+                self.recorded.insert(*source);
             }
             Message::Backup(ToBackup::Open(open)) => {
                 let heads = self.heads.entry(open.log).or_default();

@@ -13,9 +13,9 @@ use scatterback_protocol::message::ToCoordinator;
 use scatterback_protocol::slot::SLOT_COUNT;
 use std::time::Duration;
 
-/// In failure timeouts: how long each stage of a recovery may take, and how long a log must have been
-/// incomplete before it counts as lost.
-const PATIENCE: u32 = 100;
+/// In failure timeouts: how long each stage of a recovery may take, and how long a log must have
+/// been incomplete before it counts as lost.
+const RECOVERY_TIMEOUTS: u32 = 100;
 const LOST_AFTER: u32 = 16;
 
 impl World {
@@ -48,7 +48,7 @@ impl World {
 
     pub fn await_service(&mut self) {
         let is_formed = |world: &World| world.observer.map.is_formed();
-        if !self.run_until(self.patience(), is_formed) {
+        if !self.run_until(self.recovery_timeout(), is_formed) {
             Promise::Recovery.fail("the cluster did not form");
         }
     }
@@ -60,7 +60,7 @@ impl World {
             .map(|key| self.workload.read(key))
             .collect();
         let client = self.begin(&requests);
-        self.finish(client, self.patience());
+        self.finish(client, self.recovery_timeout());
     }
 
     pub fn write_keys(&mut self, wanted: impl Fn(&Key) -> bool) {
@@ -69,7 +69,7 @@ impl World {
             .map(|key| self.workload.write(key, &mut self.rng))
             .collect();
         let client = self.begin(&requests);
-        self.finish(client, self.patience());
+        self.finish(client, self.recovery_timeout());
     }
 
     pub fn keys(&self, wanted: impl Fn(&Key) -> bool) -> Vec<usize> {
@@ -79,7 +79,8 @@ impl World {
     }
 
     /// Every key must be readable and writable, and the cluster as safe as a new one. Logs may stay
-    /// incomplete only if `may_have_lost`, or by rule 4; accepting their loss must then finish the job.
+    /// incomplete only if `may_have_lost`, or by rule 4; accepting their loss must then finish the
+    /// job.
     pub fn demand_recovery(&mut self, may_have_lost: bool) {
         self.await_health(may_have_lost);
         self.read_keys(|_| true);
@@ -90,13 +91,14 @@ impl World {
             command: Command::Delete,
         });
         self.begin(&deletions.collect::<Vec<_>>());
-        (0..self.clients.len()).for_each(|client| drop(self.finish(client, self.patience())));
+        (0..self.clients.len())
+            .for_each(|client| drop(self.finish(client, self.recovery_timeout())));
         self.write_keys(|key| !is_ballast(key));
         self.await_health(false);
     }
 
-    /// Rule 11: restarted on a store that has lost writes, every coordinator must stop with an error.
-    /// The true store is put back afterwards.
+    /// Rule 11: restarted on a store that has lost writes, every coordinator must stop with an
+    /// error. The true store is put back afterwards.
     pub fn demand_refusal_of(&mut self, old: Store) {
         tracing::info!("the store goes back to counter {}", old.counter);
         self.coordinators().for_each(|id| self.kill(id));
@@ -105,7 +107,7 @@ impl World {
         self.end_faults();
         self.store_has_gone_back = true;
         let have_stopped = |world: &World| !world.coordinators().any(|id| world.is_running(id));
-        if !self.run_until(self.patience(), have_stopped)
+        if !self.run_until(self.recovery_timeout(), have_stopped)
             || self.exits.iter().any(|(_, exit)| exit.is_ok())
         {
             Promise::Stability.fail(format!(
@@ -117,7 +119,7 @@ impl World {
     }
 
     fn await_health(&mut self, may_have_lost: bool) {
-        let (mut deadline, mut complete_at) = (self.now + self.patience(), self.now);
+        let (mut deadline, mut complete_at) = (self.now + self.recovery_timeout(), self.now);
         loop {
             // One that was asked to stop may have taken its time.
             self.everyone().for_each(|id| self.start(id));
@@ -151,7 +153,7 @@ impl World {
                 } else {
                     incomplete.len() as u64
                 };
-                (deadline, complete_at) = (self.now + self.patience(), self.now);
+                (deadline, complete_at) = (self.now + self.recovery_timeout(), self.now);
             }
             if self.now > deadline {
                 Promise::Recovery.fail(complaint);
@@ -202,13 +204,13 @@ impl World {
                 ));
             }
         }
-        if let Some(tenure) = self
+        if let Some(assignment) = self
             .observer
             .map
-            .tenures()
-            .find(|tenure| !tenure.sources.is_empty())
+            .assignments()
+            .find(|assignment| !assignment.sources.is_empty())
         {
-            return Err(format!("sources are left: {tenure:?}"));
+            return Err(format!("sources are left: {assignment:?}"));
         }
         self.audit_replicas()
     }
@@ -243,7 +245,7 @@ impl World {
         }
     }
 
-    fn patience(&self) -> Duration {
-        self.timeout() * PATIENCE
+    fn recovery_timeout(&self) -> Duration {
+        self.timeout() * RECOVERY_TIMEOUTS
     }
 }

@@ -76,7 +76,7 @@ fn add_clients(world: &mut World) {
         let rng = &mut world.rng;
         let habits = Habits {
             pause_max: rng.spread(timeout / 16..timeout / 2),
-            patience: rng.spread(timeout / 8..timeout * 4),
+            timeout: rng.spread(timeout / 8..timeout * 4),
             pipeline_max: rng.pick(&[1, 2, 8, 16]),
             stubborn: index >= writers,
         };

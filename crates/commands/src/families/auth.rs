@@ -6,10 +6,10 @@ use crate::request::Request;
 use crate::table::Command;
 use crate::users;
 
-/// Until it has authenticated, a connection is closed for a larger request, or for more requests than this.
-/// So a stranger can make a node hold next to nothing.
-pub const STRANGER_BYTES_MAX: usize = 4 << 10;
-pub const STRANGER_REQUESTS_MAX: u8 = 16;
+/// Until it has authenticated, a connection is closed for a larger request, or for more requests
+/// than this. So an unauthenticated client can make a node hold next to nothing.
+pub const UNAUTHENTICATED_BYTES_MAX: usize = 4 << 10;
+pub const UNAUTHENTICATED_REQUESTS_MAX: u8 = 16;
 
 pub const NOT_AUTHENTICATED: Stop = refused("NOAUTH Authentication required.");
 

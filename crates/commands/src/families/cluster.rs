@@ -1,7 +1,9 @@
-//! The cluster map, as clients are shown it: all 16,384 slots, in few ranges, and never a dead node.
+//! The cluster map, as clients are shown it: all 16,384 slots, in few ranges, and never a dead
+//! node.
 //!
-//! Some clients cannot start while a slot is missing, and others wait long for a dead node. So between
-//! a master's death and the naming of its heirs, its slots are shown as this node's, which holds requests.
+//! Some clients cannot start while a slot is missing, and others wait long for a dead node. So
+//! between a master's death and the naming of its recovery masters, its slots are shown as this
+//! node's, which holds requests.
 
 use crate::arguments::{Keyword, unknown_subcommand};
 use crate::host::Host;
@@ -91,11 +93,11 @@ impl MapReplies {
                 of,
                 ..MapReplies::default()
             };
-            for tenure in map.tenures() {
-                let owner = map.owner(tenure).unwrap_or(myself).id;
+            for assignment in map.assignments() {
+                let owner = map.owner(assignment).unwrap_or(myself).id;
                 match self.ranges.last_mut() {
-                    Some((slots, node)) if *node == owner => slots.last = tenure.slots.last,
-                    _ => self.ranges.push((tenure.slots, owner)),
+                    Some((slots, node)) if *node == owner => slots.last = assignment.slots.last,
+                    _ => self.ranges.push((assignment.slots, owner)),
                 }
             }
         }

@@ -33,7 +33,7 @@ fn parse_id<'a>(request: &Request<'a>) -> Outcome<RequestId<'a>> {
     let number = |digits: &[u8]| {
         let number = parse_integer(digits).and_then(|number| u64::try_from(number).ok());
         number.ok_or(refused(
-            "ERR seq, acked, sent-ms and tenure must be whole numbers",
+            "ERR seq, acked, sent-ms and assignment must be whole numbers",
         ))
     };
     let mut sent = request.args[4].splitn(2, |&byte| byte == b'@');

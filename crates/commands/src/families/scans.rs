@@ -1,5 +1,5 @@
-//! Commands on all keys of this node. A cursor has a slot in its upper 32 bits, and a place in that slot
-//! below.
+//! Commands on all keys of this node. A cursor has a slot in its upper 32 bits, and a place in that
+//! slot below.
 
 use super::cluster::my_slots;
 use super::keys::type_name;
@@ -77,8 +77,8 @@ pub fn keys(request: &mut Request) -> Outcome {
     Ok(())
 }
 
-/// Deletes key by key, over many turns. It is not atomic, so once it has begun it cannot be refused:
-/// the connection is closed instead.
+/// Deletes key by key, over many turns. It is not atomic, so once it has begun it cannot be
+/// refused: the connection is closed instead.
 pub fn flushall(request: &mut Request) -> Outcome {
     match request.args {
         [_] => {}

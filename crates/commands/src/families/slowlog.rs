@@ -1,8 +1,9 @@
 //! `SLOWLOG`: the latest requests that ran for long, or were held.
 //!
-//! An ordinary request never reads a clock. Every request counts its work anyway, to keep turns fair, and
-//! only one that did much, or took several turns, is timed. Its time is from the last reading of the
-//! clock, and so includes the light requests just before it in its turn: under a millisecond.
+//! An ordinary request never reads a clock. Every request counts its work anyway, to keep turns
+//! fair, and only one that did much, or took several turns, is timed. Its time is from the last
+//! reading of the clock, and so includes the light requests just before it in its turn: under a
+//! millisecond.
 
 use crate::arguments::{Args, Keyword, integer, unknown_subcommand};
 use crate::connection::Session;

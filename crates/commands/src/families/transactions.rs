@@ -64,12 +64,12 @@ pub fn watch(request: &mut Request) -> Outcome {
             .map(|key| Ok(call.keys.get(key)?.is_some()))
             .collect()
     })?;
-    let tenure = slot.and_then(|slot| request.host.log().tenure(slot));
+    let assignment = slot.and_then(|slot| request.host.log().assignment(slot));
     for (key, exists) in keys.iter().zip(exist) {
         request
             .session
             .watched
-            .add(&mut request.shared.watches, key, tenure, exists);
+            .add(&mut request.shared.watches, key, assignment, exists);
     }
     request.reply.ok();
     Ok(())
@@ -85,7 +85,8 @@ pub fn unwatch(request: &mut Request) -> Outcome {
     Ok(())
 }
 
-/// A slot that is elsewhere is refused at once, as in Redis. One that is merely not ready waits at `EXEC`.
+/// A slot that is elsewhere is refused at once, as in Redis. One that is merely not ready waits at
+/// `EXEC`.
 pub fn queue(request: &mut Request, command: &Command) -> Outcome {
     let Run::Keys(run) = command.run else {
         return forbid_in_transaction(request);
@@ -100,7 +101,8 @@ pub fn queue(request: &mut Request, command: &Command) -> Outcome {
     queued.inspect_err(|_| spoil(request.session))
 }
 
-/// `EXEC`, with an id if it came in `ONCE`. A transaction that is held stays queued, to be run again.
+/// `EXEC`, with an id if it came in `ONCE`. A transaction that is held stays queued, to be run
+/// again.
 pub fn execute(request: &mut Request, id: Option<RequestId>) -> Outcome {
     let transaction = request
         .session
@@ -115,7 +117,8 @@ pub fn execute(request: &mut Request, id: Option<RequestId>) -> Outcome {
     outcome
 }
 
-/// Makes sure that the open transaction, if there is one, does not run without a command meant for it.
+/// Makes sure that the open transaction, if there is one, does not run without a command meant for
+/// it.
 pub fn spoil(session: &mut Session) {
     if let Some(transaction) = &mut session.transaction {
         *transaction = Transaction {
@@ -170,8 +173,8 @@ impl Transaction {
                 .filter_map(|queued| queued.slot)
                 .chain(watched.slots()),
         )?;
-        let tenure = slot.and_then(|slot| request.host.log().tenure(slot));
-        let mut untouched = watched.is_untouched(&request.shared.watches, tenure);
+        let assignment = slot.and_then(|slot| request.host.log().assignment(slot));
+        let mut untouched = watched.is_untouched(&request.shared.watches, assignment);
         let keys: Vec<_> = watched
             .keys()
             .map(|(key, existed)| (&*arena.alloc_slice_copy(key), existed))
@@ -179,7 +182,8 @@ impl Transaction {
         request.tally.work += self.bytes;
         request.on_slot(slot, |call| {
             receipts::run_once(call, id.filter(|_| slot.is_some()), |call| {
-                // Looking at them also makes a failure wait until the write that caused it is saved.
+                // Looking at them also makes a failure wait until the write that caused it is
+                // saved.
                 for (key, existed) in keys {
                     untouched &= call.keys.get(key)?.is_some() == existed;
                 }

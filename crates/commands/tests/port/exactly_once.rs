@@ -85,7 +85,7 @@ fn receipts_stay_small_and_what_they_forget_never_runs_again() {
 
 #[test]
 fn a_quiet_client_is_forgotten_for_good_whatever_the_next_clock_says() {
-    catching(&[Mutant::ForgetWithoutHorizon], |mut rig| {
+    catching(&[Mutant::ForgetWithoutDedupWatermark], |mut rig| {
         let old = once("c0", 1, 0, START_MS, "INCR k");
         for client in 0..1000 {
             rig.ask(&once(&format!("c{client}"), 1, 0, START_MS, "INCR k"));
@@ -105,7 +105,7 @@ fn a_quiet_client_is_forgotten_for_good_whatever_the_next_clock_says() {
 }
 
 #[test]
-fn a_request_that_quotes_its_tenure_finds_its_receipt_although_that_is_no_longer_final() {
+fn a_request_that_quotes_its_assignment_finds_its_receipt_although_that_is_no_longer_final() {
     catching(&[Mutant::OverlookOwnReceipt], |mut rig| {
         let request = format!("ONCE c 1 0 {START_MS}@1 SET k first");
         let thawing = |final_above| Access::Thawing {
@@ -136,7 +136,7 @@ fn a_full_node_still_deletes() {
 }
 
 #[test]
-fn a_request_that_is_new_in_this_tenure_does_not_wait_for_older_receipts() {
+fn a_request_that_is_new_in_this_assignment_does_not_wait_for_older_receipts() {
     let mut rig = Rig::new();
     let thaw = |rig: &mut Rig| {
         rig.host.access = Access::Thawing {
@@ -146,26 +146,27 @@ fn a_request_that_is_new_in_this_tenure_does_not_wait_for_older_receipts() {
         };
         rig.ask("CLIENT NO-HOLD ON; SET k 0");
     };
-    let request =
-        |seq, acked, tenure: &str| format!("ONCE c {seq} {acked} {START_MS}{tenure} INCR k");
+    let request = |seq, acked, assignment: &str| {
+        format!("ONCE c {seq} {acked} {START_MS}{assignment} INCR k")
+    };
     rig.ask(&request(1, 0, ""));
     thaw(&mut rig);
     let refusal = rig.ask(&request(2, 1, ""));
-    let tenure = &refusal[refusal.find('@').unwrap()..];
+    let assignment = &refusal[refusal.find('@').unwrap()..];
     assert!(
-        rig.ask(&request(2, 0, tenure)).starts_with("-TRYAGAIN"),
+        rig.ask(&request(2, 0, assignment)).starts_with("-TRYAGAIN"),
         "the first reply may still be wanted"
     );
     assert_eq!(
-        [2, 2].map(|seq| rig.ask(&request(seq, 1, tenure))),
+        [2, 2].map(|seq| rig.ask(&request(seq, 1, assignment))),
         [":1", ":1"]
     );
     assert!(rig.ask(&request(1, 0, "")).starts_with("-FORGOTTEN"));
     rig.recover();
     thaw(&mut rig);
     assert!(
-        rig.ask(&request(2, 1, tenure)).starts_with("-TRYAGAIN"),
-        "it may have run in the last tenure"
+        rig.ask(&request(2, 1, assignment)).starts_with("-TRYAGAIN"),
+        "it may have run in the last assignment"
     );
 }
 

@@ -15,7 +15,7 @@ fn fill(rig: &mut Rig, key: &str, fields: usize) {
 fn sweep(rig: &mut Rig) -> [usize; 2] {
     rig.wait_ms(3000);
     rig.save();
-    [rig.count(Kind::Anchor), rig.count(Kind::Piece)]
+    [rig.count(Kind::Anchor), rig.count(Kind::Page)]
 }
 
 #[test]
@@ -41,17 +41,17 @@ fn no_change_to_one_field_appends_more_than_4_kb() {
 }
 
 #[test]
-fn a_hash_that_has_lost_a_piece_can_still_be_read_and_mended() {
+fn a_hash_that_has_lost_a_page_can_still_be_read_and_mended() {
     let (mut rig, slot) = (Rig::new(), Slot::of(b"h"));
     fill(&mut rig, "h", 500);
-    let (whole, mut pieces) = (rig.ask("HGETALL h"), Vec::new());
+    let (whole, mut pages) = (rig.ask("HGETALL h"), Vec::new());
     rig.host.log.scan(slot, 0, usize::MAX, |entry| {
-        pieces.extend((entry.kind == Kind::Piece).then(|| entry.key.to_vec()))
+        pages.extend((entry.kind == Kind::Page).then(|| entry.key.to_vec()))
     });
     let loss = Write {
         kind: Kind::Tombstone,
         expires_at_ms: None,
-        key: &pieces[0],
+        key: &pages[0],
         value: &[],
     };
     rig.host.log.append(slot, &[loss]).unwrap();
@@ -73,7 +73,7 @@ fn a_small_hash_is_as_lean_as_a_string() {
 }
 
 #[test]
-fn the_pieces_of_a_hash_go_when_it_does_and_not_before() {
+fn the_pages_of_a_hash_go_when_it_does_and_not_before() {
     for ending in [
         "DEL {t}h",
         "SET {t}h v",
@@ -100,7 +100,7 @@ fn the_pieces_of_a_hash_go_when_it_does_and_not_before() {
 }
 
 #[test]
-fn a_hash_in_pieces_waits_for_the_end_of_replay() {
+fn a_hash_in_pages_waits_for_the_end_of_replay() {
     let mut rig = Rig::new();
     fill(&mut rig, "h", 1000);
     let final_above = rig.host.log.last_seq();
@@ -117,7 +117,7 @@ fn a_hash_in_pieces_waits_for_the_end_of_replay() {
 }
 
 #[test]
-fn a_scan_meets_every_field_that_stays_while_pieces_split_and_merge() {
+fn a_scan_meets_every_field_that_stays_while_pages_split_and_merge() {
     let mut rig = Rig::new();
     fill(&mut rig, "h", 2000);
     let (mut cursor, mut seen) = ("0".to_owned(), BTreeSet::new());

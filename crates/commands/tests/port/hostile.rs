@@ -27,13 +27,13 @@ fn any_bytes_are_understood_the_same_however_they_are_split_and_take_little_memo
         .with_iterations(3000)
         .with_type::<Vec<(u8, u8)>>()
         .for_each(|choices| {
-            let piece = |&(kind, which): &(u8, u8)| match kind {
+            let chunk = |&(kind, which): &(u8, u8)| match kind {
                 0..16 => vec![which],
                 _ => SYNTAX[usize::from(which) % SYNTAX.len()]
                     .as_bytes()
                     .to_vec(),
             };
-            let bytes: Vec<u8> = choices.iter().flat_map(piece).collect();
+            let bytes: Vec<u8> = choices.iter().flat_map(chunk).collect();
             let mut rig = Rig::new();
             let used = measure(|| rig.send_bytes(0, &bytes));
             assert!(used.bytes_max < 32_768 + 64 * bytes.len() as u64);

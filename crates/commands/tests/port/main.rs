@@ -1,4 +1,5 @@
-//! The client port against a scripted host, which decides when writes are saved and slots are served.
+//! The client port against a scripted host, which decides when writes are saved and slots are
+//! served.
 
 mod exactly_once;
 mod hashes;

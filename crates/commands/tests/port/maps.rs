@@ -1,6 +1,6 @@
 //! What the node says about itself and the cluster.
 
-use crate::rig::{Rig, member, tenure};
+use crate::rig::{Rig, assignment, member};
 use scatterback_protocol::map::{MapChange, Member};
 
 /// Each range, and its owner's port.
@@ -26,9 +26,9 @@ fn the_map_is_whole_and_short_and_names_no_dead_node() {
     change(
         &mut rig,
         [
-            tenure(2, 100, 199),
-            tenure(2, 200, 299),
-            tenure(3, 300, 300),
+            assignment(2, 100, 199),
+            assignment(2, 200, 299),
+            assignment(3, 300, 300),
         ],
     );
     assert_eq!(

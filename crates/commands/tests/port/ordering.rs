@@ -1,4 +1,5 @@
-//! Whatever the driver and the host do, and in whatever order, replies are whole, in order and true.
+//! Whatever the driver and the host do, and in whatever order, replies are whole, in order and
+//! true.
 
 use crate::rig::Rig;
 use scatterback_commands::{Access, Config, Writes};

@@ -4,8 +4,8 @@ use scatterback_commands::{Access, Clients, Config, Host, Writes};
 use scatterback_log::{Kind, Log, SlotState};
 use scatterback_probes::Mutant;
 use scatterback_protocol::machine::{ClientId, ClientPort};
-use scatterback_protocol::map::{ClusterMap, Duty, MapChange, Member, Profile, Tenure};
-use scatterback_protocol::{Addr, Clock, LogId, NodeId, Slot, SlotRange, TenureId, Time};
+use scatterback_protocol::map::{Assignment, ClusterMap, Duty, MapChange, Member, Profile};
+use scatterback_protocol::{Addr, AssignmentId, Clock, LogId, NodeId, Slot, SlotRange, Time};
 use std::time::Duration;
 
 pub const START_MS: u64 = 1_000_000_000;
@@ -40,8 +40,8 @@ impl Rig {
     pub fn with(config: Config) -> Rig {
         let mut map = ClusterMap::default();
         map.apply(MapChange::Member(member(1)));
-        map.apply(tenure(1, 0, 16_383));
-        let (log, map, myself) = (new_log(TenureId(1)), Some(map), member(1));
+        map.apply(assignment(1, 0, 16_383));
+        let (log, map, myself) = (new_log(AssignmentId(1)), Some(map), member(1));
         let host = Scripted {
             log,
             map,
@@ -144,7 +144,7 @@ impl Rig {
     /// The log dies, and a new one is made of what was saved.
     pub fn recover(&mut self) {
         self.clients.abandon_log();
-        self.host.log = new_log(self.host.log.tenure(Slot::at(0)).unwrap().next());
+        self.host.log = new_log(self.host.log.assignment(Slot::at(0)).unwrap().next());
         assert_eq!(
             self.host.log.replay(&self.saved, usize::MAX),
             Ok(self.saved.len())
@@ -210,18 +210,18 @@ pub fn member(node: u32) -> Member {
         log: LogId(node.into()),
         up: true,
         duty: Duty::Full,
-        is_cramped: false,
+        is_disk_low: false,
     }
 }
 
-pub fn tenure(node: u32, first: usize, last: usize) -> MapChange {
+pub fn assignment(node: u32, first: usize, last: usize) -> MapChange {
     let slots = SlotRange {
         first: Slot::at(first),
         last: Slot::at(last),
     };
-    MapChange::Tenure(Tenure {
-        id: TenureId(1),
-        batch: TenureId(1),
+    MapChange::Assignment(Assignment {
+        id: AssignmentId(1),
+        epoch: AssignmentId(1),
         slots,
         node: NodeId(node),
         log: LogId(node.into()),
@@ -229,14 +229,14 @@ pub fn tenure(node: u32, first: usize, last: usize) -> MapChange {
     })
 }
 
-fn new_log(tenure: TenureId) -> Log {
+fn new_log(assignment: AssignmentId) -> Log {
     let config = scatterback_log::Config {
         memory_bytes: 256 << 20,
         segment_bytes: 8 << 20,
         hash_seed: [1, 2],
     };
     let mut log = Log::new(config);
-    log.adopt(SlotRange::ALL, tenure, SlotState::Owned);
+    log.adopt(SlotRange::ALL, assignment, SlotState::Owned);
     log
 }
 

@@ -85,11 +85,15 @@ fn a_read_waits_if_the_saved_value_has_expired() {
 fn a_replayed_key_does_not_wait_for_unsaved_writes_with_lower_numbers() {
     let mut dead = Rig::new();
     dead.ask("SET inherited 1; SET inherited 2; SET inherited 3");
-    let mut heir = Rig::new();
-    heir.send(0, "SET own 1");
-    heir.host.log.replay(&dead.saved, usize::MAX).unwrap();
-    heir.send(1, "GETEX inherited; GETEX own");
-    assert_eq!(heir.read(1), "$1 3");
+    let mut recovery_master = Rig::new();
+    recovery_master.send(0, "SET own 1");
+    recovery_master
+        .host
+        .log
+        .replay(&dead.saved, usize::MAX)
+        .unwrap();
+    recovery_master.send(1, "GETEX inherited; GETEX own");
+    assert_eq!(recovery_master.read(1), "$1 3");
 }
 
 #[test]

@@ -4,7 +4,7 @@ use crate::rig::{Rig, addr, catching};
 use scatterback_commands::Access;
 use scatterback_log::{SlotState, whole_records};
 use scatterback_probes::Mutant;
-use scatterback_protocol::{SlotRange, TenureId};
+use scatterback_protocol::{AssignmentId, SlotRange};
 
 const GUARDED: &str = "MULTI; SET k mine; EXEC";
 const FAILED: &str = "+OK +QUEUED *-1";
@@ -88,11 +88,11 @@ fn a_watch_notices_a_key_that_the_log_expired() {
 
 #[test]
 fn a_watch_fails_after_its_slot_was_away() {
-    catching(&[Mutant::WatchOutlivesTenure], |mut rig| {
+    catching(&[Mutant::WatchOutlivesAssignment], |mut rig| {
         rig.ask("WATCH k");
         rig.host
             .log
-            .adopt(SlotRange::ALL, TenureId(3), SlotState::Owned);
+            .adopt(SlotRange::ALL, AssignmentId(3), SlotState::Owned);
         assert_eq!(rig.ask(GUARDED), FAILED);
         rig.ask("WATCH k");
         rig.recover();

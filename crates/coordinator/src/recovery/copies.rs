@@ -2,7 +2,7 @@
 //! segments for as long as it is a source (rule 15).
 
 use super::View;
-use super::census::{Answer, Census};
+use super::replica_map::{Answer, ReplicaMap};
 use crate::Turn;
 use bytes::Bytes;
 use scatterback_probes::Mark;
@@ -29,7 +29,7 @@ pub struct Copies {
 struct Transfer {
     order: CopyOrder,
     node: NodeId,
-    life: LogId,
+    incarnation: LogId,
     started: Time,
     repeat_at: Time,
     heard: Time,
@@ -59,7 +59,7 @@ impl Copies {
         (head, digest): (SegmentInfo, Bytes),
         backups: &[NodeId],
         declared: Time,
-        census: &Census,
+        replica_map: &ReplicaMap,
         view: View,
         turn: &mut Turn,
     ) -> bool {
@@ -70,7 +70,7 @@ impl Copies {
         };
         self.transfers
             .retain(|transfer| transfer.order.segment == head);
-        let held_on = wanted.machines(census, view);
+        let held_on = wanted.machines(replica_map, view);
         let others = || {
             view.state
                 .map
@@ -84,11 +84,11 @@ impl Copies {
         }
         // The head's own backups very likely have it, and are about to say so.
         let is_expected =
-            |&node: &NodeId| !census.has_answered(node) && !view.detector.is_in_doubt(node);
+            |&node: &NodeId| !replica_map.has_answered(node) && !view.detector.is_in_doubt(node);
         if turn.now >= declared + turn.config.timing.renewal() || !backups.iter().any(is_expected) {
             Mark::EndCopied.hit();
-            self.start(&wanted, census, view, turn);
-            self.send_orders(census, turn);
+            self.start(&wanted, replica_map, view, turn);
+            self.send_orders(replica_map, turn);
         }
         false
     }
@@ -97,7 +97,7 @@ impl Copies {
         &mut self,
         end: Option<(SegmentInfo, Bytes)>,
         segments: impl Iterator<Item = SegmentInfo>,
-        census: &Census,
+        replica_map: &ReplicaMap,
         view: View,
         turn: &mut Turn,
     ) {
@@ -116,7 +116,7 @@ impl Copies {
                         digest,
                         purpose: Purpose::Repair,
                     },
-                    census,
+                    replica_map,
                     view,
                     turn,
                 )
@@ -124,13 +124,18 @@ impl Copies {
                 Mark::SourceRepaired.hit();
             }
         }
-        self.send_orders(census, turn);
+        self.send_orders(replica_map, turn);
     }
 
     /// Returns whether a transfer has ended.
-    pub fn reported(&mut self, report: CopyReport, census: &mut Census, turn: &Turn) -> bool {
+    pub fn reported(
+        &mut self,
+        report: CopyReport,
+        replica_map: &mut ReplicaMap,
+        turn: &Turn,
+    ) -> bool {
         let is_it = |transfer: &Transfer| {
-            (transfer.life, transfer.order.segment) == (report.life, report.segment)
+            (transfer.incarnation, transfer.order.segment) == (report.incarnation, report.segment)
         };
         let Some(place) = self.transfers.iter().position(is_it) else {
             return false;
@@ -139,11 +144,11 @@ impl Copies {
         match report.outcome {
             CopyOutcome::Working => self.transfers[place].heard = turn.now,
             CopyOutcome::Held
-                if census
+                if replica_map
                     .answer(report.backup)
-                    .is_some_and(|answer| answer.life == report.life) =>
+                    .is_some_and(|answer| answer.incarnation == report.incarnation) =>
             {
-                census.add(
+                replica_map.add(
                     report.backup,
                     report.stamp,
                     Replica {
@@ -169,8 +174,14 @@ impl Copies {
     }
 
     /// Returns whether it started a transfer.
-    fn start(&mut self, wanted: &Wanted, census: &Census, view: View, turn: &mut Turn) -> bool {
-        let mut taken = wanted.machines(census, view);
+    fn start(
+        &mut self,
+        wanted: &Wanted,
+        replica_map: &ReplicaMap,
+        view: View,
+        turn: &mut Turn,
+    ) -> bool {
+        let mut taken = wanted.machines(replica_map, view);
         let mut lacking = COPIES.saturating_sub(taken.len());
         for transfer in self
             .transfers
@@ -196,15 +207,15 @@ impl Copies {
             };
             let origin = turn
                 .rng
-                .choose_multiple(census.holders(wanted.segment), 1)
+                .choose_multiple(replica_map.holders(wanted.segment), 1)
                 .pop();
             let stays =
                 |answer: &&Answer| view.state.map.members[&answer.node].duty != Duty::Draining;
             let target = turn
                 .rng
-                .choose_multiple(census.answers().filter(is_fit).filter(stays), 1)
+                .choose_multiple(replica_map.answers().filter(is_fit).filter(stays), 1)
                 .pop();
-            let target = target.or_else(|| census.answers().find(is_fit));
+            let target = target.or_else(|| replica_map.answers().find(is_fit));
             let Some(((origin, _), target)) = origin.zip(target) else {
                 break;
             };
@@ -222,7 +233,7 @@ impl Copies {
             self.transfers.push(Transfer {
                 order,
                 node: target.node,
-                life: target.life,
+                incarnation: target.incarnation,
                 started: turn.now,
                 repeat_at: turn.now,
                 heard: turn.now,
@@ -231,12 +242,12 @@ impl Copies {
         self.transfers.len() > before
     }
 
-    fn send_orders(&mut self, census: &Census, turn: &mut Turn) {
+    fn send_orders(&mut self, replica_map: &ReplicaMap, turn: &mut Turn) {
         let timing = turn.config.timing;
         self.transfers.retain_mut(|transfer| {
-            let Some(target) = census
+            let Some(target) = replica_map
                 .answer(transfer.node)
-                .filter(|answer| answer.life == transfer.life)
+                .filter(|answer| answer.incarnation == transfer.incarnation)
             else {
                 return false;
             };
@@ -251,8 +262,8 @@ impl Copies {
 }
 
 impl Wanted {
-    fn machines<'a>(&self, census: &Census, view: View<'a>) -> BTreeSet<&'a str> {
-        let holders = census
+    fn machines<'a>(&self, replica_map: &ReplicaMap, view: View<'a>) -> BTreeSet<&'a str> {
+        let holders = replica_map
             .holders(self.segment)
             .filter(|(_, replica)| replica.has_digest || self.digest.is_empty());
         holders

@@ -6,31 +6,33 @@
 //! ```
 //!
 //! Only the end is recorded. The rest is worked out anew from what backups and owners say, so a new
-//! coordinator simply starts again, and a recovery that is stuck goes on by itself when a backup returns.
+//! coordinator simply starts again, and a recovery that is stuck goes on by itself when a backup
+//! returns.
 
-mod census;
 mod copies;
-mod heirs;
 mod proof;
 mod reading;
+mod recovery_masters;
+mod replica_map;
 
 use crate::Turn;
 use crate::detector::Detector;
 use crate::state::{End, LogRecord, State};
-use census::Census;
 use copies::Copies;
-use heirs::Heir;
 use reading::Reading;
+use recovery_masters::RecoveryMaster;
+use replica_map::ReplicaMap;
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::admin::{IncompleteLog, RecoveryReport};
-use scatterback_protocol::map::Tenure;
+use scatterback_protocol::map::Assignment;
 use scatterback_protocol::message::{ToBackup, ToCoordinator, decode};
 use scatterback_protocol::segment::{Digest, SegmentInfo, Size};
-use scatterback_protocol::{Addr, LogId, SegmentId, Slot, TenureId, Time};
+use scatterback_protocol::{Addr, AssignmentId, LogId, SegmentId, Slot, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-/// A source is usually dropped within seconds, and repairing it meanwhile would only slow that down.
+/// A source is usually dropped within seconds, and repairing it meanwhile would only slow that
+/// down.
 const HEARTBEATS_BEFORE_REPAIR: u32 = 4;
 
 /// What a recovery may know of the cluster.
@@ -43,7 +45,7 @@ pub struct View<'a> {
 pub struct Recovery {
     log: LogId,
     declared: Time,
-    census: Census,
+    replica_map: ReplicaMap,
     /// Something has been learned since the last poll.
     has_news: bool,
     digest: Option<HeadDigest>,
@@ -54,7 +56,7 @@ pub struct Recovery {
     copies: Copies,
     /// Exists once the end is recorded and its digest is known.
     reading: Option<Reading>,
-    heirs: BTreeMap<TenureId, Heir>,
+    recovery_masters: BTreeMap<AssignmentId, RecoveryMaster>,
     /// An operator has just run `accept-loss`. It is good for one decision.
     accepts_loss: bool,
     report: RecoveryReport,
@@ -69,7 +71,8 @@ struct HeadDigest {
 /// What a recovery wants written to the store.
 pub enum Decision {
     Record(End),
-    /// An operator has given up the recorded end, whose replicas are all lost. Another is to be found.
+    /// An operator has given up the recorded end, whose replicas are all lost. Another is to be
+    /// found.
     ForgetEnd,
 }
 
@@ -80,7 +83,7 @@ impl Recovery {
         Recovery {
             log,
             declared: turn.now,
-            census: Census::new(log, turn.now),
+            replica_map: ReplicaMap::new(log, turn.now),
             has_news: true,
             digest: None,
             digest_asked: None,
@@ -88,7 +91,7 @@ impl Recovery {
             fence: record.end.as_ref().map(|end| turn.now + end.lease),
             copies: Copies::new(log),
             reading: None,
-            heirs: BTreeMap::new(),
+            recovery_masters: BTreeMap::new(),
             accepts_loss: false,
             report: RecoveryReport {
                 log,
@@ -112,24 +115,24 @@ impl Recovery {
 
     /// It is waiting for a backup to return, and is no reason to hold up other work.
     pub fn is_stuck(&self) -> bool {
-        !self.heirs.is_empty()
+        !self.recovery_masters.is_empty()
             && self
-                .heirs
+                .recovery_masters
                 .values()
-                .all(|&heir| heir == Heir::ToldIncomplete)
+                .all(|&recovery_master| recovery_master == RecoveryMaster::ToldIncomplete)
     }
 
     /// A backup that has not answered within a heartbeat is probably not about to.
     pub fn seals_awaited(&self, turn: &Turn) -> usize {
         if turn.now < self.declared + turn.config.timing.heartbeat() {
-            self.census.unanswered_count()
+            self.replica_map.unanswered_count()
         } else {
             0
         }
     }
 
     pub fn holders(&self) -> impl Iterator<Item = Addr> {
-        self.census
+        self.replica_map
             .answers()
             .filter(|answer| answer.holds_any())
             .map(|answer| answer.addr)
@@ -152,21 +155,24 @@ impl Recovery {
     }
 
     pub fn follow_map(&mut self, view: View, turn: &mut Turn) {
-        self.census.follow_map(view, turn);
-        let heirs = self
+        self.replica_map.follow_map(view, turn);
+        let recovery_masters = self
             .dependents(view)
-            .filter(|tenure| view.state.map.owner(tenure).is_some());
-        self.heirs = heirs
-            .map(|tenure| {
+            .filter(|assignment| view.state.map.owner(assignment).is_some());
+        self.recovery_masters = recovery_masters
+            .map(|assignment| {
                 (
-                    tenure.id,
-                    self.heirs.get(&tenure.id).copied().unwrap_or(Heir::Untold),
+                    assignment.id,
+                    self.recovery_masters
+                        .get(&assignment.id)
+                        .copied()
+                        .unwrap_or(RecoveryMaster::Untold),
                 )
             })
             .collect();
         let owners = self
             .dependents(view)
-            .filter_map(|tenure| Some(view.state.map.owner(tenure)?.id));
+            .filter_map(|assignment| Some(view.state.map.owner(assignment)?.id));
         let owners = owners.collect::<BTreeSet<_>>().len();
         self.report.recovery_masters = self.report.recovery_masters.max(owners);
         if let Some(reading) = &mut self.reading {
@@ -178,7 +184,7 @@ impl Recovery {
     pub fn handle(&mut self, from: Addr, message: ToCoordinator, view: View, turn: &mut Turn) {
         match message {
             ToCoordinator::Inventory(inventory) => {
-                self.has_news |= self.census.take(inventory, view, turn)
+                self.has_news |= self.replica_map.take(inventory, view, turn)
             }
             ToCoordinator::Digest {
                 segment,
@@ -197,7 +203,7 @@ impl Recovery {
                 }
             }
             ToCoordinator::Copy(report) => {
-                self.has_news |= self.copies.reported(report, &mut self.census, turn)
+                self.has_news |= self.copies.reported(report, &mut self.replica_map, turn)
             }
             ToCoordinator::SplitDone { segment, sent, .. } => {
                 if let Some(reading) = &mut self.reading {
@@ -205,16 +211,17 @@ impl Recovery {
                 }
             }
             ToCoordinator::Lacking {
-                tenure,
+                assignment,
                 segments,
                 replayed,
                 ..
-            } => self.lacking(from, tenure, segments, replayed, view, turn),
+            } => self.lacking(from, assignment, segments, replayed, view, turn),
             _ => {}
         }
     }
 
-    /// It decides nothing unless it `may_record`, which is when the log's record has no change under way.
+    /// It decides nothing unless it `may_record`, which is when the log's record has no change
+    /// under way.
     pub fn poll(
         &mut self,
         is_tick: bool,
@@ -223,14 +230,15 @@ impl Recovery {
         turn: &mut Turn,
     ) -> Option<Decision> {
         if is_tick {
-            self.census.ask_again(turn);
+            self.replica_map.ask_again(turn);
         }
         let record = &view.state.logs[&self.log];
         let just_recorded = record.end.is_some() && self.reading.is_none();
         let mut to_record = None;
         if may_record && (std::mem::take(&mut self.has_news) || is_tick || just_recorded) {
             to_record = match &record.end {
-                // An operator who has accepted an unproven end has not seen which segments it lacks.
+                // An operator who has accepted an unproven end has not seen which segments it
+                // lacks.
                 None => self
                     .find_end(record, view, turn)
                     .inspect(|_| self.accepts_loss = false)
@@ -251,15 +259,18 @@ impl Recovery {
             (Some(reading), _) => reading.missing().collect(),
             (None, Some(end)) => end
                 .head
-                .filter(|head| !self.census.has_digest(head.id))
+                .filter(|head| !self.replica_map.has_digest(head.id))
                 .into_iter()
                 .collect(),
             (None, None) => Vec::new(),
         };
         let end_proven =
-            record.end.is_some() || proof::prove(&self.census, record, turn.now).is_some();
-        let is_needed =
-            self.heirs.values().any(|&heir| heir != Heir::Replayed) || self.heirs.is_empty();
+            record.end.is_some() || proof::prove(&self.replica_map, record, turn.now).is_some();
+        let is_needed = self
+            .recovery_masters
+            .values()
+            .any(|&recovery_master| recovery_master != RecoveryMaster::Replayed)
+            || self.recovery_masters.is_empty();
         if end_proven && missing.is_empty()
             || !is_needed
             || turn.now < self.declared + turn.config.timing.failure_timeout
@@ -271,11 +282,14 @@ impl Recovery {
             .map
             .members
             .values()
-            .filter(|member| !self.census.has_answered(member.id));
+            .filter(|member| !self.replica_map.has_answered(member.id));
         Some(IncompleteLog {
             log: self.log,
             node: self.report.node.clone(),
-            slots: self.dependents(view).map(|tenure| tenure.slots).collect(),
+            slots: self
+                .dependents(view)
+                .map(|assignment| assignment.slots)
+                .collect(),
             end_proven,
             missing_segments: missing.iter().map(|segment| segment.id).collect(),
             missing_bytes: missing
@@ -320,10 +334,10 @@ impl Recovery {
     fn find_end(&mut self, record: &LogRecord, view: View, turn: &mut Turn) -> Option<End> {
         self.reading = None;
         let lease = turn.config.timing.lease();
-        let proven = match proof::prove(&self.census, record, turn.now) {
-            None if self.accepts_loss => proof::best_guess(&self.census, turn.now, lease),
+        let proven = match proof::prove(&self.replica_map, record, turn.now) {
+            None if self.accepts_loss => proof::best_guess(&self.replica_map, turn.now, lease),
             Some(newest) if turn.now >= self.declared + turn.config.timing.failure_timeout => {
-                Some(proof::with_most_copies(&self.census, record, newest))
+                Some(proof::with_most_copies(&self.replica_map, record, newest))
             }
             proven => proven,
         };
@@ -349,14 +363,15 @@ impl Recovery {
             (head, digest),
             &proven.backups,
             self.declared,
-            &self.census,
+            &self.replica_map,
             view,
             turn,
         );
         (is_safe || Mutant::RecordEndUncopied.is_on()).then_some(end)
     }
 
-    /// Locates the segments that a recorded end names, and tells the heirs once all are found.
+    /// Locates the segments that a recorded end names, and tells the recovery masters once all are
+    /// found.
     fn use_end(&mut self, end: &End, view: View, turn: &mut Turn) -> Option<Decision> {
         if self.reading.is_none() {
             let mut segments: Vec<SegmentInfo> = end
@@ -365,7 +380,7 @@ impl Recovery {
                 .filter(|head| head.length > 0)
                 .collect();
             if let Some(head) = end.head {
-                if self.accepts_loss && !self.census.has_digest(head.id) {
+                if self.accepts_loss && !self.replica_map.has_digest(head.id) {
                     return Some(Decision::ForgetEnd);
                 }
                 segments.extend(&self.digest_of(head.id, turn)?.digest.segments);
@@ -379,7 +394,7 @@ impl Recovery {
         }
         let reading = self.reading.as_mut().expect("it has just been made");
         reading.give_up(&end.given_up);
-        reading.follow_census(&self.census);
+        reading.follow_replica_map(&self.replica_map);
         let missing: Vec<SegmentId> = reading.missing().map(|segment| segment.id).collect();
         if std::mem::take(&mut self.accepts_loss) && !missing.is_empty() {
             Mark::LossAccepted.hit();
@@ -396,17 +411,17 @@ impl Recovery {
                 .zip(self.digest.as_ref())
                 .map(|(head, digest)| (head, digest.bytes.clone()));
             self.copies
-                .repair(head, reading.segments(), &self.census, view, turn);
+                .repair(head, reading.segments(), &self.replica_map, view, turn);
         }
         if missing.is_empty() || Mutant::IgnoreMissingSegments.is_on() {
             self.report.proven.get_or_insert(turn.now - self.declared);
-            let untold = self
-                .dependents(view)
-                .filter(|tenure| self.heirs.get(&tenure.id) == Some(&Heir::Untold));
-            for tenure in untold.collect::<Vec<_>>() {
+            let untold = self.dependents(view).filter(|assignment| {
+                self.recovery_masters.get(&assignment.id) == Some(&RecoveryMaster::Untold)
+            });
+            for assignment in untold.collect::<Vec<_>>() {
                 self.send_manifest(
-                    view.state.map.members[&tenure.node].profile.peer_addr,
-                    tenure.id,
+                    view.state.map.members[&assignment.node].profile.peer_addr,
+                    assignment.id,
                     turn,
                 );
             }
@@ -427,7 +442,7 @@ impl Recovery {
             asked != head || turn.now >= at + turn.config.timing.renewal()
         }) {
             for (backup, _) in self
-                .census
+                .replica_map
                 .replicas_of(head)
                 .filter(|(_, replica)| replica.has_digest)
             {
@@ -444,11 +459,11 @@ impl Recovery {
         None
     }
 
-    /// The tenures that need this log, with or without a live owner.
-    fn dependents<'a>(&self, view: View<'a>) -> impl Iterator<Item = &'a Tenure> + use<'a> {
+    /// The assignments that need this log, with or without a live owner.
+    fn dependents<'a>(&self, view: View<'a>) -> impl Iterator<Item = &'a Assignment> + use<'a> {
         let log = self.log;
-        view.state.map.tenures().filter(move |tenure| {
-            tenure.log == log || tenure.sources.iter().any(|source| source.log == log)
+        view.state.map.assignments().filter(move |assignment| {
+            assignment.log == log || assignment.sources.iter().any(|source| source.log == log)
         })
     }
 }

@@ -1,14 +1,15 @@
 //! Proving where a dead log ends (rule 4).
 //!
 //! A head that is still open on a backup which has sealed the log can never be followed by one that
-//! counts: that backup will not close it, and a dead log's floor does not move. So every saved write
-//! is in that head or in its digest. What remains is whether the backup can be believed.
+//! counts: that backup will not close it, and a dead log's min open segment does not move. So every
+//! saved write is in that head or in its digest. What remains is whether the backup can be
+//! believed.
 
-use super::census::{Answer, Census};
+use super::replica_map::{Answer, ReplicaMap};
 use crate::state::LogRecord;
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::segment::{
-    Custody, Milestone, OpenHead, ReadOnly, ReplicaState, SegmentInfo,
+    Custody, DurableMark, OpenHead, ReadOnly, ReplicaState, SegmentInfo,
 };
 use scatterback_protocol::{COPIES, NodeId, SegmentId, Time};
 use std::time::Duration;
@@ -23,24 +24,27 @@ pub struct Proven {
     pub fence: Time,
 }
 
-pub fn prove(census: &Census, record: &LogRecord, now: Time) -> Option<Proven> {
+pub fn prove(replica_map: &ReplicaMap, record: &LogRecord, now: Time) -> Option<Proven> {
     // The record comes first: the head that it names has three replicas already.
     let recorded = record
         .read_only
         .as_ref()
-        .and_then(|read_only| by_record(census, read_only, now));
-    recorded.or_else(|| by_open_heads(census, record).next())
+        .and_then(|read_only| by_record(replica_map, read_only, now));
+    recorded.or_else(|| by_open_heads(replica_map, record).next())
 }
 
-/// For when the newest end cannot be copied. A master that was being cut off may have opened its last head only
-/// on nodes that are cut off with it.
-pub fn with_most_copies(census: &Census, record: &LogRecord, newest: Proven) -> Proven {
+/// For when the newest end cannot be copied. A master that was being cut off may have opened its
+/// last head only on nodes that are cut off with it.
+pub fn with_most_copies(replica_map: &ReplicaMap, record: &LogRecord, newest: Proven) -> Proven {
     let copies = |proven: &Proven| {
         proven.head.map_or(COPIES, |head| {
-            census.holders(head).filter(|(_, it)| it.has_digest).count()
+            replica_map
+                .holders(head)
+                .filter(|(_, it)| it.has_digest)
+                .count()
         })
     };
-    by_open_heads(census, record).fold(newest, |best, next| {
+    by_open_heads(replica_map, record).fold(newest, |best, next| {
         if copies(&next) > copies(&best) {
             next
         } else {
@@ -49,19 +53,24 @@ pub fn with_most_copies(census: &Census, record: &LogRecord, newest: Proven) -> 
     })
 }
 
-/// Only the floor ever passes a head that takes no writes, so nothing was saved after the one before it.
-fn by_record(census: &Census, read_only: &ReadOnly, now: Time) -> Option<Proven> {
+/// Only the min open segment ever passes a head that takes no writes, so nothing was saved after
+/// the one before it.
+fn by_record(replica_map: &ReplicaMap, read_only: &ReadOnly, now: Time) -> Option<Proven> {
     let ReadOnly {
         backups,
         lease,
         last_writable,
     } = read_only;
     let is_fenced = backups.iter().any(|&(node, addr)| {
-        census
+        replica_map
             .answer(node)
             .is_some_and(|answer| answer.addr == addr)
     });
-    let is_held = |head| census.holders(head).any(|(_, replica)| replica.has_digest);
+    let is_held = |head| {
+        replica_map
+            .holders(head)
+            .any(|(_, replica)| replica.has_digest)
+    };
     (is_fenced && last_writable.is_none_or(is_held)).then(|| {
         Mark::EndBeforeReadOnlyHead.hit();
         Proven {
@@ -74,28 +83,32 @@ fn by_record(census: &Census, read_only: &ReadOnly, now: Time) -> Option<Proven>
 }
 
 /// The newest first.
-fn by_open_heads(census: &Census, record: &LogRecord) -> impl Iterator<Item = Proven> {
-    let floor = if Mutant::IgnoreFloor.is_on() {
+fn by_open_heads(replica_map: &ReplicaMap, record: &LogRecord) -> impl Iterator<Item = Proven> {
+    let min_open_segment = if Mutant::IgnoreMinOpenSegment.is_on() {
         SegmentId(0)
     } else {
-        record.floor
+        record.min_open_segment
     };
-    let replicas = census
+    let replicas = replica_map
         .replicas()
-        .take_while(move |(_, replica)| replica.segment.id >= floor);
+        .take_while(move |(_, replica)| replica.segment.id >= min_open_segment);
     replicas.filter_map(|(_, replica)| match &replica.state {
-        ReplicaState::Open(terms) => by_unbroken_replica(census, replica.segment.id, terms)
-            .or_else(|| by_all_backups(census, replica.segment.id, terms, record.milestone)),
+        ReplicaState::Open(terms) => by_unbroken_replica(replica_map, replica.segment.id, terms)
+            .or_else(|| {
+                by_all_backups(replica_map, replica.segment.id, terms, record.durable_mark)
+            }),
         ReplicaState::Closed if Mutant::ClosedHeadIsEnd.is_on() => {
-            best_guess(census, Time(0), Duration::ZERO)
+            best_guess(replica_map, Time(0), Duration::ZERO)
         }
         _ => None,
     })
 }
 
 /// The most that can be had, for an operator who accepts that it may not be all.
-pub fn best_guess(census: &Census, now: Time, lease: Duration) -> Option<Proven> {
-    let heads = census.replicas().filter(|(_, replica)| replica.has_digest);
+pub fn best_guess(replica_map: &ReplicaMap, now: Time, lease: Duration) -> Option<Proven> {
+    let heads = replica_map
+        .replicas()
+        .filter(|(_, replica)| replica.has_digest);
     let head = heads
         .map(|(_, replica)| replica.segment)
         .max_by_key(|segment| (segment.id, segment.length))?;
@@ -107,13 +120,19 @@ pub fn best_guess(census: &Census, now: Time, lease: Duration) -> Option<Proven>
     })
 }
 
-/// A backup that has run without a break holds all that it ever confirmed, so each of them holds every
-/// saved write. The shortest is taken because the others have it too, and nothing need be copied.
-fn by_unbroken_replica(census: &Census, id: SegmentId, terms: &OpenHead) -> Option<Proven> {
-    // A head that takes no writes has nothing to lose, and only the floor ever passes it.
+/// A backup that has run without a break holds all that it ever confirmed, so each of them holds
+/// every saved write. The shortest is taken because the others have it too, and nothing need be
+/// copied.
+fn by_unbroken_replica(
+    replica_map: &ReplicaMap,
+    id: SegmentId,
+    terms: &OpenHead,
+) -> Option<Proven> {
+    // A head that takes no writes has nothing to lose, and only the min open segment ever passes
+    // it.
     let any_will_do = terms.backups.len() < COPIES || Mutant::TrustRestartedReplica.is_on();
     let is_unbroken = |custody| custody == Custody::Unbroken || any_will_do;
-    let unbroken = || open_replicas(census, id).filter(|(.., custody)| is_unbroken(*custody));
+    let unbroken = || open_replicas(replica_map, id).filter(|(.., custody)| is_unbroken(*custody));
     let head = unbroken()
         .map(|(_, segment, _)| segment)
         .min_by_key(|segment| segment.length)?;
@@ -127,25 +146,25 @@ fn by_unbroken_replica(census: &Census, id: SegmentId, terms: &OpenHead) -> Opti
     })
 }
 
-/// A restarted backup may have an old disk, and so may a second. The third would then show it, and if
-/// that is harmed too, the milestone does.
+/// A restarted backup may have an old disk, and so may a second. The third would then show it, and
+/// if that is harmed too, the durable mark does.
 fn by_all_backups(
-    census: &Census,
+    replica_map: &ReplicaMap,
     id: SegmentId,
     terms: &OpenHead,
-    milestone: Milestone,
+    durable_mark: DurableMark,
 ) -> Option<Proven> {
     let answers: Vec<&Answer> = terms
         .backups
         .iter()
-        .map(|&node| census.answer(node))
+        .map(|&node| replica_map.answer(node))
         .collect::<Option<_>>()?;
     let believed = || {
-        open_replicas(census, id).filter(|(answer, _, custody)| {
+        open_replicas(replica_map, id).filter(|(answer, _, custody)| {
             *custody != Custody::Rebooted && terms.backups.contains(&answer.node)
         })
     };
-    let went_on = census
+    let went_on = replica_map
         .replicas()
         .take_while(|(_, replica)| replica.segment.id >= id)
         .any(|(_, replica)| match replica.state {
@@ -159,7 +178,7 @@ fn by_all_backups(
     let head = believed()
         .map(|(_, segment, _)| segment)
         .max_by_key(|segment| segment.length)?;
-    if Milestone::from(head) < milestone && !Mutant::IgnoreMilestone.is_on() {
+    if DurableMark::from(head) < durable_mark && !Mutant::IgnoreDurableMark.is_on() {
         return None;
     }
     Mark::EndProvenAfterRestart.hit();
@@ -173,10 +192,10 @@ fn by_all_backups(
 }
 
 fn open_replicas(
-    census: &Census,
+    replica_map: &ReplicaMap,
     id: SegmentId,
 ) -> impl Iterator<Item = (&Answer, SegmentInfo, Custody)> {
-    census
+    replica_map
         .replicas_of(id)
         .filter_map(|(answer, replica)| match &replica.state {
             ReplicaState::Open(head) => Some((answer, replica.segment, head.custody)),

@@ -1,8 +1,8 @@
 //! A backup: it holds replicas, grants leases, seals, and restarts on any disk.
 //!
-//! Receiving, syncing and confirming are one step. That loses nothing as long as no confirmation leaves
-//! after the seal: what was received and not synced either vanishes, as if it had never come, or turns
-//! up on the disk, as if its confirmation had been lost.
+//! Receiving, syncing and confirming are one step. That loses nothing as long as no confirmation
+//! leaves after the seal: what was received and not synced either vanishes, as if it had never
+//! come, or turns up on the disk, as if its confirmation had been lost.
 
 use super::{Fencing, Flaw, HEADS_MAX, HeadId, State};
 
@@ -15,8 +15,8 @@ pub struct Backup {
     confirmed: Replicas,
     /// The replicas that this process opened.
     unbroken: [bool; HEADS_MAX],
-    /// The Opens of heads below this one name an earlier life.
-    first_head_of_life: HeadId,
+    /// The Opens of heads below this one name an earlier incarnation.
+    first_head_of_incarnation: HeadId,
     pub has_restarted: bool,
     /// In memory only.
     pub sealed: bool,
@@ -60,8 +60,8 @@ pub enum BackupStep {
     Close(HeadId),
     AnswerWatched,
     Restart,
-    /// A replica from an earlier life is never written again, so what the disk did to it can be chosen
-    /// as late as this, when it is reported.
+    /// A replica from an earlier incarnation is never written again, so what the disk did to it can
+    /// be chosen as late as this, when it is reported.
     Seal(Replicas, Disk),
 }
 
@@ -97,7 +97,8 @@ impl Fencing {
         {
             offer(BackupStep::Restart);
         }
-        // One answer each is enough: a coordinator that asks again is one whose first Seal came late.
+        // One answer each is enough: a coordinator that asks again is one whose first Seal came
+        // late.
         if state.death.is_some() && backup.answer.is_none() {
             let believed = |head: usize| {
                 backup.confirmed[head].filter(|_| self.believes(state, head as HeadId))
@@ -138,9 +139,11 @@ impl Fencing {
                 backup.has_restarted = true;
                 backup.sealed = false;
                 backup.unbroken = [false; HEADS_MAX];
-                // Maps come in order, so a master that hears of a later life has heard of its own death.
-                let may_be_named = state.death.is_none() || self.has(Flaw::NameLifeFromAfterDeath);
-                backup.first_head_of_life = if may_be_named {
+                // Maps come in order, so a master that hears of a later incarnation has heard of
+                // its own death.
+                let may_be_named =
+                    state.death.is_none() || self.has(Flaw::NameIncarnationFromAfterDeath);
+                backup.first_head_of_incarnation = if may_be_named {
                     state.master.current + 1
                 } else {
                     self.heads.len() as HeadId
@@ -156,7 +159,7 @@ impl Fencing {
                 } = *backup;
                 let is_read_only =
                     |head: HeadId| backup.named_in[usize::from(head)] && !self.takes_writes(head);
-                let came_after_watched = now && state.floor.is_some_and(is_read_only);
+                let came_after_watched = now && state.min_open_segment.is_some_and(is_read_only);
                 backup.answer = Some(Answer {
                     replicas,
                     unbroken,
@@ -170,15 +173,15 @@ impl Fencing {
         }
     }
 
-    /// Once a backup has answered, all that a restart does is lift the seal. That is worth exploring only
-    /// if it would then accept something, or a head still to come may name it.
+    /// Once a backup has answered, all that a restart does is lift the seal. That is worth
+    /// exploring only if it would then accept something, or a head still to come may name it.
     fn restart_matters(&self, state: &State, backup: &Backup) -> bool {
         let mut restarted = *backup;
         self.backup_takes(&mut restarted, state, BackupStep::Restart);
         let may_be_named = backup
             .named_in
             .iter()
-            .skip(restarted.first_head_of_life.into())
+            .skip(restarted.first_head_of_incarnation.into())
             .any(|&named| named);
         let mut matters = backup.answer.is_none() || may_be_named;
         self.request_steps(state, &restarted, &mut |_| matters = true);
@@ -205,8 +208,9 @@ impl Fencing {
     ) {
         let unbroken = backup.unbroken[usize::from(head)];
         let unsealed_or = |flaw| !backup.sealed || self.has(flaw);
-        let names_this_life = head >= backup.first_head_of_life || self.has(Flaw::OpenInAnyLife);
-        if !backup.sealed && !unbroken && names_this_life {
+        let names_this_incarnation =
+            head >= backup.first_head_of_incarnation || self.has(Flaw::OpenInAnyIncarnation);
+        if !backup.sealed && !unbroken && names_this_incarnation {
             offer(BackupStep::Open(head));
         }
         // Rule 6: only replicas that this process opened, so that a restart cannot undo a seal.
@@ -230,8 +234,8 @@ impl Fencing {
         }
     }
 
-    /// Offers every answer that the disk could give about the heads from `head` on. Each replica goes
-    /// back in time by itself, which covers old snapshots, torn files and lost ones alike.
+    /// Offers every answer that the disk could give about the heads from `head` on. Each replica
+    /// goes back in time by itself, which covers old snapshots, torn files and lost ones alike.
     fn seal_steps(
         &self,
         backup: &Backup,
@@ -255,8 +259,9 @@ impl Fencing {
             self.seal_steps(backup, head + 1, found, Disk::Old, offer);
         }
         found[head] = None;
-        // Rule 5: the floor passes a head before any of its replicas is freed, so only a fault removes one.
-        let freed = replica.closed && self.has(Flaw::FreeAboveFloor);
+        // Rule 5: the min open segment passes a head before any of its replicas is freed, so only a
+        // fault removes one.
+        let freed = replica.closed && self.has(Flaw::FreeAboveMinOpenSegment);
         self.seal_steps(
             backup,
             head + 1,

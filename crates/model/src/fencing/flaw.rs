@@ -5,14 +5,15 @@ pub enum Flaw {
     // The master's.
     /// A write gets its OK once two backups hold it.
     OkAfterTwo,
-    /// Late confirmations still earn an OK after the next head's digest has fixed this one's length.
+    /// Late confirmations still earn an OK after the next head's digest has fixed this one's
+    /// length.
     OkFromEndedHead,
     /// Records go to a head before all three backups have opened it.
     DataBeforeOpen,
     /// The old head is closed before all three backups have opened the new one.
     CloseBeforeOpen,
-    /// The floor is raised to a head before all three backups have opened it.
-    FloorBeforeOpen,
+    /// The min open segment is raised to a head before all three backups have opened it.
+    MinOpenSegmentBeforeOpen,
     /// A new head counts as soon as it is open.
     CountAtOnce,
     /// A new head counts once two backups have closed the old one.
@@ -23,10 +24,10 @@ pub enum Flaw {
     CountAfterUncountedHead,
     /// Closing the previous head is enough, although it had only two backups.
     CountAfterClosingReadOnlyHead,
-    /// A head names a life of a backup that began after the master was declared dead.
-    NameLifeFromAfterDeath,
+    /// A head names an incarnation of a backup that began after the master was declared dead.
+    NameIncarnationFromAfterDeath,
     /// The first head counts as soon as it is open.
-    FirstHeadNeedsNoFloor,
+    FirstHeadNeedsNoMinOpenSegment,
     /// Two backups' answers make a lease.
     LeaseFromTwo,
     /// The lease runs from when the answers came.
@@ -35,8 +36,9 @@ pub enum Flaw {
     LeaseBeforeCounting,
     /// The old head is renewed while the new one opens.
     RenewEndedHead,
-    /// A closed replica is freed, say as a surplus after a repair, before the floor has passed it.
-    FreeAboveFloor,
+    /// A closed replica is freed, say as a surplus after a repair, before the min open segment has
+    /// passed it.
+    FreeAboveMinOpenSegment,
 
     // A backup's.
     /// A sync that was under way at the seal is confirmed, though the answer left it out.
@@ -47,18 +49,18 @@ pub enum Flaw {
     RenewAfterSeal,
     /// A replica found on the disk takes requests again.
     ResumeAfterRestart,
-    /// An Open is accepted by a later life than the one it was meant for.
-    OpenInAnyLife,
+    /// An Open is accepted by a later incarnation than the one it was meant for.
+    OpenInAnyIncarnation,
     /// Only appends and renewals count as grants.
     OpenIsNoGrant,
     /// A restarted backup reports that it has granted nothing.
     StartIsNoGrant,
 
     // The coordinator's.
-    /// The floor is raised for a log that is being recovered.
-    FloorMovesAfterDeath,
-    /// A head below the floor is believed.
-    IgnoreFloor,
+    /// The min open segment is raised for a log that is being recovered.
+    MinOpenSegmentMovesAfterDeath,
+    /// A head below the min open segment is believed.
+    IgnoreMinOpenSegment,
     /// An open replica found on a disk is trusted like an unbroken one.
     RestartedProvesAlone,
     /// Two restarted replicas prove the end without the third backup's answer.

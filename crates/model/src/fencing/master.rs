@@ -25,7 +25,8 @@ struct Head {
 enum Phase {
     #[default]
     Opening,
-    /// All three backups confirmed the Open. Data, closes and the floor are on their way.
+    /// All three backups confirmed the Open. Data, closes and the min open segment are on their
+    /// way.
     Open,
     /// Good for an OK and for a lease.
     Counting,
@@ -120,7 +121,8 @@ impl Fencing {
         })
     }
 
-    /// The writes that the digest does not cover go to this head, even if an earlier one has some too.
+    /// The writes that the digest does not cover go to this head, even if an earlier one has some
+    /// too.
     pub(super) fn sent_record(&self, state: &State, head: HeadId, length: u8) -> bool {
         self.takes_writes(head)
             && (state.master.phase(head) != Phase::Opening || self.has(Flaw::DataBeforeOpen))
@@ -134,17 +136,17 @@ impl Fencing {
     }
 
     /// The real master asks only when it must. Here it always may.
-    pub(super) fn sent_raise_floor(&self, state: &State, head: HeadId) -> bool {
-        state.master.phase(head) != Phase::Opening || self.has(Flaw::FloorBeforeOpen)
+    pub(super) fn sent_raise_min_open_segment(&self, state: &State, head: HeadId) -> bool {
+        state.master.phase(head) != Phase::Opening || self.has(Flaw::MinOpenSegmentBeforeOpen)
     }
 
     /// Rule 2: no earlier head may be provable any more.
     fn may_count(&self, state: &State, head: HeadId) -> bool {
-        if state.floor >= Some(head) {
+        if state.min_open_segment >= Some(head) {
             return true;
         }
         let Some(previous) = head.checked_sub(1) else {
-            return self.has(Flaw::FirstHeadNeedsNoFloor);
+            return self.has(Flaw::FirstHeadNeedsNoMinOpenSegment);
         };
         // Two closes are too few: both could be undone by old disks.
         if !self.takes_writes(previous) && !self.has(Flaw::CountAfterClosingReadOnlyHead) {

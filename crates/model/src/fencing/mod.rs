@@ -1,14 +1,15 @@
 //! One log: its master, the backups of its heads, and a coordinator that may declare it dead at any
 //! moment, whether it is or not.
 //!
-//! **Messages** are not queued. What was ever sent can be told from the state, and may arrive at any
-//! later step, any number of times, or never. A crash is a process that takes no more steps.
+//! **Messages** are not queued. What was ever sent can be told from the state, and may arrive at
+//! any later step, any number of times, or never. A crash is a process that takes no more steps.
 //!
 //! **Writes** are numbered from 1 in the log's order, so a prefix of the log is a number.
 //!
-//! **Time** is only an order. A lease ends L after a request was sent, and a new owner starts L after a
-//! grant, so they overlap exactly if the request was sent after the grant. A run therefore picks any one
-//! request to *watch*, and each backup notes whether its last grant came after that was sent.
+//! **Time** is only an order. A lease ends L after a request was sent, and a new owner starts L
+//! after a grant, so they overlap exactly if the request was sent after the grant. A run therefore
+//! picks any one request to *watch*, and each backup notes whether its last grant came after that
+//! was sent.
 
 mod backup;
 mod flaw;
@@ -34,7 +35,8 @@ type HeadId = u8;
 /// The bounds of one search.
 #[derive(Clone, Copy, Debug)]
 pub struct Fencing {
-    /// The backups of each head that the master may open. One with only two takes no writes (rule 9).
+    /// The backups of each head that the master may open. One with only two takes no writes (rule
+    /// 9).
     pub heads: &'static [&'static [usize]],
     pub writes: u8,
     pub watch_lease: bool,
@@ -48,20 +50,20 @@ pub struct State {
     master: Master,
     backups: [Backup; BACKUPS_MAX],
     /// In the store.
-    floor: Option<HeadId>,
+    min_open_segment: Option<HeadId>,
     death: Option<Death>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
 struct Death {
-    floor: Option<HeadId>,
+    min_open_segment: Option<HeadId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Step {
     Master(MasterStep),
     Backup(usize, BackupStep),
-    RecordFloor(HeadId),
+    RecordMinOpenSegment(HeadId),
     DeclareDead,
 }
 
@@ -91,11 +93,18 @@ impl Model for Fencing {
                 steps.push(Step::Backup(index, step))
             });
         }
-        // Rule 2: a dead log's floor never moves.
-        if state.death.is_none() || self.has(Flaw::FloorMovesAfterDeath) {
-            let asked =
-                |&head: &HeadId| Some(head) > state.floor && self.sent_raise_floor(state, head);
-            steps.extend(state.master.head_ids().filter(asked).map(Step::RecordFloor));
+        // Rule 2: a dead log's min open segment never moves.
+        if state.death.is_none() || self.has(Flaw::MinOpenSegmentMovesAfterDeath) {
+            let asked = |&head: &HeadId| {
+                Some(head) > state.min_open_segment && self.sent_raise_min_open_segment(state, head)
+            };
+            steps.extend(
+                state
+                    .master
+                    .head_ids()
+                    .filter(asked)
+                    .map(Step::RecordMinOpenSegment),
+            );
         }
         if state.death.is_none() {
             steps.push(Step::DeclareDead);
@@ -107,8 +116,12 @@ impl Model for Fencing {
         match step {
             Step::Master(step) => self.master_takes(&mut state, step),
             Step::Backup(index, step) => self.backup_takes(&mut state.backups[index], before, step),
-            Step::RecordFloor(head) => state.floor = Some(head),
-            Step::DeclareDead => state.death = Some(Death { floor: state.floor }),
+            Step::RecordMinOpenSegment(head) => state.min_open_segment = Some(head),
+            Step::DeclareDead => {
+                state.death = Some(Death {
+                    min_open_segment: state.min_open_segment,
+                })
+            }
         }
         (state != *before).then_some(state)
     }
@@ -158,15 +171,16 @@ impl State {
             .filter(move |backup| backup.named_in[usize::from(head)])
     }
 
-    /// The known limit: two old disks, and no sound one to contradict them, look like a shorter log.
+    /// The known limit: two old disks, and no sound one to contradict them, look like a shorter
+    /// log.
     fn is_past_saving(&self, head: HeadId) -> bool {
         let disks = self.backups_of(head).map(Backup::disk);
         disks.clone().filter(|&disk| disk != Disk::Intact).count() == 3
             && disks.filter(|&disk| disk == Disk::Old).count() >= 2
     }
 
-    /// Either all backups but one ran without a break and have answered, or all have answered, after
-    /// any restarts, and at most one had a bad disk.
+    /// Either all backups but one ran without a break and have answered, or all have answered,
+    /// after any restarts, and at most one had a bad disk.
     fn owes_proof(&self) -> bool {
         let count = |which: fn(&Backup) -> bool| {
             self.backups
@@ -182,12 +196,13 @@ impl State {
     }
 }
 
-/// States that differ only in the numbering of the backups hash alike, so only one of them is explored.
+/// States that differ only in the numbering of the backups hash alike, so only one of them is
+/// explored.
 impl Hash for State {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
         let mut backups = self.backups;
         backups.sort_unstable();
-        (self.master, self.floor, self.death).hash(hasher);
+        (self.master, self.min_open_segment, self.death).hash(hasher);
         backups
             .iter()
             .filter(|backup| backup.takes_part())

@@ -13,8 +13,8 @@ pub struct End {
 impl Fencing {
     /// A coordinator may choose any of these.
     pub(super) fn provable_ends(&self, state: &State) -> impl Iterator<Item = End> {
-        // No head of a log without a floor has ever counted.
-        let empty = state.death.filter(|death| death.floor.is_none());
+        // No head of a log without a min open segment has ever counted.
+        let empty = state.death.filter(|death| death.min_open_segment.is_none());
         let empty = empty.map(|_| End {
             writes: 0,
             outwaits_watched: false,
@@ -34,14 +34,17 @@ impl Fencing {
             .chain(self.recorded_proof(state))
     }
 
-    /// Replicas below the floor are struck from each answer as it comes in.
+    /// Replicas below the min open segment are struck from each answer as it comes in.
     pub(super) fn believes(&self, state: &State, head: HeadId) -> bool {
-        let floor = state.death.and_then(|death| death.floor);
-        floor.is_some_and(|floor| head >= floor || self.has(Flaw::IgnoreFloor))
+        let min_open_segment = state.death.and_then(|death| death.min_open_segment);
+        min_open_segment.is_some_and(|min_open_segment| {
+            head >= min_open_segment || self.has(Flaw::IgnoreMinOpenSegment)
+        })
     }
 
-    /// A sealed backup that has run since it opened the head holds all that it confirmed, and will never
-    /// confirm more, nor a close. So any one will do: take the shortest, and the earliest last grant.
+    /// A sealed backup that has run since it opened the head holds all that it confirmed, and will
+    /// never confirm more, nor a close. So any one will do: take the shortest, and the earliest
+    /// last grant.
     fn unbroken_proof(state: &State, head: HeadId) -> Option<End> {
         let witnesses = answers(state, head)
             .filter(|answer| answer.unbroken[usize::from(head)])
@@ -55,12 +58,13 @@ impl Fencing {
         })
     }
 
-    /// With a floor at a head that takes no writes, the store also records how far the log was saved.
-    /// One seal stops that head's lease, whatever is on the disk, and then a whole lease is waited out.
+    /// With a min open segment at a head that takes no writes, the store also records how far the
+    /// log was saved. One seal stops that head's lease, whatever is on the disk, and then a whole
+    /// lease is waited out.
     fn recorded_proof(&self, state: &State) -> Option<End> {
         let head = state
             .death?
-            .floor
+            .min_open_segment
             .filter(|&head| !self.takes_writes(head))?;
         let outwaits_watched = answers(state, head)
             .map(|answer| answer.came_after_watched)
@@ -75,7 +79,8 @@ impl Fencing {
     fn restarted_proof(&self, state: &State, head: HeadId) -> Option<End> {
         let (answers_min, open_min) = match self.flaw {
             Some(Flaw::ReadOnlyHeadNeedsBoth) if !self.takes_writes(head) => (2, 2),
-            // It is empty, and only the floor lets a later head count, so no disk can be too old.
+            // It is empty, and only the min open segment lets a later head count, so no disk can be
+            // too old.
             _ if !self.takes_writes(head) => (1, 1),
             Some(Flaw::RestartedProvesAlone) => (1, 1),
             Some(Flaw::TwoAnswersSuffice) => (2, 2),

@@ -1,16 +1,17 @@
-//! Connections to other nodes, coordinators and operators' tools: made on demand, one for each lane.
+//! Connections to other nodes, coordinators and operators' tools: made on demand, one for each
+//! lane.
 //!
-//! Messages may be lost, so nothing is ever sent again here. A connection in doubt is dropped with its
-//! queue, and the next message makes a new one. That is also why traffic resumes soon after a partition:
-//! TCP's own retries would by then be seconds apart.
+//! Messages may be lost, so nothing is ever sent again here. A connection in doubt is dropped with
+//! its queue, and the next message makes a new one. That is also why traffic resumes soon after a
+//! partition: TCP's own retries would by then be seconds apart.
 
 mod connection;
 mod queue;
 pub(crate) mod wire;
 
-use crate::courier::Courier;
 use crate::driver::Source;
 use crate::listener::Listener;
+use crate::send_thread::SendThread;
 use crate::stream::{HANDSHAKE_STEP_BYTES, Stream};
 use crate::tls::{self, PeerTls};
 use connection::{Connection, End};
@@ -29,11 +30,14 @@ use std::time::Duration;
 use wire::{Item, WireError};
 
 // These three are multiples of the failure timeout.
-/// With the default timing, about a minute. A connection is closed by the first sweep that finds it this idle.
+/// With the default timing, about a minute. A connection is closed by the first sweep that finds it
+/// this idle.
 const IDLE_TIMEOUTS: u32 = 150;
-/// With the default timing, nine seconds. It is also the time allowed for a hello, or to answer a goodbye.
+/// With the default timing, nine seconds. It is also the time allowed for a hello, or to answer a
+/// goodbye.
 const SWEEP_TIMEOUTS: u32 = 25;
-/// A caller has nothing in flight while it waits for the other half of a handshake, so TCP would never give up.
+/// A caller has nothing in flight while it waits for the other half of a handshake, so TCP would
+/// never give up.
 const HANDSHAKE_TIMEOUTS: u32 = 3;
 
 /// The least time between two lines in the log about refused peers, which call again and again.
@@ -42,7 +46,7 @@ const COMPLAINT_INTERVAL: Duration = Duration::from_secs(5);
 pub struct Peers {
     pub listener: Listener,
     pub tls: Option<PeerTls>,
-    courier: Rc<Courier>,
+    send_thread: Rc<SendThread>,
     own_ip: IpAddr,
     addr: Addr,
     timing: Timing,
@@ -71,7 +75,7 @@ struct Dial {
 impl Peers {
     pub fn new(
         listener: Listener,
-        courier: Rc<Courier>,
+        send_thread: Rc<SendThread>,
         own_ip: IpAddr,
         addr: Addr,
         timing: Timing,
@@ -79,7 +83,7 @@ impl Peers {
         Peers {
             listener,
             tls: None,
-            courier,
+            send_thread,
             own_ip,
             addr,
             timing,
@@ -144,10 +148,12 @@ impl Peers {
         }
     }
 
-    /// Reads once from each of the lane's connections that has something, as far as one turn allows.
+    /// Reads once from each of the lane's connections that has something, as far as one turn
+    /// allows.
     ///
-    /// A bulk message is read to its end, if that has arrived, before another connection gets its turn. Otherwise
-    /// hundreds of pieces would be half read at once, and each would have left the cache when it is replayed.
+    /// A bulk message is read to its end, if that has arrived, before another connection gets its
+    /// turn. Otherwise hundreds of chunks would be half read at once, and each would have left the
+    /// cache when it is replayed.
     pub fn receive(&mut self, lane: Lane, now: Time, scratch: &mut [u8], inputs: &mut Vec<Input>) {
         let (mut bytes, mut unvisited) = (0, self.to_read[lane as usize].len());
         while unvisited > 0 && bytes < bytes_per_turn_max(lane) {
@@ -323,17 +329,18 @@ impl Peers {
         now: Time,
     ) -> io::Result<usize> {
         let token = Source::Peer(self.connections.vacant_key()).into();
-        let socket = self.courier.register(socket, token)?;
+        let socket = self.send_thread.register(socket, token)?;
         Ok(self
             .connections
             .insert(Connection::new(Stream::new(socket, session), now)))
     }
 
-    /// Makes this the connection for sending to the peer. Our hello goes out with the first message.
+    /// Makes this the connection for sending to the peer. Our hello goes out with the first
+    /// message.
     fn introduce(&mut self, key: usize, peer: Addr, lane: Lane) -> io::Result<()> {
         let connection = &mut self.connections[key];
-        let patience = unacknowledged_max(lane, self.timing);
-        SockRef::from(&*connection.stream.socket).set_tcp_user_timeout(Some(patience))?;
+        let timeout = unacknowledged_max(lane, self.timing);
+        SockRef::from(&*connection.stream.socket).set_tcp_user_timeout(Some(timeout))?;
         (connection.peer, connection.lane) = (Some(peer), lane);
         wire::write_hello(lane, self.addr, &mut connection.queue.tail);
         self.routes.insert((peer, lane), key);
@@ -362,7 +369,8 @@ impl Peers {
         }
     }
 
-    /// Removes a connection that has ended, and tells the machine or the operator if that is news to them.
+    /// Removes a connection that has ended, and tells the machine or the operator if that is news
+    /// to them.
     fn close(&mut self, key: usize, end: End, inputs: &mut Vec<Input>) {
         let was_route = self.forget_route(key);
         let mut connection = self.connections.remove(key);
@@ -412,7 +420,8 @@ fn report(peer: Addr, lane: Lane, end: &End, inputs: &mut Vec<Input>) {
     }
 }
 
-/// In each direction. Bulk is less than a master replays in a turn, or pieces would pile up in fresh memory.
+/// In each direction. Bulk is less than a master replays in a turn, or chunks would pile up in
+/// fresh memory.
 fn bytes_per_turn_max(lane: Lane) -> usize {
     match lane {
         Lane::Urgent => 8 << 20,
@@ -427,8 +436,8 @@ fn queue_bytes_max(lane: Lane) -> usize {
     }
 }
 
-/// The kernel counts from its first retransmission, which itself comes after up to 400 ms. It also counts
-/// the time for which a busy peer has no room, and losing bulk data costs more.
+/// The kernel counts from its first retransmission, which itself comes after up to 400 ms. It also
+/// counts the time for which a busy peer has no room, and losing bulk data costs more.
 fn unacknowledged_max(lane: Lane, timing: Timing) -> Duration {
     match lane {
         Lane::Urgent => timing.failure_timeout / 2,

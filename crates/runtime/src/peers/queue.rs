@@ -1,4 +1,5 @@
-//! What a connection has yet to send. Small messages are packed together, and large payloads are not copied.
+//! What a connection has yet to send. Small messages are packed together, and large payloads are
+//! not copied.
 
 use super::wire;
 use crate::stream::Stream;

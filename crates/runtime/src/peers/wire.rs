@@ -4,8 +4,9 @@
 //! hello:  "SCBK" | version: u16 | lane: u8 | the sender's IP, as IPv6: 16 bytes | its port: u16
 //! frame:  message length: u32 | payload length: u32 | cluster: u64 | message | payload
 //! ```
-//! Numbers are little-endian. The payload is the message's bulky field, taken out so that neither side
-//! has to copy it. A frame without a message is a goodbye: the connection is closed for being idle.
+//! Numbers are little-endian. The payload is the message's bulky field, taken out so that neither
+//! side has to copy it. A frame without a message is a goodbye: the connection is closed for being
+//! idle.
 
 use bytes::{Buf, BufMut, Bytes};
 use scatterback_protocol::message::{self, Lane, MESSAGE_BYTES_MAX, Malformed, WIRE_VERSION};
@@ -111,8 +112,9 @@ impl Decoder {
         }
     }
 
-    /// While at least `bytes_min` of a frame are missing, they can be read straight into the spare capacity
-    /// of this buffer, which ends no later than the frame. Call [`feed`](Self::feed) with nothing after that.
+    /// While at least `bytes_min` of a frame are missing, they can be read straight into the spare
+    /// capacity of this buffer, which ends no later than the frame. Call [`feed`](Self::feed) with
+    /// nothing after that.
     pub fn large_frame(&mut self, bytes_min: usize) -> Option<&mut Vec<u8>> {
         let (arrived, length) = (self.partial.len(), self.length(&self.partial).ok()?);
         if length - arrived < bytes_min {
@@ -191,8 +193,8 @@ impl Decoder {
 fn payload_of(message: &mut Message) -> Option<&mut Bytes> {
     match message {
         Message::Node(ToNode::Map { changes, .. }) => Some(changes),
-        Message::Master(ToMaster::Piece { entries, .. }) => Some(entries),
-        Message::Master(ToMaster::Lent(lent)) => Some(&mut lent.entries),
+        Message::Master(ToMaster::Chunk { entries, .. }) => Some(entries),
+        Message::Master(ToMaster::MigrationChunk(migrated)) => Some(&mut migrated.entries),
         Message::Backup(ToBackup::Append(append)) => Some(&mut append.records),
         Message::Backup(ToBackup::Fetched { bytes, .. }) => bytes.as_mut(),
         _ => None,
@@ -202,19 +204,19 @@ fn payload_of(message: &mut Message) -> Option<&mut Bytes> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use scatterback_protocol::{LogId, SegmentId, TenureId};
+    use scatterback_protocol::{AssignmentId, LogId, SegmentId};
 
     const ADDR: Addr = Addr::new(
         std::net::IpAddr::V4(std::net::Ipv4Addr::new(10, 0, 0, 7)),
         9000,
     );
 
-    fn piece(length: usize) -> Message {
+    fn chunk(length: usize) -> Message {
         let entries = (0..length).map(|index| index as u8).collect();
-        ToMaster::Piece {
+        ToMaster::Chunk {
             source: LogId(1),
             segment: SegmentId(2),
-            tenure: TenureId(3),
+            assignment: AssignmentId(3),
             entries,
         }
         .into()
@@ -244,7 +246,7 @@ mod tests {
     #[test]
     fn the_format_stays_as_it_is() {
         let hello = b"SCBK\x03\0\x01\0\0\0\0\0\0\0\0\0\0\xff\xff\x0a\0\0\x07\x28\x23";
-        let bytes = stream(&[piece(2)]);
+        let bytes = stream(&[chunk(2)]);
         assert_eq!(&bytes[..HELLO_BYTES], hello);
         assert_eq!(
             &bytes[HELLO_BYTES..][..HEADER_BYTES],
@@ -255,10 +257,10 @@ mod tests {
     #[test]
     fn a_stream_may_be_cut_anywhere() {
         let messages = [
-            piece(0),
+            chunk(0),
             ToBackup::Seal { log: LogId(4) }.into(),
-            piece(70_000),
-            piece(1),
+            chunk(70_000),
+            chunk(1),
         ];
         let mut expected = vec![Item::Hello {
             lane: Lane::Bulk,
@@ -294,7 +296,7 @@ mod tests {
 
     #[test]
     fn fuzz_damaged_streams() {
-        let good = stream(&[piece(40), ToBackup::Seal { log: LogId(4) }.into(), piece(0)]);
+        let good = stream(&[chunk(40), ToBackup::Seal { log: LogId(4) }.into(), chunk(0)]);
         bolero::check!()
             .with_type::<(Vec<(u8, u8)>, Vec<u8>, u8)>()
             .for_each(|(changes, suffix, step)| {
@@ -309,7 +311,8 @@ mod tests {
             });
     }
 
-    /// Random bytes would rarely get past the first two tags, and small numbers make lists that end in time.
+    /// Random bytes would rarely get past the first two tags, and small numbers make lists that end
+    /// in time.
     #[test]
     fn fuzz_messages() {
         bolero::check!()

@@ -1,8 +1,8 @@
 //! A store that runs in a child process, so that its locks are never held by a coordinator.
 //!
-//! A paused coordinator must not keep a standby from taking over. The child takes a lock only once it has
-//! a whole request, and answers only after giving it up, so nothing that befalls its parent can make it
-//! wait with the lock held. It ends when its parent does.
+//! A paused coordinator must not keep a standby from taking over. The child takes a lock only once
+//! it has a whole request, and answers only after giving it up, so nothing that befalls its parent
+//! can make it wait with the lock held. It ends when its parent does.
 
 use super::Store;
 use scatterback_protocol::message::{decode, encode};
@@ -16,7 +16,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 /// A child that is silent for this long is replaced, which also frees its locks.
-const PATIENCE: Duration = Duration::from_secs(10);
+const TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct ChildStore {
     command: Command,
@@ -61,8 +61,8 @@ impl ChildStore {
 
     fn spawn(&mut self) -> io::Result<Running> {
         let (socket, theirs) = UnixStream::pair()?;
-        socket.set_read_timeout(Some(PATIENCE))?;
-        socket.set_write_timeout(Some(PATIENCE))?;
+        socket.set_read_timeout(Some(TIMEOUT))?;
+        socket.set_write_timeout(Some(TIMEOUT))?;
         let theirs = OwnedFd::from(theirs);
         let child = self
             .command

@@ -1,9 +1,9 @@
 //! The store for real clusters.
 //!
-//! The counter is the version of one key, which etcd raises with each put. Each record is filed under the
-//! counter that it brought about, behind a random tag. An append that finds its own tag in its place knows
-//! that an earlier copy of it got through. So every request may be sent any number of times, and a slow
-//! member is never waited for: the next one is simply asked as well.
+//! The counter is the version of one key, which etcd raises with each put. Each record is filed
+//! under the counter that it brought about, behind a random tag. An append that finds its own tag
+//! in its place knows that an earlier copy of it got through. So every request may be sent any
+//! number of times, and a slow member is never waited for: the next one is simply asked as well.
 
 use super::Store;
 use super::gateway::{self, Gateway, to_base64};
@@ -22,7 +22,8 @@ use std::time::{Duration, Instant};
 
 const COUNTER_KEY: &str = "scatterback/counter";
 const TAG_BYTES: usize = 8;
-/// Copies of a larger record cost etcd enough to keep it from ever answering, if they come too fast.
+/// Copies of a larger record cost etcd enough to keep it from ever answering, if they come too
+/// fast.
 const SMALL_RECORD_BYTES_MAX: usize = 16 << 10;
 
 pub struct Etcd {
@@ -32,9 +33,10 @@ pub struct Etcd {
     gateway: Gateway,
     /// How long an attempt may be out before another joins it.
     interval: Duration,
-    /// The same for large records. It doubles each time that it passes, until one of them gets through.
+    /// The same for large records. It doubles each time that it passes, until one of them gets
+    /// through.
     large_interval: Duration,
-    patience: Duration,
+    timeout: Duration,
     coordinator: Addr,
     /// The highest counter in any answer, from the first load on.
     seen: Option<u64>,
@@ -49,8 +51,8 @@ struct Answer {
 }
 
 impl Etcd {
-    /// Takes the members' client addresses. Nothing else may use this etcd, because its history is discarded.
-    /// They know the `coordinator` that uses this by its peer address.
+    /// Takes the members' client addresses. Nothing else may use this etcd, because its history is
+    /// discarded. They know the `coordinator` that uses this by its peer address.
     pub fn new(
         members: Vec<Addr>,
         coordinator: Addr,
@@ -58,14 +60,14 @@ impl Etcd {
         tls: Option<&StoreTls>,
     ) -> Etcd {
         assert!(!members.is_empty());
-        let patience = (timing.failure_timeout * 5).max(Duration::from_secs(2));
+        let timeout = (timing.failure_timeout * 5).max(Duration::from_secs(2));
         Etcd {
             members,
             favourite: 0,
-            gateway: Gateway::new(patience, tls),
+            gateway: Gateway::new(timeout, tls),
             interval: timing.retry(),
             large_interval: timing.retry(),
-            patience,
+            timeout,
             coordinator,
             seen: None,
             waiting: BTreeSet::new(),
@@ -129,7 +131,8 @@ impl Etcd {
         Ok(StoreReply::Appended)
     }
 
-    /// etcd keeps deleted records until it is told not to. If this fails, the next snapshot makes up for it.
+    /// etcd keeps deleted records until it is told not to. If this fails, the next snapshot makes
+    /// up for it.
     fn compact(&self, revision: &Value) {
         let (gateway, member) = (self.gateway.clone(), self.members[self.favourite]);
         let body = json!({ "revision": revision });
@@ -155,12 +158,12 @@ impl Etcd {
         }
     }
 
-    /// Goes round the members until one answers. That includes asking the same one again, since a request
-    /// that it forwarded to a dead leader is lost without a word.
+    /// Goes round the members until one answers. That includes asking the same one again, since a
+    /// request that it forwarded to a dead leader is lost without a word.
     fn transact(&mut self, body: Value, is_large: bool) -> Result<Answer, String> {
         let (began, body, (sender, results)) = (Instant::now(), Arc::new(body), channel());
         let (mut attempts, mut problem) = (0, String::from("no member answers"));
-        'attempts: while began.elapsed() < self.patience {
+        'attempts: while began.elapsed() < self.timeout {
             let index = (self.favourite + attempts) % self.members.len();
             let (gateway, member, body, sender) = (
                 self.gateway.clone(),
@@ -207,7 +210,7 @@ impl Etcd {
                 }
             }
             if is_large {
-                self.large_interval = self.patience.min(self.large_interval * 2);
+                self.large_interval = self.timeout.min(self.large_interval * 2);
             }
         }
         self.favourite = (self.favourite + 1) % self.members.len();

@@ -1,4 +1,5 @@
-//! Calls to etcd's JSON gateway, in which bytes are base64, numbers are strings and defaults are left out.
+//! Calls to etcd's JSON gateway, in which bytes are base64, numbers are strings and defaults are
+//! left out.
 
 use crate::tls::StoreTls;
 use base64::Engine;

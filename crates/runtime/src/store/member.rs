@@ -1,12 +1,12 @@
 //! Starts an etcd member so that an old, damaged or empty disk cannot outvote a commit (rule 11).
 //!
-//! Raft trusts every member to remember what it confirmed, and a member cannot tell whether its own disk
-//! has gone back in time. So it never simply starts again:
+//! Raft trusts every member to remember what it confirmed, and a member cannot tell whether its own
+//! disk has gone back in time. So it never simply starts again:
 //!
 //! - If the others have a quorum, they remove it, and it joins as a new member with nothing.
-//! - If not, it waits until every member is running or waiting, and they compare logs. Just enough start to
-//!   make a quorum, the most advanced first. That quorum includes the best log there is, so Raft elects it.
-//!   The rest then join as new members, in the order of their names.
+//! - If not, it waits until every member is running or waiting, and they compare logs. Just enough
+//!   start to make a quorum, the most advanced first. That quorum includes the best log there is,
+//!   so Raft elects it. The rest then join as new members, in the order of their names.
 //! - If two have no log and the third is running, one starts empty and elects it, but only once the
 //!   coordinators have [shown](super::testimony) that it missed nothing.
 
@@ -28,7 +28,7 @@ use std::time::{Duration, Instant};
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 const ROUND_PAUSE: Duration = Duration::from_millis(50);
 /// How long a new member waits for the others to hear of it.
-const LISTING_PATIENCE: Duration = Duration::from_secs(5);
+const LISTING_TIMEOUT: Duration = Duration::from_secs(5);
 const WAITING_PATH: &str = "/scatterback/waiting";
 /// What a coordinator is told before etcd runs.
 pub(super) const STILL_WAITING: &str = "it is waiting for the other members";
@@ -158,7 +158,8 @@ impl Launcher {
         }
     }
 
-    /// Starts empty under the identity that the survivor knows, whose log then wins. Or says why not yet.
+    /// Starts empty under the identity that the survivor knows, whose log then wins. Or says why
+    /// not yet.
     fn elect(
         &self,
         gateway: &Gateway,
@@ -237,8 +238,8 @@ impl Launcher {
         }))
     }
 
-    /// The members, if this one is now among them. A new etcd asks any other for that list, and exits if
-    /// that one has yet to hear of the addition.
+    /// The members, if this one is now among them. A new etcd asks any other for that list, and
+    /// exits if that one has yet to hear of the addition.
     fn await_listing(&self, gateway: &Gateway) -> Option<Value> {
         let has_us_as_new = |members: &Value| {
             self.find(members, &self.myself)
@@ -251,7 +252,7 @@ impl Launcher {
                 .iter()
                 .filter_map(|other| gateway.get(other.peer_addr, "/members").ok());
             let (mut knowing, behind): (Vec<_>, Vec<_>) = lists.partition(has_us_as_new);
-            if behind.is_empty() || began.elapsed() > LISTING_PATIENCE {
+            if behind.is_empty() || began.elapsed() > LISTING_TIMEOUT {
                 return knowing.pop();
             }
             std::thread::sleep(ROUND_PAUSE);
@@ -292,7 +293,8 @@ impl Launcher {
             format!("--election-timeout={election_ms}"),
             format!("--heartbeat-interval={}", election_ms / 10),
         ]);
-        // The strict check would refuse a new member for five seconds after any other has connected.
+        // The strict check would refuse a new member for five seconds after any other has
+        // connected.
         command.args([
             "--strict-reconfig-check=false",
             "--pre-vote",
@@ -396,7 +398,8 @@ fn answer(
     }
 }
 
-/// Tells another waiting member about our log, takes testimony, and otherwise sends coordinators away.
+/// Tells another waiting member about our log, takes testimony, and otherwise sends coordinators
+/// away.
 fn tell(mut caller: impl Read + Write, end: LogEnd, testimonies: &Testimonies) -> io::Result<()> {
     let lines = BufReader::new((&mut caller).take(8192))
         .lines()
@@ -426,8 +429,8 @@ fn tell(mut caller: impl Read + Write, end: LogEnd, testimonies: &Testimonies) -
 mod tests {
     use super::*;
 
-    /// For every mix of logs, with any one member still running or none: the members that start, in any
-    /// order, make a quorum that includes the best log, and no more than that.
+    /// For every mix of logs, with any one member still running or none: the members that start, in
+    /// any order, make a quorum that includes the best log, and no more than that.
     #[test]
     fn a_quorum_starts_and_includes_the_best_log() {
         let names = ["a", "b", "c"];

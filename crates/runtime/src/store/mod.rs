@@ -14,7 +14,8 @@ pub use sqlite::Sqlite;
 
 use scatterback_protocol::store::{StoreReply, StoreRequest};
 
-/// A store may block: it has a thread of its own. It connects when first asked, and again after a failure.
+/// A store may block: it has a thread of its own. It connects when first asked, and again after a
+/// failure.
 pub trait Store: Send {
     fn answer(&mut self, request: StoreRequest) -> StoreReply;
 }

@@ -9,7 +9,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-const LOCK_PATIENCE: Duration = Duration::from_secs(1);
+const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Whoever is paused in the middle of a write locks all others out, so coordinators use this only
 /// through a [`ChildStore`](super::ChildStore).
@@ -62,7 +62,7 @@ fn open(path: &Path) -> Result<Connection, Box<dyn Error>> {
             .open(path)?;
     }
     let connection = Connection::open(path)?;
-    connection.busy_timeout(LOCK_PATIENCE)?;
+    connection.busy_timeout(LOCK_TIMEOUT)?;
     connection.execute_batch(
         "PRAGMA journal_mode = WAL;
          PRAGMA synchronous = FULL;

@@ -1,9 +1,10 @@
 //! Proof that the last member with a log has every commit that was acted on.
 //!
-//! It cannot know that itself: the other two may have committed without it just before they lost their
-//! disks. But only coordinators use the store, so if none of them has seen a higher counter than that
-//! member holds, nothing that matters is missing. A coordinator testifies to a member while that one waits.
-//! Any later commit needs both of the others, so the testimony stays good for as long as it waits.
+//! It cannot know that itself: the other two may have committed without it just before they lost
+//! their disks. But only coordinators use the store, so if none of them has seen a higher counter
+//! than that member holds, nothing that matters is missing. A coordinator testifies to a member
+//! while that one waits. Any later commit needs both of the others, so the testimony stays good for
+//! as long as it waits.
 
 use scatterback_protocol::Addr;
 use std::collections::BTreeMap;
@@ -14,7 +15,8 @@ const PATH: &str = "/scatterback/seen/";
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Testimony {
     pub coordinator: Addr,
-    /// The highest that it has been told of. It has read the store, so this covers its earlier processes.
+    /// The highest that it has been told of. It has read the store, so this covers its earlier
+    /// processes.
     pub counter: u64,
 }
 

@@ -1,8 +1,9 @@
-//! Reads how far a stopped etcd member's log goes. Only a running member could be asked, and it would vote.
+//! Reads how far a stopped etcd member's log goes. Only a running member could be asked, and it
+//! would vote.
 //!
-//! A log file is a run of frames, and then zeros. A frame is a little-endian word (the record's length, and
-//! in the top byte its padding) and a record in protobuf: 1 its kind, 2 a checksum, 3 its data. The
-//! checksum is CRC-32C, running over the data of all records so far.
+//! A log file is a run of frames, and then zeros. A frame is a little-endian word (the record's
+//! length, and in the top byte its padding) and a record in protobuf: 1 its kind, 2 a checksum, 3
+//! its data. The checksum is CRC-32C, running over the data of all records so far.
 
 use scatterback_protocol::checksum::extend;
 use serde::{Deserialize, Serialize};
@@ -87,8 +88,9 @@ impl Wal {
 
     /// Records that every entry is committed, as the member would on being elected.
     ///
-    /// etcd is slow to record commits, and `--force-new-cluster` drops the entries that lack the record. It
-    /// may have applied them already, and would then differ for good from members that copy its log.
+    /// etcd is slow to record commits, and `--force-new-cluster` drops the entries that lack the
+    /// record. It may have applied them already, and would then differ for good from members that
+    /// copy its log.
     pub fn commit_all(&self) -> io::Result<()> {
         assert!(self.end.intact);
         let state = numbered(&[

@@ -1,4 +1,5 @@
-//! `scatterback bench`: measurements and fault tests on real processes. All of them check every answer.
+//! `scatterback bench`: measurements and fault tests on real processes. All of them check every
+//! answer.
 
 mod chaos;
 mod churn;

@@ -19,7 +19,7 @@ use std::time::{Duration, Instant};
 use tokio::net::TcpSocket;
 
 /// How long a start may go without any progress.
-const START_PATIENCE: Duration = Duration::from_secs(60);
+const START_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Dropping it kills its processes.
@@ -31,7 +31,8 @@ pub struct Cluster {
     admin: Admin,
 }
 
-/// How far a cluster is from being ready. Processes that were killed through [`Cluster::kill`] do not count.
+/// How far a cluster is from being ready. Processes that were killed through [`Cluster::kill`] do
+/// not count.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Progress {
     pub nodes: usize,
@@ -125,7 +126,8 @@ impl Cluster {
         })
     }
 
-    /// Starts more nodes, waits until they have joined, and returns them. They belong to the cluster for good.
+    /// Starts more nodes, waits until they have joined, and returns them. They belong to the
+    /// cluster for good.
     pub fn add_nodes(&mut self, program: &Path, count: usize) -> anyhow::Result<&[Process]> {
         let added = self.settings.nodes..self.settings.nodes.saturating_add(count);
         let settings = Settings {
@@ -163,7 +165,7 @@ impl Cluster {
             }
             let logs = self.dir.join("logs");
             ensure!(
-                began.elapsed() < START_PATIENCE,
+                began.elapsed() < START_TIMEOUT,
                 "the new nodes do not join: see {}",
                 logs.display()
             );
@@ -189,7 +191,7 @@ impl Cluster {
                 return Ok(());
             } else if progress != last {
                 (last, changed) = (progress, Instant::now());
-            } else if changed.elapsed() > START_PATIENCE {
+            } else if changed.elapsed() > START_TIMEOUT {
                 let why = status.map_or_else(|error| error.to_string(), |_| progress.to_string());
                 bail!(
                     "the cluster does not get ready: {why}; see {}",
@@ -234,7 +236,8 @@ impl Cluster {
         Ok(self.admin.status(Duration::from_secs(10))?)
     }
 
-    /// Crashes these processes at one instant, as far as they can tell, and waits until they are gone.
+    /// Crashes these processes at one instant, as far as they can tell, and waits until they are
+    /// gone.
     pub fn kill(&mut self, names: &[impl AsRef<str>]) -> anyhow::Result<()> {
         for signal in [Signal::STOP, Signal::KILL] {
             names
@@ -260,7 +263,8 @@ impl Cluster {
             .wait()?)
     }
 
-    /// Sends it SIGTERM, and does not wait. [`kill`](Self::kill) must follow, whether or not it has stopped.
+    /// Sends it SIGTERM, and does not wait. [`kill`](Self::kill) must follow, whether or not it has
+    /// stopped.
     pub fn ask_to_stop(&self, name: &str) -> anyhow::Result<()> {
         self.signal(name, Signal::TERM)
     }
@@ -402,8 +406,8 @@ pub fn saved_settings(dir: &Path) -> anyhow::Result<Option<Settings>> {
     serde_json::from_slice(&text).with_context(|| format!("{} is damaged", path.display()))
 }
 
-/// Whether a server could listen there. It does not listen itself: a child that another thread is starting
-/// has a copy of every socket for a moment, and would keep the port taken.
+/// Whether a server could listen there. It does not listen itself: a child that another thread is
+/// starting has a copy of every socket for a moment, and would keep the port taken.
 pub fn try_port(addr: Addr) -> std::io::Result<()> {
     let socket = if addr.is_ipv4() {
         TcpSocket::new_v4()

@@ -35,7 +35,8 @@ pub enum Command {
     },
 }
 
-// The flags are optional rather than defaulted, so that a stopped cluster keeps those that are left out.
+// The flags are optional rather than defaulted, so that a stopped cluster keeps those that are left
+// out.
 #[derive(Args)]
 pub struct Up {
     /// The folder for the cluster's data and logs
@@ -74,7 +75,8 @@ pub struct Up {
     /// With off, slots move only by recovery or by an operator's command [default: on]
     #[arg(long, value_parser = flags::on_or_off())]
     rebalance: Option<bool>,
-    /// Refuse growth once the others could not take over so many of the largest masters [default: 2]
+    /// Refuse growth once the others could not take over so many of the largest masters [default:
+    /// 2]
     #[arg(long, value_name = "MASTERS")]
     absorb: Option<usize>,
     /// How long a node may be silent before it is declared dead [default: 350ms]

@@ -1,7 +1,8 @@
 //! The addresses and command lines of a local cluster's processes.
 //!
-//! Each process has a loopback IP of its own, so that a firewall rule can cut it off, and so that all can
-//! use one port. That port follows from the first client port, which no two running clusters share.
+//! Each process has a loopback IP of its own, so that a firewall rule can cut it off, and so that
+//! all can use one port. That port follows from the first client port, which no two running
+//! clusters share.
 
 use super::{Credentials, Process, Role, Settings, StoreKind};
 use crate::flags::word;
@@ -42,7 +43,8 @@ impl Plan<'_> {
             .collect()
     }
 
-    /// The addresses at which each of the store's members listens, for other members and for clients.
+    /// The addresses at which each of the store's members listens, for other members and for
+    /// clients.
     pub fn store_hosts(&self) -> Vec<[String; 2]> {
         let hosts = |index| {
             [STORE_PEER_NET, STORE_CLIENT_NET].map(|net| self.addr(net, index).ip().to_string())

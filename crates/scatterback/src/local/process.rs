@@ -19,7 +19,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 /// Nodes sync their replicas before they exit.
-const STOP_PATIENCE: Duration = Duration::from_secs(30);
+const STOP_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Process {
@@ -48,7 +48,8 @@ struct ClusterFile {
     processes: Vec<Process>,
 }
 
-/// A process that was seen to be one of ours. The handle stays with it even if its pid is used again.
+/// A process that was seen to be one of ours. The handle stays with it even if its pid is used
+/// again.
 pub struct Running {
     role: Role,
     handle: OwnedFd,
@@ -84,14 +85,15 @@ pub fn admin(dir: &Path, processes: &[Process]) -> anyhow::Result<Admin> {
     Ok(Admin::new(coordinators.map(|process| process.peer_addr).collect()).with_tls(tls))
 }
 
-/// Goes by command lines and not by recorded pids: anyone may have restarted a process from its argv.
+/// Goes by command lines and not by recorded pids: anyone may have restarted a process from its
+/// argv.
 pub fn find_running(processes: &[Process]) -> anyhow::Result<Vec<Running>> {
     let role_of = |pid: Pid| {
         let text = fs::read_to_string(format!("/proc/{}/cmdline", pid.as_raw_nonzero())).ok()?;
-        // A node's undertaker has the same command line, and ends with it.
+        // A node's exit helper has the same command line, and ends with it.
         fs::read_to_string(format!("/proc/{}/comm", pid.as_raw_nonzero()))
             .ok()
-            .filter(|name| name != "undertaker\n")?;
+            .filter(|name| name != "exit_helper\n")?;
         let argv: Vec<&str> = text.split_terminator('\0').collect();
         processes
             .iter()
@@ -130,7 +132,8 @@ pub fn kill_in(dir: &Path) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// The coordinators go first, or they would take the nodes' leaving for failures and start recoveries.
+/// The coordinators go first, or they would take the nodes' leaving for failures and start
+/// recoveries.
 pub fn stop(running: &[Running]) -> anyhow::Result<()> {
     // etcd loses nothing to SIGKILL, and on SIGTERM spends seconds looking for a successor.
     for (role, signal) in [
@@ -170,7 +173,7 @@ fn signal_and_wait(group: &[&Running], signal: Signal) -> bool {
             Some(&interval),
         ) != Ok(1)
         {
-            if began.elapsed() > STOP_PATIENCE {
+            if began.elapsed() > STOP_TIMEOUT {
                 return false;
             }
         }

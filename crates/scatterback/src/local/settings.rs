@@ -104,7 +104,7 @@ impl Settings {
         flags::check_memory(self.memory_bytes, self.segment_bytes)
     }
 
-    /// The first flag that differs, among those that a cluster keeps for life.
+    /// The first flag that differs, among those that a cluster keeps for incarnation.
     pub fn conflict_with(&self, other: &Settings) -> Option<&'static str> {
         let fixed = [
             ("--nodes", self.nodes == other.nodes),

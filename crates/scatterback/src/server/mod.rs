@@ -29,7 +29,8 @@ struct Common {
     /// How long a node may be silent before it is declared dead; the same for the whole cluster
     #[arg(long, value_name = "TIME", default_value = "350ms", value_parser = flags::failure_timeout)]
     failure_timeout: Duration,
-    /// Its folder from `scatterback certs`. With it, every connection is TLS, and peers need certificates
+    /// Its folder from `scatterback certs`. With it, every connection is TLS, and peers need
+    /// certificates
     #[arg(long, value_name = "DIR")]
     tls_dir: Option<PathBuf>,
     /// Listen beyond loopback, although anyone who can connect can read and change everything

@@ -18,7 +18,8 @@ use std::time::Duration;
 pub struct Flags {
     #[command(flatten)]
     common: Common,
-    /// What it fails together with. Nodes of one machine never back each other up [default: the hostname]
+    /// What it fails together with. Nodes of one machine never back each other up [default: the
+    /// hostname]
     #[arg(long, value_parser = NonEmptyStringValueParser::new())]
     machine: Option<String>,
     /// Where to listen for clients
@@ -54,7 +55,8 @@ pub struct Flags {
     /// Let clients use FLUSHALL and FLUSHDB
     #[arg(long)]
     allow_flush: bool,
-    /// Never take spare cores, to wait awake or to send on a second thread: reads are slower, and fewer
+    /// Never take spare cores, to wait awake or to send on a second thread: reads are slower, and
+    /// fewer
     #[arg(long)]
     no_spin: bool,
     /// For a machine with many nodes for each core: let its clients and coordinators go first
@@ -63,7 +65,8 @@ pub struct Flags {
     /// Clients must authenticate as one of these users. `scatterback add-user` writes the file
     #[arg(long, value_name = "FILE")]
     users_file: Option<PathBuf>,
-    /// Leave the client port without TLS in spite of --tls-dir, so that passwords and data can be overheard
+    /// Leave the client port without TLS in spite of --tls-dir, so that passwords and data can be
+    /// overheard
     #[arg(long)]
     plain_clients: bool,
 }
@@ -105,7 +108,7 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
     } else {
         scatterback_runtime::take_short_turns();
     }
-    if let Err(error) = scatterback_runtime::undertaker::hire() {
+    if let Err(error) = scatterback_runtime::exit_helper::hire() {
         tracing::warn!(%error, "a crash of this node will be noticed later than it could be");
     }
     // First, since it waits for a predecessor that is still dying and has our ports.

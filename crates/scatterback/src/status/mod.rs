@@ -15,7 +15,7 @@ use std::io::{IsTerminal, Write, stdout};
 use std::process::ExitCode;
 use std::time::Duration;
 
-const PATIENCE: Duration = Duration::from_secs(2);
+const TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Args)]
 #[command(
@@ -52,7 +52,7 @@ pub fn run(flags: &Flags) -> anyhow::Result<ExitCode> {
         false => Ok(render(status, flags.all)),
     };
     if !flags.watch {
-        let status = admin.status(PATIENCE)?;
+        let status = admin.status(TIMEOUT)?;
         // A reader such as `head` may have seen enough.
         writeln!(stdout(), "{}", show(&status)?).ok();
         return Ok(if status.slots_served == SLOT_COUNT {
@@ -67,7 +67,7 @@ pub fn run(flags: &Flags) -> anyhow::Result<ExitCode> {
         ""
     };
     loop {
-        let text = match admin.status(PATIENCE) {
+        let text = match admin.status(TIMEOUT) {
             Ok(status) => show(&status)?,
             Err(error) if flags.json => {
                 serde_json::json!({ "error": error.to_string() }).to_string()

@@ -20,7 +20,7 @@ const RANKS_SHOWN_MAX: usize = 3;
 enum State {
     Silent,
     Serves(usize),
-    Cramped,
+    DiskLow,
     ReadOnly,
     Draining,
     Stopping,
@@ -179,7 +179,7 @@ fn slots_line(status: &Status, summary: &Summary) -> String {
     let (unavailable, recovering) = (summary.slots_unavailable, summary.slots_recovering);
     let line = match status.slots_served {
         SLOT_COUNT => format!("all {SLOT_COUNT} served, in {} ranges", status.ranges),
-        _ if status.tenures == 0 => {
+        _ if status.assignments == 0 => {
             "NOT SERVED: the cluster forms once --initial-nodes have joined".into()
         }
         _ => format!(
@@ -279,7 +279,7 @@ impl State {
             _ if !node.member.up => State::Retired,
             None => State::Silent,
             _ if node.slots_served < node.slots => State::Serves(node.slots_served),
-            Some(health) if health.is_cramped => State::Cramped,
+            Some(health) if health.is_disk_low => State::DiskLow,
             Some(health) if !health.takes_writes => State::ReadOnly,
             _ if node.member.duty == Duty::Draining => State::Draining,
             _ if node.member.duty == Duty::Leaving => State::Stopping,
@@ -299,7 +299,7 @@ impl Display for State {
             State::Down => write!(f, "down"),
             State::Silent => write!(f, "not heard from yet"),
             State::Serves(slots) => write!(f, "serves {slots} of its slots"),
-            State::Cramped => write!(f, "disk nearly full"),
+            State::DiskLow => write!(f, "disk nearly full"),
             State::ReadOnly => write!(f, "takes no writes"),
             State::Draining => write!(f, "draining"),
             State::Stopping => write!(f, "stopping"),

@@ -1,4 +1,5 @@
-//! What a status comes to: the answers that `status` prints, and that coordinators export as metrics.
+//! What a status comes to: the answers that `status` prints, and that coordinators export as
+//! metrics.
 
 use scatterback_protocol::Slot;
 use scatterback_protocol::admin::{Health, NodeStatus, Status};
@@ -7,7 +8,8 @@ use scatterback_protocol::slot::SLOT_COUNT;
 use serde::Serialize;
 use std::cmp::Reverse;
 
-/// For the forecast: what a disk without a limit is taken to read in a second, and a master to replay.
+/// For the forecast: what a disk without a limit is taken to read in a second, and a master to
+/// replay.
 const DISK_RATE_ASSUMED: f64 = 500e6;
 const REPLAY_RATE: f64 = 500e6;
 /// Fewer requests a second than this trouble nobody.
@@ -232,7 +234,7 @@ pub mod tests {
                 log,
                 up: true,
                 duty: Duty::Full,
-                is_cramped: false,
+                is_disk_low: false,
             };
             NodeStatus {
                 member,
@@ -245,7 +247,7 @@ pub mod tests {
             coordinator: "coordinator-0".into(),
             slots_served: SLOT_COUNT,
             ranges: nodes as usize,
-            tenures: nodes as usize,
+            assignments: nodes as usize,
             absorb: 2,
             failure_timeout: Timing::default().failure_timeout,
             nodes: (0..nodes).map(node).collect(),

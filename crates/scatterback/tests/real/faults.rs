@@ -1,4 +1,5 @@
-//! Processes fail under load. Each test ends by checking the clients' history and all the earlier data.
+//! Processes fail under load. Each test ends by checking the clients' history and all the earlier
+//! data.
 
 use crate::fixture::Fixture;
 use crate::harness::eventually;
@@ -96,7 +97,8 @@ fn an_unreachable_tail_keeps_its_keys_unavailable_until_the_backups_return() {
     );
 
     fixture.restart(&backups);
-    // Once in 19 runs, one of them had its own head on the other three, and waits for node-0 (rule 4).
+    // Once in 19 runs, one of them had its own head on the other three, and waits for node-0 (rule
+    // 4).
     let waiting = eventually("the log is back without its master", || {
         let status = fixture.cluster.status().unwrap();
         let is_back = status

@@ -78,7 +78,8 @@ impl Fixture {
         let mut client = self.stock_client();
         for index in 0..KEYS {
             let found: Option<String> = eventually("a key answers", || {
-                // This client asks for a new map only on MOVED, so it would call a dead node for ever.
+                // This client asks for a new map only on MOVED, so it would call a dead node for
+                // ever.
                 client
                     .get(key(index))
                     .inspect_err(|_| client = self.stock_client())

@@ -1,4 +1,4 @@
-//! Ports, turns, patience and the program.
+//! Ports, turns, timeout and the program.
 
 use scatterback::local::try_port;
 use std::cell::Cell;
@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_scatterback");
 
 /// Far more than anything should take, even on two busy cores.
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Nineteen ports that no other test has, in this process or another. The twentieth is the claim.
 pub struct Ports {
@@ -19,8 +19,8 @@ pub struct Ports {
     _turn: Turn,
 }
 
-/// A test's right to use the machine. One that holds a wait to a promised time has it alone, or it would
-/// measure how thirty clusters share the cores and the disk.
+/// A test's right to use the machine. One that holds a wait to a promised time has it alone, or it
+/// would measure how thirty clusters share the cores and the disk.
 pub struct Turn {
     /// None inside another turn of the same test.
     _lock: Option<Box<dyn Sync>>,
@@ -66,7 +66,8 @@ impl Ports {
                 .all(|port| try_port(addr(port)).is_ok())
                 .then_some((first, claim))
         };
-        // Some machines give outgoing connections their ports from 16,384 up. Benchmarks begin at 12,000.
+        // Some machines give outgoing connections their ports from 16,384 up. Benchmarks begin at
+        // 12,000.
         let (first, _claim) = (10_000..12_000)
             .step_by(20)
             .find_map(claim)
@@ -94,7 +95,7 @@ pub fn eventually<T, E: Debug>(what: &str, mut attempt: impl FnMut() -> Result<T
         match attempt() {
             Ok(value) => return value,
             Err(error) => assert!(
-                began.elapsed() < PATIENCE,
+                began.elapsed() < TIMEOUT,
                 "gave up waiting until {what}: {error:?}"
             ),
         }

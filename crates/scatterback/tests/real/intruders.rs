@@ -1,4 +1,5 @@
-//! Each thing that only a member may do is tried with every wrong credential, and then with the right one.
+//! Each thing that only a member may do is tried with every wrong credential, and then with the
+//! right one.
 //!
 //! The intruders trust the cluster's authority, so it is the server that refuses, and not they.
 
@@ -103,7 +104,8 @@ fn only_a_member_can_seal_a_log() {
     }
 }
 
-/// A mere suspicion is checked with the suspect. To join under its name ends its log without a question.
+/// A mere suspicion is checked with the suspect. To join under its name ends its log without a
+/// question.
 #[test]
 fn only_a_member_can_declare_a_death() {
     let mut scene = Scene::new();

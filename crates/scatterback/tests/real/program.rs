@@ -137,7 +137,8 @@ fn a_client_that_floods_or_babbles_harms_nobody_else() {
     babbler.read_to_string(&mut farewell).unwrap();
     assert!(farewell.starts_with("-ERR"), "{farewell}");
 
-    // Far more in both directions than the sockets hold, so the node must stop reading and start again.
+    // Far more in both directions than the sockets hold, so the node must stop reading and start
+    // again.
     const REQUESTS: usize = 300_000;
     let mut flooder = TcpStream::connect(addr).unwrap();
     flooder

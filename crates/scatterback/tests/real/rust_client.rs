@@ -62,7 +62,8 @@ async fn writes_sent_to_a_silent_master_follow_the_new_map_and_happen_once() {
         }
     };
     let (thawed, available) = tokio::join!(join_all(counters.iter().map(count_up)), watch);
-    // It is about 20 ms. Without following the map, the client would need a minute to give the connection up.
+    // It is about 20 ms. Without following the map, the client would need a minute to give the
+    // connection up.
     let lag = thawed[0] - available;
     println!("the client followed {lag:?} after the key was back");
     assert!(lag < Duration::from_secs(2));
@@ -156,7 +157,8 @@ async fn watched_trades_lose_no_update_and_happen_once_through_a_crash_and_a_pau
             .await
             .map(|reply| reply.as_integer().unwrap_or(0))
     };
-    // Unguarded, the SET would undo others' trades. Repeated, the INCR would count more than its trader did.
+    // Unguarded, the SET would undo others' trades. Repeated, the INCR would count more than its
+    // trader did.
     let trade_all = |trader| {
         let (client, mut bought) = (client.clone(), 0);
         tokio::spawn(async move {

@@ -197,7 +197,8 @@ impl Machine {
         );
     }
 
-    /// Returns the first line that the server says, and then kills it. It never finds an etcd to become.
+    /// Returns the first line that the server says, and then kills it. It never finds an etcd to
+    /// become.
     fn start(&self, line: &str, variables: &[(&str, &str)]) -> String {
         let mut command = self.command(line);
         command.env_clear().envs(variables.iter().copied());

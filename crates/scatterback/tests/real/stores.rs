@@ -185,7 +185,8 @@ fn a_running_member_that_missed_a_commit_is_not_elected() {
     write_more(&mut *coordinators[0], &mut written);
     members.expect_everywhere(&written);
 
-    // A paused member would still find the commit in its sockets, so it is taken away by an old disk.
+    // A paused member would still find the commit in its sockets, so it is taken away by an old
+    // disk.
     let (kept, copy) = (written.clone(), members.dir.path().join("copy"));
     members.kill(&ALL);
     assert!(
@@ -222,7 +223,8 @@ fn a_running_member_that_missed_a_commit_is_not_elected() {
     }
 }
 
-/// Members 0 and 1 commit without member 2. Then 1 forgets, and returns with 2 while 0 is still away.
+/// Members 0 and 1 commit without member 2. Then 1 forgets, and returns with 2 while 0 is still
+/// away.
 fn outvote(forget: impl Fn(&Members, usize)) {
     let (mut members, mut written) = (Members::start(), Vec::new());
     write_more(&mut *members.store(&ALL), &mut written);
@@ -310,7 +312,8 @@ fn load(store: &mut dyn Store) -> (u64, Vec<Bytes>) {
     })
 }
 
-/// Returns whether the record took that place. After a failure it finds out by reading, as a coordinator does.
+/// Returns whether the record took that place. After a failure it finds out by reading, as a
+/// coordinator does.
 fn append(store: &mut dyn Store, expected: u64, record: Bytes, snapshot: bool) -> bool {
     let mut in_doubt = false;
     eventually("the store appends", || {

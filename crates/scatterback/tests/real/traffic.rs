@@ -27,7 +27,8 @@ struct Shared {
     saved: AtomicUsize,
 }
 
-/// It follows redirections itself, because a cluster client would repeat a write whose outcome is unknown.
+/// It follows redirections itself, because a cluster client would repeat a write whose outcome is
+/// unknown.
 struct Client {
     id: u32,
     shared: Arc<Shared>,

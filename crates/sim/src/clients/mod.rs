@@ -21,7 +21,7 @@ use std::time::Duration;
 #[derive(Clone, Copy, Debug)]
 pub struct Habits {
     pub pause_max: Duration,
-    pub patience: Duration,
+    pub timeout: Duration,
     pub pipeline_max: usize,
     /// It only reads, and stays with a key's old master until that sends it elsewhere.
     pub stubborn: bool,
@@ -119,7 +119,7 @@ impl World {
     pub fn begin(&mut self, requests: &[Request]) -> usize {
         let habits = Habits {
             pause_max: Duration::ZERO,
-            patience: self.timeout() * 2,
+            timeout: self.timeout() * 2,
             pipeline_max: 8,
             stubborn: false,
         };
@@ -130,7 +130,7 @@ impl World {
     pub fn begin_at(&mut self, node: Id, request: Request) -> usize {
         let client = self.begin(&[request]);
         self.clients[client].pinned = Some(node);
-        self.clients[client].habits.patience = Duration::from_secs(3600);
+        self.clients[client].habits.timeout = Duration::from_secs(3600);
         client
     }
 
@@ -258,11 +258,11 @@ impl World {
         }
         (client.in_flight, client.node) = (calls, node);
         client.totals.clear();
-        let patience = client.habits.patience;
+        let timeout = client.habits.timeout;
         let socket = client.sockets[node].unwrap_or_else(|| self.connect(index, node));
         self.clients[index].sockets[node] = Some(socket);
         self.send_on(socket, SocketEvent::ToNode(bytes));
-        self.wake_client(index, patience);
+        self.wake_client(index, timeout);
     }
 
     /// A pipeline for one node.
@@ -449,7 +449,8 @@ impl World {
         match reply {
             None => Ending::Unknown,
             Some(reply) if may_forget && reply.is_error("FORGOTTEN") => Ending::Unknown,
-            // The node's wall clock is so far behind that the request seems to come from the future.
+            // The node's wall clock is so far behind that the request seems to come from the
+            // future.
             Some(reply) if may_forget && reply.is_error("ERR sent-ms") => Ending::Refused,
             Some(reply) if call.request.is_refused_by(reply) => Ending::Refused,
             Some(_) => Ending::Answered,

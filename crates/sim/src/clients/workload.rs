@@ -8,7 +8,7 @@ use crate::setup::Setup;
 use crate::world::WALL_ORIGIN_MS;
 use fastrand::Rng;
 use scatterback_history::{Action, History, Operation, Outcome};
-use scatterback_protocol::{Slot, TenureId, Time};
+use scatterback_protocol::{AssignmentId, Slot, Time};
 
 pub struct Workload {
     pub keys: Vec<Key>,
@@ -68,10 +68,10 @@ pub enum Command {
         acked: u64,
         sent_ms: u64,
     },
-    /// For scripts, one to a world. It quotes a tenure, and a repeat stays out of the history.
+    /// For scripts, one to a world. It quotes an assignment, and a repeat stays out of the history.
     SetOnce {
         value: i64,
-        tenure: TenureId,
+        assignment: AssignmentId,
         is_repeat: bool,
     },
     Transfer,
@@ -134,7 +134,8 @@ impl Workload {
         Request { key, command }
     }
 
-    /// A write that always changes the key. For [`KeyKind::Coins`], the client makes it exactly-once.
+    /// A write that always changes the key. For [`KeyKind::Coins`], the client makes it
+    /// exactly-once.
     pub fn write(&mut self, key: usize, rng: &mut Rng) -> Request {
         let length = rng.usize(..=self.value_bytes_max);
         let command = match self.keys[key].kind {
@@ -175,7 +176,8 @@ impl Workload {
         Request { key, command }
     }
 
-    /// The same request for another attempt. No value is written twice, so that a read names its write.
+    /// The same request for another attempt. No value is written twice, so that a read names its
+    /// write.
     pub fn renew(&mut self, request: Request, rng: &mut Rng) -> Request {
         let is_value = matches!(request.command, Command::Set(_) | Command::SetField(..));
         if is_value {
@@ -221,10 +223,10 @@ impl Workload {
             }
             Command::SetOnce {
                 value: number,
-                tenure,
+                assignment,
                 ..
             } => {
-                let sent = format!("{WALL_ORIGIN_MS}@{tenure}");
+                let sent = format!("{WALL_ORIGIN_MS}@{assignment}");
                 encode(
                     &[
                         b"ONCE",

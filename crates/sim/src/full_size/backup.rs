@@ -1,4 +1,5 @@
-//! A backup that holds only the sizes of its replicas, and a disk that reads them a piece at a time.
+//! A backup that holds only the sizes of its replicas, and a disk that reads them a chunk at a
+//! time.
 
 use super::network::{Event, Network, Place, place_of};
 use super::{Disk, time_for};
@@ -10,9 +11,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 /// As in the backup's throttle (rule 16).
-const PIECES_PER_SECOND: f64 = 400.0;
-const PATIENCE: Duration = Duration::from_millis(100);
-const PATIENCE_IN_RUSH: Duration = Duration::from_millis(800);
+const CHUNKS_PER_SECOND: f64 = 400.0;
+const TIMEOUT: Duration = Duration::from_millis(100);
+const TIMEOUT_IN_RUSH: Duration = Duration::from_millis(800);
 const RUSH_MAX: Duration = Duration::from_secs(5);
 
 /// What all the backups of a dead log know of it.
@@ -20,7 +21,7 @@ pub struct DeadLog {
     /// Every segment has as much of one as of another.
     pub slots: SlotRange,
     pub digest: Bytes,
-    /// Stands for the entries of any piece.
+    /// Stands for the entries of any chunk.
     pub filler: Bytes,
     pub lease_until: Time,
 }
@@ -32,12 +33,12 @@ pub struct Backup {
     stamp: u64,
     /// Digests go first.
     reads: VecDeque<Read>,
-    /// The read whose piece the disk is busy with, and whether it is busy at all.
+    /// The read whose chunk the disk is busy with, and whether it is busy at all.
     running: Option<Read>,
     is_busy: bool,
     /// The disk's time is used up to here.
     spent_until: Time,
-    /// When the classes that wait behind recovery next get a piece each.
+    /// When the classes that wait behind recovery next get a chunk each.
     starves_at: Time,
     first_read_at: Option<Time>,
     pub bytes_read: u64,
@@ -71,7 +72,7 @@ impl Backup {
     pub fn handle(
         &mut self,
         message: ToBackup,
-        (backup, life): (NodeId, LogId),
+        (backup, incarnation): (NodeId, LogId),
         dead: &BTreeMap<LogId, DeadLog>,
         network: &mut Network,
     ) {
@@ -83,7 +84,7 @@ impl Backup {
                 let inventory = Inventory {
                     log,
                     backup,
-                    life,
+                    incarnation,
                     stamp: self.stamp,
                     sealed,
                     replicas,
@@ -173,14 +174,14 @@ impl Backup {
             return;
         };
         let (now, disk) = (network.now, self.disk);
-        let piece = (disk.rate / PIECES_PER_SECOND) as u64;
-        let mut bytes = read.unread.min(piece);
+        let chunk = (disk.rate / CHUNKS_PER_SECOND) as u64;
+        let mut bytes = read.unread.min(chunk);
         read.unread -= bytes;
         self.bytes_read += bytes;
         let rush_ends = *self.first_read_at.get_or_insert(now) + RUSH_MAX;
         if now >= self.starves_at {
-            self.starves_at = rush_ends.clamp(now + PATIENCE, now + PATIENCE_IN_RUSH);
-            bytes += piece * u64::from(disk.waiting_classes);
+            self.starves_at = rush_ends.clamp(now + TIMEOUT, now + TIMEOUT_IN_RUSH);
+            bytes += chunk * u64::from(disk.waiting_classes);
         }
         let idle_since = Time(now.0.saturating_sub(disk.burst.as_nanos() as u64));
         self.spent_until =
@@ -201,7 +202,7 @@ impl Backup {
         };
         for Partition {
             master,
-            tenure,
+            assignment,
             slots,
             ..
         } in partitions
@@ -216,10 +217,10 @@ impl Backup {
             network.send(
                 self.place,
                 place_of(master),
-                ToMaster::Piece {
+                ToMaster::Chunk {
                     source: log,
                     segment,
-                    tenure,
+                    assignment,
                     entries,
                 },
             );

@@ -1,4 +1,5 @@
-//! The real coordinator among the model nodes: they join, some fail, and the clock runs until every key is back.
+//! The real coordinator among the model nodes: they join, some fail, and the clock runs until every
+//! key is back.
 
 use super::backup::{Backup, DeadLog};
 use super::figures::{MESSAGE_COST, ONE_WAY, STORE_WRITE};
@@ -19,7 +20,7 @@ use scatterback_protocol::{COPIES, Clock, LogId, NodeId, SegmentId, Time, Timing
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 const STEP: Duration = Duration::from_millis(20);
 
 pub struct Cluster<'a> {
@@ -41,7 +42,7 @@ pub struct Cluster<'a> {
 }
 
 struct Node {
-    life: (NodeId, LogId),
+    incarnation: (NodeId, LogId),
     backup: Backup,
     master: Master,
 }
@@ -49,7 +50,7 @@ struct Node {
 impl<'a> Cluster<'a> {
     pub fn new(scenario: &'a Scenario, seed: u64) -> Cluster<'a> {
         let node = |place| Node {
-            life: Default::default(),
+            incarnation: Default::default(),
             backup: Backup::new(place, scenario.disk),
             master: Master::new(place, scenario.replay_rate, scenario.layout.recent_above),
         };
@@ -100,7 +101,7 @@ impl<'a> Cluster<'a> {
             .sum::<usize>()
             < slots
         {
-            if self.network.now > self.fault_at + PATIENCE {
+            if self.network.now > self.fault_at + TIMEOUT {
                 return None;
             }
             self.run_for(STEP);
@@ -158,12 +159,12 @@ impl<'a> Cluster<'a> {
         }
         self.run_for(heartbeat);
         for place in 0..self.nodes.len() {
-            let log = self.nodes[place].life.1;
+            let log = self.nodes[place].incarnation.1;
             self.tell(
                 place,
-                ToCoordinator::RaiseFloor {
+                ToCoordinator::RaiseMinOpenSegment {
                     log,
-                    floor: SegmentId(1),
+                    min_open_segment: SegmentId(1),
                     read_only: None,
                 },
             );
@@ -177,7 +178,7 @@ impl<'a> Cluster<'a> {
         let (timing, now, log) = (
             Timing::default(),
             self.network.now,
-            self.nodes[victim].life.1,
+            self.nodes[victim].incarnation.1,
         );
         let mut segments: Vec<_> = self.scenario.layout.segments().collect();
         let head = segments.pop().expect("a log has a head");
@@ -205,7 +206,7 @@ impl<'a> Cluster<'a> {
         let places = self.draw_backups(victim);
         let backups: Vec<NodeId> = places
             .iter()
-            .map(|&place| self.nodes[place].life.0)
+            .map(|&place| self.nodes[place].incarnation.0)
             .collect();
         let state = ReplicaState::Open(OpenHead {
             backups,
@@ -239,8 +240,8 @@ impl<'a> Cluster<'a> {
 
         let slots = self
             .map
-            .tenures()
-            .find(|tenure| tenure.log == log)
+            .assignments()
+            .find(|assignment| assignment.log == log)
             .expect("every node has slots")
             .slots;
         let bytes = self.scenario.live_bytes / slots.count() as u64;
@@ -299,7 +300,7 @@ impl<'a> Cluster<'a> {
         let is_dead = |place| {
             self.nodes
                 .get(place)
-                .is_some_and(|node: &Node| self.dead.contains_key(&node.life.1))
+                .is_some_and(|node: &Node| self.dead.contains_key(&node.incarnation.1))
         };
         match message {
             _ if is_dead(to) && from == self.network.coordinator => {
@@ -325,7 +326,7 @@ impl<'a> Cluster<'a> {
             Message::Backup(message) => {
                 let node = &mut self.nodes[to];
                 node.backup
-                    .handle(message, node.life, &self.dead, &mut self.network);
+                    .handle(message, node.incarnation, &self.dead, &mut self.network);
             }
             Message::Master(message) => self.nodes[to].master.handle(message, &mut self.network),
             Message::Node(ToNode::Map {
@@ -348,7 +349,7 @@ impl<'a> Cluster<'a> {
                     ToCoordinator::Pong {
                         node,
                         counter,
-                        life: Some(Box::new((self.nodes[to].life.1, health))),
+                        incarnation: Some(Box::new((self.nodes[to].incarnation.1, health))),
                     },
                 );
             }
@@ -359,7 +360,8 @@ impl<'a> Cluster<'a> {
     fn follow(&mut self, change: MapChange) {
         match &change {
             MapChange::Member(member) if member.up => {
-                self.nodes[place_of(member.profile.peer_addr)].life = (member.id, member.log);
+                self.nodes[place_of(member.profile.peer_addr)].incarnation =
+                    (member.id, member.log);
             }
             MapChange::Member(member) => {
                 assert!(
@@ -368,11 +370,13 @@ impl<'a> Cluster<'a> {
                 );
                 self.outcome.declared = self.network.now - self.fault_at;
             }
-            MapChange::Tenure(tenure)
-                if !tenure.sources.is_empty() && !self.dead.contains_key(&tenure.log) =>
+            MapChange::Assignment(assignment)
+                if !assignment.sources.is_empty() && !self.dead.contains_key(&assignment.log) =>
             {
-                let place = place_of(self.map.members[&tenure.node].profile.peer_addr);
-                self.nodes[place].master.adopt(tenure, &mut self.network);
+                let place = place_of(self.map.members[&assignment.node].profile.peer_addr);
+                self.nodes[place]
+                    .master
+                    .adopt(assignment, &mut self.network);
             }
             _ => {}
         }

@@ -6,12 +6,13 @@ use std::time::Duration;
 pub const MB: f64 = 1e6;
 pub const GBIT: f64 = 1e9 / 8.0;
 
-/// What an heir does in a second, with the share that it gets among 400: the lower of `measure inherit` in the log
-/// crate and `pieces receive` in the runtime. The larger share among 1,000 takes all of its free memory, and goes at 1,120.
+/// What a recovery master does in a second, with the share that it gets among 400: the lower of
+/// `measure inherit` in the log crate and `chunks receive` in the runtime. The larger share among
+/// 1,000 takes all of its free memory, and goes at 1,120.
 pub const REPLAY_RATE: f64 = 1640.0 * MB;
-/// Taking bytes out of sockets: `pieces receive`.
+/// Taking bytes out of sockets: `chunks receive`.
 pub const RECEIVE_RATE: f64 = 3550.0 * MB;
-/// Checking a segment, splitting it and sending the pieces: `pieces split`.
+/// Checking a segment, splitting it and sending the chunks: `chunks split`.
 pub const SPLIT_RATE: f64 = 820.0 * MB;
 /// The part of the serving thread that goes to clients and to other masters' heads.
 pub const SERVING_SHARE: f64 = 0.1;
@@ -40,7 +41,8 @@ pub struct Measured {
 
 pub fn measured() -> Vec<Measured> {
     let runs = [
-        // name, nodes, log bytes, segment bytes, entry bytes, slow disks, ms to: detect, recent keys, every key
+        // name, nodes, log bytes, segment bytes, entry bytes, slow disks, ms to: detect, recent
+        // keys, every key
         ("deep", 21, 3_170_000_000, 8 << 20, 820, 0, 2, 274, 1702),
         ("straggler", 40, 1_670_000_000, 2 << 20, 430, 3, 2, 273, 518),
     ];

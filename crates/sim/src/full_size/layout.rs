@@ -3,9 +3,10 @@
 use super::figures::SEGMENT_BYTES;
 use scatterback_log::{AppendError, BufferId, Config, Kind, Log, SlotState, Write};
 use scatterback_protocol::segment::SegmentInfo;
-use scatterback_protocol::{SegmentId, Seq, Slot, SlotRange, TenureId};
+use scatterback_protocol::{AssignmentId, SegmentId, Seq, Slot, SlotRange};
 
-/// The real log is run at this fraction of the size, with as many segments and fewer entries in each.
+/// The real log is run at this fraction of the size, with as many segments and fewer entries in
+/// each.
 const SCALE: u64 = 1024;
 const KEY_BYTES: usize = 8;
 const VALUE: &[u8] = &[0; 33];
@@ -41,8 +42,9 @@ impl Layout {
         }
     }
 
-    /// What the real cleaner leaves after skewed writes of three times the live data. A survivor with
-    /// one recent entry holds up the recent keys as a head does, so this is the worst moment of the last third.
+    /// What the real cleaner leaves after skewed writes of three times the live data. A survivor
+    /// with one recent entry holds up the recent keys as a head does, so this is the worst moment
+    /// of the last third.
     pub fn cleaned(live_bytes: u64, recent_bytes: u64) -> Layout {
         let (keys, recent_writes) = (
             live_bytes / SCALE / ENTRY_BYTES,
@@ -124,13 +126,14 @@ impl Layout {
 
 impl Miniature {
     fn new(live_bytes: u64) -> Miniature {
-        // Small entries need more index for each byte, so the memory is in proportion only with that.
+        // Small entries need more index for each byte, so the memory is in proportion only with
+        // that.
         let mut log = Log::new(Config {
             memory_bytes: (live_bytes * 3 / 2) as usize,
             segment_bytes: (u64::from(SEGMENT_BYTES) / SCALE) as usize,
             hash_seed: [1, 2],
         });
-        log.adopt(SlotRange::ALL, TenureId(1), SlotState::Owned);
+        log.adopt(SlotRange::ALL, AssignmentId(1), SlotState::Owned);
         Miniature {
             log,
             on_disk: Vec::new(),

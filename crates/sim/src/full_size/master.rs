@@ -1,11 +1,12 @@
-//! A recovery master's one thread: it takes pieces from its sockets, and replays the newest that it has.
+//! A recovery master's one thread: it takes chunks from its sockets, and replays the newest that it
+//! has.
 
 use super::figures::{RECEIVE_RATE, SERVING_SHARE, SPLIT_RATE};
 use super::network::{Event, Network, Place};
 use super::time_for;
-use scatterback_protocol::map::Tenure;
+use scatterback_protocol::map::Assignment;
 use scatterback_protocol::message::{ToCoordinator, ToMaster};
-use scatterback_protocol::{LogId, SegmentId, Seq, SlotRange, TenureId, Time, Timing};
+use scatterback_protocol::{AssignmentId, LogId, SegmentId, Seq, SlotRange, Time, Timing};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
@@ -17,16 +18,16 @@ pub struct Master {
     place: Place,
     replay_rate: f64,
     recent_above: Seq,
-    pub replays: BTreeMap<TenureId, Replay>,
-    /// Pieces that have crossed the link, and count as lacking until the thread gets to them.
-    sockets: VecDeque<(TenureId, LogId, SegmentId, u64)>,
+    pub replays: BTreeMap<AssignmentId, Replay>,
+    /// Chunks that have crossed the link, and count as lacking until the thread gets to them.
+    sockets: VecDeque<(AssignmentId, LogId, SegmentId, u64)>,
     busy_until: Time,
     has_turn: bool,
 }
 
 pub struct Replay {
     pub slots: SlotRange,
-    /// For each source, the segments whose pieces have not come, once the manifest has.
+    /// For each source, the segments whose chunks have not come, once the manifest has.
     lacking: BTreeMap<LogId, Option<BTreeMap<SegmentId, Seq>>>,
     unreplayed: BTreeSet<Part>,
     /// Those of them that are here, and their bytes.
@@ -53,12 +54,12 @@ impl Master {
         }
     }
 
-    pub fn adopt(&mut self, tenure: &Tenure, network: &mut Network) {
+    pub fn adopt(&mut self, assignment: &Assignment, network: &mut Network) {
         let report_at = network.now + Timing::default().renewal();
         network.schedule(report_at, Event::Report(self.place));
-        self.replays.entry(tenure.id).or_insert_with(|| Replay {
-            slots: tenure.slots,
-            lacking: tenure
+        self.replays.entry(assignment.id).or_insert_with(|| Replay {
+            slots: assignment.slots,
+            lacking: assignment
                 .sources
                 .iter()
                 .map(|source| (source.log, None))
@@ -92,14 +93,14 @@ impl Master {
                 }
                 self.report(network);
             }
-            ToMaster::Piece {
+            ToMaster::Chunk {
                 source,
                 segment,
-                tenure,
+                assignment,
                 entries,
             } => {
                 self.sockets
-                    .push_back((tenure, source, segment, entries.len() as u64));
+                    .push_back((assignment, source, segment, entries.len() as u64));
                 self.ask_for_turn(network);
             }
             _ => {}
@@ -112,22 +113,22 @@ impl Master {
     }
 
     pub fn report(&mut self, network: &mut Network) {
-        for (&tenure, replay) in &mut self.replays {
+        for (&assignment, replay) in &mut self.replays {
             if replay.every_key_at.is_none() && network.now >= replay.report_at {
                 replay.report_at = network.now + Timing::default().retry();
                 network.schedule(replay.report_at, Event::Report(self.place));
-                replay.report(self.place, tenure, network);
+                replay.report(self.place, assignment, network);
             }
         }
     }
 
     pub fn turn(&mut self, network: &mut Network) {
         let mut received = 0;
-        while let Some((tenure, source, id, bytes)) =
+        while let Some((assignment, source, id, bytes)) =
             self.sockets.pop_front_if(|_| received < RECEIVED_PER_TURN)
         {
             received += bytes;
-            if let Some(replay) = self.replays.get_mut(&tenure)
+            if let Some(replay) = self.replays.get_mut(&assignment)
                 && let Some(seq) = replay
                     .lacking
                     .get_mut(&source)
@@ -146,7 +147,7 @@ impl Master {
             network.now,
         );
 
-        for (&tenure, replay) in &mut self.replays {
+        for (&assignment, replay) in &mut self.replays {
             if replay.every_key_at.is_none() && replay.lacking.values().all(Option::is_some) {
                 let (newest, at) = (replay.unreplayed.last(), self.busy_until.max(replay.fence));
                 if newest.is_none_or(|&(seq, ..)| seq <= self.recent_above) {
@@ -154,7 +155,7 @@ impl Master {
                 }
                 if newest.is_none() {
                     replay.every_key_at = Some(at);
-                    replay.report(self.place, tenure, network);
+                    replay.report(self.place, assignment, network);
                 }
             }
         }
@@ -187,7 +188,7 @@ impl Replay {
         }
     }
 
-    fn report(&self, place: Place, tenure: TenureId, network: &mut Network) {
+    fn report(&self, place: Place, assignment: AssignmentId, network: &mut Network) {
         for (&source, lacking) in &self.lacking {
             let segments = lacking
                 .as_ref()
@@ -198,7 +199,7 @@ impl Replay {
                 network.coordinator,
                 ToCoordinator::Lacking {
                     source,
-                    tenure,
+                    assignment,
                     segments,
                     replayed,
                 },

@@ -1,8 +1,8 @@
 //! One recovery at a size that no test machine could hold. `journal/full-size.md` has the results.
 //!
-//! The coordinator is the real one. The nodes are light models that speak the real messages, but whose
-//! segments have only a length and a highest sequence number. So this says how long a recovery takes, and
-//! nothing about whether its answers are right.
+//! The coordinator is the real one. The nodes are light models that speak the real messages, but
+//! whose segments have only a length and a highest sequence number. So this says how long a
+//! recovery takes, and nothing about whether its answers are right.
 //!
 //! | file | concept |
 //! |---|---|
@@ -39,8 +39,8 @@ pub struct Scenario {
     pub slow_disks: (usize, f64),
     pub link_rate: f64,
     pub replay_rate: f64,
-    /// A clock of the CPU time used. With it the coordinator's turns take as long as they really do, and
-    /// a seed no longer replays exactly. Without it they take no time.
+    /// A clock of the CPU time used. With it the coordinator's turns take as long as they really
+    /// do, and a seed no longer replays exactly. Without it they take no time.
     pub cpu_clock: Option<fn() -> Duration>,
 }
 
@@ -55,11 +55,12 @@ pub enum Fault {
 #[derive(Clone, Copy)]
 pub struct Disk {
     pub rate: f64,
-    /// The idle time that it can make up for. A rate limit on a fast disk has some, a real disk none.
+    /// The idle time that it can make up for. A rate limit on a fast disk has some, a real disk
+    /// none.
     pub burst: Duration,
     /// The part of its time that goes to other masters' heads, which come first.
     pub head_share: f64,
-    /// How many classes of work wait behind recovery reads, each getting a piece now and then.
+    /// How many classes of work wait behind recovery reads, each getting a chunk now and then.
     pub waiting_classes: u32,
 }
 

@@ -1,7 +1,8 @@
 //! The links, and the queue of all that is yet to happen.
 //!
-//! A piece takes its turn on its sender's link and then on its receiver's. The switch between them loses
-//! nothing and is never the limit. Urgent messages pass the pieces, as their own connections let them.
+//! A chunk takes its turn on its sender's link and then on its receiver's. The switch between them
+//! loses nothing and is never the limit. Urgent messages pass the chunks, as their own connections
+//! let them.
 
 use super::figures::ONE_WAY;
 use super::time_for;
@@ -15,7 +16,7 @@ use std::time::Duration;
 pub type Place = usize;
 
 pub enum Event {
-    /// A piece has left its sender, and joins the queue for its receiver's link.
+    /// A chunk has left its sender, and joins the queue for its receiver's link.
     Switched {
         from: Place,
         to: Place,
@@ -98,9 +99,9 @@ impl Network {
         event
     }
 
-    /// When a piece will have crossed a link. None for any other message.
+    /// When a chunk will have crossed a link. None for any other message.
     fn occupy(&mut self, place: Place, direction: usize, message: &Message) -> Option<Time> {
-        let Message::Master(ToMaster::Piece { entries, .. }) = message else {
+        let Message::Master(ToMaster::Chunk { entries, .. }) = message else {
             return None;
         };
         let free_at = &mut self.links[place][direction];

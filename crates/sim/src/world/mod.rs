@@ -52,7 +52,8 @@ pub struct World {
     tripped: Option<Packet>,
 }
 
-/// One run of a process, in which a node may have several lives. What is meant for it never reaches the next.
+/// One run of a process, in which a node may have several incarnations. What is meant for it never
+/// reaches the next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Incarnation {
     pub id: Id,

@@ -233,8 +233,8 @@ fn a_drained_node_keeps_neither_slots_nor_replicas() {
             world
                 .observer
                 .map
-                .tenures()
-                .all(|tenure| tenure.log != log && tenure.sources.is_empty())
+                .assignments()
+                .all(|assignment| assignment.log != log && assignment.sources.is_empty())
         );
         assert_eq!(
             world.processes[node]

@@ -1,5 +1,5 @@
-//! When an operator is told that a node is drained, its disk is empty and stays so. And a drain that is
-//! cut short harms nobody.
+//! When an operator is told that a node is drained, its disk is empty and stays so. And a drain
+//! that is cut short harms nobody.
 
 use crate::stage::{FOREVER, SECOND, Stage, play, play_with};
 use scatterback_protocol::disk::DiskLane;
@@ -29,7 +29,8 @@ fn a_master_that_has_not_heard_of_a_drain_cannot_undo_it() {
             .nodes()
             .find(|&node| node != subject.master)
             .expect("there are others");
-        // The master must hear of the drain to give up its replicas, and of the cancelling to start again.
+        // The master must hear of the drain to give up its replicas, and of the cancelling to start
+        // again.
         world.drain(node, false);
         await_drained(world, node);
         world.obstruct(Fate::Lost, SECOND * 2, move |packet| {
@@ -97,7 +98,7 @@ fn a_move_goes_on_although_the_coordinators_died_having_told_only_one_side() {
                 world
                     .observer
                     .map
-                    .tenures()
+                    .assignments()
                     .any(|it| !it.sources.is_empty())
             };
             assert!(world.run_until(SECOND * 5, is_moving));
@@ -150,15 +151,15 @@ fn nodes_that_stop_together_do_not_all_offer_their_slots_to_the_same_few() {
             .filter_map(|node| world.observer.log_of(node))
             .collect();
         (0..3).for_each(|node| world.stop(node));
-        // One that finds no taker is not asked again for a heartbeat.
+        // One that finds no target is not asked again for a heartbeat.
         for _ in 0..500 {
             world.run_for(SECOND / 1000);
             let sources = || {
                 world
                     .observer
                     .map
-                    .tenures()
-                    .flat_map(|tenure| &tenure.sources)
+                    .assignments()
+                    .flat_map(|assignment| &assignment.sources)
             };
             waiting.retain(|&log| sources().all(|source| source.log != log));
         }
@@ -178,8 +179,8 @@ fn nodes_that_start_empty_get_slots_from_a_death_and_not_from_a_drain() {
             world
                 .observer
                 .map
-                .tenures()
-                .any(|tenure| world.observer.owner(tenure.slots.first) == Some(node))
+                .assignments()
+                .any(|assignment| world.observer.owner(assignment.slots.first) == Some(node))
         };
         world.drain(0, false);
         world.run_for(SECOND * 10);

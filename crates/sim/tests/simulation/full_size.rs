@@ -98,7 +98,8 @@ fn nothing_is_read_again_for_links_that_are_only_slow() {
 
 #[test]
 fn a_slow_disk_does_not_hold_up_recent_keys() {
-    // One read of a segment takes a tenth of a second. Waiting for a read to be overdue would take four.
+    // One read of a segment takes a tenth of a second. Waiting for a read to be overdue would take
+    // four.
     let scenario = Scenario {
         fault: Fault::Dark,
         slow_disks: (4, 10.0 * MB),

@@ -1,8 +1,8 @@
-//! Copies give way to a replay, but are not stopped by one. Nor does a loan crowd itself out.
+//! Copies give way to a replay, but are not stopped by one. Nor does a migration crowd itself out.
 
 use crate::stage::{FOREVER, SECOND, Stage, play_with};
 use scatterback_protocol::message::{
-    Borrow, Fetch, LoanPart, Message, Purpose, ToBackup, ToMaster,
+    Fetch, Message, MigrationPart, Pull, Purpose, ToBackup, ToMaster,
 };
 use scatterback_sim::world::network::{Fate, Packet};
 use scatterback_sim::{Setup, World};
@@ -17,7 +17,7 @@ fn loaded(seed: u64) -> Setup {
     }
 }
 
-/// The most pieces that one node asks for, to repair lost replicas, in this many milliseconds.
+/// The most chunks that one node asks for, to repair lost replicas, in this many milliseconds.
 fn repair_fetches(world: &mut World, milliseconds: u32) -> usize {
     let mut counts = vec![0; world.setup.nodes];
     world.run_until_sent(SECOND / 1000 * milliseconds, |packet| {
@@ -38,8 +38,8 @@ fn repair_fetches(world: &mut World, milliseconds: u32) -> usize {
     counts.into_iter().max().expect("there are nodes")
 }
 
-fn is_piece(packet: &Packet) -> bool {
-    matches!(packet.message, Message::Master(ToMaster::Piece { .. }))
+fn is_chunk(packet: &Packet) -> bool {
+    matches!(packet.message, Message::Master(ToMaster::Chunk { .. }))
 }
 
 #[test]
@@ -47,7 +47,7 @@ fn repairs_trickle_during_a_replay_and_catch_up_after_it() {
     play_with(loaded, |world| {
         let victim = world.subject().master;
         world.kill(victim);
-        world.await_sent(is_piece);
+        world.await_sent(is_chunk);
         let during = repair_fetches(world, 300);
         assert!((1..=3).contains(&during), "{during}");
         assert!(repair_fetches(world, 200) > 3);
@@ -58,7 +58,7 @@ fn repairs_trickle_during_a_replay_and_catch_up_after_it() {
 fn a_replay_that_never_ends_does_not_stop_repairs() {
     play_with(loaded, |world| {
         let victim = world.subject().master;
-        world.obstruct(Fate::Lost, FOREVER, is_piece);
+        world.obstruct(Fate::Lost, FOREVER, is_chunk);
         world.kill(victim);
         assert!(repair_fetches(world, 8000) > 3);
         assert_eq!(repair_fetches(world, 2000), 0);
@@ -67,29 +67,30 @@ fn a_replay_that_never_ends_does_not_stop_repairs() {
 }
 
 #[test]
-fn a_late_chunk_of_a_loan_is_asked_for_ever_more_rarely() {
+fn a_late_chunk_of_a_migration_is_asked_for_ever_more_rarely() {
     play_with(loaded, |world| {
-        let is_lent =
-            |packet: &Packet| matches!(packet.message, Message::Master(ToMaster::Lent(_)));
+        let is_migrated_out = |packet: &Packet| {
+            matches!(packet.message, Message::Master(ToMaster::MigrationChunk(_)))
+        };
         let chunk_asked = |packet: &Packet| match packet.message {
-            Message::Master(ToMaster::Borrow(Borrow {
-                tenure,
-                part: LoanPart::From(_),
+            Message::Master(ToMaster::Pull(Pull {
+                assignment,
+                part: MigrationPart::From(_),
                 ..
-            })) => Some(tenure),
+            })) => Some(assignment),
             _ => None,
         };
-        world.obstruct(Fate::Held, FOREVER, is_lent);
-        let lender = world.subject().master;
-        world.drain(lender, false);
-        let tenure = chunk_asked(&world.await_sent(|packet| chunk_asked(packet).is_some()));
+        world.obstruct(Fate::Held, FOREVER, is_migrated_out);
+        let migration_source = world.subject().master;
+        world.drain(migration_source, false);
+        let assignment = chunk_asked(&world.await_sent(|packet| chunk_asked(packet).is_some()));
         let mut repeats = 0;
         world.run_until_sent(SECOND * 2, |packet| {
-            repeats += usize::from(chunk_asked(packet) == tenure);
+            repeats += usize::from(chunk_asked(packet) == assignment);
             false
         });
         assert!((5..=10).contains(&repeats), "{repeats}");
         world.heal_network();
-        world.drain(lender, true);
+        world.drain(migration_source, true);
     });
 }

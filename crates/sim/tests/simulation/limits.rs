@@ -63,8 +63,9 @@ fn writes_to_thawed_keys_leave_room_for_the_rest_of_a_full_master() {
             matches!(packet.message, Message::Backup(ToBackup::Split { segment, .. }) if segment.highest_seq.0 < old)
         });
         world.kill(subject.master);
-        let heir = world.await_heir(subject);
-        hot.iter().for_each(|&key| grow(world, heir, key));
+        let recovery_master = world.await_recovery_master(subject);
+        hot.iter()
+            .for_each(|&key| grow(world, recovery_master, key));
     });
 }
 
@@ -80,7 +81,8 @@ fn reads_go_on_when_every_disk_fills_up() {
             give_room(world, world.nodes(), 48);
             let refusal = grow_until_refused(world).expect("the disks fill before the memory does");
             assert!(refusal.is_error("TRYAGAIN"), "{refusal:?}");
-            // Each restart leaves one more generation of logs, and there is no room for copying them.
+            // Each restart leaves one more generation of logs, and there is no room for copying
+            // them.
             for _ in 0..3 {
                 world.read_keys(|key| key.kind == KeyKind::String);
                 world.cut_all_power();
@@ -99,12 +101,12 @@ fn reads_go_on_when_every_disk_fills_up() {
 fn a_disk_that_is_nearly_full_is_spared_and_holds_up_no_write() {
     play_with(races::setup, |world| {
         let subject = world.subject();
-        let cramped = subject.backups[0];
-        give_room(world, cramped..cramped + 1, 30);
+        let disk_low = subject.backups[0];
+        give_room(world, disk_low..disk_low + 1, 30);
         world.run_for(SECOND * 8);
         for _ in 0..20 {
             world.fill_heads(subject, 1);
-            assert!(!world.subject_of(subject.key).backups.contains(&cramped));
+            assert!(!world.subject_of(subject.key).backups.contains(&disk_low));
         }
     });
 }
@@ -180,7 +182,8 @@ pub fn recovery_on_slow_disks(world: &mut World) {
             .zip(before)
             .map(|(after, before)| after - before)
             .max();
-        // A tenth of a second's worth, a saved-up fiftieth, and on each lane one piece at either end.
+        // A tenth of a second's worth, a saved-up fiftieth, and on each lane one chunk at either
+        // end.
         if most > Some(world.setup.disk_rate * 12 / 100 + 6 * 4096) {
             Promise::Limits.fail(format!("a disk moved {most:?} bytes in 100 ms"));
         }

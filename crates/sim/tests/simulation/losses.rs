@@ -40,7 +40,8 @@ fn stays_unavailable(world: &mut World, subject: Subject) {
     });
 }
 
-/// The edge from the inside, with no excuse: they go under load, with their disks, at once or in turn.
+/// The edge from the inside, with no excuse: they go under load, with their disks, at once or in
+/// turn.
 #[test]
 fn the_loss_of_any_two_servers_costs_nothing() {
     for (nodes, gap_ms) in [(4, 0), (4, 5), (4, 300), (5, 0), (5, 20), (7, 0), (7, 300)] {

@@ -1,4 +1,5 @@
-//! A fixed share of the random seeds, and scripts for what chance would seldom arrange or cannot judge.
+//! A fixed share of the random seeds, and scripts for what chance would seldom arrange or cannot
+//! judge.
 
 mod calm;
 mod drains;

@@ -17,33 +17,35 @@ fn script(mutant: Mutant) -> Option<Script> {
     let script = match mutant {
         ReadWithoutLease | NoWaitForLease => races::master_wrongly_declared_dead_is_asked_at_once,
         AppendAfterRestart => races::zombie_wakes_after_its_backups_restarted,
-        RaiseDeadFloor | HeadCountsAtOnce => races::zombie_opens_a_head_where_it_is_not_sealed,
-        OpenFromEarlierLife => races::open_is_repeated_to_a_wiped_backup,
+        RaiseDeadMinOpenSegment | HeadCountsAtOnce => {
+            races::zombie_opens_a_head_where_it_is_not_sealed
+        }
+        OpenFromEarlierIncarnation => races::open_is_repeated_to_a_wiped_backup,
         RecordEndUncopied => races::only_backup_with_the_chosen_end_is_wiped,
-        FreeAboveFloor => races::two_old_disks_show_a_freed_head,
+        FreeAboveMinOpenSegment => races::two_old_disks_show_a_freed_head,
         BelieveAnyReplica => races::two_replicas_of_the_head_are_rotten,
         PublishBeforeSaved => races::cleaner_runs_while_nothing_can_be_saved,
         TombstoneDroppedWithSources => {
             races::recovery_master_deletes_a_key_and_dies_before_dropping_its_source
         }
         ExpiryWithoutWrite => races::key_expires_and_its_next_master_has_a_slower_clock,
-        IgnoreHorizon => races::key_expires_while_writes_are_refused_and_the_clocks_go_back,
-        WatchOutlivesTenure => races::watched_slot_leaves_and_returns,
-        ReplayOtherTenures => {
+        IgnoreExpiryWatermark => races::key_expires_while_writes_are_refused_and_the_clocks_go_back,
+        WatchOutlivesAssignment => races::watched_slot_leaves_and_returns,
+        ReplayOtherAssignments => {
             return Some((
                 races::setup_nearly_empty,
                 races::slot_moves_away_loses_keys_and_returns,
             ));
         }
-        QuoteAnyTenure => once::write_is_repeated_to_the_next_owner,
+        QuoteAnyAssignment => once::write_is_repeated_to_the_next_owner,
         OverlookOwnReceipt => {
             return Some((
                 once::rebalancing,
-                once::write_is_repeated_after_its_lender_died,
+                once::write_is_repeated_after_its_migration_source_died,
             ));
         }
-        LendBeforeSaved => races::slot_is_lent_with_an_unsaved_write_and_both_sides_die,
-        ReuseUnsettledJournal => races::power_is_lost_while_only_the_journal_is_synced,
+        MigrateBeforeSaved => races::slot_is_migrated_with_an_unsaved_write_and_both_sides_die,
+        ReuseDirtyJournal => races::power_is_lost_while_only_the_journal_is_synced,
         NoSourceRepair => races::source_loses_one_disk_after_another,
         IgnoreDiskLimit => return Some((limits::slow_disks, limits::recovery_on_slow_disks)),
         NoDiskCleaning => limits::one_key_is_overwritten_for_long,
@@ -53,11 +55,16 @@ fn script(mutant: Mutant) -> Option<Script> {
                 limits::cluster_is_filled_and_loses_two_masters,
             ));
         }
-        StopWithoutSettling => {
+        StopWithoutCheckpointing => {
             return Some((losses::in_memory, losses::power_is_lost_after_a_clean_stop));
         }
-        ThawBeforeLent => return Some((stranded::crowdable, stranded::first_heir_is_slow_to_lend)),
-        IgnoreMilestone => losses::all_three_disks_of_a_head_go_back,
+        ThawBeforeMigrated => {
+            return Some((
+                stranded::crowdable,
+                stranded::first_recovery_master_is_slow_to_migrate,
+            ));
+        }
+        IgnoreDurableMark => losses::all_three_disks_of_a_head_go_back,
         LateWatermark => losses::all_three_disks_of_a_head_are_cut_short,
         IgnoreOldStore => losses::store_goes_back,
         TrustHeadAfterReboot => return Some((setup_in_memory, races::power_is_lost_everywhere)),

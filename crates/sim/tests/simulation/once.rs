@@ -1,23 +1,27 @@
-//! An exactly-once write that quotes a tenure does without older receipts. It must still run only once.
+//! An exactly-once write that quotes an assignment does without older receipts. It must still run
+//! only once.
 
 use crate::races;
 use crate::stage::{FOREVER, SECOND, Stage, play_with};
 use scatterback_protocol::LogId;
 use scatterback_protocol::message::Message::{Backup, Master};
-use scatterback_protocol::message::{Borrow, LoanPart, ToBackup, ToMaster};
+use scatterback_protocol::message::{MigrationPart, Pull, ToBackup, ToMaster};
 use scatterback_sim::clients::{Command, KeyKind, Reply, Request};
 use scatterback_sim::world::Id;
 use scatterback_sim::world::network::{Fate, Packet};
 use scatterback_sim::{Setup, World};
 
 #[test]
-fn a_quoted_tenure_counts_for_nothing_in_the_next() {
+fn a_quoted_assignment_counts_for_nothing_in_the_next() {
     play_with(races::setup, write_is_repeated_to_the_next_owner);
 }
 
 #[test]
-fn a_receipt_outlives_the_lender_of_its_slot() {
-    play_with(rebalancing, write_is_repeated_after_its_lender_died);
+fn a_receipt_outlives_the_migration_source_of_its_slot() {
+    play_with(
+        rebalancing,
+        write_is_repeated_after_its_migration_source_died,
+    );
 }
 
 pub fn rebalancing(seed: u64) -> Setup {
@@ -34,17 +38,18 @@ pub fn write_is_repeated_to_the_next_owner(world: &mut World) {
     let subject = world.subject();
     let repeat = set_once(world, subject.master, subject.key);
     kill_and_stall_replay(world, subject.master, subject.log);
-    let heir = world.await_heir(subject);
-    overwrite_and_repeat(world, heir, repeat);
+    let recovery_master = world.await_recovery_master(subject);
+    overwrite_and_repeat(world, recovery_master, repeat);
 }
 
-/// The lender's log goes on beyond the borrower's writes, so once it is replayed from disk they are not final.
-pub fn write_is_repeated_after_its_lender_died(world: &mut World) {
+/// The migration source's log goes on beyond the target's writes, so once it is replayed from disk
+/// they are not final.
+pub fn write_is_repeated_after_its_migration_source_died(world: &mut World) {
     world.obstruct(Fate::Lost, FOREVER, |packet| {
         matches!(
             packet.message,
-            Master(ToMaster::Borrow(Borrow {
-                part: LoanPart::From(_),
+            Master(ToMaster::Pull(Pull {
+                part: MigrationPart::From(_),
                 ..
             }))
         )
@@ -52,63 +57,64 @@ pub fn write_is_repeated_after_its_lender_died(world: &mut World) {
     world.kill(0);
     world.start(0);
     let cold = world.keys(|key| key.kind == KeyKind::Cold);
-    let on_loan = |world: &World| {
+    let migrating_in = |world: &World| {
         cold.iter().find_map(|&key| {
-            let tenure = world
+            let assignment = world
                 .observer
                 .map
-                .tenure_of(world.workload.keys[key].slot)?;
+                .assignment_of(world.workload.keys[key].slot)?;
             world
                 .observer
                 .map
-                .master_of(tenure.sources.first()?.log)
-                .map(|_| (key, tenure.id))
+                .master_of(assignment.sources.first()?.log)
+                .map(|_| (key, assignment.id))
         })
     };
-    assert!(world.run_until(SECOND * 20, |world| on_loan(world).is_some()));
-    let (key, tenure) = on_loan(world).expect("it has just been found");
+    assert!(world.run_until(SECOND * 20, |world| migrating_in(world).is_some()));
+    let (key, assignment) = migrating_in(world).expect("it has just been found");
 
-    // One answer thaws the slots, and the rest of the loan never comes.
+    // One answer thaws the slots, and the rest of the migration never comes.
     let packet = world.await_sent(
-        |packet| matches!(&packet.message, Master(ToMaster::Borrow(it)) if it.tenure == tenure),
+        |packet| matches!(&packet.message, Master(ToMaster::Pull(it)) if it.assignment == assignment),
     );
-    let Master(ToMaster::Borrow(borrow)) = packet.message.clone() else {
+    let Master(ToMaster::Pull(pull)) = packet.message.clone() else {
         unreachable!()
     };
-    let (borrower, lender, log) = (packet.from, packet.to, borrow.source);
-    let message = ToMaster::Borrow(Borrow {
-        part: LoanPart::Keys(Vec::new()),
-        ..borrow
+    let (target, migration_source, log) = (packet.from, packet.to, pull.source);
+    let message = ToMaster::Pull(Pull {
+        part: MigrationPart::Keys(Vec::new()),
+        ..pull
     })
     .into();
     world.transmit(Box::new(Packet { message, ..packet }));
-    let repeat = set_once(world, borrower, key);
+    let repeat = set_once(world, target, key);
 
-    let is_kept =
-        |key: &&usize| world.observer.owner(world.workload.keys[**key].slot) == Some(lender);
+    let is_kept = |key: &&usize| {
+        world.observer.owner(world.workload.keys[**key].slot) == Some(migration_source)
+    };
     let kept = *cold
         .iter()
         .find(is_kept)
-        .expect("the lender has other keys");
+        .expect("the migration source has other keys");
     (0..400).for_each(|_| world.set(kept));
-    kill_and_stall_replay(world, lender, log);
-    overwrite_and_repeat(world, borrower, repeat);
+    kill_and_stall_replay(world, migration_source, log);
+    overwrite_and_repeat(world, target, repeat);
 }
 
 /// Returns the request's duplicate.
 fn set_once(world: &mut World, node: Id, key: usize) -> Request {
-    let tenure = world
+    let assignment = world
         .observer
         .map
-        .tenure_of(world.workload.keys[key].slot)
+        .assignment_of(world.workload.keys[key].slot)
         .expect("it is assigned")
-        .batch;
+        .epoch;
     let value = world.workload.values.issue(16);
     let request = |is_repeat| Request {
         key,
         command: Command::SetOnce {
             value,
-            tenure,
+            assignment,
             is_repeat,
         },
     };

@@ -1,4 +1,5 @@
-//! Each script sets up the race that one rule is there to win. The world's checks judge the outcome.
+//! Each script sets up the race that one rule is there to win. The world's checks judge the
+//! outcome.
 
 use crate::stage::{FOREVER, SECOND, Stage, Subject, play_with};
 use scatterback_protocol::LogId;
@@ -65,7 +66,7 @@ tests!(
     watched_slot_leaves_and_returns,
     source_loses_one_disk_after_another,
     power_is_lost_while_only_the_journal_is_synced,
-    slot_is_lent_with_an_unsaved_write_and_both_sides_die,
+    slot_is_migrated_with_an_unsaved_write_and_both_sides_die,
     segment_becomes_unreadable_after_serving_began
 );
 
@@ -109,7 +110,7 @@ pub fn master_wrongly_declared_dead_is_asked_at_once(world: &mut World) {
     let subject = world.subject();
     world.isolate(&[subject.master], FOREVER);
     have_wrongly_declared_dead(world, subject);
-    world.await_heir(subject);
+    world.await_recovery_master(subject);
     world.set(subject.key);
     world.try_get_at(subject.master, subject.key);
 }
@@ -128,7 +129,7 @@ pub fn zombie_wakes_after_its_backups_restarted(world: &mut World) {
         packet.message == Backup(ToBackup::Retired { log })
             || packet.to == master && coordinators.contains(&packet.from)
     });
-    world.await_heir(subject);
+    world.await_recovery_master(subject);
     world.set(key);
     world.run_for(SECOND);
     for backup in backups {
@@ -173,13 +174,17 @@ pub fn open_is_repeated_to_a_wiped_backup(world: &mut World) {
         .open
         .clone();
     let packet = world.await_sent(|packet| (packet.from, packet.to) == (master, wiped));
-    let life = world.observer.log_of(wiped).expect("it is a member");
+    let incarnation = world.observer.log_of(wiped).expect("it is a member");
     limit_seal(world, log, &[]);
     world.kill(master);
     world.wipe(wiped);
     world.start(wiped);
     world.run_for(SECOND);
-    let message = ToBackup::Open(Open { life, ..open }).into();
+    let message = ToBackup::Open(Open {
+        incarnation,
+        ..open
+    })
+    .into();
     world.transmit(Box::new(Packet { message, ..packet }));
     world.run_for(SECOND / 10);
     world.heal_network();
@@ -234,7 +239,7 @@ pub fn two_old_disks_show_a_freed_head(world: &mut World) {
     world.obstruct(Fate::Lost, FOREVER, |packet| {
         matches!(
             packet.message,
-            Coordinator(ToCoordinator::RaiseFloor { .. } | ToCoordinator::Reached { .. })
+            Coordinator(ToCoordinator::RaiseMinOpenSegment { .. } | ToCoordinator::Reached { .. })
         )
     });
     let old_disks = [first, second].map(|backup| (backup, world.copy_disk(backup)));
@@ -284,7 +289,8 @@ pub fn two_replicas_of_the_head_are_rotten(world: &mut World) {
             .files()
             .find(|(other, _)| **other == name)
             .expect("it is there");
-        // Within the last entry, and including its tenure: its own checksum would never be looked at.
+        // Within the last entry, and including its assignment: its own checksum would never be
+        // looked at.
         (bytes.len() - 44..bytes.len()).for_each(|offset| world.flip_bit(backup, &name, offset));
     }
     world.kill(master);
@@ -305,16 +311,16 @@ pub fn recovery_master_deletes_a_key_and_dies_before_dropping_its_source(world: 
     let subject = world.subject();
     keep_sources(world);
     world.kill(subject.master);
-    world.await_heir(subject);
+    world.await_recovery_master(subject);
     let cold = world.keys(|key| key.kind == KeyKind::Cold);
     cold.into_iter().for_each(|key| world.delete(key));
     for _ in 0..8 {
-        let heir = world.subject_of(subject.key);
-        world.fill_heads(heir, 3);
+        let recovery_master = world.subject_of(subject.key);
+        world.fill_heads(recovery_master, 3);
         world.run_for(SECOND / 4);
     }
-    let heir = world.subject_of(subject.key);
-    world.kill(heir.master);
+    let recovery_master = world.subject_of(subject.key);
+    world.kill(recovery_master.master);
 }
 
 pub fn recovery_masters_die_one_after_another(world: &mut World) {
@@ -324,7 +330,7 @@ pub fn recovery_masters_die_one_after_another(world: &mut World) {
         let subject = world.subject();
         world.kill(subject.master);
         world.start_after(subject.master, SECOND / 2);
-        world.await_heir(subject);
+        world.await_recovery_master(subject);
         world.run_for(SECOND / 2);
         world.read_keys(|_| true);
     }
@@ -332,8 +338,8 @@ pub fn recovery_masters_die_one_after_another(world: &mut World) {
         world
             .observer
             .map
-            .tenures()
-            .any(|tenure| tenure.sources.len() == 4)
+            .assignments()
+            .any(|assignment| assignment.sources.len() == 4)
     );
 }
 
@@ -415,14 +421,14 @@ pub fn watched_slot_leaves_and_returns(world: &mut World) {
         Some(Reply::Bulk(b"1".to_vec()))
     );
     world.isolate(&[first.master], SECOND);
-    let mut owner = world.await_heir(first);
+    let mut owner = world.await_recovery_master(first);
     world.write_keys(|key| key.kind == KeyKind::Guarded);
     while owner != first.master {
         world.run_for(SECOND * 2);
         let subject = world.subject_of(key);
         world.kill(owner);
         world.start_after(owner, SECOND / 2);
-        owner = world.await_heir(subject);
+        owner = world.await_recovery_master(subject);
     }
     world.run_for(SECOND);
     world.go_on(
@@ -435,11 +441,11 @@ pub fn watched_slot_leaves_and_returns(world: &mut World) {
     world.finish(watcher, SECOND);
 }
 
-/// The first master's log still has the deleted keys, as garbage of an earlier tenure.
+/// The first master's log still has the deleted keys, as garbage of an earlier assignment.
 pub fn slot_moves_away_loses_keys_and_returns(world: &mut World) {
     let first = world.subject();
     world.drain(first.master, false);
-    let mut owner = world.await_heir(first);
+    let mut owner = world.await_recovery_master(first);
     world
         .keys(|key| key.kind == KeyKind::Cold)
         .into_iter()
@@ -451,15 +457,15 @@ pub fn slot_moves_away_loses_keys_and_returns(world: &mut World) {
         world.fill_heads(subject, 8);
         world.run_for(SECOND);
         world.drain(owner, false);
-        let heir = world.await_heir(subject);
+        let recovery_master = world.await_recovery_master(subject);
         world.drain(owner, true);
-        owner = heir;
+        owner = recovery_master;
     }
     world.run_for(SECOND);
     world.kill(owner);
 }
 
-pub fn slot_is_lent_with_an_unsaved_write_and_both_sides_die(world: &mut World) {
+pub fn slot_is_migrated_with_an_unsaved_write_and_both_sides_die(world: &mut World) {
     let Subject { key, master, .. } = world.subject();
     world.obstruct(Fate::Lost, FOREVER, |packet| {
         is_data(packet) || matches!(packet.message, Backup(ToBackup::Copy(_)))
@@ -473,9 +479,11 @@ pub fn slot_is_lent_with_an_unsaved_write_and_both_sides_die(world: &mut World) 
         world.observer.owner(slot) != Some(master)
     });
     world.run_for(SECOND / 10);
-    let heir = world.observer.owner(slot).expect("nobody has died");
-    world.try_get_at(heir, key);
-    [master, heir].into_iter().for_each(|node| world.kill(node));
+    let recovery_master = world.observer.owner(slot).expect("nobody has died");
+    world.try_get_at(recovery_master, key);
+    [master, recovery_master]
+        .into_iter()
+        .for_each(|node| world.kill(node));
 }
 
 pub fn power_is_lost_while_only_the_journal_is_synced(world: &mut World) {
@@ -516,7 +524,7 @@ pub fn segment_becomes_unreadable_after_serving_began(world: &mut World) {
         matches!(&packet.message, Backup(ToBackup::Split { log: of, segment, .. }) if *of == log && segment.id != head)
     });
     world.kill(subject.master);
-    let heir = world.await_heir(subject);
+    let recovery_master = world.await_recovery_master(subject);
     world.set(key);
     let segment = world.observer.digest(log).expect("it has a head").segments[0].id;
     let holds_it = |node: &Id| {
@@ -526,7 +534,7 @@ pub fn segment_becomes_unreadable_after_serving_began(world: &mut World) {
         })
     };
     let holders: Vec<Id> = world.nodes().filter(holds_it).collect();
-    if holders.contains(&heir) {
+    if holders.contains(&recovery_master) {
         return;
     }
     holders.into_iter().for_each(|holder| world.kill(holder));
@@ -535,17 +543,19 @@ pub fn segment_becomes_unreadable_after_serving_began(world: &mut World) {
     let cold = world.keys(|key| key.kind == KeyKind::Cold)[0];
     assert!(
         world
-            .try_get_at(heir, cold)
+            .try_get_at(recovery_master, cold)
             .is_some_and(|reply| reply.is_error("UNAVAILABLE"))
     );
 }
 
 pub fn power_is_lost_everywhere(world: &mut World) {
-    // Until the earlier segments are synced. Without them the log is incomplete, whatever is made of its head.
+    // Until the earlier segments are synced. Without them the log is incomplete, whatever is made
+    // of its head.
     world.run_for(world.setup.timing.heartbeat() * 4);
     let key = world.subject().key;
     (0..20).for_each(|_| world.set(key));
-    // Chance seldom takes the last write from all three disks, so in every other world they keep nothing.
+    // Chance seldom takes the last write from all three disks, so in every other world they keep
+    // nothing.
     for node in world.nodes().filter(|_| world.setup.seed.is_multiple_of(2)) {
         world.processes[node].disk.lose_unsynced(0, &mut world.rng);
     }
@@ -554,7 +564,8 @@ pub fn power_is_lost_everywhere(world: &mut World) {
     world.demand_recovery(true);
 }
 
-/// With too few machines a write can stay unsaved for long. That must not freeze a move of other slots.
+/// With too few machines a write can stay unsaved for long. That must not freeze a move of other
+/// slots.
 #[test]
 fn a_move_does_not_wait_for_an_unsaved_write_to_another_slot() {
     let moves_seen = std::cell::Cell::new(0);
@@ -570,22 +581,22 @@ fn a_move_does_not_wait_for_an_unsaved_write_to_another_slot() {
         world.drain(master, false);
         world.run_for(SECOND);
         for other in others {
-            let tenure_of = |key| {
+            let assignment_of = |key| {
                 world
                     .observer
                     .map
-                    .tenure_of(slot_of(world, key))
-                    .map(|tenure| tenure.id)
+                    .assignment_of(slot_of(world, key))
+                    .map(|assignment| assignment.id)
             };
-            let heir = world
+            let recovery_master = world
                 .observer
                 .owner(slot_of(world, other))
                 .expect("nobody has died");
-            if heir != master && tenure_of(other) != tenure_of(key) {
+            if recovery_master != master && assignment_of(other) != assignment_of(key) {
                 moves_seen.set(moves_seen.get() + 1);
                 assert!(
                     world
-                        .try_get_at(heir, other)
+                        .try_get_at(recovery_master, other)
                         .is_some_and(|reply| !reply.is_error(""))
                 );
             }

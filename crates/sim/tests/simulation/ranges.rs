@@ -59,7 +59,8 @@ fn a_coordinator_that_knows_no_homes_still_fills_a_node() {
 #[test]
 fn a_node_whose_share_has_shrunk_gets_only_part_of_its_slots_back() {
     play_with(setup, |world| {
-        // While three are away, the other five have a fifth each. A new coordinator takes that for home.
+        // While three are away, the other five have a fifth each. A new coordinator takes that for
+        // home.
         (0..3).for_each(|node| world.drain(node, false));
         await_rest(world);
         restart_coordinators(world);
@@ -164,7 +165,7 @@ fn slots_of(world: &World, node: Id) -> usize {
     world
         .observer
         .map
-        .tenures()
+        .assignments()
         .filter(|it| Some(it.log) == log)
         .map(|it| it.slots.count())
         .sum()
@@ -173,7 +174,7 @@ fn slots_of(world: &World, node: Id) -> usize {
 fn is_recovering(world: &World) -> bool {
     let map = &world.observer.map;
     let is_dead = |log| map.master_of(log).is_none();
-    map.tenures()
+    map.assignments()
         .any(|it| is_dead(it.log) || it.sources.iter().any(|source| is_dead(source.log)))
 }
 
@@ -190,7 +191,7 @@ fn await_rest(world: &mut World) -> Vec<(Slot, NodeId)> {
     let mut ranges: Vec<_> = world
         .observer
         .map
-        .tenures()
+        .assignments()
         .map(|it| (it.slots.first, it.node))
         .collect();
     ranges.dedup_by_key(|(_, node)| *node);

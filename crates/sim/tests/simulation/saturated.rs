@@ -1,9 +1,10 @@
-//! Every disk is slow, and the cleaners never catch up. Moves still end soon, and files do not pile up.
+//! Every disk is slow, and the cleaners never catch up. Moves still end soon, and files do not pile
+//! up.
 
 use crate::stage::{FOREVER, SECOND, Stage, Subject, play_with};
 use scatterback_protocol::COPIES;
 use scatterback_protocol::admin::Health;
-use scatterback_protocol::map::Tenure;
+use scatterback_protocol::map::Assignment;
 use scatterback_protocol::message::{Message, ToNode};
 use scatterback_sim::clients::{Command, Habits, KeyKind, Request};
 use scatterback_sim::world::network::Fate;
@@ -30,8 +31,8 @@ fn a_move_does_not_queue_behind_the_cleaners() {
             world
                 .observer
                 .map
-                .tenures()
-                .all(|tenure| Some(tenure.log) != log && tenure.sources.is_empty())
+                .assignments()
+                .all(|assignment| Some(assignment.log) != log && assignment.sources.is_empty())
         );
         assert!(
             world.now - began < SECOND * 9,
@@ -71,8 +72,9 @@ fn a_node_that_is_hot_and_full_gives_its_heat_away_first() {
         let Subject {
             master: node, log, ..
         } = world.subject();
-        let is_given =
-            move |tenure: &&Tenure| tenure.sources.iter().any(|source| source.log == log);
+        let is_given = move |assignment: &&Assignment| {
+            assignment.sources.iter().any(|source| source.log == log)
+        };
         let mut keys = world
             .keys(|key| key.kind == KeyKind::Cold && world.observer.owner(key.slot) == Some(node));
         for &key in &keys {
@@ -82,7 +84,7 @@ fn a_node_that_is_hot_and_full_gives_its_heat_away_first() {
         }
         keys.truncate(6);
         let reads: Vec<_> = keys.iter().map(|&key| world.workload.read(key)).collect();
-        let is_moving = |world: &World| world.observer.map.tenures().any(|it| is_given(&it));
+        let is_moving = |world: &World| world.observer.map.assignments().any(|it| is_given(&it));
         for tick in 0.. {
             assert!(tick < 100, "nothing moves");
             world.begin(&reads.iter().cycle().take(60).cloned().collect::<Vec<_>>());
@@ -97,10 +99,10 @@ fn a_node_that_is_hot_and_full_gives_its_heat_away_first() {
             .iter()
             .map(|&key| world.workload.keys[key].slot)
             .collect();
-        for tenure in world.observer.map.tenures().filter(is_given) {
+        for assignment in world.observer.map.assignments().filter(is_given) {
             assert!(
-                tenure.slots.iter().all(|slot| hot.contains(&slot)),
-                "{tenure:?} is not hot"
+                assignment.slots.iter().all(|slot| hot.contains(&slot)),
+                "{assignment:?} is not hot"
             );
         }
     });
@@ -118,7 +120,7 @@ fn saturated(script: impl Fn(&mut World)) {
         for _ in 0..24 {
             world.add_load(Habits {
                 pause_max: SECOND / 100,
-                patience: SECOND * 5,
+                timeout: SECOND * 5,
                 pipeline_max: 8,
                 stubborn: false,
             });

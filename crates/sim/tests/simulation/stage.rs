@@ -79,7 +79,7 @@ pub trait Stage {
     fn await_sent(&mut self, wanted: impl FnMut(&Packet) -> bool) -> Packet;
     fn await_death(&mut self, log: LogId);
     /// Returns the key's next master.
-    fn await_heir(&mut self, subject: Subject) -> Id;
+    fn await_recovery_master(&mut self, subject: Subject) -> Id;
     fn active_coordinator(&self) -> Id;
     fn cut_all_power(&mut self);
 }
@@ -161,7 +161,7 @@ impl Stage for World {
         for stubborn in [false, false, true] {
             self.add_load(Habits {
                 pause_max: SECOND / 20,
-                patience: SECOND,
+                timeout: SECOND,
                 pipeline_max: 4,
                 stubborn,
             });
@@ -177,16 +177,16 @@ impl Stage for World {
         assert!(self.run_until(SECOND * 20, |world| world.observer.deaths.contains(&log)));
     }
 
-    fn await_heir(&mut self, subject: Subject) -> Id {
+    fn await_recovery_master(&mut self, subject: Subject) -> Id {
         let slot = self.workload.keys[subject.key].slot;
-        let has_heir = |world: &World| {
+        let has_recovery_master = |world: &World| {
             world
                 .observer
                 .map
-                .tenure_of(slot)
-                .is_some_and(|tenure| tenure.log != subject.log)
+                .assignment_of(slot)
+                .is_some_and(|assignment| assignment.log != subject.log)
         };
-        assert!(self.run_until(SECOND * 20, has_heir));
+        assert!(self.run_until(SECOND * 20, has_recovery_master));
         self.observer.owner(slot).expect("it has just been named")
     }
 

@@ -52,7 +52,8 @@ fn two_masters_that_reach_only_each_other_are_recovered() {
             other.expect("there are more than four nodes"),
             world.nodes(),
         );
-        // One is cut off sooner, and so is back in its next life to answer for the other's log.
+        // One is cut off sooner, and so is back in its next incarnation to answer for the other's
+        // log.
         world.obstruct(Fate::Lost, FOREVER, move |packet| {
             packet.from == other && nodes.contains(&packet.to) && packet.to != master
         });
@@ -76,8 +77,8 @@ fn no_slots_are_moved_between_nodes_that_do_not_reach_each_other() {
             world
                 .observer
                 .map
-                .tenures()
-                .all(|tenure| world.observer.owner(tenure.slots.first) != Some(0))
+                .assignments()
+                .all(|assignment| world.observer.owner(assignment.slots.first) != Some(0))
         );
         world.read_keys(|_| true);
         assert_eq!(world.observer.deaths, []);
@@ -101,8 +102,8 @@ fn no_slots_are_moved_off_a_master_that_has_just_lost_its_backups() {
             world
                 .observer
                 .map
-                .tenures()
-                .all(|tenure| tenure.sources.is_empty())
+                .assignments()
+                .all(|assignment| assignment.sources.is_empty())
         );
         assert!(matches!(
             world.try_get_at(subject.master, subject.key),
@@ -171,15 +172,15 @@ fn no_master_is_declared_dead_when_none_reaches_a_backup() {
     });
 }
 
-/// Backups cannot tell that their pieces are lost, and would each time be the first to offer again.
+/// Backups cannot tell that their chunks are lost, and would each time be the first to offer again.
 #[test]
-fn a_replay_ends_although_only_one_holder_of_a_segment_reaches_the_heirs() {
+fn a_replay_ends_although_only_one_holder_of_a_segment_reaches_the_recovery_masters() {
     play(9, |world| {
         let subject = world.subject();
         let mut unheard = subject.backups;
         world.rng.shuffle(&mut unheard);
         world.obstruct(Fate::Lost, FOREVER, move |packet| {
-            matches!(packet.message, Message::Master(ToMaster::Piece { .. }))
+            matches!(packet.message, Message::Master(ToMaster::Chunk { .. }))
                 && unheard[..2].contains(&packet.from)
         });
         world.kill(subject.master);
@@ -187,9 +188,10 @@ fn a_replay_ends_although_only_one_holder_of_a_segment_reaches_the_heirs() {
     });
 }
 
-/// The source's segments were last sent long ago, to the first heir. That says nothing about the network.
+/// The source's segments were last sent long ago, to the first recovery master. That says nothing
+/// about the network.
 #[test]
-fn a_lost_piece_is_soon_sent_again_when_a_source_is_read_a_second_time() {
+fn a_lost_chunk_is_soon_sent_again_when_a_source_is_read_a_second_time() {
     play_with(races::setup, |world| {
         let first = world.subject();
         world.obstruct(Fate::Lost, FOREVER, |packet| {
@@ -208,10 +210,10 @@ fn a_lost_piece_is_soon_sent_again_when_a_source_is_read_a_second_time() {
             .segments;
         let lost = segments.first().expect("the log is long").id;
         world.obstruct(Fate::Lost, SECOND / 2, move |packet| {
-            matches!(packet.message, Message::Master(ToMaster::Piece { source, segment, .. }) if (source, segment) == (first.log, lost))
+            matches!(packet.message, Message::Master(ToMaster::Chunk { source, segment, .. }) if (source, segment) == (first.log, lost))
         });
-        let heir = world.subject_of(first.key).master;
-        world.kill(heir);
+        let recovery_master = world.subject_of(first.key).master;
+        world.kill(recovery_master);
         world.run_for(SECOND * 2);
         let status = world.status().expect("a coordinator answers");
         assert_eq!(
@@ -225,18 +227,18 @@ fn a_lost_piece_is_soon_sent_again_when_a_source_is_read_a_second_time() {
     });
 }
 
-/// Each side is well, and the lender has stopped serving the slots.
+/// Each side is well, and the migration source has stopped serving the slots.
 #[test]
 fn a_move_ends_although_its_two_sides_cannot_reach_each_other() {
     play(7, |world| {
         let subject = world.subject();
         world.add_traffic();
         world.drain(subject.master, false);
-        let borrower = world.await_heir(subject);
+        let target = world.await_recovery_master(subject);
         // In some worlds it has part of the slots by then, and has served them.
         let delay = world.rng.u32(..4);
         world.run_for(SECOND / 2000 * delay);
-        let link = [subject.master, borrower];
+        let link = [subject.master, target];
         world.obstruct(Fate::Lost, FOREVER, move |packet| {
             link == [packet.from, packet.to] || link == [packet.to, packet.from]
         });
@@ -247,17 +249,18 @@ fn a_move_ends_although_its_two_sides_cannot_reach_each_other() {
 }
 
 #[test]
-fn a_recovery_ends_although_the_heir_cannot_reach_the_dead_masters_lender() {
+fn a_recovery_ends_although_the_recovery_master_cannot_reach_the_dead_masters_migration_source() {
     play(8, |world| {
-        let lender = world.subject();
-        let block_loans =
-            move |packet: &Packet| matches!(packet.message, Message::Master(ToMaster::Lent(_)));
-        world.obstruct(Fate::Lost, FOREVER, block_loans);
-        world.drain(lender.master, false);
-        world.await_heir(lender);
-        let borrower = world.subject_of(lender.key);
-        world.kill(borrower.master);
-        let link = [lender.master, world.await_heir(borrower)];
+        let migration_source = world.subject();
+        let block_migrations = move |packet: &Packet| {
+            matches!(packet.message, Message::Master(ToMaster::MigrationChunk(_)))
+        };
+        world.obstruct(Fate::Lost, FOREVER, block_migrations);
+        world.drain(migration_source.master, false);
+        world.await_recovery_master(migration_source);
+        let target = world.subject_of(migration_source.key);
+        world.kill(target.master);
+        let link = [migration_source.master, world.await_recovery_master(target)];
         world.heal_network();
         world.obstruct(Fate::Lost, FOREVER, move |packet| {
             link == [packet.from, packet.to] || link == [packet.to, packet.from]
@@ -267,9 +270,9 @@ fn a_recovery_ends_although_the_heir_cannot_reach_the_dead_masters_lender() {
 }
 
 #[test]
-fn an_heir_that_runs_out_of_memory_hands_its_slots_on() {
+fn a_recovery_master_that_runs_out_of_memory_hands_its_slots_on() {
     play_with(crowdable, |world| {
-        strand_an_heir(world);
+        strand_a_recovery_master(world);
         world.read_keys(|_| true);
         assert_eq!(world.observer.deaths.len(), 1);
         delete_cold_keys(world);
@@ -277,19 +280,23 @@ fn an_heir_that_runs_out_of_memory_hands_its_slots_on() {
 }
 
 #[test]
-fn slots_that_are_handed_on_keep_the_writes_of_their_first_heir() {
-    play_with(crowdable, first_heir_is_slow_to_lend);
+fn slots_that_are_handed_on_keep_the_writes_of_their_first_recovery_master() {
+    play_with(crowdable, first_recovery_master_is_slow_to_migrate);
 }
 
 #[test]
 fn slots_that_are_handed_on_survive_the_death_of_either_side() {
     play_with(crowdable, |world| {
-        let (heir, thawed) = strand_an_heir(world);
-        let borrow = world
-            .await_sent(|packet| matches!(packet.message, Message::Master(ToMaster::Borrow(_))));
+        let (recovery_master, thawed) = strand_a_recovery_master(world);
+        let pull =
+            world.await_sent(|packet| matches!(packet.message, Message::Master(ToMaster::Pull(_))));
         let (delay, victim) = (
             world.rng.u32(..20),
-            if world.rng.bool() { heir } else { borrow.from },
+            if world.rng.bool() {
+                recovery_master
+            } else {
+                pull.from
+            },
         );
         world.run_for(SECOND / 1000 * delay);
         world.kill(victim);
@@ -309,11 +316,13 @@ pub fn crowdable(seed: u64) -> Setup {
 }
 
 /// The next owners have the dead log's values long before those that have replaced them.
-pub fn first_heir_is_slow_to_lend(world: &mut World) {
-    let (_, thawed) = strand_an_heir(world);
-    world.await_sent(|packet| matches!(packet.message, Message::Master(ToMaster::Lent(_))));
+pub fn first_recovery_master_is_slow_to_migrate(world: &mut World) {
+    let (_, thawed) = strand_a_recovery_master(world);
+    world.await_sent(|packet| {
+        matches!(packet.message, Message::Master(ToMaster::MigrationChunk(_)))
+    });
     world.obstruct(Fate::Lost, SECOND * 2, |packet| {
-        matches!(packet.message, Message::Master(ToMaster::Borrow(_)))
+        matches!(packet.message, Message::Master(ToMaster::Pull(_)))
     });
     world.run_for(SECOND);
     read_at_once(world, &thawed);
@@ -321,9 +330,9 @@ pub fn first_heir_is_slow_to_lend(world: &mut World) {
     delete_cold_keys(world);
 }
 
-/// Kills a master, and fills one of its heirs before the first piece comes. Returns that heir, and the
-/// inherited keys that it has overwritten meanwhile.
-fn strand_an_heir(world: &mut World) -> (Id, Vec<usize>) {
+/// Kills a master, and fills one of its recovery masters before the first chunk comes. Returns that
+/// recovery master, and the inherited keys that it has overwritten meanwhile.
+fn strand_a_recovery_master(world: &mut World) -> (Id, Vec<usize>) {
     let cold = world.keys(|key| key.kind == KeyKind::Cold);
     let keys_of = |world: &World, master| -> Vec<usize> {
         let is_its =
@@ -344,21 +353,23 @@ fn strand_an_heir(world: &mut World) -> (Id, Vec<usize>) {
         matches!(packet.message, Message::Backup(ToBackup::Split { .. }))
     });
     world.kill(subject.master);
-    let heir = world.await_heir(subject);
+    let recovery_master = world.await_recovery_master(subject);
     world.run_for(SECOND);
-    let heirs_keys = keys_of(world, heir);
+    let recovery_masters_keys = keys_of(world, recovery_master);
     let thawed: Vec<usize> = inherited
         .into_iter()
-        .filter(|key| heirs_keys.contains(key))
+        .filter(|key| recovery_masters_keys.contains(key))
         .step_by(3)
         .collect();
     thawed.iter().for_each(|&key| world.set(key));
     assert!(
-        !own[heir].iter().all(|&key| grow(world, heir, key)),
+        !own[recovery_master]
+            .iter()
+            .all(|&key| grow(world, recovery_master, key)),
         "it should be full"
     );
     world.heal_network();
-    (heir, thawed)
+    (recovery_master, thawed)
 }
 
 /// Returns whether there was room.
@@ -370,7 +381,8 @@ fn grow(world: &mut World, master: Id, key: usize) -> bool {
         .is_some_and(Reply::is_refusal)
 }
 
-/// Each key has a client to itself, so that one that is held does not keep the others from being tried.
+/// Each key has a client to itself, so that one that is held does not keep the others from being
+/// tried.
 fn read_at_once(world: &mut World, keys: &[usize]) {
     for &key in keys {
         world.begin(&[world.workload.read(key)]);

@@ -13,8 +13,9 @@ use std::time::Duration;
 const PLENTY: usize = 4;
 
 impl Reading {
-    /// The first reads are of the newest segments, and are given before anyone is known to be slow. Until the last
-    /// of them is done, older keys cannot thaw. So once most are, other holders drop what they have begun.
+    /// The first reads are of the newest segments, and are given before anyone is known to be slow.
+    /// Until the last of them is done, older keys cannot thaw. So once most are, other holders drop
+    /// what they have begun.
     pub(super) fn overtake_first_reads(&mut self, turn: &mut Turn) {
         let beginners = self
             .readers
@@ -83,7 +84,8 @@ impl Reading {
     /// The segment that this backup should read next.
     pub(super) fn choose(&self, addr: Addr, turn: &Turn) -> Option<SegmentId> {
         let reader = &self.readers[&addr];
-        // Waiting for a backup that is known to be slow to be overdue again would only draw out the end.
+        // Waiting for a backup that is known to be slow to be overdue again would only draw out the
+        // end.
         let may_race = |(rival, order): (&Reader, &Order)| {
             rival.is_slow && !reader.is_slow || self.is_overdue(order, turn)
         };
@@ -97,7 +99,8 @@ impl Reading {
                 && !segment.passes_over(addr, turn.now)
                 && self.orders_for(segment).all(may_race)
         });
-        // A slow backup keeps out of the way of the newest keys, and starts on what no fast one holds.
+        // A slow backup keeps out of the way of the newest keys, and starts on what no fast one
+        // holds.
         let is_only_on_slow = |segment: &&Segment| {
             segment
                 .holders
@@ -113,7 +116,8 @@ impl Reading {
                 .find(is_only_on_slow)
                 .or_else(|| unread.next_back())
         } else if first.info.highest_seq < self.old_up_to && is_unread(&first) {
-            // Near the end it leaves to others those segments without which they would soon be idle.
+            // Near the end it leaves to others those segments without which they would soon be
+            // idle.
             unread.min_by_key(|segment| self.need_for(segment, addr))
         } else {
             None
@@ -126,8 +130,8 @@ impl Reading {
     }
 
     /// How much the segment's other holders need it in order to keep busy.
-    fn need_for(&self, segment: &Segment, taker: Addr) -> usize {
-        let others = segment.holders.iter().filter(|&&holder| holder != taker);
+    fn need_for(&self, segment: &Segment, target: Addr) -> usize {
+        let others = segment.holders.iter().filter(|&&holder| holder != target);
         let fast = others
             .map(|holder| &self.readers[holder])
             .filter(|other| !other.is_slow);

@@ -1,23 +1,24 @@
 //! Having a dead log's segments read, by any of their replicas.
 //!
-//! Each backup reads one segment at a time: the newest that it holds and nobody else is reading. So all
-//! disks stay busy to the end, however the replicas happen to be spread. A read that is overdue is
-//! repeated elsewhere, so a slow disk does not set the time. This file keeps track of who holds, wants and reads
-//! what, and `choice` decides what is read next.
+//! Each backup reads one segment at a time: the newest that it holds and nobody else is reading. So
+//! all disks stay busy to the end, however the replicas happen to be spread. A read that is overdue
+//! is repeated elsewhere, so a slow disk does not set the time. This file keeps track of who holds,
+//! wants and reads what, and `choice` decides what is read next.
 
 mod choice;
 
 use super::View;
-use super::census::Census;
+use super::replica_map::ReplicaMap;
 use crate::Turn;
 use scatterback_protocol::message::{Partition, ToBackup};
 use scatterback_protocol::segment::SegmentInfo;
-use scatterback_protocol::{Addr, LogId, SegmentId, Seq, SlotRange, TenureId, Time};
+use scatterback_protocol::{Addr, AssignmentId, LogId, SegmentId, Seq, SlotRange, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-/// Reading runs no further ahead of an heir than this. It is about what one replays while a read is ordered, done
-/// and reported. Any more would only be a queue, in which a late piece of a new segment would have to wait too.
+/// Reading runs no further ahead of a recovery master than this. It is about what one replays while
+/// a read is ordered, done and reported. Any more would only be a queue, in which a late chunk of a
+/// new segment would have to wait too.
 const WINDOW_BYTES: u64 = 384 << 20;
 
 pub struct Reading {
@@ -28,43 +29,43 @@ pub struct Reading {
     readers: BTreeMap<Addr, Reader>,
     /// Readers that may be able to take another order.
     ready: BTreeSet<Addr>,
-    census_revision: Option<u64>,
-    /// The live tenures that have this log as a source.
+    replica_map_revision: Option<u64>,
+    /// The live assignments that have this log as a source.
     partitions: Vec<Partition>,
     /// Those that have said what they lack.
-    answered: BTreeMap<TenureId, Answer>,
+    answered: BTreeMap<AssignmentId, Answer>,
     /// Those that are about to. Reading waits a moment for them, so that one read serves all.
-    expected: BTreeMap<TenureId, Time>,
+    expected: BTreeMap<AssignmentId, Time>,
     have_read: BTreeSet<Addr>,
-    /// Older segments are outside every heir's window so far.
+    /// Older segments are outside every recovery master's window so far.
     reach: Seq,
     /// The oldest eighth of the segments ends here.
     old_up_to: Seq,
     /// The bytes of the reads that have finished, and their times added up.
     finished: (u64, Duration),
-    /// How long the last few pieces were on their way, at the least.
+    /// How long the last few chunks were on their way, at the least.
     usual_trip: Duration,
 }
 
-/// What a tenure last said.
+/// What an assignment last said.
 struct Answer {
     at: Time,
     lacking: usize,
-    /// Those of the segments whose pieces had set out, and when.
+    /// Those of the segments whose chunks had set out, and when.
     under_way: Vec<(SegmentId, Time)>,
 }
 
 struct Segment {
     info: SegmentInfo,
     holders: Vec<Addr>,
-    /// The tenures that need a piece of it sent, for the first time or again.
-    wanted_by: Vec<TenureId>,
-    /// When its pieces last set out.
+    /// The assignments that need a chunk of it sent, for the first time or again.
+    wanted_by: Vec<AssignmentId>,
+    /// When its chunks last set out.
     sent_at: Option<Time>,
     /// Holders that could not read it, and until when they are passed over.
     failures: Vec<(Addr, Time)>,
-    /// Holders that have sent it. When a piece is lost they let the others go first, until `others_until`:
-    /// it may be their link to the master that is broken.
+    /// Holders that have sent it. When a chunk is lost they let the others go first, until
+    /// `others_until`: it may be their link to the master that is broken.
     senders: Vec<Addr>,
     others_until: Time,
 }
@@ -121,7 +122,7 @@ impl Reading {
                 .collect(),
             readers: BTreeMap::new(),
             ready: BTreeSet::new(),
-            census_revision: None,
+            replica_map_revision: None,
             partitions: Vec::new(),
             answered: BTreeMap::new(),
             expected: BTreeMap::new(),
@@ -157,35 +158,38 @@ impl Reading {
     pub fn give_up(&mut self, segments: &[SegmentId]) {
         for id in segments {
             if self.segments.remove(id).is_some() {
-                self.census_revision = None;
+                self.replica_map_revision = None;
             }
         }
     }
 
     pub fn follow_map(&mut self, view: View) {
         self.partitions.clear();
-        for tenure in view.state.map.tenures() {
-            let source = tenure.sources.iter().find(|source| source.log == self.log);
-            if let Some((&source, owner)) = source.zip(view.state.map.owner(tenure)) {
+        for assignment in view.state.map.assignments() {
+            let source = assignment
+                .sources
+                .iter()
+                .find(|source| source.log == self.log);
+            if let Some((&source, owner)) = source.zip(view.state.map.owner(assignment)) {
                 self.partitions.push(Partition {
                     master: owner.profile.peer_addr,
-                    tenure: tenure.id,
-                    slots: tenure.slots,
+                    assignment: assignment.id,
+                    slots: assignment.slots,
                     source,
                 });
             }
         }
     }
 
-    pub fn follow_census(&mut self, census: &Census) {
-        if self.census_revision.replace(census.revision) == Some(census.revision) {
+    pub fn follow_replica_map(&mut self, replica_map: &ReplicaMap) {
+        if self.replica_map_revision.replace(replica_map.revision) == Some(replica_map.revision) {
             return;
         }
         self.readers
             .values_mut()
             .for_each(|reader| reader.holds.clear());
         for segment in self.segments.values_mut() {
-            segment.holders = census
+            segment.holders = replica_map
                 .holders(segment.info)
                 .map(|(answer, _)| answer.addr)
                 .collect();
@@ -210,25 +214,31 @@ impl Reading {
         self.ready.extend(self.readers.keys());
     }
 
-    /// The tenure has been sent its manifest, and will say what it lacks.
-    pub fn expect_answer(&mut self, tenure: TenureId, turn: &Turn) {
-        if !self.answered.contains_key(&tenure) {
+    /// The assignment has been sent its manifest, and will say what it lacks.
+    pub fn expect_answer(&mut self, assignment: AssignmentId, turn: &Turn) {
+        if !self.answered.contains_key(&assignment) {
             self.expected
-                .entry(tenure)
+                .entry(assignment)
                 .or_insert(turn.now + turn.config.timing.renewal());
         }
     }
 
-    /// Takes note of the segments that a tenure lacks. Returns false if one of them is not part of the
-    /// log, so that its manifest must be out of date.
+    /// Takes note of the segments that an assignment lacks. Returns false if one of them is not
+    /// part of the log, so that its manifest must be out of date.
     ///
-    /// Disks can outrun a master or the network, and pieces then queue up for seconds. Sending them again would
-    /// only lengthen the queue. So a piece counts as lost when much later ones have come, or none at all do. The
-    /// longer the queues, the more they differ from each other, and the later is "much later".
-    pub fn want(&mut self, tenure: TenureId, mut lacking: Vec<SegmentId>, turn: &Turn) -> bool {
-        self.expected.remove(&tenure);
+    /// Disks can outrun a master or the network, and chunks then queue up for seconds. Sending them
+    /// again would only lengthen the queue. So a chunk counts as lost when much later ones have
+    /// come, or none at all do. The longer the queues, the more they differ from each other, and
+    /// the later is "much later".
+    pub fn want(
+        &mut self,
+        assignment: AssignmentId,
+        mut lacking: Vec<SegmentId>,
+        turn: &Turn,
+    ) -> bool {
+        self.expected.remove(&assignment);
         lacking.sort_unstable();
-        let last = self.answered.remove(&tenure);
+        let last = self.answered.remove(&assignment);
         let lacked = last
             .inspect(|last| self.time_trips(last, &lacking))
             .map(|last| last.lacking);
@@ -243,9 +253,9 @@ impl Reading {
             }
         }
         let is_receiving = lacked.is_some_and(|before| lacking.len() < before);
-        let horizon = last_to_come.filter(|_| is_receiving).unwrap_or(turn.now);
-        let patience = turn.config.timing.failure_timeout + self.usual_trip * 2;
-        let is_lost = |sent_at| sent_at + patience <= horizon;
+        let expiry_watermark = last_to_come.filter(|_| is_receiving).unwrap_or(turn.now);
+        let timeout = turn.config.timing.failure_timeout + self.usual_trip * 2;
+        let is_lost = |sent_at| sent_at + timeout <= expiry_watermark;
         let mut under_way = Vec::new();
         let knows_all = lacked_now.len() == lacking.len();
         self.reach = self
@@ -253,7 +263,7 @@ impl Reading {
             .min(window_end(&lacked_now, self.partitions.len()));
         for segment in lacked_now {
             if (lacked.is_none() || segment.sent_at.is_none_or(is_lost))
-                && !segment.wanted_by.contains(&tenure)
+                && !segment.wanted_by.contains(&assignment)
             {
                 for &holder in segment
                     .holders
@@ -266,19 +276,20 @@ impl Reading {
                         .holds
                         .insert(segment.rank());
                 }
-                segment.wanted_by.push(tenure);
+                segment.wanted_by.push(assignment);
                 if lacked.is_some() {
                     segment.others_until = turn.now + turn.config.timing.renewal();
                 }
             }
-            // While it is wanted, its last sending was to others, perhaps long ago, or is taken for lost.
+            // While it is wanted, its last sending was to others, perhaps long ago, or is taken for
+            // lost.
             let sent_at = segment
                 .sent_at
-                .filter(|_| !segment.wanted_by.contains(&tenure));
+                .filter(|_| !segment.wanted_by.contains(&assignment));
             under_way.extend(sent_at.map(|at| (segment.info.id, at)));
         }
         self.answered.insert(
-            tenure,
+            assignment,
             Answer {
                 at: turn.now,
                 lacking: lacking.len(),
@@ -321,11 +332,11 @@ impl Reading {
             self.finished.0 + u64::from(segment.info.length),
             self.finished.1 + (turn.now - order.given),
         );
-        segment.wanted_by.retain(|&tenure| {
+        segment.wanted_by.retain(|&assignment| {
             order
                 .partitions
                 .iter()
-                .all(|partition| partition.tenure != tenure)
+                .all(|partition| partition.assignment != assignment)
         });
         segment.sent_at = Some(turn.now);
         segment.senders.retain(|&other| other != backup);
@@ -390,7 +401,7 @@ impl Reading {
         }
     }
 
-    /// Learns from the pieces that have come since a tenure's `last` answer.
+    /// Learns from the chunks that have come since an assignment's `last` answer.
     fn time_trips(&mut self, last: &Answer, lacking: &[SegmentId]) {
         for &(_, sent_at) in last
             .under_way
@@ -406,13 +417,13 @@ impl Reading {
         let partitions: Vec<Partition> = self
             .partitions
             .iter()
-            .filter(|partition| wanted_by.contains(&partition.tenure))
+            .filter(|partition| wanted_by.contains(&partition.assignment))
             .copied()
             .collect();
         // The others have died since they asked.
         *wanted_by = partitions
             .iter()
-            .map(|partition| partition.tenure)
+            .map(|partition| partition.assignment)
             .collect();
         (!partitions.is_empty()).then_some(Order {
             segment: id,
@@ -423,13 +434,13 @@ impl Reading {
     }
 }
 
-/// The oldest segment in the window of an heir that lacks these.
-fn window_end(lacked: &[&mut Segment], heirs: usize) -> Seq {
+/// The oldest segment in the window of a recovery master that lacks these.
+fn window_end(lacked: &[&mut Segment], recovery_masters: usize) -> Seq {
     let bytes: u64 = lacked
         .iter()
         .map(|segment| u64::from(segment.info.length))
         .sum();
-    let window = WINDOW_BYTES * heirs as u64;
+    let window = WINDOW_BYTES * recovery_masters as u64;
     if bytes <= window {
         return Seq(0);
     }

@@ -1,4 +1,5 @@
-//! Partitions, made with nftables. Each node and coordinator talks to its peers from a loopback IP of its own.
+//! Partitions, made with nftables. Each node and coordinator talks to its peers from a loopback IP
+//! of its own.
 
 use super::plan::{Fault, Target};
 use crate::local::Process;

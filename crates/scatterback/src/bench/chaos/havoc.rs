@@ -15,7 +15,7 @@ use std::path::PathBuf;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-const HEALING_PATIENCE: Duration = Duration::from_secs(30);
+const HEALING_TIMEOUT: Duration = Duration::from_secs(30);
 const SLOW_DISK_RATE: u64 = 500_000;
 
 pub struct Havoc<'a> {
@@ -142,9 +142,9 @@ impl<'a> Havoc<'a> {
                 .and_then(|status| self.is_whole(&status))
             {
                 last_hurt = Instant::now();
-                if undone.elapsed() > HEALING_PATIENCE {
+                if undone.elapsed() > HEALING_TIMEOUT {
                     return Err(hurt.context(format!(
-                        "not whole {HEALING_PATIENCE:?} after the faults ended"
+                        "not whole {HEALING_TIMEOUT:?} after the faults ended"
                     )));
                 }
             }
@@ -201,7 +201,8 @@ impl<'a> Havoc<'a> {
         Ok(())
     }
 
-    /// An old disk is from this round's start, or from an earlier round's. It is copied in use, so it is torn too.
+    /// An old disk is from this round's start, or from an earlier round's. It is copied in use, so
+    /// it is torn too.
     fn remember_disk(&mut self, target: Target) -> Result<()> {
         let old = self.old_disk(target);
         if self.rng.bool() || !old.exists() {

@@ -1,6 +1,8 @@
-//! `scatterback bench chaos`: random faults on real processes under load, with the whole history checked.
+//! `scatterback bench chaos`: random faults on real processes under load, with the whole history
+//! checked.
 //!
-//! The seed fixes the cluster, the faults and the mix of requests. It cannot fix the timing, as the simulator does.
+//! The seed fixes the cluster, the faults and the mix of requests. It cannot fix the timing, as the
+//! simulator does.
 
 mod disks;
 pub mod firewall;
@@ -19,7 +21,8 @@ use std::fmt;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-/// Break a cluster at random under load, and check that no answer was wrong and nothing saved was lost
+/// Break a cluster at random under load, and check that no answer was wrong and nothing saved was
+/// lost
 #[derive(clap::Args)]
 pub struct Chaos {
     /// Chooses the cluster and the faults
@@ -34,7 +37,8 @@ pub struct Chaos {
     /// Where the coordinators keep their state; etcd's members get faults too
     #[arg(long, value_enum, default_value_t = StoreKind::Embedded)]
     store: StoreKind,
-    /// Also cut the network, with nft. Its rules would cut other local clusters too, so best use a network namespace
+    /// Also cut the network, with nft. Its rules would cut other local clusters too, so best use a
+    /// network namespace
     #[arg(long)]
     partitions: bool,
     /// Use TLS on every port, and a password
@@ -57,7 +61,8 @@ struct Report {
     totals: Totals,
 }
 
-/// Each node's memory is overwritten every minute or so, and a fifth of it is old data that has to be moved.
+/// Each node's memory is overwritten every minute or so, and a fifth of it is old data that has to
+/// be moved.
 const MEMORY_BYTES: u64 = 16 << 20;
 const BALLAST_BYTES: u64 = 16 << 20;
 

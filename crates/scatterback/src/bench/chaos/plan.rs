@@ -1,8 +1,8 @@
 //! Draws rounds of faults, all within what Scatterback promises to survive.
 //!
-//! The cluster must be whole again before the next round. Disks are damaged on the same two nodes (and one
-//! member of the store) throughout: a flipped bit can lie unnoticed for long, and three such disks could hold
-//! all the copies of a segment.
+//! The cluster must be whole again before the next round. Disks are damaged on the same two nodes
+//! (and one member of the store) throughout: a flipped bit can lie unnoticed for long, and three
+//! such disks could hold all the copies of a segment.
 
 use crate::local::{Process, Role};
 use fastrand::Rng;
@@ -17,12 +17,14 @@ pub enum Fault {
     /// All at the same instant.
     KillEverything,
     Pause(Target),
-    /// SIGTERM, on which a node hands its slots over. It is killed if it has not ended when the fault does.
+    /// SIGTERM, on which a node hands its slots over. It is killed if it has not ended when the
+    /// fault does.
     Stop(Target),
     /// An operator begins to empty the node, and thinks better of it.
     Drain(Target),
     SlowDisk(Target),
-    /// Drops packets from any of the first to any of the second, and if `both_ways` the reverse too.
+    /// Drops packets from any of the first to any of the second, and if `both_ways` the reverse
+    /// too.
     Cut {
         from: Vec<Target>,
         to: Vec<Target>,
@@ -143,7 +145,8 @@ impl Planner {
         }]
     }
 
-    /// Nodes are killed in turn, each restarted as the next dies, with no time for their recoveries to end.
+    /// Nodes are killed in turn, each restarted as the next dies, with no time for their recoveries
+    /// to end.
     fn rolling(&mut self) -> Vec<Strike> {
         let gap = self.between(100, 1000);
         let mut nodes = self.nodes.clone();
@@ -156,7 +159,8 @@ impl Planner {
         (0..5).zip(nodes).map(strike).collect()
     }
 
-    /// One process stops again and again, each time for about as long as it takes to be declared dead.
+    /// One process stops again and again, each time for about as long as it takes to be declared
+    /// dead.
     fn flapping(&mut self) -> Vec<Strike> {
         let (target, mut until) = (self.anyone(), Duration::ZERO);
         let strike = |_| {

@@ -101,7 +101,8 @@ impl<'a> Flood<'a> {
         })
     }
 
-    /// Each large value takes the place of a few small ones from all over the log, so the master stays full.
+    /// Each large value takes the place of a few small ones from all over the log, so the master
+    /// stays full.
     fn shift(&mut self) -> Result<()> {
         let (small, large) = (&self.keys, keys_taking("later", self.live_bytes, 1000));
         self.rig

@@ -95,7 +95,8 @@ impl Rig {
         })
     }
 
-    /// Overwrites keys as fast as it can, until the log has taken `bytes`. Returns how many writes that was.
+    /// Overwrites keys as fast as it can, until the log has taken `bytes`. Returns how many writes
+    /// that was.
     pub fn overwrite(&self, keys: &Keys, skew: f64, bytes: u64) -> Result<u64> {
         let entry_bytes = keys.bytes() / u64::from(keys.count()) + ENTRY_HEADER_BYTES as u64;
         let (ranks, writes) = (Zipf::new(keys.count(), skew), bytes.div_ceil(entry_bytes));

@@ -1,7 +1,8 @@
 //! One server's share of a large game's traffic, on a full master that has long been cleaning.
 //!
-//! A second master holds the same keys with memory to spare, and has no garbage worth cleaning yet. The
-//! traffic goes to each in turn, so that whatever else the machine is doing falls on both alike.
+//! A second master holds the same keys with memory to spare, and has no garbage worth cleaning yet.
+//! The traffic goes to each in turn, so that whatever else the machine is doing falls on both
+//! alike.
 
 use super::Churn;
 use super::rig::{Rig, Turns, keys_taking};
@@ -17,7 +18,8 @@ const WRITES_PER_SECOND: f64 = 3_750.0;
 const VALUE_BYTES: usize = 500;
 const SKEW: f64 = 0.99;
 const WINDOW: Duration = Duration::from_millis(500);
-/// The full master gets more windows than the other, whose garbage must stay below the cleaner's notice.
+/// The full master gets more windows than the other, whose garbage must stay below the cleaner's
+/// notice.
 const WINDOWS_PER_ROUND: u32 = 4;
 /// The new keys that one window can write, with a wide margin.
 const NEW_BYTES_PER_WINDOW: u64 = 2 << 20;

@@ -19,7 +19,7 @@ const RECENT: Duration = Duration::from_secs(5);
 
 /// Of writing before a fault, after the master has been replaced, and after it is back.
 const MARGIN: Duration = Duration::from_secs(1);
-const FAILOVER_PATIENCE: Duration = Duration::from_secs(60);
+const FAILOVER_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 pub enum Fault {
@@ -63,7 +63,7 @@ pub fn freeze(subject: &Subject, bytes: u64) -> Result<()> {
 pub fn loss(subject: &Subject, fault: Fault, per_second: u16) -> Result<()> {
     let mut survivors = subject.crew.clone();
     survivors.seeds.remove(0);
-    let count = u32::from(per_second) * 2 * FAILOVER_PATIENCE.as_secs() as u32;
+    let count = u32::from(per_second) * 2 * FAILOVER_TIMEOUT.as_secs() as u32;
     let keys = Keys::new(
         "match",
         count,
@@ -118,7 +118,7 @@ fn fail_master(subject: &Subject, survivors: &Crew, fault: Fault) -> Result<()> 
         let began = Instant::now();
         while !survivors.split_slots(subject.master())?.0.is_empty() {
             ensure!(
-                began.elapsed() < FAILOVER_PATIENCE,
+                began.elapsed() < FAILOVER_TIMEOUT,
                 "the master is not replaced"
             );
             sleep(Duration::from_millis(100));

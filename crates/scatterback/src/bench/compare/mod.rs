@@ -1,4 +1,5 @@
-//! `scatterback bench compare`: the same measurements of this program, of another version of it, or of Valkey.
+//! `scatterback bench compare`: the same measurements of this program, of another version of it, or
+//! of Valkey.
 //!
 //! Each loads one master of a fresh cluster. journal/comparison.md says what is unfair to whom.
 

@@ -1,4 +1,5 @@
-//! Speed, as `redis-benchmark` finds it. It stops at an error but reads no value, so all are checked afterwards.
+//! Speed, as `redis-benchmark` finds it. It stops at an error but reads no value, so all are
+//! checked afterwards.
 
 use super::subject::Subject;
 use crate::bench::harness::Keys;

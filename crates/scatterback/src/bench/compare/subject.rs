@@ -1,4 +1,5 @@
-//! The cluster that is measured. It is known only from outside, so any version of the program can be its servers.
+//! The cluster that is measured. It is known only from outside, so any version of the program can
+//! be its servers.
 
 use super::valkey;
 use crate::bench::harness::{Crew, free_ports, keep_if_failed, scratch_folder};

@@ -22,10 +22,10 @@ protected-mode no
 set-proc-title no
 ";
 
-const START_PATIENCE: Duration = Duration::from_secs(60);
+const START_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// Server `i` is a master if `i < masters`, and else a replica of `i % masters`. Each has a loopback IP of its
-/// own, so that it can be cut off, and takes `port` and the next one there.
+/// Server `i` is a master if `i < masters`, and else a replica of `i % masters`. Each has a
+/// loopback IP of its own, so that it can be cut off, and takes `port` and the next one there.
 pub fn start(
     program: &Path,
     dir: &Path,
@@ -82,7 +82,8 @@ pub fn start(
     block_on(await_ready(Crew::new(addrs, Options::default())))
 }
 
-/// The file in which a server remembers its cluster. With it in place, nothing needs to be introduced.
+/// The file in which a server remembers its cluster. With it in place, nothing needs to be
+/// introduced.
 fn members(addrs: &[SocketAddr], masters: usize, reader: SocketAddr) -> String {
     let (id, first_slot) = (
         |index| format!("{:040}", index + 1),
@@ -125,7 +126,7 @@ async fn await_ready(crew: Crew) -> Result<()> {
     for &server in &crew.seeds {
         while !is_ready(server).await.unwrap_or(false) {
             ensure!(
-                began.elapsed() < START_PATIENCE,
+                began.elapsed() < START_TIMEOUT,
                 "Valkey at {server} does not get ready"
             );
             tokio::time::sleep(Duration::from_millis(50)).await;

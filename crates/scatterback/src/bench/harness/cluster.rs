@@ -135,7 +135,8 @@ pub fn free_ports(count: usize) -> Result<u16> {
         .context("there are too few free ports")
 }
 
-/// The processes are in groups of their own, so Ctrl-C does not reach them. A run may start several clusters.
+/// The processes are in groups of their own, so Ctrl-C does not reach them. A run may start several
+/// clusters.
 fn clear_up_on_signal(folder: PathBuf) -> Result<()> {
     static FOLDERS: Mutex<Vec<PathBuf>> = Mutex::new(Vec::new());
     let folders = || FOLDERS.lock().expect("nothing panics under this lock");

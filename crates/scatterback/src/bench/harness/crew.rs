@@ -1,4 +1,5 @@
-//! Threads that send requests. Each has a client and an event loop of its own, so they share no locks.
+//! Threads that send requests. Each has a client and an event loop of its own, so they share no
+//! locks.
 
 use super::Keys;
 use crate::local::Cluster;
@@ -10,14 +11,15 @@ use scatterback_protocol::SlotRange;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-/// Requests that each thread keeps under way in a sweep: enough to fill the pipeline of a single master.
+/// Requests that each thread keeps under way in a sweep: enough to fill the pipeline of a single
+/// master.
 const SWEEP_DEPTH: usize = 2048;
 
 /// Keys that a thread takes between two steps of the progress bar.
 const SWEEP_STEP: u32 = 1024;
 
 /// Long enough that a request which fails has found something wrong, and not just a busy machine.
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Clone)]
 pub struct Crew {
@@ -31,7 +33,8 @@ pub fn block_on<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build()?;
-    // Tokio would otherwise interrupt a future that holds thousands of requests after every 128 of them.
+    // Tokio would otherwise interrupt a future that holds thousands of requests after every 128 of
+    // them.
     runtime.block_on(tokio::task::coop::unconstrained(future))
 }
 
@@ -43,7 +46,7 @@ impl Crew {
         Crew {
             seeds,
             options: Options {
-                timeout: PATIENCE,
+                timeout: TIMEOUT,
                 exactly_once: false,
                 ..access
             },
@@ -87,7 +90,8 @@ impl Crew {
         })
     }
 
-    /// Visits the numbers below `count` as fast as the cluster allows, roughly in order, with a progress bar.
+    /// Visits the numbers below `count` as fast as the cluster allows, roughly in order, with a
+    /// progress bar.
     pub fn sweep(
         &self,
         label: &'static str,
@@ -119,7 +123,8 @@ impl Crew {
             .with_context(|| format!("while {label} keys"))
     }
 
-    /// Writes every key, key 0 last: skewed traffic then favours the newest, as it does in life.
+    /// Writes every key, key 0 last: skewed traffic then favours the newest, as it does in
+    /// incarnation.
     pub fn load(&self, keys: &Keys) -> Result<()> {
         self.sweep("loading", keys.count(), async |client, number| {
             let id = keys.count() - 1 - number;
@@ -130,7 +135,8 @@ impl Crew {
         })
     }
 
-    /// Overwrites keys at random, until the log has taken about `memory_bytes` in all and so must be cleaned.
+    /// Overwrites keys at random, until the log has taken about `memory_bytes` in all and so must
+    /// be cleaned.
     pub fn overwrite(&self, keys: &Keys, memory_bytes: u64) -> Result<()> {
         let rounds = memory_bytes as f64 / keys.bytes() as f64 - 0.75;
         self.sweep(

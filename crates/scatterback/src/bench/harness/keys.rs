@@ -1,8 +1,9 @@
 //! A family of numbered keys, with a ledger against which every read is checked.
 //!
-//! The ledger takes 8 bytes a key, however long the run. It catches a value that is damaged, missing, never
-//! written, or overwritten by a write that began after it had been saved. Writes that overlap may land in
-//! either order; telling whether all readers agreed on one takes a whole history, as `bench chaos` keeps.
+//! The ledger takes 8 bytes a key, however long the run. It catches a value that is damaged,
+//! missing, never written, or overwritten by a write that began after it had been saved. Writes
+//! that overlap may land in either order; telling whether all readers agreed on one takes a whole
+//! history, as `bench chaos` keeps.
 
 use super::{Sizes, check_value, make_value};
 use scatterback_client::{Client, Command, Error, Reply, Slot};
@@ -137,7 +138,8 @@ impl Keys {
         self.read_by(|command| client.try_call(command), id).await
     }
 
-    /// Reads a key that was never written. If keys are placed in given slots, it shares that of key `id`.
+    /// Reads a key that was never written. If keys are placed in given slots, it shares that of key
+    /// `id`.
     pub async fn read_absent(&self, client: &Client, id: u32) -> Result<(), Failure> {
         let name = self.absent_name(id);
         match client.get(&name).await? {

@@ -1,4 +1,5 @@
-//! What the benchmarks share: a cluster, keys whose values check themselves, and ways to send requests.
+//! What the benchmarks share: a cluster, keys whose values check themselves, and ways to send
+//! requests.
 
 mod cluster;
 mod crew;

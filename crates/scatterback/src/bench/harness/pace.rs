@@ -1,4 +1,5 @@
-//! Open-loop traffic: requests begin when they are due, whether or not earlier ones have been answered.
+//! Open-loop traffic: requests begin when they are due, whether or not earlier ones have been
+//! answered.
 
 use anyhow::Result;
 use fastrand::Rng;
@@ -6,7 +7,8 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use std::time::{Duration, Instant};
 
-/// Beyond this many unanswered requests new ones begin late. Their waits still count from when they were due.
+/// Beyond this many unanswered requests new ones begin late. Their waits still count from when they
+/// were due.
 const UNDER_WAY_MAX: usize = 100_000;
 
 /// Requests begun in one turn, so that a generator which has fallen behind still reads its answers.
@@ -27,8 +29,8 @@ pub enum Waiting {
 }
 
 impl Pace {
-    /// Begins requests at random (Poisson) times while `go_on` holds, and then waits for those under way.
-    /// `begin` is told when each was due, and `end` gets each result.
+    /// Begins requests at random (Poisson) times while `go_on` holds, and then waits for those
+    /// under way. `begin` is told when each was due, and `end` gets each result.
     pub async fn run<T, F: Future<Output = Result<T>>>(
         mut self,
         go_on: impl Fn(Instant) -> bool,

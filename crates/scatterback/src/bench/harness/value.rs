@@ -1,4 +1,5 @@
-//! Values that check themselves: a version, then incompressible bytes that follow from it and the key.
+//! Values that check themselves: a version, then incompressible bytes that follow from it and the
+//! key.
 
 use fastrand::Rng;
 use std::hash::{DefaultHasher, Hash, Hasher};

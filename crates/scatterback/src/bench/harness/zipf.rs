@@ -1,7 +1,7 @@
 //! Skewed choice: a few keys get most of the traffic.
 
-/// Draws ranks from 0, the most popular, as YCSB does (Gray et al., "Quickly Generating Billion-Record
-/// Synthetic Databases").
+/// Draws ranks from 0, the most popular, as YCSB does (Gray et al., "Quickly Generating
+/// Billion-Record Synthetic Databases").
 pub struct Zipf {
     count: f64,
     skew: f64,

@@ -1,5 +1,5 @@
-//! `scatterback bench limits`: the quickest that a node answers, the most that it can take, and what
-//! greedy clients do to the others. Clients block, as most do.
+//! `scatterback bench limits`: the quickest that a node answers, the most that it can take, and
+//! what greedy clients do to the others. Clients block, as most do.
 
 mod script;
 
@@ -82,7 +82,8 @@ impl Limits {
                 .rates
                 .push((format!("one node, {connections} connections"), rate));
         }
-        // The last is more than sockets hold: clients that offer requests as fast as they can write.
+        // The last is more than sockets hold: clients that offer requests as fast as they can
+        // write.
         for batches in [2, 8, 32, 4096] {
             let rates = in_parallel(&all, |keys| {
                 stream(

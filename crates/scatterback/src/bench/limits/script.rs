@@ -1,5 +1,5 @@
-//! Requests that are encoded beforehand with the replies they must get, so that a client costs far less
-//! than the server that it measures. To that end each key always has the same value.
+//! Requests that are encoded beforehand with the replies they must get, so that a client costs far
+//! less than the server that it measures. To that end each key always has the same value.
 
 use anyhow::{Result, bail, ensure};
 use std::io::{BufRead, BufReader, Read, Write};
@@ -8,7 +8,7 @@ use std::time::Duration;
 
 /// Of values. It is far more than a core's caches hold.
 const SCRIPT_BYTES: usize = 8 << 20;
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Keys that one master owns.
 pub struct Keys {
@@ -106,8 +106,8 @@ impl Batch {
 pub fn connect(node: SocketAddr) -> Result<TcpStream> {
     let stream = TcpStream::connect(node)?;
     stream.set_nodelay(true)?;
-    stream.set_read_timeout(Some(PATIENCE))?;
-    stream.set_write_timeout(Some(PATIENCE))?;
+    stream.set_read_timeout(Some(TIMEOUT))?;
+    stream.set_write_timeout(Some(TIMEOUT))?;
     Ok(stream)
 }
 

@@ -1,7 +1,8 @@
-//! `scatterback bench operations`: what an operator does to a live cluster, and what its clients notice.
+//! `scatterback bench operations`: what an operator does to a live cluster, and what its clients
+//! notice.
 //!
-//! Two loads run throughout. That of `bench chaos` keeps a history, which is checked at the end. A second
-//! one times every request, from when it was due.
+//! Two loads run throughout. That of `bench chaos` keeps a history, which is checked at the end. A
+//! second one times every request, from when it was due.
 
 mod steps;
 mod survey;
@@ -19,7 +20,8 @@ use steps::{Operator, Step};
 use survey::Shape;
 use waits::Waits;
 
-/// Grow, restart, drain and crash a cluster under load, and check that it ends even with nothing lost
+/// Grow, restart, drain and crash a cluster under load, and check that it ends even with nothing
+/// lost
 #[derive(clap::Args)]
 pub struct Operations {
     /// What to do, in order
@@ -146,7 +148,7 @@ impl fmt::Display for Report {
         writeln!(f, "{:47}waits, in ms", "")?;
         writeln!(
             f,
-            "step      seconds  nodes  uneven  ranges  tenures     p50     p99     max    late"
+            "step      seconds  nodes  uneven  ranges  assignments     p50     p99     max    late"
         )?;
         for Outcome {
             step,
@@ -160,11 +162,11 @@ impl fmt::Display for Report {
                 nodes,
                 uneven_percent,
                 ranges,
-                tenures,
+                assignments,
             } = shape;
             write!(
                 f,
-                "{step:9}{seconds:8.1}{nodes:7}{uneven_percent:7.1}%{ranges:8}{tenures:9}"
+                "{step:9}{seconds:8.1}{nodes:7}{uneven_percent:7.1}%{ranges:8}{assignments:9}"
             )?;
             for us in [
                 waits.answered.p50_us,

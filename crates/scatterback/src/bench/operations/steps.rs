@@ -14,7 +14,8 @@ use std::time::{Duration, Instant};
 const HOT_SLOTS_PER_NODE: usize = 4;
 /// The hot slots get this many times the usual rate.
 const HEAT: u32 = 4;
-/// And at least this many requests a second for each node, or the balancer would rightly ignore them.
+/// And at least this many requests a second for each node, or the balancer would rightly ignore
+/// them.
 const HEAT_PER_NODE_MIN: u32 = 800;
 const BUSIEST_MAX: f64 = 1.4;
 
@@ -128,8 +129,8 @@ impl Operator<'_> {
         let mut slowest = Duration::ZERO;
         for process in self.cluster.processes().to_vec() {
             let (name, began) = (&process.name, Instant::now());
-            let life = (process.role == Role::Node)
-                .then(|| self.life(name))
+            let incarnation = (process.role == Role::Node)
+                .then(|| self.incarnation(name))
                 .transpose()?;
             let exit = self.cluster.terminate(name)?;
             // etcd ends by raising the signal again.
@@ -137,10 +138,10 @@ impl Operator<'_> {
                 exit.success() || process.role == Role::Store,
                 "{name} ended with {exit}"
             );
-            match life {
-                Some(life) => {
+            match incarnation {
+                Some(incarnation) => {
                     slowest = slowest.max(began.elapsed());
-                    self.bring_back_without_recovery(name, life)?;
+                    self.bring_back_without_recovery(name, incarnation)?;
                 }
                 None => {
                     self.cluster.restart(name)?;
@@ -158,7 +159,7 @@ impl Operator<'_> {
 
     fn drain(&mut self, index: usize) -> Result<String> {
         let (name, began) = (self.cluster.nodes()[index].name.clone(), Instant::now());
-        let life = self.life(&name)?;
+        let incarnation = self.incarnation(&name)?;
         drain(self.cluster.admin(), &name, false)?;
         let took = began.elapsed();
         let files = survey::replica_files(&self.cluster.nodes()[index])?;
@@ -167,7 +168,7 @@ impl Operator<'_> {
             "{name} was said to be empty, and has {files} replicas"
         );
         self.cluster.kill(&[&name])?;
-        self.bring_back_without_recovery(&name, life)?;
+        self.bring_back_without_recovery(&name, incarnation)?;
         Ok(format!(
             "{name} was empty after {took:.1?}; killing it started no recovery"
         ))
@@ -179,41 +180,41 @@ impl Operator<'_> {
             let name = self.cluster.nodes()[fastrand::usize(..self.cluster.nodes().len())]
                 .name
                 .clone();
-            let life = self.life(&name)?;
+            let incarnation = self.incarnation(&name)?;
             self.cluster.kill(&[&name])?;
             std::thread::sleep(Duration::from_millis(fastrand::u64(..500)));
-            self.bring_back(&name, life)?;
+            self.bring_back(&name, incarnation)?;
             until(self.cluster, Duration::ZERO, |_, status| is_served(status))?;
         }
         Ok(format!("{} crashes", self.flags.crashes))
     }
 
-    fn bring_back_without_recovery(&mut self, name: &str, life: LogId) -> Result<()> {
-        self.bring_back(name, life)?;
+    fn bring_back_without_recovery(&mut self, name: &str, incarnation: LogId) -> Result<()> {
+        self.bring_back(name, incarnation)?;
         let status = await_whole(self.cluster, Duration::ZERO, |_| Ok(()))?;
         ensure!(
             status
                 .recoveries
                 .iter()
-                .all(|recovery| recovery.log != life),
+                .all(|recovery| recovery.log != incarnation),
             "{name} had to be recovered"
         );
         Ok(())
     }
 
-    fn bring_back(&mut self, name: &str, life: LogId) -> Result<()> {
+    fn bring_back(&mut self, name: &str, incarnation: LogId) -> Result<()> {
         self.cluster.restart(name)?;
         until(self.cluster, Duration::ZERO, |_, status| {
             let node = find(status, name)?;
             ensure!(
-                node.member.log != life && node.health.is_some(),
+                node.member.log != incarnation && node.health.is_some(),
                 "{name} has not joined again"
             );
             Ok(())
         })
     }
 
-    fn life(&mut self, name: &str) -> Result<LogId> {
+    fn incarnation(&mut self, name: &str) -> Result<LogId> {
         Ok(find(&self.cluster.status()?, name)?.member.log)
     }
 

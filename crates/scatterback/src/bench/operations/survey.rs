@@ -9,7 +9,7 @@ use scatterback_protocol::slot::SLOT_COUNT;
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 const UNEVEN_PERCENT_MAX: f64 = 10.0;
 /// Longer than the balancer ever pauses between two moves for memory.
 const REST: Duration = Duration::from_secs(2);
@@ -19,7 +19,7 @@ pub struct Shape {
     pub nodes: usize,
     pub uneven_percent: f64,
     pub ranges: usize,
-    pub tenures: usize,
+    pub assignments: usize,
 }
 
 /// Waits until `check` has passed for so long without a break.
@@ -48,7 +48,7 @@ fn until_from<T>(
                 return Ok(found);
             }
             Ok(_) => {}
-            Err(error) if began.elapsed() > PATIENCE => {
+            Err(error) if began.elapsed() > TIMEOUT => {
                 return Err(error.context("gave up waiting"));
             }
             Err(_) => since = None,
@@ -73,8 +73,9 @@ pub fn is_served(status: &Status) -> Result<()> {
     Ok(())
 }
 
-/// Waits until the cluster has been whole, and `check` has passed, for so long. Then waits, with the same patience,
-/// for all the side segments that were being copied. Under load the cleaners need never be idle all at once.
+/// Waits until the cluster has been whole, and `check` has passed, for so long. Then waits, with
+/// the same timeout, for all the side segments that were being copied. Under load the cleaners need
+/// never be idle all at once.
 pub fn await_whole(
     cluster: &mut Cluster,
     steady: Duration,
@@ -131,7 +132,8 @@ pub fn await_even(cluster: &mut Cluster) -> Result<Shape> {
     Ok(shape(&status))
 }
 
-/// Counts the files themselves, and not what the backups say of them. Returns the segments and the files.
+/// Counts the files themselves, and not what the backups say of them. Returns the segments and the
+/// files.
 pub fn await_no_leaks(cluster: &mut Cluster) -> Result<(u64, u64)> {
     until(cluster, Duration::ZERO, |cluster, status| {
         ensure!(
@@ -178,7 +180,7 @@ pub fn shape(status: &Status) -> Shape {
         nodes: bytes.len(),
         uneven_percent,
         ranges: status.ranges,
-        tenures: status.tenures,
+        assignments: status.assignments,
     }
 }
 

@@ -1,4 +1,5 @@
-//! The data of a master that is to fail, and the timing of its freeze. Any server of the Redis Cluster protocol will do.
+//! The data of a master that is to fail, and the timing of its freeze. Any server of the Redis
+//! Cluster protocol will do.
 
 use super::players::Players;
 use super::probe::{Probes, Recent, warm_client};
@@ -52,7 +53,8 @@ impl Data {
 }
 
 impl<'a> Freeze<'a> {
-    /// Calls `strike` when the players have played for `window`. What they wrote in it counts as recent.
+    /// Calls `strike` when the players have played for `window`. What they wrote in it counts as
+    /// recent.
     pub fn time(
         crew: &Crew,
         data: &'a Data,
@@ -62,7 +64,8 @@ impl<'a> Freeze<'a> {
     ) -> Result<Freeze<'a>> {
         let (warming, warm) = std::sync::mpsc::channel::<()>();
         let go = OnceLock::new();
-        // Each kind of probe has a thread and a client of its own, so that neither waits for the other.
+        // Each kind of probe has a thread and a client of its own, so that neither waits for the
+        // other.
         let await_fault = async |warming| {
             let client = warm_client(crew, data).await;
             drop(warming);

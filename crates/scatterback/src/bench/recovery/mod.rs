@@ -1,4 +1,5 @@
-//! `scatterback bench recovery`: how long a crash freezes the dead master's keys, as clients see it.
+//! `scatterback bench recovery`: how long a crash freezes the dead master's keys, as clients see
+//! it.
 
 pub mod freeze;
 mod picture;
@@ -32,7 +33,8 @@ pub struct Recovery {
     /// How it dies
     #[arg(long, value_enum, default_value_t = Fault::Kill)]
     fault: Fault,
-    /// First overwrite its data until its memory is full, and go on overwriting, so that the cleaner runs
+    /// First overwrite its data until its memory is full, and go on overwriting, so that the
+    /// cleaner runs
     #[arg(long)]
     overwrite: bool,
     /// Bytes a second for each backup's disk; lifted while loading
@@ -84,7 +86,7 @@ struct Crash {
 
 const VALUE_SIZES: Sizes = Sizes(100, 1000);
 
-const COPY_PATIENCE: Duration = Duration::from_secs(300);
+const COPY_TIMEOUT: Duration = Duration::from_secs(300);
 
 impl Recovery {
     pub fn run(self) -> Result<()> {
@@ -133,7 +135,8 @@ impl Recovery {
         Ok((report, picture))
     }
 
-    /// Leaves room for the log's own bytes and the index, and little enough that overwriting soon fills it.
+    /// Leaves room for the log's own bytes and the index, and little enough that overwriting soon
+    /// fills it.
     fn memory_bytes(&self) -> u64 {
         self.size * 7 / 4 + 32 * self.segment_size.max(1 << 20)
     }
@@ -188,10 +191,11 @@ fn await_copies(
     victim: &str,
     fault: Instant,
 ) -> Result<(RecoveryReport, Duration)> {
-    // Masters say what they lack only with a heartbeat, so an early "nothing" may be from before the fault.
+    // Masters say what they lack only with a heartbeat, so an early "nothing" may be from before
+    // the fault.
     let heard_from_all = Instant::now() + scatterback_protocol::Timing::default().heartbeat();
     let mut last_short = Duration::ZERO;
-    while fault.elapsed() < COPY_PATIENCE {
+    while fault.elapsed() < COPY_TIMEOUT {
         let status = cluster.status()?;
         let mut living = status.nodes.iter().filter(|node| node.member.up);
         let short = living.any(|node| node.health.is_some_and(|health| health.segments_short > 0));
@@ -208,5 +212,5 @@ fn await_copies(
         }
         std::thread::sleep(Duration::from_millis(50));
     }
-    bail!("three copies of everything did not exist again within {COPY_PATIENCE:?}")
+    bail!("three copies of everything did not exist again within {COPY_TIMEOUT:?}")
 }

@@ -21,7 +21,8 @@ const AXIS_Y: f64 = 450.0;
 /// Columns in each chart.
 const COLUMNS: usize = 80;
 
-/// A chart ends at this multiple of the usual rate. The requests that waited are served in a far taller burst.
+/// A chart ends at this multiple of the usual rate. The requests that waited are served in a far
+/// taller burst.
 const RATE_SHOWN_MAX: f64 = 1.4;
 
 /// Requests that waited longer are drawn paler.

@@ -51,7 +51,8 @@ impl<'a> Players<'a> {
         }
     }
 
-    /// Sends traffic for as long as `events` takes. Returns its result and the requests of the skewed traffic.
+    /// Sends traffic for as long as `events` takes. Returns its result and the requests of the
+    /// skewed traffic.
     pub fn during<T>(
         &self,
         crew: &Crew,
@@ -76,7 +77,8 @@ impl<'a> Players<'a> {
         })
     }
 
-    /// The doomed master's keys that have been written since then, the one whose last write is oldest first.
+    /// The doomed master's keys that have been written since then, the one whose last write is
+    /// oldest first.
     pub fn written_since(&self, since: Instant) -> Vec<u32> {
         let written = self
             .written

@@ -1,14 +1,15 @@
 //! Finds out when the dead master's keys are back.
 //!
-//! Reading all of them would take longer than the recovery. So the clock stops on a few thousand probes,
-//! chosen to be the last to return:
-//! - For *recently written*: in each slot, the key whose last write is the oldest of them. Every other recently
-//!   written key is read straight afterwards, and if one is refused, the clock runs on until it is answered.
-//! - For *every key*: in each slot, the first key that was loaded and a key that never existed, which cannot be
-//!   denied until the whole slot is back; and a sample from all along the log.
+//! Reading all of them would take longer than the recovery. So the clock stops on a few thousand
+//! probes, chosen to be the last to return:
+//! - For *recently written*: in each slot, the key whose last write is the oldest of them. Every
+//!   other recently written key is read straight afterwards, and if one is refused, the clock runs
+//!   on until it is answered.
+//! - For *every key*: in each slot, the first key that was loaded and a key that never existed,
+//!   which cannot be denied until the whole slot is back; and a sample from all along the log.
 //!
-//! Each slot must also save a write. Retries must not load the servers, so the recent probes go out, all at once,
-//! only when the newest key has answered, and the others go a few at a time.
+//! Each slot must also save a write. Retries must not load the servers, so the recent probes go
+//! out, all at once, only when the newest key has answered, and the others go a few at a time.
 
 use super::Data;
 use crate::bench::harness::{Crew, Failure, Keys};
@@ -45,7 +46,8 @@ enum Probe {
     AbsentBeside(u32),
 }
 
-/// A client whose connections to the other masters are open already, as a running service's would be.
+/// A client whose connections to the other masters are open already, as a running service's would
+/// be.
 pub async fn warm_client(crew: &Crew, data: &Data) -> Result<Client> {
     let client = crew.connect().await?;
     let touch = async |id| {

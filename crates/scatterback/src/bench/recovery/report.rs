@@ -25,7 +25,8 @@ pub struct Report {
     pub all_back_ms: f64,
     /// Of requests that were due from the fault on, to the end of the copying.
     pub others_worst_wait_ms: f64,
-    /// How late any of them began, which is part of its wait. It shows a machine that is short of cores.
+    /// How late any of them began, which is part of its wait. It shows a machine that is short of
+    /// cores.
     pub sender_worst_lag_ms: f64,
     pub three_copies_ms: f64,
     /// The time that the surviving disks need to read the dead master's keys and values.

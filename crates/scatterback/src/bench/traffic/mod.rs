@@ -1,7 +1,7 @@
 //! `scatterback bench traffic`: latency and server CPU under steady, skewed load.
 //!
-//! A wait counts from when the request was due, so a stall shows in every request that it holds up. The threads
-//! that send spin, since a sleeping one wakes later than a read takes.
+//! A wait counts from when the request was due, so a stall shows in every request that it holds up.
+//! The threads that send spin, since a sleeping one wakes later than a read takes.
 
 mod report;
 
@@ -38,7 +38,8 @@ pub struct Traffic {
     /// Send writes without ONCE, as is done anyway if the servers lack it
     #[arg(long)]
     plain_writes: bool,
-    /// Use this running Scatterback, Redis or Valkey cluster; its keys "PREFIX:NUMBER" are overwritten
+    /// Use this running Scatterback, Redis or Valkey cluster; its keys "PREFIX:NUMBER" are
+    /// overwritten
     #[arg(long, value_name = "IP:PORT", conflicts_with_all = ["nodes", "durability", "overwrite", "tls"])]
     cluster: Option<SocketAddr>,
     /// Start a cluster of this valkey-server, with --nodes masters and two replicas of each

@@ -1,7 +1,8 @@
 //! `scatterback bench witness`: checked load on a running cluster, while someone else breaks it.
 //!
-//! Two streams of requests run side by side. One is that of `bench chaos`, whose whole history is checked at the
-//! end. The other is timed, and shows whose keys each fault held up and for how long.
+//! Two streams of requests run side by side. One is that of `bench chaos`, whose whole history is
+//! checked at the end. The other is timed, and shows whose keys each fault held up and for how
+//! long.
 
 mod outages;
 
@@ -35,7 +36,8 @@ pub struct Witness {
     /// The data to load first, over the whole cluster
     #[arg(long, value_name = "SIZE", default_value = "100MB", value_parser = flags::size)]
     size: u64,
-    /// Timed requests a second. An outage's start is seen to within about 3 × masters ÷ this, in seconds
+    /// Timed requests a second. An outage's start is seen to within about 3 × masters ÷ this, in
+    /// seconds
     #[arg(long, default_value_t = 10_000, value_parser = clap::value_parser!(u32).range(1..))]
     rate: u32,
     /// Further requests a second, whose whole history is kept in memory and checked
@@ -44,10 +46,12 @@ pub struct Witness {
     /// When to stop and check everything. Ctrl-C does so sooner
     #[arg(long, default_value_t = 600)]
     seconds: u64,
-    /// A request that waits longer fails the run. Allow for a restart of the whole cluster, if you will try one
+    /// A request that waits longer fails the run. Allow for a restart of the whole cluster, if you
+    /// will try one
     #[arg(long, value_name = "SECONDS", default_value_t = 60, value_parser = clap::value_parser!(u32).range(1..))]
-    patience: u32,
-    /// Count -UNAVAILABLE as waiting, and not as a failure. It is to be expected when all machines restart at once
+    timeout: u32,
+    /// Count -UNAVAILABLE as waiting, and not as a failure. It is to be expected when all machines
+    /// restart at once
     #[arg(long)]
     allow_unavailable: bool,
     /// Threads that load, send and check
@@ -82,7 +86,7 @@ impl Witness {
         block_on(async { Ok(Client::connect(&self.cluster, self.access.options()?).await?) })?;
         let mut crew = Crew::new(self.cluster.clone(), self.access.options()?);
         crew.threads = self.threads.into();
-        crew.options.timeout = Duration::from_secs(self.patience.into());
+        crew.options.timeout = Duration::from_secs(self.timeout.into());
         crew.options.outwait_unavailable = self.allow_unavailable;
         let keys = Keys::weighing(
             self.prefix.clone().leak(),
@@ -121,7 +125,8 @@ impl Witness {
         print_report(&report, self.json)
     }
 
-    /// Runs both streams until it is time to stop, or either fails. Also returns the waits of reads and of writes.
+    /// Runs both streams until it is time to stop, or either fails. Also returns the waits of reads
+    /// and of writes.
     fn watch(&self, crew: &Crew, timed: &Timed) -> Result<(Totals, [Percentiles; 2])> {
         let (began, over) = (Instant::now(), Arc::new(AtomicBool::new(false)));
         // Only a second Ctrl-C cuts the checks short, even if the time was up before the first.
@@ -185,8 +190,9 @@ impl Witness {
 }
 
 impl Timed<'_> {
-    /// Says whether it wrote, and how long it waited. Six in ten follow Zipf 0.99, and a third of those write. The
-    /// rest are even reads, most of them of absent keys: those get no answer until their whole slot is back.
+    /// Says whether it wrote, and how long it waited. Six in ten follow Zipf 0.99, and a third of
+    /// those write. The rest are even reads, most of them of absent keys: those get no answer until
+    /// their whole slot is back.
     async fn request(
         &self,
         client: &Client,

@@ -1,4 +1,5 @@
-//! Finds outages from the waits of requests alone, and tells the keys of replaced masters from the others.
+//! Finds outages from the waits of requests alone, and tells the keys of replaced masters from the
+//! others.
 
 use scatterback_client::{Client, Slot};
 use scatterback_protocol::slot::SLOT_COUNT;
@@ -24,7 +25,8 @@ pub struct Outages(Mutex<State>);
 pub struct Outage {
     began: String,
     length_ms: u64,
-    /// The masters that lost most of their slots at once. For each, the longest time for which some request was slow.
+    /// The masters that lost most of their slots at once. For each, the longest time for which some
+    /// request was slow.
     frozen_ms: BTreeMap<SocketAddr, u64>,
     /// The longest waits for other masters' keys, or 0 if none was slow.
     other_reads_ms: u64,
@@ -124,7 +126,8 @@ impl Outage {
 }
 
 impl State {
-    /// Notes the masters that have lost most of their slots since the last look. `now` is each slot's owner.
+    /// Notes the masters that have lost most of their slots since the last look. `now` is each
+    /// slot's owner.
     fn look(&mut self, now: Vec<SocketAddr>) {
         let mut kept_less_lost = HashMap::<SocketAddr, i32>::new();
         for (before, after) in self.owners.iter().zip(&now) {

@@ -1,4 +1,5 @@
-//! Transfers between accounts, in transactions. A torn one changes a sum; a repeated or lost one, a balance.
+//! Transfers between accounts, in transactions. A torn one changes a sum; a repeated or lost one, a
+//! balance.
 
 use super::{Shared, unexpected};
 use anyhow::{Context, Result, ensure};

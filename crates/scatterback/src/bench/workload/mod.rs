@@ -1,5 +1,5 @@
-//! The load that `chaos`, `operations` and `witness` share: what clients do while the faults go on, and the checks
-//! of their whole history at the end.
+//! The load that `chaos`, `operations` and `witness` share: what clients do while the faults go on,
+//! and the checks of their whole history at the end.
 
 mod bank;
 mod registers;
@@ -22,7 +22,8 @@ pub struct Workload<'a> {
     pub crew: &'a Crew,
     /// Put before the names of the history's keys, which must all be absent.
     pub prefix: &'a str,
-    /// Keys that are loaded already, so that there is data to move. They have a ledger, and no history.
+    /// Keys that are loaded already, so that there is data to move. They have a ledger, and no
+    /// history.
     pub ballast: &'a Keys,
     pub began: Instant,
     pub per_second: u32,
@@ -47,8 +48,9 @@ pub struct Shared {
     pub patient: Client,
     /// Sends a write once, and soon gives up on it, like a stock client with its retries off.
     pub hasty: Client,
-    /// Hasty too. A read at a cut-off master may hang on an unsaved write to its key, and on one connection it
-    /// would keep all later reads from tempting that master. So each of these serves a few slots.
+    /// Hasty too. A read at a cut-off master may hang on an unsaved write to its key, and on one
+    /// connection it would keep all later reads from tempting that master. So each of these serves
+    /// a few slots.
     pub stale: Vec<Client>,
     pub totals: RefCell<Totals>,
 }

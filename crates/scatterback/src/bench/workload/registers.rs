@@ -1,4 +1,5 @@
-//! Strings, hash fields and counters, with every operation recorded and checked for linearizability.
+//! Strings, hash fields and counters, with every operation recorded and checked for
+//! linearizability.
 
 use super::{Shared, unexpected};
 use crate::bench::harness::{Sizes, check_value, make_value};
@@ -15,7 +16,8 @@ use std::time::{Duration, Instant};
 const SIZES: Sizes = Sizes(16, 4000);
 const FIELDS_PER_HASH: u32 = 8;
 
-/// Overlapping operations on one key multiply the orders to search, and a frozen key would gather thousands.
+/// Overlapping operations on one key multiply the orders to search, and a frozen key would gather
+/// thousands.
 const UNDER_WAY_MAX: u32 = 6;
 
 /// An increment that takes this long has been refused or lost, and sent again.
@@ -32,7 +34,8 @@ pub enum Register {
 pub enum Sender {
     Patient,
     Hasty,
-    /// Stays with a key's master until that one refuses it, and so tempts a master that has been replaced.
+    /// Stays with a key's master until that one refuses it, and so tempts a master that has been
+    /// replaced.
     Stale,
 }
 
@@ -152,7 +155,8 @@ impl<'a> Registers<'a> {
             (_, 19) => (Action::Delete, sender),
             _ => (Action::Set(version), sender),
         };
-        // Requests that wait at an old master must not keep others from the new one, nor the other way round.
+        // Requests that wait at an old master must not keep others from the new one, nor the other
+        // way round.
         let counted = sender != Sender::Stale || action != Action::Get;
         if counted && self.with(register, |record| record.under_way) >= UNDER_WAY_MAX {
             return Ok(());
@@ -160,7 +164,8 @@ impl<'a> Registers<'a> {
         self.with(register, |record| record.under_way += u32::from(counted));
         let result = self.send(register, action, sender).await;
         self.with(register, |record| record.under_way -= u32::from(counted));
-        // Chance seldom does this: hot keys hang at a cut-off master, and cold ones are not written in time.
+        // Chance seldom does this: hot keys hang at a cut-off master, and cold ones are not written
+        // in time.
         if result?.is_some()
             && action != Action::Get
             && self.stale_master(register) != self.owner(register)

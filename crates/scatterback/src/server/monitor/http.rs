@@ -1,7 +1,7 @@
 //! Just enough HTTP for health checks and scrapes: one request to a connection, and no bodies.
 //!
-//! The port has no password, and shares a process with the data. So a caller gets a bounded share of memory,
-//! threads and time, whatever it sends.
+//! The port has no password, and shares a process with the data. So a caller gets a bounded share
+//! of memory, threads and time, whatever it sends.
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{TcpListener, TcpStream};
@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 const CALLERS_MAX: usize = 32;
 const HEAD_BYTES_MAX: usize = 8 << 10;
 /// For the whole of a request to arrive.
-const PATIENCE: Duration = Duration::from_secs(5);
+const TIMEOUT: Duration = Duration::from_secs(5);
 const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(100);
 
 pub const OK: &str = "200 OK";
@@ -49,7 +49,7 @@ fn converse(mut caller: TcpStream, answer: impl Fn(&str) -> Response) -> io::Res
         body.len(),
         if method == Some("HEAD") { "" } else { &body }
     );
-    caller.set_write_timeout(Some(PATIENCE))?;
+    caller.set_write_timeout(Some(TIMEOUT))?;
     caller.write_all(response.as_bytes())
 }
 
@@ -57,7 +57,7 @@ fn read_head(caller: &mut TcpStream) -> io::Result<String> {
     let (began, mut head, mut length) = (Instant::now(), [0; HEAD_BYTES_MAX], 0);
     while !head[..length].windows(4).any(|bytes| bytes == b"\r\n\r\n") {
         // A timeout of zero is refused, which ends it too.
-        caller.set_read_timeout(Some(PATIENCE.saturating_sub(began.elapsed())))?;
+        caller.set_read_timeout(Some(TIMEOUT.saturating_sub(began.elapsed())))?;
         match caller.read(&mut head[length..])? {
             0 => return Err(ErrorKind::UnexpectedEof.into()),
             more => length += more,

@@ -20,7 +20,7 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 /// A serving thread that takes longer than this over a turn counts as stuck.
-const PATIENCE: Duration = Duration::from_secs(2);
+const TIMEOUT: Duration = Duration::from_secs(2);
 /// Before each question, so that no flood of requests can keep the serving thread busy.
 const PAUSE: Duration = Duration::from_millis(10);
 
@@ -29,7 +29,8 @@ pub struct Options {
     /// Answer HTTP requests for /metrics, /health and /ready here [default: nowhere]
     #[arg(long, value_name = "HOST:PORT", value_parser = flags::address)]
     metrics_addr: Option<Addr>,
-    /// Let --metrics-addr be beyond loopback. It shows no keys or values, but has no password or TLS
+    /// Let --metrics-addr be beyond loopback. It shows no keys or values, but has no password or
+    /// TLS
     #[arg(long)]
     public_metrics: bool,
 }
@@ -61,7 +62,7 @@ impl Options {
         let ask = move || {
             let inspector = inspector.lock().expect("nothing panics under this lock");
             std::thread::sleep(PAUSE);
-            inspector.ask(PATIENCE, take_snapshot)
+            inspector.ask(TIMEOUT, take_snapshot)
         };
         let serve = move || http::serve(&listener, move |path| answer(path, &ask));
         std::thread::Builder::new()

@@ -26,7 +26,8 @@ const NOT_COMPARED: &[&str] = &[
 fn every_reply_is_valkeys_in_both_protocols_and_across_recoveries() {
     let (ports, dir) = (Ports::claim(), tempfile::tempdir().unwrap());
     let valkey = Valkey::start(dir.path(), ports.first + 17);
-    // Valkey's slot never moves, so a rightful MOVED, after rebalancing or a false alarm, would be a difference.
+    // Valkey's slot never moves, so a rightful MOVED, after rebalancing or a false alarm, would be
+    // a difference.
     let failure_timeout = Duration::from_secs(2);
     let settings = Settings {
         base_port: ports.first,

@@ -7,8 +7,8 @@ pub type Command = Vec<String>;
 /// Absolute times are later than this, and relative ones end before it.
 pub const YEAR_2100: i64 = 4_102_444_800;
 
-/// A word in lower case stands for a random argument, and `a|b` for either. What is in brackets may be
-/// left out, and a `+` ties an option to its value.
+/// A word in lower case stands for a random argument, and `a|b` for either. What is in brackets may
+/// be left out, and a `+` ties an option to its value.
 #[rustfmt::skip]
 pub const ON_KEYS: &[&str] = &[
     "APPEND key value", "DECR key", "DECRBY key int", "DELIFEQ key value", "GET key", "GETDEL key",
@@ -89,7 +89,7 @@ pub fn episode(random: &mut Rng) -> Vec<Command> {
     }
 }
 
-/// Makes sure that there is a hash in many pieces.
+/// Makes sure that there is a hash in many pages.
 pub fn large_hash(random: &mut Rng) -> Vec<Command> {
     let set = |field| {
         vec![

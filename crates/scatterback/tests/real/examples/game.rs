@@ -52,7 +52,8 @@ impl Game {
         game
     }
 
-    /// Plays every match, on two threads each, while `meanwhile` runs and until all have their answers.
+    /// Plays every match, on two threads each, while `meanwhile` runs and until all have their
+    /// answers.
     pub fn play(&self, meanwhile: impl FnOnce()) -> Tally {
         let (tally, is_over) = (Mutex::new(Tally::default()), AtomicBool::new(false));
         scope(|threads| {

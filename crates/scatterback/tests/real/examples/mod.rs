@@ -105,8 +105,9 @@ fn lose_masters(example: Example) {
     );
 }
 
-/// A crash swallows a saved write's reply only by luck. A stalled backup makes it certain: writes are made,
-/// their replies wait, and clients time out and send them again. Returns the books, and what is stored.
+/// A crash swallows a saved write's reply only by luck. A stalled backup makes it certain: writes
+/// are made, their replies wait, and clients time out and send them again. Returns the books, and
+/// what is stored.
 fn lose_replies(example: Example) -> (Holdings, Holdings) {
     let failure_timeout = Duration::from_secs(8);
     let settings = Settings {

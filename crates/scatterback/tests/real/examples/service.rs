@@ -11,7 +11,7 @@ use std::time::Duration;
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 
 /// Longer than the services themselves keep trying.
-const PATIENCE: Duration = Duration::from_secs(40);
+const TIMEOUT: Duration = Duration::from_secs(40);
 
 #[derive(Clone, Copy, Debug)]
 pub enum Example {
@@ -84,7 +84,7 @@ impl Service {
                 .unwrap();
         }
         let answer = answer
-            .recv_timeout(PATIENCE)
+            .recv_timeout(TIMEOUT)
             .unwrap_or_else(|why| format!("error {why}"));
         assert!(!answer.starts_with("error"), "{request}: {answer}");
         answer

@@ -34,7 +34,8 @@ pub struct Options {
     free_coordinator: bool,
 }
 
-/// A name, the bytes on disk for each live one, the failures, whether they are silent, and the slow disks in a hundred.
+/// A name, the bytes on disk for each live one, the failures, whether they are silent, and the slow
+/// disks in a hundred.
 const CASES: [(&str, f64, usize, bool, usize); 8] = [
     ("crash", 1.0, 1, false, 0),
     ("dark", 1.0, 1, true, 0),

@@ -7,7 +7,8 @@ use scatterback_probes::Mutant;
 use scatterback_sim::{Findings, Summary, Sweep, run_seed, traced};
 use std::process::ExitCode;
 
-/// Runs Scatterback clusters in a simulated, hostile world. A seed and a commit replay a run exactly.
+/// Runs Scatterback clusters in a simulated, hostile world. A seed and a commit replay a run
+/// exactly.
 #[derive(Parser)]
 #[command(args_conflicts_with_subcommands = true)]
 struct Options {
@@ -37,7 +38,8 @@ struct Options {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Time the recovery of a 60 GB master among 400 or 1,000, with the real coordinator and model nodes.
+    /// Time the recovery of a 60 GB master among 400 or 1,000, with the real coordinator and model
+    /// nodes.
     FullSize(full_size::Options),
 }
 

@@ -1,4 +1,5 @@
-//! Remembering how far each log has been saved, so that old disks cannot pass a shorter log off as whole.
+//! Remembering how far each log has been saved, so that old disks cannot pass a shorter log off as
+//! whole.
 //!
 //! After a restart of all of a head's backups, their disks are the only witnesses of where the log
 //! ends (rule 4), and three old ones would agree. So masters say how far they have got. That is too
@@ -7,29 +8,29 @@
 use crate::ledger::Ledger;
 use crate::state::Change;
 use scatterback_protocol::LogId;
-use scatterback_protocol::segment::Milestone;
+use scatterback_protocol::segment::DurableMark;
 use std::collections::BTreeMap;
 
 /// Those that have been heard since they were last recorded.
 #[derive(Default)]
-pub struct Milestones(BTreeMap<LogId, Milestone>);
+pub struct DurableMarks(BTreeMap<LogId, DurableMark>);
 
-impl Milestones {
+impl DurableMarks {
     /// Even a dead master's word counts: what it once saved is in every true end of its log.
-    pub fn heard(&mut self, log: LogId, milestone: Milestone) {
+    pub fn heard(&mut self, log: LogId, durable_mark: DurableMark) {
         let known = self.0.entry(log).or_default();
-        *known = milestone.max(*known);
+        *known = durable_mark.max(*known);
     }
 
     pub fn record(&mut self, log: LogId, ledger: &mut Ledger) {
-        if let Some(milestone) = self.0.remove(&log)
+        if let Some(durable_mark) = self.0.remove(&log)
             && ledger
                 .draft
                 .logs
                 .get(&log)
-                .is_some_and(|record| record.milestone < milestone)
+                .is_some_and(|record| record.durable_mark < durable_mark)
         {
-            ledger.propose(Change::Milestone(log, milestone));
+            ledger.propose(Change::DurableMark(log, durable_mark));
         }
     }
 

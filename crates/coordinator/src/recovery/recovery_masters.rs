@@ -1,16 +1,16 @@
-//! Answering the new owners. Each keeps saying what it lacks, and is told what the log consists of, or why
-//! it cannot be had.
+//! Answering the new owners. Each keeps saying what it lacks, and is told what the log consists of,
+//! or why it cannot be had.
 
 use super::{Recovery, View};
 use crate::Turn;
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::message::ToMaster;
-use scatterback_protocol::{Addr, SegmentId, Slot, SlotRange, TenureId};
+use scatterback_protocol::{Addr, AssignmentId, SegmentId, Slot, SlotRange};
 use std::collections::BTreeSet;
 
-/// What a live tenure that has this log as a source was last told, or has said.
+/// What a live assignment that has this log as a source was last told, or has said.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Heir {
+pub enum RecoveryMaster {
     Untold,
     Told,
     ToldIncomplete,
@@ -22,24 +22,29 @@ impl Recovery {
     pub(super) fn lacking(
         &mut self,
         owner: Addr,
-        tenure: TenureId,
+        assignment: AssignmentId,
         segments: Option<Vec<SegmentId>>,
         replayed: bool,
         view: View,
         turn: &mut Turn,
     ) {
-        let Some(heir) = self.heirs.get(&tenure).copied() else {
+        let Some(recovery_master) = self.recovery_masters.get(&assignment).copied() else {
             return;
         };
         if replayed {
-            self.heirs.insert(tenure, Heir::Replayed);
-            if self.heirs.values().all(|&heir| heir == Heir::Replayed) {
+            self.recovery_masters
+                .insert(assignment, RecoveryMaster::Replayed);
+            if self
+                .recovery_masters
+                .values()
+                .all(|&recovery_master| recovery_master == RecoveryMaster::Replayed)
+            {
                 self.report.replayed = Some(turn.now - self.declared);
             }
             return;
         }
         let Some(reading) = &mut self.reading else {
-            return self.send_incomplete(owner, tenure, view, turn);
+            return self.send_incomplete(owner, assignment, view, turn);
         };
         let missing: BTreeSet<SegmentId> = reading
             .missing()
@@ -51,24 +56,24 @@ impl Recovery {
             None => (!missing.is_empty(), true),
             Some(lacking) => (
                 lacking.iter().any(|id| missing.contains(id)),
-                !reading.want(tenure, lacking, turn),
+                !reading.want(assignment, lacking, turn),
             ),
         };
         if is_blocked {
             if has_manifest {
                 Mark::SegmentLostInReplay.hit();
             }
-            self.send_incomplete(owner, tenure, view, turn);
-        } else if is_outdated || heir == Heir::ToldIncomplete {
-            self.send_manifest(owner, tenure, turn);
+            self.send_incomplete(owner, assignment, view, turn);
+        } else if is_outdated || recovery_master == RecoveryMaster::ToldIncomplete {
+            self.send_manifest(owner, assignment, turn);
         }
     }
 
-    pub(super) fn send_manifest(&mut self, owner: Addr, tenure: TenureId, turn: &mut Turn) {
+    pub(super) fn send_manifest(&mut self, owner: Addr, assignment: AssignmentId, turn: &mut Turn) {
         let (Some(reading), Some(fence)) = (&mut self.reading, self.fence) else {
             return;
         };
-        reading.expect_answer(tenure, turn);
+        reading.expect_answer(assignment, turn);
         let is_left_out = |id| {
             Mutant::IgnoreMissingSegments.is_on()
                 && reading.missing().any(|missing| missing.id == id)
@@ -92,11 +97,18 @@ impl Recovery {
                 sizes,
             },
         );
-        self.heirs.insert(tenure, Heir::Told);
+        self.recovery_masters
+            .insert(assignment, RecoveryMaster::Told);
         self.report.fenced = Some(fence - self.declared);
     }
 
-    fn send_incomplete(&mut self, owner: Addr, tenure: TenureId, view: View, turn: &mut Turn) {
+    fn send_incomplete(
+        &mut self,
+        owner: Addr,
+        assignment: AssignmentId,
+        view: View,
+        turn: &mut Turn,
+    ) {
         let Some(incomplete) = self.incomplete(view, turn) else {
             return;
         };
@@ -116,6 +128,7 @@ impl Recovery {
                 why,
             },
         );
-        self.heirs.insert(tenure, Heir::ToldIncomplete);
+        self.recovery_masters
+            .insert(assignment, RecoveryMaster::ToldIncomplete);
     }
 }

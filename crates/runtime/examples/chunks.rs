@@ -1,8 +1,9 @@
-//! What a recovery's pieces cost the serving thread, on real sockets. The figures are in `journal/replay.md`.
+//! What a recovery's chunks cost the serving thread, on real sockets. The figures are in
+//! `journal/replay.md`.
 //!
 //! ```text
-//! pieces receive HEIRS SHARE_MB   one of so many heirs takes in its share from 400 backups
-//! pieces split HEIRS              a backup checks segments, splits them and sends the pieces
+//! chunks receive RECOVERY_MASTERS SHARE_MB   one of so many recovery masters takes in its share from 400 backups
+//! chunks split RECOVERY_MASTERS              a backup checks segments, splits them and sends the chunks
 //! ```
 
 use bytes::Bytes;
@@ -15,7 +16,7 @@ use scatterback_protocol::map::Source;
 use scatterback_protocol::message::{Message, Partition, ToMaster};
 use scatterback_protocol::segment::SegmentInfo;
 use scatterback_protocol::{
-    Addr, Clock, ClusterId, LogId, SegmentId, Slot, SlotRange, TenureId, Time, Timing,
+    Addr, AssignmentId, Clock, ClusterId, LogId, SegmentId, Slot, SlotRange, Time, Timing,
 };
 use scatterback_runtime::Driver;
 use std::collections::VecDeque;
@@ -29,11 +30,11 @@ const SEGMENTS_SPLIT: usize = 30;
 const READ: (usize, Duration) = (250_000, Duration::from_micros(2500));
 /// As in a master's turn of replay.
 const TURN_BYTES: usize = 512 << 10;
-const TENURE: TenureId = TenureId(1);
+const ASSIGNMENT: AssignmentId = AssignmentId(1);
 
-/// About a piece from each of 400 backups.
+/// About a chunk from each of 400 backups.
 const IN_FLIGHT_BYTES_MAX: usize = 64 << 20;
-/// It begins full, so that nothing is sent before the heir listens.
+/// It begins full, so that nothing is sent before the recovery master listens.
 static IN_FLIGHT: AtomicUsize = AtomicUsize::new(IN_FLIGHT_BYTES_MAX);
 
 /// A machine that is only a function, which is given all that has arrived.
@@ -47,19 +48,19 @@ fn main() {
         .map(|it| it.parse().expect("a number"))
         .collect();
     match (arguments.first().map(String::as_str), &numbers[..]) {
-        (Some("receive"), &[heirs, share_mb]) => {
-            receive(SEGMENT_BYTES / heirs, share_mb * 1_000_000)
+        (Some("receive"), &[recovery_masters, share_mb]) => {
+            receive(SEGMENT_BYTES / recovery_masters, share_mb * 1_000_000)
         }
-        (Some("split"), &[heirs]) => split(heirs),
-        _ => eprintln!("see the top of pieces.rs for the arguments"),
+        (Some("split"), &[recovery_masters]) => split(recovery_masters),
+        _ => eprintln!("see the top of chunks.rs for the arguments"),
     }
 }
 
-fn receive(piece_bytes: usize, share: usize) {
-    let pieces = entries(1, piece_bytes, share / piece_bytes);
-    let total: usize = pieces.iter().map(Bytes::len).sum();
-    for (backup, pieces) in (1..).zip(pieces.chunks(pieces.len().div_ceil(BACKUPS))) {
-        let mut unsent = pieces.to_vec();
+fn receive(chunk_bytes: usize, share: usize) {
+    let chunks = entries(1, chunk_bytes, share / chunk_bytes);
+    let total: usize = chunks.iter().map(Bytes::len).sum();
+    for (backup, chunks) in (1..).zip(chunks.chunks(chunks.len().div_ceil(BACKUPS))) {
+        let mut unsent = chunks.to_vec();
         start(backup, move |_, now, out| {
             if let Some(entries) = unsent.pop_if(|_| IN_FLIGHT.load(Relaxed) < IN_FLIGHT_BYTES_MAX)
             {
@@ -67,10 +68,10 @@ fn receive(piece_bytes: usize, share: usize) {
                 let (source, segment) = (LogId(1), SegmentId(1));
                 out.send(
                     addr(0),
-                    ToMaster::Piece {
+                    ToMaster::Chunk {
                         source,
                         segment,
-                        tenure: TENURE,
+                        assignment: ASSIGNMENT,
                         entries,
                     },
                 );
@@ -90,18 +91,18 @@ fn receive(piece_bytes: usize, share: usize) {
         for input in inputs {
             match input {
                 Input::Message {
-                    message: Message::Master(ToMaster::Piece { entries, .. }),
+                    message: Message::Master(ToMaster::Chunk { entries, .. }),
                     ..
                 } => waiting.push_back(entries),
-                Input::Pages(pages) => log.stock(pages),
+                Input::Pages(pages) => log.page_pool(pages),
                 _ => {}
             }
         }
-        while let Some(piece) = waiting.pop_front_if(|_| budget > 0) {
-            let consumed = log.replay(&piece, budget).expect("it fits");
+        while let Some(chunk) = waiting.pop_front_if(|_| budget > 0) {
+            let consumed = log.replay(&chunk, budget).expect("it fits");
             (budget, left) = (budget.saturating_sub(consumed), left - consumed);
             IN_FLIGHT.fetch_sub(consumed, Relaxed);
-            (consumed < piece.len()).then(|| waiting.push_front(piece.slice(consumed..)));
+            (consumed < chunk.len()).then(|| waiting.push_front(chunk.slice(consumed..)));
         }
         out.pages.extend(log.order_pages(left as u64));
         replaying += cpu_time() - turn_began;
@@ -116,8 +117,8 @@ fn receive(piece_bytes: usize, share: usize) {
     });
 }
 
-fn split(heirs: usize) {
-    let mut segments = entries(heirs, SEGMENT_BYTES, SEGMENTS_SPLIT);
+fn split(recovery_masters: usize) {
+    let mut segments = entries(recovery_masters, SEGMENT_BYTES, SEGMENTS_SPLIT);
     let total = segments.iter().map(Bytes::len).sum();
     let mut infos: Vec<SegmentInfo> = (segments.iter())
         .map(|it| SegmentInfo {
@@ -126,19 +127,20 @@ fn split(heirs: usize) {
             ..SegmentInfo::default()
         })
         .collect();
-    let partition = |heir| Partition {
-        master: addr(heir + 1),
-        tenure: TENURE,
+    let partition = |recovery_master| Partition {
+        master: addr(recovery_master + 1),
+        assignment: ASSIGNMENT,
         slots: SlotRange {
-            first: Slot::at(heir),
-            last: Slot::at(heir),
+            first: Slot::at(recovery_master),
+            last: Slot::at(recovery_master),
         },
         source: Source {
             log: LogId(1),
-            batch: TENURE,
+            epoch: ASSIGNMENT,
         },
     };
-    (1..=heirs).for_each(|heir| start(heir, |_, _, _| Time::NEVER));
+    (1..=recovery_masters)
+        .for_each(|recovery_master| start(recovery_master, |_, _, _| Time::NEVER));
     let (began, mut reading, mut due) = (cpu_time(), None, Time(0));
     run(0, |_, now, out| {
         if now < due {
@@ -155,7 +157,7 @@ fn split(heirs: usize) {
             Splitter::new(
                 LogId(1),
                 infos.pop().expect("one each"),
-                (0..heirs).map(partition).collect(),
+                (0..recovery_masters).map(partition).collect(),
             )
         });
         splitter.feed(&unread.split_to(READ.0.min(unread.len())));
@@ -206,7 +208,7 @@ fn log() -> Log {
         segment_bytes: SEGMENT_BYTES,
         hash_seed: [1, 2],
     });
-    log.adopt(SlotRange::ALL, TENURE, SlotState::Owned);
+    log.adopt(SlotRange::ALL, ASSIGNMENT, SlotState::Owned);
     log
 }
 

@@ -1,23 +1,26 @@
-//! The taking side of a move: a source whose master is alive, and is asked for its entries directly.
+//! The taking side of a move: a source whose master is alive, and is asked for its entries
+//! directly.
 //!
-//! The lender has only the last word on each key, so whatever has arrived is final. Keys that clients
-//! are waiting for are asked for out of turn, so their wait does not depend on the size of the slot.
+//! The migration source has only the last word on each key, so whatever has arrived is final. Keys
+//! that clients are waiting for are asked for out of turn, so their wait does not depend on the
+//! size of the slot.
 
 use crate::Turn;
 use bytes::Bytes;
-use scatterback_protocol::message::{Borrow, Cursor, LoanPart, ToMaster};
-use scatterback_protocol::{Addr, LogId, Slot, SlotRange, TenureId, Time, Timing};
+use scatterback_protocol::message::{Cursor, MigrationPart, Pull, ToMaster};
+use scatterback_protocol::{Addr, AssignmentId, LogId, Slot, SlotRange, Time, Timing};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 const KEYS_PER_REQUEST_MAX: usize = 64;
-/// How long one chunk is asked for. This outlasts the verdict on a lender that is dead or cut off.
+/// How long one chunk is asked for. This outlasts the verdict on a migration source that is dead or
+/// cut off.
 const HEARTBEATS_UNANSWERED_MAX: u32 = 5;
 
-pub struct Loan {
+pub struct Migration {
     /// None once it is dead. What is still lacking must then come from its disks.
-    pub lender: Option<Addr>,
-    /// The lender has stopped serving these slots.
+    pub migration_source: Option<Addr>,
+    /// The migration source has stopped serving these slots.
     pub has_answered: bool,
     /// Where the next chunk begins. None when everything has come.
     next: Option<Cursor>,
@@ -31,14 +34,14 @@ pub struct Loan {
     wanted: BTreeSet<(Slot, Bytes)>,
 }
 
-impl Loan {
-    pub fn new(lender: Addr, slots: SlotRange) -> Loan {
+impl Migration {
+    pub fn new(migration_source: Addr, slots: SlotRange) -> Migration {
         let next = Some(Cursor {
             slot: slots.first,
             position: 0,
         });
-        Loan {
-            lender: Some(lender),
+        Migration {
+            migration_source: Some(migration_source),
             has_answered: false,
             next,
             ask_at: Time(0),
@@ -53,12 +56,13 @@ impl Loan {
         self.next.is_none()
     }
 
-    /// The lender is alive, but the link to it seems to be broken.
+    /// The migration source is alive, but the link to it seems to be broken.
     pub fn is_stuck(&self, timing: Timing) -> bool {
-        self.lender.is_some() && self.unanswered > timing.heartbeat() * HEARTBEATS_UNANSWERED_MAX
+        self.migration_source.is_some()
+            && self.unanswered > timing.heartbeat() * HEARTBEATS_UNANSWERED_MAX
     }
 
-    /// Pieces of a dead log are arriving, and the chunk may only be queued behind more of them.
+    /// Chunks of a dead log are arriving, and the chunk may only be queued behind more of them.
     pub fn excuse_delay(&mut self) {
         self.unanswered = Duration::ZERO;
     }
@@ -94,26 +98,26 @@ impl Loan {
     pub fn ask(
         &mut self,
         source: LogId,
-        tenure: TenureId,
+        assignment: AssignmentId,
         has_room: bool,
         timing: Timing,
         turn: &mut Turn,
     ) -> Time {
-        let (Some(lender), Some(next)) = (self.lender, self.next) else {
+        let (Some(migration_source), Some(next)) = (self.migration_source, self.next) else {
             return Time::NEVER;
         };
-        let mut borrow = |part| {
+        let mut pull = |part| {
             turn.out.send(
-                lender,
-                ToMaster::Borrow(Borrow {
+                migration_source,
+                ToMaster::Pull(Pull {
                     source,
-                    tenure,
+                    assignment,
                     part,
                 }),
             )
         };
         if !self.wanted.is_empty() {
-            borrow(LoanPart::Keys(
+            pull(MigrationPart::Keys(
                 std::mem::take(&mut self.wanted).into_iter().collect(),
             ));
         }
@@ -121,12 +125,13 @@ impl Loan {
             return Time::NEVER;
         }
         if turn.now >= self.ask_at {
-            // Each repeat brings a whole chunk, so on a slow link haste would fill the queue with repeats.
+            // Each repeat brings a whole chunk, so on a slow link haste would fill the queue with
+            // repeats.
             let waited = turn.now - *self.first_asked.get_or_insert(turn.now);
             let wait =
                 (timing.renewal() + self.last_trip * 2 + waited / 2).min(timing.failure_timeout);
             (self.ask_at, self.unanswered) = (turn.now + wait, self.unanswered + wait);
-            borrow(LoanPart::From(next));
+            pull(MigrationPart::From(next));
         }
         self.ask_at
     }

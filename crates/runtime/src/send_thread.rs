@@ -1,11 +1,12 @@
 //! A second thread that makes the serving thread's sends while that is overloaded.
 //!
-//! A send costs as much as sixteen pipelined reads, and needs nothing of the node's. But waking a thread for one
-//! takes longer than making it. So the courier gets sends only while many clients are waiting for theirs, or if
-//! they are very large, and only while the computer has cores to spare.
+//! A send costs as much as sixteen pipelined reads, and needs nothing of the node's. But waking a
+//! thread for one takes longer than making it. So the send thread gets sends only while many
+//! clients are waiting for theirs, or if they are very large, and only while the computer has cores
+//! to spare.
 //!
-//! To its owner, a write that the courier has taken is one that would block. When it is done the socket is
-//! reported writable, and the same write then says how much was sent.
+//! To its owner, a write that the send thread has taken is one that would block. When it is done
+//! the socket is reported writable, and the same write then says how much was sent.
 
 use crate::clock;
 use crate::cores::Cores;
@@ -24,20 +25,22 @@ use std::sync::mpsc::{Sender, channel};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-/// When a turn has replies for this many connections, the courier helps for a while.
+/// When a turn has replies for this many connections, the send thread helps for a while.
 const CROWD: usize = 16;
 const CROWD_LASTS: Duration = Duration::from_millis(10);
-/// Those of a turn's first moments stay with the serving thread, or the courier would be the busier of the two.
+/// Those of a turn's first moments stay with the serving thread, or the send thread would be the
+/// busier of the two.
 const OWN_SENDS_FOR: Duration = Duration::from_micros(60);
-/// Such a send takes longer than waking the courier does, and holds up every read.
+/// Such a send takes longer than waking the send thread does, and holds up every read.
 const LARGE_BYTES: usize = 256 << 10;
-/// Renewals and confirmations wait behind clients' replies, so the courier may be only milliseconds behind.
+/// Renewals and confirmations wait behind clients' replies, so the send thread may be only
+/// milliseconds behind.
 const BACKLOG_BYTES_MAX: usize = 4 << 20;
 /// What a send counts as in the backlog, beyond its length.
 const SEND_COST_BYTES: usize = 16 << 10;
 const INTEREST: Interest = Interest::READABLE.add(Interest::WRITABLE);
 
-pub struct Courier {
+pub struct SendThread {
     registry: Arc<Registry>,
     /// None if the node may not take a second core.
     pub cores: RefCell<Option<Cores>>,
@@ -48,14 +51,16 @@ pub struct Courier {
     backlog_bytes: Arc<AtomicUsize>,
 }
 
-/// A socket that the poll reports on. After a write that would block, the next must begin with the same bytes.
+/// A socket that the poll reports on. After a write that would block, the next must begin with the
+/// same bytes.
 pub struct Socket {
     tcp: Arc<TcpStream>,
     token: Token,
-    courier: Rc<Courier>,
-    /// Only one call learns why a connection failed. If that were the courier's, a read would see a plain close.
+    send_thread: Rc<SendThread>,
+    /// Only one call learns why a connection failed. If that were the send thread's, a read would
+    /// see a plain close.
     is_connected: bool,
-    /// For the write that the courier has taken.
+    /// For the write that the send thread has taken.
     receipt: Option<Receipt>,
 }
 
@@ -70,10 +75,10 @@ struct Parcel {
 /// How many bytes were sent.
 type Receipt = Arc<OnceLock<Result<usize, ErrorKind>>>;
 
-impl Courier {
-    pub fn new(registry: Registry) -> Rc<Courier> {
+impl SendThread {
+    pub fn new(registry: Registry) -> Rc<SendThread> {
         let (cores, crowded_until, turn_began, queue, backlog_bytes) = Default::default();
-        Rc::new(Courier {
+        Rc::new(SendThread {
             registry: Arc::new(registry),
             cores,
             crowded_until,
@@ -90,7 +95,7 @@ impl Courier {
         Ok(Socket {
             tcp: Arc::new(tcp),
             token,
-            courier: self.clone(),
+            send_thread: self.clone(),
             is_connected,
             receipt: None,
         })
@@ -121,7 +126,7 @@ impl Courier {
         let ((queue, parcels), registry) = (channel::<Parcel>(), self.registry.clone());
         let work = move || parcels.iter().for_each(|parcel| parcel.deliver(&registry));
         std::thread::Builder::new()
-            .name("courier".into())
+            .name("send_thread".into())
             .spawn(work)
             .map(|_| queue)
     }
@@ -140,13 +145,14 @@ impl Parcel {
                 result => result.map_err(|error| error.kind()),
             });
         self.backlog_bytes.fetch_sub(self.cost_bytes(), Relaxed);
-        // This makes the poll report the socket anew. It fails if the socket has been dropped meanwhile.
+        // This makes the poll report the socket anew. It fails if the socket has been dropped
+        // meanwhile.
         drop(registry.reregister(&mut SourceFd(&self.tcp.as_raw_fd()), self.token, INTEREST));
     }
 }
 
 impl Socket {
-    /// As `write_vectored`. The courier needs no copy of a slice that lies in one of `owners`.
+    /// As `write_vectored`. The send thread needs no copy of a slice that lies in one of `owners`.
     pub fn write_shared(&mut self, slices: &[IoSlice], owners: &[Bytes]) -> io::Result<usize> {
         let sent = self.take_receipt()?;
         if sent == 0 {
@@ -165,7 +171,7 @@ impl Socket {
         }
     }
 
-    /// What the courier has sent of the present write.
+    /// What the send thread has sent of the present write.
     fn take_receipt(&mut self) -> io::Result<usize> {
         let Some(receipt) = &self.receipt else {
             return Ok(0);
@@ -178,7 +184,7 @@ impl Socket {
     fn send(&mut self, slices: &[IoSlice], owners: &[Bytes]) -> io::Result<usize> {
         let Some(queue) = self
             .is_connected
-            .then(|| self.courier.queue(slices))
+            .then(|| self.send_thread.queue(slices))
             .flatten()
         else {
             return write(&self.tcp, slices).inspect(|_| self.is_connected = true);
@@ -188,12 +194,12 @@ impl Socket {
             token: self.token,
             parts: slices.iter().map(|slice| keep(slice, owners)).collect(),
             receipt: self.receipt.insert(Receipt::default()).clone(),
-            backlog_bytes: self.courier.backlog_bytes.clone(),
+            backlog_bytes: self.send_thread.backlog_bytes.clone(),
         };
         parcel.backlog_bytes.fetch_add(parcel.cost_bytes(), Relaxed);
         queue
             .send(parcel)
-            .expect("the courier runs until it is dropped");
+            .expect("the send thread runs until it is dropped");
         Err(ErrorKind::WouldBlock.into())
     }
 }
@@ -228,12 +234,12 @@ impl Deref for Socket {
 }
 
 impl Drop for Socket {
-    /// A parcel keeps the socket open a little longer, and its events would be taken for those of the token's
-    /// next owner.
+    /// A parcel keeps the socket open a little longer, and its events would be taken for those of
+    /// the token's next owner.
     fn drop(&mut self) {
         if Arc::strong_count(&self.tcp) > 1 {
             drop(
-                self.courier
+                self.send_thread
                     .registry
                     .deregister(&mut SourceFd(&self.tcp.as_raw_fd())),
             );
@@ -268,27 +274,27 @@ mod tests {
     use std::os::unix::fs::FileExt;
 
     /// It takes the writes of every turn that has not just begun.
-    fn eager_courier(poll: &Poll) -> Rc<Courier> {
-        let (courier, loadavg) = (
-            Courier::new(poll.registry().try_clone().unwrap()),
+    fn eager_send_thread(poll: &Poll) -> Rc<SendThread> {
+        let (send_thread, loadavg) = (
+            SendThread::new(poll.registry().try_clone().unwrap()),
             tempfile::tempfile().unwrap(),
         );
         loadavg.write_all_at(b"0 0 0 1/1 1", 0).unwrap();
         let mut cores = Cores::with(32, Some(loadavg));
         assert!((1..100).any(|tick| cores.are_spare(Time(tick * 10_000_000))));
-        courier.cores.replace(Some(cores));
-        courier.crowded_until.set(Time::NEVER);
-        courier
+        send_thread.cores.replace(Some(cores));
+        send_thread.crowded_until.set(Time::NEVER);
+        send_thread
     }
 
     /// Also returns the other end.
-    fn connect(courier: &Rc<Courier>) -> (Socket, std::net::TcpStream) {
+    fn connect(send_thread: &Rc<SendThread>) -> (Socket, std::net::TcpStream) {
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
         let far = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         let (near, _) = listener.accept().unwrap();
         near.set_nonblocking(true).unwrap();
         (
-            courier
+            send_thread
                 .register(TcpStream::from_std(near), Token(7))
                 .unwrap(),
             far,
@@ -298,7 +304,7 @@ mod tests {
     #[test]
     fn every_byte_arrives_once_and_in_order_whoever_sends_it() {
         let (mut poll, mut events) = (Poll::new().unwrap(), Events::with_capacity(4));
-        let (mut socket, mut far) = connect(&eager_courier(&poll));
+        let (mut socket, mut far) = connect(&eager_send_thread(&poll));
         let stream: Bytes = (0..20_000_000u32).map(|at| (at % 251) as u8).collect();
         let reader = std::thread::spawn(move || {
             let mut bytes = Vec::new();
@@ -309,7 +315,11 @@ mod tests {
             offered = stream
                 .len()
                 .min(offered + [1, 700, 300_000, 0, 3_000_000][step % 5]);
-            let cores = socket.courier.cores.borrow_mut().take_if(|_| step % 3 == 0);
+            let cores = socket
+                .send_thread
+                .cores
+                .borrow_mut()
+                .take_if(|_| step % 3 == 0);
             let (front, back) = stream[sent..offered].split_at((offered - sent) / 2);
             let owners = if step % 2 == 0 {
                 std::slice::from_ref(&stream)
@@ -321,7 +331,7 @@ mod tests {
                 Err(error) => assert_eq!(error.kind(), ErrorKind::WouldBlock),
             }
             if cores.is_some() {
-                socket.courier.cores.replace(cores);
+                socket.send_thread.cores.replace(cores);
             }
             if sent == stream.len() {
                 break;
@@ -335,7 +345,7 @@ mod tests {
                 );
             }
         }
-        assert!(socket.courier.queue.get().is_some());
+        assert!(socket.send_thread.queue.get().is_some());
         drop(socket);
         assert!(reader.join().unwrap().unwrap() == stream);
     }
@@ -343,28 +353,28 @@ mod tests {
     #[test]
     fn it_takes_small_sends_only_late_in_the_turns_of_a_crowd() {
         let poll = Poll::new().unwrap();
-        let (socket, _far) = connect(&eager_courier(&poll));
+        let (socket, _far) = connect(&eager_send_thread(&poll));
         let takes = |bytes| {
             socket
-                .courier
+                .send_thread
                 .queue(&[IoSlice::new(&vec![0; bytes])])
                 .is_some()
         };
         assert!(takes(1));
-        socket.courier.turn_began.set(Time::NEVER);
+        socket.send_thread.turn_began.set(Time::NEVER);
         assert!(!takes(1) && takes(LARGE_BYTES));
-        socket.courier.turn_began.set(Time(0));
-        socket.courier.crowded_until.set(Time(0));
-        socket.courier.note_waiting(CROWD - 1);
+        socket.send_thread.turn_began.set(Time(0));
+        socket.send_thread.crowded_until.set(Time(0));
+        socket.send_thread.note_waiting(CROWD - 1);
         assert!(!takes(1));
-        socket.courier.note_waiting(CROWD);
-        assert!(socket.courier.crowded_until.get() > Time(0));
+        socket.send_thread.note_waiting(CROWD);
+        assert!(socket.send_thread.crowded_until.get() > Time(0));
     }
 
     #[test]
     fn a_parcel_outlives_its_socket() {
         let poll = Poll::new().unwrap();
-        let (mut socket, mut far) = connect(&eager_courier(&poll));
+        let (mut socket, mut far) = connect(&eager_send_thread(&poll));
         assert_eq!(
             socket.write(b"last words").unwrap_err().kind(),
             ErrorKind::WouldBlock
@@ -376,9 +386,9 @@ mod tests {
     #[test]
     fn a_send_does_not_queue_behind_those_of_every_other_socket() {
         let poll = Poll::new().unwrap();
-        let (courier, (queue, parcels)) = (eager_courier(&poll), channel());
-        courier.queue.set(Some(queue)).unwrap();
-        let is_taken = || connect(&courier).0.write(&[0; 1000]).is_err();
+        let (send_thread, (queue, parcels)) = (eager_send_thread(&poll), channel());
+        send_thread.queue.set(Some(queue)).unwrap();
+        let is_taken = || connect(&send_thread).0.write(&[0; 1000]).is_err();
         for _ in 0..2 {
             assert!((1..300).contains(&(0..300).take_while(|_| is_taken()).count()));
             parcels
@@ -396,7 +406,7 @@ mod tests {
             .bind(&std::net::SocketAddr::from((Ipv4Addr::LOCALHOST, 0)).into())
             .unwrap();
         let tcp = TcpStream::connect(nobody.local_addr().unwrap().as_socket().unwrap()).unwrap();
-        let mut socket = eager_courier(&poll).register(tcp, Token(7)).unwrap();
+        let mut socket = eager_send_thread(&poll).register(tcp, Token(7)).unwrap();
         poll.poll(&mut events, Some(Duration::from_secs(60)))
             .unwrap();
         assert_eq!(
@@ -408,7 +418,7 @@ mod tests {
     #[test]
     fn owners_may_overlap() {
         let (poll, whole) = (Poll::new().unwrap(), Bytes::from("one two"));
-        let (mut socket, mut far) = connect(&eager_courier(&poll));
+        let (mut socket, mut far) = connect(&eager_send_thread(&poll));
         let owners = [whole.slice(..3), whole];
         drop(socket.write_shared(&owners.each_ref().map(|owner| IoSlice::new(owner)), &owners));
         drop(socket);

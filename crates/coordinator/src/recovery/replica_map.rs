@@ -7,12 +7,12 @@ use scatterback_protocol::segment::{Inventory, Replica, SegmentInfo};
 use scatterback_protocol::{Addr, LogId, NodeId, SegmentId, Time};
 use std::collections::{BTreeMap, BTreeSet};
 
-pub struct Census {
+pub struct ReplicaMap {
     log: LogId,
     answers: BTreeMap<NodeId, Answer>,
     /// The backups that list each segment.
     index: BTreeMap<SegmentId, BTreeSet<NodeId>>,
-    /// The lives that have been asked and have not answered, and when to ask again.
+    /// The incarnations that have been asked and have not answered, and when to ask again.
     unanswered: BTreeMap<LogId, (Addr, Time)>,
     /// Changes whenever the answers do.
     pub revision: u64,
@@ -22,7 +22,7 @@ pub struct Census {
 /// What one backup said after it had sealed the log.
 pub struct Answer {
     pub node: NodeId,
-    pub life: LogId,
+    pub incarnation: LogId,
     pub addr: Addr,
     /// No lease that it granted lasts longer.
     pub lease_until: Time,
@@ -36,9 +36,9 @@ impl Answer {
     }
 }
 
-impl Census {
-    pub fn new(log: LogId, began: Time) -> Census {
-        Census {
+impl ReplicaMap {
+    pub fn new(log: LogId, began: Time) -> ReplicaMap {
+        ReplicaMap {
             log,
             answers: BTreeMap::new(),
             index: BTreeMap::new(),
@@ -103,7 +103,7 @@ impl Census {
         let dead = self
             .answers
             .values()
-            .filter(|answer| map.alive(answer.node, answer.life).is_none());
+            .filter(|answer| map.alive(answer.node, answer.incarnation).is_none());
         for node in dead.map(|answer| answer.node).collect::<Vec<_>>() {
             self.remove(node);
         }
@@ -141,12 +141,13 @@ impl Census {
     pub fn take(&mut self, inventory: Inventory, view: View, turn: &Turn) -> bool {
         let Inventory {
             backup: node,
-            life,
+            incarnation,
             stamp,
             mut replicas,
             ..
         } = inventory;
-        let (Some(member), Some(lease_left)) = (view.state.map.alive(node, life), inventory.sealed)
+        let (Some(member), Some(lease_left)) =
+            (view.state.map.alive(node, incarnation), inventory.sealed)
         else {
             return false;
         };
@@ -158,7 +159,7 @@ impl Census {
             return false;
         }
         self.remove(node);
-        self.unanswered.remove(&life);
+        self.unanswered.remove(&incarnation);
         replicas.sort_by_key(|replica| replica.segment.id);
         for replica in &replicas {
             self.index
@@ -172,7 +173,7 @@ impl Census {
             node,
             Answer {
                 node,
-                life,
+                incarnation,
                 addr: member.profile.peer_addr,
                 lease_until,
                 stamp,

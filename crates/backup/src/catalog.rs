@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::{Bound, RangeInclusive};
 
 #[derive(Default)]
-pub struct Shelf(BTreeMap<Key, Stored>);
+pub struct Catalog(BTreeMap<Key, Stored>);
 
 pub struct Stored {
     /// None if it could not be read.
@@ -17,8 +17,8 @@ pub struct Stored {
     pub file_bytes: usize,
     /// This process has written or checked all of it.
     pub verified: bool,
-    /// The stamp of the last inventory before someone asked for it. A `Free` that answers that inventory
-    /// or an earlier one did not know of the request, and so spares it.
+    /// The stamp of the last inventory before someone asked for it. A `Free` that answers that
+    /// inventory or an earlier one did not know of the request, and so spares it.
     pub wanted_at: u64,
     /// No lease that rests on this replica lasts longer.
     pub lease_until: Time,
@@ -73,7 +73,7 @@ impl Stored {
     }
 }
 
-impl Shelf {
+impl Catalog {
     pub fn len(&self) -> usize {
         self.0.len()
     }

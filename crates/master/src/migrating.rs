@@ -1,14 +1,15 @@
 //! The giving side of a move.
 //!
-//! A move is a recovery whose source is alive: the coordinator gives the slots a new tenure that has
-//! this log as a source. This master then stops serving them, and *lends* their entries out of memory.
-//! It keeps them until the source is dropped, so if either side dies, recovery has all it needs.
+//! A move is a recovery whose source is alive: the coordinator gives the slots a new assignment
+//! that has this log as a source. This master then stops serving them, and *migrates* their entries
+//! out of memory. It keeps them until the source is dropped, so if either side dies, recovery has
+//! all it needs.
 //!
 //! The new owner waits out no lease. By answering it, this master says that it has stopped.
 
 use crate::{Master, Turn};
 use scatterback_probes::{Mark, Mutant};
-use scatterback_protocol::message::{Borrow, Cursor, Lent, LoanPart, ToMaster};
+use scatterback_protocol::message::{Cursor, MigrationChunk, MigrationPart, Pull, ToMaster};
 use scatterback_protocol::{Addr, Slot, SlotRange, Time};
 use std::collections::VecDeque;
 
@@ -17,31 +18,33 @@ const ENTRIES_PER_STEP: usize = 8;
 const REQUESTS_MAX: usize = 256;
 
 #[derive(Default)]
-pub struct Lending {
-    /// Each with its sender, and the time by which that will have asked again. A request may come before the
-    /// map that explains it, or before the last writes are saved.
-    requests: VecDeque<(Addr, Borrow, Time)>,
+pub struct MigrationsOut {
+    /// Each with its sender, and the time by which that will have asked again. A request may come
+    /// before the map that explains it, or before the last writes are saved.
+    requests: VecDeque<(Addr, Pull, Time)>,
 }
 
 impl Master {
-    pub(crate) fn queue_borrow(&mut self, borrower: Addr, borrow: Borrow, now: Time) {
-        let requests = &mut self.lending.requests;
-        if requests.len() < REQUESTS_MAX && requests.iter().all(|(_, other, _)| *other != borrow) {
-            requests.push_back((borrower, borrow, now + self.timing.retry()));
+    pub(crate) fn queue_pull(&mut self, target: Addr, pull: Pull, now: Time) {
+        let requests = &mut self.migrating.requests;
+        if requests.len() < REQUESTS_MAX && requests.iter().all(|(_, other, _)| *other != pull) {
+            requests.push_back((target, pull, now + self.timing.retry()));
         }
     }
 
-    pub(crate) fn lend(&mut self, turn: &mut Turn) {
-        // Writes to other slots do not count: with too few machines, they may stay unsaved for long.
-        let is_saved =
-            |slots: &&SlotRange| !self.log.has_unsaved(**slots) || Mutant::LendBeforeSaved.is_on();
-        for (borrower, borrow, expires) in std::mem::take(&mut self.lending.requests) {
-            match self.slots.lent.get(&borrow.tenure).filter(is_saved) {
+    pub(crate) fn migrate(&mut self, turn: &mut Turn) {
+        // Writes to other slots do not count: with too few machines, they may stay unsaved for
+        // long.
+        let is_saved = |slots: &&SlotRange| {
+            !self.log.has_unsaved(**slots) || Mutant::MigrateBeforeSaved.is_on()
+        };
+        for (target, pull, expires) in std::mem::take(&mut self.migrating.requests) {
+            match self.slots.migrated.get(&pull.assignment).filter(is_saved) {
                 Some(&slots) => turn
                     .out
-                    .send(borrower, ToMaster::Lent(self.export(borrow, slots))),
+                    .send(target, ToMaster::MigrationChunk(self.export(pull, slots))),
                 None if turn.now < expires => {
-                    self.lending.requests.push_back((borrower, borrow, expires))
+                    self.migrating.requests.push_back((target, pull, expires))
                 }
                 None => {}
             }
@@ -50,18 +53,18 @@ impl Master {
 
     fn export(
         &self,
-        Borrow {
+        Pull {
             source,
-            tenure,
+            assignment,
             part,
-        }: Borrow,
+        }: Pull,
         slots: SlotRange,
-    ) -> Lent {
+    ) -> MigrationChunk {
         let (mut entries, chunk_bytes) =
             (Vec::new(), self.log.value_bytes_max().min(CHUNK_BYTES_MAX));
         let span = match part {
-            LoanPart::Keys(keys) => {
-                Mark::KeyLentOutOfTurn.hit();
+            MigrationPart::Keys(keys) => {
+                Mark::KeyMigratedOutOfTurn.hit();
                 for (slot, key) in keys.iter().filter(|(slot, _)| slots.contains(*slot)) {
                     if entries.len() < chunk_bytes {
                         self.log.export_key(*slot, key, &mut entries);
@@ -69,7 +72,7 @@ impl Master {
                 }
                 None
             }
-            LoanPart::From(start) => {
+            MigrationPart::From(start) => {
                 let mut next = Some(start).filter(|cursor| slots.contains(cursor.slot));
                 while let Some(Cursor { slot, position }) =
                     next.filter(|_| entries.len() < chunk_bytes)
@@ -88,9 +91,9 @@ impl Master {
                 Some((start, next))
             }
         };
-        Lent {
+        MigrationChunk {
             source,
-            tenure,
+            assignment,
             highest_seq: self.log.last_seq(),
             span,
             entries: entries.into(),

@@ -1,11 +1,13 @@
 //! Background work gives way where the disk limit is not what holds work back.
 //!
-//! The limit decides who goes first only while it is what holds work back. A disk that others use too, or
-//! that takes long over a deletion, fills up below the limit, and then clients' writes queue behind
-//! copies. So background work rests in proportion to how long it, and the heads' batches, are taking.
+//! The limit decides who goes first only while it is what holds work back. A disk that others use
+//! too, or that takes long over a deletion, fills up below the limit, and then clients' writes
+//! queue behind copies. So background work rests in proportion to how long it, and the heads'
+//! batches, are taking.
 //!
-//! Nor does the limit know of a slow processor or network. A death brings three times as many bytes to repair
-//! as to replay, and clients wait only for the replay. So a node that has a part in one fetches next to nothing.
+//! Nor does the limit know of a slow processor or network. A death brings three times as many bytes
+//! to repair as to replay, and clients wait only for the replay. So a node that has a part in one
+//! fetches next to nothing.
 
 use scatterback_protocol::disk::{DiskJob, DiskLane};
 use scatterback_protocol::{Time, Timing};
@@ -13,25 +15,27 @@ use std::time::Duration;
 
 /// Copies do not rest while a batch of the heads takes no longer than this.
 const HEAD_TIME_AIM: Duration = Duration::from_millis(12);
-/// A rest lasts at most this many times as long as the work before it, and never longer than `REST_MAX`.
+/// A rest lasts at most this many times as long as the work before it, and never longer than
+/// `REST_MAX`.
 const REST_FACTOR_MAX: f64 = 8.0;
 const REST_MAX: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
-pub struct Courtesy {
+pub struct Pacing {
     head_started: Time,
     /// How long the last few batches took, and when the last ended.
     head_time: (Duration, Time),
     background_started: Time,
-    /// When the next piece of a copy may be written, and the next file deleted.
+    /// When the next chunk of a copy may be written, and the next file deleted.
     pub copy_at: Time,
     pub delete_at: Time,
-    /// Until then, a replay is taken to need this node. One that is stuck sends nothing, and so holds up nothing.
+    /// Until then, a replay is taken to need this node. One that is stuck sends nothing, and so
+    /// holds up nothing.
     replay_until: Time,
     last_fetch: Time,
 }
 
-impl Courtesy {
+impl Pacing {
     pub fn started(&mut self, now: Time, jobs: &[DiskJob]) {
         for job in jobs {
             match job.lane {
@@ -64,7 +68,8 @@ impl Courtesy {
         self.replay_until = now + timing.failure_timeout;
     }
 
-    /// Says whether a piece of a copy may be asked for now, or else when. No replay stops them altogether.
+    /// Says whether a chunk of a copy may be asked for now, or else when. No replay stops them
+    /// altogether.
     pub fn admit_fetch(&mut self, now: Time, timing: Timing) -> Result<(), Time> {
         let at = self.replay_until.min(self.last_fetch + timing.retry());
         if now < at {

@@ -1,8 +1,8 @@
 //! Passing the map from node to node while no coordinator is heard.
 //!
-//! A coordinator may die when it has told only some nodes of a move. Giver and taker would then send
-//! clients to each other until another coordinator came. Any node's map was recorded before it was sent
-//! (rule 10), so a newer one is as good from a neighbour.
+//! A coordinator may die when it has told only some nodes of a move. Giver and target would then
+//! send clients to each other until another coordinator came. Any node's map was recorded before it
+//! was sent (rule 10), so a newer one is as good from a neighbour.
 
 use crate::Node;
 use scatterback_probes::Mark;

@@ -1,7 +1,7 @@
 //! How long a master waits for a backup's disk before it leaves the head.
 //!
-//! A new head helps when one disk is slow. When all are, it only adds to their work. The master cannot
-//! tell which it is, so its patience doubles each time that a change has not helped.
+//! A new head helps when one disk is slow. When all are, it only adds to their work. The master
+//! cannot tell which it is, so its timeout doubles each time that a change has not helped.
 
 use scatterback_protocol::{Time, Timing};
 use std::time::Duration;
@@ -11,15 +11,15 @@ const STALLS_MAX: u32 = 32;
 /// It is back at its least when no disk has been slow for this many times its length.
 const FORGOTTEN_AFTER: u32 = 8;
 
-pub struct DiskPatience {
+pub struct DiskTimeout {
     /// In units of [`Timing::stall`].
     stalls: u32,
     last_slow_disk: Option<Time>,
 }
 
-impl DiskPatience {
-    pub fn new() -> DiskPatience {
-        DiskPatience {
+impl DiskTimeout {
+    pub fn new() -> DiskTimeout {
+        DiskTimeout {
             stalls: STALLS_MIN,
             last_slow_disk: None,
         }
@@ -30,7 +30,7 @@ impl DiskPatience {
             .last_slow_disk
             .is_some_and(|then| now > then + timing.stall() * self.stalls * FORGOTTEN_AFTER)
         {
-            *self = DiskPatience::new();
+            *self = DiskTimeout::new();
         }
         timing.stall() * self.stalls
     }
