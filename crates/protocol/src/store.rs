@@ -29,3 +29,9 @@ pub enum StoreReply {
     /// The store did not answer. An append may have happened, or may happen yet.
     Failed(String),
 }
+
+/// A store may block: it has a thread of its own. It connects when first asked, and again after a
+/// failure.
+pub trait Store: Send {
+    fn answer(&mut self, request: StoreRequest) -> StoreReply;
+}

@@ -16,7 +16,6 @@ mod peers;
 mod readiness;
 mod send_thread;
 mod spin;
-pub mod store;
 mod stream;
 mod sys;
 pub mod tls;

@@ -46,14 +46,6 @@ pub struct PeerTls {
 #[derive(Clone)]
 pub struct Acceptor(Arc<ServerConfig>);
 
-/// Mutual TLS with etcd, which reads the files for itself.
-#[derive(Clone)]
-pub struct StoreTls {
-    pub(crate) dir: PathBuf,
-    pub(crate) acceptor: Acceptor,
-    pub(crate) caller: ureq::tls::TlsConfig,
-}
-
 impl Realm {
     pub const ALL: [Realm; 3] = [Realm::Peer, Realm::Store, Realm::Client];
 
@@ -118,11 +110,11 @@ impl Acceptor {
         Acceptor::new(dir, Realm::Client, WebPkiClientVerifier::no_client_auth())
     }
 
-    pub(crate) fn accept(&self) -> io::Result<ServerConnection> {
+    pub fn accept(&self) -> io::Result<ServerConnection> {
         ServerConnection::new(self.0.clone()).map_err(io::Error::other)
     }
 
-    fn mutual(dir: &Path, realm: Realm) -> Result<Acceptor, Error> {
+    pub fn mutual(dir: &Path, realm: Realm) -> Result<Acceptor, Error> {
         let verifier =
             WebPkiClientVerifier::builder_with_provider(read_roots(dir, realm)?.into(), provider());
         let verifier = verifier.build().map_err(unusable(&realm.authority(dir)))?;
@@ -150,34 +142,6 @@ impl Acceptor {
             Ok::<_, rustls::Error>(Acceptor(Arc::new(config)))
         };
         configure().map_err(unusable(&realm.key(dir)))
-    }
-}
-
-impl StoreTls {
-    pub fn load(dir: &Path) -> Result<StoreTls, Error> {
-        use ureq::tls::{Certificate, ClientCert, PrivateKey, TlsConfig};
-        let realm = Realm::Store;
-        let acceptor = Acceptor::mutual(dir, realm)?;
-        let certificates = |path: PathBuf| -> Result<Vec<_>, Error> {
-            Ok(read_certificates(&path)?
-                .iter()
-                .map(|der| Certificate::from_der(der).to_owned())
-                .collect())
-        };
-        let key = PrivateKey::from_pem(&read_secret(&realm.key(dir))?)
-            .map_err(unusable(&realm.key(dir)))?;
-        let caller = TlsConfig::builder()
-            .unversioned_rustls_crypto_provider(provider())
-            .root_certs(certificates(realm.authority(dir))?.into())
-            .client_cert(Some(ClientCert::new_with_certs(
-                &certificates(realm.certificate(dir))?,
-                key,
-            )));
-        Ok(StoreTls {
-            dir: dir.into(),
-            acceptor,
-            caller: caller.build(),
-        })
     }
 }
 
@@ -215,7 +179,7 @@ fn member_name(label: &str) -> io::Result<ServerName<'static>> {
 }
 
 /// The cheapest cipher comes first.
-fn provider() -> Arc<CryptoProvider> {
+pub fn provider() -> Arc<CryptoProvider> {
     let mut provider = aws_lc_rs::default_provider();
     provider
         .cipher_suites
@@ -247,7 +211,7 @@ fn read_roots(dir: &Path, realm: Realm) -> Result<RootCertStore, Error> {
 }
 
 /// Returns at least one.
-fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, Error> {
+pub fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, Error> {
     let text = std::fs::read(path).map_err(unusable(path))?;
     let all = CertificateDer::pem_slice_iter(&text)
         .collect::<Result<Vec<_>, _>>()
@@ -256,6 +220,6 @@ fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, Error>
         .ok_or_else(|| unusable(path)("it holds no certificate in PEM"))
 }
 
-fn unusable<E: Display>(path: &Path) -> impl Fn(E) -> Error {
+pub fn unusable<E: Display>(path: &Path) -> impl Fn(E) -> Error {
     move |problem| Error::Credential(path.into(), problem.to_string())
 }

@@ -3,7 +3,7 @@
 use crate::{accept_loss, bench, certs, config, drain, local, server, status, store_member, users};
 use clap::error::ErrorKind;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand, ValueEnum};
-use scatterback_runtime::store::{Sqlite, serve_parent};
+use scatterback_metastore::{Sqlite, serve_parent};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use tracing::Level;

@@ -3,9 +3,9 @@
 use crate::flags;
 use anyhow::{Context, ensure};
 use clap::Args;
+use scatterback_metastore::StoreTls;
+use scatterback_metastore::member::{Launcher, Member};
 use scatterback_protocol::Addr;
-use scatterback_runtime::store::member::{Launcher, Member};
-use scatterback_runtime::tls::StoreTls;
 use std::path::PathBuf;
 use std::time::Duration;
 

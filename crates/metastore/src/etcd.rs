@@ -5,13 +5,12 @@
 //! in its place knows that an earlier copy of it got through. So every request may be sent any
 //! number of times, and a slow member is never waited for: the next one is simply asked as well.
 
-use super::Store;
-use super::gateway::{self, Gateway, to_base64};
-use super::member::STILL_WAITING;
-use super::testimony::Testimony;
+use crate::gateway::{self, Gateway, to_base64};
+use crate::member::STILL_WAITING;
+use crate::testimony::Testimony;
 use crate::tls::StoreTls;
 use bytes::Bytes;
-use scatterback_protocol::store::{StoreReply, StoreRequest};
+use scatterback_protocol::store::{Store, StoreReply, StoreRequest};
 use scatterback_protocol::{Addr, Timing};
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
@@ -237,7 +236,7 @@ impl Store for Etcd {
 }
 
 /// The counter as far as this one member has applied its log. That needs no quorum.
-pub(super) fn counter_at(gateway: &Gateway, member: Addr) -> Result<u64, String> {
+pub(crate) fn counter_at(gateway: &Gateway, member: Addr) -> Result<u64, String> {
     let read = json!({ "key": to_base64(COUNTER_KEY), "serializable": true });
     Ok(counter_in(&gateway.post(member, "/v3/kv/range", &read)?))
 }

@@ -4,9 +4,8 @@
 //! it has a whole request, and answers only after giving it up, so nothing that befalls its parent
 //! can make it wait with the lock held. It ends when its parent does.
 
-use super::Store;
 use scatterback_protocol::message::{decode, encode};
-use scatterback_protocol::store::{StoreReply, StoreRequest};
+use scatterback_protocol::store::{Store, StoreReply, StoreRequest};
 use serde::{Serialize, de::DeserializeOwned};
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::fd::OwnedFd;

@@ -1,8 +1,7 @@
 //! The store for a cluster on one machine: a SQLite file that its coordinators share.
 
-use super::Store;
 use rusqlite::{Connection, TransactionBehavior};
-use scatterback_protocol::store::{StoreReply, StoreRequest};
+use scatterback_protocol::store::{Store, StoreReply, StoreRequest};
 use std::error::Error;
 use std::fs::File;
 use std::os::unix::fs::OpenOptionsExt;
@@ -12,7 +11,7 @@ use std::time::Duration;
 const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Whoever is paused in the middle of a write locks all others out, so coordinators use this only
-/// through a [`ChildStore`](super::ChildStore).
+/// through a [`ChildStore`](crate::ChildStore).
 pub struct Sqlite {
     path: PathBuf,
     connection: Option<Connection>,

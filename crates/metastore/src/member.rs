@@ -8,15 +8,16 @@
 //!   start to make a quorum, the most advanced first. That quorum includes the best log there is,
 //!   so Raft elects it. The rest then join as new members, in the order of their names.
 //! - If two have no log and the third is running, one starts empty and elects it, but only once the
-//!   coordinators have [shown](super::testimony) that it missed nothing.
+//!   coordinators have [shown](crate::testimony) that it missed nothing.
 
-use super::etcd::counter_at;
-use super::gateway::{self, Gateway, to_base64};
-use super::testimony::{Testimonies, Testimony};
-use super::wal::{LogEnd, Wal};
-use crate::tls::{Realm, StoreTls};
-use crate::{DataDir, Error};
+use crate::etcd::counter_at;
+use crate::gateway::{self, Gateway, to_base64};
+use crate::testimony::{Testimonies, Testimony};
+use crate::tls::StoreTls;
+use crate::wal::{LogEnd, Wal};
 use scatterback_protocol::Addr;
+use scatterback_runtime::tls::Realm;
+use scatterback_runtime::{DataDir, Error};
 use serde_json::{Value, json};
 use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
 use std::net::{TcpListener, TcpStream};
@@ -31,7 +32,7 @@ const ROUND_PAUSE: Duration = Duration::from_millis(50);
 const LISTING_TIMEOUT: Duration = Duration::from_secs(5);
 const WAITING_PATH: &str = "/scatterback/waiting";
 /// What a coordinator is told before etcd runs.
-pub(super) const STILL_WAITING: &str = "it is waiting for the other members";
+pub(crate) const STILL_WAITING: &str = "it is waiting for the other members";
 
 #[derive(Clone, Debug)]
 pub struct Member {

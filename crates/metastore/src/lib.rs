@@ -1,0 +1,15 @@
+//! Where the coordinators keep their state.
+
+mod child;
+mod etcd;
+mod gateway;
+pub mod member;
+mod sqlite;
+mod testimony;
+mod tls;
+mod wal;
+
+pub use child::{ChildStore, serve_parent};
+pub use etcd::Etcd;
+pub use sqlite::Sqlite;
+pub use tls::StoreTls;
