@@ -1,6 +1,6 @@
 //! A node's client port: the Redis Cluster protocol, without I/O.
 //!
-//! Bytes come in through [`Clients`], which takes turns among the connections. The `parser` cuts
+//! Bytes come in through [`Clients`], which takes turns among the connections. A parser cuts
 //! them into requests, and the `table` names the function that runs each. Those functions, in
 //! `families`, know nothing of leases, recovery or replication. They see keys only through a
 //! `View`, which notes what they read and collects what they write, and `Request::on_slot` applies
@@ -16,8 +16,8 @@
 //! | `host` | what the port needs from its node |
 //! | `clients` | all connections, and whose turn it is |
 //! | `connection` | one of them, and how long its request may be held |
-//! | `input`, `parser` | from bytes to requests |
-//! | `reply`, `output` | from replies to bytes, once they are saved |
+//! | `input` | from bytes to requests |
+//! | `output` | from replies to bytes, once they are saved |
 //! | `request`, `view`, `outcome` | running one request |
 //! | `table`, `families` | the commands |
 //! | `hash`, `receipts`, `sweeper` | data that takes hidden entries, and cleaning those up |
@@ -35,9 +35,7 @@ mod host;
 mod input;
 mod outcome;
 mod output;
-mod parser;
 mod receipts;
-mod reply;
 mod request;
 mod sweeper;
 mod table;
@@ -45,7 +43,9 @@ mod users;
 mod view;
 mod watches;
 
+use scatterback_resp::{parser, reply};
+
 pub use clients::{ClientStats, Clients, Config};
 pub use host::{Access, Host, Writes};
-pub use table::reference;
+pub use table::{Command, reference};
 pub use users::{PasswordHash, Role, User};

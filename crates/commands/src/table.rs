@@ -1,6 +1,6 @@
-//! Every command: the one table behind dispatch, `COMMAND` and `docs/commands.md`.
+//! Every command: the one table behind dispatch, `COMMAND`, the proxy and `docs/commands.md`.
 
-use crate::arguments::{Args, Keyword, excerpt, parse_integer};
+use crate::arguments::{Args, Keyword, excerpt};
 use crate::families::{
     auth, cluster, expiry, hashes, keys, lcs, once, scans, server, session, slowlog, strings,
     transactions,
@@ -10,6 +10,7 @@ use crate::request::{Call, Request};
 use crate::users::Role;
 use Keys::{All, Counted, First, FirstTwo, Pairs};
 use scatterback_protocol::Slot;
+pub use scatterback_resp::shape::{Keys, Split, Timeout};
 use std::fmt::Write;
 use std::sync::LazyLock;
 
@@ -20,6 +21,10 @@ pub struct Command {
     pub arity: i8,
     pub keys: Keys,
     pub writes: bool,
+    /// Where its timeout is, if it may block.
+    pub timeout: Option<Timeout>,
+    /// How the proxy runs it when its keys are in several slots.
+    pub split: Option<Split>,
     pub run: Run,
     needs: Needs,
 }
@@ -32,21 +37,6 @@ enum Needs {
     User,
     /// An admin, except for these subcommands, which any user may run.
     Admin(&'static [&'static str]),
-}
-
-/// Which arguments are keys.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Keys {
-    None,
-    First,
-    FirstTwo,
-    All,
-    /// Keys and values by turns.
-    Pairs,
-    /// A number, then so many keys and values by turns.
-    Counted,
-    /// The first key of the command that `ONCE` wraps.
-    Wrapped,
 }
 
 #[derive(Clone, Copy)]
@@ -75,8 +65,8 @@ static FAMILIES: &[(&str, &[Command])] = &[
         write(3, First, strings::incrby, "INCRBY key increment"),
         write(3, First, strings::incrbyfloat, "INCRBYFLOAT key increment"),
         read(-3, FirstTwo, lcs::lcs, "LCS key1 key2 [LEN] [IDX] [MINMATCHLEN length] [WITHMATCHLEN]"),
-        read(-2, All, strings::mget, "MGET key [key ...]"),
-        write(-3, Pairs, strings::mset, "MSET key value [key value ...]"),
+        read(-2, All, strings::mget, "MGET key [key ...]").split(Split::Values),
+        write(-3, Pairs, strings::mset, "MSET key value [key value ...]").split(Split::AllOk),
         write(-4, Counted, strings::msetex,
             "MSETEX count key value [key value ...] [NX | XX] [EX s | PX ms | EXAT unix-s | PXAT unix-ms | KEEPTTL]"),
         write(-3, Pairs, strings::msetnx, "MSETNX key value [key value ...]"),
@@ -109,13 +99,13 @@ static FAMILIES: &[(&str, &[Command])] = &[
         read(2, First, hashes::hvals, "HVALS key"),
     ]),
     ("Keys", &[
-        write(-2, All, keys::del, "DEL key [key ...]"),
-        read(-2, All, keys::exists, "EXISTS key [key ...]"),
-        write(3, FirstTwo, keys::rename, "RENAME key new-key"),
-        write(3, FirstTwo, keys::renamenx, "RENAMENX key new-key"),
-        read(-2, All, keys::exists, "TOUCH key [key ...]"),
+        write(-2, All, keys::del, "DEL key [key ...]").split(Split::Sum),
+        read(-2, All, keys::exists, "EXISTS key [key ...]").split(Split::Sum),
+        write(3, FirstTwo, keys::rename, "RENAME key new-key").split(Split::Rename),
+        write(3, FirstTwo, keys::renamenx, "RENAMENX key new-key").split(Split::Rename),
+        read(-2, All, keys::exists, "TOUCH key [key ...]").split(Split::Sum),
         read(2, First, keys::type_of, "TYPE key"),
-        write(-2, All, keys::del, "UNLINK key [key ...]"),
+        write(-2, All, keys::del, "UNLINK key [key ...]").split(Split::Sum),
     ]),
     ("Expiry", &[
         write(-3, First, expiry::expire, "EXPIRE key seconds [NX | XX | GT | LT]"),
@@ -224,20 +214,7 @@ impl Command {
     }
 
     pub fn keys_in<'a>(&self, args: Args<'a>) -> impl Iterator<Item = &'a [u8]> {
-        let (first, count, step) = match self.keys {
-            Keys::None => (0, 0, 1),
-            First => (1, 1, 1),
-            FirstTwo => (1, 2, 1),
-            All => (1, args.len(), 1),
-            Pairs => (1, args.len(), 2),
-            Counted => (
-                2,
-                parse_integer(args[1]).map_or(0, |count| count.max(0) as usize),
-                2,
-            ),
-            Keys::Wrapped => (once::PREFIX_ARGS + 1, 1, 1),
-        };
-        args[first..].iter().copied().step_by(step).take(count)
+        self.keys.of(args)
     }
 
     /// The one slot of its keys, if it has any.
@@ -276,25 +253,24 @@ impl Command {
         }
     }
 
+    pub const fn blocking(self, timeout: Timeout) -> Command {
+        Command {
+            timeout: Some(timeout),
+            ..self
+        }
+    }
+
+    const fn split(self, split: Split) -> Command {
+        Command {
+            split: Some(split),
+            ..self
+        }
+    }
+
     const fn writing(self) -> Command {
         Command {
             writes: true,
             ..self
-        }
-    }
-}
-
-impl Keys {
-    /// As `COMMAND` gives them: the first, the last (counted from the end if negative), and the
-    /// step.
-    pub fn positions(self) -> [i8; 3] {
-        match self {
-            Keys::None | Counted => [0, 0, 0],
-            First => [1, 1, 1],
-            FirstTwo => [1, 2, 1],
-            All => [1, -1, 1],
-            Pairs => [1, -1, 2],
-            Keys::Wrapped => [once::PREFIX_ARGS as i8 + 1, once::PREFIX_ARGS as i8 + 1, 1],
         }
     }
 }
@@ -319,6 +295,8 @@ const fn read(
         arity,
         keys,
         writes: false,
+        timeout: None,
+        split: None,
         run: Run::Keys(run),
         needs: Needs::User,
     }
@@ -339,6 +317,8 @@ const fn server(arity: i8, run: fn(&mut Request) -> Outcome, usage: &'static str
         arity,
         keys: Keys::None,
         writes: false,
+        timeout: None,
+        split: None,
         run: Run::Server(run),
         needs: Needs::User,
     }
@@ -355,6 +335,8 @@ const fn control(
         arity,
         keys,
         writes: false,
+        timeout: None,
+        split: None,
         run: Run::Control(run),
         needs: Needs::User,
     }

@@ -12,12 +12,11 @@ pub mod map;
 pub mod message;
 pub mod pages;
 pub mod segment;
-pub mod slot;
 pub mod store;
 pub mod time;
 
 pub use ids::{AssignmentId, ClusterId, LogId, NodeId, SegmentId, Seq};
-pub use slot::{Slot, SlotRange};
+pub use scatterback_resp::slot::{self, Slot, SlotRange};
 pub use time::{Clock, Time, Timing};
 
 /// How many backups hold each write, on as many machines.

@@ -148,7 +148,8 @@ fn keys_of(args: Args<'_>) -> Outcome<Vec<&[u8]>> {
 
 fn describe(reply: &mut Reply, command: &Command) {
     let flags: &[&str] = match (command.writes, command.keys) {
-        (true, Keys::Counted) => &["write", "movablekeys"],
+        (true, keys) if keys.are_movable() => &["write", "movablekeys"],
+        (false, keys) if keys.are_movable() => &["readonly", "movablekeys"],
         (true, _) => &["write"],
         (false, Keys::None) => &[],
         (false, _) => &["readonly"],

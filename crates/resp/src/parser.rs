@@ -3,7 +3,7 @@
 //! The parser keeps its place between calls, so a request costs the same however it is split up. It
 //! copies nothing, and allocates only for arguments that have arrived.
 
-use crate::arguments::parse_integer;
+use crate::words::parse_integer;
 use std::ops::Range;
 
 pub const REQUEST_BYTES_MAX: usize = 8 << 20;

@@ -7,7 +7,7 @@ const REPLY_BYTES_MAX: usize = 32 << 20;
 pub struct Reply {
     pub resp3: bool,
     /// Earlier replies, and from `start` on the one being written.
-    pub(crate) bytes: Vec<u8>,
+    pub bytes: Vec<u8>,
     start: usize,
     overflowed: bool,
 }

@@ -1,0 +1,15 @@
+//! The Redis protocol, as the server, the client and the proxy all speak it. It does no I/O.
+//!
+//! | module | concept |
+//! |---|---|
+//! | [`parser`] | from bytes to requests |
+//! | [`reply`] | from replies to bytes, in RESP2 or RESP3 |
+//! | [`words`] | a request's names, options and numbers |
+//! | [`shape`] | which arguments are keys, which is a timeout, and how a command spans slots |
+//! | [`slot`] | from keys to hash slots |
+
+pub mod parser;
+pub mod reply;
+pub mod shape;
+pub mod slot;
+pub mod words;
