@@ -2,7 +2,7 @@
 
 Rules 1 to 7 were partly argued rather than checked, and three shortcuts were wanted for speed: starting the
 lease wait at the last grant, ending at the *shortest* unbroken replica, and sending data to a new head before
-the old one is closed. `crates/model` tries every interleaving within small bounds. **All three are safe, and so
+the old one is closed. `testing/model` tries every interleaving within small bounds. **All three are safe, and so
 are two old disks.** The rules did have one unstated assumption, below.
 
 ## What is modelled

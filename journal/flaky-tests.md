@@ -16,7 +16,7 @@ once, with busy loops beside them, and with capped disks. No limit was raised, a
 | `bench witness` printed no report | 1 of 1, on that disk | Probably this: once its time was up, a first Ctrl-C counted as the second. | c74abb8. Not tried again on that disk. |
 | "port is taken", by the dozen | every run on those machines | They give outgoing connections ports from 16,384 up. | Tests and benchmarks stay below (9c3a7aa). |
 
-The first three have scripts in [drains.rs](../crates/sim/tests/simulation/drains.rs). Each fails without its fix.
+The first three have scripts in [drains.rs](../testing/sim/tests/simulation/drains.rs). Each fails without its fix.
 
 ## Where the test was wrong
 

@@ -16,7 +16,7 @@ a floor being the time that the surviving disks need for the bytes on disk.
 
 The coordinator is the real one, and its turns take the CPU time that they really take, so runs differ a little.
 Nodes speak the real messages, but a segment is only a length and a highest sequence number. The figures are
-all in [`figures.rs`](../crates/sim/src/full_size/figures.rs).
+all in [`figures.rs`](../testing/sim/src/full_size/figures.rs).
 
 | | figure | from |
 |---|---|---|

@@ -7,7 +7,7 @@ end, tests included, by someone who had written none of them.
 
 Nothing that loses data or gives a wrong answer. But there were four ways in which keys stayed frozen for good although
 every node answered the coordinator. Random seeds cannot see those, because they end all faults before they demand
-recovery. The scripts in [stranded.rs](../crates/sim/tests/simulation/stranded.rs) leave the fault in place, and each of
+recovery. The scripts in [stranded.rs](../testing/sim/tests/simulation/stranded.rs) leave the fault in place, and each of
 the four failed there before its fix.
 
 | the fault | why it never ended | now |

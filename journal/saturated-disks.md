@@ -14,7 +14,7 @@ to 3,000 writes a second, with `--steps grow,heat --nodes 5 --size 4MB --segment
 | (found by reading) | A half of the journal was one segment. At 64 KiB it wanted settling ten times a second, and settling goes before copies. | The journal always has 2 MiB (4124c4e). |
 
 The first has a test of the client port, and the next three have scripts in
-[saturated.rs](../crates/sim/tests/simulation/saturated.rs). The journal's size has no test.
+[saturated.rs](../testing/sim/tests/simulation/saturated.rs). The journal's size has no test.
 
 **The check** asked that no node have a side segment in the making for two seconds on end. But `heat` fills four segments
 a second at each node, and rule 17 allows two of garbage. So the cleaners must work all the time, and the check passed

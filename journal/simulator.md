@@ -1,7 +1,7 @@
 # The simulator
 
 Most bugs in a replicated store need three or four faults in one order. Real clusters meet such an order too
-seldom, and never twice. So `crates/sim` runs the real nodes and coordinators in a world drawn from one seed.
+seldom, and never twice. So `testing/sim` runs the real nodes and coordinators in a world drawn from one seed.
 
 ```
 cargo simulate --seeds 100000            # a sweep; fails if a seed fails or a marked path is never reached
@@ -26,7 +26,7 @@ then one or two *storms* of faults under load. After each storm the faults end, 
 ## The checks
 | check | how |
 |---|---|
-| linearizable | every answer, by key (`crates/history`); transfers keep their sum; retried increments count once |
+| linearizable | every answer, by key (`testing/history`); transfers keep their sum; retried increments count once |
 | pipelines keep their order | a counter never goes back within one |
 | OK means three copies | each value carries a label, and the disks note it when it is synced (or cached, for memory durability) |
 | no panic, no unasked exit | assertions and overflow checks are on |
