@@ -1,9 +1,9 @@
 //! `scatterback accept-loss`: the only way in which a saved write is ever given up.
 
 use crate::flags::Target;
-use crate::status::describe_incomplete;
 use anyhow::{Context, bail, ensure};
 use clap::Args;
+use scatterback_admin::status::describe_incomplete;
 use scatterback_protocol::LogId;
 use scatterback_protocol::admin::{AdminReply, AdminRequest};
 use std::io::Write;

@@ -1,14 +1,8 @@
 //! `scatterback status`: one screen, whatever the cluster's size.
 
-mod render;
-mod summary;
-
-pub use render::describe_incomplete;
-pub use summary::Summary;
-
 use crate::flags::Target;
 use clap::Args;
-use render::render;
+use scatterback_admin::status::{Summary, render};
 use scatterback_protocol::admin::Status;
 use scatterback_protocol::slot::SLOT_COUNT;
 use std::io::{IsTerminal, Write, stdout};

@@ -1,17 +1,9 @@
-//! Metrics and health checks over HTTP, if asked for.
-//!
-//! The serving thread only copies its counters when it is asked. The rest happens on other threads.
-
-mod coordinator;
-mod http;
-mod node;
-mod page;
+//! The flags that open a server's port for metrics and health checks.
 
 use crate::flags;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use http::{NOT_FOUND, OK, Response, UNAVAILABLE};
-use page::Page;
+use scatterback_admin::monitor::{self, Snapshot};
 use scatterback_protocol::Addr;
 use scatterback_protocol::machine::Machine;
 use scatterback_runtime::Driver;
@@ -35,14 +27,6 @@ pub struct Options {
     public_metrics: bool,
 }
 
-/// What a server says of itself at one instant.
-pub trait Snapshot: Send + 'static {
-    fn write_metrics(&self, page: &mut Page);
-
-    /// Whether it is doing its whole job, and if not, why.
-    fn readiness(&self) -> Result<(), &'static str>;
-}
-
 impl Options {
     pub fn start<M: Machine + 'static, S: Snapshot>(
         &self,
@@ -64,36 +48,10 @@ impl Options {
             std::thread::sleep(PAUSE);
             inspector.ask(TIMEOUT, take_snapshot)
         };
-        let serve = move || http::serve(&listener, move |path| answer(path, &ask));
+        let serve = move || monitor::serve(&listener, ask);
         std::thread::Builder::new()
             .name("monitor".into())
             .spawn(serve)?;
         Ok(())
     }
-}
-
-fn answer<S: Snapshot>(path: &str, take_snapshot: impl FnOnce() -> Option<S>) -> Response {
-    let answer: fn(S) -> Response = match path {
-        "/health" => |_| (OK, "running\n".into()),
-        "/ready" => |snapshot| match snapshot.readiness() {
-            Ok(()) => (OK, "ready\n".into()),
-            Err(why) => (UNAVAILABLE, format!("{why}\n")),
-        },
-        "/metrics" => |snapshot| {
-            let mut page = Page::default();
-            page.build_info();
-            page.gauge(
-                "ready",
-                snapshot.readiness().is_ok(),
-                "Whether /ready says so",
-            );
-            snapshot.write_metrics(&mut page);
-            (OK, page.text)
-        },
-        _ => return (NOT_FOUND, "try /metrics, /health or /ready\n".into()),
-    };
-    take_snapshot().map_or(
-        (UNAVAILABLE, "the serving thread is stuck\n".into()),
-        answer,
-    )
 }
