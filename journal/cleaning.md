@@ -63,7 +63,7 @@ log reaches 1.5 times the memory.
 
 ## On real processes
 
-`scatterback bench churn` at 40ea112: one master of 256 MiB with 8 MiB segments, five backups on a RAM disk, ten
+`scatterback-bench churn` at 40ea112: one master of 256 MiB with 8 MiB segments, five backups on a RAM disk, ten
 times the memory overwritten. No request failed and every value was right. **The machine's load was 100 to 240**,
 so the times are those of a process that is often not running.
 

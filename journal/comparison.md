@@ -10,9 +10,9 @@ blanked half its report, which comes from our coordinator. So the two share only
 ```sh
 git worktree add ../baseline baseline && (cd ../baseline && cargo build --release)
 scripts/install                    # leaves Valkey in target/tools
-scatterback bench compare freeze   # or loss, memory, speed
-scatterback bench compare freeze --scatterback ../baseline/target/release/scatterback
-scatterback bench compare freeze --valkey target/tools/valkey-server
+scatterback-bench compare freeze   # or loss, memory, speed
+scatterback-bench compare freeze --scatterback ../baseline/target/release/scatterback
+scatterback-bench compare freeze --valkey target/tools/valkey-server
 ```
 
 `freeze` needs about 12 GB of disk, or of memory for Valkey. `loss` needs the right to use `nft`, and `speed` needs

@@ -45,7 +45,7 @@ After the work on [repeated faults](repeated-faults.md) and on [reading](full-si
 
 Timed alternately on another machine, deep took 1,713, 1,703 and 1,709 ms before it, and 1,709, 1,698 and 1,690 after: no real change.
 
-`scatterback bench recovery --overwrite --size SIZE` runs the cleaner too, and counts as recent every key written in the
+`scatterback-bench recovery --overwrite --size SIZE` runs the cleaner too, and counts as recent every key written in the
 last 10 s. One run each, on 21 nodes:
 
 | the dead master | recent keys | every key | floor of the log on disk | other keys | three copies again |

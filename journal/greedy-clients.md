@@ -1,7 +1,7 @@
 # Greedy clients
 
 One thread serves everyone, and nobody hears an answer until its turn ends. So what a lone reader feels is the
-length of the turns that its neighbours cause. `scatterback bench limits` measures that, and
+length of the turns that its neighbours cause. `scatterback-bench limits` measures that, and
 [`overload.rs`](../crates/scatterback/tests/real/overload.rs) tests that greedy clients are slowed or dropped, that
 memory stays bounded, and that nobody is declared dead.
 

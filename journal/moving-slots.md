@@ -37,7 +37,7 @@ To see whether that is worth its code, one slot of 200 MB was drained while it g
 
 ## On real processes
 
-`scatterback bench operations --store etcd` loads 256 MB into 8 nodes, and takes the steps below under two loads of
+`scatterback-bench operations --store etcd` loads 256 MB into 8 nodes, and takes the steps below under two loads of
 2,500 requests a second. It checks one load's history for linearizability, and times the other's requests from when
 they were due. All runs had their disks in memory, on 32 cores that were overloaded by other work, so the waits say
 more about the machine than we would like. "Uneven" is the farthest that a node's memory is from the mean.

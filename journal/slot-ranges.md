@@ -58,7 +58,7 @@ Our wrong guesses:
 
 ## On real processes
 
-`scatterback bench operations` with 16 nodes. Ranges after each step, and tenures at the end. The machine was busy in
+`scatterback-bench operations` with 16 nodes. Ranges after each step, and tenures at the end. The machine was busy in
 every run. The first run with homes was made before small logs got more heirs (088febe), and the others after.
 
 | | grow | heat | roll | drain | 50 crashes | tenures | uneven | longest wait in the crashes |

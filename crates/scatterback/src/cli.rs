@@ -1,6 +1,6 @@
 //! The command line.
 
-use crate::{accept_loss, bench, certs, config, drain, local, server, status, store_member, users};
+use crate::{accept_loss, certs, config, drain, local, server, status, store_member, users};
 use clap::error::ErrorKind;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand, ValueEnum};
 use scatterback_metastore::{Sqlite, serve_parent};
@@ -62,9 +62,6 @@ enum Command {
     Certs(certs::Flags),
     /// Add a user with a new password to a users file
     AddUser(users::Flags),
-    /// Measure a recovery, steady traffic or operations, or test with random faults
-    #[command(subcommand)]
-    Bench(bench::Bench),
     /// A coordinator starts this to use the embedded store for it
     #[command(hide = true)]
     StoreFile { path: PathBuf },
@@ -129,7 +126,6 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::StoreMember(flags) => store_member::run(flags)?,
         Command::Certs(flags) => certs::run(&flags)?,
         Command::AddUser(flags) => users::run(&flags)?,
-        Command::Bench(bench) => bench.run()?,
         Command::StoreFile { path } => serve_parent(Sqlite::new(path))?,
     }
     Ok(ExitCode::SUCCESS)

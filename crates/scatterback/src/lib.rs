@@ -1,14 +1,13 @@
-//! The one program: servers, a cluster on one machine, and an operator's tools.
+//! The production program: servers, a cluster on one machine, and an operator's tools.
 //!
 //! It is a library so that benchmarks and tests can start clusters through [`local::Cluster`].
 
 mod accept_loss;
-mod bench;
 mod certs;
 pub mod cli;
 mod config;
-mod drain;
-mod flags;
+pub mod drain;
+pub mod flags;
 pub mod local;
 mod private;
 mod server;

@@ -189,7 +189,7 @@ impl Process {
             .join(format!("{}.log", self.name))
     }
 
-    pub(crate) fn spawn(&mut self) -> anyhow::Result<Child> {
+    pub fn spawn(&mut self) -> anyhow::Result<Child> {
         let log = File::options()
             .create(true)
             .append(true)

@@ -1,6 +1,5 @@
 //! Tests that start the real program. They need no privileges, and may run beside each other.
 
-mod bench;
 mod differential;
 mod examples;
 mod faults;

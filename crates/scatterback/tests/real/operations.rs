@@ -1,5 +1,5 @@
-//! Growing, draining and upgrading. `bench operations` does the same at length, and times the
-//! waits.
+//! Growing, draining and upgrading. `scatterback-bench operations` does the same at length, and
+//! times the waits.
 
 use crate::fixture::Fixture;
 use crate::harness::eventually;

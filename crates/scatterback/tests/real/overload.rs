@@ -1,5 +1,5 @@
 //! Greedy, deaf and countless clients. Others are still served, memory stays bounded, and nobody is
-//! declared dead. How fast all that goes is for `bench limits` to say.
+//! declared dead. How fast all that goes is for `scatterback-bench limits` to say.
 
 use crate::fixture::Fixture;
 use crate::harness::eventually;

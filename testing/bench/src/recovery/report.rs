@@ -1,0 +1,224 @@
+//! A recovery's figures.
+
+use super::players::Request;
+use super::{Crash, Data, Fault, Recovery};
+use crate::harness::ms;
+use bytesize::ByteSize;
+use scatterback_protocol::admin::Status;
+use std::fmt;
+use std::time::{Duration, UNIX_EPOCH};
+
+/// Every time is in milliseconds, and counts from the fault unless it is a wait, a cost or a floor.
+#[derive(serde::Serialize)]
+pub struct Report {
+    pub nodes: u16,
+    pub fault: Fault,
+    pub overwrite: bool,
+    pub dead_keys: u32,
+    pub dead_bytes: u64,
+    pub disk_rate: u64,
+    pub recent_seconds: u64,
+    pub recent_keys: usize,
+    pub recent_back_ms: f64,
+    /// When every one of them had been read: a bound that rests on no choice of probes.
+    pub recent_all_read_ms: f64,
+    pub all_back_ms: f64,
+    /// Of requests that were due from the fault on, to the end of the copying.
+    pub others_worst_wait_ms: f64,
+    /// How late any of them began, which is part of its wait. It shows a machine that is short of
+    /// cores.
+    pub sender_worst_lag_ms: f64,
+    pub three_copies_ms: f64,
+    /// The time that the surviving disks need to read the dead master's keys and values.
+    pub floor_ms: f64,
+    /// The same for its log, with headers and garbage.
+    pub log_floor_ms: f64,
+    pub recent_probe_cost_ms: f64,
+    pub all_probe_cost_ms: f64,
+    pub phases: Phases,
+    pub log_bytes: u64,
+    pub segments: usize,
+    pub backups_read: usize,
+    pub recovery_masters: usize,
+    pub wrongly_declared_dead: usize,
+    pub values_checked: u32,
+    pub requests: usize,
+    pub requests_unanswered: usize,
+}
+
+/// When each ended, by the coordinator.
+#[derive(serde::Serialize)]
+pub struct Phases {
+    pub declared_ms: f64,
+    pub proven_ms: f64,
+    pub fenced_ms: f64,
+    pub replayed_ms: f64,
+    pub copied_ms: f64,
+}
+
+impl Report {
+    pub fn new(
+        flags: &Recovery,
+        data: &Data,
+        crash: &Crash,
+        requests: &[Request],
+        status: &Status,
+    ) -> Report {
+        let Crash { recent, phases, .. } = crash;
+        let declared = UNIX_EPOCH + Duration::from_millis(phases.declared_wall_ms);
+        let declared = declared.duration_since(crash.wall).unwrap_or_default();
+        let ended = |phase: Option<Duration>| ms(declared + phase.unwrap_or_default());
+        let disks_rate = f64::from(flags.nodes - 1) * flags.disk_rate as f64;
+        let floor = |bytes: u64| ms(Duration::from_secs_f64(bytes as f64 / disks_rate));
+        let others = requests
+            .iter()
+            .filter(|request| !request.doomed && request.ended >= crash.at);
+        let worst =
+            |wait: fn(&Request) -> Duration| ms(others.clone().map(wait).max().unwrap_or_default());
+        Report {
+            nodes: flags.nodes,
+            fault: flags.fault,
+            overwrite: flags.overwrite,
+            dead_keys: data.doomed.count(),
+            dead_bytes: data.doomed.bytes(),
+            disk_rate: flags.disk_rate,
+            recent_seconds: flags.recent_seconds,
+            recent_keys: recent.keys,
+            recent_back_ms: ms(recent.back),
+            recent_all_read_ms: ms(recent.all_read),
+            all_back_ms: ms(crash.all_back),
+            others_worst_wait_ms: worst(|request| request.ended - request.due),
+            sender_worst_lag_ms: worst(|request| request.began - request.due),
+            three_copies_ms: ended(phases.copied).max(ms(crash.last_short)),
+            floor_ms: floor(data.doomed.bytes()),
+            log_floor_ms: floor(phases.log_bytes),
+            recent_probe_cost_ms: ms(crash.probe_cost[0]),
+            all_probe_cost_ms: ms(crash.probe_cost[1]),
+            phases: Phases {
+                declared_ms: ms(declared),
+                proven_ms: ended(phases.proven),
+                fenced_ms: ended(phases.fenced),
+                replayed_ms: ended(phases.replayed),
+                copied_ms: ended(phases.copied),
+            },
+            log_bytes: phases.log_bytes,
+            segments: phases.segments,
+            backups_read: phases.backups_read,
+            recovery_masters: phases.recovery_masters,
+            wrongly_declared_dead: status
+                .recoveries
+                .iter()
+                .filter(|other| other.log != phases.log)
+                .count(),
+            values_checked: data.doomed.count() + data.others.count(),
+            requests: requests.len(),
+            requests_unanswered: requests.iter().filter(|request| !request.answered).count(),
+        }
+    }
+
+    pub fn headline(&self) -> String {
+        let verb = if self.fault == Fault::Kill {
+            "killed"
+        } else {
+            "frozen"
+        };
+        format!(
+            "One of {} nodes {verb}, holding {}",
+            self.nodes,
+            ByteSize(self.dead_bytes).display().si()
+        )
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let size = |bytes| ByteSize(bytes).display().si();
+        let row = |f: &mut fmt::Formatter<'_>, what: &str, ms: f64, note: fmt::Arguments<'_>| {
+            writeln!(
+                f,
+                "{}",
+                format!("  {what:<28}{ms:>6.0} ms   {note}").trim_end()
+            )
+        };
+        let Report {
+            recent_keys,
+            recent_seconds,
+            recent_all_read_ms,
+            backups_read,
+            recovery_masters,
+            ..
+        } = self;
+        writeln!(
+            f,
+            "{} in {} keys.\n\nAs clients saw it, from the fault:",
+            self.headline(),
+            self.dead_keys
+        )?;
+        let note = format_args!(
+            "{recent_keys} keys of the last {recent_seconds} s; all read by {recent_all_read_ms:.0} ms"
+        );
+        row(f, "recently written keys back", self.recent_back_ms, note)?;
+        let note = format_args!(
+            "disk floor {:.0} ms, at {}/s a disk",
+            self.floor_ms,
+            size(self.disk_rate)
+        );
+        row(f, "every key back", self.all_back_ms, note)?;
+        let note = format_args!(
+            "the sender itself was up to {:.0} ms late",
+            self.sender_worst_lag_ms
+        );
+        row(
+            f,
+            "worst wait of other keys",
+            self.others_worst_wait_ms,
+            note,
+        )?;
+        writeln!(f, "\nPhases, each until:")?;
+        row(
+            f,
+            "death declared",
+            self.phases.declared_ms,
+            format_args!(""),
+        )?;
+        let note = format_args!(
+            "{} in {} segments; floor {:.0} ms",
+            size(self.log_bytes),
+            self.segments,
+            self.log_floor_ms
+        );
+        row(f, "log proven complete", self.phases.proven_ms, note)?;
+        row(
+            f,
+            "old master fenced",
+            self.phases.fenced_ms,
+            format_args!(""),
+        )?;
+        let note = format_args!("from {backups_read} backups, by {recovery_masters} new owners");
+        row(f, "all replayed", self.phases.replayed_ms, note)?;
+        row(
+            f,
+            "three copies of everything",
+            self.three_copies_ms,
+            format_args!(""),
+        )?;
+        writeln!(
+            f,
+            "\nAll {} values are right. Of {} requests, {} failed and none got a wrong answer.",
+            self.values_checked, self.requests, self.requests_unanswered
+        )?;
+        writeln!(
+            f,
+            "The first two times include their probes, which take {:.0} and {:.0} ms on a healthy cluster.",
+            self.recent_probe_cost_ms, self.all_probe_cost_ms
+        )?;
+        if self.wrongly_declared_dead > 0 {
+            writeln!(
+                f,
+                "Besides, {} living nodes were declared dead.",
+                self.wrongly_declared_dead
+            )?;
+        }
+        Ok(())
+    }
+}

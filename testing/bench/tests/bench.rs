@@ -1,0 +1,226 @@
+//! Each benchmark, at a small size. They check every answer themselves, and fail on a wrong one.
+
+use rustix::process::{Pid, Signal, kill_process};
+use scatterback::local::{Cluster, Settings, try_port};
+use serde_json::Value;
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
+use std::sync::Mutex;
+use std::time::Duration;
+use tempfile::TempDir;
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_scatterback-bench");
+
+#[test]
+fn recovery_reports_a_freeze_and_draws_it() {
+    for fault in ["kill", "freeze"] {
+        let flags = format!(
+            "recovery --nodes 6 --size 10MB --segment-size 256KiB --rate 2000 --fault {fault}"
+        );
+        let (report, folder) = bench(&format!("{flags} --overwrite --recent-seconds 1"));
+        let figure = |name: &str| report.pointer(name).and_then(Value::as_f64).unwrap();
+        assert!(
+            figure("/recent_keys") > 0.0 && figure("/log_bytes") > figure("/dead_bytes"),
+            "{report}"
+        );
+        assert!(
+            figure("/phases/declared_ms") < figure("/recent_back_ms"),
+            "{report}"
+        );
+        assert!(
+            figure("/recent_back_ms") <= figure("/all_back_ms"),
+            "{report}"
+        );
+        assert_eq!(report["requests_unanswered"], 0);
+        assert!(
+            std::fs::read_to_string(folder.path().join("recovery.svg"))
+                .unwrap()
+                .starts_with("<svg")
+        );
+    }
+}
+
+#[test]
+fn traffic_reports_reads_and_writes() {
+    let (report, _) = bench("traffic --mix ycsb-a --nodes 4 --keys 1000 --rate 1000 --seconds 1");
+    assert!(
+        report["reads"]["count"].as_u64() > Some(0) && report["writes"]["count"].as_u64() > Some(0)
+    );
+    assert_eq!(
+        (&report["failed"], &report["exactly_once"]),
+        (&0.into(), &true.into())
+    );
+}
+
+#[test]
+fn traffic_runs_against_a_valkey_cluster() {
+    let flags =
+        "traffic --mix ycsb-a --nodes 4 --keys 1000 --rate 1000 --seconds 1 --json --valkey";
+    let (output, _) = run_bench(flags.split(' ').chain([valkey_server().as_str()]));
+    let report: Value = serde_json::from_str(&output).unwrap();
+    assert!(
+        report["reads"]["count"].as_u64() > Some(0) && report["writes"]["count"].as_u64() > Some(0)
+    );
+    assert_eq!(
+        (&report["failed"], &report["exactly_once"]),
+        (&0.into(), &false.into())
+    );
+}
+
+#[test]
+fn compare_finds_no_write_lost_with_a_master() {
+    let (output, _) = run_bench("compare loss --fault kill --rate 200".split(' '));
+    assert!(
+        output.contains("writes lost: 0\n") && !output.contains("answered OK: 0\n"),
+        "{output}"
+    );
+}
+
+#[test]
+fn limits_measures_every_case() {
+    let (report, _) = bench("limits --nodes 4 --keys 1000 --connections 100 --seconds 0.3");
+    assert!(
+        report["waits"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .all(|row| row[1]["count"].as_u64() > Some(0))
+    );
+    assert!(
+        report["rates"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .all(|row| row[1].as_u64() > Some(0))
+    );
+}
+
+#[test]
+fn churn_overwrites_a_full_master_without_an_error() {
+    let (report, _) =
+        bench("churn --cases shift-even,steady --memory 16MiB --segment-size 256KiB --times 4");
+    let figure = |name: &str| report.pointer(name).and_then(Value::as_f64).unwrap();
+    assert!(
+        figure("/floods/0/full/live_percent") >= 90.0 && figure("/steady/live_percent") >= 90.0,
+        "{report}"
+    );
+    assert!(
+        figure("/floods/0/full/amplification") > 1.0 && figure("/steady/turns/cleaning") > 0.0,
+        "{report}"
+    );
+}
+
+#[test]
+fn chaos_finds_nothing_wrong() {
+    let (report, _) = bench("chaos --seed 1 --seconds 15 --rate 1000");
+    assert!(
+        ["writes_saved", "increments", "transfers"]
+            .iter()
+            .all(|name| report[name].as_u64() > Some(0))
+    );
+    assert!(!report["faults"].as_object().unwrap().is_empty());
+}
+
+#[test]
+fn chaos_finds_nothing_wrong_under_tls() {
+    let (report, _) = bench("chaos --seed 2 --seconds 10 --rate 1000 --tls");
+    assert!(
+        report["writes_saved"].as_u64() > Some(0)
+            && !report["faults"].as_object().unwrap().is_empty()
+    );
+}
+
+#[test]
+fn operations_leave_the_cluster_even_and_lose_nothing() {
+    let steps = "grow,heat,drain,crash,big-slot";
+    let flags = "--nodes 5 --size 4MB --segment-size 64KiB --rate 400 --crashes 5";
+    let (report, _) = bench(&format!("operations --steps {steps} {flags}"));
+    let crashes = &report["steps"][3];
+    assert!(
+        crashes["nodes"] == 10 && crashes["uneven_percent"].as_f64() <= Some(10.0),
+        "{report}"
+    );
+    assert!(
+        crashes["ranges"].as_u64() < Some(200) && report["writes_saved"].as_u64() > Some(0),
+        "{report}"
+    );
+}
+
+#[test]
+fn witness_names_the_master_that_someone_else_stopped() {
+    // The benchmarks' own clusters take ports from 12,000 up.
+    let is_free = |port| try_port(([127, 0, 0, 1], port).into()).is_ok();
+    let mut first_ports = (9_900..10_000).step_by(10);
+    let settings = Settings {
+        nodes: 6,
+        base_port: first_ports
+            .find(|&first| (first..first + 10).all(is_free))
+            .unwrap(),
+        segment_bytes: 64 << 10,
+        failure_timeout: Duration::from_secs(1),
+        ..Settings::default()
+    };
+    let folder = TempDir::new().unwrap();
+    let mut cluster = Cluster::start(PROGRAM.as_ref(), folder.path(), &settings).unwrap();
+    let (seed, victim) = (
+        cluster.nodes()[0].client_addr.unwrap(),
+        cluster.nodes()[1].clone(),
+    );
+    let flags =
+        format!("witness --cluster {seed} --size 2MB --rate 1000 --history-rate 500 --json");
+    let mut command = Command::new(PROGRAM);
+    let mut child = command
+        .args(flags.split(' '))
+        .stdout(Stdio::piped())
+        .stderr(Stdio::piped())
+        .spawn()
+        .unwrap();
+    let mut progress = BufReader::new(child.stderr.take().unwrap())
+        .lines()
+        .map(Result::unwrap);
+    assert!(progress.any(|line| line.contains("Faults may begin")));
+    cluster.kill(&[&victim.name]).unwrap();
+    let victim = victim.client_addr.unwrap().to_string();
+    assert!(progress.any(|line| line.contains(&victim)));
+    kill_process(Pid::from_child(&child), Signal::INT).unwrap();
+    let report: Value = serde_json::from_slice(&child.wait_with_output().unwrap().stdout).unwrap();
+    assert!(
+        report["outages"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .any(|it| it["frozen_ms"][&victim].is_u64()),
+        "{report}"
+    );
+    assert!(
+        report["history"]["writes_saved"].as_u64() > Some(0),
+        "{report}"
+    );
+}
+
+/// Returns the report, and the folder that it ran in.
+fn bench(arguments: &str) -> (Value, TempDir) {
+    let (output, folder) = run_bench(arguments.split(' ').chain(["--json"]));
+    (serde_json::from_str(&output).unwrap(), folder)
+}
+
+fn run_bench<'a>(arguments: impl Iterator<Item = &'a str>) -> (String, TempDir) {
+    static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
+    let (_first, folder) = (ONE_AT_A_TIME.lock(), TempDir::new().unwrap());
+    let mut command = Command::new(PROGRAM);
+    command
+        .args(arguments)
+        .current_dir(&folder)
+        .stderr(Stdio::inherit());
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{command:?} failed");
+    (String::from_utf8(output.stdout).unwrap(), folder)
+}
+
+fn valkey_server() -> String {
+    let installed = concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/../../target/tools/valkey-server"
+    );
+    std::env::var("VALKEY_SERVER").unwrap_or(installed.into())
+}
