@@ -18,9 +18,9 @@
 //! | `connection` | one of them, and how long its request may be held |
 //! | `input` | from bytes to requests |
 //! | `output` | from replies to bytes, once they are saved |
-//! | `request`, `view`, `outcome` | running one request |
+//! | `request` | running one request on a `View` of the `keyspace` crate |
 //! | `table`, `families` | the commands |
-//! | `hash`, `receipts`, `sweeper` | data that takes hidden entries, and cleaning those up |
+//! | `receipts`, `sweeper` | data that takes hidden entries, and cleaning those up |
 //! | `watches`, `users` | what `WATCH` and `AUTH` check |
 //! | `arguments`, `decimal`, `glob` | Redis's numbers and patterns |
 
@@ -30,19 +30,17 @@ mod connection;
 mod decimal;
 mod families;
 mod glob;
-mod hash;
 mod host;
 mod input;
-mod outcome;
 mod output;
 mod receipts;
 mod request;
 mod sweeper;
 mod table;
 mod users;
-mod view;
 mod watches;
 
+use scatterback_keyspace::{hash, outcome, view};
 use scatterback_resp::{parser, reply};
 
 pub use clients::{ClientStats, Clients, Config};

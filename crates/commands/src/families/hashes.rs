@@ -153,7 +153,7 @@ pub fn hscan(call: &mut Call) -> Outcome {
     let (cursor, hash) = (Scan::cursor(call.args[2])?, open(call)?);
     // Redis does not read the options for a key that is missing.
     let scan = Scan::parse(
-        if hash.len() == 0 {
+        if hash.is_empty() {
             &[]
         } else {
             &call.args[3..]

@@ -92,6 +92,10 @@ impl<'a: 'log, 'log> Hash<'a, 'log> {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
     pub fn get(&self, keys: &mut View<'a, 'log>, name: &[u8]) -> Outcome<Option<&'log [u8]>> {
         let (_, page) = self.page_of(keys, name)?;
         Ok(find(page, name).map(|(_, field)| field.value))
