@@ -1,8 +1,8 @@
 //! One job of the disk's head lane: what has come for several heads, written and then synced
 //! together.
 
-use crate::file::{Block, Key, Watermark};
 use crate::journal::{self, Journal};
+use scatterback_format::replica::{Block, Key, Watermark};
 use scatterback_protocol::disk::DiskOp;
 use scatterback_protocol::segment::SegmentInfo;
 use std::ops::Range;

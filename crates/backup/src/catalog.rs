@@ -1,6 +1,6 @@
 //! The catalogue of replica files.
 
-use crate::file::{Header, Key};
+use scatterback_format::replica::{Header, Key};
 use scatterback_protocol::segment::{Replica, ReplicaState, SegmentInfo};
 use scatterback_protocol::{LogId, SegmentId, Time};
 use std::collections::BTreeMap;

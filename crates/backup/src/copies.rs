@@ -7,10 +7,10 @@
 
 use crate::Backup;
 use crate::catalog::Stored;
-use crate::file::{BLOCKS_BYTES, Block, Closing, Header, Key};
 use crate::reads::Urgency;
 use crate::throttle::Class;
 use bytes::Bytes;
+use scatterback_format::replica::{BLOCKS_BYTES, Block, Closing, Header, Key};
 use scatterback_probes::Mark;
 use scatterback_protocol::disk::{DiskLane, DiskOp, DiskResult};
 use scatterback_protocol::machine::Outbox;

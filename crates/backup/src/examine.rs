@@ -2,10 +2,10 @@
 //! scrubbing.
 
 use crate::catalog::Stored;
-use crate::file::{BLOCKS_BYTES, Block, IDENTITY_FILE, Key, Unread};
 use crate::finding::{Finding, find_out, still_holds};
 use crate::reads::{Goal, ReadFailed, Urgency};
 use crate::{Backup, Identity};
+use scatterback_format::replica::{BLOCKS_BYTES, Block, IDENTITY_FILE, Key, Unread};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::disk::FileName;
 use scatterback_protocol::machine::Outbox;

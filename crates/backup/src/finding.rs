@@ -1,6 +1,6 @@
 //! What the bytes of a replica's file show that it holds. In doubt, it is less (invariant 6).
 
-use crate::file::{Block, Closing, HeadHeader, Header, Key, Unread, Watermark};
+use scatterback_format::replica::{Block, Closing, HeadHeader, Header, Key, Unread, Watermark};
 use scatterback_probes::Mutant;
 use scatterback_protocol::ClusterId;
 use scatterback_protocol::checksum::checksum;
@@ -17,7 +17,7 @@ pub enum Finding {
 /// Judges a file of which nothing is known, from its blocks or from the `whole` of it.
 pub fn find_out(key: Key, file: &[u8], whole: bool, cluster: ClusterId, boot_id: u64) -> Finding {
     let header = match Header::read_from(file) {
-        Ok(header) if header.entry_format == scatterback_log::FORMAT_VERSION => header,
+        Ok(header) if header.entry_format == scatterback_format::entry::FORMAT_VERSION => header,
         Ok(Header {
             entry_format: version,
             ..
@@ -75,7 +75,7 @@ fn unclosed_head(
         );
     }
     let records = file.get(header.records_start()..).unwrap_or_default();
-    let (length, highest_seq) = scatterback_log::whole_records(records);
+    let (length, highest_seq) = scatterback_format::entry::whole_records(records);
     let segment = SegmentInfo {
         id,
         length: length as u32,

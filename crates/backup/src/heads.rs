@@ -6,10 +6,10 @@
 
 use crate::batch::{Achievement, Batch, Share};
 use crate::catalog::Stored;
-use crate::file::{BLOCKS_BYTES, Closing, HeadHeader, Header, Key};
 use crate::throttle::Class;
 use crate::{Backup, Membership, Syncs};
 use bytes::Bytes;
+use scatterback_format::replica::{BLOCKS_BYTES, Closing, HeadHeader, Header, Key};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::disk::{DiskLane, DiskOp, DiskResult, Durability, FileName};
 use scatterback_protocol::machine::Outbox;

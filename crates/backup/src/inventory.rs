@@ -3,8 +3,8 @@
 //! A backup never decides that a replica is garbage (rule 14). It keeps sending inventories, to a
 //! live log's master and otherwise to the coordinator, and they answer with what may go.
 
-use crate::file::Key;
 use crate::{Backup, Membership};
+use scatterback_format::replica::Key;
 use scatterback_probes::Mutant;
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::ClusterMap;

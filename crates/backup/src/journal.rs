@@ -15,9 +15,9 @@
 //! last one, clients' values included, from being taken for a record.
 
 use crate::Backup;
-use crate::file::Key;
 use crate::reads::{Goal, ReadFailed, Urgency};
 use bytes::{Buf, BufMut, Bytes};
+use scatterback_format::replica::Key;
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::checksum::checksum;
 use scatterback_protocol::disk::{DiskLane, DiskOp, DiskResult, Durability, FileName};

@@ -3,7 +3,6 @@
 //!
 //! | file | concept |
 //! |---|---|
-//! | `file` | what a replica looks like on disk |
 //! | `catalog` | which replicas there are |
 //! | `heads` | replicas that a master is still writing |
 //! | `batch`, `journal` | one sync for the small writes to all heads |
@@ -19,7 +18,6 @@ mod batch;
 mod catalog;
 mod copies;
 mod examine;
-pub mod file;
 mod finding;
 mod heads;
 mod inventory;
@@ -33,6 +31,7 @@ mod throttle;
 mod upkeep;
 
 pub use journal::JOURNAL_BYTES_MAX;
+pub use scatterback_format::replica::Identity;
 pub use split::Splitter;
 pub use syncs::Syncs;
 
@@ -41,7 +40,6 @@ use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::{ClusterMap, Duty};
 use scatterback_protocol::message::ToBackup;
 use scatterback_protocol::{Addr, ClusterId, LogId, NodeId, Time, Timing};
-use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -61,14 +59,6 @@ pub struct Config {
     pub boot_id: u64,
     /// The time to aim for in which every replica is read and checked once.
     pub scrub_interval: Duration,
-}
-
-/// What a node remembers of its cluster from one process to the next.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Identity {
-    pub cluster: ClusterId,
-    /// The highest value of the store's counter that it has seen (rule 11).
-    pub counter: u64,
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -1,10 +1,10 @@
 //! The disk's read lane: each task reads one range of one file, a chunk at a time.
 
 use crate::Backup;
-use crate::file::Key;
 use crate::split::Splitter;
 use crate::throttle::Class;
 use bytes::Bytes;
+use scatterback_format::replica::Key;
 use scatterback_probes::Mark;
 use scatterback_protocol::checksum::checksum;
 use scatterback_protocol::disk::{DiskLane, DiskOp, DiskResult, DiskValue, FileName};

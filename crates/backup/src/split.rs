@@ -51,7 +51,7 @@ impl Splitter {
         self.checksum = checksum::extend(self.checksum, bytes);
         self.unsplit.extend_from_slice(bytes);
         let mut split = 0;
-        for entry in scatterback_log::entries(&self.unsplit).map_while(Result::ok) {
+        for entry in scatterback_format::entry::entries(&self.unsplit).map_while(Result::ok) {
             split += entry.bytes.len();
             let first = self
                 .partitions

@@ -5,8 +5,8 @@
 //! the sync which follows a confirmation, and otherwise it makes room in the journal.
 
 use crate::catalog::Stored;
-use crate::file::{Block, IDENTITY_FILE, Key, Watermark};
 use crate::{Backup, Identity};
+use scatterback_format::replica::{Block, IDENTITY_FILE, Key, Watermark};
 use scatterback_protocol::Time;
 use scatterback_protocol::disk::{DiskLane, DiskOp, DiskResult, DiskValue, Durability};
 use scatterback_protocol::machine::Outbox;

@@ -2,8 +2,8 @@
 //! It must not panic, take memory by what the file claims, or vouch for a wrong byte.
 
 use bytes::Bytes;
-use scatterback_backup::file::{BLOCKS_BYTES, Block, Closing, Header, IDENTITY_FILE, Watermark};
 use scatterback_backup::{Backup, Config};
+use scatterback_format::replica::{BLOCKS_BYTES, Block, Closing, Header, IDENTITY_FILE, Watermark};
 use scatterback_log::{Kind, Log, SlotState, Write};
 use scatterback_protocol::checksum::checksum;
 use scatterback_protocol::disk::{DiskDone, DiskOp, DiskResult, DiskValue, Durability, FileName};

@@ -2,7 +2,7 @@
 
 use crate::Log;
 use crate::buffer::{Handle, Stage};
-use crate::entry::{KEY_BYTES_MAX, Kind, SEQ_MAX, Write};
+use scatterback_format::entry::{KEY_BYTES_MAX, Kind, SEQ_MAX, Write};
 use scatterback_protocol::{Seq, Slot};
 
 /// In every case nothing was written.

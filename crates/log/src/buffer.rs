@@ -1,7 +1,7 @@
 //! Buffers, the segments of the log in memory, and the locations of entries within them.
 
-use crate::entry::{Encoded, Kind};
 use crate::region::{Region, prefetch};
+use scatterback_format::entry::{Encoded, Kind};
 use scatterback_protocol::pages::Pages;
 use scatterback_protocol::{Seq, checksum};
 use std::collections::BTreeMap;

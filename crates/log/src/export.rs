@@ -1,7 +1,7 @@
 //! Giving a slot's entries to another master, in the form that [`Log::replay`] takes.
 
 use crate::Log;
-use crate::entry::{KEY_BYTES_MAX, Write};
+use scatterback_format::entry::{KEY_BYTES_MAX, Write};
 use scatterback_protocol::{Seq, Slot};
 
 impl Log {

@@ -5,8 +5,8 @@
 //! for long.
 
 use crate::buffer::Location;
-use crate::entry::{Encoded, Kind};
 use crate::table::Table;
+use scatterback_format::entry::{Encoded, Kind};
 use scatterback_probes::Stopwatch;
 use scatterback_protocol::segment::Size;
 use scatterback_protocol::slot::SLOT_COUNT;

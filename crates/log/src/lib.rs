@@ -15,7 +15,6 @@
 //! | file | concept |
 //! |---|---|
 //! | `log` | slots and reads: start here |
-//! | `entry` | the format of an entry |
 //! | `buffer`, `region` | where entries are |
 //! | `index`, `table` | finding a key's newest entry |
 //! | `append`, `unsaved` | writes, and their way to the backups |
@@ -34,7 +33,6 @@ mod append;
 mod buffer;
 mod cleaner;
 mod compaction;
-mod entry;
 mod export;
 mod index;
 mod log;
@@ -55,8 +53,6 @@ mod victims;
 
 pub use append::AppendError;
 pub use buffer::BufferId;
-pub use entry::{Corrupt, Entry, FORMAT_VERSION, KEY_BYTES_MAX, Kind, RawEntry, Write};
-pub use entry::{entries, whole_records};
 pub use index::SlotState;
 pub use log::{Config, Log};
 pub use memory::Usage;
@@ -64,4 +60,8 @@ pub use replay::ReplayError;
 pub use revision::{Revision, RevisionId, SideBuffer};
 pub use roster::RosterPlace;
 pub use saved::Superseded;
+pub use scatterback_format::entry::{
+    Corrupt, Entry, FORMAT_VERSION, KEY_BYTES_MAX, Kind, RawEntry, Write,
+};
+pub use scatterback_format::entry::{entries, whole_records};
 pub use unsaved::Appended;

@@ -2,7 +2,6 @@
 
 use crate::buffer::{BufferId, Buffers, Handle, Location};
 use crate::cleaner::Cleaner;
-use crate::entry::{Entry, SEQ_MAX};
 use crate::index::{Found, Index, KeyHash, SlotState, Tally};
 use crate::region::prefetch;
 use crate::replay::Replayed;
@@ -10,6 +9,7 @@ use crate::revision::Revisions;
 use crate::roster::RosterPlace;
 use crate::sweeper::Sweeper;
 use crate::unsaved::Unsaved;
+use scatterback_format::entry::{Entry, SEQ_MAX};
 use scatterback_protocol::segment::Size;
 use scatterback_protocol::{AssignmentId, Seq, Slot, SlotRange};
 use std::collections::BTreeSet;

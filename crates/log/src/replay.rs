@@ -2,10 +2,10 @@
 
 use crate::Log;
 use crate::buffer::Handle;
-use crate::entry::{Corrupt, Encoded, Kind};
 use crate::index::KeyHash;
 use crate::revision::RevisionId;
 use crate::turn::BATCH_ENTRIES;
+use scatterback_format::entry::{Corrupt, Encoded, Kind};
 use scatterback_protocol::Slot;
 
 /// Each revision costs a change of head, but its buffers count for nothing until all are copied.

@@ -6,8 +6,8 @@
 
 use crate::Log;
 use crate::buffer::{BufferId, Location, Stage};
-use crate::entry::Entry;
 use crate::index::SlotState;
+use scatterback_format::entry::Entry;
 use scatterback_probes::Mutant;
 use scatterback_protocol::{Seq, Slot};
 

@@ -4,10 +4,10 @@
 
 use crate::Log;
 use crate::buffer::{Buffer, BufferId, Handle, Stage};
-use crate::entry::{Kind, Write};
 use crate::index::{SlotState, Tally};
 use crate::survey::Survey;
 use crate::turn::{BATCH_ENTRIES, Lookup, Turn};
+use scatterback_format::entry::{Kind, Write};
 use scatterback_probes::{Mark, Mutant};
 use std::ops::Range;
 

@@ -2,7 +2,7 @@
 
 use crate::world::network::id_of;
 use crate::world::{Id, World};
-use scatterback_backup::file::{Block, Header, Key, Watermark};
+use scatterback_format::replica::{Block, Header, Key, Watermark};
 use scatterback_protocol::checksum::checksum;
 use scatterback_protocol::segment::SegmentInfo;
 use scatterback_protocol::{COPIES, LogId, SegmentId};

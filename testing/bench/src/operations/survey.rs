@@ -2,7 +2,7 @@
 
 use anyhow::{Result, bail, ensure};
 use scatterback::local::{Cluster, Process};
-use scatterback_backup::file::Key;
+use scatterback_format::replica::Key;
 use scatterback_protocol::COPIES;
 use scatterback_protocol::admin::{Health, NodeStatus, Status};
 use scatterback_protocol::slot::SLOT_COUNT;

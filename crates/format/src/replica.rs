@@ -83,6 +83,14 @@ pub struct Watermark {
     pub is_final: bool,
 }
 
+/// What a node remembers of its cluster from one process to the next.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Identity {
+    pub cluster: ClusterId,
+    /// The highest value of the store's counter that it has seen (rule 11).
+    pub counter: u64,
+}
+
 /// Why a block could not be read.
 pub enum Unread {
     Blank,
@@ -163,7 +171,7 @@ impl Block for Watermark {
 }
 
 /// It has a file to itself.
-impl Block for crate::Identity {
+impl Block for Identity {
     const PLACE: Range<usize> = 0..64;
 }
 
@@ -228,7 +236,7 @@ impl Key {
 impl Header {
     pub fn new(cluster: ClusterId, key: Key, digest: &[u8], head: Option<HeadHeader>) -> Header {
         Header {
-            entry_format: scatterback_log::FORMAT_VERSION,
+            entry_format: crate::entry::FORMAT_VERSION,
             cluster,
             log: key.log,
             segment: key.segment,

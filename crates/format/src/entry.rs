@@ -21,7 +21,7 @@ use scatterback_protocol::{AssignmentId, Seq, Slot, checksum::checksum};
 
 pub const FORMAT_VERSION: u8 = 1;
 pub const KEY_BYTES_MAX: usize = u16::MAX as usize;
-pub(crate) const SEQ_MAX: Seq = Seq((1 << 56) - 1);
+pub const SEQ_MAX: Seq = Seq((1 << 56) - 1);
 
 const HEADER_BYTES: usize = 23;
 const EXPIRY_BYTES: usize = 8;
@@ -121,7 +121,7 @@ impl Kind {
         matches!(self, Kind::String | Kind::Hash | Kind::LargeHash)
     }
 
-    /// Whether [`crate::Log::next_on_roster`] finds the entries of this kind.
+    /// Whether `Log::next_on_roster` finds the entries of this kind.
     pub fn is_on_roster(self) -> bool {
         matches!(self, Kind::Anchor | Kind::Receipts)
     }
@@ -161,7 +161,7 @@ impl<'a> Write<'a> {
     }
 
     /// Fills `out`, which is [`Self::encoded_bytes`] long.
-    pub(crate) fn encode(
+    pub fn encode(
         &self,
         slot: Slot,
         assignment: AssignmentId,
@@ -185,7 +185,7 @@ impl<'a> Write<'a> {
 
 /// Exactly one entry's bytes.
 #[derive(Clone, Copy)]
-pub(crate) struct Encoded<'a> {
+pub struct Encoded<'a> {
     header: &'a [u8; HEADER_BYTES],
     bytes: &'a [u8],
 }
@@ -243,6 +243,7 @@ impl<'a> Encoded<'a> {
         stamp(out, self.crc(), self.label() & !GOES_ON, assignment);
     }
 
+    #[expect(clippy::len_without_is_empty, reason = "an entry is never empty")]
     pub fn len(self) -> usize {
         self.bytes.len()
     }
