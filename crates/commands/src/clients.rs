@@ -83,6 +83,8 @@ pub struct Shared {
     pub connections_held: usize,
     pub requests: u64,
     pub buffer_bytes: usize,
+    /// Since the sweeper last looked.
+    pub pages_written: usize,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -150,14 +152,16 @@ impl Clients {
         let mut wake = self
             .retry_held(clock.now, host)
             .min(self.unauthenticated_due);
-        wake = wake.min(self.take_turns(clock, host));
+        // The sweeper goes first, or clients could keep the log too backlogged for its deletions.
         let mut context = Context {
             clock,
             host,
             shared: &mut self.shared,
             arena: &mut self.arena,
         };
-        wake = wake.min(self.sweeper.sweep(&mut context));
+        self.sweeper.sweep(&mut context);
+        wake = wake.min(self.take_turns(clock, host));
+        wake = wake.min(self.sweeper.next_turn(host.log()).max(clock.now));
         if self.arena.allocated_bytes() > ARENA_SPARE_BYTES {
             self.arena = Bump::new();
         }

@@ -11,7 +11,7 @@ use crate::table::{Command, Run};
 use crate::users::Role;
 use crate::view::{STEP_WORK, View};
 use bumpalo::Bump;
-use scatterback_log::{AppendError, Write};
+use scatterback_log::{AppendError, Kind, Write};
 use scatterback_probes::Mark;
 use scatterback_protocol::{Clock, Seq, Slot};
 
@@ -252,6 +252,7 @@ impl<'a> Request<'a> {
             }
         })?;
         self.shared.watches.note(writes);
+        self.shared.pages_written += writes.iter().filter(|it| it.kind == Kind::Page).count();
         Ok(seq)
     }
 }

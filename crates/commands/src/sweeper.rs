@@ -1,6 +1,5 @@
-//! Deletes the hidden entries that nobody needs any more: the pages of hashes that are gone, and
-//! the receipts of quiet clients. It goes round the log's roster, and its deletions are requests
-//! like any.
+//! Deletes the hidden entries that nobody needs any more: the pages of collections that are gone,
+//! and the receipts of quiet clients. Its deletions are requests like any.
 
 use crate::connection::{Context, Session};
 use crate::host::Access;
@@ -9,33 +8,95 @@ use crate::reply::Reply;
 use crate::request::{Call, Request, Tally};
 use crate::view::LOOKUP_WORK;
 use crate::{hash, receipts};
-use scatterback_log::{Kind, RosterPlace};
-use scatterback_protocol::Time;
+use scatterback_log::{Kind, Log, RosterPlace};
+use scatterback_protocol::{Slot, Time};
 use std::time::Duration;
 
 /// Together, some 25,000 entries a second for a few percent of a core.
 const TURN_WORK: usize = 512 << 10;
 const BETWEEN_TURNS: Duration = Duration::from_millis(5);
 const BETWEEN_ROUNDS: Duration = Duration::from_secs(1);
+/// What each page that a client writes earns. It is more than finding and deleting a page costs, so
+/// pages are freed faster than they can be made.
+const CREDIT_PER_PAGE: usize = 8 * LOOKUP_WORK;
+/// A turn spends no more credit than this, which takes a few milliseconds.
+const CREDIT_PER_TURN_MAX: usize = 16 << 20;
 
 #[derive(Default)]
 pub struct Sweeper {
+    pages: PageSweeper,
+    receipts: ReceiptSweeper,
+}
+
+/// Works through the log's suspects: the collections that may be gone.
+#[derive(Default)]
+struct PageSweeper {
+    next_turn: Time,
+    /// Work that it may do beyond what time allows.
+    credit: usize,
+}
+
+/// Goes round the log's roster.
+#[derive(Default)]
+struct ReceiptSweeper {
     /// The last place that is done in this round.
     done: Option<RosterPlace>,
     next_turn: Time,
 }
 
 impl Sweeper {
-    /// Returns when it wants its next turn.
-    pub fn sweep(&mut self, context: &mut Context) -> Time {
-        let now = context.clock.now;
-        if !context.host.log().has_roster() {
-            return Time::NEVER;
+    /// Takes a turn, if one is due.
+    pub fn sweep(&mut self, context: &mut Context) {
+        self.pages.sweep(context);
+        self.receipts.sweep(context);
+    }
+
+    pub fn next_turn(&self, log: &mut Log) -> Time {
+        let pages = (!log.suspects().is_empty()).then_some(self.pages.next_turn);
+        let receipts = log.has_roster().then_some(self.receipts.next_turn);
+        pages
+            .into_iter()
+            .chain(receipts)
+            .min()
+            .unwrap_or(Time::NEVER)
+    }
+}
+
+impl PageSweeper {
+    fn sweep(&mut self, context: &mut Context) {
+        let earned = std::mem::take(&mut context.shared.pages_written) * CREDIT_PER_PAGE;
+        let mut next = context.host.log().suspects().first();
+        self.credit = next.map_or(0, |_| self.credit.saturating_add(earned));
+        if next.is_none() || context.clock.now < self.next_turn && self.credit < TURN_WORK {
+            return;
         }
-        if now < self.next_turn {
-            return self.next_turn;
+        self.next_turn = context.clock.now + BETWEEN_TURNS;
+        let allowed = self.credit.clamp(TURN_WORK, CREDIT_PER_TURN_MAX);
+        let mut work = 0;
+        while let Some(suspect) = next.filter(|_| work < allowed) {
+            let is_unfinished = run(context, suspect.slot, &[], &mut work, |call| {
+                hash::sweep(&mut call.keys, suspect.collection)
+            });
+            let suspects = context.host.log().suspects();
+            next = match is_unfinished {
+                Some(true) => Some(suspect),
+                Some(false) => suspects.dismiss(suspect),
+                None => suspects.after_slot_of(suspect),
+            };
+        }
+        self.credit = next.map_or(0, |_| self.credit.saturating_sub(work));
+    }
+}
+
+impl ReceiptSweeper {
+    /// What fails is left for the next round.
+    fn sweep(&mut self, context: &mut Context) {
+        let now = context.clock.now;
+        if now < self.next_turn || !context.host.log().has_roster() {
+            return;
         }
         self.next_turn = now + BETWEEN_TURNS;
+        let kept_ms = context.shared.config.receipts_kept.as_millis() as u64;
         let mut work = 0;
         while work < TURN_WORK {
             let Some((place, keys)) = context.host.log().next_on_roster(self.done) else {
@@ -43,27 +104,36 @@ impl Sweeper {
                 break;
             };
             work += LOOKUP_WORK;
-            let mut unfinished = false;
-            if context.host.access(place.slot) == Access::Open {
-                for key in keys {
-                    unfinished |= sweep_entry(context, place, &key, &mut work);
-                }
+            for key in keys {
+                run(context, place.slot, &key, &mut work, |call| {
+                    let (keys, key) = (&mut call.keys, call.args[0]);
+                    match keys.get(key)? {
+                        Some(value) if value.kind == Kind::Receipts => {
+                            receipts::sweep(keys, key, value.bytes, kept_ms)
+                        }
+                        _ => Ok(()),
+                    }
+                });
             }
-            if !unfinished {
-                self.done = Some(place);
-            }
+            self.done = Some(place);
         }
-        self.next_turn
     }
 }
 
-/// Returns whether there is more to do for this entry at once. What fails is left for the next
-/// round.
-fn sweep_entry(context: &mut Context, place: RosterPlace, key: &[u8], work: &mut usize) -> bool {
+/// Runs `body` as a request with one argument. None if the slot is not open or takes no writes.
+fn run<T>(
+    context: &mut Context,
+    slot: Slot,
+    argument: &[u8],
+    work: &mut usize,
+    body: impl FnOnce(&mut Call) -> Outcome<T>,
+) -> Option<T> {
+    if context.host.access(slot) != Access::Open {
+        return None;
+    }
     context.arena.reset();
-    let kept_ms = context.shared.config.receipts_kept.as_millis() as u64;
     let mut request = Request {
-        args: &[key],
+        args: &[argument],
         clock: context.clock,
         host: context.host,
         shared: context.shared,
@@ -73,18 +143,7 @@ fn sweep_entry(context: &mut Context, place: RosterPlace, key: &[u8], work: &mut
         is_first_in_line: true,
         tally: Tally::default(),
     };
-    let outcome = request.on_slot_uncounted(Some(place.slot), |call| visit(call, kept_ms));
+    let outcome = request.on_slot_uncounted(Some(slot), body);
     *work += request.tally.work;
-    outcome.unwrap_or(false)
-}
-
-fn visit(call: &mut Call, kept_ms: u64) -> Outcome<bool> {
-    let (keys, key) = (&mut call.keys, call.args[0]);
-    match keys.get(key)? {
-        Some(value) if value.kind == Kind::Anchor => hash::sweep(keys, key, value.bytes),
-        Some(value) if value.kind == Kind::Receipts => {
-            receipts::sweep(keys, key, value.bytes, kept_ms).map(|()| false)
-        }
-        _ => Ok(false),
-    }
+    outcome.ok()
 }

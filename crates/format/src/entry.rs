@@ -39,12 +39,13 @@ const GOES_ON: u16 = 1 << 15;
 pub enum Kind {
     Tombstone = 1,
     String = 2,
-    Hash = 3,
-    /// The key of a hash that is stored in pages.
-    LargeHash = 4,
+    /// A collection of any type that is small enough to be one value.
+    Collection = 3,
+    /// The key of a collection that is stored in pages. Its value begins with the collection's id.
+    Root = 4,
     // Clients never see the rest.
     Page = 5,
-    /// Says which key a hash's pages belong to.
+    /// Says which key a collection's pages belong to. Its own key ends with the collection's id.
     Anchor = 6,
     /// The replies that one client may ask for again.
     Receipts = 7,
@@ -118,12 +119,12 @@ pub fn entries(mut bytes: &[u8]) -> impl Iterator<Item = Result<RawEntry<'_>, Co
 impl Kind {
     /// Whether an entry of this kind counts as a key that clients can see.
     pub fn is_key(self) -> bool {
-        matches!(self, Kind::String | Kind::Hash | Kind::LargeHash)
+        matches!(self, Kind::String | Kind::Collection | Kind::Root)
     }
 
     /// Whether `Log::next_on_roster` finds the entries of this kind.
     pub fn is_on_roster(self) -> bool {
-        matches!(self, Kind::Anchor | Kind::Receipts)
+        self == Kind::Receipts
     }
 
     fn from_byte(byte: u8) -> Option<Kind> {
@@ -131,8 +132,8 @@ impl Kind {
         const ALL: [Kind; 8] = [
             Tombstone,
             String,
-            Hash,
-            LargeHash,
+            Collection,
+            Root,
             Page,
             Anchor,
             Receipts,

@@ -5,7 +5,7 @@
 //! that changing a field appends one page and not the whole:
 //!
 //! ```text
-//! key                     -> LargeHash: id, number of fields, depth of the deepest page
+//! key                     -> Root: id, number of fields, depth of the deepest page
 //! hidden 'p' id node      -> Page:     the fields whose names' hashes begin with the node's bits
 //! hidden 'a' id           -> Anchor:    how far the pages are swept, and the key
 //! ```
@@ -67,12 +67,12 @@ impl<'a: 'log, 'log> Hash<'a, 'log> {
         let shape = match value {
             None => Shape::Whole(&[]),
             Some(Value {
-                kind: Kind::Hash,
+                kind: Kind::Collection,
                 bytes,
                 ..
             }) => Shape::Whole(bytes),
             Some(Value {
-                kind: Kind::LargeHash,
+                kind: Kind::Root,
                 bytes,
                 ..
             }) => Shape::Large(Large::decode(bytes)?),
@@ -220,7 +220,7 @@ impl<'a: 'log, 'log> Hash<'a, 'log> {
         if bytes.is_empty() {
             keys.delete(self.key)
         } else {
-            keys.put(self.key, Kind::Hash, self.expires_at_ms, bytes)
+            keys.put(self.key, Kind::Collection, self.expires_at_ms, bytes)
         }
     }
 
@@ -232,13 +232,13 @@ impl<'a: 'log, 'log> Hash<'a, 'log> {
             &large.fields.to_le_bytes(),
             &[large.depth],
         ]);
-        keys.put(self.key, Kind::LargeHash, self.expires_at_ms, bytes);
+        keys.put(self.key, Kind::Root, self.expires_at_ms, bytes);
     }
 }
 
 /// To be called when a value of any kind moves to another key.
 pub fn note_renamed(keys: &mut View, value: Value, new_key: &[u8]) -> Outcome {
-    if value.kind == Kind::LargeHash {
+    if value.kind == Kind::Root {
         put_anchor(keys, Large::decode(value.bytes)?.id, 0, new_key);
     }
     Ok(())
@@ -246,12 +246,15 @@ pub fn note_renamed(keys: &mut View, value: Value, new_key: &[u8]) -> Outcome {
 
 /// If the anchor's hash is gone, deletes some of its pages, or at last the anchor. Returns whether
 /// there is more to delete.
-pub fn sweep<'a>(keys: &mut View<'a, '_>, anchor_key: &'a [u8], anchor: &[u8]) -> Outcome<bool> {
-    let id = u64::from_le_bytes(*anchor_key.last_chunk().ok_or(CORRUPT)?);
-    let (&swept, key) = anchor.split_first_chunk().ok_or(CORRUPT)?;
+pub fn sweep(keys: &mut View, id: u64) -> Outcome<bool> {
+    let anchor_key = anchor_key(keys, id);
+    let Some(anchor) = keys.get(anchor_key)? else {
+        return Ok(false);
+    };
+    let (&swept, key) = anchor.bytes.split_first_chunk().ok_or(CORRUPT)?;
     let key = keys.keep(key);
     if let Some(Value {
-        kind: Kind::LargeHash,
+        kind: Kind::Root,
         bytes,
         ..
     }) = keys.get(key)?
@@ -260,14 +263,19 @@ pub fn sweep<'a>(keys: &mut View<'a, '_>, anchor_key: &'a [u8], anchor: &[u8]) -
         return Ok(false);
     }
     Mark::HashPagesSwept.hit();
-    let gone = Large {
+    let mut gone = Large {
         id,
         fields: 0,
-        depth: DEPTH_MAX,
+        depth: 1,
     };
     let mut swept = u32::from_le_bytes(swept);
     for _ in 0..PAGES_PER_SWEEP {
-        let node = gone.leaf(keys, swept)?.map(|(node, _)| node);
+        let mut node = gone.leaf(keys, swept)?.map(|(node, _)| node);
+        while node.is_none() && gone.depth < DEPTH_MAX {
+            gone.depth += 1;
+            let deeper = Node::around(swept, gone.depth);
+            node = gone.page(keys, deeper)?.map(|_| deeper);
+        }
         node.into_iter()
             .for_each(|node| gone.delete_page(keys, node));
         let Some(next) = node.and_then(Node::end) else {

@@ -26,7 +26,7 @@
 //! | `cleaner`, `victims` | when to clean, and what |
 //! | `compaction`, `merge` | cleaning memory alone, and the disk too |
 //! | `sweeper`, `survey` | expiry, and dropping tombstones |
-//! | `roster` | finding the hidden entries that commands clean up themselves |
+//! | `suspects`, `roster` | finding the hidden entries that commands clean up themselves |
 //! | `turn` | keeping background work short |
 
 mod append;
@@ -45,6 +45,7 @@ mod revision;
 mod roster;
 mod saved;
 mod survey;
+mod suspects;
 mod sweeper;
 mod table;
 mod turn;
@@ -64,4 +65,5 @@ pub use scatterback_format::entry::{
     Corrupt, Entry, FORMAT_VERSION, KEY_BYTES_MAX, Kind, RawEntry, Write,
 };
 pub use scatterback_format::entry::{entries, whole_records};
+pub use suspects::{Suspect, Suspects};
 pub use unsaved::Appended;

@@ -1,5 +1,6 @@
 //! The log as a whole: its slots, its reads and its accounts.
 
+use crate::Kind;
 use crate::buffer::{BufferId, Buffers, Handle, Location};
 use crate::cleaner::Cleaner;
 use crate::index::{Found, Index, KeyHash, SlotState, Tally};
@@ -7,6 +8,7 @@ use crate::region::prefetch;
 use crate::replay::Replayed;
 use crate::revision::Revisions;
 use crate::roster::RosterPlace;
+use crate::suspects::Suspects;
 use crate::sweeper::Sweeper;
 use crate::unsaved::Unsaved;
 use scatterback_format::entry::{Entry, SEQ_MAX};
@@ -37,6 +39,7 @@ pub struct Log {
     pub(crate) pages_ordered: usize,
     pub(crate) revisions: Revisions,
     pub(crate) roster: BTreeSet<RosterPlace>,
+    suspects: Suspects,
     pub(crate) cleaner: Cleaner,
     pub(crate) sweeper: Sweeper,
     pub(crate) growth_limit: Option<u64>,
@@ -56,6 +59,7 @@ impl Log {
             pages_ordered: 0,
             revisions: Revisions::default(),
             roster: BTreeSet::new(),
+            suspects: Suspects::default(),
             cleaner: Cleaner::default(),
             sweeper: Sweeper::default(),
             growth_limit: None,
@@ -179,6 +183,11 @@ impl Log {
         self.config.segment_bytes
     }
 
+    /// The paged collections that may have become garbage.
+    pub fn suspects(&mut self) -> &mut Suspects {
+        &mut self.suspects
+    }
+
     /// The slots that hold anything, in order.
     pub fn slot_sizes(&self) -> Vec<(Slot, Size)> {
         self.index.slot_sizes()
@@ -201,6 +210,13 @@ impl Log {
                 hash: hash.hash,
             });
         }
+        let entry = |location| self.buffers.entry(location);
+        if entry(location).kind() == Kind::Anchor
+            || old.is_some_and(|old| entry(old.location).kind() == Kind::Root)
+        {
+            let old = old.map(|old| entry(old.location).decode());
+            self.suspects.note(old, entry(location).decode());
+        }
         let Some(old) = old else {
             return self.index.insert(hash, location, new);
         };
@@ -215,6 +231,7 @@ impl Log {
     }
 
     fn drop_slot(&mut self, slot: Slot) {
+        self.suspects.forget_slot(slot);
         self.cleaner.dropped.extend(self.index.unassign(slot));
     }
 }

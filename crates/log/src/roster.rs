@@ -1,9 +1,8 @@
 //! The roster: a list of the hidden entries that commands have to look at now and then.
 //!
-//! A large hash's anchor and a client's receipts become garbage without being overwritten, and only
-//! the `commands` crate can tell when. The roster lets it find them without a scan of all other
-//! entries. It holds just their hashes, and one that no longer leads to such an entry is dropped
-//! when met.
+//! A client's receipts become garbage without being overwritten, and only the `commands` crate can
+//! tell when. The roster lets it find them without a scan of all other entries. It holds just their
+//! hashes, and one that no longer leads to such an entry is dropped when met.
 
 use crate::Log;
 use scatterback_protocol::Slot;

@@ -90,12 +90,39 @@ fn the_pages_of_a_hash_go_when_it_does_and_not_before() {
             rig.ask("HLEN {t}h; HSTRLEN {t}h item:2999; DBSIZE"),
             ":3000 :40 :1"
         );
-        rig.ask(ending);
+        rig.send(0, ending);
+        rig.wait_ms(200);
+        // The log itself deletes the key that has expired.
+        while rig.host.log.maintain(rig.clock.wall_ms, true) {}
         // The sweep is cut short by a crash, and the next owner has to finish it.
         rig.wait_ms(1500);
         (0..3).for_each(|_| assert!(rig.save_one_record()));
         rig.recover();
+        assert!(rig.count(Kind::Page) > 0, "{ending}");
         assert_eq!(sweep(&mut rig), [0, 0], "{ending}");
+    }
+}
+
+/// No time passes, so only the writes themselves can pay for the sweeping.
+#[test]
+fn pages_are_freed_as_fast_as_they_are_made_however_many_hashes_live() {
+    let mut rig = Rig::new();
+    let fields: String = (0..80).map(|n| format!(" item:{n} {n:040}")).collect();
+    for live in 0..3000 {
+        rig.ask(&format!("HSET live:{live}{fields}"));
+    }
+    // The new log has checked none of the live hashes yet.
+    rig.recover();
+    let live_pages = rig.count(Kind::Page);
+    for round in 0..3000 {
+        let key = format!("h{}", round % 10);
+        let ending = ["DEL KEY", "SET KEY v; DEL KEY", "PEXPIRE KEY 0"][round % 3];
+        let ending = ending.replace("KEY", &key);
+        rig.ask(&format!("MULTI; {ending}; HSET {key}{fields}; EXEC"));
+        if round % 100 == 99 {
+            let others = rig.count(Kind::Page) - live_pages;
+            assert!(others < live_pages / 50, "{others} pages in round {round}");
+        }
     }
 }
 
