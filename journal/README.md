@@ -37,6 +37,7 @@ Entries from before the renaming of terms keep the words of their time:
 - [starting-a-thousand-nodes.md](starting-a-thousand-nodes.md): 1,000 nodes on one machine
 
 ## Memory and disks
+- [damaged-memory.md](damaged-memory.md): a master that finds a flipped bit stops, and is recovered from its replicas
 - [cleaning.md](cleaning.md): cleaning a log that is 90% full
 - [tombstones.md](tombstones.md): when a tombstone may go
 - [index.md](index.md): the index of keys, and the pages under the log

@@ -262,7 +262,9 @@ impl<'a> Encoded<'a> {
     }
 
     pub fn kind(self) -> Kind {
-        Kind::from_byte(self.header[KIND_AT]).expect("kinds are checked on their way into the log")
+        Kind::from_byte(self.header[KIND_AT]).expect(
+            "kinds are checked on their way into the log, so this entry is damaged in memory",
+        )
     }
 
     pub fn expires_at_ms(self) -> Option<u64> {

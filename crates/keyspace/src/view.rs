@@ -6,7 +6,7 @@
 use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, WRONG_TYPE};
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
-use scatterback_log::{Kind, Log, Superseded, Write};
+use scatterback_log::{Entry, Kind, Log, Superseded, Write};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::{AssignmentId, Seq, Slot};
 use std::collections::BTreeMap;
@@ -20,6 +20,11 @@ pub const STEP_WORK: usize = 256;
 pub const REQUEST_WORK_MAX: usize = 64 << 20;
 /// So many writes are searched one by one, which spares most requests an index.
 const UNINDEXED_WRITES: usize = 8;
+
+/// What it costs the log to check an entry's checksum, which it does for every entry that is read.
+pub fn check_work(entry: &Entry) -> usize {
+    (entry.key.len() + entry.value.len()) / 4
+}
 
 /// What is written lives for `'a`, and what is read only for `'log`, since appending may move it.
 pub struct View<'a: 'log, 'log> {
@@ -260,6 +265,7 @@ impl<'a, 'log> View<'a, 'log> {
                 .map_err(|Superseded| Stop::Held(self.slot, Cause::NotReady))?,
             false => self.log.get(self.slot, key),
         };
+        self.effects.work += entry.as_ref().map_or(0, check_work);
         let seq = entry.as_ref().map_or(Seq(0), |entry| entry.seq);
         match self.final_above {
             Some(final_above) if seq > final_above => Mark::ServedWhileThawing.hit(),

@@ -1,5 +1,6 @@
 //! Buffers, the segments of the log in memory, and the locations of entries within them.
 
+use crate::damage::{self, Verify};
 use crate::region::{Region, prefetch};
 use scatterback_format::entry::{Encoded, Kind};
 use scatterback_protocol::pages::Pages;
@@ -46,6 +47,9 @@ pub struct Buffer {
     pub matches_disk: bool,
     /// The entries that the index refers to. All else in it is garbage.
     pub live_bytes: usize,
+    /// Unlike `live_bytes`, this does not rest on the lengths in headers, which may be damaged. So
+    /// it is what tells the cleaner that nothing is left.
+    pub live_entries: usize,
     pub live_tombstones: usize,
     pub highest_seq: Seq,
     /// Nothing here expires before this.
@@ -83,9 +87,10 @@ impl Buffer {
         &self.region[..self.held.end]
     }
 
+    /// Its checksum is not looked at: see [`Verify`].
     #[inline]
     pub fn entry(&self, offset: usize) -> Encoded<'_> {
-        Encoded::parse(&self.region[offset..]).expect("the log refers only to whole entries")
+        Encoded::parse(&self.region[offset..self.held.end]).unwrap_or_else(|_| damage::stop())
     }
 
     /// Reads only what was added since the last call, which is best done while that is in the
@@ -140,19 +145,25 @@ impl Buffer {
         self.region.copy_within(entry, to);
     }
 
+    #[cfg(test)]
+    pub fn flip(&mut self, bit: usize) {
+        self.region[bit / 8] ^= 1 << (bit % 8);
+    }
+
     #[inline]
     fn push(&mut self, bytes: usize, clock: u64, fill: impl FnOnce(&mut [u8])) -> usize {
         let offset = self.held.end;
         self.prefetch_after(offset..offset + bytes);
         fill(self.region.fresh(offset..offset + bytes));
+        self.held.end += bytes;
         let entry = self.entry(offset);
         let (seq, kind, expiry) = (entry.seq(), entry.kind(), entry.expires_at_ms());
         self.highest_seq = self.highest_seq.max(seq);
         self.first_expiry_ms = self.first_expiry_ms.min(expiry.unwrap_or(u64::MAX));
         self.live_tombstones += usize::from(kind == Kind::Tombstone);
         self.live_bytes += bytes;
+        self.live_entries += 1;
         self.disk_bytes += bytes;
-        self.held.end += bytes;
         (self.written_at, self.compacted_at) = (clock, clock);
         offset
     }
@@ -229,6 +240,7 @@ impl Buffers {
             disk_bytes: 0,
             matches_disk: true,
             live_bytes: 0,
+            live_entries: 0,
             live_tombstones: 0,
             highest_seq: Seq(0),
             first_expiry_ms: u64::MAX,
@@ -292,7 +304,13 @@ impl Buffers {
         let buffer = &mut self[handle];
         let entry = buffer.entry(offset);
         let (bytes, kind) = (entry.len(), entry.kind());
-        buffer.live_bytes -= bytes;
+        // A value that passed for a tombstone would leave no grave, and could return after a crash.
+        if kind == Kind::Tombstone {
+            entry.verified();
+        }
+        buffer.live_bytes =
+            (buffer.live_bytes.checked_sub(bytes)).unwrap_or_else(|| damage::stop());
+        buffer.live_entries -= 1;
         if kind == Kind::Tombstone {
             buffer.live_tombstones -= 1;
         } else if let Some(grave) = grave {
@@ -319,7 +337,7 @@ impl Buffers {
         let buffer = self.places[handle.0]
             .take()
             .expect("no handle outlives its buffer");
-        assert!(buffer.live_bytes == 0 && buffer.held.is_empty());
+        assert!(buffer.live_entries == 0 && buffer.held.is_empty());
         self.grave_bytes -= buffer.graves.capacity() * size_of::<u32>();
         self.handles.remove(&buffer.id);
         self.vacant.push(handle);

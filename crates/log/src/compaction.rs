@@ -34,7 +34,7 @@ impl Log {
         while !turn.is_over() {
             let buffer = &self.buffers[job.buffer];
             let end = buffer.held.end;
-            if job.read < end && buffer.live_bytes > 0 {
+            if job.read < end && buffer.live_entries > 0 {
                 let (mut offset, stop) = (job.read, end.min(job.read + BATCH_BYTES));
                 while offset < stop && batch.len() < BATCH_ENTRIES {
                     offset += batch
@@ -42,7 +42,7 @@ impl Log {
                         .bytes;
                 }
                 self.prefetch_cells(&batch);
-                turn.look_up(batch.len());
+                turn.check(&batch);
                 for lookup in batch.drain(..) {
                     if let Some(found) = self.find_live(lookup) {
                         self.buffers[job.buffer]

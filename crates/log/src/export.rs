@@ -1,6 +1,7 @@
 //! Giving a slot's entries to another master, in the form that [`Log::replay`] takes.
 
 use crate::Log;
+use crate::damage::Verify;
 use scatterback_format::entry::{KEY_BYTES_MAX, Write};
 use scatterback_protocol::{Seq, Slot};
 
@@ -8,7 +9,7 @@ impl Log {
     /// Appends about `count` entries to `out`, and says where to go on, as [`Log::scan`] does.
     pub fn export(&self, slot: Slot, cursor: u32, count: usize, out: &mut Vec<u8>) -> Option<u32> {
         self.index.shard(slot)?.scan(cursor, count, |location| {
-            out.extend_from_slice(self.buffers.entry(location).bytes())
+            out.extend_from_slice(self.buffers.entry(location).verified().bytes())
         })
     }
 
@@ -17,7 +18,7 @@ impl Log {
     pub fn export_key(&self, slot: Slot, key: &[u8], out: &mut Vec<u8>) {
         let (start, absence) = (out.len(), Write::tombstone(key));
         if let Some(found) = self.find(self.index.hash(slot, key), key) {
-            out.extend_from_slice(self.buffers.entry(found.location).bytes());
+            out.extend_from_slice(self.buffers.entry(found.location).verified().bytes());
         } else if key.len() <= KEY_BYTES_MAX && absence.encoded_bytes() <= self.record_bytes_max() {
             out.resize(start + absence.encoded_bytes(), 0);
             absence.encode(

@@ -27,12 +27,14 @@
 //! | `compaction`, `merge` | cleaning memory alone, and the disk too |
 //! | `sweeper`, `survey` | expiry, and dropping tombstones |
 //! | `suspects`, `roster` | finding the hidden entries that commands clean up themselves |
+//! | `damage` | entries that go bad in memory |
 //! | `turn` | keeping background work short |
 
 mod append;
 mod buffer;
 mod cleaner;
 mod compaction;
+mod damage;
 mod export;
 mod index;
 mod log;

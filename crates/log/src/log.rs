@@ -3,6 +3,7 @@
 use crate::Kind;
 use crate::buffer::{BufferId, Buffers, Handle, Location};
 use crate::cleaner::Cleaner;
+use crate::damage::Verify;
 use crate::index::{Found, Index, KeyHash, SlotState, Tally};
 use crate::region::prefetch;
 use crate::replay::Replayed;
@@ -103,10 +104,11 @@ impl Log {
     }
 
     /// The key's newest entry, even if that is a tombstone, has expired or is not saved yet.
+    /// Its checksum is checked, which takes time in proportion to its size.
     #[inline]
     pub fn get(&self, slot: Slot, key: &[u8]) -> Option<Entry<'_>> {
         let found = self.find(self.index.hash(slot, key), key)?;
-        Some(self.buffers.entry(found.location).decode())
+        Some(self.buffers.entry(found.location).verified().decode())
     }
 
     /// Makes the next [`Self::get`] or [`Self::append`] of these keys faster. A lookup is a chain
@@ -148,7 +150,7 @@ impl Log {
         mut visit: impl FnMut(Entry<'a>),
     ) -> Option<u32> {
         self.index.shard(slot)?.scan(cursor, count, |location| {
-            visit(self.buffers.entry(location).decode())
+            visit(self.buffers.entry(location).verified().decode())
         })
     }
 
@@ -158,7 +160,8 @@ impl Log {
     }
 
     /// A buffer's bytes, for sending to backups. `None` once cleaning has changed the buffer, which
-    /// is only after all of it was saved.
+    /// is only after all of it was saved. The receiver must compare them with a checksum from an
+    /// earlier time, or else see [`Self::checked_bytes`].
     pub fn bytes(&self, buffer: BufferId, range: Range<usize>) -> Option<&[u8]> {
         let buffer = &self.buffers[self.buffers.find(buffer)?];
         buffer.matches_disk.then(|| buffer.bytes().get(range))?
@@ -195,8 +198,11 @@ impl Log {
 
     #[inline]
     pub(crate) fn find(&self, hash: KeyHash, key: &[u8]) -> Option<Found> {
-        self.index
-            .find(hash, |location| self.buffers.entry(location).key() == key)
+        self.index.find(hash, |location| {
+            let entry = self.buffers.entry(location);
+            // Another key with the same hash is rare, and may be this key with a flipped bit.
+            entry.key() == key || entry.verified().key() == key
+        })
     }
 
     /// Makes the entry at `location` its key's newest, in place of `old`.
@@ -220,6 +226,7 @@ impl Log {
         let Some(old) = old else {
             return self.index.insert(hash, location, new);
         };
+        self.buffers.kill(old.location, Some(hash.fingerprint()));
         self.index.replace(
             hash,
             old,
@@ -227,7 +234,6 @@ impl Log {
             location,
             new,
         );
-        self.buffers.kill(old.location, Some(hash.fingerprint()));
     }
 
     fn drop_slot(&mut self, slot: Slot) {

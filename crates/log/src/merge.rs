@@ -76,7 +76,7 @@ impl Log {
             }
             self.look_up_oldest(&mut job.cursors, &mut batch);
             self.prefetch_cells(&batch);
-            turn.look_up(batch.len());
+            turn.check(&batch);
             for lookup in batch.drain(..) {
                 if let Some(found) = self.find_live(lookup) {
                     let survivor = self
@@ -94,6 +94,12 @@ impl Log {
         if !job.cursors.is_empty() {
             return Some(job);
         }
+        // An entry that a damaged index cell no longer leads to would lose its replicas here.
+        let is_empty = |&victim: &Handle| self.buffers[victim].live_entries == 0;
+        assert!(
+            job.victims.iter().all(is_empty),
+            "a merge missed a live entry"
+        );
         Mark::BuffersMerged.hit();
         self.offer_revision(job.survivors, job.victims);
         None
@@ -137,7 +143,7 @@ impl Log {
 
     fn cursor(&self, handle: Handle, offset: usize) -> Cursor {
         let buffer = &self.buffers[handle];
-        let has_more = offset < buffer.held.end && buffer.live_bytes > 0;
+        let has_more = offset < buffer.held.end && buffer.live_entries > 0;
         Cursor {
             buffer: handle,
             offset,

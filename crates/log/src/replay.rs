@@ -2,6 +2,7 @@
 
 use crate::Log;
 use crate::buffer::Handle;
+use crate::damage::Verify;
 use crate::index::KeyHash;
 use crate::revision::RevisionId;
 use crate::turn::BATCH_ENTRIES;
@@ -139,6 +140,10 @@ impl Log {
         let old = self.find(hash, entry.key());
         if old.is_some_and(|old| self.buffers.entry(old.location).seq() >= entry.seq()) {
             return Ok(());
+        }
+        // The old entry is about to lose by its number, which must therefore be right.
+        if let Some(old) = old {
+            self.buffers.entry(old.location).verified();
         }
         // A recovery may go beyond the capacity, but must leave the cleaner some room.
         if self.lasting_bytes() + entry.len() > self.capacity_bytes().midpoint(self.ceiling_bytes())

@@ -6,6 +6,7 @@
 
 use crate::Log;
 use crate::buffer::{BufferId, Location, Stage};
+use crate::damage::Verify;
 use crate::index::SlotState;
 use scatterback_format::entry::Entry;
 use scatterback_probes::Mutant;
@@ -45,7 +46,7 @@ impl Log {
         };
         let mut location = found.location;
         for _ in 0..STEPS_BACK_MAX {
-            let entry = self.buffers.entry(location);
+            let entry = self.buffers.entry(location).verified();
             match self.before(entry.seq(), location) {
                 None => return Ok(Some(entry.decode())),
                 Some(Before::Nothing) => return Ok(None),

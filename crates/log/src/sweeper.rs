@@ -213,7 +213,8 @@ impl Log {
             walked += 1;
         }
         self.prefetch_cells(&suspects);
-        turn.look_up(walked + suspects.len());
+        turn.look_up(walked);
+        turn.check(&suspects);
         self.sweeper.credit = self.sweeper.credit.saturating_sub(walked);
         for lookup in suspects {
             if self.buffers.entry(lookup.location).kind() == Kind::Tombstone {

@@ -3,6 +3,7 @@
 
 use crate::Log;
 use crate::buffer::Location;
+use crate::damage::Verify;
 use crate::index::{Found, KeyHash};
 
 /// So many entries' cache misses in the index overlap.
@@ -45,6 +46,12 @@ impl Turn {
         self.spend(entries * 50);
     }
 
+    /// What [`Log::start_lookup`] and [`Log::find_live`] cost for these entries.
+    pub fn check(&mut self, batch: &[Lookup]) {
+        self.look_up(batch.len());
+        self.spend(batch.iter().map(|lookup| lookup.bytes / 16).sum());
+    }
+
     pub fn copy(&mut self, bytes: usize) {
         self.spend(bytes / 8);
     }
@@ -64,9 +71,11 @@ impl Turn {
 }
 
 impl Log {
+    /// Checks the entry even if it turns out to be dead, since a damaged key makes a live entry look
+    /// dead.
     #[inline]
     pub(crate) fn start_lookup(&self, location: Location) -> Lookup {
-        let entry = self.buffers.entry(location);
+        let entry = self.buffers.entry(location).verified();
         Lookup {
             hash: self.index.hash(entry.slot(), entry.key()),
             location,

@@ -337,7 +337,7 @@ impl Master {
         {
             let records = self
                 .log
-                .bytes(next.buffer, next.range.clone())
+                .checked_bytes(next.buffer, next.range.clone())
                 .expect("unsaved records stay in place");
             head.append(next, records, turn);
         }

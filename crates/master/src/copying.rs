@@ -171,6 +171,10 @@ impl Master {
             }
             CopyOutcome::CannotStore => self.placement.penalize(transfer.backup, now),
             CopyOutcome::CannotFetch => {
+                // If the bytes have gone bad here, every further attempt would fail too.
+                if matches!(transfer.origin, Origin::Master(_)) {
+                    segment.check_bytes(&self.log);
+                }
                 self.copying.queue(purpose(segment)).paused_until = now + self.timing.renewal()
             }
         }

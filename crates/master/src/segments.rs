@@ -15,6 +15,7 @@ use scatterback_protocol::message::{Purpose, ToBackup};
 use scatterback_protocol::segment::{Digest, SegmentInfo, Size};
 use scatterback_protocol::{COPIES, SegmentId, Seq, Slot};
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 
 #[derive(Default)]
 pub struct Segments {
@@ -246,9 +247,15 @@ impl Segment {
     }
 
     pub fn bytes<'a>(&self, log: &'a Log) -> Option<&'a [u8]> {
-        log.bytes(
-            self.buffer,
-            self.start..self.start + self.info.length as usize,
-        )
+        log.bytes(self.buffer, self.range())
+    }
+
+    /// Stops the process if the segment is in memory, and one of its entries is damaged there.
+    pub fn check_bytes(&self, log: &Log) {
+        log.checked_bytes(self.buffer, self.range());
+    }
+
+    fn range(&self) -> Range<usize> {
+        self.start..self.start + self.info.length as usize
     }
 }

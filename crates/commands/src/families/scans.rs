@@ -7,7 +7,7 @@ use crate::arguments::{Args, Keyword, excerpt, integer};
 use crate::glob;
 use crate::outcome::{Outcome, SYNTAX, Stop, TOO_MUCH, error, error_from};
 use crate::request::Request;
-use crate::view::{LOOKUP_WORK, REQUEST_WORK_MAX};
+use crate::view::{LOOKUP_WORK, REQUEST_WORK_MAX, check_work};
 use scatterback_log::Kind;
 use scatterback_protocol::Slot;
 
@@ -172,7 +172,7 @@ fn walk<'a>(
     count: usize,
 ) -> Outcome<(Vec<Found<'a>>, Option<u64>)> {
     let (arena, wall_ms) = (request.arena, request.clock.wall_ms);
-    let (mut found, mut visited, mut key_bytes) = (Vec::new(), 0, 0);
+    let (mut found, mut visited, mut key_bytes, mut checking) = (Vec::new(), 0, 0, 0);
     for slots in my_slots(request)? {
         for slot in
             (slots.first.index().max((cursor >> 32) as usize)..=slots.last.index()).map(Slot::at)
@@ -181,7 +181,10 @@ fn walk<'a>(
             let start = (slot.index() as u64) << 32;
             let mut next = Some(cursor.saturating_sub(start) as u32);
             while let Some(from) = next {
-                if visited >= count || key_bytes > REQUEST_WORK_MAX / 8 {
+                if visited >= count
+                    || key_bytes > REQUEST_WORK_MAX / 8
+                    || checking > REQUEST_WORK_MAX / 2
+                {
                     return Ok((found, Some(start | u64::from(from))));
                 }
                 next = request
@@ -189,7 +192,8 @@ fn walk<'a>(
                     .log()
                     .scan(slot, from, (count - visited).min(64), |entry| {
                         visited += 1;
-                        request.tally.work += LOOKUP_WORK;
+                        request.tally.work += LOOKUP_WORK + check_work(&entry);
+                        checking += check_work(&entry);
                         if entry.kind.is_key() {
                             key_bytes += entry.key.len();
                             let is_expired = entry.expires_at_ms.is_some_and(|at| at <= wall_ms);
