@@ -7,12 +7,10 @@
 
 use crate::Backup;
 use crate::catalog::Stored;
-use crate::reads::Urgency;
-use crate::throttle::Class;
 use bytes::Bytes;
 use scatterback_format::replica::{BLOCKS_BYTES, Block, Closing, Header, Key};
 use scatterback_probes::Mark;
-use scatterback_protocol::disk::{DiskLane, DiskOp, DiskResult};
+use scatterback_protocol::disk::{DiskClass, DiskLane, DiskOp, DiskResult};
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::message::{CopyOrder, CopyOutcome, CopyReport, Fetch, Origin, Purpose};
 use scatterback_protocol::message::{ToBackup, ToCoordinator, ToMaster};
@@ -31,6 +29,9 @@ pub struct Copies {
     /// The job whose chunk is on the disk's background lane. The inner None: it has been dropped
     /// since.
     writing: Option<Option<Key>>,
+    /// Until then a replay needs this node's processor and network, so it fetches next to nothing.
+    replay_until: Time,
+    last_fetch: Time,
 }
 
 struct Job {
@@ -64,6 +65,10 @@ impl Copies {
         self.writing.is_some()
     }
 
+    pub fn give_way_until(&mut self, until: Time) {
+        self.replay_until = until;
+    }
+
     pub fn forget(&mut self, key: Key) {
         self.jobs.remove(&key);
         if self.writing == Some(Some(key)) {
@@ -78,7 +83,7 @@ impl Copies {
         let equals = || {
             self.jobs
                 .values()
-                .filter(|job| job.order.purpose.rank() == purpose.rank())
+                .filter(|job| job.order.purpose.class() == purpose.class())
         };
         let last_own = equals()
             .filter(|job| job.order.purpose == purpose)
@@ -121,7 +126,7 @@ impl Backup {
             }
             (Some(found), _) => {
                 Mark::OldReplicaChecked.hit();
-                self.scrub(found, Urgency::Repair);
+                self.scrub(found, DiskClass::Repair);
                 // An earlier process may have left it in the page cache.
                 self.upkeep.checkpoint(found);
                 self.upkeep.hurry_checkpointing();
@@ -177,13 +182,15 @@ impl Backup {
         let (mut deadline, mut failed) = (Time::NEVER, Vec::new());
         for (&key, job) in &mut self.copies.jobs {
             if let Stage::Fetching { again_at, tries } = &mut job.stage {
-                if *tries == 0
-                    && job.order.purpose != Purpose::End
-                    && let Err(later) = self.pacing.admit_fetch(now, self.config.timing)
-                {
-                    Mark::CopyGaveWayToReplay.hit();
-                    deadline = deadline.min(later);
-                    continue;
+                if *tries == 0 && job.order.purpose != Purpose::End {
+                    let trickle_at = self.copies.last_fetch + self.config.timing.retry();
+                    let later = self.copies.replay_until.min(trickle_at);
+                    if now < later {
+                        Mark::CopyGaveWayToReplay.hit();
+                        deadline = deadline.min(later);
+                        continue;
+                    }
+                    self.copies.last_fetch = now;
                 }
                 if now >= *again_at {
                     (*again_at, *tries) = (now + self.config.timing.silence(), *tries + 1);
@@ -194,7 +201,7 @@ impl Backup {
                         ..
                     } = job.order;
                     let length =
-                        (segment.length - job.received).min(self.throttle.chunk_bytes() as u32);
+                        (segment.length - job.received).min(self.scheduler.chunk_bytes() as u32);
                     let fetch = Fetch {
                         log,
                         segment,
@@ -267,39 +274,37 @@ impl Backup {
         if self.copies.jobs.is_empty() || self.copies.is_writing() || self.upkeep.is_busy() {
             return Time::NEVER;
         }
+        let rest_until = self.scheduler.copies_rest_until();
+        let is_ready = |job: &Job| matches!(job.stage, Stage::Fetched(_) | Stage::Complete);
+        let classes = self
+            .copies
+            .jobs
+            .values()
+            .filter(|job| is_ready(job))
+            .map(|job| job.order.purpose.class());
+        let awake = classes.filter(|&class| class == DiskClass::Lookup || now >= rest_until);
+        let class = match self.scheduler.pick(now, awake) {
+            Ok(class) => class,
+            Err(later) if now < rest_until => return later.min(rest_until),
+            Err(later) => return later,
+        };
         let ready = self
             .copies
             .jobs
             .iter_mut()
-            .filter(|(_, job)| matches!(job.stage, Stage::Fetched(_) | Stage::Complete));
-        let mut ready: Vec<_> = ready.collect();
-        ready.sort_by_key(|(_, job)| (job.order.purpose.rank(), job.turn));
-        let mut deadline = Time::NEVER;
-        for (&key, job) in ready {
-            let class = match job.order.purpose {
-                Purpose::End => Class::Recovery,
-                Purpose::Repair => Class::Repair,
-                Purpose::Replayed | Purpose::Merged => Class::Other,
-            };
-            if class != Class::Recovery && now < self.pacing.copy_at {
-                return deadline.min(self.pacing.copy_at);
-            }
-            match self.throttle.admit(now, class) {
-                Ok(()) => {
-                    let header = self
-                        .catalog
-                        .get(key)
-                        .and_then(|stored| stored.header.as_ref());
-                    let ops =
-                        job.next_write(key, header.expect("a running copy is on the catalog"));
-                    self.copies.writing = Some(Some(key));
-                    self.throttle.start(DiskLane::Background, ops, out);
-                    return Time::NEVER;
-                }
-                Err(later) => deadline = deadline.min(later),
-            }
-        }
-        deadline
+            .filter(|(_, job)| is_ready(job) && job.order.purpose.class() == class);
+        let (&key, job) = ready
+            .min_by_key(|(_, job)| job.turn)
+            .expect("the class has a job");
+        let header = self
+            .catalog
+            .get(key)
+            .and_then(|stored| stored.header.as_ref());
+        let ops = job.next_write(key, header.expect("a running copy is on the catalog"));
+        self.copies.writing = Some(Some(key));
+        self.scheduler
+            .start(now, class, DiskLane::Background, ops, out);
+        Time::NEVER
     }
 
     pub(crate) fn copy_written(&mut self, results: &[DiskResult], out: &mut Outbox) {
@@ -383,7 +388,7 @@ impl Backup {
             .partition(|(_, job)| matches!(job.stage, Stage::Queued));
         // A file that is about to be deleted cannot be written yet.
         queued.retain(|(key, job)| now < job.expires && !self.upkeep.will_delete(**key));
-        queued.sort_by_key(|(_, job)| (job.order.purpose.rank(), job.turn));
+        queued.sort_by_key(|(_, job)| (job.order.purpose.class(), job.turn));
         for (ahead, (&key, job)) in (running.len()..).zip(queued) {
             if ahead >= RUNNING_MAX && job.order.purpose != Purpose::End {
                 break;

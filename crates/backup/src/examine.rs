@@ -3,11 +3,11 @@
 
 use crate::catalog::Stored;
 use crate::finding::{Finding, find_out, still_holds};
-use crate::reads::{Goal, ReadFailed, Urgency};
+use crate::reads::{Goal, ReadFailed};
 use crate::{Backup, Identity};
 use scatterback_format::replica::{BLOCKS_BYTES, Block, IDENTITY_FILE, Key, Unread};
 use scatterback_probes::{Mark, Mutant};
-use scatterback_protocol::disk::FileName;
+use scatterback_protocol::disk::{DiskClass, FileName};
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::segment::{ReplicaState, SEGMENT_BYTES_MAX, SegmentInfo};
 use scatterback_protocol::{LogId, Time};
@@ -84,7 +84,7 @@ impl Backup {
             self.reads.add(
                 IDENTITY_FILE.into(),
                 Identity::PLACE,
-                Urgency::Proof,
+                DiskClass::Lookup,
                 Goal::Identity,
             );
         }
@@ -106,7 +106,7 @@ impl Backup {
             self.reads.add(
                 name,
                 0..BLOCKS_BYTES,
-                Urgency::Proof,
+                DiskClass::Lookup,
                 Goal::Examine { key, whole: false },
             );
         }
@@ -133,7 +133,7 @@ impl Backup {
             Stage::Loaded => {}
         }
         while let Some((_, key)) = self.examiner.unreadable.pop_front_if(|(at, _)| *at <= now) {
-            self.read_whole(key, Urgency::Repair);
+            self.read_whole(key, DiskClass::Repair);
         }
         if now >= self.scrub_at() {
             self.scrub_one(now);
@@ -148,12 +148,12 @@ impl Backup {
     /// Another backup has fetched this segment from here, and found it wrong.
     pub(crate) fn verify(&mut self, log: LogId, segment: &SegmentInfo) {
         if let Some((key, _)) = self.catalog.covering(log, segment) {
-            self.scrub(key, Urgency::Repair);
+            self.scrub(key, DiskClass::Repair);
         }
     }
 
     /// Checks a replica that is thought to be sound.
-    pub(crate) fn scrub(&mut self, key: Key, urgency: Urgency) {
+    pub(crate) fn scrub(&mut self, key: Key, class: DiskClass) {
         let Some(stored) = self.catalog.get(key).filter(|stored| !stored.is_damaged()) else {
             return;
         };
@@ -163,7 +163,7 @@ impl Backup {
                 segment: replica.segment,
             };
             self.reads
-                .add_unless_present(key.file_name(), 0..stored.file_bytes, urgency, goal);
+                .add_unless_present(key.file_name(), 0..stored.file_bytes, class, goal);
         }
     }
 
@@ -235,7 +235,7 @@ impl Backup {
                 stored.advance(segment, state);
                 self.inventories.announce(key.log, now);
             }
-            Finding::ReadItAll => self.read_whole(key, Urgency::Proof),
+            Finding::ReadItAll => self.read_whole(key, DiskClass::Lookup),
             Finding::Damaged => self.mark_damaged(key),
             Finding::OtherVersion(version) => refuse_format(&key.file_name(), version, out),
         }
@@ -285,24 +285,24 @@ impl Backup {
             self.examiner.last_scrubbed = Some(key);
             self.examiner.hurried = self.examiner.hurried.saturating_sub(1);
             if !Mutant::NoScrubbing.is_on() {
-                self.scrub(key, Urgency::Scrub);
+                self.scrub(key, DiskClass::Background);
             }
             let bytes = self.catalog.get(key).map_or(0, |stored| stored.file_bytes);
-            if self.throttle.rate() != 0 {
+            if self.scheduler.rate() != 0 {
                 pause = pause.max(Duration::from_secs_f64(
-                    bytes as f64 * SCRUB_SHARE / self.throttle.rate() as f64,
+                    bytes as f64 * SCRUB_SHARE / self.scheduler.rate() as f64,
                 ));
             }
         }
         (self.examiner.scrubbed_at, self.examiner.rest) = (now, pause);
     }
 
-    fn read_whole(&mut self, key: Key, urgency: Urgency) {
+    fn read_whole(&mut self, key: Key, class: DiskClass) {
         if let Some(stored) = self.catalog.get(key) {
             self.reads.add(
                 key.file_name(),
                 0..stored.file_bytes,
-                urgency,
+                class,
                 Goal::Examine { key, whole: true },
             );
         }

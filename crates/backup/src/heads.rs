@@ -6,12 +6,11 @@
 
 use crate::batch::{Achievement, Batch, Share};
 use crate::catalog::Stored;
-use crate::throttle::Class;
-use crate::{Backup, Membership, Syncs};
+use crate::{Backup, Membership};
 use bytes::Bytes;
 use scatterback_format::replica::{BLOCKS_BYTES, Closing, HeadHeader, Header, Key};
 use scatterback_probes::{Mark, Mutant};
-use scatterback_protocol::disk::{DiskLane, DiskOp, DiskResult, Durability, FileName};
+use scatterback_protocol::disk::{DiskClass, DiskLane, DiskOp, DiskResult, Durability, FileName};
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::ClusterMap;
 use scatterback_protocol::message::{Append, Open, ToCoordinator, ToMaster};
@@ -34,7 +33,6 @@ pub struct Heads {
     last_served: Option<Key>,
     /// For each log, the highest head that this process has opened.
     highest: BTreeMap<LogId, SegmentId>,
-    pub syncs: Syncs,
 }
 
 struct Head {
@@ -267,7 +265,7 @@ impl Backup {
         if heads.writing.is_some() || heads.open.values().all(|head| head.unwritten.is_empty()) {
             return Time::NEVER;
         }
-        if let Err(later) = self.throttle.admit(now, Class::Head) {
+        if let Err(later) = self.scheduler.admit(now, DiskClass::Head) {
             return later;
         }
         let mut waiting: Vec<_> = heads
@@ -279,7 +277,7 @@ impl Backup {
         waiting.rotate_left(served);
 
         let (mut batch, mut ops, mut room) =
-            (Batch::default(), Vec::new(), self.throttle.chunk_bytes());
+            (Batch::default(), Vec::new(), self.scheduler.chunk_bytes());
         for (&key, head) in waiting {
             let (first, was_split) = (ops.len(), head.is_split);
             let achieves = head.take_steps(&mut room, &mut ops);
@@ -296,6 +294,7 @@ impl Backup {
                 achieves,
             });
             heads.last_served = Some(key);
+            room = room.saturating_sub(self.scheduler.seek_bytes());
             if room == 0 {
                 break;
             }
@@ -307,13 +306,13 @@ impl Backup {
             }
         }
         heads.writing = Some(batch);
-        heads.syncs.begin(now);
-        self.throttle.start(DiskLane::Head, ops, out);
+
+        self.scheduler
+            .start(now, DiskClass::Head, DiskLane::Head, ops, out);
         Time::NEVER
     }
 
-    pub(crate) fn heads_written(&mut self, now: Time, results: &[DiskResult], out: &mut Outbox) {
-        self.heads.syncs.end(now);
+    pub(crate) fn heads_written(&mut self, results: &[DiskResult], out: &mut Outbox) {
         let batch = self.heads.writing.take().expect("the head lane had a job");
         let has_failed = |ops: Range<usize>| results[ops].iter().any(Result::is_err);
         if let Some(record) = batch.journal_record.clone() {

@@ -15,12 +15,12 @@
 //! last one, clients' values included, from being taken for a record.
 
 use crate::Backup;
-use crate::reads::{Goal, ReadFailed, Urgency};
+use crate::reads::{Goal, ReadFailed};
 use bytes::{Buf, BufMut, Bytes};
 use scatterback_format::replica::Key;
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::checksum::checksum;
-use scatterback_protocol::disk::{DiskLane, DiskOp, DiskResult, Durability, FileName};
+use scatterback_protocol::disk::{DiskClass, DiskLane, DiskOp, DiskResult, Durability, FileName};
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::message::{decode, encode_into};
 use scatterback_protocol::{LogId, SegmentId, Time};
@@ -156,7 +156,7 @@ impl Backup {
                 self.reads.add(
                     self.journal.file.clone(),
                     0..length,
-                    Urgency::Proof,
+                    DiskClass::Lookup,
                     Goal::Journal,
                 );
             }
@@ -198,7 +198,8 @@ impl Backup {
         Mark::JournalReplayed.hit();
         ops.extend(touched.iter().map(|key| DiskOp::Sync(key.file_name())));
         self.journal.stage = Stage::Restoring;
-        self.throttle.start(DiskLane::Head, ops, out);
+        self.scheduler
+            .start(now, DiskClass::Head, DiskLane::Head, ops, out);
     }
 
     /// A job of its start has finished on the head lane.
@@ -239,7 +240,9 @@ impl Backup {
             bytes,
         };
         self.journal.stage = Stage::Creating;
-        self.throttle.start(
+        self.scheduler.start(
+            now,
+            DiskClass::Head,
             DiskLane::Head,
             vec![
                 DiskOp::Create(file.clone()),

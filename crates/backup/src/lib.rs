@@ -12,7 +12,7 @@
 //! | `inventory` | telling others what is here, and freeing it |
 //! | `upkeep` | deletions and late syncs |
 //! | `syncs`, `space` | how slow the disk is, and how full |
-//! | `throttle`, `pacing` | the disk limit, and who goes first |
+//! | `scheduler` | the disk limit, and who goes first |
 
 mod batch;
 mod catalog;
@@ -22,16 +22,18 @@ mod finding;
 mod heads;
 mod inventory;
 mod journal;
-mod pacing;
+
 mod reads;
+mod scheduler;
 mod space;
 mod split;
 mod syncs;
-mod throttle;
+
 mod upkeep;
 
 pub use journal::JOURNAL_BYTES_MAX;
 pub use scatterback_format::replica::Identity;
+pub use scheduler::Charged;
 pub use split::Splitter;
 pub use syncs::Syncs;
 
@@ -47,6 +49,8 @@ use std::time::Duration;
 pub struct Config {
     /// Bytes a second, reads and writes together. 0 is no limit.
     pub disk_rate: u64,
+    /// Charged for each read or write that does not start where the last one ended.
+    pub disk_seek: Duration,
     pub durability: Durability,
     /// Of this node's own master. Other masters' segments may differ.
     pub segment_bytes: usize,
@@ -64,8 +68,7 @@ pub struct Config {
 #[derive(Clone, Copy, Debug)]
 pub struct DiskStats {
     pub rate: u64,
-    pub bytes_read: u64,
-    pub bytes_written: u64,
+    pub charged: Charged,
     pub replicas: usize,
     pub is_disk_low: bool,
     pub syncs: Syncs,
@@ -87,8 +90,7 @@ pub struct Backup {
     inventories: inventory::Inventories,
     upkeep: upkeep::Upkeep,
     space: space::Space,
-    throttle: throttle::Throttle,
-    pacing: pacing::Pacing,
+    scheduler: scheduler::Scheduler,
 }
 
 #[derive(Clone, Copy)]
@@ -103,7 +105,7 @@ struct Membership {
 impl Backup {
     pub fn new(config: Config) -> Backup {
         Backup {
-            throttle: throttle::Throttle::new(config.disk_rate),
+            scheduler: scheduler::Scheduler::new(config.disk_rate, config.disk_seek),
             journal: journal::Journal::new(config.journal_bytes, config.seed),
             space: space::Space::new(config.segment_bytes),
             config,
@@ -117,7 +119,6 @@ impl Backup {
             examiner: Default::default(),
             inventories: Default::default(),
             upkeep: Default::default(),
-            pacing: Default::default(),
         }
     }
 
@@ -176,20 +177,20 @@ impl Backup {
     }
 
     pub fn disk_done(&mut self, now: Time, done: DiskDone, out: &mut Outbox) {
+        if done.lane == DiskLane::Head {
+            self.scheduler.heads_written(now);
+        }
         match done.lane {
             DiskLane::Head if !self.journal.is_started() => {
                 self.journal_started(now, &done.results, out)
             }
-            DiskLane::Head => {
-                self.pacing.heads_written(now);
-                self.heads_written(now, &done.results, out);
-            }
+            DiskLane::Head => self.heads_written(&done.results, out),
             DiskLane::Read => self.read_done(now, done.results, out),
             DiskLane::Background if self.upkeep.is_busy() => {
                 self.upkeep_done(now, &done.results, out)
             }
             DiskLane::Background => {
-                self.pacing.copied(now);
+                self.scheduler.copied(now);
                 self.copy_written(&done.results, out);
             }
         }
@@ -202,7 +203,7 @@ impl Backup {
                 .alive(me.node, me.incarnation)
                 .is_some_and(|member| member.duty == Duty::Draining);
         }
-        let jobs_before = out.disk.len();
+
         let deadlines = [
             self.write_heads(now, out),
             self.examine_next(now),
@@ -212,15 +213,16 @@ impl Backup {
             self.write_copies(now, out),
             self.report_silent_masters(now, map, out),
             self.send_inventories(now, map, out),
+            self.scheduler.end_turn(now),
         ];
-        self.pacing.started(now, &out.disk[jobs_before..]);
         deadlines.into_iter().fold(Time::NEVER, Time::min)
     }
 
     /// This node has work to do for a recovery, from which copies would take the processor and the
     /// network.
     pub fn give_way_to_replay(&mut self, now: Time) {
-        self.pacing.replay_goes_on(now, self.config.timing);
+        self.copies
+            .give_way_until(now + self.config.timing.failure_timeout);
     }
 
     /// Confirms nothing more, and syncs all that it has confirmed.
@@ -236,18 +238,17 @@ impl Backup {
         self.membership.is_some_and(|me| me.is_draining)
     }
 
-    pub fn set_disk_rate(&mut self, bytes_per_second: u64) {
-        self.throttle.set_rate(bytes_per_second);
+    pub fn set_disk_rate(&mut self, now: Time, bytes_per_second: u64) {
+        self.scheduler.set_rate(now, bytes_per_second);
     }
 
     pub fn disk_stats(&self) -> DiskStats {
         DiskStats {
-            rate: self.throttle.rate(),
-            bytes_read: self.throttle.bytes_read,
-            bytes_written: self.throttle.bytes_written,
+            rate: self.scheduler.rate(),
+            charged: self.scheduler.charged(),
             replicas: self.catalog.len() + self.upkeep.files_to_delete(),
             is_disk_low: self.space.is_disk_low,
-            syncs: self.heads.syncs,
+            syncs: self.scheduler.syncs(),
         }
     }
 }

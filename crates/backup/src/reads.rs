@@ -2,40 +2,22 @@
 
 use crate::Backup;
 use crate::split::Splitter;
-use crate::throttle::Class;
 use bytes::Bytes;
 use scatterback_format::replica::Key;
 use scatterback_probes::Mark;
 use scatterback_protocol::checksum::checksum;
-use scatterback_protocol::disk::{DiskLane, DiskOp, DiskResult, DiskValue, FileName};
+use scatterback_protocol::disk::{DiskClass, DiskLane, DiskOp, DiskResult, DiskValue, FileName};
 use scatterback_protocol::machine::Outbox;
-use scatterback_protocol::message::{Fetch, Partition, Purpose, ToBackup, ToCoordinator};
+use scatterback_protocol::message::{Fetch, Partition, ToBackup, ToCoordinator};
 use scatterback_protocol::segment::SegmentInfo;
 use scatterback_protocol::{Addr, LogId, SegmentId, Time};
 use std::collections::VecDeque;
 use std::ops::Range;
 
-/// Tasks of one urgency run in order.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Urgency {
-    /// Short reads that a whole recovery is waiting for.
-    Proof,
-    Split,
-    Repair,
-    Scrub,
-}
-
-/// What each [`Urgency`] is to the disk limit.
-const CLASSES: [Class; 4] = [
-    Class::Recovery,
-    Class::Recovery,
-    Class::Repair,
-    Class::Other,
-];
-
 #[derive(Default)]
 pub struct Reads {
-    waiting: [VecDeque<Task>; 4],
+    /// The tasks of one class run in order.
+    waiting: [VecDeque<Task>; DiskClass::ALL.len()],
     lane: Lane,
 }
 
@@ -52,7 +34,7 @@ enum Lane {
 pub struct Task {
     file: FileName,
     unread: Range<usize>,
-    urgency: Urgency,
+    class: DiskClass,
     goal: Goal,
     bytes: Vec<u8>,
 }
@@ -92,11 +74,11 @@ pub enum Goal {
 pub struct ReadFailed;
 
 impl Reads {
-    pub fn add(&mut self, file: FileName, range: Range<usize>, urgency: Urgency, goal: Goal) {
-        self.waiting[urgency as usize].push_back(Task {
+    pub fn add(&mut self, file: FileName, range: Range<usize>, class: DiskClass, goal: Goal) {
+        self.waiting[class as usize].push_back(Task {
             file,
             unread: range,
-            urgency,
+            class,
             goal,
             bytes: Vec::new(),
         });
@@ -107,7 +89,7 @@ impl Reads {
         &mut self,
         file: FileName,
         range: Range<usize>,
-        urgency: Urgency,
+        class: DiskClass,
         goal: Goal,
     ) {
         let running = if let Lane::Reading(task) = &self.lane {
@@ -122,7 +104,7 @@ impl Reads {
             .chain(running)
             .any(|task| task.goal.repeats(&goal))
         {
-            self.add(file, range, urgency, goal);
+            self.add(file, range, class, goal);
         }
     }
 
@@ -135,7 +117,7 @@ impl Reads {
             Goal::Split { key, .. } => (key.log, key.segment) == (log, segment),
             _ => false,
         };
-        self.waiting[Urgency::Split as usize].retain(|task| !cancelled(task));
+        self.waiting[DiskClass::Replay as usize].retain(|task| !cancelled(task));
         if matches!(&self.lane, Lane::Reading(task) if cancelled(task)) {
             self.lane = Lane::Cancelled;
         }
@@ -215,8 +197,12 @@ impl Backup {
             coordinator,
             checksum: header.digest_checksum,
         };
-        self.reads
-            .add_unless_present(key.file_name(), header.digest_range(), Urgency::Proof, goal);
+        self.reads.add_unless_present(
+            key.file_name(),
+            header.digest_range(),
+            DiskClass::Lookup,
+            goal,
+        );
     }
 
     pub(crate) fn serve_fetch(&mut self, backup: Addr, fetch: Fetch, out: &mut Outbox) {
@@ -226,16 +212,12 @@ impl Backup {
         ) else {
             return out.send(backup, ToBackup::Fetched { fetch, bytes: None });
         };
-        let urgency = if fetch.purpose == Purpose::End {
-            Urgency::Proof
-        } else {
-            Urgency::Repair
-        };
+        let class = fetch.purpose.class();
         let goal = Goal::Fetch { key, backup, fetch };
         self.reads.add_unless_present(
             key.file_name(),
             start + range.start..start + range.end,
-            urgency,
+            class,
             goal,
         );
     }
@@ -265,7 +247,7 @@ impl Backup {
         };
         let range = start..start + segment.length as usize;
         self.reads
-            .add_unless_present(key.file_name(), range, Urgency::Split, goal);
+            .add_unless_present(key.file_name(), range, DiskClass::Replay, goal);
     }
 
     pub(crate) fn read_next(&mut self, now: Time, out: &mut Outbox) -> Time {
@@ -274,33 +256,35 @@ impl Backup {
         }
         if self.examiner.wants_listing(now) {
             self.reads.lane = Lane::Listing;
-            self.throttle.start(DiskLane::Read, vec![DiskOp::List], out);
+            self.scheduler.start(
+                now,
+                DiskClass::Lookup,
+                DiskLane::Read,
+                vec![DiskOp::List],
+                out,
+            );
             return Time::NEVER;
         }
-        let mut deadline = Time::NEVER;
-        for (queue, class) in self
-            .reads
-            .waiting
-            .iter_mut()
-            .zip(CLASSES)
-            .filter(|(queue, _)| !queue.is_empty())
+        let has_tasks = |&class: &DiskClass| !self.reads.waiting[class as usize].is_empty();
+        let class = match self
+            .scheduler
+            .pick(now, DiskClass::ALL.into_iter().filter(has_tasks))
         {
-            if let Err(later) = self.throttle.admit(now, class) {
-                deadline = deadline.min(later);
-                continue;
-            }
-            let task = queue.pop_front().expect("it is not empty");
-            let length = task.unread.len().min(self.throttle.chunk_bytes());
-            let read = DiskOp::Read {
-                file: task.file.clone(),
-                offset: task.unread.start as u64,
-                length,
-            };
-            self.reads.lane = Lane::Reading(Box::new(task));
-            self.throttle.start(DiskLane::Read, vec![read], out);
-            return Time::NEVER;
-        }
-        deadline
+            Ok(class) => class,
+            Err(later) => return later,
+        };
+        let task = self.reads.waiting[class as usize]
+            .pop_front()
+            .expect("the class has tasks");
+        let read = DiskOp::Read {
+            file: task.file.clone(),
+            offset: task.unread.start as u64,
+            length: task.unread.len().min(self.scheduler.chunk_bytes()),
+        };
+        self.reads.lane = Lane::Reading(Box::new(task));
+        self.scheduler
+            .start(now, class, DiskLane::Read, vec![read], out);
+        Time::NEVER
     }
 
     pub(crate) fn read_done(&mut self, now: Time, mut results: Vec<DiskResult>, out: &mut Outbox) {
@@ -318,7 +302,7 @@ impl Backup {
                 if task.unread.is_empty() || chunk.is_empty() {
                     self.finish(now, task.goal, Ok(task.bytes), out);
                 } else {
-                    self.reads.waiting[task.urgency as usize].push_front(*task);
+                    self.reads.waiting[task.class as usize].push_front(*task);
                 }
             }
             (Lane::Reading(task), _) => self.finish(now, task.goal, Err(ReadFailed), out),
@@ -387,7 +371,7 @@ impl Backup {
         };
         if !is_sound {
             Mark::BadReplicaPassedOver.hit();
-            self.scrub(key, Urgency::Repair);
+            self.scrub(key, DiskClass::Repair);
         }
     }
 }

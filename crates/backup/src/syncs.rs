@@ -1,10 +1,8 @@
-//! How long the disk takes over a batch of head writes. This is for operators, and decides nothing.
+//! How long the disk takes over a batch of head writes.
 
-use scatterback_protocol::Time;
+use scatterback_protocol::{Average, Time};
 use std::time::Duration;
 
-/// A batch's part in the recent figure is one in this many.
-const SMOOTHING: u32 = 16;
 /// A slow backup is soon avoided, so what it last showed has to stand for a while.
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(60);
 
@@ -12,7 +10,7 @@ const FORGOTTEN_AFTER: Duration = Duration::from_secs(60);
 pub struct Syncs {
     pub count: u64,
     pub total: Duration,
-    smoothed: Duration,
+    smoothed: Average<16>,
     began: Option<Time>,
     ended: Time,
 }
@@ -21,7 +19,7 @@ impl Syncs {
     /// A batch that hangs counts before it ends.
     pub fn recent(&self, now: Time) -> Duration {
         let finished = if now < self.ended + FORGOTTEN_AFTER {
-            self.smoothed
+            self.smoothed.or_zero()
         } else {
             Duration::ZERO
         };
@@ -32,9 +30,15 @@ impl Syncs {
         self.began = Some(now);
     }
 
-    pub(crate) fn end(&mut self, now: Time) {
+    pub(crate) fn ended(&self) -> Time {
+        self.ended
+    }
+
+    /// Returns how long the batch took.
+    pub(crate) fn end(&mut self, now: Time) -> Duration {
         let took = now - self.began.take().unwrap_or(now);
-        self.smoothed = (self.smoothed * (SMOOTHING - 1) + took) / SMOOTHING;
+        self.smoothed.add(took);
         (self.count, self.total, self.ended) = (self.count + 1, self.total + took, now);
+        took
     }
 }

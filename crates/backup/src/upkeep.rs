@@ -8,7 +8,7 @@ use crate::catalog::Stored;
 use crate::{Backup, Identity};
 use scatterback_format::replica::{Block, IDENTITY_FILE, Key, Watermark};
 use scatterback_protocol::Time;
-use scatterback_protocol::disk::{DiskLane, DiskOp, DiskResult, DiskValue, Durability};
+use scatterback_protocol::disk::{DiskClass, DiskLane, DiskOp, DiskResult, DiskValue, Durability};
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::segment::{Custody, ReplicaState};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -158,7 +158,7 @@ impl Backup {
         if self.membership.is_some()
             && self
                 .space
-                .start_measuring(now, self.throttle.bytes_written, heartbeat)
+                .start_measuring(now, self.scheduler.charged().bytes_written, heartbeat)
         {
             chores.push((Chore::MeasureSpace, ops.len()..ops.len() + 1));
             ops.push(DiskOp::FreeSpace);
@@ -169,21 +169,24 @@ impl Backup {
             } else {
                 self.upkeep.checkpoint_at
             };
-            return if now < self.pacing.delete_at && !self.upkeep.deletions.is_empty() {
-                checkpoint_at.min(self.pacing.delete_at)
+            return if now < self.scheduler.deletions_rest_until()
+                && !self.upkeep.deletions.is_empty()
+            {
+                checkpoint_at.min(self.scheduler.deletions_rest_until())
             } else {
                 checkpoint_at
             };
         }
         self.upkeep.running = Some(chores);
-        self.throttle.start(DiskLane::Background, ops, out);
+        self.scheduler
+            .start(now, DiskClass::Background, DiskLane::Background, ops, out);
         Time::NEVER
     }
 
     pub(crate) fn upkeep_done(&mut self, now: Time, results: &[DiskResult], out: &mut Outbox) {
         for (chore, ops) in self.upkeep.running.take().expect("upkeep had a job") {
             if matches!(chore, Chore::Delete(_)) {
-                self.pacing.deleted(now);
+                self.scheduler.deleted(now);
             }
             match chore {
                 Chore::ReleaseJournal { records } => self.journal.checkpointed = records,
@@ -223,7 +226,7 @@ impl Backup {
         // Lanes do not wait for each other, so a deletion could overtake its file's creation.
         let mut due = deletions.extract_if(.., |&key, _| !self.heads.is_in_batch(key));
         let mut taken = Vec::new();
-        while now >= self.pacing.delete_at
+        while now >= self.scheduler.deletions_rest_until()
             && room >= FILE_BYTES_MIN
             && let Some((key, bytes)) = due.next()
         {

@@ -432,6 +432,7 @@ impl Rig {
             journal_bytes: 8192,
             seed: 1,
             disk_rate: 0,
+            disk_seek: Duration::ZERO,
             durability: Durability::Disk,
             timing,
             boot_id: 1,

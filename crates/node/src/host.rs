@@ -154,8 +154,10 @@ impl Host for NodeHost<'_> {
                 Stopwatch::CleanerTurn.laps().to_string(),
             ),
             ("index_growth_us", Stopwatch::IndexGrowth.laps().to_string()),
-            ("disk_bytes_read", disk.bytes_read.to_string()),
-            ("disk_bytes_written", disk.bytes_written.to_string()),
+            ("disk_bytes_read", disk.charged.bytes_read.to_string()),
+            ("disk_bytes_written", disk.charged.bytes_written.to_string()),
+            ("disk_seeks", disk.charged.seeks.to_string()),
+            ("disk_read_seeks", disk.charged.read_seeks.to_string()),
         ]
     }
 
@@ -164,6 +166,6 @@ impl Host for NodeHost<'_> {
     }
 
     fn set_disk_rate(&mut self, bytes_per_second: u64) {
-        self.backup.set_disk_rate(bytes_per_second);
+        self.backup.set_disk_rate(self.now, bytes_per_second);
     }
 }

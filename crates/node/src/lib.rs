@@ -45,6 +45,8 @@ pub struct Config {
     pub journal_bytes: usize,
     /// Bytes a second, reads and writes together. 0 is no limit.
     pub disk_rate: u64,
+    /// Charged for each read or write that does not start where the last one ended.
+    pub disk_seek: Duration,
     pub durability: Durability,
     pub timing: Timing,
     /// The time to aim for in which every replica is read and checked once.
@@ -102,6 +104,7 @@ impl Node {
                 journal_bytes: config.journal_bytes,
                 seed: rng.u64(..),
                 disk_rate,
+                disk_seek: config.disk_seek,
                 durability,
                 timing,
                 boot_id,

@@ -6,7 +6,36 @@ use std::sync::Arc;
 
 pub type FileName = Arc<str>;
 
-/// Each lane has at most one job at a time, and lanes do not wait for each other.
+/// What a job is for, most urgent first. The backup's scheduler shares out the disk by this.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum DiskClass {
+    /// Writes to heads, which clients wait for.
+    Head,
+    /// Other work that clients wait for: small reads, and copying the end of a dead log.
+    Lookup,
+    /// Reading whole segments for a recovery.
+    Replay,
+    /// Copying or checking a segment that lacks a replica.
+    Repair,
+    /// Copying a new side segment.
+    Copy,
+    /// Scrubbing and housekeeping.
+    Background,
+}
+
+impl DiskClass {
+    pub const ALL: [DiskClass; 6] = [
+        DiskClass::Head,
+        DiskClass::Lookup,
+        DiskClass::Replay,
+        DiskClass::Repair,
+        DiskClass::Copy,
+        DiskClass::Background,
+    ];
+}
+
+/// A thread that does jobs. Each lane has at most one at a time, and lanes do not wait for each
+/// other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum DiskLane {
     /// Writes to heads, which clients are waiting for.

@@ -4,6 +4,7 @@
 //! contract with a driver; [`message`] is what they send each other; the rest is vocabulary.
 
 pub mod admin;
+mod average;
 pub mod checksum;
 pub mod disk;
 pub mod ids;
@@ -15,6 +16,7 @@ pub mod segment;
 pub mod store;
 pub mod time;
 
+pub use average::Average;
 pub use ids::{AssignmentId, ClusterId, LogId, NodeId, SegmentId, Seq};
 pub use scatterback_resp::slot::{self, Slot, SlotRange};
 pub use time::{Clock, Time, Timing};

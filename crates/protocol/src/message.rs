@@ -3,6 +3,7 @@
 //! Any message may be lost, late or repeated. Whoever needs an answer asks again.
 
 use crate::admin::{AdminReply, AdminRequest, Health};
+use crate::disk::DiskClass;
 use crate::map::{Profile, Source};
 use crate::segment::{DurableMark, Inventory, ReadOnly, SEGMENT_BYTES_MAX, SegmentInfo, Size};
 use crate::{Addr, AssignmentId, LogId, NodeId, SegmentId, Seq, Slot, SlotRange};
@@ -322,9 +323,12 @@ pub enum Purpose {
 }
 
 impl Purpose {
-    /// Lower goes first. The last two are equals, and take turns.
-    pub fn rank(self) -> Purpose {
-        self.min(Purpose::Replayed)
+    pub fn class(self) -> DiskClass {
+        match self {
+            Purpose::End => DiskClass::Lookup,
+            Purpose::Repair => DiskClass::Repair,
+            Purpose::Replayed | Purpose::Merged => DiskClass::Copy,
+        }
     }
 }
 

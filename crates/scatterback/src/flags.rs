@@ -126,6 +126,15 @@ pub fn segment_size(text: &str) -> Result<u64, String> {
         .ok_or_else(|| "a segment has from 4KiB to 16MiB".into())
 }
 
+pub fn disk_seek(text: &str) -> anyhow::Result<Duration> {
+    let seek = humantime::parse_duration(text)?;
+    anyhow::ensure!(
+        seek <= Duration::from_millis(100),
+        "it must be at most 100ms"
+    );
+    Ok(seek)
+}
+
 pub fn failure_timeout(text: &str) -> Result<Duration, String> {
     let fits = |timeout: &Duration| {
         (Duration::from_millis(40)..=Duration::from_secs(600)).contains(timeout)

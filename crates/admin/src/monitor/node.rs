@@ -15,8 +15,8 @@ impl Snapshot for Report {
         page.counter("node_slow_requests", clients.slow_requests, "Requests that went into SLOWLOG");
         page.gauge("node_replicas", disk.replicas, "Files that it keeps as a backup");
         page.gauge("node_disk_nearly_full", disk.is_disk_low, "Whether masters are asked to use other backups");
-        page.counter("node_disk_read_bytes", disk.bytes_read, "Bytes read from its disk");
-        page.counter("node_disk_written_bytes", disk.bytes_written, "Bytes written to its disk");
+        page.counter("node_disk_read_bytes", disk.charged.bytes_read, "Bytes read from its disk");
+        page.counter("node_disk_written_bytes", disk.charged.bytes_written, "Bytes written to its disk");
         page.counter("node_syncs", disk.syncs.count, "Batches of other masters' writes that it has stored");
         page.counter("node_sync_seconds", disk.syncs.total, "The time that those batches took");
 

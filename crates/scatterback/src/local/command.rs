@@ -66,6 +66,10 @@ pub struct Up {
     /// Bytes a second for each backup, reads and writes together; 0 is no limit [default: 100MB]
     #[arg(long, value_name = "SIZE", value_parser = flags::size)]
     disk_rate: Option<u64>,
+    /// Disk time charged for each read or write that does not start where that disk's last one
+    /// ended [default: none]
+    #[arg(long, value_name = "TIME", value_parser = flags::disk_seek)]
+    disk_seek: Option<Duration>,
     /// When a write counts as saved [default: disk]
     #[arg(long)]
     durability: Option<Durability>,
@@ -173,6 +177,7 @@ impl Up {
             memory_bytes: self.memory.unwrap_or(base.memory_bytes),
             segment_bytes: self.segment_size.unwrap_or(base.segment_bytes),
             disk_rate: self.disk_rate.unwrap_or(base.disk_rate),
+            disk_seek: self.disk_seek.unwrap_or(base.disk_seek),
             durability: self.durability.unwrap_or(base.durability),
             store: self.store.unwrap_or(base.store),
             rebalance: self.rebalance.unwrap_or(base.rebalance),

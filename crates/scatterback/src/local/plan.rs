@@ -67,6 +67,7 @@ impl Plan<'_> {
         node.flag("memory", settings.memory_bytes);
         node.flag("segment-size", settings.segment_bytes);
         node.flag("disk-rate", settings.disk_rate);
+        node.flag("disk-seek", humantime::format_duration(settings.disk_seek));
         node.flag("durability", word(&settings.durability));
         node.flag(
             "failure-timeout",

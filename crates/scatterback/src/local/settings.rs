@@ -24,6 +24,7 @@ pub struct Settings {
     pub segment_bytes: u64,
     /// Bytes a second for each backup. 0 is no limit.
     pub disk_rate: u64,
+    pub disk_seek: Duration,
     pub durability: Durability,
     pub store: StoreKind,
     pub rebalance: bool,
@@ -56,6 +57,7 @@ impl Default for Settings {
             memory_bytes: 256 << 20,
             segment_bytes: 8 << 20,
             disk_rate: 100_000_000,
+            disk_seek: Duration::ZERO,
             durability: Durability::Disk,
             store: StoreKind::Embedded,
             rebalance: true,

@@ -43,6 +43,9 @@ pub struct Flags {
     /// Bytes a second for its disk, reads and writes together; 0 is no limit
     #[arg(long, value_name = "SIZE", default_value = "100MB", value_parser = flags::size)]
     disk_rate: u64,
+    /// Disk time charged for each read or write that does not start where the last one ended
+    #[arg(long, value_name = "TIME", default_value = "0s", value_parser = flags::disk_seek)]
+    disk_seek: Duration,
     /// When a write counts as saved
     #[arg(long, default_value = "disk")]
     durability: Durability,
@@ -119,6 +122,7 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
         segment_bytes: flags.segment_size as usize,
         journal_bytes: scatterback_backup::JOURNAL_BYTES_MAX,
         disk_rate: flags.disk_rate,
+        disk_seek: flags.disk_seek,
         durability: match flags.durability {
             Durability::Disk => disk::Durability::Disk,
             Durability::Memory => disk::Durability::Memory,

@@ -144,6 +144,7 @@ impl World {
             segment_bytes: setup.segment_bytes,
             journal_bytes: 2 * setup.segment_bytes,
             disk_rate: setup.disk_rate,
+            disk_seek: Default::default(),
             durability: setup.durability,
             timing,
             boot_id: place.boot_id,
