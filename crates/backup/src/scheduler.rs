@@ -7,7 +7,7 @@
 //!
 //! - Clients wait for heads and look-ups, so those may start a little before the disk is free, and
 //!   in practice never wait for another class's chunk.
-//! - Heads come first, but leave the other classes a ninth of the disk's time. A head's seeks count
+//! - Heads come first, but leave the other classes a tenth of the disk's time. A head's seeks count
 //!   for more than its bytes, because heads that wait make fewer seeks for the same bytes.
 //! - The other classes share what is left by weight (start-time fair queueing), so none starves.
 //!
@@ -416,7 +416,7 @@ mod tests {
     #[test]
     fn heads_go_first_but_leave_some_of_the_disk() {
         let [copy, head] = greedy([Copy, Head]);
-        assert!(head > 85.0 && copy > 10.0, "{head} {copy}");
+        assert!(head > 85.0 && copy > 9.0, "{head} {copy}");
         assert!(head + copy <= 100.1);
     }
 

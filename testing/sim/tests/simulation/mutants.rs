@@ -37,6 +37,7 @@ fn script(mutant: Mutant) -> Option<Script> {
                 races::slot_moves_away_loses_keys_and_returns,
             ));
         }
+        SavedReadTrustsReplay => races::key_is_read_behind_an_unsaved_write_during_replay,
         QuoteAnyAssignment => once::write_is_repeated_to_the_next_owner,
         OverlookOwnReceipt => {
             return Some((

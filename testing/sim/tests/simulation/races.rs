@@ -5,7 +5,7 @@ use crate::stage::{FOREVER, SECOND, Stage, Subject, play_with};
 use scatterback_protocol::LogId;
 use scatterback_protocol::disk::{DiskLane, Durability};
 use scatterback_protocol::message::Message::{Backup, Coordinator, Master};
-use scatterback_protocol::message::{Open, ToBackup, ToCoordinator};
+use scatterback_protocol::message::{Open, ToBackup, ToCoordinator, ToMaster};
 use scatterback_sim::clients::{Command, KeyKind, Reply, Request};
 use scatterback_sim::world::Id;
 use scatterback_sim::world::disk::DiskTrouble;
@@ -64,6 +64,7 @@ tests!(
     key_expires_while_writes_are_refused_and_the_clocks_go_back,
     all_clocks_but_one_run_ahead_while_writes_are_refused,
     watched_slot_leaves_and_returns,
+    key_is_read_behind_an_unsaved_write_during_replay,
     source_loses_one_disk_after_another,
     power_is_lost_while_only_the_journal_is_synced,
     slot_is_migrated_with_an_unsaved_write_and_both_sides_die,
@@ -104,6 +105,23 @@ fn keep_sources(world: &mut World) {
 fn have_wrongly_declared_dead(world: &mut World, subject: Subject) {
     world.hint(world.active_coordinator(), subject.master, true);
     world.await_death(subject.log);
+}
+
+/// The write replaces nothing in memory, but the key does have a saved value, in the dead log.
+pub fn key_is_read_behind_an_unsaved_write_during_replay(world: &mut World) {
+    let subject = world.subject();
+    let chunks_come_at = world.now + SECOND;
+    world.obstruct(Fate::Held, SECOND, |packet| {
+        matches!(packet.message, Master(ToMaster::Chunk { .. }))
+    });
+    world.kill(subject.master);
+    let recovery_master = world.await_recovery_master(subject);
+    world.run_for(chunks_come_at - world.now - SECOND / 100);
+    world.obstruct(Fate::Held, SECOND / 10, is_data);
+    let write = world.new_value(subject.key);
+    world.begin_at(recovery_master, write);
+    world.run_for(SECOND / 25);
+    world.try_get_at(recovery_master, subject.key);
 }
 
 pub fn master_wrongly_declared_dead_is_asked_at_once(world: &mut World) {
