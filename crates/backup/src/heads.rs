@@ -15,7 +15,7 @@ use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::ClusterMap;
 use scatterback_protocol::message::{Append, Open, ToCoordinator, ToMaster};
 use scatterback_protocol::segment::{Custody, OpenHead, ReplicaState, SegmentInfo};
-use scatterback_protocol::{Addr, COPIES, LogId, NodeId, SegmentId, Time, checksum};
+use scatterback_protocol::{Addr, COPIES, LogId, NodeId, Retry, SegmentId, Time, checksum};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
@@ -52,8 +52,7 @@ struct Head {
     /// Set once its master has closed it, until that is on the disk.
     closing: Option<SegmentInfo>,
     /// When to tell the coordinator that its master is silent, unless that speaks first.
-    report_at: Time,
-    reports: u32,
+    report: Retry,
 }
 
 /// One operation, and what is achieved once it and all before it are held.
@@ -221,9 +220,9 @@ impl Backup {
             .heads
             .open
             .values_mut()
-            .filter(|head| head.master == peer && head.reports == 0)
+            .filter(|head| head.master == peer && head.report.tries() == 0)
         {
-            head.report_at = now;
+            head.report = Retry::at(now);
         }
     }
 
@@ -238,14 +237,13 @@ impl Backup {
             .heads
             .open
             .iter_mut()
-            .filter(|(_, head)| head.report_at <= now)
+            .filter(|(_, head)| head.report.is_due(now))
         {
             if let Some(coordinator) = &map.coordinator {
                 out.send(coordinator.addr, ToCoordinator::Suspect { log: key.log });
             }
-            head.report_at = now + self.config.timing.renewal() * (1 << head.reports);
-            head.reports += 1;
-            if head.reports == REPORTS_MAX {
+            head.report.fire(now, self.config.timing.suspicion());
+            if head.report.tries() == REPORTS_MAX {
                 abandoned.push(*key);
             }
         }
@@ -255,7 +253,7 @@ impl Backup {
         self.heads
             .open
             .values()
-            .map(|head| head.report_at)
+            .map(|head| head.report.due())
             .fold(Time::NEVER, Time::min)
     }
 
@@ -402,7 +400,7 @@ impl Backup {
             .expect("an open head is on the catalog")
             .lease_until = now + head.terms.lease;
         head.ticket = head.ticket.max(ticket);
-        (head.report_at, head.reports) = (now + self.config.timing.silence(), 0);
+        head.report = Retry::at(now + self.config.timing.silence());
         head
     }
 
@@ -453,8 +451,7 @@ impl Head {
             unwritten: VecDeque::new(),
             is_split: false,
             closing: None,
-            report_at: Time::NEVER,
-            reports: 0,
+            report: Retry::NEVER,
         }
     }
 

@@ -12,14 +12,18 @@ pub mod machine;
 pub mod map;
 pub mod message;
 pub mod pages;
+mod retry;
 pub mod segment;
 pub mod store;
 pub mod time;
+mod timeouts;
 
 pub use average::Average;
 pub use ids::{AssignmentId, ClusterId, LogId, NodeId, SegmentId, Seq};
+pub use retry::{Backoff, Penalties, Retry};
 pub use scatterback_resp::slot::{self, Slot, SlotRange};
-pub use time::{Clock, Time, Timing};
+pub use time::{Clock, Time};
+pub use timeouts::Timing;
 
 /// How many backups hold each write, on as many machines.
 pub const COPIES: usize = 3;

@@ -1,0 +1,77 @@
+//! The table of timeouts.
+//!
+//! Each is a number of *beats*. A beat is a seventh of the failure timeout, and so 50 ms by
+//! default. They therefore stay in proportion on a slower network. Safety depends on none of them.
+
+use crate::Backoff;
+use std::time::Duration;
+
+const BEATS_PER_FAILURE_TIMEOUT: u32 = 7;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Timing {
+    /// How long a node may be silent before it is declared dead.
+    pub failure_timeout: Duration,
+}
+
+impl Default for Timing {
+    fn default() -> Self {
+        Timing {
+            failure_timeout: Duration::from_millis(350),
+        }
+    }
+}
+
+/// `name = beats` is a duration, `name = beats / parts` a short one, and `name = first ..= longest`
+/// a [`Backoff`].
+macro_rules! timeouts {
+    () => {};
+    ($(#[$doc:meta])* $name:ident = $first:literal ..= $longest:literal; $($rest:tt)*) => {
+        $(#[$doc])*
+        pub fn $name(self) -> Backoff {
+            Backoff { first: self.beats($first), longest: self.beats($longest) }
+        }
+        timeouts!($($rest)*);
+    };
+    ($(#[$doc:meta])* $name:ident = $beats:literal $(/ $parts:literal)?; $($rest:tt)*) => {
+        $(#[$doc])*
+        pub fn $name(self) -> Duration {
+            self.beats($beats) $(/ $parts)?
+        }
+        timeouts!($($rest)*);
+    };
+}
+
+impl Timing {
+    fn beats(self, count: u32) -> Duration {
+        self.failure_timeout / BEATS_PER_FAILURE_TIMEOUT * count
+    }
+
+    // Leases and failure detection.
+    timeouts! {
+        /// Between an idle master's lease renewals.
+        renewal = 1;
+        /// How long a master waits for a head backup's answer before it moves to a new head.
+        stall = 2;
+        /// How long a renewal lets a master answer. It outlasts a renewal, a stall and a change of
+        /// head.
+        lease = 5;
+        /// How long a peer may be silent before it is reported.
+        silence = 4;
+        /// Between a backup's reports of one silent master.
+        suspicion = 1..=128;
+        /// How long the coordinator waits for a reported node to answer. With `silence`, this makes
+        /// up the failure timeout.
+        probe = 3;
+        /// Between the coordinator's pings to each node.
+        heartbeat = 16;
+    }
+
+    // Requests in general.
+    timeouts! {
+        /// Before an unanswered request is sent again.
+        retry = 2;
+        /// The time over which requests are counted.
+        traffic_window = 40;
+    }
+}
