@@ -17,14 +17,14 @@
 use crate::Backup;
 use crate::reads::{Goal, ReadFailed};
 use bytes::{Buf, BufMut, Bytes};
+use minicbor::{Decode, Encode};
 use scatterback_format::replica::Key;
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::checksum::checksum;
 use scatterback_protocol::disk::{DiskClass, DiskLane, DiskOp, DiskResult, Durability, FileName};
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::message::{decode, encode_into};
-use scatterback_protocol::{LogId, SegmentId, Time};
-use serde::{Deserialize, Serialize};
+use scatterback_protocol::{LogId, SegmentId, Time, blob};
 use std::collections::BTreeSet;
 
 const FILE: &str = "journal";
@@ -63,11 +63,15 @@ enum Stage {
     Unused,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Encode, Decode)]
 pub struct Write {
+    #[n(0)]
     pub log: LogId,
+    #[n(1)]
     pub segment: SegmentId,
+    #[n(2)]
     pub offset: u32,
+    #[cbor(n(3), with = "blob")]
     pub bytes: Bytes,
 }
 
@@ -306,7 +310,7 @@ mod tests {
             },
             [0; 200],
         );
-        let appended = (1..=5).map(|number| append(&mut journal, &mut disk, number, &[7; 29]));
+        let appended = (1..=5).map(|number| append(&mut journal, &mut disk, number, &[7; 26]));
         assert_eq!(
             appended.collect::<Vec<_>>(),
             [true, true, true, true, false]
@@ -316,7 +320,7 @@ mod tests {
             (vec![1, 2], vec![3, 4])
         );
         journal.checkpointed = 2;
-        assert!(append(&mut journal, &mut disk, 5, &[7; 29]));
+        assert!(append(&mut journal, &mut disk, 5, &[7; 26]));
         assert_eq!(numbers(&disk[..100]), [5]);
     }
 }

@@ -1,15 +1,15 @@
 //! What is in the store: a list of records, each a list of changes to one [`State`].
 
 use bytes::Bytes;
+use minicbor::{Decode, Encode};
 use scatterback_protocol::map::{ClusterMap, MapChange};
-use scatterback_protocol::message::{decode, encode};
+use scatterback_protocol::message::{decode, encode_into};
 use scatterback_protocol::segment::{DurableMark, ReadOnly, SegmentInfo};
 use scatterback_protocol::{AssignmentId, ClusterId, LogId, NodeId, SegmentId};
-use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-const FORMAT_VERSION: u8 = 2;
+const FORMAT_VERSION: u8 = 3;
 
 #[derive(Clone, Debug, Default)]
 pub struct State {
@@ -22,45 +22,63 @@ pub struct State {
     pub last_assignment: AssignmentId,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct LogRecord {
+    #[n(0)]
     pub node: NodeId,
     /// No earlier segment may be taken for the end.
+    #[n(1)]
     pub min_open_segment: SegmentId,
+    #[n(2)]
     pub read_only: Option<ReadOnly>,
     /// No end may fall short of this.
+    #[n(3)]
     pub durable_mark: DurableMark,
     /// Only a dead log has one.
+    #[n(4)]
     pub end: Option<End>,
 }
 
 /// Where a dead log ends, for every recovery of it by any coordinator.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct End {
     /// None only if an operator has accepted that nothing is left.
+    #[n(0)]
     pub head: Option<SegmentInfo>,
     /// The length of the master's lease, which it could not renew after this was recorded.
+    #[n(1)]
     pub lease: Duration,
     /// Segments whose loss an operator has accepted.
+    #[n(2)]
     pub given_up: Vec<SegmentId>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub enum Change {
+    #[n(0)]
     Found {
+        #[n(0)]
         cluster: ClusterId,
+        #[n(1)]
         last_log: LogId,
+        #[n(2)]
         last_assignment: AssignmentId,
     },
-    Map(MapChange),
-    Log(LogId, LogRecord),
-    DurableMark(LogId, DurableMark),
-    Retire(LogId),
+    #[n(1)]
+    Map(#[n(0)] MapChange),
+    #[n(2)]
+    Log(#[n(0)] LogId, #[n(1)] LogRecord),
+    #[n(3)]
+    DurableMark(#[n(0)] LogId, #[n(1)] DurableMark),
+    #[n(4)]
+    Retire(#[n(0)] LogId),
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Encode, Decode)]
 struct Record {
+    #[n(0)]
     map_version: u64,
+    #[n(1)]
     changes: Vec<Change>,
 }
 
@@ -100,13 +118,15 @@ impl State {
     }
 
     pub fn record(map_version: u64, changes: Vec<Change>) -> Bytes {
-        encode(&(
-            FORMAT_VERSION,
-            Record {
+        let mut bytes = vec![FORMAT_VERSION];
+        encode_into(
+            &Record {
                 map_version,
                 changes,
             },
-        ))
+            &mut bytes,
+        );
+        bytes.into()
     }
 
     pub fn apply(&mut self, change: Change) {

@@ -13,19 +13,18 @@
 //! ```
 
 use bytes::Bytes;
+use minicbor::{Decode, Encode};
 use scatterback_protocol::checksum::checksum;
 use scatterback_protocol::disk::{DiskOp, FileName};
 use scatterback_protocol::message::{decode, encode};
 use scatterback_protocol::segment::SegmentInfo;
 use scatterback_protocol::{ClusterId, LogId, NodeId, SegmentId};
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::time::Duration;
 
 pub const BLOCKS_BYTES: usize = 256;
 pub const IDENTITY_FILE: &str = "identity";
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 
 /// Names a file. No file is ever replaced by one of another kind: a head may be evidence of where
 /// its log ends, and another coordinator may be counting on a copy of another length.
@@ -48,46 +47,60 @@ pub enum Kind {
     },
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Header {
+    #[n(0)]
     pub entry_format: u8,
+    #[n(1)]
     pub cluster: ClusterId,
+    #[n(2)]
     pub log: LogId,
+    #[n(3)]
     pub segment: SegmentId,
+    #[n(4)]
     pub digest_length: u32,
+    #[n(5)]
     pub digest_checksum: u32,
     /// None in a copy.
+    #[n(6)]
     pub head: Option<HeadHeader>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct HeadHeader {
+    #[n(0)]
     pub backups: Vec<NodeId>,
+    #[n(1)]
     pub lease: Duration,
     /// Set if writes are confirmed before they are synced: they are sure to last only for this
     /// boot.
+    #[n(2)]
     pub boot_id: Option<u64>,
 }
 
 /// Written last in a copy, which is therefore invisible until it is complete (rule 3).
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Closing(pub SegmentInfo);
+#[derive(Clone, Copy, Debug, Encode, Decode)]
+pub struct Closing(#[n(0)] pub SegmentInfo);
 
 /// How far an open head is synced, itself or in the journal, which tells damage from a write that
 /// was cut short. Its checksum also catches sound entries in the wrong place, which their own
 /// checksums do not.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Encode, Decode)]
 pub struct Watermark {
+    #[n(0)]
     pub segment: SegmentInfo,
     /// Nothing beyond it was ever confirmed, so a head that has all of it lost nothing in a reboot.
+    #[n(1)]
     pub is_final: bool,
 }
 
 /// What a node remembers of its cluster from one process to the next.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct Identity {
+    #[n(0)]
     pub cluster: ClusterId,
     /// The highest value of the store's counter that it has seen (rule 11).
+    #[n(1)]
     pub counter: u64,
 }
 
@@ -99,7 +112,7 @@ pub enum Unread {
 }
 
 /// A value with a fixed place in a file.
-pub trait Block: Serialize + DeserializeOwned {
+pub trait Block: Encode<()> + for<'a> Decode<'a, ()> {
     const PLACE: Range<usize>;
 
     fn write_to(&self, file: &FileName) -> DiskOp {

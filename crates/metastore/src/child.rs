@@ -4,9 +4,9 @@
 //! it has a whole request, and answers only after giving it up, so nothing that befalls its parent
 //! can make it wait with the lock held. It ends when its parent does.
 
+use minicbor::{Decode, Encode};
 use scatterback_protocol::message::{decode, encode};
 use scatterback_protocol::store::{Store, StoreReply, StoreRequest};
-use serde::{Serialize, de::DeserializeOwned};
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
@@ -90,13 +90,13 @@ impl Drop for Running {
     }
 }
 
-fn send(output: &mut impl Write, value: &impl Serialize) -> io::Result<()> {
+fn send(output: &mut impl Write, value: &impl Encode<()>) -> io::Result<()> {
     let bytes = encode(value);
     output.write_all(&[&bytes.len().to_le_bytes()[..], &bytes].concat())?;
     output.flush()
 }
 
-fn receive<T: DeserializeOwned>(input: &mut impl Read) -> io::Result<T> {
+fn receive<T: for<'a> Decode<'a, ()>>(input: &mut impl Read) -> io::Result<T> {
     let mut length = [0; size_of::<usize>()];
     input.read_exact(&mut length)?;
     let mut bytes = vec![0; usize::from_le_bytes(length)];

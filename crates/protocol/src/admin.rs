@@ -2,142 +2,208 @@
 
 use crate::map::{Duty, Member};
 use crate::{Addr, LogId, SegmentId, Slot, SlotRange};
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
+use serde::Serialize;
 use std::time::Duration;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub enum AdminRequest {
+    #[n(0)]
     Status,
     /// Recover this incomplete log from whatever is left of it. Saved writes may be lost.
-    AcceptLoss(LogId),
+    #[n(1)]
+    AcceptLoss(#[n(0)] LogId),
     /// Move everything off the node of this name, or stop doing so.
+    #[n(2)]
     Drain {
+        #[n(0)]
         node: String,
+        #[n(1)]
         cancel: bool,
     },
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub enum AdminReply {
     /// This coordinator is a standby, and believes that one to be active.
-    NotActive(Option<Addr>),
-    Status(Status),
+    #[n(0)]
+    NotActive(#[n(0)] Option<Addr>),
+    #[n(1)]
+    Status(#[n(0)] Status),
+    #[n(2)]
     Done,
-    Refused(String),
+    #[n(3)]
+    Refused(#[n(0)] String),
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode, Serialize)]
 pub struct Status {
+    #[n(0)]
     pub coordinator: String,
     /// Slots whose owner, when last heard, had a lease and all their keys, or a live migration
     /// source of them.
+    #[n(1)]
     pub slots_served: usize,
     /// Slots that are going from one live master to another.
+    #[n(2)]
     pub slots_moving: usize,
     /// Runs of slots with one owner, as clients see them, and the assignments that make them up.
+    #[n(3)]
     pub ranges: usize,
+    #[n(4)]
     pub assignments: usize,
     /// How many masters' data the free memory is meant to have room for (rule 18).
+    #[n(5)]
     pub absorb: usize,
+    #[n(6)]
     pub failure_timeout: Duration,
+    #[n(7)]
     pub nodes: Vec<NodeStatus>,
     /// Dead logs that cannot be completed.
+    #[n(8)]
     pub incomplete: Vec<IncompleteLog>,
     /// The latest recoveries that this coordinator has run, oldest first.
+    #[n(9)]
     pub recoveries: Vec<RecoveryReport>,
+    #[n(10)]
     pub recoveries_ended: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, Serialize)]
 pub struct NodeStatus {
+    #[n(0)]
     pub member: Member,
+    #[n(1)]
     pub slots: usize,
+    #[n(2)]
     pub slots_served: usize,
     /// From its last answer in this incarnation.
+    #[n(3)]
     pub health: Option<Health>,
 }
 
 /// What a node tells the coordinator with each heartbeat.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode, Serialize)]
 pub struct Health {
+    #[n(0)]
     pub slots_served: usize,
     /// Slots that it owns and has not replayed yet.
+    #[n(1)]
     pub slots_waiting: usize,
     /// Slots that it owns, or has migrated to a new owner that has yet to copy them.
+    #[n(2)]
     pub slots_kept: usize,
+    #[n(3)]
     pub takes_writes: bool,
     /// Too few backups answer it, although the map has enough.
+    #[n(4)]
     pub is_cut_off: bool,
     /// Memory that live entries and the index need, and how much of that there is room for.
+    #[n(5)]
     pub live_bytes: u64,
+    #[n(6)]
     pub capacity_bytes: u64,
     /// Its log on disk, which is what a recovery reads.
+    #[n(7)]
     pub log_bytes: u64,
+    #[n(8)]
     pub segments: u64,
     /// Segments of its log that lack a copy.
+    #[n(9)]
     pub segments_short: u64,
     /// New side segments, which join its log once they have their copies. Nothing depends on them
     /// yet.
+    #[n(10)]
     pub segments_staged: u64,
     /// The oldest and the newest of those. A busy cleaner always has some, so only this shows that
     /// they finish.
+    #[n(11)]
     pub staged: Option<(SegmentId, SegmentId)>,
     /// Heads that it has left in this incarnation because a backup was silent or slow.
+    #[n(12)]
     pub heads_abandoned: u64,
     /// The files that it has as a backup, with those that it has yet to delete.
+    #[n(13)]
     pub replicas: u64,
     /// It knows that it is being drained, so once it has no replicas it takes none from masters.
+    #[n(14)]
     pub is_draining: bool,
     /// Its disk is nearly full.
+    #[n(15)]
     pub is_disk_low: bool,
     /// Its limit, in bytes a second. 0 is none.
+    #[n(16)]
     pub disk_rate: u64,
     /// How long its disk has lately taken to hold a write: what that adds to other masters' writes.
+    #[n(17)]
     pub sync_us: u64,
+    #[n(18)]
     pub requests_per_second: u64,
     /// Its busiest slot, and that slot's requests a second.
+    #[n(19)]
     pub hottest: Option<(Slot, u32)>,
     /// Its own wall clock, a moment ago.
+    #[n(20)]
     pub wall_ms: u64,
     /// It can write no tombstones, and a key that was asked for has expired since the map's expiry
     /// watermark.
+    #[n(21)]
     pub awaits_expiry_watermark: bool,
     /// The map that these figures go with.
+    #[n(22)]
     pub map_version: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, Serialize)]
 pub struct IncompleteLog {
+    #[n(0)]
     pub log: LogId,
+    #[n(1)]
     pub node: String,
+    #[n(2)]
     pub slots: Vec<SlotRange>,
     /// If not, the newest writes may be on backups that have not answered.
+    #[n(3)]
     pub end_proven: bool,
+    #[n(4)]
     pub missing_segments: Vec<SegmentId>,
+    #[n(5)]
     pub missing_bytes: u64,
     /// Backups that have not said what they hold.
+    #[n(6)]
     pub silent_backups: Vec<String>,
 }
 
 /// The phases of one dead log's recovery. Each is timed from the declaration, and None until it
 /// ends.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode, Serialize)]
 pub struct RecoveryReport {
+    #[n(0)]
     pub log: LogId,
+    #[n(1)]
     pub node: String,
     /// When the death was recorded, by the coordinator's wall clock.
+    #[n(2)]
     pub declared_wall_ms: u64,
     /// The end is recorded and every segment located.
+    #[n(3)]
     pub proven: Option<Duration>,
     /// The old master's lease has run out.
+    #[n(4)]
     pub fenced: Option<Duration>,
     /// The new owners have replayed everything.
+    #[n(5)]
     pub replayed: Option<Duration>,
     /// They have three copies of it, and the log is retired.
+    #[n(6)]
     pub copied: Option<Duration>,
+    #[n(7)]
     pub log_bytes: u64,
+    #[n(8)]
     pub segments: usize,
+    #[n(9)]
     pub backups_read: usize,
+    #[n(10)]
     pub recovery_masters: usize,
 }
 

@@ -5,6 +5,7 @@
 
 pub mod admin;
 mod average;
+pub mod blob;
 pub mod checksum;
 pub mod disk;
 pub mod ids;

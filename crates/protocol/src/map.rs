@@ -1,7 +1,8 @@
 //! The cluster map: who is a member, and who owns which slots. Every node has a recent copy.
 
 use crate::{Addr, AssignmentId, LogId, NodeId, Slot, SlotRange};
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
+use serde::Serialize;
 use std::collections::BTreeMap;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -18,80 +19,111 @@ pub struct ClusterMap {
 }
 
 /// The active coordinator.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Leader {
+    #[n(0)]
     pub name: String,
+    #[n(1)]
     pub addr: Addr,
 }
 
 /// What a node says about itself.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, Serialize)]
 pub struct Profile {
+    #[n(0)]
     pub name: String,
     /// Nodes that name the same machine are expected to fail together.
+    #[n(1)]
     pub machine: String,
+    #[n(2)]
     pub peer_addr: Addr,
+    #[n(3)]
     pub client_addr: Addr,
+    #[n(4)]
     pub memory_bytes: u64,
     /// It gets no slots unless some master dies or leaves.
+    #[n(5)]
     pub starts_empty: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, Serialize)]
 pub struct Member {
+    #[n(0)]
     pub id: NodeId,
+    #[n(1)]
     pub profile: Profile,
     /// From its request to join, by which the node knows that this entry is about its present
     /// incarnation.
+    #[n(2)]
     pub nonce: u64,
+    #[n(3)]
     pub log: LogId,
     /// Once false, `log` is dead for good.
+    #[n(4)]
     pub up: bool,
+    #[n(5)]
     pub duty: Duty,
     /// Its disk is nearly full, so it gets new replicas only if no other node can take them.
+    #[n(6)]
     pub is_disk_low: bool,
 }
 
 /// What a member is asked to do, for the rest of its present incarnation.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode, Serialize)]
 pub enum Duty {
+    #[n(0)]
     Full,
     /// Its slots move away, and it gets new replicas only if no other node can take them.
+    #[n(1)]
     Leaving,
     /// Its slots and all its replicas move away.
+    #[n(2)]
     Draining,
 }
 
 /// One assignment of slots to a log.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Assignment {
+    #[n(0)]
     pub id: AssignmentId,
     /// The first of the assignments that were given to `log` together, and differ only in their
     /// sources. Their entries all carry this, so they become one when the sources are dropped.
     /// Otherwise every move and every recovery would cut the map into smaller chunks for good.
+    #[n(1)]
     pub epoch: AssignmentId,
+    #[n(2)]
     pub slots: SlotRange,
+    #[n(3)]
     pub node: NodeId,
+    #[n(4)]
     pub log: LogId,
     /// Where the slots' older entries are, oldest first, until `log` has its own copies of them.
+    #[n(5)]
     pub sources: Vec<Source>,
 }
 
 /// The entries that a log holds for an earlier assignment.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 pub struct Source {
+    #[n(0)]
     pub log: LogId,
     /// That assignment's slot epoch, which its entries carry.
+    #[n(1)]
     pub epoch: AssignmentId,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub enum MapChange {
-    Coordinator(Leader),
-    Member(Member),
+    #[n(0)]
+    Coordinator(#[n(0)] Leader),
+    #[n(1)]
+    Member(#[n(0)] Member),
     /// Takes its slots from whichever assignments had them.
-    Assignment(Assignment),
+    #[n(2)]
+    Assignment(#[n(0)] Assignment),
+    #[n(3)]
     ExpiryWatermark {
+        #[n(0)]
         wall_ms: u64,
     },
 }

@@ -1,29 +1,39 @@
 //! Messages between nodes and coordinators, grouped by who handles them.
 //!
 //! Any message may be lost, late or repeated. Whoever needs an answer asks again.
+//!
+//! The encoding is CBOR, in which fields and variants go by the numbers in their `#[n(..)]`. A
+//! reader skips a field that it does not know, and drops a message of a variant that it does not
+//! know. `docs/compatibility.md` has the rules for changing any of these types.
 
 use crate::admin::{AdminReply, AdminRequest, Health};
 use crate::disk::DiskClass;
 use crate::map::{Profile, Source};
 use crate::segment::{DurableMark, Inventory, ReadOnly, SEGMENT_BYTES_MAX, SegmentInfo, Size};
-use crate::{Addr, AssignmentId, LogId, NodeId, SegmentId, Seq, Slot, SlotRange};
+use crate::{Addr, AssignmentId, LogId, NodeId, SegmentId, Seq, Slot, SlotRange, blob};
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 use std::time::Duration;
 
-/// Peers exchange this when they connect. It changes whenever an existing message does.
-pub const WIRE_VERSION: u16 = 3;
+/// The version of the framing and of the encoding, which peers exchange when they connect. A new
+/// field or a new message leaves it as it is.
+pub const WIRE_VERSION: u16 = 4;
 
 /// The largest message is a whole segment.
 pub const MESSAGE_BYTES_MAX: usize = SEGMENT_BYTES_MAX + (1 << 20);
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub enum Message {
-    Node(ToNode),
-    Master(ToMaster),
-    Backup(ToBackup),
-    Coordinator(ToCoordinator),
-    Operator(AdminReply),
+    #[n(0)]
+    Node(#[n(0)] ToNode),
+    #[n(1)]
+    Master(#[n(0)] ToMaster),
+    #[n(2)]
+    Backup(#[n(0)] ToBackup),
+    #[n(3)]
+    Coordinator(#[n(0)] ToCoordinator),
+    #[n(4)]
+    Operator(#[n(0)] AdminReply),
 }
 
 /// Each lane is a connection of its own, so that bulk transfers never delay an append or a renewal.
@@ -33,292 +43,453 @@ pub enum Lane {
     Bulk,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub enum ToNode {
     /// The changes since the map of version `since`. Since 0, they are the whole map.
+    #[n(0)]
     Map {
+        #[n(0)]
         since: u64,
+        #[n(1)]
         version: u64,
         /// An encoded list of [`MapChange`](crate::map::MapChange)s, which a thousand messages can
         /// share.
+        #[cbor(n(2), with = "blob")]
         changes: Bytes,
     },
     /// From a coordinator. `counter` is the store's.
+    #[n(1)]
     Ping {
+        #[n(0)]
         node: NodeId,
+        #[n(1)]
         counter: u64,
+        #[n(2)]
         map_version: u64,
+        #[n(3)]
         growth_limit: Option<u64>,
         /// It is the active one, and its store answers.
+        #[n(4)]
         can_record: bool,
     },
     /// The coordinator cannot reach this peer, and wants a second opinion.
+    #[n(2)]
     Check {
+        #[n(0)]
         log: LogId,
+        #[n(1)]
         addr: Addr,
     },
     /// Asks a node whether it is there.
+    #[n(3)]
     Probe,
+    #[n(4)]
     ProbeAnswered {
+        #[n(0)]
         log: LogId,
     },
-    JoinRefused(String),
+    #[n(5)]
+    JoinRefused(#[n(0)] String),
     /// The coordinator is thinking of moving some of this node's slots, to some of these.
+    #[n(6)]
     WantLoads {
+        #[n(0)]
         targets: Vec<(LogId, Addr)>,
     },
     /// From another node that hears no coordinator. It is answered only with a newer `Map`.
+    #[n(7)]
     ShareMap {
+        #[n(0)]
         have: u64,
     },
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub enum ToMaster {
     /// A head backup has seen request `ticket`, which renews the lease, and holds `held` bytes.
     /// `held` is None until it holds the digest.
+    #[n(0)]
     Ack {
+        #[n(0)]
         log: LogId,
+        #[n(1)]
         segment: SegmentId,
+        #[n(2)]
         ticket: u64,
+        #[n(3)]
         held: Option<u32>,
         /// Its disk is nearly full. The map will say so too, but a flood of writes would be
         /// quicker.
+        #[n(4)]
         is_disk_low: bool,
     },
+    #[n(1)]
     Closed {
+        #[n(0)]
         log: LogId,
+        #[n(1)]
         segment: SegmentId,
     },
     /// The backup will do nothing more for this head.
+    #[n(2)]
     Refused {
+        #[n(0)]
         log: LogId,
+        #[n(1)]
         segment: SegmentId,
     },
     /// The log has been declared dead.
+    #[n(3)]
     Sealed {
+        #[n(0)]
         log: LogId,
     },
+    #[n(4)]
     MinOpenSegmentRaised {
+        #[n(0)]
         log: LogId,
+        #[n(1)]
         min_open_segment: SegmentId,
+        #[n(2)]
         counter: u64,
     },
-    Inventory(Inventory),
-    Copy(CopyReport),
+    #[n(5)]
+    Inventory(#[n(0)] Inventory),
+    #[n(6)]
+    Copy(#[n(0)] CopyReport),
     /// A backup wants part of a segment, out of the master's memory.
-    Fetch(Fetch),
+    #[n(7)]
+    Fetch(#[n(0)] Fetch),
     /// A dead log is complete, and consists of these. Its master may answer for `fence` longer.
+    #[n(8)]
     Manifest {
+        #[n(0)]
         source: LogId,
+        #[n(1)]
         segments: Vec<(SegmentId, Seq)>,
+        #[n(2)]
         fence: Duration,
         /// About how much live data it has for each of this master's slots.
+        #[n(3)]
         sizes: Vec<(Slot, Size)>,
     },
     /// A dead log cannot be completed yet, for this reason.
+    #[n(9)]
     Incomplete {
+        #[n(0)]
         source: LogId,
+        #[n(1)]
         why: String,
     },
     /// All the entries that one segment of a source has for an assignment.
+    #[n(10)]
     Chunk {
+        #[n(0)]
         source: LogId,
+        #[n(1)]
         segment: SegmentId,
+        #[n(2)]
         assignment: AssignmentId,
+        #[cbor(n(3), with = "blob")]
         entries: Bytes,
     },
-    Pull(Pull),
-    MigrationChunk(MigrationChunk),
+    #[n(11)]
+    Pull(#[n(0)] Pull),
+    #[n(12)]
+    MigrationChunk(#[n(0)] MigrationChunk),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub enum ToBackup {
-    Open(Open),
-    Append(Append),
+    #[n(0)]
+    Open(#[n(0)] Open),
+    #[n(1)]
+    Append(#[n(0)] Append),
     /// The head ends with this part of it.
+    #[n(2)]
     Close {
+        #[n(0)]
         log: LogId,
+        #[n(1)]
         segment: SegmentInfo,
     },
     /// With a `stamp`, this spares whatever was asked for since the inventory that had it.
+    #[n(3)]
     Free {
+        #[n(0)]
         log: LogId,
+        #[n(1)]
         segments: Vec<SegmentId>,
+        #[n(2)]
         stamp: Option<(LogId, u64)>,
     },
-    Copy(CopyOrder),
+    #[n(4)]
+    Copy(#[n(0)] CopyOrder),
     /// Another backup wants part of a replica.
-    Fetch(Fetch),
+    #[n(5)]
+    Fetch(#[n(0)] Fetch),
     /// None if the bytes cannot be had there.
+    #[n(6)]
     Fetched {
+        #[n(0)]
         fetch: Fetch,
+        #[cbor(n(1), with = "blob")]
         bytes: Option<Bytes>,
     },
     /// What was fetched from this replica did not match its checksum.
+    #[n(7)]
     Verify {
+        #[n(0)]
         log: LogId,
+        #[n(1)]
         segment: SegmentInfo,
     },
     /// The log is dead: refuse its master from now on, and send an inventory.
+    #[n(8)]
     Seal {
+        #[n(0)]
         log: LogId,
     },
+    #[n(9)]
     ReadDigest {
+        #[n(0)]
         log: LogId,
+        #[n(1)]
         segment: SegmentId,
     },
     /// Read a segment of a dead log, and send each partition its chunk.
+    #[n(10)]
     Split {
+        #[n(0)]
         log: LogId,
+        #[n(1)]
         segment: SegmentInfo,
+        #[n(2)]
         partitions: Vec<Partition>,
     },
     /// Another backup has done this split already.
+    #[n(11)]
     CancelSplit {
+        #[n(0)]
         log: LogId,
+        #[n(1)]
         segment: SegmentId,
     },
     /// The store records that nothing needs this log any more.
+    #[n(12)]
     Retired {
+        #[n(0)]
         log: LogId,
     },
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub enum ToCoordinator {
     /// `counter` is the highest value of the store's that the node has seen. The request `replaces`
     /// one earlier incarnation, so that a late repeat of it cannot end another.
+    #[n(0)]
     Join {
+        #[n(0)]
         profile: Profile,
+        #[n(1)]
         nonce: u64,
+        #[n(2)]
         replaces: Option<LogId>,
+        #[n(3)]
         counter: u64,
     },
+    #[n(1)]
     WantMap {
+        #[n(0)]
         have: u64,
     },
     /// `incarnation` is None between two of them.
+    #[n(2)]
     Pong {
+        #[n(0)]
         node: NodeId,
+        #[n(1)]
         counter: u64,
+        #[n(2)]
         incarnation: Option<Box<(LogId, Health)>>,
     },
     /// A node has lost touch with the master of this log.
+    #[n(3)]
     Suspect {
+        #[n(0)]
         log: LogId,
     },
+    #[n(4)]
     RaiseMinOpenSegment {
+        #[n(0)]
         log: LogId,
+        #[n(1)]
         min_open_segment: SegmentId,
+        #[n(2)]
         read_only: Option<ReadOnly>,
     },
+    #[n(5)]
     Reached {
+        #[n(0)]
         log: LogId,
+        #[n(1)]
         durable_mark: DurableMark,
     },
-    Inventory(Inventory),
+    #[n(6)]
+    Inventory(#[n(0)] Inventory),
     /// None if it could not be read.
+    #[n(7)]
     Digest {
+        #[n(0)]
         log: LogId,
+        #[n(1)]
         segment: SegmentId,
+        #[cbor(n(2), with = "blob")]
         digest: Option<Bytes>,
     },
-    Copy(CopyReport),
+    #[n(8)]
+    Copy(#[n(0)] CopyReport),
+    #[n(9)]
     SplitDone {
+        #[n(0)]
         log: LogId,
+        #[n(1)]
         segment: SegmentId,
+        #[n(2)]
         sent: bool,
     },
     /// The segments of a source that an assignment's owner has not received. None if it lacks the
     /// manifest.
+    #[n(10)]
     Lacking {
+        #[n(0)]
         source: LogId,
+        #[n(1)]
         assignment: AssignmentId,
+        #[n(2)]
         segments: Option<Vec<SegmentId>>,
+        #[n(3)]
         replayed: bool,
     },
     /// The assignment's log has its own copies of everything in its sources.
+    #[n(11)]
     DropSources {
+        #[n(0)]
         log: LogId,
+        #[n(1)]
         assignment: AssignmentId,
     },
     /// From a standby to the active coordinator, which answers [`ToCoordinator::Leading`].
+    #[n(12)]
     Watching,
+    #[n(13)]
     Leading {
+        #[n(0)]
         counter: u64,
     },
-    Admin(AdminRequest),
+    #[n(14)]
+    Admin(#[n(0)] AdminRequest),
     /// The node wants to stop, and its slots to be moved first.
+    #[n(15)]
     Leave {
+        #[n(0)]
         log: LogId,
     },
+    #[n(16)]
     Loads {
+        #[n(0)]
         log: LogId,
+        #[n(1)]
         slots: Vec<SlotLoad>,
         /// Those of the targets that have answered its probe.
+        #[n(2)]
         reached: Vec<LogId>,
     },
     /// The assignment's owner has no memory left for it, or gets no answer from its migration
     /// source.
+    #[n(17)]
     CannotReplay {
+        #[n(0)]
         log: LogId,
+        #[n(1)]
         assignment: AssignmentId,
     },
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Open {
+    #[n(0)]
     pub log: LogId,
+    #[n(1)]
     pub segment: SegmentId,
     /// The incarnation of the backup that this is meant for.
+    #[n(2)]
     pub incarnation: LogId,
+    #[n(3)]
     pub backups: Vec<NodeId>,
+    #[n(4)]
     pub lease: Duration,
     /// When this was sent, by the master's clock. The answer repeats it, and the lease runs from
     /// then.
+    #[n(5)]
     pub ticket: u64,
     /// An encoded [`Digest`](crate::segment::Digest).
+    #[cbor(n(6), with = "blob")]
     pub digest: Bytes,
 }
 
 /// Whole records for a head. Without any, it only renews the lease.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Append {
+    #[n(0)]
     pub log: LogId,
     /// The head as it is with these records.
+    #[n(1)]
     pub segment: SegmentInfo,
+    #[n(2)]
     pub ticket: u64,
+    #[cbor(n(3), with = "blob")]
     pub records: Bytes,
 }
 
 /// Tells a backup to hold a segment, and where to fetch it unless it has it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct CopyOrder {
+    #[n(0)]
     pub log: LogId,
+    #[n(1)]
     pub segment: SegmentInfo,
+    #[n(2)]
     pub from: Origin,
+    #[n(3)]
     pub purpose: Purpose,
     /// To be stored with it, if it is the end of a dead log.
+    #[cbor(n(4), with = "blob")]
     pub digest: Bytes,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub enum Origin {
-    Master(Addr),
-    Backup(Addr),
+    #[n(0)]
+    Master(#[n(0)] Addr),
+    #[n(1)]
+    Backup(#[n(0)] Addr),
 }
 
 /// Why a segment is copied, most urgent first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 pub enum Purpose {
     /// A recovery waits for it.
+    #[n(0)]
     End,
     /// It has lost a replica.
+    #[n(1)]
     Repair,
     /// It is about to join its log, which ends a move or a recovery.
+    #[n(2)]
     Replayed,
     /// The same from the cleaner, which writes may come to wait for.
+    #[n(3)]
     Merged,
 }
 
@@ -332,103 +503,144 @@ impl Purpose {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct CopyReport {
+    #[n(0)]
     pub log: LogId,
+    #[n(1)]
     pub segment: SegmentInfo,
+    #[n(2)]
     pub backup: NodeId,
+    #[n(3)]
     pub incarnation: LogId,
     /// That of the backup's last inventory. Only later ones know of this copy.
+    #[n(4)]
     pub stamp: u64,
+    #[n(5)]
     pub outcome: CopyOutcome,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub enum CopyOutcome {
+    #[n(0)]
     Working,
+    #[n(1)]
     Held,
     /// The backup's own disk failed, or it is being drained.
+    #[n(2)]
     CannotStore,
     /// The origin did not deliver the right bytes.
+    #[n(3)]
     CannotFetch,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Fetch {
+    #[n(0)]
     pub log: LogId,
+    #[n(1)]
     pub segment: SegmentInfo,
+    #[n(2)]
     pub offset: u32,
+    #[n(3)]
     pub length: u32,
+    #[n(4)]
     pub purpose: Purpose,
 }
 
 /// The part of a source that one recovery master wants.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Partition {
+    #[n(0)]
     pub master: Addr,
+    #[n(1)]
     pub assignment: AssignmentId,
+    #[n(2)]
     pub slots: SlotRange,
+    #[n(3)]
     pub source: Source,
 }
 
 /// The owner of an assignment asks a source's master, which is alive, for some of its entries.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Pull {
+    #[n(0)]
     pub source: LogId,
+    #[n(1)]
     pub assignment: AssignmentId,
+    #[n(2)]
     pub part: MigrationPart,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub enum MigrationPart {
-    From(Cursor),
-    Keys(Vec<(Slot, Bytes)>),
+    #[n(0)]
+    From(#[n(0)] Cursor),
+    #[n(1)]
+    Keys(#[cbor(n(0), with = "blob")] Vec<(Slot, Bytes)>),
 }
 
 /// A place in a migration source's index.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Cursor {
+    #[n(0)]
     pub slot: Slot,
+    #[n(1)]
     pub position: u32,
 }
 
 /// The migration source has stopped serving the assignment's slots, and all its writes to them are
 /// saved.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct MigrationChunk {
+    #[n(0)]
     pub source: LogId,
+    #[n(1)]
     pub assignment: AssignmentId,
+    #[n(2)]
     pub highest_seq: Seq,
     /// Unless keys were asked for: where the entries begin, and where the next do if there are
     /// more.
+    #[n(3)]
     pub span: Option<(Cursor, Option<Cursor>)>,
+    #[cbor(n(4), with = "blob")]
     pub entries: Bytes,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct SlotLoad {
+    #[n(0)]
     pub slot: Slot,
+    #[n(1)]
     pub bytes: u64,
+    #[n(2)]
     pub requests_per_second: u32,
 }
 
 #[derive(Debug, thiserror::Error)]
 #[error("malformed bytes: {0}")]
-pub struct Malformed(#[from] postcard::Error);
+pub struct Malformed(#[from] minicbor::decode::Error);
+
+impl Malformed {
+    /// Whether the bytes name a variant that only a later build has, and so need not be damaged.
+    pub fn is_unknown_variant(&self) -> bool {
+        self.0.is_unknown_variant()
+    }
+}
 
 /// The encoding of messages, digests, the store's records and the headers of files.
-pub fn encode(value: &impl Serialize) -> Bytes {
+pub fn encode(value: &impl Encode<()>) -> Bytes {
     let mut bytes = Vec::new();
     encode_into(value, &mut bytes);
     bytes.into()
 }
 
-pub fn encode_into(value: &impl Serialize, bytes: &mut Vec<u8>) {
-    postcard::to_io(value, bytes).expect("our types can be encoded, and a Vec takes any amount");
+pub fn encode_into(value: &impl Encode<()>, bytes: &mut Vec<u8>) {
+    minicbor::encode(value, bytes).expect("our types can be encoded, and a Vec takes any amount");
 }
 
-pub fn decode<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
-    Ok(postcard::from_bytes(bytes)?)
+pub fn decode<T: for<'a> Decode<'a, ()>>(bytes: &[u8]) -> Result<T, Malformed> {
+    Ok(minicbor::decode(bytes)?)
 }
 
 impl Fetch {

@@ -1,103 +1,135 @@
 //! How segments are described to those who do not have their bytes.
 
 use crate::{Addr, LogId, NodeId, SegmentId, Seq, Slot};
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 use std::time::Duration;
 
 pub const SEGMENT_BYTES_MAX: usize = 16 << 20;
 
 /// The first `length` bytes of a segment, which end with a whole record.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct SegmentInfo {
+    #[n(0)]
     pub id: SegmentId,
+    #[n(1)]
     pub length: u32,
+    #[n(2)]
     pub checksum: u32,
+    #[n(3)]
     pub highest_seq: Seq,
 }
 
 /// A place in a log up to which everything has been saved. No true end of that log comes before it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 pub struct DurableMark {
+    #[n(0)]
     pub head: SegmentId,
+    #[n(1)]
     pub length: u32,
 }
 
 /// Stored with each head: everything else that the log consists of.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct Digest {
+    #[n(0)]
     pub segments: Vec<SegmentInfo>,
     /// The slots that held anything, in order, for dividing them evenly in a recovery.
+    #[n(1)]
     pub slots: Vec<(Slot, Size)>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct Size {
+    #[n(0)]
     pub bytes: u64,
+    #[n(1)]
     pub entries: u64,
 }
 
 /// Recorded with a min open segment whose head takes no writes. Its few backups could all be lost
 /// within our promises, so the log must be able to end without it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct ReadOnly {
     /// They grant the master's lease. A namesake of one, at another address, cannot stop it from
     /// doing so.
+    #[n(0)]
     pub backups: Vec<(NodeId, Addr)>,
+    #[n(1)]
     pub lease: Duration,
     /// The last head that counted and took writes, as far as it was saved.
+    #[n(2)]
     pub last_writable: Option<SegmentInfo>,
 }
 
 /// What one backup holds of one log.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Inventory {
+    #[n(0)]
     pub log: LogId,
+    #[n(1)]
     pub backup: NodeId,
     /// The backup's own log. An inventory from one of its earlier incarnations is out of date.
+    #[n(2)]
     pub incarnation: LogId,
     /// Grows with each inventory of that incarnation.
+    #[n(3)]
     pub stamp: u64,
     /// Set if the backup had sealed the log: how much longer a lease that it granted may last.
+    #[n(4)]
     pub sealed: Option<Duration>,
+    #[n(5)]
     pub replicas: Vec<Replica>,
 }
 
 /// One of a backup's files. It may have several of one segment.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Replica {
     /// Of a damaged replica, only the id is known.
+    #[n(0)]
     pub segment: SegmentInfo,
+    #[n(1)]
     pub state: ReplicaState,
+    #[n(2)]
     pub has_digest: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub enum ReplicaState {
     /// A head that its master has not closed.
-    Open(OpenHead),
+    #[n(0)]
+    Open(#[n(0)] OpenHead),
+    #[n(1)]
     Closed,
     /// Made whole from another replica or from a master's memory. It says nothing about a log's
     /// end.
+    #[n(2)]
     Copy,
+    #[n(3)]
     Damaged,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct OpenHead {
     /// All the backups of this head.
+    #[n(0)]
     pub backups: Vec<NodeId>,
+    #[n(1)]
     pub lease: Duration,
+    #[n(2)]
     pub custody: Custody,
 }
 
 /// How far an open replica can be trusted to hold all that its backup confirmed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub enum Custody {
     /// The process that opened it is still running.
+    #[n(0)]
     Unbroken,
     /// It was found on a disk, which might be an old one.
+    #[n(1)]
     Restarted,
     /// It was not synced when its machine went down.
+    #[n(2)]
     Rebooted,
 }
 

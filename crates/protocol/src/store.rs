@@ -1,33 +1,45 @@
 //! The coordinators' store: a counter, and a list of records that only the coordinators understand.
 
+use crate::blob;
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 
 /// Both requests are linearizable.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub enum StoreRequest {
+    #[n(0)]
     Load,
     /// If the counter is `expected`, adds one to it and appends the record, all in one step.
     /// A `snapshot` also removes all earlier records. An empty store's counter is 0.
+    #[n(1)]
     Append {
+        #[n(0)]
         expected: u64,
+        #[cbor(n(1), with = "blob")]
         record: Bytes,
+        #[n(2)]
         snapshot: bool,
     },
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub enum StoreReply {
     /// The records, oldest first.
+    #[n(0)]
     Loaded {
+        #[n(0)]
         counter: u64,
+        #[cbor(n(1), with = "blob")]
         records: Vec<Bytes>,
     },
+    #[n(1)]
     Appended,
     /// The counter had another value.
+    #[n(2)]
     Conflict,
     /// The store did not answer. An append may have happened, or may happen yet.
-    Failed(String),
+    #[n(3)]
+    Failed(#[n(0)] String),
 }
 
 /// A store may block: it has a thread of its own. It connects when first asked, and again after a

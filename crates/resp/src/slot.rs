@@ -1,14 +1,13 @@
 //! Redis Cluster's hash slots: the unit that is owned, partitioned and recovered.
 
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Decoder, Encode, decode};
+use serde::Serialize;
 
 pub const SLOT_COUNT: usize = 16_384;
 
 /// Always below [`SLOT_COUNT`], even when it came off the wire.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
-#[serde(try_from = "u16", into = "u16")]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Serialize)]
+#[cbor(transparent)]
 pub struct Slot(u16);
 
 #[derive(Debug, thiserror::Error)]
@@ -16,9 +15,11 @@ pub struct Slot(u16);
 pub struct NoSuchSlot(u16);
 
 /// Neighbouring slots, both ends included.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode, Serialize)]
 pub struct SlotRange {
+    #[n(0)]
     pub first: Slot,
+    #[n(1)]
     pub last: Slot,
 }
 
@@ -35,6 +36,12 @@ impl Slot {
 
     pub const fn index(self) -> usize {
         self.0 as usize
+    }
+}
+
+impl<C> Decode<'_, C> for Slot {
+    fn decode(decoder: &mut Decoder, _: &mut C) -> Result<Slot, decode::Error> {
+        Slot::try_from(decoder.u16()?).map_err(decode::Error::custom)
     }
 }
 

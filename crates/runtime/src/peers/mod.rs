@@ -274,6 +274,7 @@ impl Peers {
                         message,
                     });
                 }
+                (Item::Unknown, peer) => tracing::debug!(?peer, "dropping a later build's message"),
                 (Item::Goodbye, _) => return Err(End::Dropped),
                 // We know whom we called, and nothing comes before a hello.
                 (Item::Hello { .. }, Some(_)) | (Item::Message(..), None) => {}

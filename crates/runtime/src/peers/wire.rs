@@ -26,8 +26,13 @@ const TRUST_FACTOR: usize = 32;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Item {
-    Hello { lane: Lane, addr: Addr },
+    Hello {
+        lane: Lane,
+        addr: Addr,
+    },
     Message(ClusterId, Message),
+    /// A message that only a later build knows. It is dropped, as any message may be.
+    Unknown,
     Goodbye,
 }
 
@@ -182,7 +187,10 @@ impl Decoder {
         }
         let (length, _, cluster) = (whole.get_u32_le(), whole.get_u32_le(), whole.get_u64_le());
         let (encoded, payload) = whole.split_at(length as usize);
-        let mut message = message::decode(encoded)?;
+        let mut message = match message::decode(encoded) {
+            Err(error) if error.is_unknown_variant() => return Ok(Item::Unknown),
+            decoded => decoded?,
+        };
         if !payload.is_empty() {
             *payload_of(&mut message).ok_or(WireError::StrayPayload)? = keep(payload);
         }
@@ -245,12 +253,12 @@ mod tests {
 
     #[test]
     fn the_format_stays_as_it_is() {
-        let hello = b"SCBK\x03\0\x01\0\0\0\0\0\0\0\0\0\0\xff\xff\x0a\0\0\x07\x28\x23";
+        let hello = b"SCBK\x04\0\x01\0\0\0\0\0\0\0\0\0\0\xff\xff\x0a\0\0\x07\x28\x23";
         let bytes = stream(&[chunk(2)]);
         assert_eq!(&bytes[..HELLO_BYTES], hello);
         assert_eq!(
             &bytes[HELLO_BYTES..][..HEADER_BYTES],
-            b"\x06\0\0\0\x02\0\0\0\x09\0\0\0\0\0\0\0"
+            b"\x0a\0\0\0\x02\0\0\0\x09\0\0\0\0\0\0\0"
         );
     }
 
@@ -276,6 +284,24 @@ mod tests {
         for step in (1..100).chain([4096, usize::MAX]) {
             assert_eq!(decode(&bytes, step).unwrap(), expected);
         }
+    }
+
+    fn frame(body: &[u8]) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        bytes.put_u64_le(body.len() as u64);
+        bytes.put_u64_le(9);
+        bytes.put_slice(body);
+        bytes
+    }
+
+    #[test]
+    fn a_later_builds_field_is_skipped_and_its_message_is_dropped() {
+        // Each is [2, [[variant, fields]]]: a message to a backup. Variant 8 is a seal.
+        let unknown_variant = frame(b"\x82\x02\x81\x82\x18\xc8\x81\x04");
+        let unknown_field = frame(b"\x82\x02\x81\x82\x08\x82\x04\x63new");
+        let items = decode(&[stream(&[]), unknown_variant, unknown_field].concat(), 1).unwrap();
+        let seal = Item::Message(ClusterId(9), ToBackup::Seal { log: LogId(4) }.into());
+        assert_eq!(items[1..], [Item::Unknown, seal]);
     }
 
     #[test]
@@ -311,23 +337,20 @@ mod tests {
             });
     }
 
-    /// Random bytes would rarely get past the first two tags, and small numbers make lists that end
-    /// in time.
+    /// Random bytes would rarely get past the first two tags. Masked with 0x83, they are small
+    /// numbers and short lists.
     #[test]
     fn fuzz_messages() {
         bolero::check!()
             .with_type::<(u8, u8, u8, Vec<u8>)>()
             .for_each(|(group, kind, modulus, fields)| {
-                let mut body = vec![group % 8, kind % 24];
+                let mut body = vec![0x82, group % 5, 0x81, 0x82, kind % 24, 0x80 + modulus % 7];
                 body.extend(
                     fields
                         .iter()
-                        .map(|&byte| byte.checked_rem(modulus % 8).unwrap_or(byte)),
+                        .map(|&byte| byte & [0xff, 0x83][usize::from(modulus >> 7)]),
                 );
-                let mut bytes = stream(&[]);
-                bytes.put_u64_le(body.len() as u64);
-                bytes.put_u64_le(9);
-                bytes.put_slice(&body);
+                let bytes = [stream(&[]), frame(&body)].concat();
                 if let Ok(items @ [_, Item::Message(_, message)]) =
                     decode(&bytes, usize::MAX).as_deref()
                 {
