@@ -131,6 +131,7 @@ fn indices(slots: SlotRange) -> Range<usize> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use scatterback_protocol::FeatureLevels;
     use scatterback_protocol::map::{MapChange, Member, Profile};
     use scatterback_protocol::{AssignmentId, LogId};
 
@@ -158,6 +159,7 @@ mod tests {
             let addr = ([127, 0, 0, 1], 1).into();
             let (name, machine) = Default::default();
             let profile = Profile {
+                feature_levels: FeatureLevels::OF_THIS_BUILD,
                 name,
                 machine,
                 peer_addr: addr,

@@ -16,6 +16,7 @@
 //! | `homes` | whose slots they were, for when a node returns |
 //! | `expiry_watermark` | letting keys expire while writes are refused |
 //! | `growth` | keeping room for dead masters' data |
+//! | `feature_level` | when the cluster may begin to use newer formats |
 //! | `status` | what operators see |
 
 mod active;
@@ -25,6 +26,7 @@ mod cut_off;
 mod detector;
 mod durable_marks;
 mod expiry_watermark;
+mod feature_level;
 mod growth;
 mod homes;
 mod ledger;
@@ -37,13 +39,15 @@ mod standby;
 mod state;
 mod status;
 
+pub use state::Record;
+
 use active::Active;
 use scatterback_probes::{Mark, Mutant};
-use scatterback_protocol::admin::Status;
+use scatterback_protocol::admin::{AdminReply, AdminRequest, Status};
 use scatterback_protocol::machine::{Input, Machine, Outbox};
 use scatterback_protocol::message::{Message, ToCoordinator, ToNode};
 use scatterback_protocol::store::StoreReply;
-use scatterback_protocol::{Addr, Clock, ClusterId, Time, Timing};
+use scatterback_protocol::{Addr, Clock, ClusterId, FeatureLevels, Time, Timing};
 use standby::Standby;
 use std::time::Duration;
 
@@ -57,6 +61,8 @@ pub struct Config {
     pub absorb: usize,
     /// Even out memory and requests. Otherwise slots move only off nodes that die or leave.
     pub rebalance: bool,
+    /// A new cluster starts at the highest of these.
+    pub feature_levels: FeatureLevels,
     pub timing: Timing,
     /// Must be new for each process.
     pub seed: u64,
@@ -152,6 +158,9 @@ impl Coordinator {
     ) {
         let is_ours = cluster == self.cluster && cluster != ClusterId::UNKNOWN;
         match message {
+            ToCoordinator::Admin(AdminRequest::FeatureLevels) => {
+                return out.send(from, AdminReply::FeatureLevels(self.config.feature_levels));
+            }
             ToCoordinator::Join { counter, .. }
             | ToCoordinator::Pong { counter, .. }
             | ToCoordinator::Leading { counter }

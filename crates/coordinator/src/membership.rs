@@ -22,6 +22,9 @@ impl Active {
         turn: &mut Turn,
     ) {
         let draft = &self.ledger.draft;
+        if let Err(why) = profile.feature_levels.admit(draft.map.feature_level) {
+            return turn.out.send(from, ToNode::JoinRefused(why));
+        }
         let known = draft
             .map
             .members

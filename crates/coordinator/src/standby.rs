@@ -169,7 +169,7 @@ impl Standby {
             }
             (Step::Loading { leader_is_gone, .. }, StoreReply::Loaded { counter, records }) => {
                 self.failed_loads = 0;
-                match State::load(counter, &records) {
+                match State::load(counter, &records, turn.config.feature_levels) {
                     Ok(state) => self.loaded(state, leader_is_gone, turn),
                     Err(why) => turn.out.exit = Some(Err(why)),
                 }
@@ -236,6 +236,8 @@ fn claim(state: State, turn: &mut Turn) -> Ledger {
             last_log: LogId(0),
             last_assignment: AssignmentId(0),
         });
+        let level = turn.config.feature_levels.highest;
+        ledger.propose(Change::Map(MapChange::FeatureLevel(level)));
     }
     ledger.propose(Change::Map(MapChange::Coordinator(Leader {
         name: turn.config.name.clone(),

@@ -5,7 +5,7 @@ use minicbor::{Decode, Encode};
 use scatterback_protocol::map::{ClusterMap, MapChange};
 use scatterback_protocol::message::{decode, encode_into};
 use scatterback_protocol::segment::{DurableMark, ReadOnly, SegmentInfo};
-use scatterback_protocol::{AssignmentId, ClusterId, LogId, NodeId, SegmentId};
+use scatterback_protocol::{AssignmentId, ClusterId, FeatureLevels, LogId, NodeId, SegmentId};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -74,12 +74,28 @@ pub enum Change {
     Retire(#[n(0)] LogId),
 }
 
-#[derive(Encode, Decode)]
-struct Record {
+/// One write to the store.
+#[derive(Debug, Encode, Decode)]
+pub struct Record {
     #[n(0)]
     map_version: u64,
     #[n(1)]
     changes: Vec<Change>,
+}
+
+impl Record {
+    pub fn read(bytes: &[u8]) -> Result<Record, String> {
+        match bytes.split_first() {
+            Some((&FORMAT_VERSION, rest)) => decode(rest).map_err(|error| match error.is_unknown_variant() {
+                true => format!("the store has a record of a higher feature level: run a later build ({error})"),
+                false => format!("the store is damaged: {error}"),
+            }),
+            Some((version, _)) => Err(format!(
+                "the store is in format {version}, and this build reads format {FORMAT_VERSION}"
+            )),
+            None => Err("the store is damaged: a record is empty".into()),
+        }
+    }
 }
 
 impl LogRecord {
@@ -91,28 +107,21 @@ impl LogRecord {
 }
 
 impl State {
-    pub fn load(counter: u64, records: &[Bytes]) -> Result<State, String> {
+    pub fn load(counter: u64, records: &[Bytes], own: FeatureLevels) -> Result<State, String> {
         let mut state = State {
             counter,
             ..State::default()
         };
         for bytes in records {
-            let record: Record = match bytes.split_first() {
-                Some((&FORMAT_VERSION, rest)) => {
-                    decode(rest).map_err(|error| format!("the store is damaged: {error}"))?
-                }
-                other => {
-                    return Err(format!(
-                        "the store is in format {:?}, which this version cannot read",
-                        other.map(|(version, _)| version)
-                    ));
-                }
-            };
+            let record = Record::read(bytes)?;
             record
                 .changes
                 .into_iter()
                 .for_each(|change| state.apply(change));
             state.map.version = record.map_version;
+        }
+        if !records.is_empty() {
+            own.admit(state.map.feature_level)?;
         }
         Ok(state)
     }

@@ -1,8 +1,8 @@
 //! What operators see and do.
 
-use crate::Turn;
 use crate::active::Active;
 use crate::recovery::View;
+use crate::{Turn, feature_level};
 use scatterback_protocol::NodeId;
 use scatterback_protocol::admin::{AdminReply, AdminRequest, Health, NodeStatus, Status};
 use scatterback_protocol::map::Source;
@@ -19,6 +19,11 @@ impl Active {
             AdminRequest::Drain { node, cancel } => self
                 .drain(&node, cancel)
                 .map_or_else(AdminReply::Refused, |()| AdminReply::Done),
+            AdminRequest::FeatureLevels => AdminReply::FeatureLevels(turn.config.feature_levels),
+            AdminRequest::RaiseFeatureLevel(level) => {
+                feature_level::raise(&mut self.ledger, turn.config.feature_levels, level)
+                    .map_or_else(AdminReply::Refused, |()| AdminReply::Done)
+            }
             AdminRequest::AcceptLoss(log) => match self.recoveries.get_mut(&log) {
                 Some(recovery) if recovery.incomplete(view, turn).is_some() => {
                     tracing::warn!(%log, "an operator accepts the loss of what is missing");
@@ -80,6 +85,7 @@ impl Active {
                 .chunk_by(|one, next| one.log == next.log)
                 .count(),
             assignments: assignments.len(),
+            feature_level: map.feature_level,
             absorb: turn.config.absorb,
             failure_timeout: turn.config.timing.failure_timeout,
             coordinator: turn.config.name.clone(),

@@ -1,7 +1,7 @@
 //! What an operator's tools ask the coordinators, over the peer port.
 
 use crate::map::{Duty, Member};
-use crate::{Addr, LogId, SegmentId, Slot, SlotRange};
+use crate::{Addr, FeatureLevel, FeatureLevels, LogId, SegmentId, Slot, SlotRange};
 use minicbor::{Decode, Encode};
 use serde::Serialize;
 use std::time::Duration;
@@ -21,6 +21,11 @@ pub enum AdminRequest {
         #[n(1)]
         cancel: bool,
     },
+    /// Asks one coordinator, active or not, which levels it supports.
+    #[n(3)]
+    FeatureLevels,
+    #[n(4)]
+    RaiseFeatureLevel(#[n(0)] FeatureLevel),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -34,6 +39,8 @@ pub enum AdminReply {
     Done,
     #[n(3)]
     Refused(#[n(0)] String),
+    #[n(4)]
+    FeatureLevels(#[n(0)] FeatureLevels),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode, Serialize)]
@@ -67,6 +74,8 @@ pub struct Status {
     pub recoveries: Vec<RecoveryReport>,
     #[n(10)]
     pub recoveries_ended: u64,
+    #[n(11)]
+    pub feature_level: FeatureLevel,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, Serialize)]

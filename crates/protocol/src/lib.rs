@@ -9,6 +9,7 @@ pub mod blob;
 pub mod checksum;
 pub mod disk;
 pub mod ids;
+pub mod level;
 pub mod machine;
 pub mod map;
 pub mod message;
@@ -21,6 +22,7 @@ mod timeouts;
 
 pub use average::Average;
 pub use ids::{AssignmentId, ClusterId, LogId, NodeId, SegmentId, Seq};
+pub use level::{FeatureLevel, FeatureLevels};
 pub use retry::{Backoff, Penalties, Retry};
 pub use scatterback_resp::slot::{self, Slot, SlotRange};
 pub use time::{Clock, Time};

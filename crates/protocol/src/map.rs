@@ -1,6 +1,6 @@
 //! The cluster map: who is a member, and who owns which slots. Every node has a recent copy.
 
-use crate::{Addr, AssignmentId, LogId, NodeId, Slot, SlotRange};
+use crate::{Addr, AssignmentId, FeatureLevel, FeatureLevels, LogId, NodeId, Slot, SlotRange};
 use minicbor::{Decode, Encode};
 use serde::Serialize;
 use std::collections::BTreeMap;
@@ -10,6 +10,8 @@ pub struct ClusterMap {
     /// The store's counter when the map last changed.
     pub version: u64,
     pub coordinator: Option<Leader>,
+    /// Which formats and messages may be written.
+    pub feature_level: FeatureLevel,
     pub members: BTreeMap<NodeId, Member>,
     /// A wall time that has passed for every node, whatever its own clock says.
     pub expiry_watermark_ms: u64,
@@ -44,6 +46,8 @@ pub struct Profile {
     /// It gets no slots unless some master dies or leaves.
     #[n(5)]
     pub starts_empty: bool,
+    #[n(6)]
+    pub feature_levels: FeatureLevels,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, Serialize)]
@@ -126,6 +130,8 @@ pub enum MapChange {
         #[n(0)]
         wall_ms: u64,
     },
+    #[n(4)]
+    FeatureLevel(#[n(0)] FeatureLevel),
 }
 
 impl ClusterMap {
@@ -166,6 +172,7 @@ impl ClusterMap {
     pub fn apply(&mut self, change: MapChange) {
         match change {
             MapChange::Coordinator(leader) => self.coordinator = Some(leader),
+            MapChange::FeatureLevel(level) => self.feature_level = level,
             MapChange::Member(member) => drop(self.members.insert(member.id, member)),
             MapChange::Assignment(assignment) => self.assign(assignment),
             MapChange::ExpiryWatermark { wall_ms } => self.expiry_watermark_ms = wall_ms,
@@ -177,7 +184,9 @@ impl ClusterMap {
         let coordinator = self.coordinator.iter().cloned().map(MapChange::Coordinator);
         let members = self.members.values().cloned().map(MapChange::Member);
         let assignments = self.assignments().cloned().map(MapChange::Assignment);
-        coordinator
+        [MapChange::FeatureLevel(self.feature_level)]
+            .into_iter()
+            .chain(coordinator)
             .chain(members)
             .chain(assignments)
             .chain([MapChange::ExpiryWatermark {

@@ -90,6 +90,16 @@ impl Admin {
         }
     }
 
+    /// Puts the request to each coordinator once, standbys included.
+    pub fn ask_each(
+        &self,
+        request: &AdminRequest,
+        timeout: Duration,
+    ) -> Vec<(Addr, io::Result<AdminReply>)> {
+        let ask = |&addr| (addr, self.ask_one(addr, request, timeout));
+        self.coordinators.iter().map(ask).collect()
+    }
+
     fn ask_one(
         &self,
         addr: Addr,

@@ -1,6 +1,8 @@
 //! The command line.
 
-use crate::{accept_loss, certs, config, drain, local, server, status, store_member, users};
+use crate::{
+    accept_loss, certs, config, drain, local, raise_level, server, status, store_member, users,
+};
 use clap::error::ErrorKind;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand, ValueEnum};
 use scatterback_metastore::{Sqlite, serve_parent};
@@ -56,6 +58,8 @@ enum Command {
     Drain(drain::Flags),
     /// Bring back the keys of a log that cannot be completed, without what is missing
     AcceptLoss(accept_loss::Flags),
+    /// End an upgrade: let the cluster use newer formats, which older builds cannot read
+    RaiseFeatureLevel(raise_level::Flags),
     /// Run a member of etcd, so that an old or empty disk cannot undo a commit
     StoreMember(store_member::Flags),
     /// Make a cluster's certificates, or more of them
@@ -123,6 +127,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Status(flags) => return status::run(&flags),
         Command::Drain(flags) => drain::run(&flags)?,
         Command::AcceptLoss(flags) => accept_loss::run(&flags)?,
+        Command::RaiseFeatureLevel(flags) => raise_level::run(&flags)?,
         Command::StoreMember(flags) => store_member::run(flags)?,
         Command::Certs(flags) => certs::run(&flags)?,
         Command::AddUser(flags) => users::run(&flags)?,

@@ -7,8 +7,8 @@ use bytesize::ByteSize;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{Args, ValueEnum};
 use scatterback_client::{Login, Options, Tls};
-use scatterback_protocol::Addr;
 use scatterback_protocol::segment::SEGMENT_BYTES_MAX;
+use scatterback_protocol::{Addr, FeatureLevel, FeatureLevels};
 use scatterback_runtime::admin::Admin;
 use scatterback_runtime::tls::PeerTls;
 use serde::{Deserialize, Serialize};
@@ -141,6 +141,14 @@ pub fn failure_timeout(text: &str) -> Result<Duration, String> {
     };
     let timeout = humantime::parse_duration(text).ok().filter(fits);
     timeout.ok_or_else(|| "expected a time from 40ms to 10m, such as 350ms".into())
+}
+
+pub fn feature_level(text: &str) -> Result<FeatureLevel, String> {
+    let ours = FeatureLevels::OF_THIS_BUILD;
+    let level = text.parse().ok().map(FeatureLevel);
+    level
+        .filter(|&level| ours.contains(level))
+        .ok_or_else(|| format!("this build supports {ours}"))
 }
 
 /// A master needs room for a head, for the cleaner, and for something to keep.

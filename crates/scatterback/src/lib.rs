@@ -10,6 +10,7 @@ pub mod drain;
 pub mod flags;
 pub mod local;
 mod private;
+mod raise_level;
 mod server;
 mod status;
 mod store_member;

@@ -20,6 +20,7 @@ mod run;
 mod setup;
 mod sweep;
 mod trace;
+pub mod upgrade;
 pub mod world;
 
 pub use failure::{Failure, Promise};

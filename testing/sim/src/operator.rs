@@ -233,7 +233,7 @@ impl World {
         }
     }
 
-    fn tell(&mut self, request: &AdminRequest) {
+    pub(crate) fn tell(&mut self, request: &AdminRequest) {
         for to in self.coordinators() {
             let message = ToCoordinator::Admin(request.clone()).into();
             self.transmit(Box::new(Packet {

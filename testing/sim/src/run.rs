@@ -50,7 +50,10 @@ fn storms(world: &mut World) {
         world.write_keys(|key| key.kind == KeyKind::Cold);
     }
     let old_store = world.store.clone();
-    for storms_left in (0..world.rng.pick(&[1, 1, 1, 2])).rev() {
+    let storms = world.rng.pick(&[1, 1, 1, 2]);
+    // With mixed builds, one storm comes before the end of the upgrade and one after.
+    let storms = if world.setup.mixed_builds { 2 } else { storms };
+    for storms_left in (0..storms).rev() {
         nemesis.budget = Default::default();
         nemesis.budget.unlimited = storms_left == 0 && world.rng.one_in(8);
         add_clients(world);
@@ -61,6 +64,9 @@ fn storms(world: &mut World) {
         world.run_for(aftermath);
         world.end_load();
         world.demand_recovery(nemesis.budget.is_exceeded());
+        if world.setup.mixed_builds && storms_left == 1 {
+            world.finish_upgrade();
+        }
     }
     // Nodes learn the store's counter from heartbeats.
     if world.rng.one_in(16) && (1..world.store.counter).contains(&old_store.counter) {

@@ -39,6 +39,8 @@ pub struct Setup {
     pub crowded: bool,
     /// Receipts are kept so briefly that a retried request may get `-FORGOTTEN`.
     pub forgetful: bool,
+    /// The cluster begins at the lowest feature level, with a mix of old and new builds.
+    pub mixed_builds: bool,
 }
 
 impl Setup {
@@ -85,6 +87,7 @@ impl Setup {
             value_bytes_max: segment_bytes / rng.pick(&[5, 5, 8, 32]),
             crowded: rng.one_in(12),
             forgetful: rng.one_in(6),
+            mixed_builds: seed % 4 == 3,
         };
         if !setup.crowded {
             return setup;
@@ -125,6 +128,7 @@ impl Setup {
             value_bytes_max: 800,
             crowded: false,
             forgetful: false,
+            mixed_builds: false,
         }
     }
 }

@@ -15,6 +15,7 @@ impl Snapshot for Option<Status> {
         page.gauge("slots_recovering", summary.slots_recovering, "Slots that will be served again by themselves");
         page.gauge("slots_unavailable", summary.slots_unavailable, "Slots whose logs are incomplete");
         page.gauge("slots_moving", status.slots_moving, "Slots on their way between live masters");
+        page.gauge("feature_level", u64::from(status.feature_level.0), "Which formats and messages the cluster may use");
         page.gauge("slot_ranges", status.ranges, "Runs of slots with one owner");
 
         let up: Vec<_> = status.nodes.iter().filter(|node| node.member.up).collect();

@@ -149,6 +149,7 @@ fn headlines(status: &Status, summary: &Summary) -> Vec<String> {
         ("Memory", Some(memory)),
         ("Recovery", forecast),
         ("Traffic", Some(traffic)),
+        ("Upgrade", upgrade_line(status)),
         (
             "Hot nodes",
             ranking(&summary.hot_nodes, |it| {
@@ -173,6 +174,22 @@ fn headlines(status: &Status, summary: &Summary) -> Vec<String> {
         .into_iter()
         .filter_map(|(title, text)| Some(format!("{title:13}{}", text?)))
         .collect()
+}
+
+/// None unless some node supports a higher feature level than the cluster uses.
+fn upgrade_line(status: &Status) -> Option<String> {
+    let expected = status
+        .nodes
+        .iter()
+        .filter(|node| node.member.up || node.is_missing());
+    let supported: Vec<_> = expected
+        .map(|node| node.member.profile.feature_levels.highest)
+        .collect();
+    let (level, &next) = (status.feature_level, supported.iter().max()?);
+    let ready = supported.iter().filter(|&&highest| highest == next).count();
+    (next > level).then(|| {
+        format!("feature level {level}; {ready} of {} nodes are ready for `raise-feature-level --to {next}`", supported.len())
+    })
 }
 
 fn slots_line(status: &Status, summary: &Summary) -> String {

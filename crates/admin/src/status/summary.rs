@@ -192,6 +192,7 @@ fn hot_slots<'a>(nodes: &[Heard<'a>], limit: u64) -> Vec<HotSlot<'a>> {
 #[cfg(test)]
 pub mod tests {
     use super::*;
+    use scatterback_protocol::FeatureLevels;
     use scatterback_protocol::map::{Member, Profile};
     use scatterback_protocol::{Addr, LogId, NodeId, Timing};
 
@@ -219,6 +220,7 @@ pub mod tests {
                 7000,
             );
             let profile = Profile {
+                feature_levels: FeatureLevels::OF_THIS_BUILD,
                 name: format!("node-{index}"),
                 machine: format!("m{index}"),
                 peer_addr: addr,

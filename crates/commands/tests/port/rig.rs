@@ -5,7 +5,9 @@ use scatterback_log::{Kind, Log, SlotState};
 use scatterback_probes::Mutant;
 use scatterback_protocol::machine::{ClientId, ClientPort};
 use scatterback_protocol::map::{Assignment, ClusterMap, Duty, MapChange, Member, Profile};
-use scatterback_protocol::{Addr, AssignmentId, Clock, LogId, NodeId, Slot, SlotRange, Time};
+use scatterback_protocol::{
+    Addr, AssignmentId, Clock, FeatureLevels, LogId, NodeId, Slot, SlotRange, Time,
+};
 use std::time::Duration;
 
 pub const START_MS: u64 = 1_000_000_000;
@@ -196,6 +198,7 @@ pub fn member(node: u32) -> Member {
     let (name, machine) = (format!("node-{node}"), format!("m{node}"));
     let (peer_addr, client_addr) = (addr(2000 + node), addr(node));
     let profile = Profile {
+        feature_levels: FeatureLevels::OF_THIS_BUILD,
         name,
         machine,
         peer_addr,

@@ -389,7 +389,9 @@ impl Peers {
                 "refusing a peer: {error}"
             );
         }
-        if matches!(error, WireError::Version(_)) && connection.peer.is_none() {
+        if matches!(error, WireError::Version(_) | WireError::NoCommonLevel(_))
+            && connection.peer.is_none()
+        {
             // So that the caller can tell its own operator.
             wire::write_hello(Lane::Urgent, self.addr, &mut connection.queue.tail);
             drop(connection.write());

@@ -1,23 +1,27 @@
 //! The bytes on a connection between peers. Each side sends a hello, and then frames.
 //!
 //! ```text
-//! hello:  "SCBK" | version: u16 | lane: u8 | the sender's IP, as IPv6: 16 bytes | its port: u16
+//! hello:  "SCBK" | version: u16 | lowest and highest feature level: u16 each | lane: u8
+//!         | the sender's IP, as IPv6: 16 bytes | its port: u16
 //! frame:  message length: u32 | payload length: u32 | cluster: u64 | message | payload
 //! ```
 //! Numbers are little-endian. The payload is the message's bulky field, taken out so that neither
 //! side has to copy it. A frame without a message is a goodbye: the connection is closed for being
 //! idle.
+//!
+//! Two peers go on only if they have the same version and some feature level in common. Which of
+//! those levels they use is up to the cluster's map.
 
 use bytes::{Buf, BufMut, Bytes};
 use scatterback_protocol::message::{self, Lane, MESSAGE_BYTES_MAX, Malformed, WIRE_VERSION};
 use scatterback_protocol::message::{Message, ToBackup, ToMaster, ToNode};
-use scatterback_protocol::{Addr, ClusterId};
+use scatterback_protocol::{Addr, ClusterId, FeatureLevel, FeatureLevels};
 use std::net::Ipv6Addr;
 
 const MAGIC: &[u8; 4] = b"SCBK";
 /// The magic and the version, which every later version must begin with too.
 const PREAMBLE_BYTES: usize = 6;
-const HELLO_BYTES: usize = PREAMBLE_BYTES + 19;
+const HELLO_BYTES: usize = PREAMBLE_BYTES + 23;
 const HEADER_BYTES: usize = 16;
 pub const GOODBYE: [u8; HEADER_BYTES] = [0; HEADER_BYTES];
 
@@ -48,6 +52,8 @@ pub enum WireError {
     NotAMember,
     #[error("it speaks version {0} of the peer protocol, and this program version {WIRE_VERSION}")]
     Version(u16),
+    #[error("it supports {0} of the cluster's features, and this program {ours}", ours = FeatureLevels::OF_THIS_BUILD)]
+    NoCommonLevel(FeatureLevels),
     #[error("it announced a message of {0} bytes")]
     TooLarge(usize),
     #[error("it sent a payload with a message that has none")]
@@ -71,6 +77,8 @@ pub fn write_hello(lane: Lane, addr: Addr, out: &mut Vec<u8>) {
     };
     out.put_slice(MAGIC);
     out.put_u16_le(WIRE_VERSION);
+    out.put_u16_le(FeatureLevels::OF_THIS_BUILD.lowest.0);
+    out.put_u16_le(FeatureLevels::OF_THIS_BUILD.highest.0);
     out.put_u8(u8::from(lane == Lane::Bulk));
     out.put_slice(&ip.octets());
     out.put_u16_le(addr.port());
@@ -171,6 +179,13 @@ impl Decoder {
     ) -> Result<Item, WireError> {
         if !std::mem::replace(&mut self.greeted, true) {
             whole.advance(PREAMBLE_BYTES);
+            let theirs = FeatureLevels {
+                lowest: FeatureLevel(whole.get_u16_le()),
+                highest: FeatureLevel(whole.get_u16_le()),
+            };
+            if !theirs.overlaps(FeatureLevels::OF_THIS_BUILD) {
+                return Err(WireError::NoCommonLevel(theirs));
+            }
             let lane = if whole.get_u8() == 0 {
                 Lane::Urgent
             } else {
@@ -253,7 +268,7 @@ mod tests {
 
     #[test]
     fn the_format_stays_as_it_is() {
-        let hello = b"SCBK\x04\0\x01\0\0\0\0\0\0\0\0\0\0\xff\xff\x0a\0\0\x07\x28\x23";
+        let hello = b"SCBK\x04\0\x01\0\x02\0\x01\0\0\0\0\0\0\0\0\0\0\xff\xff\x0a\0\0\x07\x28\x23";
         let bytes = stream(&[chunk(2)]);
         assert_eq!(&bytes[..HELLO_BYTES], hello);
         assert_eq!(
@@ -302,6 +317,21 @@ mod tests {
         let items = decode(&[stream(&[]), unknown_variant, unknown_field].concat(), 1).unwrap();
         let seal = Item::Message(ClusterId(9), ToBackup::Seal { log: LogId(4) }.into());
         assert_eq!(items[1..], [Item::Unknown, seal]);
+    }
+
+    #[test]
+    fn peers_need_a_feature_level_in_common() {
+        let FeatureLevels { highest, .. } = FeatureLevels::OF_THIS_BUILD;
+        let greet = |lowest: u16| {
+            let mut hello = stream(&[]);
+            hello[PREAMBLE_BYTES..][..4].copy_from_slice(&[lowest.to_le_bytes(), [99, 0]].concat());
+            decode(&hello, 1).map_err(|error| error.to_string())
+        };
+        assert!(greet(highest.0).is_ok());
+        assert!(greet(highest.0 + 1).is_err());
+        let complaint = greet(98).unwrap_err();
+        assert!(complaint.contains("levels 98 to 99"), "{complaint}");
+        assert!(complaint.ends_with(&FeatureLevels::OF_THIS_BUILD.to_string()));
     }
 
     #[test]

@@ -7,6 +7,7 @@ use anyhow::ensure;
 use clap::{Args, Subcommand};
 use indicatif::{ProgressBar, ProgressStyle};
 use scatterback_protocol::COPIES;
+use scatterback_protocol::FeatureLevel;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
@@ -86,6 +87,10 @@ pub struct Up {
     /// How long a node may be silent before it is declared dead [default: 350ms]
     #[arg(long, value_name = "TIME", value_parser = flags::failure_timeout)]
     failure_timeout: Option<Duration>,
+    /// Act like an older build, which has no feature level above this one, until the cluster next
+    /// stops
+    #[arg(long, value_name = "LEVEL", value_parser = flags::feature_level)]
+    feature_level_max: Option<FeatureLevel>,
     /// Let clients use FLUSHALL and FLUSHDB, until the cluster next stops
     #[arg(long)]
     allow_flush: bool,
@@ -182,6 +187,7 @@ impl Up {
             store: self.store.unwrap_or(base.store),
             rebalance: self.rebalance.unwrap_or(base.rebalance),
             absorb: self.absorb.unwrap_or(base.absorb),
+            feature_level_max: self.feature_level_max.map(|level| level.0),
             allow_flush: self.allow_flush,
             tls: self.tls || base.tls,
             auth: self.auth || base.auth,

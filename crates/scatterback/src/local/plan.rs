@@ -160,6 +160,9 @@ impl Plan<'_> {
         }
         if role != Role::Store {
             process.flag("peer-addr", peer_addr);
+            if let Some(level) = self.settings.feature_level_max {
+                process.flag("feature-level-max", level);
+            }
         }
         process
     }

@@ -35,6 +35,8 @@ pub struct Settings {
     /// Clients must authenticate.
     pub auth: bool,
     pub failure_timeout: Duration,
+    /// Nodes and coordinators act like a build that has no higher feature level.
+    pub feature_level_max: Option<u16>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
@@ -65,6 +67,7 @@ impl Default for Settings {
             allow_flush: false,
             tls: false,
             auth: false,
+            feature_level_max: None,
             failure_timeout: Timing::default().failure_timeout,
         }
     }

@@ -60,6 +60,7 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
         addr,
         initial_nodes: flags.initial_nodes.get(),
         absorb: flags.absorb,
+        feature_levels: common.feature_levels(),
         rebalance: flags.rebalance,
         timing,
         seed: random_seed(),

@@ -8,7 +8,7 @@ use crate::flags;
 use anyhow::Context;
 use clap::Args;
 use clap::builder::NonEmptyStringValueParser;
-use scatterback_protocol::{Addr, Timing};
+use scatterback_protocol::{Addr, FeatureLevel, FeatureLevels, Timing};
 use scatterback_runtime::tls::PeerTls;
 use std::hash::{BuildHasher, RandomState};
 use std::path::PathBuf;
@@ -36,6 +36,9 @@ struct Common {
     /// Listen beyond loopback, although anyone who can connect can read and change everything
     #[arg(long)]
     allow_unauthenticated: bool,
+    /// Act like an older build, which has no feature level above this one [default: no cap]
+    #[arg(long, value_name = "LEVEL", value_parser = flags::feature_level)]
+    feature_level_max: Option<FeatureLevel>,
     #[command(flatten)]
     monitor: monitor::Options,
 }
@@ -43,6 +46,11 @@ struct Common {
 impl Common {
     fn name(&self) -> String {
         self.name.clone().unwrap_or_else(hostname)
+    }
+
+    fn feature_levels(&self) -> FeatureLevels {
+        self.feature_level_max
+            .map_or(FeatureLevels::OF_THIS_BUILD, FeatureLevels::up_to)
     }
 
     fn timing(&self) -> Timing {

@@ -104,6 +104,7 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
             flags.advertise_client_addr,
         )?,
         memory_bytes: flags.memory,
+        feature_levels: common.feature_levels(),
         starts_empty: flags.start_empty,
     };
     if flags.yield_cpu {

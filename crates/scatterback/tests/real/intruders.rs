@@ -10,7 +10,7 @@ use scatterback_protocol::admin::{AdminReply, AdminRequest};
 use scatterback_protocol::map::{Member, Profile};
 use scatterback_protocol::message::{Fetch, Lane, Message, Purpose, ToBackup, ToCoordinator};
 use scatterback_protocol::segment::SegmentInfo;
-use scatterback_protocol::{Addr, ClusterId, SegmentId};
+use scatterback_protocol::{Addr, ClusterId, FeatureLevels, SegmentId};
 use scatterback_runtime::admin::Call;
 use scatterback_runtime::tls::{MEMBER_DOMAIN, Realm};
 use std::io::{self, ErrorKind};
@@ -35,6 +35,7 @@ fn only_a_member_can_join() {
     let mut scene = Scene::new();
     let peer_addr = Addr::from(([127, 0, 0, 1], scene.ports.first));
     let profile = Profile {
+        feature_levels: FeatureLevels::OF_THIS_BUILD,
         name: "newcomer".into(),
         peer_addr,
         ..scene.victim.profile.clone()

@@ -16,7 +16,7 @@ use scatterback_protocol::message::{Message, ToCoordinator, ToNode, decode, enco
 use scatterback_protocol::segment::{
     Custody, Digest, OpenHead, Replica, ReplicaState, SEGMENT_BYTES_MAX, Size,
 };
-use scatterback_protocol::{COPIES, Clock, LogId, NodeId, SegmentId, Time, Timing};
+use scatterback_protocol::{COPIES, Clock, FeatureLevels, LogId, NodeId, SegmentId, Time, Timing};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -55,6 +55,7 @@ impl<'a> Cluster<'a> {
             master: Master::new(place, scenario.replay_rate, scenario.layout.recent_above),
         };
         let config = Config {
+            feature_levels: FeatureLevels::OF_THIS_BUILD,
             name: "coordinator".into(),
             addr: addr_of(scenario.nodes),
             initial_nodes: scenario.nodes,
@@ -140,6 +141,7 @@ impl<'a> Cluster<'a> {
         for place in 0..self.nodes.len() {
             let (name, addr) = (format!("node-{place}"), addr_of(place));
             let profile = Profile {
+                feature_levels: FeatureLevels::OF_THIS_BUILD,
                 machine: name.clone(),
                 name,
                 peer_addr: addr,

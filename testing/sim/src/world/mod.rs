@@ -11,13 +11,14 @@ use crate::clients::{Client, Workload};
 use crate::failure::Promise;
 use crate::observer::Observer;
 use crate::setup::Setup;
+use crate::upgrade::Builds;
 use fastrand::Rng;
 use network::{Network, Packet};
 use process::{Place, Process};
-use scatterback_protocol::Time;
 use scatterback_protocol::disk::DiskLane;
 use scatterback_protocol::machine::Input;
 use scatterback_protocol::store::StoreRequest;
+use scatterback_protocol::{FeatureLevels, Time};
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::ops::Range;
@@ -32,6 +33,7 @@ pub struct World {
     pub now: Time,
     pub rng: Rng,
     pub processes: Vec<Place>,
+    pub builds: Builds,
     pub store: Store,
     pub(crate) store_has_gone_back: bool,
     pub observer: Observer,
@@ -100,6 +102,7 @@ impl World {
             boot_id: 1,
             wall_origin_ms: WALL_ORIGIN_MS,
             starts: 0,
+            feature_levels: FeatureLevels::OF_THIS_BUILD,
             process: None,
         };
         let nodes = (0..setup.nodes).map(|id| place(format!("n{id}"), id % setup.machines));
@@ -108,6 +111,10 @@ impl World {
         let processes: Vec<_> = nodes.chain(coordinators).collect();
         let mut world = World {
             now: Time(0),
+            builds: match setup.mixed_builds {
+                true => Builds::Mixed(Rng::with_seed(setup.seed.rotate_left(32))),
+                false => Builds::New,
+            },
             store: Store::default(),
             store_has_gone_back: false,
             observer: Observer::new(processes.len()),

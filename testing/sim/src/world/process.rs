@@ -10,7 +10,7 @@ use scatterback_node::Node;
 use scatterback_protocol::disk::{DiskDone, DiskJob, DiskLane, DiskOp, DiskResult, Durability};
 use scatterback_protocol::machine::{Input, Machine, Outbox};
 use scatterback_protocol::map::Profile;
-use scatterback_protocol::{Clock, Time};
+use scatterback_protocol::{Clock, FeatureLevels, Time};
 use std::time::Duration;
 
 /// What outlasts a process's death, and the process if there is one.
@@ -22,6 +22,8 @@ pub struct Place {
     pub boot_id: u64,
     pub wall_origin_ms: u64,
     pub starts: u32,
+    /// Those of the build that was last started here.
+    pub feature_levels: FeatureLevels,
     pub process: Option<Process>,
 }
 
@@ -85,6 +87,8 @@ impl World {
             return;
         }
         tracing::info!("{} starts", self.processes[id].name);
+        let may_found_cluster = id >= self.setup.nodes && self.store.counter == 0;
+        self.processes[id].feature_levels = self.builds.choose(may_found_cluster);
         let program = self.program(id);
         let place = &mut self.processes[id];
         place.starts += 1;
@@ -120,6 +124,7 @@ impl World {
                 addr,
                 initial_nodes,
                 absorb,
+                feature_levels: place.feature_levels,
                 rebalance: setup.rebalance,
                 timing,
                 seed,
@@ -138,6 +143,7 @@ impl World {
                 peer_addr: peer_addr(id),
                 client_addr: client_addr(id),
                 memory_bytes: setup.memory_bytes,
+                feature_levels: place.feature_levels,
                 starts_empty: id >= setup.masters,
             },
             coordinators: self.coordinators().map(peer_addr).collect(),

@@ -14,6 +14,7 @@ mod ranges;
 mod saturated;
 mod stage;
 mod stranded;
+mod upgrades;
 
 use scatterback_probes::Mark;
 use scatterback_sim::Sweep;

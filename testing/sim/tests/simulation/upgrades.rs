@@ -1,0 +1,76 @@
+//! The feature level: when it can be raised, and what it keeps out afterwards.
+
+use crate::stage::{SECOND, Stage, play, play_with};
+use scatterback_protocol::admin::{AdminReply, AdminRequest};
+use scatterback_protocol::{FeatureLevel, FeatureLevels};
+use scatterback_sim::upgrade::Builds;
+use scatterback_sim::world::Id;
+use scatterback_sim::{Setup, World};
+
+const HIGHEST: FeatureLevel = FeatureLevels::OF_THIS_BUILD.highest;
+const LOWEST: FeatureLevel = FeatureLevels::OF_THIS_BUILD.lowest;
+
+fn mixed(seed: u64) -> Setup {
+    Setup {
+        mixed_builds: true,
+        ..Setup::plain(seed, 6)
+    }
+}
+
+fn restart(world: &mut World, id: Id, builds: Builds) {
+    world.kill(id);
+    world.builds = builds;
+    world.start(id);
+    world.builds = Builds::New;
+}
+
+fn is_refused(reply: Option<AdminReply>, reason: &str) -> bool {
+    matches!(reply, Some(AdminReply::Refused(why)) if why.contains(reason))
+}
+
+#[test]
+fn a_new_cluster_starts_at_the_highest_level_which_cannot_be_lowered() {
+    play(5, |world| {
+        assert_eq!(world.observer.map.feature_level, HIGHEST);
+        let reply = world.ask(&AdminRequest::RaiseFeatureLevel(LOWEST));
+        assert!(is_refused(reply, "cannot be lowered"));
+    });
+}
+
+#[test]
+fn an_old_node_holds_the_level_back_even_when_down_until_it_is_drained() {
+    play_with(mixed, |world| {
+        for id in world.everyone() {
+            let builds = if id == 2 { Builds::Old } else { Builds::New };
+            restart(world, id, builds);
+            world.demand_recovery(false);
+        }
+        assert!(is_refused(world.raise_feature_level(), "n2 supports"));
+        world.kill(2);
+        world.run_for(SECOND * 3);
+        assert!(is_refused(world.raise_feature_level(), "n2 supports"));
+        assert_eq!(world.observer.map.feature_level, LOWEST);
+        world.drain(2, false);
+        world.run_for(SECOND);
+        assert_eq!(world.raise_feature_level(), Some(AdminReply::Done));
+        assert_eq!(world.observer.map.feature_level, HIGHEST);
+    });
+}
+
+#[test]
+fn old_builds_stop_with_a_reason_once_the_level_is_raised() {
+    play_with(mixed, |world| {
+        world.finish_upgrade();
+        world.add_traffic();
+        world.run_for(SECOND);
+        for id in [0, world.active_coordinator()] {
+            world.exits.clear();
+            restart(world, id, Builds::Old);
+            world.processes[id].process.as_mut().unwrap().may_exit = true;
+            assert!(world.run_until(SECOND * 20, |world| !world.is_running(id)));
+            let why = world.exits[0].1.clone().unwrap_err();
+            assert!(why.contains(&format!("feature level {HIGHEST}")), "{why}");
+            assert!(why.contains(&format!("only level {LOWEST}")), "{why}");
+        }
+    });
+}
