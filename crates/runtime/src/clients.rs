@@ -4,7 +4,7 @@ use crate::driver::Source;
 use crate::listener::Listener;
 use crate::readiness::Readiness;
 use crate::send_thread::SendThread;
-use crate::stream::{HANDSHAKE_STEP_BYTES, Stream};
+use crate::stream::Stream;
 use crate::tls::Acceptor;
 use mio::event::Event;
 use mio::net::TcpStream;
@@ -148,22 +148,23 @@ impl Clients {
         if !socket.broken && !port.wants_input(ClientId(key)) {
             return 0;
         }
-        let handshake_cost = usize::from(socket.stream.is_handshaking()) * HANDSHAKE_STEP_BYTES;
-        match socket.stream.read(buffer) {
+        let result = socket.stream.read(buffer);
+        let tls_work = socket.stream.take_tls_work();
+        match result {
             Ok(length @ 1..) if !socket.broken => {
                 socket
                     .readiness
                     .after_read(length == buffer.len() || socket.stream.stopped_early());
                 port.receive(ClientId(key), &buffer[..length]);
                 self.plan_read(key);
-                return length + handshake_cost;
+                return length + tls_work;
             }
             Err(error) if error.kind() == ErrorKind::WouldBlock => {
                 socket.readiness.readable = false
             }
             _ => self.close(key, port),
         }
-        handshake_cost
+        tls_work
     }
 
     fn write(&mut self, key: usize, port: &mut dyn ClientPort) -> usize {

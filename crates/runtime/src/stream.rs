@@ -7,15 +7,19 @@ use std::io::{self, ErrorKind, IoSlice, Read, Write};
 
 /// What a step of a handshake counts as in a turn: about as many bytes as could be read in its
 /// time.
-pub const HANDSHAKE_STEP_BYTES: usize = 128 << 10;
+const HANDSHAKE_STEP_WORK: usize = 128 << 10;
+/// The same for a record, which may carry a single byte, or a change of keys.
+const RECORD_WORK: usize = 4 << 10;
+
+const RECORD_HEADER_BYTES: usize = 5;
 
 /// The most plaintext that can come of ciphertext which an earlier read left incomplete.
 const RECORD_BYTES_MAX: usize = 17 << 10;
 
-/// More ciphertext than any handshake has. A caller that sends this much without a byte of
+/// Far more records than any handshake has. A caller that sends this many without a byte of
 /// plaintext is only keeping the serving thread to itself, which it can do before it has
 /// authenticated.
-const FRUITLESS_BYTES_MAX: usize = 128 << 10;
+const FRUITLESS_RECORDS_MAX: usize = 256;
 
 /// Two things are asked of its user. A read's buffer must be well over [`RECORD_BYTES_MAX`]. And
 /// after a write that would block, the next must begin with the same bytes, since they may be
@@ -31,6 +35,20 @@ struct Tls {
     /// here that its owner takes for sent.
     unreported: usize,
     stopped_early: bool,
+    records: RecordCounter,
+    /// How many of those had come when it last had plaintext.
+    fruitful_records: usize,
+    /// See [`Stream::take_tls_work`].
+    work: usize,
+}
+
+/// Follows the framing of incoming records, because rustls does not say how many it has processed.
+#[derive(Default)]
+struct RecordCounter {
+    count: usize,
+    header: [u8; RECORD_HEADER_BYTES],
+    header_bytes: usize,
+    body_bytes_left: usize,
 }
 
 impl Stream {
@@ -38,11 +56,7 @@ impl Stream {
         let tls = session.map(|mut session| {
             // Writes are bounded by their callers, and each waits until the one before has left.
             session.set_buffer_limit(None);
-            Box::new(Tls {
-                session,
-                unreported: 0,
-                stopped_early: false,
-            })
+            Box::new(Tls::new(session))
         });
         Stream { socket, tls }
     }
@@ -61,6 +75,14 @@ impl Stream {
     /// buffer.
     pub fn stopped_early(&self) -> bool {
         self.tls.as_ref().is_some_and(|tls| tls.stopped_early)
+    }
+
+    /// What TLS has cost the reads since the last call, beyond their plaintext, counted in bytes
+    /// that could have been read in that time. Reads that failed or gave nothing count too.
+    pub fn take_tls_work(&mut self) -> usize {
+        self.tls
+            .as_mut()
+            .map_or(0, |tls| std::mem::take(&mut tls.work))
     }
 
     /// See [`Socket::write_shared`].
@@ -94,19 +116,46 @@ impl Drop for Stream {
     }
 }
 
+impl RecordCounter {
+    fn feed(&mut self, mut ciphertext: &[u8]) {
+        loop {
+            let skipped = self.body_bytes_left.min(ciphertext.len());
+            self.body_bytes_left -= skipped;
+            let [byte, rest @ ..] = &ciphertext[skipped..] else {
+                return;
+            };
+            (self.header[self.header_bytes], ciphertext) = (*byte, rest);
+            self.header_bytes = (self.header_bytes + 1) % RECORD_HEADER_BYTES;
+            if self.header_bytes == 0 {
+                let [.., high, low] = self.header;
+                self.body_bytes_left = u16::from_be_bytes([high, low]).into();
+                self.count += 1;
+            }
+        }
+    }
+}
+
 impl Tls {
+    fn new(session: Connection) -> Tls {
+        Tls {
+            session,
+            unreported: 0,
+            stopped_early: false,
+            records: RecordCounter::default(),
+            fruitful_records: 0,
+            work: 0,
+        }
+    }
+
     /// Left to itself, rustls reads 4 KiB a call. So the ciphertext is read into the back of the
     /// buffer, and the plaintext, which is shorter, follows it from the front.
     fn read(&mut self, socket: &mut (impl Read + Write), buffer: &mut [u8]) -> io::Result<usize> {
-        let (mut length, mut ciphertext_bytes) = (0, 0);
+        let mut length = 0;
         while length == 0 {
-            if ciphertext_bytes > FRUITLESS_BYTES_MAX {
-                return Err(io::Error::other("it sends records that carry nothing"));
-            }
             let mut unread = RECORD_BYTES_MAX
                 ..RECORD_BYTES_MAX + socket.read(&mut buffer[RECORD_BYTES_MAX..])?;
             self.stopped_early = unread.end == buffer.len();
-            ciphertext_bytes += unread.len();
+            self.work += usize::from(self.session.is_handshaking()) * HANDSHAKE_STEP_WORK;
             loop {
                 let taken = self.session.read_tls(&mut &buffer[unread.clone()])?;
                 if taken == 0 {
@@ -114,6 +163,9 @@ impl Tls {
                     self.stopped_early = true;
                     return Ok(length);
                 }
+                let counted = self.records.count;
+                self.records.feed(&buffer[unread.start..][..taken]);
+                self.work += (self.records.count - counted) * RECORD_WORK;
                 unread.start += taken;
                 let state = self
                     .session
@@ -122,6 +174,11 @@ impl Tls {
                 let plaintext = &mut buffer[length..length + state.plaintext_bytes_to_read()];
                 self.session.reader().read_exact(plaintext)?;
                 length += plaintext.len();
+                if !plaintext.is_empty() {
+                    self.fruitful_records = self.records.count;
+                } else if self.records.count - self.fruitful_records > FRUITLESS_RECORDS_MAX {
+                    return Err(io::Error::other("it sends records that carry nothing"));
+                }
                 if unread.is_empty() {
                     break;
                 }
@@ -268,11 +325,7 @@ mod tests {
             sides[to].process_new_packets().unwrap();
         }
         let [_, session] = sides;
-        Tls {
-            session,
-            unreported: 0,
-            stopped_early: false,
-        }
+        Tls::new(session)
     }
 
     /// A socket that has all these bytes ready, and takes any.
@@ -292,6 +345,21 @@ mod tests {
         fn flush(&mut self) -> io::Result<()> {
             Ok(())
         }
+    }
+
+    #[test]
+    fn a_read_is_charged_for_each_record_however_little_it_carries() {
+        let secret = Arc::new(Secret::default());
+        let mut tls = shake_hands(secret.clone());
+        let bytes: Vec<u8> = (0..500)
+            .flat_map(|_| secret.send_and_change(b"a"))
+            .collect();
+        let mut plaintext_bytes = 0;
+        // The parts end within headers and bodies alike.
+        for part in bytes.chunks(1001) {
+            plaintext_bytes += tls.read(&mut Ready(part), &mut [0; 64 << 10]).unwrap();
+        }
+        assert_eq!((plaintext_bytes, tls.work), (500, 1000 * RECORD_WORK));
     }
 
     #[test]

@@ -12,7 +12,7 @@ pub(crate) mod wire;
 use crate::driver::Source;
 use crate::listener::Listener;
 use crate::send_thread::SendThread;
-use crate::stream::{HANDSHAKE_STEP_BYTES, Stream};
+use crate::stream::Stream;
 use crate::tls::{self, PeerTls};
 use connection::{Connection, End};
 use mio::event::Event;
@@ -167,10 +167,11 @@ impl Peers {
             connection.last_used = now;
             let was_handshaking = connection.stream.is_handshaking();
             let result = connection.read(scratch, &mut self.items);
+            bytes += connection.stream.take_tls_work();
             let goes_on = lane == Lane::Bulk && self.items.is_empty();
             match self.deliver(key, inputs).and(result) {
                 Ok(length) => {
-                    bytes += length + usize::from(was_handshaking) * HANDSHAKE_STEP_BYTES;
+                    bytes += length;
                     let connection = &self.connections[key];
                     if connection.readiness.readable && goes_on && length > 0 {
                         self.to_read[lane as usize].push_front(key);
