@@ -52,6 +52,7 @@ Entries from before the renaming of terms keep the words of their time:
 - [rust-client.md](rust-client.md): where a request waits during a recovery, and `WATCH`
 - [stock-clients.md](stock-clients.md): what four stock clients need to ride out a failure
 - [horizon.md](horizon.md): how a key expires while writes are refused
+- [expensive-requests.md](expensive-requests.md): searching for requests that hold the serving thread, by CPU time
 - [greedy-clients.md](greedy-clients.md): keeping a lone reader quick beside a flood
 
 ## Speed and the network

@@ -6,10 +6,14 @@ use crate::outcome::{Outcome, error};
 use crate::view::View;
 use rustc_apfloat::ieee::X87DoubleExtended;
 use rustc_apfloat::{Float, Round, Status};
+use std::borrow::Cow;
 
 /// What each digit costs, in bytes copied, whether it is written out or implied by an exponent.
 const DIGIT_WORK: usize = 512;
 const TEXT_BYTES_MAX: usize = 5 << 10;
+/// Close to a tie between two floats, the parser's time grows with the square of the digits that it
+/// is given. This many tell any tie between 1e-58 and 1e200 from its neighbours.
+const SIGNIFICANT_DIGITS_MAX: usize = 200;
 const DECIMALS: usize = 17;
 
 #[derive(Clone, Copy)]
@@ -35,7 +39,8 @@ impl Decimal {
         if rough.is_infinite() && !text.contains(|letter: char| letter.is_ascii_digit()) {
             return Some(Decimal(X87DoubleExtended::INFINITY));
         }
-        let parsed = X87DoubleExtended::from_str_r(text, Round::NearestTiesToEven).ok()?;
+        let parsed =
+            X87DoubleExtended::from_str_r(&shorten(text), Round::NearestTiesToEven).ok()?;
         let vanished = parsed.status.contains(Status::UNDERFLOW) && parsed.value.is_zero();
         (parsed.value.is_finite() && !vanished).then_some(Decimal(parsed.value))
     }
@@ -61,6 +66,25 @@ impl Decimal {
             digits
         })
     }
+}
+
+/// Replaces the digits beyond the significant ones by zeros, but for a 1 that shows whether any was
+/// more than that. So the number stays on its side of every tie that has fewer digits.
+fn shorten(text: &str) -> Cow<'_, str> {
+    if text.len() <= SIGNIFICANT_DIGITS_MAX {
+        return text.into();
+    }
+    let mut bytes = text.as_bytes().to_vec();
+    let mantissa = &mut bytes[..text.find(['e', 'E']).unwrap_or(text.len())];
+    let digits = mantissa.iter_mut().filter(|byte| byte.is_ascii_digit());
+    let mut rest = digits
+        .skip_while(|digit| **digit == b'0')
+        .skip(SIGNIFICANT_DIGITS_MAX);
+    if let Some(first) = rest.next() {
+        let others = rest.map(|digit| std::mem::replace(digit, b'0'));
+        *first = others.fold(*first, u8::max).min(b'1');
+    }
+    String::from_utf8_lossy(&bytes).into_owned().into()
 }
 
 /// `mantissa` times two to the `exponent`.

@@ -9,7 +9,7 @@ use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, refused};
 use crate::reply::Reply;
 use crate::table::{Command, Run};
 use crate::users::Role;
-use crate::view::{STEP_WORK, View};
+use crate::view::{FRESH_BYTE_WORK, STEP_WORK, View};
 use bumpalo::Bump;
 use scatterback_log::{AppendError, Kind, Write};
 use scatterback_probes::Mark;
@@ -268,10 +268,11 @@ impl<'a> Call<'a, '_> {
             Err(Stop::Error(text)) => {
                 self.reply.rewind(before);
                 self.reply.error(&text);
-                Ok(())
             }
-            outcome => outcome,
+            outcome => outcome?,
         }
+        let replied = self.reply.written().len() - before;
+        self.keys.charge(replied * FRESH_BYTE_WORK)
     }
 }
 

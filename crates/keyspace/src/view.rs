@@ -15,9 +15,12 @@ use std::collections::BTreeMap;
 pub const LOOKUP_WORK: usize = 2048;
 /// For a small step, such as running a command or touching what it has just written.
 pub const STEP_WORK: usize = 256;
+/// For a byte copied to memory that may have to be faulted in first, as a large reply's is.
+pub const FRESH_BYTE_WORK: usize = 2;
 /// Some tens of milliseconds: one request may not keep the node from its lease, nor fill its
 /// memory.
 pub const REQUEST_WORK_MAX: usize = 64 << 20;
+const SMALL_COPY_BYTES: usize = 16 << 10;
 /// So many writes are searched one by one, which spares most requests an index.
 const UNINDEXED_WRITES: usize = 8;
 
@@ -185,7 +188,9 @@ impl<'a, 'log> View<'a, 'log> {
         let mut joined =
             ArenaVec::with_capacity_in(parts.iter().map(|part| part.len()).sum(), self.arena);
         joined.extend_from_slices_copy(parts);
-        self.effects.work += joined.len();
+        // The steps that come with each small copy are charged enough to cover its faults too.
+        let large_part = joined.len().saturating_sub(SMALL_COPY_BYTES);
+        self.effects.work += joined.len() + large_part * (FRESH_BYTE_WORK - 1);
         joined.into_bump_slice()
     }
 

@@ -71,8 +71,8 @@ impl Turn {
 }
 
 impl Log {
-    /// Checks the entry even if it turns out to be dead, since a damaged key makes a live entry look
-    /// dead.
+    /// Checks the entry even if it turns out to be dead, since a damaged key makes a live entry
+    /// look dead.
     #[inline]
     pub(crate) fn start_lookup(&self, location: Location) -> Lookup {
         let entry = self.buffers.entry(location).verified();

@@ -1,7 +1,7 @@
 //! Writes replies in RESP2 or RESP3.
 
 /// A longer reply is refused, since one request could otherwise ask for the same value without end.
-const REPLY_BYTES_MAX: usize = 32 << 20;
+const REPLY_BYTES_MAX: usize = 16 << 20;
 
 #[derive(Default)]
 pub struct Reply {

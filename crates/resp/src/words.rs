@@ -33,7 +33,8 @@ impl Keyword {
 /// Accepts only the one way in which each number is printed: no `+`, spaces or leading zeros.
 pub fn parse_integer(text: &[u8]) -> Option<i64> {
     match text.strip_prefix(b"-").unwrap_or(text) {
-        [b'1'..=b'9', ..] => str::from_utf8(text).ok()?.parse().ok(),
+        // The text may be a stored value of any size, and no integer is longer than this.
+        [b'1'..=b'9', ..] if text.len() <= 20 => str::from_utf8(text).ok()?.parse().ok(),
         _ => (text == b"0").then_some(0),
     }
 }

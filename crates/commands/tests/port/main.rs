@@ -2,6 +2,7 @@
 //! served.
 
 mod exactly_once;
+mod expensive;
 mod hashes;
 mod holding;
 mod hostile;

@@ -1,0 +1,38 @@
+# Requests that hold the serving thread
+
+**Summary.** A node has one serving thread and a lease of 250 ms, so a slow request gets its master declared dead, and a client
+that retries kills each successor. Requests were already charged for their work, but three kinds of work were not, and took
+up to seconds. They are fixed, and a fuzzer now searches for more by CPU time. It takes its commands from the command
+table, so it covers new ones without being told. The limit is 50 ms for one turn.
+
+## What was found
+Times are for one turn in a release build, on a busy machine.
+
+| request | cause | before | after |
+|---|---|---|---|
+| `INCR` of a 1 MB value, 10,000 times in a transaction | The whole value was checked as UTF-8 before its length was looked at. | seconds | 10 ms, refused |
+| `INCRBYFLOAT` of a 5,000-digit number next to a tie, 24 times | The parser doubles its precision until it can round, at a cost that grows with the square. | 260 ms | under 10 ms |
+| 256 TLS connections with 4,000 one-byte records each, without a password | A turn counted plaintext, and the cost is for each record. | 4 backups given up | none |
+| `MGET`, or a transaction of `GET`s, with a reply of 32 MiB (found by the fuzzer) | Fresh memory has to be faulted in, at about 1 ns a byte, and replies were not charged to their request. | 51 ms | 20 ms, refused |
+| `APPEND` to a 1 MiB value, many times in a transaction (found by the fuzzer) | The same, for the request's copies. | 58 ms | under 20 ms, refused |
+
+## Decisions
+- **Long numbers are shortened rather than charged more.** A charge by the square of the digits would leave one number costing
+  12 ms, and would refuse to read the 4,900-digit numbers that the command itself prints. Only 200 significant digits are parsed, and
+  one more that says whether any of the rest was above zero. That rounds exactly between 1e-58 and 1e200. Beyond, a number that agrees with a
+  tie in 200 digits can be off by one unit in the last place.
+- **TLS records are counted**, by following their headers, and each counts as 4 KiB of a turn. Hanging up on small records
+  was the other choice, but a client may lawfully send them. Charging all ciphertext beyond the plaintext would have
+  punished the first half of every large record. Reads that fail are charged too, which on the peer port they were not, so
+  failed handshakes were free.
+- **A reply may have 16 MiB**, not 32, and counts as work.
+
+## The fuzzer
+[`expensive`](../crates/commands/tests/port/expensive/mod.rs) parses each command's usage line, fills it with arguments that are slow to parse,
+compare or match, and runs it on every type of value in several shapes. It finds those types by trying each command on an empty key.
+It keeps the slowest request and the slowest for its size, varies them, and repeats them in a transaction and in a pipeline.
+
+Its first version drew everything at random, and missed the slow float in 40 tries a command. It now begins with every slow value in every
+position, and on the old code it finds both known requests in its shortest run, of 12 s.
+
+It measures the client port alone. It does not see sockets, TLS, or the replication of what a request wrote, which is bounded by one segment.
