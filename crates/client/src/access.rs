@@ -74,7 +74,8 @@ pub(crate) fn denied(why: impl ToString) -> io::Error {
     io::Error::new(ErrorKind::PermissionDenied, Denied(why.to_string()))
 }
 
-pub(crate) fn is_denial(error: &io::Error) -> bool {
+/// Whether a connection failed because of its certificate or its login.
+pub fn is_denial(error: &io::Error) -> bool {
     error.get_ref().is_some_and(|inner| inner.is::<Denied>())
 }
 

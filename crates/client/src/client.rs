@@ -214,7 +214,7 @@ impl Client {
     fn request<'a>(&'a self, before: &'a [Command], command: Command) -> Request<'a> {
         let ticket = (command.writes && self.options.exactly_once)
             .then(|| self.senders.ticket(command.slot));
-        Request::new(before, command, ticket)
+        Request::new(before, command, ticket, &self.map)
     }
 }
 

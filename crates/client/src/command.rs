@@ -41,6 +41,23 @@ impl Command {
         .arg(name)
     }
 
+    /// A command from all its words, the name among them, for [`routing`](crate::routing).
+    pub fn from_words(words: &[&[u8]]) -> Command {
+        let room = words.iter().map(|word| word.len() + HEADER_BYTES_MAX).sum();
+        let empty = Command {
+            slot: Slot::default(),
+            writes: false,
+            word_count: 0,
+            words: Vec::with_capacity(room),
+        };
+        words.iter().fold(empty, Command::arg)
+    }
+
+    /// The length of its words as they are sent.
+    pub fn bytes(&self) -> usize {
+        self.words.len()
+    }
+
     /// Adds an argument. Any further key must be in the same slot as the first.
     #[must_use]
     pub fn arg(mut self, word: impl AsRef<[u8]>) -> Command {
@@ -63,7 +80,7 @@ impl Command {
     }
 
     /// Appends the command as it is sent.
-    pub(crate) fn encode(&self, wire: &mut Vec<u8>) {
+    pub fn encode(&self, wire: &mut Vec<u8>) {
         wire.reserve(self.words.len() + HEADER_BYTES_MAX);
         put_header(wire, b'*', self.word_count);
         wire.extend_from_slice(&self.words);

@@ -1,20 +1,76 @@
-//! Opens a TCP connection without waiting for TCP's own retry.
+//! Opens a connection to a node, without waiting for TCP's own retry.
 //!
 //! If the first packet is lost, the kernel sends it again only after a second. An attempt that
 //! began during a cut would keep requests waiting for that long after the cut had healed.
 
+use crate::access::denied;
+use crate::reply::Parser;
+use crate::{Command, Login, Reply, Tls};
+use bytes::BytesMut;
 use std::io;
+use std::net::SocketAddr;
 use std::time::Duration;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 /// How long the attempts that are under way have to themselves, before another joins them.
 const STAGGER: Duration = Duration::from_millis(100);
 const ATTEMPTS_MAX: usize = 10;
 
+/// A connection, with or without TLS.
+pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
+
+/// Connects and logs in. No request is sent before
+/// the login is accepted, so a refusal leaves none in doubt.
+pub async fn dial(
+    node: SocketAddr,
+    tls: Option<&Tls>,
+    login: Option<&Login>,
+    handshake_timeout: Duration,
+) -> io::Result<Box<dyn Stream>> {
+    let socket = staggered(|| TcpStream::connect(node)).await?;
+    socket.set_nodelay(true)?;
+    let shake_hands = async {
+        let mut stream: Box<dyn Stream> = match tls {
+            None => Box::new(socket),
+            Some(tls) => Box::new(tls.connect(node, socket).await?),
+        };
+        if let Some(login) = login {
+            log_in(&mut stream, login).await?;
+        }
+        Ok(stream)
+    };
+    timeout(handshake_timeout, shake_hands).await?
+}
+
+async fn log_in(stream: &mut impl Stream, login: &Login) -> io::Result<()> {
+    let mut wire = Vec::new();
+    let auth = Command::keyless("AUTH")
+        .arg(&login.user)
+        .arg(&login.password);
+    auth.encode(&mut wire);
+    stream.write_all(&wire).await?;
+    stream.flush().await?;
+    let (mut parser, mut bytes) = (Parser::default(), BytesMut::new());
+    loop {
+        match parser.next(&mut bytes)? {
+            Some(Reply::Error(text)) => return Err(denied(text)),
+            Some(_) => return Ok(()),
+            None if stream.read_buf(&mut bytes).await? == 0 => {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+            None => {}
+        }
+    }
+}
+
 /// The result of whichever attempt ends first. Earlier ones go on, since the network may be merely
 /// slow.
-pub async fn staggered<T: Send + 'static, F: Future<Output = io::Result<T>> + Send + 'static>(
+async fn staggered<T: Send + 'static, F: Future<Output = io::Result<T>> + Send + 'static>(
     mut attempt: impl FnMut() -> F,
 ) -> io::Result<T> {
     let mut attempts = JoinSet::new();

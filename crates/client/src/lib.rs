@@ -53,6 +53,7 @@ mod map;
 mod once;
 mod reply;
 mod request;
+mod retry;
 mod watch;
 
 pub use access::{Login, Tls};
@@ -60,6 +61,14 @@ pub use client::{Client, Options};
 pub use command::Command;
 pub use reply::Reply;
 pub use scatterback_protocol::Slot;
+
+/// The parts of the client on which Scatterback's proxy is built too. Applications need none of them.
+pub mod routing {
+    pub use crate::access::is_denial;
+    pub use crate::connect::{Stream, dial};
+    pub use crate::once::{Senders, Ticket};
+    pub use crate::retry::{Redirection, Retries, Retry, error_of, is_lasting, pause};
+}
 
 /// Why a request has no result.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -2,7 +2,7 @@
 
 use crate::access::{denied, is_denial};
 use crate::reply::Parser;
-use crate::{Command, Login, Options, Reply, connect};
+use crate::{Command, Options, Reply, connect};
 use bytes::BytesMut;
 use std::collections::VecDeque;
 use std::io;
@@ -10,9 +10,8 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::net::TcpStream;
 use tokio::sync::{mpsc, oneshot, watch};
-use tokio::time::{MissedTickBehavior, interval, timeout};
+use tokio::time::{MissedTickBehavior, interval};
 
 /// Further requests stay in the queue while this much is unsent. There they can still be given up.
 const UNSENT_BYTES_MAX: usize = 256 << 10;
@@ -154,15 +153,9 @@ impl Pipeline {
         options: &Options,
         jobs: &mut mpsc::UnboundedReceiver<Job>,
     ) -> io::Result<()> {
-        let mut stream = connect::staggered(|| TcpStream::connect(addr)).await?;
-        stream.set_nodelay(true)?;
-        match &options.tls {
-            None => self.serve(stream.split(), options, jobs).await,
-            Some(tls) => {
-                let stream = timeout(options.timeout, tls.connect(addr, stream)).await??;
-                self.serve(tokio::io::split(stream), options, jobs).await
-            }
-        }
+        let (tls, login) = (options.tls.as_ref(), options.login.as_ref());
+        let stream = connect::dial(addr, tls, login, options.timeout).await?;
+        self.serve(tokio::io::split(stream), options, jobs).await
     }
 
     async fn serve(
@@ -171,9 +164,6 @@ impl Pipeline {
         options: &Options,
         jobs: &mut mpsc::UnboundedReceiver<Job>,
     ) -> io::Result<()> {
-        if let Some(login) = &options.login {
-            timeout(options.timeout, log_in(&mut reader, &mut writer, login)).await??;
-        }
         // Nobody waits for this reply: Redis and Valkey refuse the command, and hold nothing
         // anyway.
         self.push(
@@ -259,28 +249,4 @@ impl Pipeline {
 async fn send(writer: &mut (impl AsyncWrite + Unpin), unsent: &mut BytesMut) -> io::Result<()> {
     writer.write_all_buf(unsent).await?;
     writer.flush().await
-}
-
-/// No request is sent before the answer, so a refusal leaves none in doubt.
-async fn log_in(
-    reader: &mut (impl AsyncRead + Unpin),
-    writer: &mut (impl AsyncWrite + Unpin),
-    login: &Login,
-) -> io::Result<()> {
-    let auth = Frames::new([&Command::keyless("AUTH")
-        .arg(&login.user)
-        .arg(&login.password)]);
-    let mut bytes = BytesMut::from(&auth.wire[..]);
-    send(writer, &mut bytes).await?;
-    let mut parser = Parser::default();
-    loop {
-        match parser.next(&mut bytes)? {
-            Some(Reply::Error(text)) => return Err(denied(text)),
-            Some(_) => return Ok(()),
-            None if reader.read_buf(&mut bytes).await? == 0 => {
-                return Err(io::ErrorKind::UnexpectedEof.into());
-            }
-            None => {}
-        }
-    }
 }

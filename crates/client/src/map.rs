@@ -1,6 +1,7 @@
 //! Who owns each slot, as far as this client knows, and the task that keeps that fresh.
 
 use crate::link::{Dialer, Frames, Link, Outcome};
+use crate::retry::address;
 use crate::{Command, Options, Reply, Slot};
 use scatterback_protocol::slot::SLOT_COUNT;
 use std::collections::{BTreeSet, HashMap};
@@ -288,14 +289,4 @@ fn parse_range(range: &Reply, author: SocketAddr) -> Option<(RangeInclusive<usiz
     };
     let owner = address(str::from_utf8(host).ok()?, (*port).try_into().ok()?, author)?;
     Some(((*first).try_into().ok()?..=(*last).try_into().ok()?, owner))
-}
-
-/// An empty host stands for that of the node which named it.
-pub fn address(host: &str, port: u16, author: SocketAddr) -> Option<SocketAddr> {
-    let ip = if host.is_empty() {
-        author.ip()
-    } else {
-        host.trim_matches(['[', ']']).parse().ok()?
-    };
-    Some(SocketAddr::new(ip, port))
 }

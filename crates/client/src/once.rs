@@ -7,9 +7,10 @@
 
 use crate::{Command, Slot};
 use std::collections::HashMap;
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{SystemTime, UNIX_EPOCH};
 
+/// Hands out the names under which one client sends its writes.
 #[derive(Debug)]
 pub struct Senders {
     /// Sets this client's senders apart from all others, past and present.
@@ -18,8 +19,8 @@ pub struct Senders {
 }
 
 /// One sender, kept for one write until this is dropped.
-pub struct Ticket<'a> {
-    senders: &'a Senders,
+pub struct Ticket {
+    senders: Arc<Senders>,
     slot: Slot,
     sender: u32,
     seq: i64,
@@ -30,7 +31,7 @@ pub struct Ticket<'a> {
     is_latest: bool,
     /// An assignment of the slot before which this write cannot have run. It spares the write the
     /// wait for its receipt.
-    pub untried_before: Option<u64>,
+    pub(crate) untried_before: Option<u64>,
 }
 
 #[derive(Debug, Default)]
@@ -42,6 +43,7 @@ struct SlotSenders {
 }
 
 impl Senders {
+    /// Draws a new identity from the kernel's randomness.
     pub fn new() -> std::io::Result<Senders> {
         let mut identity = [0; 12];
         getrandom::fill(&mut identity)?;
@@ -51,7 +53,8 @@ impl Senders {
         })
     }
 
-    pub fn ticket(&self, slot: Slot) -> Ticket<'_> {
+    /// A name for one write to this slot.
+    pub fn ticket(self: &Arc<Senders>, slot: Slot) -> Ticket {
         let mut slots = self.lock();
         let senders = slots.entry(slot).or_default();
         let sender = senders.idle.pop().unwrap_or(senders.count);
@@ -64,7 +67,7 @@ impl Senders {
         senders.latest_ms = senders.latest_ms.max(sent_ms);
         let is_latest = sent_ms == senders.latest_ms;
         Ticket {
-            senders: self,
+            senders: self.clone(),
             slot,
             sender,
             seq: senders.last_seq,
@@ -79,7 +82,7 @@ impl Senders {
     }
 }
 
-impl Ticket<'_> {
+impl Ticket {
     /// `ONCE sender seq acked sent-ms[@assignment] command...`. Acknowledging all before it also
     /// keeps a write that this sender gave up from taking effect after this one.
     pub fn wrap(&self, command: &Command) -> Command {
@@ -99,7 +102,7 @@ impl Ticket<'_> {
     }
 }
 
-impl Drop for Ticket<'_> {
+impl Drop for Ticket {
     fn drop(&mut self) {
         self.senders
             .lock()

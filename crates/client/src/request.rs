@@ -1,8 +1,9 @@
-//! One request's incarnation: sent, redirected, refused or lost, and sent again when that is safe.
+//! The life of one request: sent, redirected, refused or lost, and sent again when that is safe.
 
 use crate::link::{Frames, Outcome};
-use crate::map::{Lane, Map, Worry, address};
+use crate::map::{Lane, Map, Worry};
 use crate::once::Ticket;
+use crate::retry::{Redirection, Retries, error_of};
 use crate::{Command, Error, Reply};
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -11,44 +12,29 @@ use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 /// A request that has waited this long starts to look for a new owner.
 const OVERDUE: Duration = Duration::from_millis(20);
 
-/// A refused request pauses for an eighth of the time that it has waited so far, within these
-/// bounds.
-const PAUSE_MIN: Duration = Duration::from_millis(2);
-const PAUSE_MAX: Duration = Duration::from_millis(25);
-
-/// With thousands waiting the upper bound rises, or their retries would take the CPU from healthy
-/// requests.
-const PAUSE_MAX_PER_WAITER: Duration = Duration::from_micros(50);
-
-/// The errors after which a command has had no effect, and never will have.
-const REFUSALS: [&str; 7] = [
-    "MOVED",
-    "ASK",
-    "TRYAGAIN",
-    "LOADING",
-    "CLUSTERDOWN",
-    "OOM",
-    "UNAVAILABLE",
-];
-
 pub struct Request<'a> {
     /// What is sent ahead of the command, to no effect of its own.
     pub before: &'a [Command],
     pub command: Command,
-    /// With one, a write may be sent again although an earlier sending may have taken effect.
-    pub ticket: Option<Ticket<'a>>,
-    /// An earlier sending may have taken effect.
-    pub in_doubt: bool,
+    pub attempts: Retries,
+    /// If false, it is sent only once.
     pub retries: bool,
 }
 
 impl<'a> Request<'a> {
-    pub fn new(before: &'a [Command], command: Command, ticket: Option<Ticket<'a>>) -> Request<'a> {
+    pub fn new(
+        before: &'a [Command],
+        command: Command,
+        ticket: Option<Ticket>,
+        map: &Map,
+    ) -> Request<'a> {
+        let options = &map.dialer.options;
+        let mut attempts = Retries::new(Instant::now(), options.timeout);
+        (attempts.ticket, attempts.outwait_unavailable) = (ticket, options.outwait_unavailable);
         Request {
             before,
             command,
-            ticket,
-            in_doubt: false,
+            attempts,
             retries: true,
         }
     }
@@ -66,11 +52,9 @@ impl<'a> Request<'a> {
         mut send: impl FnMut(SocketAddr, Frames) -> F,
     ) -> Result<Reply, Error> {
         let (slot, writes) = (self.command.slot, self.command.writes);
-        let began = Instant::now();
-        let deadline = began + map.dialer.options.timeout;
+        let deadline = self.attempts.deadline;
         let mut worry = None;
         let mut asked_node = None;
-        let mut may_hurry = true;
         loop {
             let owner = map.owner(slot);
             let (node, frames) = match asked_node.take() {
@@ -80,49 +64,33 @@ impl<'a> Request<'a> {
             let outcome = self
                 .await_answer(send(node, frames), map, owner, deadline, &mut worry)
                 .await;
-            let (why, may_retry) = match result_of(outcome, writes) {
-                Err(Error::NoEffect(why)) => {
-                    self.note_assignment(&why);
-                    let lasting = is_lasting(&why, map);
-                    (why, self.in_doubt || !lasting)
-                }
-                Err(Error::Unknown(why)) => {
-                    self.in_doubt = true;
-                    let forgotten = code(&why) == "FORGOTTEN";
-                    (why, self.ticket.is_some() && !forgotten)
-                }
+            let failure = match result_of(outcome, writes) {
+                Err(failure @ (Error::NoEffect(_) | Error::Unknown(_))) => failure,
                 settled => return settled,
             };
             worry.get_or_insert_with(|| map.worry());
-            let now = Instant::now();
-            if !(may_retry && self.retries && now < deadline) {
-                return Err(if self.in_doubt {
-                    Error::Unknown(why)
-                } else {
-                    Error::NoEffect(why)
-                });
+            if !self.retries {
+                return Err(failure);
             }
-            let pause_end = deadline.min(now + pause(now - began, map));
-            let Some(target) = redirection(&why, node) else {
-                let _ = timeout_at(pause_end, map.moved_from(slot, owner)).await;
+            let retry = self.attempts.after(failure, Some(node), map.worries())?;
+            let Some(Redirection { to, is_ask }) = retry.redirection else {
+                let _ = timeout_at(retry.at, map.moved_from(slot, owner)).await;
                 continue;
             };
-            if code(&why) == "ASK" {
-                asked_node = Some(target);
+            if is_ask {
+                asked_node = Some(to);
             } else {
-                map.redirect(slot, target);
+                map.redirect(slot, to);
             }
-            // Two nodes whose maps differ point at each other, so only every other redirection is
-            // prompt.
-            if !may_hurry {
-                sleep_until(pause_end).await;
+            if retry.at > Instant::now() {
+                sleep_until(retry.at).await;
             }
-            may_hurry = !may_hurry;
         }
     }
 
     pub fn frames(&self) -> Frames {
         let wrapped = self
+            .attempts
             .ticket
             .as_ref()
             .map(|ticket| ticket.wrap(&self.command));
@@ -131,19 +99,6 @@ impl<'a> Request<'a> {
                 .iter()
                 .chain([wrapped.as_ref().unwrap_or(&self.command)]),
         )
-    }
-
-    /// A slot that is being replayed refuses with `TRYAGAIN ... @assignment`.
-    fn note_assignment(&mut self, refusal: &str) {
-        if let Some(ticket) = self
-            .ticket
-            .as_mut()
-            .filter(|_| !self.in_doubt && code(refusal) == "TRYAGAIN")
-        {
-            ticket.untried_before = refusal
-                .rsplit_once(" @")
-                .and_then(|(_, assignment)| assignment.parse().ok());
-        }
     }
 
     /// Gives up on a node that is silent and has been replaced.
@@ -172,43 +127,9 @@ impl<'a> Request<'a> {
 /// What one sending says about a command's effect.
 pub fn result_of(outcome: Outcome, writes: bool) -> Result<Reply, Error> {
     match outcome {
-        Outcome::Answered(Reply::Error(text)) if REFUSALS.contains(&code(&text)) => {
-            Err(Error::NoEffect(text))
-        }
-        Outcome::Answered(Reply::Error(text)) if code(&text) == "FORGOTTEN" => {
-            Err(Error::Unknown(text))
-        }
-        Outcome::Answered(Reply::Error(text)) => Err(Error::Server(text)),
+        Outcome::Answered(Reply::Error(text)) => Err(error_of(text)),
         Outcome::Answered(reply) => Ok(reply),
         Outcome::Lost(why) if writes => Err(Error::Unknown(why)),
         Outcome::Lost(why) | Outcome::NotSent(why) => Err(Error::NoEffect(why)),
     }
-}
-
-/// Whether it says that something is wrong for longer than a caller would want to wait unawares.
-pub fn is_lasting(refusal: &str, map: &Map) -> bool {
-    code(refusal) == "OOM"
-        || code(refusal) == "UNAVAILABLE" && !map.dialer.options.outwait_unavailable
-}
-
-/// Before a request that has waited so long is sent again.
-pub fn pause(waited: Duration, map: &Map) -> Duration {
-    (waited / 8).clamp(
-        PAUSE_MIN,
-        PAUSE_MAX.max(PAUSE_MAX_PER_WAITER * map.worries() as u32),
-    )
-}
-
-fn code(error: &str) -> &str {
-    error.split_once(' ').map_or(error, |(code, _)| code)
-}
-
-/// Where `MOVED slot host:port` or `ASK slot host:port` points.
-fn redirection(error: &str, author: SocketAddr) -> Option<SocketAddr> {
-    let (_slot, target) = error
-        .strip_prefix("MOVED ")
-        .or(error.strip_prefix("ASK "))?
-        .split_once(' ')?;
-    let (host, port) = target.rsplit_once(':')?;
-    address(host, port.parse().ok()?, author)
 }

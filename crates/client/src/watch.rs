@@ -8,7 +8,8 @@
 use crate::link::Link;
 use crate::map::Map;
 use crate::once::Ticket;
-use crate::request::{Request, is_lasting, pause, result_of};
+use crate::request::{Request, result_of};
+use crate::retry::{is_lasting, pause};
 use crate::{Command, Error, Reply};
 use std::net::SocketAddr;
 use tokio::time::{Instant, sleep};
@@ -55,7 +56,7 @@ impl<'a> Watch<'a> {
                 .1
                 .send(frames)
         };
-        Request::new(&before, self.watch.clone(), None)
+        Request::new(&before, self.watch.clone(), None, map)
             .run_over(map, send)
             .await
             .map(drop)
@@ -80,9 +81,14 @@ impl<'a> Watch<'a> {
         if outcome.is_answered() {
             self.map.keep_spare(node, link);
         }
-        match (result_of(outcome, exec.command.writes), exec.ticket) {
+        match (
+            result_of(outcome, exec.command.writes),
+            exec.attempts.ticket,
+        ) {
             (Ok(reply), _) => Ok(Verdict::of(reply)),
-            (Err(Error::NoEffect(why)), _) if !is_lasting(&why, self.map) => {
+            (Err(Error::NoEffect(why)), _)
+                if !is_lasting(&why, exec.attempts.outwait_unavailable) =>
+            {
                 Ok(Verdict::TryAgain(why))
             }
             (Err(Error::Unknown(_)), Some(ticket)) => self.settle(ticket).await,
@@ -97,15 +103,13 @@ impl<'a> Watch<'a> {
         if waited >= self.map.dialer.options.timeout {
             return Err(Error::NoEffect(why));
         }
-        sleep(pause(waited, self.map).mul_f64(fastrand::f64())).await;
+        sleep(pause(waited, self.map.worries()).mul_f64(fastrand::f64())).await;
         Ok(())
     }
 
-    async fn settle(&self, ticket: Ticket<'_>) -> Result<Verdict, Error> {
-        let request = Request {
-            in_doubt: true,
-            ..Request::new(&[], self.harmless.clone(), Some(ticket))
-        };
+    async fn settle(&self, ticket: Ticket) -> Result<Verdict, Error> {
+        let mut request = Request::new(&[], self.harmless.clone(), Some(ticket), self.map);
+        request.attempts.in_doubt = true;
         match request.run(self.map).await {
             Ok(reply) => Ok(Verdict::of(reply)),
             Err(Error::NoEffect(why) | Error::Unknown(why) | Error::Server(why)) => {

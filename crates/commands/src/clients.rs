@@ -4,6 +4,7 @@ use crate::connection::{Connection, Context, Hold, Session, Step};
 use crate::families::cluster::MapReplies;
 use crate::families::slowlog::Slowlog;
 use crate::host::{Conditions, Host};
+use crate::next_map::{EncodedMap, MapWaiters};
 use crate::output::Output;
 use crate::parser::Parser;
 use crate::sweeper::Sweeper;
@@ -56,6 +57,7 @@ pub struct Clients {
     ready: VecDeque<ClientId>,
     /// Those whose front request has to wait. It has had no effect so far.
     held: BTreeMap<ClientId, Hold>,
+    map_waiters: MapWaiters,
     /// The connections with a reply kept back, by what the first such reply waits for.
     gated: BTreeSet<(Seq, ClientId)>,
     /// No reply will have been kept back for too long before this.
@@ -75,6 +77,7 @@ pub struct Shared {
     pub config: Config,
     pub watches: Watches,
     pub map_replies: MapReplies,
+    pub encoded_map: EncodedMap,
     /// Parses ahead in any connection, to find keys to prefetch.
     pub scout: Parser,
     pub slowlog: Slowlog,
@@ -124,6 +127,7 @@ impl Clients {
             runnable: VecDeque::new(),
             ready: VecDeque::new(),
             held: BTreeMap::new(),
+            map_waiters: MapWaiters::default(),
             gated: BTreeSet::new(),
             overdue_at: Time::NEVER,
             unauthenticated_due: if config.users.is_empty() {
@@ -152,6 +156,9 @@ impl Clients {
         let mut wake = self
             .retry_held(clock.now, host)
             .min(self.unauthenticated_due);
+        for client in self.map_waiters.take_due(clock.now, host) {
+            self.schedule(client);
+        }
         // The sweeper goes first, or clients could keep the log too backlogged for its deletions.
         let mut context = Context {
             clock,
@@ -161,6 +168,7 @@ impl Clients {
         };
         self.sweeper.sweep(&mut context);
         wake = wake.min(self.take_turns(clock, host));
+        wake = wake.min(self.map_waiters.wake_at());
         wake = wake.min(self.sweeper.next_turn(host.log()).max(clock.now));
         if self.arena.allocated_bytes() > ARENA_SPARE_BYTES {
             self.arena = Bump::new();
@@ -330,6 +338,10 @@ impl Clients {
                     break;
                 }
                 Step::Idle => break,
+                Step::AwaitsMap => {
+                    self.map_waiters.add(client);
+                    break;
+                }
                 Step::Held(hold) => {
                     work += hold.work;
                     self.held.insert(client, hold);

@@ -59,6 +59,8 @@ pub struct Session {
     pub watched: Watched,
     /// How far an unfinished `FLUSHALL` has come.
     pub flush_cursor: Option<u64>,
+    /// Since when `CLUSTER NEXTMAP` has been waiting.
+    pub awaits_map_since: Option<Time>,
     /// Nothing more is run, and the connection ends when its replies are sent.
     pub quitting: bool,
 }
@@ -77,6 +79,8 @@ pub enum Step {
     /// It waits for input, or for room for its output.
     Idle,
     Held(Hold),
+    /// It waits for another map.
+    AwaitsMap,
 }
 
 /// The request is to be run again at `until`, or as soon as the conditions of its slot are
@@ -146,6 +150,7 @@ impl Connection {
                 self.began.get_or_insert(context.clock.now);
                 return Step::Worked(work);
             }
+            Err(Stop::Held(_, Cause::SameMap)) => return Step::AwaitsMap,
             Err(Stop::Held(slot, cause)) => match self.hold_until(cause, context.clock.now) {
                 Some(until) => {
                     Mark::RequestHeld.hit();
@@ -242,6 +247,7 @@ impl Connection {
             reply: &mut self.output.reply,
             arena: context.arena,
             is_first_in_line,
+            scope: None,
             tally: Tally::default(),
         };
         let outcome = if request.args.is_empty() {

@@ -21,6 +21,7 @@
 //! | `request` | running one request on a `View` of the `keyspace` crate |
 //! | `table`, `families` | the commands |
 //! | `receipts`, `sweeper` | data that takes hidden entries, and cleaning those up |
+//! | `next_map` | pushing the map to proxies |
 //! | `watches`, `users` | what `WATCH` and `AUTH` check |
 //! | `arguments`, `decimal`, `glob` | Redis's numbers and patterns |
 
@@ -32,6 +33,7 @@ mod families;
 mod glob;
 mod host;
 mod input;
+mod next_map;
 mod output;
 mod receipts;
 mod request;
@@ -44,6 +46,7 @@ use scatterback_keyspace::{hash, outcome, view};
 use scatterback_resp::{parser, reply};
 
 pub use clients::{ClientStats, Clients, Config};
+pub use families::server::REDIS_VERSION;
 pub use host::{Access, Host, Writes};
 pub use table::{Command, reference};
 pub use users::{PasswordHash, Role, User};

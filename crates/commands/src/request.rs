@@ -13,7 +13,7 @@ use crate::view::{FRESH_BYTE_WORK, STEP_WORK, View};
 use bumpalo::Bump;
 use scatterback_log::{AppendError, Kind, Write};
 use scatterback_probes::Mark;
-use scatterback_protocol::{Clock, Seq, Slot};
+use scatterback_protocol::{Clock, Seq, Slot, SlotRange};
 
 /// One request, and all that it may touch. Commands about the node or the connection are given
 /// this.
@@ -27,6 +27,8 @@ pub struct Request<'a> {
     pub arena: &'a Bump,
     /// No earlier reply on its connection is waiting to be saved.
     pub is_first_in_line: bool,
+    /// The slots to which `INSLOTS` confines it.
+    pub scope: Option<SlotRange>,
     pub tally: Tally,
 }
 

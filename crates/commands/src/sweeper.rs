@@ -141,6 +141,7 @@ fn run<T>(
         reply: &mut Reply::default(),
         arena: context.arena,
         is_first_in_line: true,
+        scope: None,
         tally: Tally::default(),
     };
     let outcome = request.on_slot_uncounted(Some(slot), body);

@@ -130,13 +130,14 @@ static FAMILIES: &[(&str, &[Command])] = &[
         server(1, scans::dbsize, "DBSIZE"),
         server(-1, scans::flushall, "FLUSHALL [ASYNC | SYNC]").writing().for_admins(&[]),
         server(-1, scans::flushall, "FLUSHDB [ASYNC | SYNC]").writing().for_admins(&[]),
+        server(-4, scans::inslots, "INSLOTS first-slot last-slot DBSIZE | FLUSHALL | KEYS ... | SCAN ..."),
         server(2, scans::keys, "KEYS pattern"),
         server(-2, scans::scan, "SCAN cursor [MATCH pattern] [COUNT count] [TYPE type]"),
     ]),
     ("The connection", &[
         read(1, Keys::None, session::accept, "ASKING"),
         server(-2, auth::auth, "AUTH [user] password").for_unauthenticated(),
-        server(-2, session::client, "CLIENT ID | GETNAME | SETNAME name | SETINFO attribute value | NO-HOLD ON|OFF"),
+        server(-2, session::client, "CLIENT ID | GETNAME | SETNAME name | SETINFO attribute value | NO-HOLD ON|OFF | ROLE"),
         read(2, Keys::None, session::echo, "ECHO message"),
         server(-1, session::hello, "HELLO [2 | 3 [AUTH user password] [SETNAME name]]").for_unauthenticated(),
         read(-1, Keys::None, session::ping, "PING [message]"),
@@ -147,7 +148,7 @@ static FAMILIES: &[(&str, &[Command])] = &[
         read(2, Keys::None, session::select, "SELECT 0"),
     ]),
     ("The node and the cluster", &[
-        server(-2, cluster::cluster, "CLUSTER INFO | KEYSLOT key | MYID | NODES | SHARDS | SLOTS"),
+        server(-2, cluster::cluster, "CLUSTER INFO | KEYSLOT key | MYID | NEXTMAP digest | NODES | SHARDS | SLOTS"),
         server(-1, server::command, "COMMAND [COUNT | LIST | INFO [name ...] | GETKEYS command [argument ...]]"),
         server(-2, server::config, "CONFIG GET pattern [pattern ...] | SET name value").for_admins(&["get"]),
         server(-1, server::info, "INFO [section ...]"),
@@ -215,6 +216,11 @@ impl Command {
 
     pub fn keys_in<'a>(&self, args: Args<'a>) -> impl Iterator<Item = &'a [u8]> {
         self.keys.of(args)
+    }
+
+    /// Whether it can be part of a transaction, and so be wrapped in `ONCE` if it has keys.
+    pub fn fits_transaction(&self) -> bool {
+        matches!(self.run, Run::Keys(_))
     }
 
     /// The one slot of its keys, if it has any.

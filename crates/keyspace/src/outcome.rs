@@ -25,6 +25,8 @@ pub enum Cause {
     Backlog,
     /// The cleaner has yet to make room.
     Cleaner,
+    /// `CLUSTER NEXTMAP` waits for the map to change.
+    SameMap,
 }
 
 pub const SYNTAX: Stop = error("ERR syntax error");

@@ -4,10 +4,12 @@
 //! |---|---|
 //! | [`parser`] | from bytes to requests |
 //! | [`reply`] | from replies to bytes, in RESP2 or RESP3 |
+//! | [`frames`] | from bytes to whole replies, without decoding them |
 //! | [`words`] | a request's names, options and numbers |
 //! | [`shape`] | which arguments are keys, which is a timeout, and how a command spans slots |
 //! | [`slot`] | from keys to hash slots |
 
+pub mod frames;
 pub mod parser;
 pub mod reply;
 pub mod shape;

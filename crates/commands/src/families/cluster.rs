@@ -7,6 +7,7 @@
 
 use crate::arguments::{Keyword, unknown_subcommand};
 use crate::host::Host;
+use crate::next_map::next_map;
 use crate::outcome::{NO_MAP, Outcome};
 use crate::reply::Reply;
 use crate::request::Request;
@@ -37,6 +38,7 @@ pub fn cluster(request: &mut Request) -> Outcome {
         ("shards", []) => shards,
         ("nodes", []) => nodes,
         ("info", []) => info,
+        ("nextmap", [digest]) => return next_map(request, digest),
         ("myid", []) => {
             request
                 .reply
@@ -68,8 +70,11 @@ pub fn cluster(request: &mut Request) -> Outcome {
     Ok(())
 }
 
-/// The slots that clients are told to look for here, in order.
+/// The slots that clients are told to look for here, in order. Within `INSLOTS`, those that it names.
 pub fn my_slots(request: &mut Request) -> Outcome<Vec<SlotRange>> {
+    if let Some(slots) = request.scope {
+        return Ok(vec![slots]);
+    }
     let cache = &mut request.shared.map_replies;
     let (_, myself) = cache.refresh(request.host)?;
     Ok(cache

@@ -9,7 +9,7 @@ use crate::outcome::{Outcome, SYNTAX, Stop, TOO_MUCH, error, error_from};
 use crate::request::Request;
 use crate::view::{LOOKUP_WORK, REQUEST_WORK_MAX, check_work};
 use scatterback_log::Kind;
-use scatterback_protocol::Slot;
+use scatterback_protocol::{Slot, SlotRange};
 
 /// `COUNT` is a hint, and no more than this is taken.
 const COUNT_MAX: usize = 10_000;
@@ -38,6 +38,29 @@ struct Found<'a> {
     key: &'a [u8],
     kind: Kind,
     is_expired: bool,
+}
+
+/// Runs a command of this file on a range of slots, and is refused unless all of them are here. So
+/// whoever adds up the nodes' answers misses no slot and counts none twice, even while slots move.
+pub fn inslots(request: &mut Request) -> Outcome {
+    let slot = |text| {
+        let slot = u16::try_from(integer(text)?)
+            .ok()
+            .and_then(|it| it.try_into().ok());
+        slot.ok_or(error("ERR Invalid or out of range slot"))
+    };
+    let (first, last) = (slot(request.args[1])?, slot(request.args[2])?);
+    let name = Keyword::new(request.args[3]);
+    if first > last
+        || !matches!(
+            name.as_str(),
+            "dbsize" | "flushall" | "flushdb" | "keys" | "scan"
+        )
+    {
+        return Err(SYNTAX);
+    }
+    (request.scope, request.args) = (Some(SlotRange { first, last }), &request.args[3..]);
+    request.run()
 }
 
 pub fn dbsize(request: &mut Request) -> Outcome {

@@ -106,6 +106,7 @@ pub fn client(request: &mut Request) -> Outcome {
             session.name = checked_name(name)?;
             reply.ok();
         }
+        ("role", []) => reply.optional(session.role.map(|role| role.name().as_bytes())),
         ("setinfo", [_, _]) => reply.ok(),
         ("no-hold", [switch]) => {
             session.no_hold = match Keyword::new(switch).as_str() {

@@ -97,3 +97,42 @@ fn the_disk_rate_takes_sizes() {
     }
     assert!(rig.ask("CONFIG SET disk-rate fast").starts_with("-ERR"));
 }
+
+#[test]
+fn the_next_map_is_sent_when_an_owner_changes_and_nil_while_none_does() {
+    let mut rig = Rig::new();
+    let first = rig.ask("CLUSTER NEXTMAP -1");
+    assert!(first.ends_with("*2 :16383 :0"), "{first}");
+    let wait = format!("CLUSTER NEXTMAP {}", &first.split(' ').nth(2).unwrap()[1..]);
+    assert_eq!(rig.ask(&wait), "");
+    change(&mut rig, [MapChange::ExpiryWatermark { wall_ms: 1 }]);
+    rig.wait_ms(900);
+    assert_eq!(rig.read(0), "");
+    rig.wait_ms(1100);
+    assert_eq!(rig.read(0), "$-1");
+
+    assert_eq!(rig.ask(&wait), "");
+    let changes = [
+        MapChange::Member(member(2)),
+        assignment(2, 0, 9),
+        assignment(3, 10, 19),
+    ];
+    change(&mut rig, changes);
+    rig.serve();
+    let next = rig.read(0);
+    assert!(next.ends_with("*6 :9 :1 :19 :-1 :16383 :0"), "{next}");
+}
+
+#[test]
+fn a_count_of_some_slots_is_refused_unless_they_are_here() {
+    let mut rig = Rig::new();
+    // The keys are in the slots 15495 and 3300.
+    rig.ask("SET a 1;SET b 1");
+    assert_eq!(
+        rig.ask("INSLOTS 0 3300 DBSIZE;INSLOTS 3301 9999 KEYS *"),
+        ":1 *0"
+    );
+    assert_eq!(rig.ask("INSLOTS 0 9 GET a"), "-ERR syntax error");
+    rig.host.access = scatterback_commands::Access::Moved(member(2).profile.client_addr);
+    assert!(rig.ask("INSLOTS 0 3300 DBSIZE").starts_with("-MOVED"));
+}

@@ -1,0 +1,170 @@
+//! When a request may be sent again, where to, and what its failure means. The client and the proxy
+//! both follow these rules.
+
+use crate::Error;
+use crate::once::Ticket;
+use std::net::SocketAddr;
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// A refused request pauses for an eighth of the time that it has waited so far, within these
+/// bounds.
+const PAUSE_MIN: Duration = Duration::from_millis(2);
+const PAUSE_MAX: Duration = Duration::from_millis(25);
+/// With thousands waiting the upper bound rises, or their retries would take the CPU from healthy
+/// requests.
+const PAUSE_MAX_PER_WAITER: Duration = Duration::from_micros(50);
+
+/// The errors after which a command has had no effect, and never will have.
+const REFUSALS: [&str; 7] = [
+    "MOVED",
+    "ASK",
+    "TRYAGAIN",
+    "LOADING",
+    "CLUSTERDOWN",
+    "OOM",
+    "UNAVAILABLE",
+];
+
+/// What one request remembers from one attempt to the next.
+pub struct Retries {
+    /// With one, a write may be sent again although an earlier attempt may have taken effect.
+    pub ticket: Option<Ticket>,
+    /// An earlier attempt may have taken effect.
+    pub in_doubt: bool,
+    /// Whether `-UNAVAILABLE` is tried again until the deadline.
+    pub outwait_unavailable: bool,
+    /// No attempt begins after this.
+    pub deadline: Instant,
+    began: Instant,
+    may_hurry: bool,
+}
+
+/// How to make the next attempt.
+pub struct Retry {
+    /// The node that the last one was redirected to.
+    pub redirection: Option<Redirection>,
+    /// When to make it. Without a redirection, news of another owner ends the pause early.
+    pub at: Instant,
+}
+
+/// A `MOVED` or an `ASK`.
+pub struct Redirection {
+    /// The node that it names.
+    pub to: SocketAddr,
+    /// It is an `ASK`, so it holds for one attempt, which must begin with `ASKING`.
+    pub is_ask: bool,
+}
+
+impl Retries {
+    /// For a request that has been waiting since `began`, and may take `timeout` in all.
+    pub fn new(began: Instant, timeout: Duration) -> Retries {
+        Retries {
+            ticket: None,
+            in_doubt: false,
+            outwait_unavailable: false,
+            deadline: began + timeout,
+            began,
+            may_hurry: true,
+        }
+    }
+
+    /// Decides what follows a failed attempt at `node`, while `waiters` requests are in trouble. An
+    /// error is the request's result, and covers all of its attempts.
+    pub fn after(
+        &mut self,
+        failure: Error,
+        node: Option<SocketAddr>,
+        waiters: usize,
+    ) -> Result<Retry, Error> {
+        let (why, may_retry) = match failure {
+            Error::NoEffect(why) => {
+                self.note_assignment(&why);
+                // "No effect" would be a lie while an earlier attempt may have had one.
+                let may_retry = self.in_doubt || !is_lasting(&why, self.outwait_unavailable);
+                (why, may_retry)
+            }
+            Error::Unknown(why) => {
+                self.in_doubt = true;
+                let may_retry = self.ticket.is_some() && code(&why) != "FORGOTTEN";
+                (why, may_retry)
+            }
+            Error::Server(_) => return Err(failure),
+        };
+        let now = Instant::now();
+        if !may_retry || now >= self.deadline {
+            return Err(if self.in_doubt {
+                Error::Unknown(why)
+            } else {
+                Error::NoEffect(why)
+            });
+        }
+        let redirection = node.and_then(|node| redirection(&why, node));
+        let mut at = self.deadline.min(now + pause(now - self.began, waiters));
+        // Two nodes whose maps differ point at each other, so only every other redirection is
+        // prompt.
+        if redirection.is_some() {
+            at = if self.may_hurry { now } else { at };
+            self.may_hurry = !self.may_hurry;
+        }
+        Ok(Retry { redirection, at })
+    }
+
+    /// A slot that is being replayed refuses with `TRYAGAIN ... @assignment`.
+    fn note_assignment(&mut self, refusal: &str) {
+        let may_vouch = !self.in_doubt && code(refusal) == "TRYAGAIN";
+        if let Some(ticket) = self.ticket.as_mut().filter(|_| may_vouch) {
+            ticket.untried_before = refusal
+                .rsplit_once(" @")
+                .and_then(|(_, assignment)| assignment.parse().ok());
+        }
+    }
+}
+
+/// What a node's error reply says about the command's effect.
+pub fn error_of(text: String) -> Error {
+    match code(&text) {
+        "FORGOTTEN" => Error::Unknown(text),
+        code if REFUSALS.contains(&code) => Error::NoEffect(text),
+        _ => Error::Server(text),
+    }
+}
+
+/// Whether a refusal says that something is wrong for longer than a caller would want to wait
+/// unawares.
+pub fn is_lasting(refusal: &str, outwait_unavailable: bool) -> bool {
+    code(refusal) == "OOM" || code(refusal) == "UNAVAILABLE" && !outwait_unavailable
+}
+
+/// The pause before a request that has waited so long is sent again.
+pub fn pause(waited: Duration, waiters: usize) -> Duration {
+    let longest = PAUSE_MAX.max(PAUSE_MAX_PER_WAITER * waiters as u32);
+    (waited / 8).clamp(PAUSE_MIN, longest)
+}
+
+/// An empty host stands for that of the node which named it.
+pub(crate) fn address(host: &str, port: u16, author: SocketAddr) -> Option<SocketAddr> {
+    let ip = if host.is_empty() {
+        author.ip()
+    } else {
+        host.trim_matches(['[', ']']).parse().ok()?
+    };
+    Some(SocketAddr::new(ip, port))
+}
+
+fn code(error: &str) -> &str {
+    error.split_once(' ').map_or(error, |(code, _)| code)
+}
+
+/// Reads `MOVED slot host:port` or `ASK slot host:port`.
+fn redirection(error: &str, author: SocketAddr) -> Option<Redirection> {
+    let (_slot, target) = error
+        .strip_prefix("MOVED ")
+        .or(error.strip_prefix("ASK "))?
+        .split_once(' ')?;
+    let (host, port) = target.rsplit_once(':')?;
+    Some(Redirection {
+        to: address(host, port.parse().ok()?, author)?,
+        is_ask: code(error) == "ASK",
+    })
+}

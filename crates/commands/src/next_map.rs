@@ -1,0 +1,116 @@
+//! `CLUSTER NEXTMAP digest`, by which a node pushes the map to a proxy.
+//!
+//! The request is answered as soon as the node's map has another digest than the one given. While
+//! the map stays the same, the answer is nil after one to two seconds, so that the proxy can tell a
+//! quiet cluster from a silent node. The answer is
+//!
+//! ```text
+//! [version, digest, [address, log id, ...], [last slot, node's position or -1, ...]]
+//! ```
+//!
+//! It lists every live node, and every slot in order. A slot has no node from its master's death
+//! until it is given to another.
+
+use crate::arguments::integer;
+use crate::host::Host;
+use crate::outcome::{Cause, NO_MAP, Outcome, Stop};
+use crate::reply::Reply;
+use crate::request::Request;
+use scatterback_protocol::machine::ClientId;
+use scatterback_protocol::map::ClusterMap;
+use scatterback_protocol::{Slot, Time};
+use sha2::{Digest, Sha256};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+const HEARTBEAT: Duration = Duration::from_secs(1);
+
+/// The answer for one version of the map. It is the same in RESP2 and RESP3.
+#[derive(Default)]
+pub struct EncodedMap {
+    version: Option<u64>,
+    digest: u32,
+    nodes_and_slots: Vec<u8>,
+}
+
+/// The connections that wait for another map. They cost nothing while the map stays the same.
+#[derive(Default)]
+pub struct MapWaiters {
+    clients: BTreeSet<ClientId>,
+    version: Option<u64>,
+    heartbeat_at: Time,
+}
+
+pub fn next_map(request: &mut Request, digest: &[u8]) -> Outcome {
+    let (now, since) = (request.clock.now, request.session.awaits_map_since.take());
+    let map = request.host.map().filter(|map| map.is_formed());
+    let (map, encoded) = (map.ok_or(NO_MAP)?, &mut request.shared.encoded_map);
+    if encoded.version != Some(map.version) {
+        *encoded = EncodedMap::of(map);
+    }
+    if integer(digest)? != i64::from(encoded.digest) {
+        request.reply.array(4);
+        request.reply.integer(map.version);
+        request.reply.integer(encoded.digest);
+        request.reply.encoded(&encoded.nodes_and_slots);
+    } else if since.is_some_and(|since| since + HEARTBEAT <= now) {
+        request.reply.null();
+    } else {
+        request.session.awaits_map_since = since.or(Some(now));
+        return Err(Stop::Held(Slot::default(), Cause::SameMap));
+    }
+    Ok(())
+}
+
+impl EncodedMap {
+    fn of(map: &ClusterMap) -> EncodedMap {
+        let mut reply = Reply::default();
+        let positions: BTreeMap<_, _> = map.up().map(|member| member.id).zip(0..).collect();
+        reply.array(2 * positions.len());
+        for member in map.up() {
+            reply.bulk(member.profile.client_addr.to_string());
+            reply.integer(member.log.0);
+        }
+        let mut ranges: Vec<(Slot, i64)> = Vec::new();
+        for assignment in map.assignments() {
+            let owner = map.owner(assignment).map_or(-1, |it| positions[&it.id]);
+            ranges.pop_if(|(_, previous)| *previous == owner);
+            ranges.push((assignment.slots.last, owner));
+        }
+        reply.array(2 * ranges.len());
+        for (last, owner) in ranges {
+            reply.integer(last.index());
+            reply.integer(owner);
+        }
+        let hash = Sha256::digest(&reply.bytes);
+        EncodedMap {
+            version: Some(map.version),
+            digest: u32::from_le_bytes([hash[0], hash[1], hash[2], hash[3]]),
+            nodes_and_slots: reply.bytes,
+        }
+    }
+}
+
+impl MapWaiters {
+    pub fn add(&mut self, client: ClientId) {
+        self.clients.insert(client);
+    }
+
+    /// The clients whose requests are to be run again. Some of them may have gone.
+    pub fn take_due(&mut self, now: Time, host: &dyn Host) -> BTreeSet<ClientId> {
+        let version = host.map().map(|map| map.version);
+        if version == self.version && now < self.heartbeat_at {
+            return BTreeSet::new();
+        }
+        (self.version, self.heartbeat_at) = (version, now + HEARTBEAT);
+        std::mem::take(&mut self.clients)
+    }
+
+    pub fn wake_at(&self) -> Time {
+        if self.clients.is_empty() {
+            Time::NEVER
+        } else {
+            self.heartbeat_at
+        }
+    }
+}
