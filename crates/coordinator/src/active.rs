@@ -72,8 +72,9 @@ impl Active {
                 profile,
                 nonce,
                 replaces,
+                watch,
                 ..
-            } => self.join(from, profile, nonce, replaces, turn),
+            } => self.join(from, profile, nonce, replaces, *watch, turn),
             ToCoordinator::WantMap { have } if have < state.map.version => {
                 turn.out.send(from, self.whole_map())
             }
@@ -82,6 +83,10 @@ impl Active {
             } => self
                 .detector
                 .ponged(node, incarnation.map(|incarnation| *incarnation), turn),
+            ToCoordinator::Exited { .. } if Mutant::ExitEndsSuccessor.is_on() => {
+                self.presume_exit(from)
+            }
+            ToCoordinator::Exited { secret } => self.record_exits(&[secret.hash()].into()),
             ToCoordinator::Leave { log } => self.let_leave(log),
             ToCoordinator::Loads {
                 log,
@@ -139,6 +144,9 @@ impl Active {
     }
 
     pub fn disconnected(&mut self, peer: Addr, refused: bool, turn: &mut Turn) {
+        if refused && Mutant::RefusalProvesExit.is_on() {
+            self.presume_exit(peer);
+        }
         self.detector
             .disconnected(peer, refused, &self.ledger.committed, turn);
     }

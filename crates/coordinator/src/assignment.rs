@@ -68,11 +68,8 @@ impl Assigner {
 
     pub fn note_join(&mut self, turn: &Turn) {
         self.last_join = turn.now;
-        if let Some(until) = self
-            .outage_until
-            .as_mut()
-            .filter(|until| turn.now < **until)
-        {
+        // If watchers reported the outage, it may have lasted long before the first node returns.
+        if let Some(until) = &mut self.outage_until {
             *until = turn.now + turn.config.timing.heartbeat() * HEARTBEATS_OF_OUTAGE;
         }
     }

@@ -10,6 +10,7 @@
 //! | `membership` | joining, dying, min open segments |
 //! | `durable_marks` | how far each log has been saved |
 //! | `detector`, `cut_off` | finding out who is dead, or as good as dead |
+//! | `exits` | deaths that a watcher has proven |
 //! | `assignment`, `partition` | new owners for a dead master's slots |
 //! | `recovery` | proving a dead log complete, and having it read |
 //! | `balance`, `shares`, `selection` | moving slots between live masters: when, how many, and which |
@@ -25,6 +26,7 @@ mod balance;
 mod cut_off;
 mod detector;
 mod durable_marks;
+mod exits;
 mod expiry_watermark;
 mod feature_level;
 mod growth;
@@ -42,6 +44,7 @@ mod status;
 pub use state::Record;
 
 use active::Active;
+use exits::RecentExits;
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::admin::{AdminReply, AdminRequest, Status};
 use scatterback_protocol::machine::{Input, Machine, Outbox};
@@ -80,6 +83,7 @@ pub struct Coordinator {
     tick_at: Time,
     /// How many times in quick succession another has taken over from this one, and when last.
     deposed: (u32, Ticks),
+    recent_exits: RecentExits,
 }
 
 enum Role {
@@ -122,6 +126,7 @@ impl Coordinator {
             ticks: 0,
             tick_at: Time(0),
             deposed: (0, 0),
+            recent_exits: RecentExits::default(),
             config,
         }
     }
@@ -161,6 +166,11 @@ impl Coordinator {
             ToCoordinator::Admin(AdminRequest::FeatureLevels) => {
                 return out.send(from, AdminReply::FeatureLevels(self.config.feature_levels));
             }
+            // A watcher does not know its cluster, and another cluster's secret matches nothing.
+            ToCoordinator::Exited { secret } => {
+                self.recent_exits.note(secret.hash());
+                out.send(from, ToNode::ExitNoted);
+            }
             ToCoordinator::Join { counter, .. }
             | ToCoordinator::Pong { counter, .. }
             | ToCoordinator::Leading { counter }
@@ -196,7 +206,9 @@ impl Coordinator {
                 if let Some(ledger) = won {
                     tracing::info!(counter = ledger.draft.counter, "now the active coordinator");
                     let cluster = ledger.draft.cluster;
-                    self.role = Role::Active(Box::new(Active::new(ledger, &mut turn)));
+                    let mut active = Active::new(ledger, &mut turn);
+                    active.record_exits(&self.recent_exits.all());
+                    self.role = Role::Active(Box::new(active));
                     self.cluster = cluster;
                 } else if let Some((cluster, counter)) = known {
                     self.cluster = cluster;

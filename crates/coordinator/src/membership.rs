@@ -3,8 +3,9 @@
 
 use crate::Turn;
 use crate::active::Active;
-use crate::state::{Change, LogRecord};
+use crate::state::{Change, LogRecord, Process};
 use scatterback_probes::{Mark, Mutant};
+use scatterback_protocol::exit::Watch;
 use scatterback_protocol::map::{Assignment, Duty, MapChange, Member, Profile};
 use scatterback_protocol::message::{ToMaster, ToNode};
 use scatterback_protocol::segment::{DurableMark, ReadOnly};
@@ -19,6 +20,7 @@ impl Active {
         profile: Profile,
         nonce: u64,
         replaces: Option<LogId>,
+        watch: Watch,
         turn: &mut Turn,
     ) {
         let draft = &self.ledger.draft;
@@ -75,8 +77,10 @@ impl Active {
                 read_only: None,
                 durable_mark: DurableMark::default(),
                 end: None,
+                process: watch.hash.map_or(Process::Unwatched, Process::Watched),
             },
         ));
+        self.record_exits(&watch.predecessor.iter().map(|it| it.hash()).collect());
         self.assigner.note_join(turn);
         if !self.ledger.draft.map.is_formed()
             && self.ledger.draft.map.up().count() >= turn.config.initial_nodes

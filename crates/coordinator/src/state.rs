@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
+use scatterback_protocol::exit::ExitHash;
 use scatterback_protocol::map::{ClusterMap, MapChange};
 use scatterback_protocol::message::{decode, encode_into};
 use scatterback_protocol::segment::{DurableMark, ReadOnly, SegmentInfo};
@@ -37,6 +38,21 @@ pub struct LogRecord {
     /// Only a dead log has one.
     #[n(4)]
     pub end: Option<End>,
+    #[n(5)]
+    pub process: Process,
+}
+
+/// What is known of the process that writes a log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub enum Process {
+    #[n(0)]
+    Unwatched,
+    /// Its watcher will reveal the secret that has this hash.
+    #[n(1)]
+    Watched(#[n(0)] ExitHash),
+    /// The secret has been revealed, so nobody need wait for the log's lease (rule 7).
+    #[n(2)]
+    Exited,
 }
 
 /// Where a dead log ends, for every recovery of it by any coordinator.

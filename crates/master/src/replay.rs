@@ -44,8 +44,6 @@ pub struct Replay {
     chunks_migrated: u64,
     /// Counts the migrated chunks that have been replayed, each of which makes more keys final.
     progress: u64,
-    /// Until then, a source's master may still be answering (rule 7).
-    fence: Time,
     /// It needs most of the free memory, so no key thaws early: writes to those could take the
     /// memory for good.
     is_tight: bool,
@@ -78,6 +76,8 @@ struct Source {
     migration: Option<Migration>,
     /// Why the coordinator cannot complete it.
     blocked: Option<String>,
+    /// Until then, its master may still be answering (rule 7).
+    fence: Time,
 }
 
 enum Stage {
@@ -116,7 +116,6 @@ impl Replay {
             chunks_waiting: 0,
             chunks_migrated: 0,
             progress: 0,
-            fence: Time(0),
             is_tight: false,
             was_handed_on: assignment
                 .sources
@@ -130,6 +129,15 @@ impl Replay {
         }
     }
 
+    /// Until then, the master of some source may still be answering (rule 7).
+    fn fence(&self) -> Time {
+        let fences = self.sources.values().map(|source| source.fence);
+        if Mutant::ExitLiftsAllFences.is_on() {
+            return fences.min().unwrap_or_default();
+        }
+        fences.max().unwrap_or_default()
+    }
+
     /// Rule 13. Segments are read newest first, so the keys in use thaw long before the rest.
     pub fn service(&self, now: Time) -> Service<'_> {
         let blocked = self
@@ -140,7 +148,7 @@ impl Replay {
         // Once memory has run out nothing can grow, and deleting what has thawed is the way out.
         let must_wait = self.is_tight && !self.is_out_of_memory
             || self.was_handed_on && !Mutant::ThawBeforeMigrated.is_on();
-        if !self.sources.values().all(Source::is_known) || now < self.fence || must_wait {
+        if !self.sources.values().all(Source::is_known) || now < self.fence() || must_wait {
             return blocked.map_or(Service::Frozen, Service::Unavailable);
         }
         let final_above = self
@@ -267,7 +275,7 @@ impl Replay {
         }
         // The sources still have their three replicas, so serving need not wait for new ones.
         let opens =
-            !self.is_served && !matches!(self.stage, Stage::Replaying) && turn.now >= self.fence;
+            !self.is_served && !matches!(self.stage, Stage::Replaying) && turn.now >= self.fence();
         if opens {
             self.is_served = true;
             log.set_state(self.slots, SlotState::Replayed);
@@ -317,8 +325,8 @@ impl Replay {
         let deadline = migrations
             .map(|(log, migration)| migration.ask(log, self.assignment, has_room, timing, turn))
             .fold(self.report_at, Time::min);
-        if self.fence > turn.now {
-            deadline.min(self.fence)
+        if self.fence() > turn.now {
+            deadline.min(self.fence())
         } else {
             deadline
         }
@@ -388,6 +396,7 @@ impl Master {
             .expected_bytes
             .max(usage.live_entry_bytes)
             .saturating_add(bytes);
+        let fence = turn.now + fence.saturating_add(drift(fence));
         for replay in self.slots.replays.values_mut() {
             let Some(source) = replay.sources.get_mut(&log) else {
                 continue;
@@ -400,7 +409,9 @@ impl Master {
                 segment,
             };
             if let Some(lacking) = &mut source.lacking {
-                // A later manifest differs only if an operator has given up on some segments.
+                // A later manifest differs if the master's process is known to have exited, or if
+                // an operator has given up on some segments.
+                source.fence = source.fence.min(fence);
                 for given_up in lacking.extract_if(.., |segment, _| !manifest.contains_key(segment))
                 {
                     replay.unreplayed.remove(&part(given_up));
@@ -420,9 +431,7 @@ impl Master {
                     .unreplayed
                     .extend(segments.iter().map(|&segment| (part(segment), None)));
                 if !Mutant::NoWaitForLease.is_on() {
-                    replay.fence = replay
-                        .fence
-                        .max(turn.now + fence.saturating_add(drift(fence)));
+                    source.fence = fence;
                 }
                 if !Mutant::ReuseSequenceNumbers.is_on() {
                     self.log

@@ -30,6 +30,7 @@ use scatterback_commands::Clients;
 use scatterback_master::{Master, Turn};
 use scatterback_probes::Mutant;
 use scatterback_protocol::disk::Durability;
+use scatterback_protocol::exit::Watch;
 use scatterback_protocol::machine::{Input, Machine, Outbox};
 use scatterback_protocol::map::{ClusterMap, Profile};
 use scatterback_protocol::message::{Message, ToMaster, ToNode};
@@ -55,6 +56,7 @@ pub struct Config {
     pub boot_id: u64,
     /// Must be new for each process.
     pub seed: u64,
+    pub watch: Watch,
     pub clients: scatterback_commands::Config,
 }
 
@@ -215,7 +217,7 @@ impl Node {
                 }
             }
             Message::Backup(message) => self.backup.handle(now, from, message, out),
-            Message::Coordinator(_) | Message::Operator(_) => {}
+            Message::Node(ToNode::ExitNoted) | Message::Coordinator(_) | Message::Operator(_) => {}
         }
     }
 

@@ -69,6 +69,7 @@ impl Node {
                 nonce: self.joining.nonce,
                 replaces: self.entry_in_map().map(|member| member.log),
                 counter: self.backup.identity().counter,
+                watch: Box::new(self.config.watch),
             },
         };
         self.config

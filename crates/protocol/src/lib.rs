@@ -8,6 +8,7 @@ mod average;
 pub mod blob;
 pub mod checksum;
 pub mod disk;
+pub mod exit;
 pub mod ids;
 pub mod level;
 pub mod machine;

@@ -8,6 +8,7 @@
 
 use crate::admin::{AdminReply, AdminRequest, Health};
 use crate::disk::DiskClass;
+use crate::exit::{ExitSecret, Watch};
 use crate::map::{Profile, Source};
 use crate::segment::{DurableMark, Inventory, ReadOnly, SEGMENT_BYTES_MAX, SegmentInfo, Size};
 use crate::{Addr, AssignmentId, LogId, NodeId, SegmentId, Seq, Slot, SlotRange, blob};
@@ -102,6 +103,9 @@ pub enum ToNode {
         #[n(0)]
         have: u64,
     },
+    /// A coordinator's answer to a node's watcher, which may now end.
+    #[n(8)]
+    ExitNoted,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -297,6 +301,8 @@ pub enum ToCoordinator {
         replaces: Option<LogId>,
         #[n(3)]
         counter: u64,
+        #[n(4)]
+        watch: Box<Watch>,
     },
     #[n(1)]
     WantMap {
@@ -413,6 +419,13 @@ pub enum ToCoordinator {
         log: LogId,
         #[n(1)]
         assignment: AssignmentId,
+    },
+    /// From a node's watcher to every coordinator: the process that joined with this secret's hash
+    /// has exited.
+    #[n(18)]
+    Exited {
+        #[n(0)]
+        secret: ExitSecret,
     },
 }
 

@@ -19,6 +19,7 @@ mod spin;
 mod stream;
 mod sys;
 pub mod tls;
+pub mod watcher;
 mod worker;
 
 pub use disk::DataDir;

@@ -69,6 +69,9 @@ enum Command {
     /// A coordinator starts this to use the embedded store for it
     #[command(hide = true)]
     StoreFile { path: PathBuf },
+    /// A node starts this to report its exit to the coordinators
+    #[command(hide = true)]
+    Watcher(server::watcher::Flags),
 }
 
 pub fn main() -> ExitCode {
@@ -131,6 +134,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::StoreMember(flags) => store_member::run(flags)?,
         Command::Certs(flags) => certs::run(&flags)?,
         Command::AddUser(flags) => users::run(&flags)?,
+        Command::Watcher(flags) => server::watcher::run(flags)?,
         Command::StoreFile { path } => serve_parent(Sqlite::new(path))?,
     }
     Ok(ExitCode::SUCCESS)

@@ -51,6 +51,7 @@ listed_enum! {
         RevisionPublished,
         ZombieRejoined,
         Outage,
+        ExitProven,
         SuspectWasAlive,
         VerdictWithheld,
         StoreSnapshot,

@@ -88,6 +88,12 @@ listed_enum! {
         OpenFromEarlierIncarnation,
         /// Rule 7: a new owner does not wait for the old lease to run out.
         NoWaitForLease,
+        /// Rule 7: a refused connection is taken for proof that a process has exited.
+        RefusalProvesExit,
+        /// Rule 7: a watcher's report is applied to whichever process now has the node's address.
+        ExitEndsSuccessor,
+        /// Rule 7: the exit of one source's master ends the wait for the others' leases too.
+        ExitLiftsAllFences,
         /// Rule 9: a head with fewer than three backups takes writes.
         WriteWithFewBackups,
         /// Rule 10: a min open segment is confirmed before the store has it.

@@ -41,6 +41,8 @@ pub struct Setup {
     pub forgetful: bool,
     /// The cluster begins at the lowest feature level, with a mix of old and new builds.
     pub mixed_builds: bool,
+    /// Each node has a watcher, which reports its exit unless the machine has lost power.
+    pub watchers: bool,
 }
 
 impl Setup {
@@ -88,6 +90,7 @@ impl Setup {
             crowded: rng.one_in(12),
             forgetful: rng.one_in(6),
             mixed_builds: seed % 4 == 3,
+            watchers: !rng.one_in(3),
         };
         if !setup.crowded {
             return setup;
@@ -129,6 +132,7 @@ impl Setup {
             crowded: false,
             forgetful: false,
             mixed_builds: false,
+            watchers: false,
         }
     }
 }

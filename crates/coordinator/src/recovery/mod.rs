@@ -17,7 +17,7 @@ mod replica_map;
 
 use crate::Turn;
 use crate::detector::Detector;
-use crate::state::{End, LogRecord, State};
+use crate::state::{End, LogRecord, Process, State};
 use copies::Copies;
 use reading::Reading;
 use recovery_masters::RecoveryMaster;
@@ -53,6 +53,8 @@ pub struct Recovery {
     digest_asked: Option<(SegmentId, Time)>,
     /// Until then, the dead master may hold a lease (rule 7).
     fence: Option<Time>,
+    /// When its process was first known to have exited, which ends the fence.
+    exited: Option<Time>,
     copies: Copies,
     /// Exists once the end is recorded and its digest is known.
     reading: Option<Reading>,
@@ -89,6 +91,7 @@ impl Recovery {
             digest_asked: None,
             // Whoever recorded the end had sealed the log before, and that is all that is known.
             fence: record.end.as_ref().map(|end| turn.now + end.lease),
+            exited: None,
             copies: Copies::new(log),
             reading: None,
             recovery_masters: BTreeMap::new(),
@@ -233,6 +236,9 @@ impl Recovery {
             self.replica_map.ask_again(turn);
         }
         let record = &view.state.logs[&self.log];
+        if record.process == Process::Exited && self.exited.is_none() {
+            self.lift_fence(view, turn);
+        }
         let just_recorded = record.end.is_some() && self.reading.is_none();
         let mut to_record = None;
         if may_record && (std::mem::take(&mut self.has_news) || is_tick || just_recorded) {

@@ -69,10 +69,35 @@ impl Recovery {
         }
     }
 
+    /// The dead master's process has exited. Owners that were told to wait for its lease are sent
+    /// the manifest again.
+    pub(super) fn lift_fence(&mut self, view: View, turn: &mut Turn) {
+        self.exited = Some(turn.now);
+        if self.fence.is_none_or(|fence| fence <= turn.now) {
+            return;
+        }
+        for assignment in self.dependents(view) {
+            if let Some(&stage @ (RecoveryMaster::Told | RecoveryMaster::Replayed)) =
+                self.recovery_masters.get(&assignment.id)
+                && let Some(owner) = view.state.map.owner(assignment)
+                && self.is_complete()
+            {
+                self.send_manifest(owner.profile.peer_addr, assignment.id, turn);
+                self.recovery_masters.insert(assignment.id, stage);
+            }
+        }
+    }
+
+    fn is_complete(&self) -> bool {
+        let reading = self.reading.as_ref();
+        reading.is_some_and(|reading| reading.missing().next().is_none())
+    }
+
     pub(super) fn send_manifest(&mut self, owner: Addr, assignment: AssignmentId, turn: &mut Turn) {
         let (Some(reading), Some(fence)) = (&mut self.reading, self.fence) else {
             return;
         };
+        let fence = self.exited.map_or(fence, |exited| exited.min(fence));
         reading.expect_answer(assignment, turn);
         let is_left_out = |id| {
             Mutant::IgnoreMissingSegments.is_on()

@@ -269,6 +269,15 @@ impl Cluster {
         self.signal(name, Signal::TERM)
     }
 
+    /// The pid of the node's watcher, if it has one.
+    pub fn watcher_of(&self, name: &str) -> Option<Pid> {
+        let pid = self.nodes().iter().find(|node| node.name == name)?.pid;
+        let read = |path| std::fs::read_to_string(path).unwrap_or_default();
+        let children = read(format!("/proc/{pid}/task/{pid}/children"));
+        let is_watcher = |child: &&str| read(format!("/proc/{child}/comm")) == "watcher\n";
+        Pid::from_raw(children.split_whitespace().find(is_watcher)?.parse().ok()?)
+    }
+
     pub fn pause(&self, name: &str) -> anyhow::Result<()> {
         self.signal(name, Signal::STOP)
     }

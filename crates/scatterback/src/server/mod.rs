@@ -3,6 +3,7 @@
 pub mod coordinator;
 mod monitor;
 pub mod node;
+pub mod watcher;
 
 use crate::flags;
 use anyhow::Context;

@@ -1,12 +1,13 @@
 //! `scatterback node`
 
-use super::{Common, hostname, public_addr, random_seed};
+use super::{Common, hostname, public_addr, random_seed, watcher};
 use crate::flags::{self, Durability};
 use crate::users;
 use clap::Args;
 use clap::builder::NonEmptyStringValueParser;
 use scatterback_node::{Config, Node};
 use scatterback_probes::Stopwatch;
+use scatterback_protocol::exit::Watch;
 use scatterback_protocol::map::Profile;
 use scatterback_protocol::{Addr, Time, disk};
 use scatterback_runtime::tls::Acceptor;
@@ -62,6 +63,9 @@ pub struct Flags {
     /// fewer
     #[arg(long)]
     no_spin: bool,
+    /// Start no watcher process. After a crash, its keys then wait until its lease has run out
+    #[arg(long)]
+    no_watcher: bool,
     /// For a machine with many nodes for each core: let its clients and coordinators go first
     #[arg(long)]
     yield_cpu: bool,
@@ -107,16 +111,21 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
         feature_levels: common.feature_levels(),
         starts_empty: flags.start_empty,
     };
-    if flags.yield_cpu {
-        scatterback_runtime::yield_cpu();
-    } else {
-        scatterback_runtime::take_short_turns();
-    }
     if let Err(error) = scatterback_runtime::exit_helper::hire() {
         tracing::warn!(%error, "a crash of this node will be noticed later than it could be");
     }
     // First, since it waits for a predecessor that is still dying and has our ports.
     let folder = DataDir::lock(&flags.data_dir)?;
+    let watch = if flags.no_watcher {
+        Watch::default()
+    } else {
+        watcher::start(common, &flags.data_dir, &flags.coordinators)
+    };
+    if flags.yield_cpu {
+        scatterback_runtime::yield_cpu();
+    } else {
+        scatterback_runtime::take_short_turns();
+    }
     let node = Node::new(Config {
         profile: profile.clone(),
         coordinators: flags.coordinators,
@@ -132,6 +141,7 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
         timing: common.timing(),
         boot_id: boot_id().unwrap_or_else(random_seed),
         seed: random_seed(),
+        watch,
         clients: scatterback_commands::Config {
             allow_flush: flags.allow_flush,
             users,

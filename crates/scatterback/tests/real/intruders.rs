@@ -45,6 +45,7 @@ fn only_a_member_can_join() {
         nonce: 1,
         replaces: None,
         counter: 0,
+        watch: Default::default(),
     });
     scene.assert_all_refused(&[scene.coordinator], &join);
     assert_eq!(scene.member("newcomer"), None);
@@ -122,6 +123,7 @@ fn only_a_member_can_declare_a_death() {
         nonce: !nonce,
         replaces: Some(log),
         counter: 0,
+        watch: Default::default(),
     });
     scene.assert_all_refused(&[scene.coordinator], &ToCoordinator::Suspect { log }.into());
     scene.assert_all_refused(&[scene.coordinator], &usurp);

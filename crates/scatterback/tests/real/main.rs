@@ -17,3 +17,4 @@ mod settings;
 mod stores;
 mod traffic;
 mod users;
+mod watcher;

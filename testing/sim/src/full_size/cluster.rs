@@ -156,6 +156,7 @@ impl<'a> Cluster<'a> {
                     nonce: 1,
                     replaces: None,
                     counter: 0,
+                    watch: Default::default(),
                 },
             );
         }

@@ -1,11 +1,13 @@
 //! What can be done to processes, machines, disks and the store.
 
 use super::disk::{Disk, DiskTrouble};
+use super::network::Packet;
 use super::process::Step;
 use super::{Event, Id, World};
-use scatterback_protocol::Time;
 use scatterback_protocol::disk::{Durability, FileName};
 use scatterback_protocol::machine::Input;
+use scatterback_protocol::message::ToCoordinator;
+use scatterback_protocol::{ClusterId, Time};
 use std::time::Duration;
 
 impl World {
@@ -22,6 +24,23 @@ impl World {
             if has_written(id, peer) || has_written(peer, id) {
                 self.hint(peer, id, false);
             }
+        }
+        self.report_exit(id);
+    }
+
+    /// Does what the node's watcher would do. Its messages meet the same obstacles as the node's.
+    fn report_exit(&mut self, node: Id) {
+        let Some(secret) = self.watchers_secret(node) else {
+            return;
+        };
+        self.processes[node].exit_secret = Some(secret);
+        for to in self.coordinators() {
+            self.transmit(Box::new(Packet {
+                from: node,
+                to,
+                cluster: ClusterId::UNKNOWN,
+                message: ToCoordinator::Exited { secret }.into(),
+            }));
         }
     }
 

@@ -103,6 +103,7 @@ impl World {
             wall_origin_ms: WALL_ORIGIN_MS,
             starts: 0,
             feature_levels: FeatureLevels::OF_THIS_BUILD,
+            exit_secret: None,
             process: None,
         };
         let nodes = (0..setup.nodes).map(|id| place(format!("n{id}"), id % setup.machines));

@@ -8,6 +8,7 @@ use crate::failure::Promise;
 use scatterback_coordinator::Coordinator;
 use scatterback_node::Node;
 use scatterback_protocol::disk::{DiskDone, DiskJob, DiskLane, DiskOp, DiskResult, Durability};
+use scatterback_protocol::exit::{ExitSecret, Watch};
 use scatterback_protocol::machine::{Input, Machine, Outbox};
 use scatterback_protocol::map::Profile;
 use scatterback_protocol::{Clock, FeatureLevels, Time};
@@ -24,6 +25,8 @@ pub struct Place {
     pub starts: u32,
     /// Those of the build that was last started here.
     pub feature_levels: FeatureLevels,
+    /// What the last watcher left in the data folder.
+    pub exit_secret: Option<ExitSecret>,
     pub process: Option<Process>,
 }
 
@@ -89,9 +92,9 @@ impl World {
         tracing::info!("{} starts", self.processes[id].name);
         let may_found_cluster = id >= self.setup.nodes && self.store.counter == 0;
         self.processes[id].feature_levels = self.builds.choose(may_found_cluster);
+        self.processes[id].starts += 1;
         let program = self.program(id);
         let place = &mut self.processes[id];
-        place.starts += 1;
         place.process = Some(Process {
             program,
             inbox: Vec::new(),
@@ -155,12 +158,22 @@ impl World {
             timing,
             boot_id: place.boot_id,
             seed,
+            watch: Watch {
+                hash: self.watchers_secret(id).map(ExitSecret::hash),
+                predecessor: place.exit_secret,
+            },
             scrub_interval: timing.failure_timeout * setup.scrub_timeouts,
             clients: scatterback_commands::Config {
                 receipts_kept,
                 ..Default::default()
             },
         })))
+    }
+
+    /// The secret of the latest process in this place, if that has a watcher.
+    pub(super) fn watchers_secret(&self, id: Id) -> Option<ExitSecret> {
+        let unique = (id as u128) << 32 | u128::from(self.processes[id].starts);
+        (self.setup.watchers && id < self.setup.nodes).then(|| ExitSecret(unique.to_le_bytes()))
     }
 
     pub(crate) fn deliver(&mut self, to: Incarnation, input: Input) {

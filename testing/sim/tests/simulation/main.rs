@@ -3,6 +3,7 @@
 
 mod calm;
 mod drains;
+mod exits;
 mod full_size;
 mod giving_way;
 mod limits;

@@ -2,7 +2,7 @@
 
 use crate::races::{self, setup, setup_in_memory};
 use crate::stage::{threads, try_play};
-use crate::{limits, losses, once, stranded};
+use crate::{exits, limits, losses, once, stranded};
 use scatterback_probes::Mutant;
 use scatterback_sim::{Failure, Promise, Setup, Sweep, World, run_seed};
 
@@ -16,6 +16,11 @@ fn script(mutant: Mutant) -> Option<Script> {
     use Mutant::*;
     let script = match mutant {
         ReadWithoutLease | NoWaitForLease => races::master_wrongly_declared_dead_is_asked_at_once,
+        RefusalProvesExit => return Some((exits::watched, exits::firewall_refuses_for_a_master)),
+        ExitEndsSuccessor => return Some((exits::watched, exits::report_comes_after_a_restart)),
+        ExitLiftsAllFences => {
+            return Some((exits::watched, exits::recovery_master_of_a_zombie_exits));
+        }
         AppendAfterRestart => races::zombie_wakes_after_its_backups_restarted,
         RaiseDeadMinOpenSegment | HeadCountsAtOnce => {
             races::zombie_opens_a_head_where_it_is_not_sealed

@@ -1,0 +1,71 @@
+//! Acting on a watcher's proof that a node's process has exited (rule 7).
+//!
+//! The proof is also the detection. The death is recorded at once, without a probe or a witness,
+//! and the record says that the log's new owners need not wait for its lease.
+
+use crate::active::Active;
+use crate::state::{Change, LogRecord, Process, State};
+use scatterback_probes::Mark;
+use scatterback_protocol::exit::ExitHash;
+use scatterback_protocol::{Addr, LogId};
+use std::collections::{BTreeSet, VecDeque};
+
+/// This is enough for every node of a large cluster. Forgetting one costs only a lease's wait.
+const EXITS_KEPT: usize = 4096;
+
+/// The latest exits. Watchers tell the standbys too, since the active coordinator may have died
+/// together with the node.
+#[derive(Default)]
+pub struct RecentExits(VecDeque<ExitHash>);
+
+impl RecentExits {
+    pub fn note(&mut self, exit: ExitHash) {
+        if self.0.len() == EXITS_KEPT {
+            self.0.pop_front();
+        }
+        self.0.push_back(exit);
+    }
+
+    pub fn all(&self) -> BTreeSet<ExitHash> {
+        self.0.iter().copied().collect()
+    }
+}
+
+/// The logs of these processes. A process that was declared dead and joined again has several.
+fn logs_of(state: &State, exits: &BTreeSet<ExitHash>) -> Vec<LogId> {
+    let has_exited = |record: &LogRecord| match record.process {
+        Process::Watched(hash) => exits.contains(&hash),
+        Process::Unwatched | Process::Exited => false,
+    };
+    let logs = state.logs.iter().filter(|(_, record)| has_exited(record));
+    logs.map(|(&log, _)| log).collect()
+}
+
+impl Active {
+    pub fn record_exits(&mut self, exits: &BTreeSet<ExitHash>) {
+        for log in logs_of(&self.ledger.draft, exits) {
+            Mark::ExitProven.hit();
+            self.record_exit(log);
+        }
+    }
+
+    /// Only mutants call this. It takes whichever process now has this address to have exited.
+    pub fn presume_exit(&mut self, addr: Addr) {
+        let mut up = self.ledger.draft.map.up();
+        let found = up.find(|member| member.profile.peer_addr == addr);
+        drop(up);
+        if let Some(log) = found.map(|member| member.log) {
+            self.record_exit(log);
+        }
+    }
+
+    fn record_exit(&mut self, log: LogId) {
+        self.declare_dead(log);
+        let record = LogRecord {
+            process: Process::Exited,
+            ..self.ledger.draft.logs[&log].clone()
+        };
+        tracing::info!(%log, "its watcher has proven that its master's process has exited");
+        self.ledger.propose(Change::Log(log, record));
+    }
+}
