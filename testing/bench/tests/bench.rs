@@ -179,6 +179,8 @@ fn witness_names_the_master_that_someone_else_stopped() {
         .lines()
         .map(Result::unwrap);
     assert!(progress.any(|line| line.contains("Faults may begin")));
+    // With its watcher's report, the freeze would be too short to count as an outage.
+    kill_process(cluster.watcher_of(&victim.name).unwrap(), Signal::KILL).unwrap();
     cluster.kill(&[&victim.name]).unwrap();
     let victim = victim.client_addr.unwrap().to_string();
     assert!(progress.any(|line| line.contains(&victim)));
