@@ -79,10 +79,16 @@ impl Active {
                 turn.out.send(from, self.whole_map())
             }
             ToCoordinator::Pong {
-                node, incarnation, ..
-            } => self
-                .detector
-                .ponged(node, incarnation.map(|incarnation| *incarnation), turn),
+                node,
+                incarnation,
+                figures,
+                ..
+            } => self.detector.ponged(
+                node,
+                incarnation.map(|incarnation| *incarnation),
+                figures,
+                turn,
+            ),
             ToCoordinator::Exited { .. } if Mutant::ExitEndsSuccessor.is_on() => {
                 self.presume_exit(from)
             }

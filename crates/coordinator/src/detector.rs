@@ -8,10 +8,12 @@
 use crate::growth::Reserve;
 use crate::state::State;
 use crate::{Ticks, Turn};
+use bytes::Bytes;
 use scatterback_probes::Mark;
-use scatterback_protocol::admin::Health;
+use scatterback_protocol::admin::Figures;
+use scatterback_protocol::health::Health;
 use scatterback_protocol::map::Member;
-use scatterback_protocol::message::ToNode;
+use scatterback_protocol::message::{ToNode, decode};
 use scatterback_protocol::{Addr, LogId, NodeId, Timing};
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -55,6 +57,8 @@ struct Contact {
     /// What `Detector::answers` was after its last answer.
     last_answer: u64,
     health: Option<Health>,
+    /// What came with `health` for operators to see. It is decoded only when one asks.
+    figures: Bytes,
     /// It answers, but is no longer the master of `log`, or is not yet.
     is_between_lives: bool,
 }
@@ -79,6 +83,10 @@ impl Detector {
             reserve: None,
             can_record: true,
         }
+    }
+
+    pub fn figures(&self, node: NodeId) -> Option<Figures> {
+        decode(&self.contacts.get(&node)?.figures).ok()
     }
 
     pub fn health(&self, node: NodeId) -> Option<Health> {
@@ -119,7 +127,13 @@ impl Detector {
         }
     }
 
-    pub fn ponged(&mut self, node: NodeId, incarnation: Option<(LogId, Health)>, turn: &Turn) {
+    pub fn ponged(
+        &mut self,
+        node: NodeId,
+        incarnation: Option<(LogId, Health)>,
+        figures: Bytes,
+        turn: &Turn,
+    ) {
         let is_its_answer =
             |contact: &&mut Contact| incarnation.is_none_or(|(log, _)| log == contact.log);
         let Some(contact) = self.contacts.get_mut(&node).filter(is_its_answer) else {
@@ -135,6 +149,7 @@ impl Detector {
             *slowest = (took, turn.ticks).max(*slowest);
         }
         (contact.asked, contact.is_overdue, contact.last_answer) = (None, false, self.answers);
+        contact.figures = figures;
         (contact.health, contact.is_between_lives) =
             (incarnation.map(|(_, health)| health), incarnation.is_none());
         if self.probes.remove(&node).is_some() {

@@ -4,7 +4,7 @@
 //! included, is at least those masters' capacity. So that much is held back, and each node holds
 //! back the same share of what it has free.
 
-use scatterback_protocol::admin::Health;
+use scatterback_protocol::health::Health;
 use std::cmp::Reverse;
 
 /// The share of its free memory that each node holds back.

@@ -4,7 +4,8 @@ use crate::active::Active;
 use crate::recovery::View;
 use crate::{Turn, feature_level};
 use scatterback_protocol::NodeId;
-use scatterback_protocol::admin::{AdminReply, AdminRequest, Health, NodeStatus, Status};
+use scatterback_protocol::admin::{AdminReply, AdminRequest, NodeStatus, Status};
+use scatterback_protocol::health::Health;
 use scatterback_protocol::map::Source;
 use std::collections::BTreeMap;
 
@@ -66,7 +67,7 @@ impl Active {
                 member: member.clone(),
                 slots,
                 slots_served,
-                health,
+                health: self.detector.figures(member.id),
             }
         });
         let nodes: Vec<NodeStatus> = nodes.collect();

@@ -30,7 +30,8 @@ pub use slots::Service;
 
 use scatterback_log::Log;
 use scatterback_probes::Mutant;
-use scatterback_protocol::admin::Health;
+use scatterback_protocol::admin::Figures;
+use scatterback_protocol::health::Health;
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::{ClusterMap, Member};
 use scatterback_protocol::message::{Purpose, ToCoordinator, ToMaster};
@@ -183,13 +184,20 @@ impl Master {
             live_bytes: usage.live_bytes,
             capacity_bytes: usage.capacity_bytes,
             log_bytes: usage.disk_bytes,
+            ..Health::default()
+        }
+    }
+
+    /// Those that only the master knows, and that are not part of its health.
+    pub fn figures(&self) -> Figures {
+        Figures {
             segments: (self.segments.all.len() + self.chain.head.iter().len()) as u64,
             heads_abandoned: self.chain.heads_abandoned,
             segments_short: self.copying.count(Purpose::Repair),
             segments_staged: self.copying.count(Purpose::Replayed)
                 + self.copying.count(Purpose::Merged),
             staged: self.copying.staged(),
-            ..Health::default()
+            ..Figures::default()
         }
     }
 

@@ -147,7 +147,12 @@ impl Host for NodeHost<'_> {
             ),
             ("slots_served", health.slots_served.to_string()),
             ("head_backups", backups.join(",")),
-            ("segments_short", health.segments_short.to_string()),
+            (
+                "segments_short",
+                master
+                    .map_or(0, |master| master.figures().segments_short)
+                    .to_string(),
+            ),
             ("replicas_held", disk.replicas.to_string()),
             (
                 "cleaner_turns_us",

@@ -6,7 +6,7 @@ use scatterback_master::{Master, Turn};
 use scatterback_probes::Mark;
 use scatterback_protocol::machine::{Machine, Outbox};
 use scatterback_protocol::map::{ClusterMap, MapChange, Member};
-use scatterback_protocol::message::{ToCoordinator, decode};
+use scatterback_protocol::message::{ToCoordinator, decode, encode};
 use scatterback_protocol::{Addr, ClusterId, NodeId, Time};
 use std::ops::Range;
 
@@ -176,12 +176,17 @@ impl Node {
             .master
             .as_ref()
             .map(|master| Box::new((master.member().log, self.health(master, now))));
+        let figures = self
+            .master
+            .as_ref()
+            .map(|master| encode(&self.figures(master, now)));
         out.send(
             coordinator,
             ToCoordinator::Pong {
                 node,
                 counter,
                 incarnation,
+                figures: figures.unwrap_or_default(),
             },
         );
     }

@@ -7,11 +7,12 @@ use scatterback_commands::ClientStats;
 use scatterback_log::Usage;
 use scatterback_master::Master;
 use scatterback_protocol::Time;
-use scatterback_protocol::admin::Health;
+use scatterback_protocol::admin::Figures;
+use scatterback_protocol::health::Health;
 
 pub struct Report {
     /// Both are None between incarnations.
-    pub health: Option<Health>,
+    pub figures: Option<Figures>,
     pub usage: Option<Usage>,
     pub is_stopping: bool,
     pub disk: DiskStats,
@@ -21,7 +22,7 @@ pub struct Report {
 impl Node {
     pub fn report(&mut self, now: Time) -> Report {
         Report {
-            health: self.master.as_ref().map(|master| self.health(master, now)),
+            figures: self.master.as_ref().map(|master| self.figures(master, now)),
             usage: self.master.as_mut().map(|master| master.log().usage()),
             is_stopping: !matches!(self.leaving, Leaving::No),
             disk: self.backup.disk_stats(),
@@ -29,14 +30,31 @@ impl Node {
         }
     }
 
+    pub(crate) fn figures(&self, master: &Master, now: Time) -> Figures {
+        let (health, disk) = (self.health(master, now), self.backup.disk_stats());
+        Figures {
+            slots_served: health.slots_served,
+            slots_waiting: health.slots_waiting,
+            slots_kept: health.slots_kept,
+            takes_writes: health.takes_writes,
+            live_bytes: health.live_bytes,
+            capacity_bytes: health.capacity_bytes,
+            log_bytes: health.log_bytes,
+            is_disk_low: health.is_disk_low,
+            requests_per_second: health.requests_per_second,
+            hottest: health.hottest,
+            replicas: disk.replicas as u64,
+            is_draining: self.backup.is_draining(),
+            disk_rate: disk.rate,
+            sync_us: disk.syncs.recent(now).as_micros() as u64,
+            ..master.figures()
+        }
+    }
+
     pub(crate) fn health(&self, master: &Master, now: Time) -> Health {
         let disk = self.backup.disk_stats();
         Health {
-            replicas: disk.replicas as u64,
-            is_draining: self.backup.is_draining(),
             is_disk_low: disk.is_disk_low,
-            disk_rate: disk.rate,
-            sync_us: disk.syncs.recent(now).as_micros() as u64,
             requests_per_second: self.traffic.total_rate(),
             hottest: self
                 .traffic

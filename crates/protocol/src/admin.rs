@@ -88,12 +88,15 @@ pub struct NodeStatus {
     pub slots_served: usize,
     /// From its last answer in this incarnation.
     #[n(3)]
-    pub health: Option<Health>,
+    pub health: Option<Figures>,
 }
 
-/// What a node tells the coordinator with each heartbeat.
+/// What `status` and the metrics show of a node. The coordinator decides nothing by it.
+///
+/// A heartbeat carries it as opaque bytes, so a new figure changes no control message. Give a new
+/// field `#[cbor(default)]`, since older nodes will not send it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode, Serialize)]
-pub struct Health {
+pub struct Figures {
     #[n(0)]
     pub slots_served: usize,
     /// Slots that it owns and has not replayed yet.
@@ -104,63 +107,50 @@ pub struct Health {
     pub slots_kept: usize,
     #[n(3)]
     pub takes_writes: bool,
-    /// Too few backups answer it, although the map has enough.
-    #[n(4)]
-    pub is_cut_off: bool,
     /// Memory that live entries and the index need, and how much of that there is room for.
-    #[n(5)]
+    #[n(4)]
     pub live_bytes: u64,
-    #[n(6)]
+    #[n(5)]
     pub capacity_bytes: u64,
     /// Its log on disk, which is what a recovery reads.
-    #[n(7)]
+    #[n(6)]
     pub log_bytes: u64,
-    #[n(8)]
+    #[n(7)]
     pub segments: u64,
     /// Segments of its log that lack a copy.
-    #[n(9)]
+    #[n(8)]
     pub segments_short: u64,
     /// New side segments, which join its log once they have their copies. Nothing depends on them
     /// yet.
-    #[n(10)]
+    #[n(9)]
     pub segments_staged: u64,
     /// The oldest and the newest of those. A busy cleaner always has some, so only this shows that
     /// they finish.
-    #[n(11)]
+    #[n(10)]
     pub staged: Option<(SegmentId, SegmentId)>,
     /// Heads that it has left in this incarnation because a backup was silent or slow.
-    #[n(12)]
+    #[n(11)]
     pub heads_abandoned: u64,
     /// The files that it has as a backup, with those that it has yet to delete.
-    #[n(13)]
+    #[n(12)]
     pub replicas: u64,
     /// It knows that it is being drained, so once it has no replicas it takes none from masters.
-    #[n(14)]
+    #[n(13)]
     pub is_draining: bool,
     /// Its disk is nearly full.
-    #[n(15)]
+    #[n(14)]
     pub is_disk_low: bool,
     /// Its limit, in bytes a second. 0 is none.
-    #[n(16)]
+    #[n(15)]
     pub disk_rate: u64,
     /// How long its disk has lately taken to hold a write: what that adds to other masters' writes.
-    #[n(17)]
+    #[n(16)]
     pub sync_us: u64,
-    #[n(18)]
+    #[n(17)]
     pub requests_per_second: u64,
     /// Its busiest slot, and that slot's requests a second.
-    #[n(19)]
+    #[n(18)]
     pub hottest: Option<(Slot, u32)>,
-    /// Its own wall clock, a moment ago.
-    #[n(20)]
-    pub wall_ms: u64,
-    /// It can write no tombstones, and a key that was asked for has expired since the map's expiry
-    /// watermark.
-    #[n(21)]
-    pub awaits_expiry_watermark: bool,
-    /// The map that these figures go with.
-    #[n(22)]
-    pub map_version: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, Serialize)]
@@ -225,12 +215,12 @@ impl NodeStatus {
     /// It holds nothing, and will be given nothing unless a recovery has nowhere else to turn.
     pub fn is_drained(&self) -> bool {
         let is_empty =
-            |health: Health| health.is_draining && health.slots_kept == 0 && health.replicas == 0;
+            |health: Figures| health.is_draining && health.slots_kept == 0 && health.replicas == 0;
         self.member.duty == Duty::Draining && self.slots == 0 && self.health.is_some_and(is_empty)
     }
 }
 
-impl Health {
+impl Figures {
     pub fn is_copying(&self) -> bool {
         self.segments_short + self.segments_staged > 0
     }

@@ -9,6 +9,7 @@ pub mod blob;
 pub mod checksum;
 pub mod disk;
 pub mod exit;
+pub mod health;
 pub mod ids;
 pub mod level;
 pub mod machine;

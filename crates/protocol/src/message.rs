@@ -6,9 +6,10 @@
 //! reader skips a field that it does not know, and drops a message of a variant that it does not
 //! know. `docs/compatibility.md` has the rules for changing any of these types.
 
-use crate::admin::{AdminReply, AdminRequest, Health};
+use crate::admin::{AdminReply, AdminRequest};
 use crate::disk::DiskClass;
 use crate::exit::{ExitSecret, Watch};
+use crate::health::Health;
 use crate::map::{Profile, Source};
 use crate::segment::{DurableMark, Inventory, ReadOnly, SEGMENT_BYTES_MAX, SegmentInfo, Size};
 use crate::{Addr, AssignmentId, LogId, NodeId, SegmentId, Seq, Slot, SlotRange, blob};
@@ -318,6 +319,9 @@ pub enum ToCoordinator {
         counter: u64,
         #[n(2)]
         incarnation: Option<Box<(LogId, Health)>>,
+        /// The incarnation's encoded [`Figures`](crate::admin::Figures), which are only passed on.
+        #[cbor(n(3), with = "blob")]
+        figures: Bytes,
     },
     /// A node has lost touch with the master of this log.
     #[n(3)]

@@ -20,29 +20,29 @@ impl Snapshot for Report {
         page.counter("node_syncs", disk.syncs.count, "Batches of other masters' writes that it has stored");
         page.counter("node_sync_seconds", disk.syncs.total, "The time that those batches took");
 
-        let (Some(health), Some(usage)) = (self.health, self.usage) else { return };
-        page.gauge("node_recent_sync_seconds", Duration::from_micros(health.sync_us), "How long a batch takes now");
-        page.gauge("node_slots_served", health.slots_served, "Slots that it serves");
-        page.gauge("node_slots_waiting", health.slots_waiting, "Slots that it owns and has not replayed yet");
-        page.gauge("node_takes_writes", health.takes_writes, "Whether it has a lease and three backups");
+        let (Some(figures), Some(usage)) = (self.figures, self.usage) else { return };
+        page.gauge("node_recent_sync_seconds", Duration::from_micros(figures.sync_us), "How long a batch takes now");
+        page.gauge("node_slots_served", figures.slots_served, "Slots that it serves");
+        page.gauge("node_slots_waiting", figures.slots_waiting, "Slots that it owns and has not replayed yet");
+        page.gauge("node_takes_writes", figures.takes_writes, "Whether it has a lease and three backups");
         page.gauge("node_keys", usage.keys, "Keys that it holds");
-        page.gauge("node_live_bytes", health.live_bytes, "Memory that live entries and the index need");
+        page.gauge("node_live_bytes", figures.live_bytes, "Memory that live entries and the index need");
         page.gauge("node_used_bytes", usage.used_bytes, "Memory that its log and index take, with garbage");
-        page.gauge("node_capacity_bytes", health.capacity_bytes, "The most memory that may be live");
-        page.gauge("node_log_bytes", health.log_bytes, "One copy of its log on disk");
-        page.gauge("node_segments", health.segments, "Segments in its log");
-        page.gauge("node_segments_short", health.segments_short, "Segments of its log that lack a copy");
-        page.counter("node_heads_abandoned", health.heads_abandoned, "Heads left for a silent or slow backup");
-        let hottest = health.hottest.map_or(0, |(_, rate)| u64::from(rate));
+        page.gauge("node_capacity_bytes", figures.capacity_bytes, "The most memory that may be live");
+        page.gauge("node_log_bytes", figures.log_bytes, "One copy of its log on disk");
+        page.gauge("node_segments", figures.segments, "Segments in its log");
+        page.gauge("node_segments_short", figures.segments_short, "Segments of its log that lack a copy");
+        page.counter("node_heads_abandoned", figures.heads_abandoned, "Heads left for a silent or slow backup");
+        let hottest = figures.hottest.map_or(0, |(_, rate)| u64::from(rate));
         page.gauge("node_hottest_slot_request_rate", hottest, "Requests a second to its busiest slot");
     }
 
     /// Slots that it is taking over do not count against it: it serves its others meanwhile.
     fn readiness(&self) -> Result<(), &'static str> {
-        match self.health {
+        match self.figures {
             _ if self.is_stopping => Err("it is stopping"),
             None => Err("it has not joined the cluster"),
-            Some(health) if !health.takes_writes => {
+            Some(figures) if !figures.takes_writes => {
                 Err("it has no lease, or too few backups for writes")
             }
             Some(_) => Ok(()),

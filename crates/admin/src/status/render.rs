@@ -2,7 +2,7 @@
 
 use super::summary::{Forecast, Outlier, Summary};
 use bytesize::ByteSize;
-use scatterback_protocol::admin::{Health, IncompleteLog, NodeStatus, RecoveryReport, Status};
+use scatterback_protocol::admin::{Figures, IncompleteLog, NodeStatus, RecoveryReport, Status};
 use scatterback_protocol::map::Duty;
 use scatterback_protocol::slot::SLOT_COUNT;
 use std::cmp::Reverse;
@@ -256,7 +256,7 @@ fn node_table(nodes: &[NodeStatus], summary: &Summary, rows_max: usize) -> Vec<S
     }
     let rows = nodes.iter().take(rows_max).map(|(node, state)| {
         let profile = &node.member.profile;
-        let figure = |show: fn(Health) -> String| node.health.map_or("-".into(), show);
+        let figure = |show: fn(Figures) -> String| node.health.map_or("-".into(), show);
         vec![
             profile.name.clone(),
             profile.machine.clone(),

@@ -2,7 +2,7 @@
 //! metrics.
 
 use scatterback_protocol::Slot;
-use scatterback_protocol::admin::{Health, NodeStatus, Status};
+use scatterback_protocol::admin::{Figures, NodeStatus, Status};
 use scatterback_protocol::map::Duty;
 use scatterback_protocol::slot::SLOT_COUNT;
 use serde::Serialize;
@@ -61,7 +61,7 @@ pub struct HotSlot<'a> {
     pub requests_per_second: u64,
 }
 
-type Heard<'a> = (&'a NodeStatus, Health);
+type Heard<'a> = (&'a NodeStatus, Figures);
 
 impl Summary<'_> {
     pub fn of(status: &Status) -> Summary<'_> {
@@ -70,7 +70,7 @@ impl Summary<'_> {
             .iter()
             .filter_map(|node| Some((node, node.health?)))
             .collect();
-        let sum = |figure: fn(&Health) -> u64| {
+        let sum = |figure: fn(&Figures) -> u64| {
             heard.iter().map(|(_, health)| figure(health)).sum::<u64>()
         };
         let unserved = SLOT_COUNT.saturating_sub(status.slots_served);
@@ -138,7 +138,7 @@ fn failures_absorbed(mut nodes: Vec<Heard>) -> usize {
 fn forecast<'a>(nodes: &[Heard<'a>], status: &Status) -> Option<Forecast<'a>> {
     let &(
         node,
-        Health {
+        Figures {
             log_bytes,
             segments,
             ..
@@ -162,7 +162,7 @@ fn forecast<'a>(nodes: &[Heard<'a>], status: &Status) -> Option<Forecast<'a>> {
     })
 }
 
-fn outliers<'a>(nodes: &[Heard<'a>], limit: u64, figure: fn(&Health) -> u64) -> Vec<Outlier<'a>> {
+fn outliers<'a>(nodes: &[Heard<'a>], limit: u64, figure: fn(&Figures) -> u64) -> Vec<Outlier<'a>> {
     let all = nodes.iter().map(|(node, it)| Outlier {
         node: &node.member.profile.name,
         figure: figure(it),
@@ -201,7 +201,7 @@ pub mod tests {
     /// A sound cluster, whose nodes each have 6 of 10 GB live.
     pub fn made_up(nodes: u32) -> Status {
         let slots = SLOT_COUNT / nodes as usize;
-        let health = Health {
+        let health = Figures {
             slots_served: slots,
             takes_writes: true,
             live_bytes: 6 * GB,
@@ -212,7 +212,7 @@ pub mod tests {
             sync_us: 900,
             requests_per_second: 20_000,
             hottest: Some((Slot::at(1), 1500)),
-            ..Health::default()
+            ..Figures::default()
         };
         let node = |index: u32| {
             let addr = Addr::new(
@@ -257,7 +257,7 @@ pub mod tests {
         }
     }
 
-    pub fn health(status: &mut Status, node: usize) -> &mut Health {
+    pub fn health(status: &mut Status, node: usize) -> &mut Figures {
         status.nodes[node].health.as_mut().unwrap()
     }
 

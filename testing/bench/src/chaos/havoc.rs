@@ -124,7 +124,7 @@ impl<'a> Havoc<'a> {
         }
     }
 
-    /// Health comes with heartbeats, so the cluster must look whole for longer than one of them.
+    /// Figures comes with heartbeats, so the cluster must look whole for longer than one of them.
     fn await_healing(&mut self) -> Result<()> {
         let (undone, steady) = (
             Instant::now(),

@@ -4,7 +4,7 @@ use anyhow::{Result, bail, ensure};
 use scatterback::local::{Cluster, Process};
 use scatterback_format::replica::Key;
 use scatterback_protocol::COPIES;
-use scatterback_protocol::admin::{Health, NodeStatus, Status};
+use scatterback_protocol::admin::{Figures, NodeStatus, Status};
 use scatterback_protocol::slot::SLOT_COUNT;
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
@@ -191,7 +191,7 @@ pub fn busiest(status: &Status) -> f64 {
         .fold(0.0, f64::max)
 }
 
-fn over_mean(status: &Status, figure: fn(Health) -> u64) -> Vec<f64> {
+fn over_mean(status: &Status, figure: fn(Figures) -> u64) -> Vec<f64> {
     let figures: Vec<f64> = healths(status)
         .map(|health| figure(health) as f64)
         .collect();
@@ -199,6 +199,6 @@ fn over_mean(status: &Status, figure: fn(Health) -> u64) -> Vec<f64> {
     figures.iter().map(|figure| figure / mean).collect()
 }
 
-fn healths(status: &Status) -> impl Iterator<Item = Health> {
+fn healths(status: &Status) -> impl Iterator<Item = Figures> {
     status.nodes.iter().filter_map(|node| node.health)
 }

@@ -9,7 +9,7 @@ use super::{Fault, Outcome, Scenario};
 use crate::world::store::Store;
 use bytes::Bytes;
 use scatterback_coordinator::{Config, Coordinator};
-use scatterback_protocol::admin::Health;
+use scatterback_protocol::health::Health;
 use scatterback_protocol::machine::{Input, Machine, Outbox};
 use scatterback_protocol::map::{ClusterMap, MapChange, Profile};
 use scatterback_protocol::message::{Message, ToCoordinator, ToNode, decode, encode};
@@ -353,6 +353,7 @@ impl<'a> Cluster<'a> {
                         node,
                         counter,
                         incarnation: Some(Box::new((self.nodes[to].incarnation.1, health))),
+                        figures: Default::default(),
                     },
                 );
             }

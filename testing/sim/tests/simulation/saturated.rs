@@ -3,7 +3,7 @@
 
 use crate::stage::{FOREVER, SECOND, Stage, Subject, play_with};
 use scatterback_protocol::COPIES;
-use scatterback_protocol::admin::Health;
+use scatterback_protocol::admin::Figures;
 use scatterback_protocol::map::Assignment;
 use scatterback_protocol::message::{Message, ToNode};
 use scatterback_sim::clients::{Command, Habits, KeyKind, Request};
@@ -130,7 +130,7 @@ fn saturated(script: impl Fn(&mut World)) {
     });
 }
 
-fn healths(world: &mut World) -> Vec<Health> {
+fn healths(world: &mut World) -> Vec<Figures> {
     world
         .status()
         .expect("a coordinator answers")

@@ -1,0 +1,56 @@
+//! What the coordinator needs to know of a node for its decisions.
+//!
+//! A figure that is only shown to operators belongs in [`Figures`](crate::admin::Figures) instead.
+
+use crate::Slot;
+use minicbor::{Decode, Encode};
+
+/// A node sends this with each heartbeat.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Health {
+    #[n(0)]
+    pub slots_served: usize,
+    /// Slots that it owns and has not replayed yet.
+    #[n(1)]
+    pub slots_waiting: usize,
+    /// Slots that it owns, or has migrated to a new owner that has yet to copy them.
+    #[n(2)]
+    pub slots_kept: usize,
+    #[n(3)]
+    pub takes_writes: bool,
+    /// Too few backups answer it, although the map has enough.
+    #[n(4)]
+    pub is_cut_off: bool,
+    /// Memory that live entries and the index need, and how much of that there is room for.
+    #[n(5)]
+    pub live_bytes: u64,
+    #[n(6)]
+    pub capacity_bytes: u64,
+    /// Its log on disk, which is what a recovery reads.
+    #[n(7)]
+    pub log_bytes: u64,
+    /// Its disk is nearly full.
+    #[n(8)]
+    pub is_disk_low: bool,
+    #[n(9)]
+    pub requests_per_second: u64,
+    /// Its busiest slot, and that slot's requests a second.
+    #[n(10)]
+    pub hottest: Option<(Slot, u32)>,
+    /// Its own wall clock, a moment ago.
+    #[n(11)]
+    pub wall_ms: u64,
+    /// It can write no tombstones, and a key that was asked for has expired since the map's expiry
+    /// watermark.
+    #[n(12)]
+    pub awaits_expiry_watermark: bool,
+    /// The map that these figures go with.
+    #[n(13)]
+    pub map_version: u64,
+}
+
+impl Health {
+    pub fn free_bytes(&self) -> u64 {
+        self.capacity_bytes.saturating_sub(self.live_bytes)
+    }
+}
