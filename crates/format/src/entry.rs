@@ -86,11 +86,14 @@ pub struct RawEntry<'a> {
 #[error("a log entry is damaged")]
 pub struct Corrupt;
 
-/// The length and highest sequence number of the longest prefix of whole, undamaged records.
+/// The length and highest sequence number of the longest prefix of whole, undamaged records. Their
+/// entries may be of kinds that this build does not know.
 pub fn whole_records(bytes: &[u8]) -> (usize, Seq) {
     let mut whole = (0, Seq(0));
     let (mut length, mut highest) = whole;
-    while let Ok(entry) = Encoded::checked(&bytes[length..]) {
+    while let Ok(entry) = Encoded::parse(&bytes[length..])
+        && entry.is_intact()
+    {
         length += entry.len();
         highest = highest.max(entry.seq());
         if entry.ends_record() {
@@ -214,10 +217,16 @@ impl<'a> Encoded<'a> {
             .ok_or(Corrupt)
     }
 
+    /// Whether it is as it was written. Only this may decide that bytes are damaged.
+    #[inline]
+    pub fn is_intact(self) -> bool {
+        self.header[KIND_AT] != 0 && self.crc() == checksum(&self.bytes[KIND_AT..])
+    }
+
+    /// Whether it is intact and can be decoded. A later build may have written one that cannot.
     #[inline]
     pub fn is_sound(self) -> bool {
-        Kind::from_byte(self.header[KIND_AT]).is_some()
-            && self.crc() == checksum(&self.bytes[KIND_AT..])
+        Kind::from_byte(self.header[KIND_AT]).is_some() && self.is_intact()
     }
 
     #[inline]

@@ -22,6 +22,9 @@ pub enum ReplayError {
     CleanerBehind,
     #[error("a log entry is damaged")]
     Corrupt,
+    /// The entry is intact. To skip it, or to give it up as damaged, would lose a saved write.
+    #[error("a log entry is of a kind that only a later build can read")]
+    UnknownKind,
 }
 
 #[derive(Default)]
@@ -125,7 +128,10 @@ impl Log {
                 *consumed += entry.len();
             }
             if *consumed < offset {
-                return Err(ReplayError::Corrupt);
+                return Err(match Encoded::parse(&entries[*consumed..]) {
+                    Ok(entry) if entry.is_intact() => ReplayError::UnknownKind,
+                    _ => ReplayError::Corrupt,
+                });
             }
             batch.clear();
         }

@@ -1,6 +1,8 @@
 //! The log's interface, one behaviour at a time.
 
-use scatterback_log::{AppendError, Config, Kind, Log, SlotState, Write, whole_records};
+use scatterback_log::{
+    AppendError, Config, Kind, Log, ReplayError, SlotState, Write, whole_records,
+};
 use scatterback_protocol::{AssignmentId, Seq, Slot, SlotRange, checksum::checksum};
 use std::collections::BTreeSet;
 
@@ -212,4 +214,29 @@ fn a_full_log_refuses_only_growth() {
         log.append(SLOT, &[set(b"k", &[0; 1025])]),
         Err(AppendError::TooLarge)
     );
+}
+
+#[test]
+fn an_entry_of_a_later_builds_kind_is_neither_damage_nor_skipped() {
+    const KIND_AT: usize = 10;
+    let mut old = log(1 << 20, 4096);
+    for key in [b"a", b"b", b"c"] {
+        old.append(SLOT, &[set(key, b"value")]).unwrap();
+    }
+    let mut bytes = save(&mut old, 4096).concat();
+    let entry_bytes = bytes.len() / 3;
+    // The stored checksum is the CRC of all from the kind on, xored with fields that stay the same.
+    let second = &mut bytes[entry_bytes..2 * entry_bytes];
+    let crc_before = checksum(&second[KIND_AT..]);
+    second[KIND_AT] = 200;
+    let change = (crc_before ^ checksum(&second[KIND_AT..])).to_le_bytes();
+    (0..4).for_each(|byte| second[byte] ^= change[byte]);
+
+    assert_eq!(whole_records(&bytes), (bytes.len(), Seq(3)));
+    let mut new = log(1 << 20, 4096);
+    assert_eq!(new.replay(&bytes, usize::MAX), Ok(entry_bytes));
+    let rest = &mut bytes[entry_bytes..];
+    assert_eq!(new.replay(rest, usize::MAX), Err(ReplayError::UnknownKind));
+    rest[KIND_AT] = 201;
+    assert_eq!(new.replay(rest, usize::MAX), Err(ReplayError::Corrupt));
 }

@@ -385,7 +385,7 @@ impl World {
                 self.config.memory_bytes += self.config.memory_bytes / 8;
                 self.crash();
             }
-            Err(ReplayError::Corrupt) => unreachable!(),
+            Err(ReplayError::Corrupt | ReplayError::UnknownKind) => unreachable!(),
         }
         self.master.unreplayed.retain(|page| !page.is_empty());
         Ok(())

@@ -30,6 +30,7 @@ const MIGRATED_CHUNKS_WAITING_MAX: usize = 2;
 /// from others.
 const LARGE_SHARE_BYTES: u64 = 96 << 20;
 const NO_MEMORY: &str = "its new master has no memory left for it";
+const UNKNOWN_KIND: &str = "its log has a kind of entry that only a later build can read";
 
 /// One assignment, from when it is assigned until its sources are dropped.
 pub struct Replay {
@@ -51,7 +52,8 @@ pub struct Replay {
     /// the earlier sources, and a migration does not come newest first, so no key is final until
     /// all are.
     was_handed_on: bool,
-    is_out_of_memory: bool,
+    /// Why this master cannot replay the next chunk. It then asks for the slots to be handed on.
+    obstacle: Option<&'static str>,
     stage: Stage,
     /// All is replayed and the fence has passed.
     pub is_served: bool,
@@ -122,7 +124,7 @@ impl Replay {
                 .iter()
                 .skip(1)
                 .any(|source| turn.map.master_of(source.log).is_some()),
-            is_out_of_memory: false,
+            obstacle: None,
             stage: Stage::Replaying,
             is_served: false,
             report_at: turn.now + timing.renewal(),
@@ -144,9 +146,9 @@ impl Replay {
             .sources
             .values()
             .find_map(|source| source.blocked.as_deref());
-        let blocked = blocked.or(self.is_out_of_memory.then_some(NO_MEMORY));
+        let blocked = blocked.or(self.obstacle);
         // Once memory has run out nothing can grow, and deleting what has thawed is the way out.
-        let must_wait = self.is_tight && !self.is_out_of_memory
+        let must_wait = self.is_tight && self.obstacle.is_none()
             || self.was_handed_on && !Mutant::ThawBeforeMigrated.is_on();
         if !self.sources.values().all(Source::is_known) || now < self.fence() || must_wait {
             return blocked.map_or(Service::Frozen, Service::Unavailable);
@@ -167,7 +169,7 @@ impl Replay {
         let answers =
             |migration: &Migration| migration.migration_source.is_some() && migration.has_answered;
         !self.is_served
-            && !self.is_out_of_memory
+            && self.obstacle.is_none()
             && !self.was_handed_on
             && self
                 .sources
@@ -203,7 +205,7 @@ impl Replay {
 
     /// Replays the newest chunks that are here, and takes their size from `budget`.
     fn replay_some(&mut self, log: &mut Log, budget: &mut usize) {
-        self.is_out_of_memory = false;
+        self.obstacle = None;
         while *budget > 0 && self.chunks_waiting > 0 {
             let newest = self
                 .unreplayed
@@ -219,7 +221,8 @@ impl Replay {
                 }
                 Ok(consumed) => *budget = budget.saturating_sub(consumed),
                 Err(ReplayError::CleanerBehind) => return,
-                Err(ReplayError::OutOfMemory) => return self.is_out_of_memory = true,
+                Err(ReplayError::OutOfMemory) => return self.obstacle = Some(NO_MEMORY),
+                Err(ReplayError::UnknownKind) => return self.obstacle = Some(UNKNOWN_KIND),
                 Err(ReplayError::Corrupt) => {
                     self.chunks_waiting -= 1;
                     return self.ask_again(part);
@@ -301,7 +304,7 @@ impl Replay {
                         .sources
                         .values()
                         .filter_map(|source| source.migration.as_ref());
-                    if self.is_out_of_memory
+                    if self.obstacle.is_some()
                         || migrations.any(|migration| migration.is_stuck(timing))
                     {
                         turn.tell_coordinator(ToCoordinator::CannotReplay {
@@ -537,7 +540,7 @@ impl Master {
             .slots
             .replays
             .values_mut()
-            .filter(|replay| replay.slots.contains(slot) && !replay.is_out_of_memory)
+            .filter(|replay| replay.slots.contains(slot) && replay.obstacle.is_none())
             .flat_map(|replay| replay.sources.values_mut());
         if self.log.get(slot, key).is_none() {
             sources
