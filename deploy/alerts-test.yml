@@ -176,3 +176,14 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page, job: scatterback, instance: a}
             exp_annotations: {summary: "The disk of a is nearly full"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'scatterback_store_members_down{job="scatterback",instance="a"}', values: 0x60 2x60}
+    alert_rule_test:
+      - {eval_time: 60m, alertname: StoreMemberDown}
+      - eval_time: 110m
+        alertname: StoreMemberDown
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: scatterback, instance: a}
+            exp_annotations: {summary: "2 members of etcd are down"}

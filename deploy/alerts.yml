@@ -51,6 +51,12 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $value }} nodes are down"}
 
+      - alert: StoreMemberDown
+        expr: scatterback_store_members_down > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value }} members of etcd are down"}
+
       - alert: ProcessDown
         expr: up{job="scatterback"} == 0
         for: 5m

@@ -6,6 +6,7 @@
 //! | `state` | what is in the store |
 //! | `ledger` | writing to the store, before acting |
 //! | `standby` | watching the active coordinator, and taking over |
+//! | `canvass` | asking the nodes whether the store has lost writes |
 //! | `active` | the active coordinator |
 //! | `membership` | joining, dying, min open segments |
 //! | `durable_marks` | how far each log has been saved |
@@ -23,6 +24,7 @@
 mod active;
 mod assignment;
 mod balance;
+mod canvass;
 mod cut_off;
 mod detector;
 mod durable_marks;
@@ -46,7 +48,7 @@ pub use state::Record;
 use active::Active;
 use exits::RecentExits;
 use scatterback_probes::{Mark, Mutant};
-use scatterback_protocol::admin::{AdminReply, AdminRequest, Status};
+use scatterback_protocol::admin::{AdminReply, AdminRequest, Status, StoreMember, StoreStatus};
 use scatterback_protocol::machine::{Input, Machine, Outbox};
 use scatterback_protocol::message::{Message, ToCoordinator, ToNode};
 use scatterback_protocol::store::StoreReply;
@@ -84,6 +86,8 @@ pub struct Coordinator {
     /// How many times in quick succession another has taken over from this one, and when last.
     deposed: (u32, Ticks),
     recent_exits: RecentExits,
+    /// Only operators are told this. No decision rests on it.
+    store_members: Vec<StoreMember>,
 }
 
 enum Role {
@@ -101,6 +105,7 @@ struct Turn<'a> {
     wall_ms: u64,
     ticks: Ticks,
     config: &'a Config,
+    store_members: &'a [StoreMember],
     rng: &'a mut fastrand::Rng,
     out: &'a mut Outbox,
 }
@@ -127,6 +132,7 @@ impl Coordinator {
             tick_at: Time(0),
             deposed: (0, 0),
             recent_exits: RecentExits::default(),
+            store_members: Vec::new(),
             config,
         }
     }
@@ -139,6 +145,21 @@ impl Coordinator {
         }
     }
 
+    /// Takes note of how the store's members are, for `status`.
+    pub fn store_surveyed(&mut self, members: Vec<StoreMember>) {
+        self.store_members = members;
+    }
+
+    fn store_status(&self) -> StoreStatus {
+        StoreStatus {
+            members: self.store_members.clone(),
+            behind: match &self.role {
+                Role::Standby(standby) => standby.behind(),
+                Role::Active(_) => None,
+            },
+        }
+    }
+
     fn split<'a>(&'a mut self, out: &'a mut Outbox) -> (&'a mut Role, Turn<'a>) {
         let Clock { now, wall_ms } = self.clock;
         (
@@ -148,6 +169,7 @@ impl Coordinator {
                 wall_ms,
                 ticks: self.ticks,
                 config: &self.config,
+                store_members: &self.store_members,
                 rng: &mut self.rng,
                 out,
             },
@@ -170,6 +192,11 @@ impl Coordinator {
             ToCoordinator::Exited { secret } => {
                 self.recent_exits.note(secret.hash());
                 out.send(from, ToNode::ExitNoted);
+            }
+            ToCoordinator::Admin(AdminRequest::Store)
+                if is_ours || cluster == ClusterId::UNKNOWN =>
+            {
+                return out.send(from, AdminReply::Store(self.store_status()));
             }
             ToCoordinator::Join { counter, .. }
             | ToCoordinator::Pong { counter, .. }

@@ -2,17 +2,20 @@
 //!
 //! That write makes every later write of the old one fail, so taking over wrongly costs only time.
 
+use crate::canvass::Canvass;
 use crate::ledger::Ledger;
 use crate::state::{Change, State};
 use crate::{Ticks, Turn};
 use scatterback_probes::Mark;
-use scatterback_protocol::admin::AdminReply;
-use scatterback_protocol::map::{Leader, MapChange};
+use scatterback_protocol::admin::{AdminReply, StoreBehind};
+use scatterback_protocol::map::{Leader, MapChange, Member};
 use scatterback_protocol::message::{ToCoordinator, ToNode};
 use scatterback_protocol::store::{StoreReply, StoreRequest};
 use scatterback_protocol::{Addr, AssignmentId, ClusterId, LogId, Time, Timing};
 
 const NODES_CANVASSED: usize = 8;
+/// A store cannot stop, lose writes and start again in so short a time.
+const HEARTBEATS_OF_TRUST: u32 = 2;
 
 pub struct Standby {
     step: Step,
@@ -24,6 +27,12 @@ pub struct Standby {
     backoff: u32,
     /// Reads of the store that have failed in a row. The log tells of ever fewer of them.
     failed_loads: u64,
+    /// The active coordinator has told this one the store's counter so lately that, until this
+    /// time, a takeover need not wait for the nodes to vouch for the store.
+    trusts_store_until: Time,
+    canvass: Canvass,
+    /// Set while the store is found to have lost writes.
+    behind: Option<StoreBehind>,
 }
 
 /// `leader_is_gone`: the last active coordinator has fallen silent. If the store names the same one
@@ -61,7 +70,14 @@ impl Standby {
             known: None,
             backoff,
             failed_loads: 0,
+            trusts_store_until: Time(0),
+            canvass: Canvass::default(),
+            behind: None,
         }
+    }
+
+    pub fn behind(&self) -> Option<StoreBehind> {
+        self.behind
     }
 
     pub fn known(&self) -> Option<(ClusterId, u64)> {
@@ -75,11 +91,17 @@ impl Standby {
                 if self.leader == Some(from) =>
             {
                 self.step = Step::Watching { heard: turn.ticks };
+                self.trusts_store_until =
+                    turn.now + turn.config.timing.heartbeat() * HEARTBEATS_OF_TRUST;
+                self.canvass = Canvass::default();
             }
             (
                 ToCoordinator::Pong { .. } | ToCoordinator::Join { .. },
                 Step::Canvassing { was_answered, .. },
-            ) => *was_answered = true,
+            ) => {
+                *was_answered = true;
+                self.canvass.hear(from, turn.ticks);
+            }
             _ => {}
         }
     }
@@ -102,6 +124,12 @@ impl Standby {
         let timeout = turn
             .config
             .ticks_in(|timing| timing.silence() + timing.renewal());
+        let may_trust = |state: &State| {
+            let nodes = state.map.up().map(|member| member.profile.peer_addr);
+            !state.map.is_formed()
+                || turn.now < self.trusts_store_until
+                || self.canvass.is_over(nodes, turn.ticks, turn.config)
+        };
         match &mut self.step {
             Step::Load { at, leader_is_gone } if turn.ticks >= *at => {
                 turn.out.store.push(StoreRequest::Load);
@@ -140,7 +168,7 @@ impl Standby {
                 state,
                 was_answered: true,
                 ..
-            } => {
+            } if may_trust(state) => {
                 let ledger = claim(std::mem::take(state), turn);
                 self.step = Step::Claiming(Box::new(ledger));
             }
@@ -162,13 +190,22 @@ impl Standby {
                 if counter < must_reach =>
             {
                 Mark::OldStoreRefused.hit();
-                turn.out.exit = Some(Err(format!(
-                    "the store has lost writes: its counter is {counter}, but has been {must_reach}. \
-                     It may have been restored from an old copy, and acting on it could lose data"
-                )));
+                let seen = must_reach;
+                if self.behind.replace(StoreBehind { counter, seen }).is_none() {
+                    tracing::error!(
+                        counter,
+                        seen,
+                        "the store has lost writes; waiting, because acting on it could lose data"
+                    );
+                }
+                self.canvass = Canvass::default();
+                self.step = Step::Load {
+                    at: turn.ticks + turn.config.ticks_in(Timing::heartbeat),
+                    leader_is_gone: true,
+                };
             }
             (Step::Loading { leader_is_gone, .. }, StoreReply::Loaded { counter, records }) => {
-                self.failed_loads = 0;
+                (self.failed_loads, self.behind) = (0, None);
                 match State::load(counter, &records, turn.config.feature_levels) {
                     Ok(state) => self.loaded(state, leader_is_gone, turn),
                     Err(why) => turn.out.exit = Some(Err(why)),
@@ -176,6 +213,7 @@ impl Standby {
             }
             (Step::Loading { leader_is_gone, .. }, reply) => {
                 self.failed_loads += 1;
+                self.canvass = Canvass::default();
                 if self.failed_loads.is_power_of_two() {
                     tracing::warn!(?reply, times = self.failed_loads, "cannot read the store");
                 }
@@ -197,8 +235,15 @@ impl Standby {
         {
             turn.out.send(leader, ToCoordinator::Watching);
             self.step = Step::Watching { heard: turn.ticks };
+            self.canvass = Canvass::default();
         } else {
             canvass(&state, leader, turn);
+            if turn.now >= self.trusts_store_until {
+                let members = state.map.members.values();
+                members
+                    .filter(|member| !self.canvass.has_heard(member.profile.peer_addr))
+                    .for_each(|member| ping(member, &state, turn));
+            }
             self.step = Step::Canvassing {
                 was_answered: !state.map.is_formed(),
                 state,
@@ -213,19 +258,23 @@ fn canvass(state: &State, leader: Option<Addr>, turn: &mut Turn) {
         .rng
         .choose_multiple(state.map.members.values(), NODES_CANVASSED)
     {
-        let ping = ToNode::Ping {
-            node: member.id,
-            counter: state.counter,
-            map_version: 0,
-            growth_limit: None,
-            can_record: false,
-        };
-        turn.out.send(member.profile.peer_addr, ping);
+        ping(member, state, turn);
     }
     leader
         .filter(|&leader| leader != turn.config.addr)
         .into_iter()
         .for_each(|leader| turn.out.send(leader, ToCoordinator::Watching));
+}
+
+fn ping(member: &Member, state: &State, turn: &mut Turn) {
+    let ping = ToNode::Ping {
+        node: member.id,
+        counter: state.counter,
+        map_version: 0,
+        growth_limit: None,
+        can_record: false,
+    };
+    turn.out.send(member.profile.peer_addr, ping);
 }
 
 fn claim(state: State, turn: &mut Turn) -> Ledger {

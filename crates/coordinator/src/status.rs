@@ -4,7 +4,7 @@ use crate::active::Active;
 use crate::recovery::View;
 use crate::{Turn, feature_level};
 use scatterback_protocol::NodeId;
-use scatterback_protocol::admin::{AdminReply, AdminRequest, NodeStatus, Status};
+use scatterback_protocol::admin::{AdminReply, AdminRequest, NodeStatus, Status, StoreStatus};
 use scatterback_protocol::health::Health;
 use scatterback_protocol::map::Source;
 use std::collections::BTreeMap;
@@ -17,6 +17,7 @@ impl Active {
         };
         match request {
             AdminRequest::Status => AdminReply::Status(self.status(turn)),
+            AdminRequest::Store => AdminReply::Store(*self.status(turn).store),
             AdminRequest::Drain { node, cancel } => self
                 .drain(&node, cancel)
                 .map_or_else(AdminReply::Refused, |()| AdminReply::Done),
@@ -102,6 +103,10 @@ impl Active {
                 .cloned()
                 .chain(self.recoveries.values().map(|recovery| recovery.report()))
                 .collect(),
+            store: Box::new(StoreStatus {
+                members: turn.store_members.to_vec(),
+                behind: None,
+            }),
             recoveries_ended: self.recoveries_ended,
             nodes,
         }

@@ -1,19 +1,19 @@
 //! The store for real clusters.
 //!
 //! The counter is the version of one key, which etcd raises with each put. Each record is filed
-//! under the counter that it brought about, behind a random tag. An append that finds its own tag
-//! in its place knows that an earlier copy of it got through. So every request may be sent any
-//! number of times, and a slow member is never waited for: the next one is simply asked as well.
+//! under the counter that it brought about, behind a random tag and a checksum. An append that
+//! finds its own tag in its place knows that an earlier copy of it got through. So every request
+//! may be sent any number of times, and a slow member is never waited for: the next one is simply
+//! asked as well.
 
 use crate::gateway::{self, Gateway, to_base64};
-use crate::member::STILL_WAITING;
-use crate::testimony::Testimony;
+use crate::survey::{Addresses, Surveyor};
 use crate::tls::StoreTls;
 use bytes::Bytes;
+use scatterback_protocol::checksum::checksum;
 use scatterback_protocol::store::{Store, StoreReply, StoreRequest};
 use scatterback_protocol::{Addr, Timing};
 use serde_json::{Value, json};
-use std::collections::BTreeSet;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::sync::mpsc::channel;
@@ -26,21 +26,16 @@ const TAG_BYTES: usize = 8;
 const SMALL_RECORD_BYTES_MAX: usize = 16 << 10;
 
 pub struct Etcd {
-    members: Vec<Addr>,
-    /// The index of the member that answered last.
-    favourite: usize,
+    addresses: Addresses,
+    /// The member that answered last.
+    favourite: Addr,
     gateway: Gateway,
-    /// How long an attempt may be out before another joins it.
-    interval: Duration,
-    /// The same for large records. It doubles each time that it passes, until one of them gets
-    /// through.
+    tls: Option<StoreTls>,
+    timing: Timing,
+    /// How long an attempt with a large record may be out before another joins it. It doubles each
+    /// time that it passes, until such a record gets through.
     large_interval: Duration,
     timeout: Duration,
-    coordinator: Addr,
-    /// The highest counter in any answer, from the first load on.
-    seen: Option<u64>,
-    /// The members that turned this request away because they have yet to start.
-    waiting: BTreeSet<Addr>,
 }
 
 struct Answer {
@@ -51,26 +46,23 @@ struct Answer {
 
 impl Etcd {
     /// Takes the members' client addresses. Nothing else may use this etcd, because its history is
-    /// discarded. They know the `coordinator` that uses this by its peer address.
-    pub fn new(
-        members: Vec<Addr>,
-        coordinator: Addr,
-        timing: Timing,
-        tls: Option<&StoreTls>,
-    ) -> Etcd {
-        assert!(!members.is_empty());
+    /// discarded.
+    pub fn new(members: Vec<Addr>, timing: Timing, tls: Option<&StoreTls>) -> Etcd {
         let timeout = (timing.failure_timeout * 5).max(Duration::from_secs(2));
         Etcd {
-            members,
-            favourite: 0,
+            favourite: *members.first().expect("a store has a member"),
+            addresses: Addresses::new(members),
             gateway: Gateway::new(timeout, tls),
-            interval: timing.retry(),
+            tls: tls.cloned(),
+            timing,
             large_interval: timing.retry(),
             timeout,
-            coordinator,
-            seen: None,
-            waiting: BTreeSet::new(),
         }
+    }
+
+    /// Whatever the surveyor learns of replaced members, this client uses too.
+    pub fn surveyor(&self) -> Surveyor {
+        Surveyor::new(self.addresses.clone(), self.tls.as_ref())
     }
 
     fn load(&mut self) -> Result<StoreReply, String> {
@@ -80,16 +72,15 @@ impl Etcd {
         ];
         let answer = self.transact(json!({ "success": reads }), false)?;
         let counter = counter_in(&answer.body["responses"][0]["response_range"]);
-        self.seen = self.seen.max(Some(counter));
-        let untag = |entry: &Value| {
-            let tagged = Bytes::from(gateway::bytes(&entry["value"])?);
-            (tagged.len() >= TAG_BYTES).then(|| tagged.slice(TAG_BYTES..))
+        let records = found(&answer, 1).iter().map(unwrap_record);
+        let Some(records) = records.collect() else {
+            let member = self.favourite;
+            self.change_favourite();
+            return Err(format!(
+                "{member} holds a record that is damaged or not ours"
+            ));
         };
-        let records = found(&answer, 1).iter().map(untag).collect::<Option<_>>();
-        Ok(StoreReply::Loaded {
-            counter,
-            records: records.ok_or("it holds a record that is not ours")?,
-        })
+        Ok(StoreReply::Loaded { counter, records })
     }
 
     fn append(
@@ -100,7 +91,7 @@ impl Etcd {
     ) -> Result<StoreReply, String> {
         let tag: [u8; TAG_BYTES] = RandomState::new().hash_one(expected).to_le_bytes();
         let (counter_key, key) = (to_base64(COUNTER_KEY), record_key(expected + 1));
-        let value = to_base64([&tag, record].concat());
+        let value = wrap_record(tag, record);
         let mut writes = vec![
             json!({ "requestPut": { "key": counter_key } }),
             json!({ "requestPut": { "key": key, "value": value } }),
@@ -123,7 +114,6 @@ impl Etcd {
                 _ => return Ok(StoreReply::Conflict),
             }
         }
-        self.seen = self.seen.map(|seen| seen.max(expected + 1));
         if snapshot {
             self.compact(&answer.body["header"]["revision"]);
         }
@@ -133,7 +123,7 @@ impl Etcd {
     /// etcd keeps deleted records until it is told not to. If this fails, the next snapshot makes
     /// up for it.
     fn compact(&self, revision: &Value) {
-        let (gateway, member) = (self.gateway.clone(), self.members[self.favourite]);
+        let (gateway, member) = (self.gateway.clone(), self.favourite);
         let body = json!({ "revision": revision });
         drop(
             std::thread::Builder::new()
@@ -141,70 +131,41 @@ impl Etcd {
         );
     }
 
-    /// Only between requests, when no answer is on its way that could make it untrue.
-    fn testify(&self, member: Addr) {
-        if let Some(counter) = self.seen {
-            drop(
-                self.gateway.get(
-                    member,
-                    &Testimony {
-                        coordinator: self.coordinator,
-                        counter,
-                    }
-                    .to_path(),
-                ),
-            );
-        }
-    }
-
     /// Goes round the members until one answers. That includes asking the same one again, since a
     /// request that it forwarded to a dead leader is lost without a word.
     fn transact(&mut self, body: Value, is_large: bool) -> Result<Answer, String> {
         let (began, body, (sender, results)) = (Instant::now(), Arc::new(body), channel());
         let (mut attempts, mut problem) = (0, String::from("no member answers"));
+        let members = self.addresses.starting_with(self.favourite);
+        let mut refusals = 0_usize;
         'attempts: while began.elapsed() < self.timeout {
-            let index = (self.favourite + attempts) % self.members.len();
-            let (gateway, member, body, sender) = (
-                self.gateway.clone(),
-                self.members[index],
-                body.clone(),
-                sender.clone(),
-            );
-            let attempt = move || sender.send((index, gateway.post(member, "/v3/kv/txn", &body)));
+            let member = members[attempts % members.len()];
+            let (gateway, body, sender) = (self.gateway.clone(), body.clone(), sender.clone());
+            let attempt = move || sender.send((member, gateway.post(member, "/v3/kv/txn", &body)));
             std::thread::Builder::new()
                 .spawn(attempt)
                 .map_err(|error| error.to_string())?;
             attempts += 1;
 
-            let next = Instant::now()
-                + if is_large {
-                    self.large_interval
-                } else {
-                    self.interval
-                };
-            while let Ok((index, result)) =
+            let next = Instant::now() + self.interval(is_large, began.elapsed());
+            while let Ok((answering, result)) =
                 results.recv_timeout(next.saturating_duration_since(Instant::now()))
             {
-                match result {
+                problem = match result {
                     Ok(body) if body["header"].is_object() => {
-                        self.favourite = index;
+                        self.favourite = answering;
                         if is_large {
-                            self.large_interval = self.interval;
+                            self.large_interval = self.timing.retry();
                         }
                         return Ok(Answer { body, attempts });
                     }
-                    Ok(_) => problem = format!("{} is not etcd", self.members[index]),
-                    Err(error) => {
-                        self.waiting.extend(
-                            error
-                                .ends_with(STILL_WAITING)
-                                .then_some(self.members[index]),
-                        );
-                        problem = error;
-                    }
-                }
-                // A refusal moves us on at once, but only through the first round.
-                if attempts < self.members.len() {
+                    Ok(_) => format!("{answering} is not etcd"),
+                    Err(error) => error,
+                };
+                // A dead member must not use up a live one's turn. But if all refuse, there is a
+                // pause after each round.
+                refusals += 1;
+                if answering == member && !refusals.is_multiple_of(members.len()) {
                     continue 'attempts;
                 }
             }
@@ -212,8 +173,25 @@ impl Etcd {
                 self.large_interval = self.timeout.min(self.large_interval * 2);
             }
         }
-        self.favourite = (self.favourite + 1) % self.members.len();
+        self.change_favourite();
         Err(problem)
+    }
+
+    /// How long an attempt may be out before another joins it. Copies follow each other closely for
+    /// about as long as an election takes, so that a new leader gets one at once.
+    fn interval(&self, is_large: bool, waited: Duration) -> Duration {
+        if is_large {
+            self.large_interval
+        } else if waited < self.timing.failure_timeout {
+            self.timing.renewal() / 2
+        } else {
+            self.timing.retry()
+        }
+    }
+
+    fn change_favourite(&mut self) {
+        let members = self.addresses.starting_with(self.favourite);
+        self.favourite = members[1 % members.len()];
     }
 }
 
@@ -227,18 +205,26 @@ impl Store for Etcd {
                 snapshot,
             } => self.append(expected, &record, snapshot),
         };
-        let waiting = std::mem::take(&mut self.waiting);
-        result.unwrap_or_else(|problem| {
-            waiting.into_iter().for_each(|member| self.testify(member));
-            StoreReply::Failed(format!("etcd: {problem}"))
-        })
+        result.unwrap_or_else(|problem| StoreReply::Failed(format!("etcd: {problem}")))
     }
 }
 
-/// The counter as far as this one member has applied its log. That needs no quorum.
-pub(crate) fn counter_at(gateway: &Gateway, member: Addr) -> Result<u64, String> {
-    let read = json!({ "key": to_base64(COUNTER_KEY), "serializable": true });
-    Ok(counter_in(&gateway.post(member, "/v3/kv/range", &read)?))
+/// Whether this member is part of a quorum. Only then can it answer a read.
+pub(crate) fn has_quorum(gateway: &Gateway, member: Addr) -> bool {
+    let read = json!({ "key": to_base64(COUNTER_KEY) });
+    gateway.post(member, "/v3/kv/range", &read).is_ok()
+}
+
+fn wrap_record(tag: [u8; TAG_BYTES], record: &[u8]) -> String {
+    to_base64([&tag[..], &checksum(record).to_le_bytes(), record].concat())
+}
+
+/// Returns the record in one of etcd's entries, if its checksum is right. etcd itself does not
+/// notice damage to its database file.
+fn unwrap_record(entry: &Value) -> Option<Bytes> {
+    let value = gateway::bytes(&entry["value"])?;
+    let (sum, record) = value.get(TAG_BYTES..)?.split_first_chunk()?;
+    (checksum(record) == u32::from_le_bytes(*sum)).then(|| Bytes::copy_from_slice(record))
 }
 
 fn counter_in(range: &Value) -> u64 {
@@ -256,4 +242,24 @@ fn record_key(counter: u64) -> String {
 
 fn records_below(counter: u64) -> Value {
     json!({ "key": record_key(0), "range_end": record_key(counter) })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_damaged_record_is_not_believed() {
+        let value = json!(wrap_record([7; TAG_BYTES], b"record"));
+        assert_eq!(
+            unwrap_record(&json!({ "value": value })),
+            Some("record".into())
+        );
+        let sound = gateway::bytes(&value).unwrap();
+        for index in TAG_BYTES..sound.len() {
+            let mut damaged = sound.clone();
+            damaged[index] ^= 1;
+            assert_eq!(unwrap_record(&json!({ "value": to_base64(damaged) })), None);
+        }
+    }
 }

@@ -49,6 +49,19 @@ impl Gateway {
     }
 }
 
+/// Calls several members side by side, so that the silent ones cost one timeout between them.
+pub fn at_once<Member: Send, Answer: Send>(
+    members: impl IntoIterator<Item = Member>,
+    call: impl Fn(Member) -> Answer + Sync,
+) -> Vec<Answer> {
+    std::thread::scope(|scope| {
+        let start = |member| scope.spawn(|| call(member));
+        let calls: Vec<_> = members.into_iter().map(start).collect();
+        let answers = calls.into_iter().map(|call| call.join());
+        answers.map(|it| it.expect("no call panics")).collect()
+    })
+}
+
 pub fn url(addr: Addr, is_tls: bool) -> String {
     format!("{}://{addr}", if is_tls { "https" } else { "http" })
 }

@@ -5,11 +5,11 @@ mod etcd;
 mod gateway;
 pub mod member;
 mod sqlite;
-mod testimony;
+mod survey;
 mod tls;
-mod wal;
 
 pub use child::{ChildStore, serve_parent};
 pub use etcd::Etcd;
 pub use sqlite::Sqlite;
+pub use survey::Surveyor;
 pub use tls::StoreTls;

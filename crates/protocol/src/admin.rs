@@ -26,6 +26,9 @@ pub enum AdminRequest {
     FeatureLevels,
     #[n(4)]
     RaiseFeatureLevel(#[n(0)] FeatureLevel),
+    /// A standby answers this too, since no coordinator is active while the store is down.
+    #[n(5)]
+    Store,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -41,6 +44,8 @@ pub enum AdminReply {
     Refused(#[n(0)] String),
     #[n(4)]
     FeatureLevels(#[n(0)] FeatureLevels),
+    #[n(5)]
+    Store(#[n(0)] StoreStatus),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode, Serialize)]
@@ -76,6 +81,65 @@ pub struct Status {
     pub recoveries_ended: u64,
     #[n(11)]
     pub feature_level: FeatureLevel,
+    #[n(12)]
+    pub store: Box<StoreStatus>,
+}
+
+/// The store, as one coordinator saw it a moment ago.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode, Serialize)]
+pub struct StoreStatus {
+    /// The members of etcd. The embedded store has none.
+    #[n(0)]
+    pub members: Vec<StoreMember>,
+    #[n(1)]
+    pub behind: Option<StoreBehind>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, Serialize)]
+pub struct StoreMember {
+    /// Where it takes clients.
+    #[n(0)]
+    pub addr: Addr,
+    #[n(1)]
+    pub state: StoreMemberState,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, Serialize)]
+pub enum StoreMemberState {
+    #[n(0)]
+    Leader,
+    #[n(1)]
+    Follower,
+    /// It has a log, but is not part of a quorum.
+    #[n(2)]
+    Waiting,
+    /// Its disk is empty or damaged, so only a quorum of the others can take it in.
+    #[n(3)]
+    WaitingWithoutLog,
+    #[n(4)]
+    Silent,
+}
+
+/// The store has lost writes: its counter is lower than one that has been seen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, Serialize)]
+pub struct StoreBehind {
+    #[n(0)]
+    pub counter: u64,
+    #[n(1)]
+    pub seen: u64,
+}
+
+impl StoreStatus {
+    pub fn members_in_quorum(&self) -> usize {
+        let members = self.members.iter();
+        members.filter(|it| it.state.is_in_quorum()).count()
+    }
+}
+
+impl StoreMemberState {
+    pub fn is_in_quorum(self) -> bool {
+        matches!(self, StoreMemberState::Leader | StoreMemberState::Follower)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, Serialize)]

@@ -47,7 +47,7 @@ pub struct Driver<M> {
     store: Option<Worker<StoreRequest>>,
     pages: PageWorker,
     signals: Option<mio::net::UnixStream>,
-    questions: Option<Receiver<Question<M>>>,
+    questions: Vec<Receiver<Question<M>>>,
     results: Results,
     finished: Receiver<Input>,
     inputs: Vec<Input>,
@@ -99,7 +99,7 @@ impl<M: Machine> Driver<M> {
             store: None,
             pages: PageWorker::Unwanted,
             signals: None,
-            questions: None,
+            questions: Vec::new(),
             results: Results { sender, waker },
             finished,
             inputs: Vec::new(),
@@ -169,7 +169,7 @@ impl<M: Machine> Driver<M> {
 
     pub fn inspector(&mut self) -> Inspector<M> {
         let (inspector, questions) = Inspector::new(self.results.waker.clone());
-        self.questions = Some(questions);
+        self.questions.push(questions);
         inspector
     }
 
@@ -350,10 +350,8 @@ impl<M: Machine> Driver<M> {
                 (Source::ClientListener, Some((clients, _))) => clients.listener.notice(),
                 (Source::Client(key), Some((clients, _))) => clients.notice(key, event),
                 (Source::Worker, _) => {
-                    let questions = self.questions.iter().flat_map(Receiver::try_iter);
-                    questions
-                        .take(1)
-                        .for_each(|question| question(&mut self.machine));
+                    let questions = self.questions.iter().flat_map(Receiver::try_recv);
+                    questions.for_each(|question| question(&mut self.machine));
                 }
                 (Source::ClientListener | Source::Client(_), _) => {}
             }

@@ -2,9 +2,10 @@
 
 use crate::flags::Target;
 use clap::Args;
-use scatterback_admin::status::{Summary, render};
-use scatterback_protocol::admin::Status;
+use scatterback_admin::status::{Summary, render, render_store};
+use scatterback_protocol::admin::{AdminReply, AdminRequest, Status};
 use scatterback_protocol::slot::SLOT_COUNT;
+use scatterback_runtime::admin::Admin;
 use std::io::{IsTerminal, Write, stdout};
 use std::process::ExitCode;
 use std::time::Duration;
@@ -46,7 +47,7 @@ pub fn run(flags: &Flags) -> anyhow::Result<ExitCode> {
         false => Ok(render(status, flags.all)),
     };
     if !flags.watch {
-        let status = admin.status(TIMEOUT)?;
+        let status = ask(&mut admin)?;
         // A reader such as `head` may have seen enough.
         writeln!(stdout(), "{}", show(&status)?).ok();
         return Ok(if status.slots_served == SLOT_COUNT {
@@ -61,7 +62,7 @@ pub fn run(flags: &Flags) -> anyhow::Result<ExitCode> {
         ""
     };
     loop {
-        let text = match admin.status(TIMEOUT) {
+        let text = match ask(&mut admin) {
             Ok(status) => show(&status)?,
             Err(error) if flags.json => {
                 serde_json::json!({ "error": error.to_string() }).to_string()
@@ -73,4 +74,15 @@ pub fn run(flags: &Flags) -> anyhow::Result<ExitCode> {
         }
         std::thread::sleep(Duration::from_secs(1));
     }
+}
+
+/// If no coordinator is active, the store is the likely cause, so the error says how it is.
+fn ask(admin: &mut Admin) -> anyhow::Result<Status> {
+    admin.status(TIMEOUT).map_err(|error| {
+        let mut lines = vec![error.to_string()];
+        if let Ok(AdminReply::Store(store)) = admin.ask(&AdminRequest::Store, Duration::ZERO) {
+            lines.extend(render_store(&store));
+        }
+        anyhow::anyhow!(lines.join("\n"))
+    })
 }

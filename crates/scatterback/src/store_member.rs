@@ -19,16 +19,22 @@ pub struct Flags {
     #[arg(long = "member", required = true, value_name = "NAME=HOST:PORT,HOST:PORT", value_parser = member)]
     #[arg(value_delimiter = ' ')]
     members: Vec<Member>,
-    /// Every coordinator's peer address. On their word, two members that lost their disks rejoin
-    /// the third
-    #[arg(long, value_delimiter = ',', value_name = "HOST:PORT,...", value_parser = flags::address)]
-    coordinators: Vec<Addr>,
+    /// Take the place of the member that listened for members here, and is now stopped for good
+    #[arg(long, value_name = "HOST:PORT", value_parser = flags::address)]
+    replaces: Option<Addr>,
+    /// Ignored. Members once needed the coordinators' addresses, and scripts still give them
+    #[arg(long = "coordinators", hide = true, value_delimiter = ',')]
+    _coordinators: Vec<String>,
     /// etcd's folder. It is emptied whenever the other members can fill it again
     #[arg(long, value_name = "DIR")]
     data_dir: PathBuf,
     /// How long the members do without a leader before they elect another
-    #[arg(long, value_name = "TIME", default_value = "250ms", value_parser = flags::failure_timeout)]
+    #[arg(long, value_name = "TIME", default_value = "150ms", value_parser = flags::failure_timeout)]
     election_timeout: Duration,
+    /// When there is no quorum, how long the members that answer wait for those that do not, before
+    /// they form one without them
+    #[arg(long, value_name = "TIME", default_value = "5s", value_parser = humantime::parse_duration)]
+    wait_for_members: Duration,
     /// Its folder from `scatterback certs`. With it, only members and coordinators can connect
     #[arg(long, value_name = "DIR")]
     tls_dir: Option<PathBuf>,
@@ -44,16 +50,18 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
     let Flags {
         name,
         members,
-        coordinators,
+        replaces,
+        _coordinators,
         data_dir,
         election_timeout,
+        wait_for_members,
         tls_dir,
         allow_unauthenticated,
         etcd_flags,
     } = flags;
     ensure!(
         members.len() % 2 == 1,
-        "give an odd number of --member flags, usually three"
+        "give an odd number of --member flags, usually five"
     );
     let (mut mine, others): (Vec<_>, _) =
         members.into_iter().partition(|member| member.name == name);
@@ -72,9 +80,10 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
     let Err(error) = Launcher {
         myself,
         others,
-        coordinators,
+        replaces,
         data_dir,
         election_timeout,
+        wait_for_members,
         tls,
         extra_flags: etcd_flags,
     }

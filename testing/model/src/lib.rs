@@ -2,8 +2,10 @@
 //!
 //! [`fencing`] shows that *every* end which a coordinator can prove is safe, whichever backups it
 //! hears from and whenever it does. [`recording`] takes that as given, and shows that racing
-//! coordinators settle on one of those ends. Each has a list of flaws that break one rule apiece,
-//! and the tests demand a counterexample for them.
+//! coordinators settle on one of those ends. [`quorum`] shows that the store keeps what they
+//! record. Each has a list of flaws that break one rule apiece, and the tests demand a
+//! counterexample for them.
 
 pub mod fencing;
+pub mod quorum;
 pub mod recording;

@@ -18,6 +18,9 @@ use std::time::Duration;
 const RECOVERY_TIMEOUTS: u32 = 100;
 const LOST_AFTER: u32 = 16;
 
+/// Well beyond the longest that a coordinator waits for silent nodes before it takes over.
+const HEARTBEATS_OF_REFUSAL: u32 = 16;
+
 impl World {
     /// The active coordinator's answer, if it gives one.
     pub fn ask(&mut self, request: &AdminRequest) -> Option<AdminReply> {
@@ -97,25 +100,28 @@ impl World {
         self.await_health(false);
     }
 
-    /// Rule 11: restarted on a store that has lost writes, every coordinator must stop with an
-    /// error. The true store is put back afterwards.
+    /// Rule 11: restarted on a store that has lost writes, every coordinator must wait, and write
+    /// nothing to it. The true store is put back afterwards.
     pub fn demand_refusal_of(&mut self, old: Store) {
-        tracing::info!("the store goes back to counter {}", old.counter);
+        self.demand_refusal_while(old, |_| {});
+    }
+
+    /// The same, with further faults that begin as the coordinators start.
+    pub fn demand_refusal_while(&mut self, old: Store, faults: impl FnOnce(&mut World)) {
+        let counter = old.counter;
+        tracing::info!("the store goes back to counter {counter}");
         self.coordinators().for_each(|id| self.kill(id));
         let present = std::mem::replace(&mut self.store, old);
-        self.exits.clear();
         self.end_faults();
-        self.store_has_gone_back = true;
-        let have_stopped = |world: &World| !world.coordinators().any(|id| world.is_running(id));
-        if !self.run_until(self.recovery_timeout(), have_stopped)
-            || self.exits.iter().any(|(_, exit)| exit.is_ok())
-        {
-            Promise::Stability.fail(format!(
-                "a coordinator accepts an old store; exits: {:?}",
-                self.exits
-            ));
+        faults(self);
+        let was_written = |world: &World| world.store.counter != counter;
+        if self.run_until(
+            self.setup.timing.heartbeat() * HEARTBEATS_OF_REFUSAL,
+            was_written,
+        ) {
+            Promise::Stability.fail("a coordinator accepts an old store".to_string());
         }
-        (self.store, self.store_has_gone_back) = (present, false);
+        self.store = present;
     }
 
     fn await_health(&mut self, may_have_lost: bool) {

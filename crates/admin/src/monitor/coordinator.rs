@@ -33,6 +33,9 @@ impl Snapshot for Option<Status> {
         page.gauge("failures_absorbed", summary.failures_absorbed, "Fullest nodes that the others have room for");
         page.gauge("failures_to_absorb", status.absorb, "The coordinator's --absorb");
 
+        let store_members_down = status.store.members.len() - status.store.members_in_quorum();
+        page.gauge("store_members_down", store_members_down, "Members of etcd that are not part of its quorum");
+
         page.counter("recoveries", status.recoveries_ended, "Recoveries that it has ended since it became active");
         let running = status.recoveries.iter().filter(|report| report.copied.is_none()).count();
         page.gauge("recoveries_running", running, "Recoveries that have not ended");

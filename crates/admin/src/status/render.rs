@@ -1,5 +1,6 @@
 //! A status as text.
 
+use super::store::render_store;
 use super::summary::{Forecast, Outlier, Summary};
 use bytesize::ByteSize;
 use scatterback_protocol::admin::{Figures, IncompleteLog, NodeStatus, RecoveryReport, Status};
@@ -173,6 +174,7 @@ fn headlines(status: &Status, summary: &Summary) -> Vec<String> {
     lines
         .into_iter()
         .filter_map(|(title, text)| Some(format!("{title:13}{}", text?)))
+        .chain(render_store(&status.store))
         .collect()
 }
 

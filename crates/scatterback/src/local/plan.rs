@@ -10,11 +10,13 @@ use scatterback_protocol::Addr;
 use std::fmt::Display;
 use std::net::Ipv4Addr;
 use std::path::Path;
+use std::time::Duration;
 
 /// With more nodes than this for each core, they yield. With fewer, that only delays their answers.
 const NODES_PER_CORE_MAX: usize = 8;
 
-const STORE_MEMBERS: usize = 3;
+const STORE_MEMBERS: usize = 5;
+const ELECTION_TIMEOUT_MIN: Duration = Duration::from_millis(150);
 
 // The second byte of each kind of address.
 const NODE_NET: u8 = 77;
@@ -123,7 +125,11 @@ impl Plan<'_> {
             );
             member.flag("member", format!("store-{other}={peer},{client}"));
         }
-        member.flag("coordinators", self.coordinators());
+        let election_timeout = (self.settings.failure_timeout * 3 / 7).max(ELECTION_TIMEOUT_MIN);
+        member.flag(
+            "election-timeout",
+            format!("{}ms", election_timeout.as_millis()),
+        );
         member
     }
 

@@ -44,7 +44,7 @@ pub struct Settings {
 pub enum StoreKind {
     /// One SQLite file
     Embedded,
-    /// Three members of the etcd on PATH
+    /// Five members of the etcd on PATH
     Etcd,
 }
 

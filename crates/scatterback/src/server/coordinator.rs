@@ -5,14 +5,17 @@ use crate::flags;
 use clap::{ArgGroup, Args};
 use scatterback_coordinator::{Config, Coordinator};
 use scatterback_metastore::StoreTls;
-use scatterback_metastore::{ChildStore, Etcd};
+use scatterback_metastore::{ChildStore, Etcd, Surveyor};
 use scatterback_protocol::Addr;
 use scatterback_protocol::store::Store;
-use scatterback_runtime::{DataDir, Driver};
+use scatterback_runtime::{DataDir, Driver, Inspector};
 use std::num::NonZeroUsize;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
+use std::time::Duration;
+
+const SURVEY_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(Args)]
 #[command(group(ArgGroup::new("store").required(true).args(["etcd", "store_file"])))]
@@ -43,6 +46,7 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
     let common = &flags.common;
     let (name, addr, timing) = (common.name(), common.public_peer_addr()?, common.timing());
     let _lock = flags.data_dir.as_deref().map(DataDir::lock).transpose()?;
+    let mut surveyor = None;
     let store: Box<dyn Store> = match flags.store_file {
         Some(path) => {
             // This path names our program even after an upgrade has replaced its file.
@@ -52,7 +56,9 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
         }
         None => {
             let tls = common.tls_dir.as_deref().map(StoreTls::load).transpose()?;
-            Box::new(Etcd::new(flags.etcd, addr, timing, tls.as_ref()))
+            let etcd = Etcd::new(flags.etcd, timing, tls.as_ref());
+            surveyor = Some(etcd.surveyor());
+            Box::new(etcd)
         }
     };
     let coordinator = Coordinator::new(Config {
@@ -70,6 +76,21 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
         .with_signals()?;
     let mut driver = driver.with_tls(common.peer_tls()?, None);
     common.monitor.start(&mut driver, Coordinator::status)?;
+    if let Some(surveyor) = surveyor {
+        let inspector = driver.inspector();
+        std::thread::Builder::new()
+            .name("survey".into())
+            .spawn(move || survey_store(&surveyor, &inspector))?;
+    }
     tracing::info!(name, peer_addr = %addr, "coordinator started");
     Ok(driver.run()?)
+}
+
+/// Keeps the coordinator told how the store's members are.
+fn survey_store(surveyor: &Surveyor, coordinator: &Inspector<Coordinator>) {
+    loop {
+        let members = surveyor.survey();
+        coordinator.ask(SURVEY_PAUSE, |it| it.store_surveyed(members));
+        std::thread::sleep(SURVEY_PAUSE);
+    }
 }

@@ -220,7 +220,10 @@ fn only_members_and_coordinators_reach_etcd() {
     check(client_addr, read);
 
     // And without a quorum, it waits and shows the state of its log.
-    secured.cluster.kill(&["store-0", "store-1"]).unwrap();
+    secured
+        .cluster
+        .kill(&["store-0", "store-1", "store-2"])
+        .unwrap();
     secured.cluster.restart(&member.name).unwrap();
     check(client_addr, "GET /scatterback/waiting HTTP/1.0\r\n\r\n");
 }

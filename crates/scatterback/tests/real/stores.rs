@@ -10,8 +10,10 @@ use scatterback_protocol::store::Store;
 use scatterback_protocol::store::{StoreReply, StoreRequest};
 use scatterback_protocol::{Addr, Timing};
 use std::fs::{self, File};
-use std::path::PathBuf;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
+use std::time::Duration;
 use tempfile::TempDir;
 
 #[test]
@@ -31,230 +33,339 @@ fn etcd_passes_the_suite() {
 }
 
 #[test]
-fn etcd_goes_on_without_any_one_member() {
+fn etcd_goes_on_without_any_two_members() {
     let (mut members, mut written) = (Members::start(), Vec::new());
     let mut store = members.store(&ALL);
-    for member in ALL {
-        members.signal(member, Signal::STOP);
+    for pair in [[0, 1], [2, 3], [4, 0]] {
+        members.signal(&pair, Signal::STOP);
         write_more(&mut *store, &mut written);
-        members.signal(member, Signal::CONT);
+        members.signal(&pair, Signal::CONT);
         members.expect_everywhere(&written);
-        members.kill(&[member]);
+        members.kill(&pair);
         write_more(&mut *store, &mut written);
-        members.spawn(&[member]);
+        members.spawn(&pair);
         members.expect_everywhere(&written);
     }
 }
 
 #[test]
-fn an_old_member_cannot_outvote_a_commit() {
-    outvote(|members, member| {
-        fs::remove_dir_all(members.data_dir(member)).unwrap();
-        fs::rename(members.dir.path().join("copy"), members.data_dir(member)).unwrap();
+fn two_empty_members_rejoin_also_after_everything_was_killed() {
+    let (mut members, mut written) = (Members::start(), Vec::new());
+    for (killed, emptied) in [(&[0, 1][..], [0, 1]), (&ALL, [2, 3]), (&ALL, [4, 0])] {
+        write_more(&mut *members.store(&ALL), &mut written);
+        members.kill(killed);
+        members.wipe(&emptied);
+        members.spawn(killed);
+        members.expect_everywhere(&written);
+    }
+}
+
+#[test]
+fn a_quorum_forms_again_once_a_third_member_is_back() {
+    let (mut members, mut written) = (Members::start(), Vec::new());
+    write_more(&mut *members.store(&ALL), &mut written);
+    members.kill(&[0, 1, 2]);
+    members.spawn(&[1]);
+    write_more(&mut *members.store(&ALL), &mut written);
+    members.expect_at(&[1, 3, 4], &written);
+}
+
+/// Only member 2 of those that return has the commits, and it was in the middle of a write.
+#[test]
+fn three_members_come_back_alone_although_a_write_was_torn() {
+    let (mut members, written) = commit_without_the_last_two();
+    members.kill(&ALL);
+    members.overwrite_log(2, |log| {
+        let end = log.iter().rposition(|&byte| byte != 0).unwrap() + 1;
+        let frame = [&4096_u64.to_le_bytes()[..], &[1; 100]].concat();
+        (end.next_multiple_of(8), frame)
     });
+    members.spawn(&[2, 3, 4]);
+    members.expect_at(&[2, 3, 4], &written);
+}
+
+#[test]
+fn an_old_member_is_harmless_while_a_quorum_runs() {
+    let (mut members, written) = commit_without_the_last_two();
+    members.spawn(&[3, 4]);
+    members.expect_everywhere(&written);
+    members.kill(&[2]);
+    members.roll_back(2);
+    members.spawn(&[2]);
+    members.expect_everywhere(&written);
+}
+
+/// The three without the commits come back first, but the others within `--wait-for-members`.
+#[test]
+fn an_old_member_cannot_outvote_a_commit() {
+    let (mut members, written) = commit_without_the_last_two();
+    members.kill(&ALL);
+    members.roll_back(2);
+    members.wait_for_members = "10m";
+    members.spawn(&[2, 3, 4]);
+    members.expect_no_quorum();
+    members.spawn(&[0, 1]);
+    members.expect_everywhere(&written);
 }
 
 #[test]
 fn an_empty_member_cannot_outvote_a_commit() {
-    outvote(|members, member| fs::remove_dir_all(members.data_dir(member)).unwrap());
+    outvote(|members| members.wipe(&[2]));
 }
 
 #[test]
 fn a_damaged_member_cannot_outvote_a_commit() {
-    outvote(|members, member| {
-        for entry in fs::read_dir(members.data_dir(member).join("member/wal")).unwrap() {
-            let file = File::options()
-                .write(true)
-                .open(entry.unwrap().path())
-                .unwrap();
-            std::os::unix::fs::FileExt::write_all_at(&file, b"damage", 300).unwrap();
-        }
-    });
+    outvote(|members| members.overwrite_log(2, |_| (300, b"damage".into())));
 }
 
 #[test]
-fn etcd_comes_back_around_a_lone_survivor_and_from_a_lone_disk() {
+fn a_lone_disk_is_believed_only_on_an_operators_word() {
     let (mut members, mut written) = (Members::start(), Vec::new());
-    write_more(&mut *members.store(&ALL), &mut written);
-    members.kill(&[0, 1]);
-    fs::remove_dir_all(members.data_dir(0)).unwrap();
-    members.spawn(&[0, 1]);
-    members.expect_everywhere(&written);
-
-    let kept = written.clone();
-    write_more(&mut *members.store(&[2]), &mut written);
-    members.kill(&ALL);
-    [0, 1]
-        .into_iter()
-        .for_each(|member| fs::remove_dir_all(members.data_dir(member)).unwrap());
-    members.spawn(&ALL);
-    let (_, found) = load(&mut *members.store(&ALL));
-    assert!(found.starts_with(&kept) && written.starts_with(&found));
-    members.expect_everywhere(&found);
-}
-
-#[test]
-fn a_lone_disk_keeps_a_commit_that_it_had_applied_but_not_recorded() {
-    let (mut members, mut written) = (Members::start(), Vec::new());
-    write_more(&mut *members.store(&ALL), &mut written);
-    members.expect_everywhere(&written);
-    // etcd saves what it has applied every 100 ms.
-    std::thread::sleep(std::time::Duration::from_millis(500));
-    members.kill(&ALL);
-    [0, 1]
-        .into_iter()
-        .for_each(|member| fs::remove_dir_all(members.data_dir(member)).unwrap());
-    members.spawn(&ALL);
-    members.expect_everywhere(&written);
-}
-
-#[test]
-fn two_empty_members_rejoin_a_running_one_on_the_coordinators_word() {
-    let (mut members, mut written) = (Members::start(), Vec::new());
-    let mut coordinators = COORDINATORS.map(|name| members.store_for(name, &ALL));
-    load(&mut *coordinators[1]);
-    // Whoever survives is elected, so this has both a leader and a follower survive.
-    for lost in [[0, 1], [0, 1], [1, 2]] {
-        load(&mut *coordinators[0]);
-        write_more(&mut *coordinators[0], &mut written);
+    for killed in [&[0, 1, 2, 3][..], &ALL] {
+        write_more(&mut *members.store(&ALL), &mut written);
         members.expect_everywhere(&written);
-        members.wipe(&lost);
-        eventually("both coordinators read the store", || {
-            let replies = coordinators
-                .each_mut()
-                .map(|store| store.answer(StoreRequest::Load));
-            if replies
-                .iter()
-                .any(|reply| matches!(reply, StoreReply::Failed(_)))
-            {
-                Err(replies)
-            } else {
-                Ok(())
-            }
-        });
+        // etcd saves what it has applied every 100 ms, but is slower to record that as committed.
+        std::thread::sleep(Duration::from_millis(500));
+        members.kill(killed);
+        members.wipe(&[0, 1, 2, 3]);
+        members.spawn(killed);
+        members.expect_no_quorum();
+        members.accept_loss(&[1, 3]);
         members.expect_everywhere(&written);
+        assert!(!members.data_dir(1).join("accept-loss").exists());
     }
+}
+
+/// This is limit 8 of docs/guarantees.md, and the remedy that docs/operations.md gives for it.
+#[test]
+fn a_store_that_has_gone_back_is_restored_from_a_log_that_was_set_aside() {
+    let (mut members, written) = commit_without_the_last_two();
+    members.kill(&ALL);
+    members.roll_back(2);
+    members.spawn(&[2, 3, 4]);
+    members.expect_at(&[2, 3, 4], &written[..5]);
+    members.spawn(&[0]);
+    members.expect_at(&[0], &written[..5]);
+
+    members.kill(&ALL);
+    let [log, aside] = ["member", "member.previous"].map(|it| members.data_dir(0).join(it));
+    fs::remove_dir_all(&log).unwrap();
+    fs::rename(aside, log).unwrap();
+    members.wipe(&[1, 2, 3, 4]);
+    members.spawn(&ALL);
+    members.accept_loss(&[1, 2]);
+    members.expect_everywhere(&written);
+}
+
+#[test]
+fn a_member_is_replaced_at_a_new_address() {
+    let (mut members, mut written) = (Members::start(), Vec::new());
+    let mut client = Etcd::new(members.addrs(&ALL), Timing::default(), None);
+    write_more(&mut client, &mut written);
+    members.kill(&[4]);
+    members.spawn(&[SPARE]);
+    members.expect_at(&[0, 1, 2, 3, SPARE], &written);
+
+    let surveyor = client.surveyor();
+    eventually("a client learns the new address", || {
+        let found: Vec<_> = surveyor.survey().iter().map(|it| it.addr).collect();
+        let is_current = found == members.addrs(&[0, 1, 2, 3, SPARE]);
+        is_current.then_some(()).ok_or(found)
+    });
+
+    members.spawn(&[4]);
+    let replaced = members.children[4].as_mut().unwrap();
+    let exit = eventually("the replaced member gives up", || {
+        replaced.try_wait().unwrap().ok_or("it runs")
+    });
+    assert!(!exit.success());
+
+    // The new member counts, although the others' settings still name the old one.
+    members.kill(&[0]);
+    members.spawn(&[0]);
+    members.expect_at(&[0], &written);
+    members.kill(&[0, 1, 2, 3, SPARE]);
+    members.spawn(&[0, 1, SPARE]);
+    write_more(&mut client, &mut written);
+    members.expect_at(&[0, 1, SPARE], &written);
+}
+
+#[test]
+fn an_unsupported_etcd_is_not_started() {
+    let dir = TempDir::new().unwrap();
+    // `printf --version` names no version of etcd.
+    std::os::unix::fs::symlink("/usr/bin/printf", dir.path().join("etcd")).unwrap();
+    let output = Command::new(PROGRAM)
+        .args([
+            "store-member",
+            "--name=m",
+            "--member=m=127.0.0.1:1,127.0.0.1:2",
+            "--data-dir",
+        ])
+        .arg(dir.path().join("data"))
+        .env("PATH", dir.path())
+        .output()
+        .unwrap();
+    let complaint = String::from_utf8(output.stderr).unwrap();
+    assert!(
+        !output.status.success() && complaint.contains("version"),
+        "{complaint}"
+    );
 }
 
 #[test]
 fn a_crash_is_recovered_although_two_members_lose_their_disks_with_it() {
-    let mut fixture = Fixture::start(Settings {
-        store: StoreKind::Etcd,
-        coordinators: 1,
-        ..Settings::default()
-    });
-    let members: Vec<_> = fixture
-        .cluster
-        .processes()
-        .iter()
-        .filter(|it| it.role == Role::Store)
-        .cloned()
-        .collect();
-    let survivor = members[2]
-        .argv
-        .iter()
-        .find_map(|word| word.split_once("store-2=")?.1.split_once(','));
-    let survivor = vec![survivor.unwrap().1.parse().unwrap()];
-    let mut survivor = Etcd::new(survivor, STRANGER.parse().unwrap(), Timing::default(), None);
-    // A survivor that lags is rightly left to the operator, so this one may catch up.
-    fixture.cluster.pause("coordinator-0").unwrap();
-    eventually("the store is at rest", || {
-        let before = load(&mut survivor).0;
-        std::thread::sleep(std::time::Duration::from_secs(1));
-        (load(&mut survivor).0 == before)
-            .then_some(())
-            .ok_or(before)
-    });
-    let lost = ["store-0", "store-1", "node-0"];
+    let mut fixture = cluster_with_etcd();
+    let traffic = fixture.traffic();
+    let active = fixture.cluster.status().unwrap().coordinator;
+    let lost = ["store-0", "store-1", "node-0", &active];
     fixture.cluster.kill(&lost).unwrap();
-    members[..2]
-        .iter()
-        .for_each(|member| fs::remove_dir_all(&member.data_dir).unwrap());
-    fixture.cluster.resume("coordinator-0").unwrap();
+    for member in &store_dirs(&fixture)[..2] {
+        fs::remove_dir_all(member).unwrap();
+    }
+    fixture.check_data();
     fixture.restart(&lost);
     fixture.wait_until_ready();
+    await_status(&fixture, "5 of 5 members in a quorum");
+    traffic.check();
+    fixture.check_data();
+}
+
+/// Each of the two machines that stay away ran a coordinator and a member of etcd.
+#[test]
+fn everything_restarts_while_two_store_machines_stay_away() {
+    let mut fixture = cluster_with_etcd();
+    let traffic = fixture.traffic();
+    traffic.await_writes();
+    restart_everything_but(&mut fixture, &[]);
+    fixture.wait_until_ready();
+    traffic.check();
+    fixture.check_data();
+}
+
+/// If those machines ran nodes too, the logs whose heads they held wait for these nodes (rule 4).
+/// Nothing waits for the two members.
+#[test]
+fn after_a_restart_of_everything_only_the_nodes_of_two_store_machines_are_awaited() {
+    let mut fixture = cluster_with_etcd();
+    let traffic = fixture.traffic();
+    traffic.await_writes();
+    let nodes = ["node-0", "node-1"];
+    restart_everything_but(&mut fixture, &nodes);
+    eventually("a coordinator is active", || fixture.cluster.status());
+    fixture.restart(&nodes);
+    fixture.wait_until_ready();
+    traffic.check();
     fixture.check_data();
 }
 
 #[test]
-fn a_running_member_that_missed_a_commit_is_not_elected() {
-    let (mut members, mut written) = (Members::start(), Vec::new());
-    let mut coordinators = COORDINATORS.map(|name| members.store_for(name, &ALL));
-    coordinators
-        .iter_mut()
-        .for_each(|store| drop(load(&mut **store)));
-    write_more(&mut *coordinators[0], &mut written);
-    members.expect_everywhere(&written);
-
-    // A paused member would still find the commit in its sockets, so it is taken away by an old
-    // disk.
-    let (kept, copy) = (written.clone(), members.dir.path().join("copy"));
-    members.kill(&ALL);
-    assert!(
-        Command::new("cp")
-            .arg("-a")
-            .arg(members.data_dir(2))
-            .arg(&copy)
-            .status()
-            .unwrap()
-            .success()
-    );
-    members.spawn(&ALL);
-    write_more(&mut *coordinators[0], &mut written);
-    members.kill(&ALL);
-    ALL.into_iter()
-        .for_each(|member| drop(fs::remove_dir_all(members.data_dir(member))));
-    fs::rename(copy, members.data_dir(2)).unwrap();
-    members.spawn(&ALL);
-    members.expect_everywhere(&kept);
-
-    members.wipe(&[0, 1]);
-    // The one that wrote the commit has restarted and cannot say, or is there and says so.
-    let [writer, mut other] = coordinators;
-    for mut writer in [members.store_for(COORDINATORS[0], &ALL), writer] {
-        for _ in 0..2 {
-            for store in [&mut writer, &mut other] {
-                let reply = store.answer(StoreRequest::Load);
-                assert!(
-                    matches!(reply, StoreReply::Failed(_)),
-                    "a store that went back answered {reply:?}"
-                );
-            }
-        }
-    }
+fn status_says_what_to_do_without_a_quorum() {
+    let mut fixture = cluster_with_etcd();
+    let lost = ["store-0", "store-1", "store-2", "node-0"];
+    fixture.cluster.kill(&lost).unwrap();
+    await_status(&fixture, "no active coordinator");
+    await_status(&fixture, "NO QUORUM");
+    await_status(&fixture, "Start 1 more on their own disks");
+    fixture.restart(&["store-1"]);
+    await_status(&fixture, "3 of 5 members in a quorum");
+    fixture.check_data();
 }
 
-/// Members 0 and 1 commit without member 2. Then 1 forgets, and returns with 2 while 0 is still
-/// away.
-fn outvote(forget: impl Fn(&Members, usize)) {
+#[test]
+fn coordinators_wait_while_every_member_has_an_old_disk() {
+    let mut fixture = cluster_with_etcd();
+    let (members, dirs) = (fixture.names(Role::Store), store_dirs(&fixture));
+    await_status(&fixture, "5 of 5 members in a quorum");
+    fixture.cluster.kill(&members).unwrap();
+    dirs.iter()
+        .for_each(|dir| copy(dir, &dir.with_extension("other")));
+    fixture.restart(&members);
+    fixture.cluster.kill(&["node-0"]).unwrap();
+    fixture.check_data();
+
+    let swap_disks_and_restart = |fixture: &mut Fixture| {
+        let restarted = [fixture.names(Role::Coordinator), members.clone()].concat();
+        fixture.cluster.kill(&restarted).unwrap();
+        for dir in &dirs {
+            let [other, spare] = ["other", "spare"].map(|it| dir.with_extension(it));
+            for (from, to) in [(dir, &spare), (&other, dir), (&spare, &other)] {
+                fs::rename(from, to).unwrap();
+            }
+        }
+        fixture.restart(&restarted);
+    };
+    swap_disks_and_restart(&mut fixture);
+    await_status(&fixture, "HAS LOST WRITES");
+    assert!(fixture.cluster.status().is_err());
+    swap_disks_and_restart(&mut fixture);
+    fixture.restart(&["node-0"]);
+    fixture.wait_until_ready();
+    fixture.check_data();
+}
+
+fn cluster_with_etcd() -> Fixture {
+    Fixture::start(Settings {
+        store: StoreKind::Etcd,
+        nodes: 7,
+        ..Settings::default()
+    })
+}
+
+/// Two coordinators, two members of etcd and these nodes stay away.
+fn restart_everything_but(fixture: &mut Fixture, nodes: &[&str]) {
+    let roles = [Role::Node, Role::Coordinator, Role::Store];
+    let mut names = roles.map(|role| fixture.names(role)).concat();
+    fixture.cluster.kill(&names).unwrap();
+    let away = [
+        &["store-0", "store-1", "coordinator-0", "coordinator-1"],
+        nodes,
+    ]
+    .concat();
+    names.retain(|name| !away.contains(&name.as_str()));
+    fixture.restart(&names);
+    await_status(fixture, "3 of 5 members in a quorum, which can lose 0 more");
+}
+
+fn store_dirs(fixture: &Fixture) -> Vec<PathBuf> {
+    let processes = fixture.cluster.processes().iter();
+    let members = processes.filter(|it| it.role == Role::Store);
+    members.map(|it| it.data_dir.clone()).collect()
+}
+
+fn await_status(fixture: &Fixture, words: &str) {
+    eventually(&format!("status says \"{words}\""), || {
+        let (_, text) = fixture.home.run("status", "");
+        text.contains(words).then_some(()).ok_or(text)
+    });
+}
+
+fn copy(from: &Path, to: &Path) {
+    let status = Command::new("cp").arg("-a").args([from, to]).status();
+    assert!(status.unwrap().success());
+}
+
+/// Members 0, 1 and 2 commit while 3 and 4 are down. There is a copy of member 2's disk from
+/// before.
+fn commit_without_the_last_two() -> (Members, Vec<Bytes>) {
     let (mut members, mut written) = (Members::start(), Vec::new());
     write_more(&mut *members.store(&ALL), &mut written);
     members.expect_everywhere(&written);
-    members.kill(&[2]);
-    let copy = members.dir.path().join("copy");
-    assert!(
-        Command::new("cp")
-            .arg("-a")
-            .arg(members.data_dir(1))
-            .arg(copy)
-            .status()
-            .unwrap()
-            .success()
-    );
+    members.kill(&[3, 4]);
+    copy(&members.data_dir(2), &members.dir.path().join("copy"));
     write_more(&mut *members.store(&ALL), &mut written);
+    (members, written)
+}
 
-    members.kill(&[0, 1]);
-    forget(&members, 1);
-    members.spawn(&[1, 2]);
-    for _ in 0..2 {
-        let reply = members.store(&ALL).answer(StoreRequest::Load);
-        assert!(
-            matches!(reply, StoreReply::Failed(_)),
-            "two members without the commit answered {reply:?}"
-        );
-    }
+/// Member 2 forgets its commits, and returns with 3 and 4 while 0 and 1 are still away.
+fn outvote(forget: impl Fn(&Members)) {
+    let (mut members, written) = commit_without_the_last_two();
+    members.kill(&ALL);
+    forget(&members);
+    members.spawn(&[2, 3, 4]);
+    members.expect_no_quorum();
     members.spawn(&[0]);
-    members.expect_everywhere(&written);
+    members.expect_at(&[0, 2, 3, 4], &written);
 }
 
 fn suite(connect: &(dyn Fn() -> Box<dyn Store> + Sync)) {
@@ -345,13 +456,14 @@ fn write_more(store: &mut dyn Store, written: &mut Vec<Bytes>) {
     }
 }
 
-const ALL: [usize; 3] = [0, 1, 2];
-/// Only their names matter: nothing listens there.
-const COORDINATORS: [&str; 2] = ["127.0.0.1:1", "127.0.0.1:2"];
-const STRANGER: &str = "127.0.0.1:3";
+const ALL: [usize; 5] = [0, 1, 2, 3, 4];
+/// A sixth member, which is started to replace member 4.
+const SPARE: usize = 5;
 
 struct Members {
-    children: [Option<Child>; 3],
+    children: [Option<Child>; SPARE + 1],
+    /// For the members that are started from now on.
+    wait_for_members: &'static str,
     ports: Ports,
     dir: TempDir,
 }
@@ -359,7 +471,8 @@ struct Members {
 impl Members {
     fn start() -> Members {
         let mut members = Members {
-            children: [None, None, None],
+            children: Default::default(),
+            wait_for_members: "1s",
             ports: Ports::claim(),
             dir: TempDir::new().unwrap(),
         };
@@ -368,8 +481,16 @@ impl Members {
         members
     }
 
-    fn addr(&self, offset: usize) -> Addr {
-        ([127, 0, 0, 1], self.ports.first + offset as u16).into()
+    fn client_addr(&self, member: usize) -> Addr {
+        ([127, 0, 0, 1], self.ports.first + 2 * member as u16).into()
+    }
+
+    fn peer_addr(&self, member: usize) -> Addr {
+        ([127, 0, 0, 1], self.client_addr(member).port() + 1).into()
+    }
+
+    fn addrs(&self, members: &[usize]) -> Vec<Addr> {
+        members.iter().map(|&it| self.client_addr(it)).collect()
     }
 
     fn data_dir(&self, member: usize) -> PathBuf {
@@ -377,16 +498,7 @@ impl Members {
     }
 
     fn store(&self, members: &[usize]) -> Box<dyn Store> {
-        self.store_for(STRANGER, members)
-    }
-
-    fn store_for(&self, coordinator: &str, members: &[usize]) -> Box<dyn Store> {
-        Box::new(Etcd::new(
-            members.iter().map(|&member| self.addr(member)).collect(),
-            coordinator.parse().unwrap(),
-            Timing::default(),
-            None,
-        ))
+        Box::new(Etcd::new(self.addrs(members), Timing::default(), None))
     }
 
     fn spawn(&mut self, members: &[usize]) {
@@ -397,31 +509,25 @@ impl Members {
                 .open(self.data_dir(member).with_extension("log"));
             let mut command = Command::new(PROGRAM);
             command
-                .args([
-                    "store-member",
-                    "--name",
-                    &format!("m{member}"),
-                    "--data-dir",
-                ])
+                .args(["store-member", &format!("--name=m{member}")])
+                .args(["--wait-for-members", self.wait_for_members, "--data-dir"])
                 .arg(self.data_dir(member));
-            command.args(ALL.map(|other| {
-                format!(
-                    "--member=m{other}={},{}",
-                    self.addr(3 + other),
-                    self.addr(other)
-                )
+            if member == SPARE {
+                command.arg(format!("--replaces={}", self.peer_addr(4)));
+            }
+            command.args([0, 1, 2, 3, member.max(4)].map(|other| {
+                let (peer, client) = (self.peer_addr(other), self.client_addr(other));
+                format!("--member=m{other}={peer},{client}")
             }));
-            command.arg("--coordinators").arg(COORDINATORS.join(","));
             self.children[member] = Some(command.stderr(log.unwrap()).spawn().unwrap());
         }
     }
 
-    fn signal(&self, member: usize, signal: Signal) {
-        kill_process(
-            Pid::from_child(self.children[member].as_ref().unwrap()),
-            signal,
-        )
-        .unwrap();
+    fn signal(&self, members: &[usize], signal: Signal) {
+        for &member in members {
+            let child = self.children[member].as_ref().unwrap();
+            kill_process(Pid::from_child(child), signal).unwrap();
+        }
     }
 
     fn kill(&mut self, members: &[usize]) {
@@ -433,20 +539,56 @@ impl Members {
         children.iter_mut().for_each(|child| drop(child.wait()));
     }
 
-    /// Restarts them with empty disks.
-    fn wipe(&mut self, members: &[usize]) {
-        self.kill(members);
-        members
-            .iter()
-            .for_each(|&member| fs::remove_dir_all(self.data_dir(member)).unwrap());
-        self.spawn(members);
+    fn wipe(&self, members: &[usize]) {
+        for &member in members {
+            fs::remove_dir_all(self.data_dir(member)).unwrap();
+        }
+    }
+
+    fn accept_loss(&self, members: &[usize]) {
+        for &member in members {
+            let word = self.data_dir(member).join("accept-loss");
+            eventually("the member has a folder", || fs::write(&word, ""));
+        }
+    }
+
+    fn roll_back(&self, member: usize) {
+        self.wipe(&[member]);
+        fs::rename(self.dir.path().join("copy"), self.data_dir(member)).unwrap();
+    }
+
+    /// `change` is given the member's log file, and returns an offset and the bytes to put there.
+    fn overwrite_log(&self, member: usize, change: impl Fn(&[u8]) -> (usize, Vec<u8>)) {
+        let files = fs::read_dir(self.data_dir(member).join("member/wal")).unwrap();
+        let mut paths = files.map(|entry| entry.unwrap().path());
+        let path = paths
+            .find(|it| it.extension() == Some("wal".as_ref()))
+            .unwrap();
+        let (offset, bytes) = change(&fs::read(&path).unwrap());
+        let file = File::options().write(true).open(path).unwrap();
+        file.write_all_at(&bytes, offset as u64).unwrap();
     }
 
     fn expect_everywhere(&self, written: &[Bytes]) {
-        for member in ALL {
+        self.expect_at(&ALL, written);
+    }
+
+    fn expect_at(&self, members: &[usize], written: &[Bytes]) {
+        for &member in members {
             assert_eq!(
                 load(&mut *self.store(&[member])),
                 (written.len() as u64, written.to_vec())
+            );
+        }
+    }
+
+    /// This lasts 4 s.
+    fn expect_no_quorum(&self) {
+        for _ in 0..2 {
+            let reply = self.store(&ALL).answer(StoreRequest::Load);
+            assert!(
+                matches!(reply, StoreReply::Failed(_)),
+                "members that may lack a commit answered {reply:?}"
             );
         }
     }
@@ -455,6 +597,7 @@ impl Members {
 impl Drop for Members {
     fn drop(&mut self) {
         self.kill(&ALL);
+        self.kill(&[SPARE]);
         if std::thread::panicking() {
             self.dir.disable_cleanup(true);
             eprintln!("the members' logs are in {}", self.dir.path().display());

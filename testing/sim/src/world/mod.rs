@@ -35,7 +35,6 @@ pub struct World {
     pub processes: Vec<Place>,
     pub builds: Builds,
     pub store: Store,
-    pub(crate) store_has_gone_back: bool,
     pub observer: Observer,
     pub workload: Workload,
     /// The processes that ended because they were asked or allowed to.
@@ -117,7 +116,6 @@ impl World {
                 false => Builds::New,
             },
             store: Store::default(),
-            store_has_gone_back: false,
             observer: Observer::new(processes.len()),
             workload: Workload::new(&setup, &mut rng),
             exits: Vec::new(),

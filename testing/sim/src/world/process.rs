@@ -325,8 +325,7 @@ impl World {
             .for_each(|request| self.ask_store(incarnation, request));
         self.write_sockets(id);
         if let Some(result) = exit {
-            let has_cause = self.store_has_gone_back && self.coordinators().contains(&id);
-            if !may_exit && !has_cause {
+            if !may_exit {
                 Promise::Stability.fail(format!(
                     "{} exited unasked: {result:?}",
                     self.processes[id].name

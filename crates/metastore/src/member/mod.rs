@@ -1,0 +1,455 @@
+//! Starts an etcd member so that an old, damaged or empty disk cannot outvote a commit (rule 11).
+//!
+//! Raft trusts every member to remember what it confirmed, and a member cannot tell whether its own
+//! disk has gone back in time. So it never simply starts again:
+//!
+//! - If the others have a quorum, they remove it, and it joins as a new member with nothing.
+//! - If not, the members compare their logs, and [`rule`] says which of them start. The rest then
+//!   join as new members, in the order of their names.
+
+pub mod rule;
+mod version;
+pub(crate) mod waiting;
+mod wal;
+
+use crate::etcd;
+use crate::gateway::{self, Gateway};
+use crate::tls::StoreTls;
+use rule::{Decision, Log, Seen};
+use scatterback_protocol::Addr;
+use scatterback_runtime::tls::Realm;
+use scatterback_runtime::{DataDir, Error};
+use serde_json::{Value, json};
+use std::io::{self, ErrorKind};
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::Command;
+use std::time::{Duration, Instant};
+use waiting::Announcer;
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(1);
+const ROUND_PAUSE: Duration = Duration::from_millis(50);
+/// How long the others may take to hear of a new member, and that member to start.
+const LISTING_TIMEOUT: Duration = Duration::from_secs(5);
+/// etcd keeps all that it has in this part of the data folder.
+const LOG_FOLDER: &str = "member";
+const PREVIOUS_LOG_FOLDER: &str = "member.previous";
+/// An operator creates this file in the data folder to let a member without a log vote, once.
+const ACCEPT_LOSS_FILE: &str = "accept-loss";
+
+#[derive(Clone, Debug)]
+pub struct Member {
+    pub name: String,
+    pub peer_addr: Addr,
+    pub client_addr: Addr,
+}
+
+pub struct Launcher {
+    pub myself: Member,
+    pub others: Vec<Member>,
+    /// The peer address of a member whose place this one takes.
+    pub replaces: Option<Addr>,
+    pub data_dir: PathBuf,
+    pub election_timeout: Duration,
+    /// How long silent members are waited for, when there is no quorum.
+    pub wait_for_members: Duration,
+    pub tls: Option<StoreTls>,
+    /// Passed on to etcd, after ours.
+    pub extra_flags: Vec<String>,
+}
+
+impl Launcher {
+    /// Becomes etcd, and so returns only on failure.
+    pub fn run(&self) -> Result<std::convert::Infallible, Error> {
+        tracing::info!(name = self.myself.name, "store member started");
+        let version = version::check()?;
+        let _lock = DataDir::lock(&self.data_dir)?;
+        let log = wal::read(&self.data_dir).map_err(|error| self.folder_error(error))?;
+        tracing::info!(etcd = version, ?log, "this member's log");
+        let addr = self.myself.client_addr;
+        let announcer = Announcer::start(addr, self.tls.clone(), Seen::Waiting(log))
+            .map_err(|error| Error::Listen(addr, error))?;
+        let mut etcd = self.await_turn(log, &announcer)?;
+        let accept_loss = self.data_dir.join(ACCEPT_LOSS_FILE);
+        unless_absent(std::fs::remove_file(accept_loss)).map_err(|it| self.folder_error(it))?;
+        Err(etcd.args(&self.extra_flags).exec().into())
+    }
+
+    fn await_turn(&self, on_disk: Log, announcer: &Announcer) -> Result<Command, Error> {
+        let gateway = Gateway::new(CALL_TIMEOUT, self.tls.as_ref());
+        // Since when the rule has let this member start, without a break.
+        let mut chosen_since = None;
+        let (mut last_decision, mut seen) = (None, Vec::new());
+        loop {
+            // The attempt to join may take long, so the decision rests on a fresh look.
+            if let Some(via) = self.find_quorum(&gateway, &seen) {
+                announcer.announce(Seen::Starting(self.log_now(on_disk)));
+                if let Some(command) = self.join_anew(&gateway, via)? {
+                    return Ok(command);
+                }
+            }
+            let log = self.log_now(on_disk);
+            // A member says that it is starting before its last look at the others. Of two that
+            // decide at once, at least one therefore counts the other.
+            let is_due =
+                |(decision, since): (_, Instant)| since.elapsed() >= self.delay(decision, &seen);
+            let is_last_look = last_decision.zip(chosen_since).is_some_and(is_due);
+            announcer.announce(if is_last_look {
+                Seen::Starting(log)
+            } else {
+                Seen::Waiting(log)
+            });
+            seen = self.look_around(&gateway);
+            let decision = rule::decide(&self.myself.name, log, &seen);
+            if last_decision.replace(decision) != Some(decision) {
+                tracing::info!(?seen, ?decision, "this member has not joined a quorum yet");
+            } else if is_last_look
+                && let Some(command) = self.carry_out(decision, &gateway, &seen)?
+            {
+                return Ok(command);
+            }
+            announcer.announce(Seen::Waiting(log));
+            chosen_since = match decision {
+                Decision::Wait(_) => None,
+                _ => chosen_since.or(Some(Instant::now())),
+            };
+            std::thread::sleep(ROUND_PAUSE);
+        }
+    }
+
+    /// An attempt to join may have set aside the log that was on the disk at first.
+    fn log_now(&self, at_first: Log) -> Log {
+        let has = |name| self.data_dir.join(name).exists();
+        let log = if has(LOG_FOLDER) {
+            at_first
+        } else {
+            Log::Empty
+        };
+        if has(ACCEPT_LOSS_FILE) {
+            log.max(Log::LossAccepted)
+        } else {
+            log
+        }
+    }
+
+    /// How long a decision to start must stand before it is carried out.
+    fn delay(&self, decision: Decision, seen: &[(&str, Seen)]) -> Duration {
+        let any = |matches: fn(Seen) -> bool| seen.iter().any(|&(_, seen)| matches(seen));
+        // A leader that has lost its quorum must first step down, and so forget what it thinks this
+        // member holds.
+        let step_down = self.election_timeout * 3;
+        // A member that is starting has already waited for the silent ones.
+        let others_have_waited = any(|seen| matches!(seen, Seen::Starting(_)));
+        match decision {
+            Decision::ResumeWithoutSilent if any(Seen::runs_etcd) || !others_have_waited => {
+                self.wait_for_members.max(step_down)
+            }
+            // Another member without a log may be silent only because it is becoming etcd.
+            Decision::ElectSurvivor => self.wait_for_members.max(step_down),
+            Decision::Resume if any(Seen::runs_etcd) => step_down,
+            _ => Duration::ZERO,
+        }
+    }
+
+    fn carry_out(
+        &self,
+        decision: Decision,
+        gateway: &Gateway,
+        seen: &[(&str, Seen)],
+    ) -> Result<Option<Command>, Error> {
+        let everyone = || self.everyone().map(|it| self.url(it.peer_addr)).collect();
+        if seen.iter().all(|(_, seen)| !seen.runs_etcd()) {
+            // The other members must get to see this log too. If theirs are as good, they then
+            // start as well, and need not give them up to join anew.
+            std::thread::sleep(ROUND_PAUSE * 4);
+        }
+        match decision {
+            Decision::Wait(_) => Ok(None),
+            Decision::Found => {
+                self.set_log_aside()?;
+                Ok(Some(self.etcd(everyone(), "new")))
+            }
+            Decision::Resume | Decision::ResumeWithoutSilent => {
+                Ok(Some(self.etcd(everyone(), "existing")))
+            }
+            Decision::ElectSurvivor => {
+                let mut lists = self.member_lists(gateway).into_iter();
+                let Some(members) = lists.find(|it| self.find(it, self.myself.peer_addr).is_some())
+                else {
+                    return Ok(None);
+                };
+                tracing::warn!("voting without a log; what no running member holds is lost");
+                self.set_log_aside()?;
+                Ok(Some(self.etcd(peer_urls(&members), "existing")))
+            }
+        }
+    }
+
+    /// Members join one at a time, in the order of their names. A new etcd exits if the list of
+    /// members changes while it starts.
+    fn is_next_to_join(&self, seen: &[(&str, Seen)]) -> bool {
+        seen.iter().all(|&(name, seen)| match seen {
+            Seen::Waiting(_) => *name > *self.myself.name,
+            Seen::Starting(_) => false,
+            Seen::Founding | Seen::Running | Seen::Silent => true,
+        })
+    }
+
+    /// The client address of a member that is part of a quorum, if it is this one's turn to join.
+    fn find_quorum(&self, gateway: &Gateway, seen: &[(&str, Seen)]) -> Option<Addr> {
+        if !self.is_next_to_join(seen) {
+            return None;
+        }
+        let running = self.others.iter().zip(seen);
+        let running = running.filter_map(|(other, (_, seen))| seen.runs_etcd().then_some(other));
+        let answers = gateway::at_once(running, |other| {
+            etcd::has_quorum(gateway, other.client_addr).then_some(other.client_addr)
+        });
+        answers.into_iter().flatten().next()
+    }
+
+    /// The members, once no other is about to join. One that was added a moment ago is silent while
+    /// it becomes etcd. If it stays so, it has crashed, and is passed over.
+    fn await_settled_members(&self, gateway: &Gateway, via: Addr) -> Option<Value> {
+        let began = Instant::now();
+        loop {
+            let seen = self.look_around(gateway);
+            // The read that shows a quorum also brings that member's list up to date.
+            if !self.is_next_to_join(&seen) || !etcd::has_quorum(gateway, via) {
+                return None;
+            }
+            let listed = gateway.post(via, "/v3/cluster/member/list", &json!({}));
+            let members = listed.ok()?["members"].take();
+            let is_joining = |(other, (_, seen)): (&Member, &(&str, Seen))| {
+                let is_new = self
+                    .find(&members, other.peer_addr)
+                    .is_some_and(|it| !has_served(it));
+                is_new && !matches!(seen, Seen::Waiting(_))
+            };
+            if !self.others.iter().zip(&seen).any(is_joining) || began.elapsed() > LISTING_TIMEOUT {
+                return Some(members);
+            }
+            std::thread::sleep(ROUND_PAUSE);
+        }
+    }
+
+    /// Has the quorum that `via` is part of remove this member, and add it under a new identity.
+    fn join_anew(&self, gateway: &Gateway, via: Addr) -> Result<Option<Command>, Error> {
+        let Some(members) = self.await_settled_members(gateway, via) else {
+            return Ok(None);
+        };
+        let call = |path, body: Value| {
+            let reply = gateway.post(via, path, &body);
+            reply.inspect_err(|problem| tracing::info!(path, problem))
+        };
+        let add = |addr| {
+            call(
+                "/v3/cluster/member/add",
+                json!({ "peerURLs": [self.url(addr)] }),
+            )
+        };
+        if let Some(old) = self.predecessor(gateway, &members)? {
+            // Two removals would leave three members, and two of those could commit alone.
+            let is_refilled = self.unlisted(&members).is_none_or(|it| add(it).is_ok());
+            let remove = json!({ "ID": old["ID"] });
+            if !is_refilled || call("/v3/cluster/member/remove", remove).is_err() {
+                return Ok(None);
+            }
+        }
+        // The removal is a commit made without this member, so the others have all that it has.
+        self.set_log_aside()?;
+        // Even without an answer it may have happened, and have cost the others their quorum.
+        drop(add(self.myself.peer_addr));
+        Ok(self.await_listing(gateway).map(|members| {
+            tracing::info!("joining as a new member");
+            self.etcd(peer_urls(&members), "existing")
+        }))
+    }
+
+    /// The listed member that must be removed to make room for this one. There is none if an
+    /// earlier attempt has removed it.
+    fn predecessor<'a>(
+        &self,
+        gateway: &Gateway,
+        members: &'a Value,
+    ) -> Result<Option<&'a Value>, Error> {
+        if let Some(myself) = self.find(members, self.myself.peer_addr) {
+            return Ok(Some(myself));
+        }
+        if let Some(addr) = self.replaces
+            && let Some(replaced) = self.find(members, addr)
+        {
+            // The quorum that was just seen may depend on it.
+            if gateway.get(addr, "/members").is_ok() {
+                let why = format!("the member at {addr} is running; stop it before replacing it");
+                return Err(Error::Machine(why));
+            }
+            return Ok(Some(replaced));
+        }
+        let is_known = |url: &String| self.everyone().any(|it| self.url(it.peer_addr) == *url);
+        match peer_urls(members).into_iter().find(|url| !is_known(url)) {
+            Some(unknown) => Err(Error::Machine(format!(
+                "this member is not in the store, and {unknown} is. If that one has replaced this \
+                 one, leave this one off. If this one is to replace it, give --replaces. Otherwise \
+                 bring --member up to date"
+            ))),
+            None => Ok(None),
+        }
+    }
+
+    /// The peer address of another member that has been removed and not added again, as happens if
+    /// it crashes while it joins. Settings that are out of date cannot tell which member that is.
+    fn unlisted(&self, members: &Value) -> Option<Addr> {
+        let addrs = self.others.iter().map(|other| other.peer_addr);
+        let missing: Vec<_> = addrs
+            .filter(|&it| self.find(members, it).is_none())
+            .collect();
+        let vacancies = (self.others.len() + 1).saturating_sub(gateway::list(members).len());
+        missing
+            .first()
+            .copied()
+            .filter(|_| missing.len() == vacancies)
+    }
+
+    /// The members, if this one is now among them. A new etcd asks any other for that list, and
+    /// exits if that one has yet to hear of the addition.
+    fn await_listing(&self, gateway: &Gateway) -> Option<Value> {
+        let has_us_as_new = |members: &Value| {
+            self.find(members, self.myself.peer_addr)
+                .is_some_and(|us| !has_served(us))
+        };
+        let began = Instant::now();
+        loop {
+            let lists = self.member_lists(gateway).into_iter();
+            let (mut knowing, behind): (Vec<_>, Vec<_>) = lists.partition(has_us_as_new);
+            if behind.is_empty() || began.elapsed() > LISTING_TIMEOUT {
+                return knowing.pop();
+            }
+            std::thread::sleep(ROUND_PAUSE);
+        }
+    }
+
+    /// Who the members are, according to each other member that is running.
+    fn member_lists(&self, gateway: &Gateway) -> Vec<Value> {
+        let ask = |other: &Member| gateway.get(other.peer_addr, "/members").ok();
+        let lists = gateway::at_once(&self.others, ask);
+        lists.into_iter().flatten().collect()
+    }
+
+    fn look_around(&self, gateway: &Gateway) -> Vec<(&str, Seen)> {
+        gateway::at_once(&self.others, |other| {
+            (other.name.as_str(), self.look(gateway, other))
+        })
+    }
+
+    /// Without a quorum, an etcd that has just started answers only on its peer port.
+    fn look(&self, gateway: &Gateway, other: &Member) -> Seen {
+        let Ok(members) = gateway.get(other.peer_addr, "/members") else {
+            return waiting::ask(gateway, other.client_addr).unwrap_or(Seen::Silent);
+        };
+        // An etcd that has yet to replay its log lists nobody, and must not pass for a founder.
+        let members = gateway::list(&members);
+        if members.len() == self.others.len() + 1 && !members.iter().any(has_served) {
+            Seen::Founding
+        } else {
+            Seen::Running
+        }
+    }
+
+    /// Empties the member, but keeps its last log. Should the quorum turn out to have gone back in
+    /// time, that log is what an operator needs.
+    fn set_log_aside(&self) -> Result<(), Error> {
+        let [log, aside] = [LOG_FOLDER, PREVIOUS_LOG_FOLDER].map(|name| self.data_dir.join(name));
+        if !log.exists() {
+            return Ok(());
+        }
+        unless_absent(std::fs::remove_dir_all(&aside))
+            .and_then(|()| std::fs::rename(log, aside))
+            .map_err(|error| self.folder_error(error))
+    }
+
+    fn everyone(&self) -> impl Iterator<Item = &Member> {
+        self.others.iter().chain([&self.myself])
+    }
+
+    /// etcd reads `peers` and `state` only if it has no log.
+    fn etcd(&self, peers: Vec<String>, state: &str) -> Command {
+        let (peer_url, client_url) = (
+            self.url(self.myself.peer_addr),
+            self.url(self.myself.client_addr),
+        );
+        let named = |url: &String| {
+            let known = self.everyone().find(|it| self.url(it.peer_addr) == *url);
+            format!("{}={url}", known.map_or(url, |member| &member.name))
+        };
+        let members: Vec<_> = peers.iter().map(named).collect();
+        let election_ms = self.election_timeout.as_millis();
+        let mut command = Command::new("etcd");
+        command.arg("--data-dir").arg(&self.data_dir).args([
+            format!("--name={}", self.myself.name),
+            format!("--listen-peer-urls={peer_url}"),
+            format!("--initial-advertise-peer-urls={peer_url}"),
+            format!("--listen-client-urls={client_url}"),
+            format!("--advertise-client-urls={client_url}"),
+            format!("--initial-cluster={}", members.join(",")),
+            format!("--initial-cluster-state={state}"),
+            format!("--election-timeout={election_ms}"),
+            format!("--heartbeat-interval={}", election_ms / 10),
+        ]);
+        // The strict check would refuse a new member for five seconds after any other has
+        // connected.
+        command.args([
+            "--strict-reconfig-check=false",
+            "--pre-vote",
+            "--snapshot-count=2000",
+            "--logger=zap",
+        ]);
+        if let Some(StoreTls { dir, .. }) = &self.tls {
+            for side in ["--", "--peer-"] {
+                command.arg(format!("{side}client-cert-auth"));
+                command
+                    .arg(format!("{side}trusted-ca-file"))
+                    .arg(Realm::Store.authority(dir));
+                command
+                    .arg(format!("{side}cert-file"))
+                    .arg(Realm::Store.certificate(dir));
+                command
+                    .arg(format!("{side}key-file"))
+                    .arg(Realm::Store.key(dir));
+            }
+        }
+        command
+    }
+
+    fn find<'a>(&self, members: &'a Value, peer_addr: Addr) -> Option<&'a Value> {
+        let url = self.url(peer_addr);
+        gateway::list(members)
+            .iter()
+            .find(|listed| listed["peerURLs"][0] == url)
+    }
+
+    fn url(&self, addr: Addr) -> String {
+        gateway::url(addr, self.tls.is_some())
+    }
+
+    fn folder_error(&self, error: io::Error) -> Error {
+        Error::Folder(self.data_dir.clone(), error)
+    }
+}
+
+/// A member publishes its client address once it is part of a quorum.
+fn has_served(listed: &Value) -> bool {
+    !gateway::list(&listed["clientURLs"]).is_empty()
+}
+
+fn peer_urls(members: &Value) -> Vec<String> {
+    let url = |listed: &Value| Some(listed["peerURLs"][0].as_str()?.to_owned());
+    gateway::list(members).iter().filter_map(url).collect()
+}
+
+fn unless_absent(result: io::Result<()>) -> io::Result<()> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        other => other,
+    }
+}

@@ -1,0 +1,107 @@
+//! Finds out how etcd's members are, for `status`, and follows members to new addresses.
+//!
+//! A survey runs on a thread of its own, so it never delays a write to the store.
+
+use crate::etcd;
+use crate::gateway::{self, Gateway};
+use crate::member::{
+    rule::{Log, Seen},
+    waiting,
+};
+use crate::tls::StoreTls;
+use scatterback_protocol::Addr;
+use scatterback_protocol::admin::{StoreMember, StoreMemberState};
+use serde_json::{Value, json};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The members' client addresses, of which there is always at least one. Clones share them.
+#[derive(Clone)]
+pub struct Addresses(Arc<Mutex<Vec<Addr>>>);
+
+pub struct Surveyor {
+    addresses: Addresses,
+    gateway: Gateway,
+}
+
+impl Addresses {
+    pub fn new(members: Vec<Addr>) -> Addresses {
+        Addresses(Arc::new(Mutex::new(members)))
+    }
+
+    /// All the addresses, in a ring that begins with `first` if that is still among them.
+    pub fn starting_with(&self, first: Addr) -> Vec<Addr> {
+        let mut members = self.get();
+        let position = members.iter().position(|&member| member == first);
+        members.rotate_left(position.unwrap_or(0));
+        members
+    }
+
+    fn get(&self) -> Vec<Addr> {
+        self.0.lock().unwrap().clone()
+    }
+
+    /// Takes the addresses from etcd's own list. That list lacks a member that is being replaced,
+    /// and it is of no use if the members are called by other addresses than they publish.
+    fn follow(&self, listed: Vec<Addr>) {
+        let mut members = self.0.lock().unwrap();
+        if listed.len() >= members.len() && listed.iter().any(|it| members.contains(it)) {
+            *members = listed;
+            members.sort();
+        }
+    }
+}
+
+impl Surveyor {
+    pub(crate) fn new(addresses: Addresses, tls: Option<&StoreTls>) -> Surveyor {
+        Surveyor {
+            addresses,
+            gateway: Gateway::new(CALL_TIMEOUT, tls),
+        }
+    }
+
+    /// Asks every member how it is. This takes a few seconds if some do not answer.
+    pub fn survey(&self) -> Vec<StoreMember> {
+        let members = gateway::at_once(self.addresses.get(), |addr| StoreMember {
+            addr,
+            state: self.state(addr),
+        });
+        let listed = members
+            .iter()
+            .filter(|member| member.state.is_in_quorum())
+            .find_map(|member| self.call(member.addr, "/v3/cluster/member/list", json!({})));
+        if let Some(listed) = listed {
+            let addrs = gateway::list(&listed["members"]).iter().map(client_addr);
+            self.addresses.follow(addrs.flatten().collect());
+        }
+        members
+    }
+
+    fn state(&self, member: Addr) -> StoreMemberState {
+        let Some(status) = self.call(member, "/v3/maintenance/status", json!({})) else {
+            return match waiting::ask(&self.gateway, member).and_then(Seen::log) {
+                Some(Log::Ends { .. }) => StoreMemberState::Waiting,
+                Some(_) => StoreMemberState::WaitingWithoutLog,
+                None => StoreMemberState::Silent,
+            };
+        };
+        if !etcd::has_quorum(&self.gateway, member) {
+            StoreMemberState::Waiting
+        } else if status["leader"] == status["header"]["member_id"] {
+            StoreMemberState::Leader
+        } else {
+            StoreMemberState::Follower
+        }
+    }
+
+    fn call(&self, member: Addr, path: &str, body: Value) -> Option<Value> {
+        self.gateway.post(member, path, &body).ok()
+    }
+}
+
+fn client_addr(listed: &Value) -> Option<Addr> {
+    let (_, addr) = listed["clientURLs"][0].as_str()?.split_once("://")?;
+    addr.parse().ok()
+}
