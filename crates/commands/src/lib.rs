@@ -30,7 +30,7 @@ mod clients;
 mod connection;
 mod decimal;
 mod families;
-mod glob;
+pub mod glob;
 mod host;
 mod input;
 mod next_map;

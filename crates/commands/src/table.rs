@@ -5,12 +5,13 @@ use crate::families::{
     auth, cluster, expiry, hashes, keys, lcs, once, scans, server, session, slowlog, strings,
     transactions,
 };
-use crate::outcome::{CROSS_SLOT, Outcome, error_from, wrong_arity};
+use crate::outcome::{CROSS_SLOT, Outcome, Stop, error_from, wrong_arity};
 use crate::request::{Call, Request};
 use crate::users::Role;
 use Keys::{All, Counted, First, FirstTwo, Pairs};
 use scatterback_protocol::Slot;
 pub use scatterback_resp::shape::{Keys, Split, Timeout};
+use std::borrow::Cow;
 use std::fmt::Write;
 use std::sync::LazyLock;
 
@@ -208,6 +209,14 @@ impl Command {
         } else {
             Err(wrong_arity(command.name().as_str()))
         }
+    }
+
+    /// The same for the proxy, with the text of the error.
+    pub fn find_or_explain(args: Args) -> Result<&'static Command, Cow<'static, str>> {
+        Command::find(args).map_err(|stop| match stop {
+            Stop::Error(text) | Stop::Refused(text) => text,
+            _ => unreachable!("looking up a command never waits"),
+        })
     }
 
     pub fn name(&self) -> Keyword {

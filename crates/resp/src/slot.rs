@@ -2,6 +2,7 @@
 
 use minicbor::{Decode, Decoder, Encode, decode};
 use serde::Serialize;
+use std::sync::LazyLock;
 
 pub const SLOT_COUNT: usize = 16_384;
 
@@ -32,6 +33,19 @@ impl Slot {
     pub const fn at(index: usize) -> Slot {
         assert!(index < SLOT_COUNT);
         Slot(index as u16)
+    }
+
+    /// A key that is in this slot, for a command that must go there and has no key of its own.
+    pub fn some_key(self) -> String {
+        static NUMBERS: LazyLock<Vec<u32>> = LazyLock::new(|| {
+            // The numbers up to here reach every slot.
+            let mut numbers = vec![0; SLOT_COUNT];
+            for number in 0..110_000u32 {
+                numbers[Slot::of(itoa::Buffer::new().format(number).as_bytes()).index()] = number;
+            }
+            numbers
+        });
+        format!("{{{}}}scatterback", NUMBERS[self.index()])
     }
 
     pub const fn index(self) -> usize {
@@ -144,6 +158,15 @@ static CRC16: [[u16; 256]; 4] = {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn every_slot_has_some_key() {
+        assert!(
+            SlotRange::ALL
+                .iter()
+                .all(|slot| Slot::of(slot.some_key().as_bytes()) == slot)
+        );
+    }
 
     #[test]
     fn keys_hash_as_the_cluster_specification_says() {

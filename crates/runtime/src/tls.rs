@@ -114,6 +114,10 @@ impl Acceptor {
         ServerConnection::new(self.0.clone()).map_err(io::Error::other)
     }
 
+    pub fn into_config(self) -> Arc<ServerConfig> {
+        self.0
+    }
+
     pub fn mutual(dir: &Path, realm: Realm) -> Result<Acceptor, Error> {
         let verifier =
             WebPkiClientVerifier::builder_with_provider(read_roots(dir, realm)?.into(), provider());

@@ -52,6 +52,8 @@ enum Command {
     Node(server::node::Flags),
     /// Run a coordinator. One is active, and the others stand by
     Coordinator(server::coordinator::Flags),
+    /// Run a proxy, which shows a cluster as one plain Redis server and hides its failures
+    Proxy(server::proxy::Flags),
     /// Show whether every slot is served, and if not, why
     Status(status::Flags),
     /// Move all slots and replicas off a node
@@ -127,6 +129,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Local(command) => command.run()?,
         Command::Node(flags) => server::node::run(flags)?,
         Command::Coordinator(flags) => server::coordinator::run(flags)?,
+        Command::Proxy(flags) => server::proxy::run(flags)?,
         Command::Status(flags) => return status::run(&flags),
         Command::Drain(flags) => drain::run(&flags)?,
         Command::AcceptLoss(flags) => accept_loss::run(&flags)?,

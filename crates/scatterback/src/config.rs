@@ -14,7 +14,7 @@ use toml::{Table, Value};
 pub const ENV_PREFIX: &str = "SCATTERBACK_";
 pub const PASSWORD_ENV: &str = "SCATTERBACK_PASSWORD";
 
-const SERVERS: [&str; 3] = ["node", "coordinator", "store-member"];
+const SERVERS: [&str; 4] = ["node", "coordinator", "store-member", "proxy"];
 /// Of a tool's flags, only those that say where the cluster is. `--yes` must be typed.
 const TARGET_FLAGS: [&str; 2] = ["coordinators", "tls-dir"];
 const CONFIG: &str = "config";

@@ -39,7 +39,7 @@ pub struct Target {
     dir: Option<PathBuf>,
 }
 
-/// How a benchmark gets into the client ports of a running cluster.
+/// How a proxy or a benchmark gets into the client ports of a running cluster.
 #[derive(Args)]
 pub struct ClientAccess {
     /// Use TLS with --cluster, and trust this authority, such as its client-ca.pem

@@ -6,6 +6,7 @@ mod coordinator;
 mod http;
 mod node;
 mod page;
+mod proxy;
 
 pub use page::Page;
 

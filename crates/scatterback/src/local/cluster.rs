@@ -2,6 +2,7 @@
 
 use super::plan::Plan;
 use super::process::{self, find_running, write_json, write_processes};
+use super::proxy::with_proxy;
 use super::{Credentials, Process, Role, Settings};
 use crate::private::make_private_dir;
 use anyhow::{Context, bail, ensure};
@@ -325,7 +326,7 @@ impl Cluster {
         // Another process may have added nodes, and the folder may be gone.
         let processes =
             process::read_processes(&self.dir).unwrap_or_else(|_| self.processes.clone());
-        process::stop(&find_running(&processes)?)
+        process::stop(&find_running(&with_proxy(&self.dir, processes))?)
     }
 
     /// Leaves it running.

@@ -1,13 +1,13 @@
 //! `scatterback local up`, `add` and `down`.
 
 use super::cluster::saved_settings;
-use super::{Cluster, Credentials, DEFAULT_DIR, Progress, Settings, StoreKind};
+use super::{Cluster, Credentials, DEFAULT_DIR, Progress, Settings, StoreKind, proxy};
 use crate::flags::{self, Durability};
 use anyhow::ensure;
 use clap::{Args, Subcommand};
 use indicatif::{ProgressBar, ProgressStyle};
-use scatterback_protocol::COPIES;
 use scatterback_protocol::FeatureLevel;
+use scatterback_protocol::{Addr, COPIES};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
@@ -150,7 +150,14 @@ impl Up {
         });
         bar.finish_and_clear();
         match ready {
-            Ok(()) => self.greet(&settings, began.elapsed()),
+            Ok(()) => {
+                let is_port_given =
+                    self.base_port.is_some() || settings.base_port != Settings::default().base_port;
+                let proxy = proxy::start(&cluster, &settings, is_port_given);
+                let proxy =
+                    proxy.inspect_err(|error| eprintln!("warning: there is no proxy: {error:#}"));
+                self.greet(&settings, proxy.ok(), began.elapsed());
+            }
             // Only a running cluster can say what is missing, and be told to do without it.
             Err(_) if !last.incomplete_logs.is_empty() && !is_interrupted() => {
                 let problem = format!(
@@ -195,17 +202,27 @@ impl Up {
         }
     }
 
-    fn greet(&self, settings: &Settings, took: Duration) {
+    fn greet(&self, settings: &Settings, proxy: Option<Addr>, took: Duration) {
         let (nodes, port, dir_flag) = (settings.nodes, settings.base_port, self.dir_flag());
         let ports = format!("{port}-{}", usize::from(port) + nodes - 1);
         // After `cargo run` the program is not on the PATH.
         let program = PathBuf::from(std::env::args_os().next().unwrap_or_default());
         let program = program.display();
+        let at = proxy.map(|addr| format!(" at {addr}")).unwrap_or_default();
         println!(
-            "Ready after {:.1} s. Nodes: {nodes}, on 127.0.0.1:{ports}.\n",
+            "Ready{at} after {:.1} s. Nodes: {nodes}, on 127.0.0.1:{ports}.\n",
             took.as_secs_f64()
         );
-        println!("  Connect  {}", self.redis_cli(settings));
+        if let Some(proxy) = proxy {
+            println!(
+                "  Connect  {}",
+                self.redis_cli(&format!("-p {}", proxy.port()), settings)
+            );
+        }
+        println!(
+            "  Cluster  {}",
+            self.redis_cli(&format!("-c -p {port}"), settings)
+        );
         println!("  Watch    {program} status{dir_flag} --watch");
         println!("  Logs     {}", self.dir.join("logs").display());
         match self.detach {
@@ -219,9 +236,9 @@ impl Up {
         }
     }
 
-    fn redis_cli(&self, settings: &Settings) -> String {
+    fn redis_cli(&self, target: &str, settings: &Settings) -> String {
         let credentials = Credentials(&self.dir);
-        let mut line = format!("redis-cli -c -p {}", settings.base_port);
+        let mut line = format!("redis-cli {target}");
         if settings.tls {
             line += &format!(
                 " --tls --cacert {}",

@@ -46,7 +46,7 @@ impl Credentials<'_> {
 
     pub fn tls_dir(&self, process: &Process) -> PathBuf {
         let (holder, host) = match process.role {
-            Role::Node => (Holder::Node, "127.0.0.1".into()),
+            Role::Node | Role::Proxy => (Holder::Node, "127.0.0.1".into()),
             Role::Coordinator => (Holder::Coordinator, "127.0.0.1".into()),
             Role::Store => (Holder::Store, process.peer_addr.ip().to_string()),
         };

@@ -5,6 +5,7 @@
 //! DIR/cluster.json    its processes                 DIR/logs/NAME.log   its output
 //! DIR/store.db        the embedded store            DIR/tls/            with --tls, as `certs` makes it
 //! DIR/users.toml      with --auth                   DIR/passwords/USER  each user's password
+//! DIR/proxy.json      the proxy's process           DIR/proxy.toml      more settings for it
 //! ```
 
 mod cluster;
@@ -12,6 +13,7 @@ mod command;
 mod credentials;
 mod plan;
 mod process;
+mod proxy;
 mod settings;
 
 pub use crate::flags::Durability;

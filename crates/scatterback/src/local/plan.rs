@@ -144,6 +144,7 @@ impl Plan<'_> {
             Role::Node => ("node", "node"),
             Role::Coordinator => ("coordinator", "coordinator"),
             Role::Store => ("store", "store-member"),
+            Role::Proxy => ("proxy", "proxy"),
         };
         let name = format!("{kind}-{index}");
         let (peer_addr, data_dir) = (self.addr(net, index), self.dir.join(&name));

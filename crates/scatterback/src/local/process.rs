@@ -2,6 +2,7 @@
 
 use super::Credentials;
 use super::cluster::saved_settings;
+use super::proxy::with_proxy;
 use crate::config::ENV_PREFIX;
 use crate::private::write_private;
 use anyhow::{Context, bail, ensure};
@@ -41,6 +42,8 @@ pub enum Role {
     Node,
     Coordinator,
     Store,
+    /// It is not in `cluster.json`, since it is no part of the cluster.
+    Proxy,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -118,13 +121,13 @@ pub fn find_running(processes: &[Process]) -> anyhow::Result<Vec<Running>> {
 
 /// Stops whatever runs of the cluster in `dir`, and says how many processes that was.
 pub fn stop_in(dir: &Path) -> anyhow::Result<usize> {
-    let running = find_running(&read_processes(dir)?)?;
+    let running = find_running(&with_proxy(dir, read_processes(dir)?))?;
     stop(&running).map(|()| running.len())
 }
 
 /// For a cluster whose data is of no further use.
 pub fn kill_in(dir: &Path) -> anyhow::Result<()> {
-    let running = find_running(&read_processes(dir)?)?;
+    let running = find_running(&with_proxy(dir, read_processes(dir)?))?;
     ensure!(
         signal_and_wait(&Vec::from_iter(&running), Signal::KILL),
         "some processes do not end"
@@ -137,6 +140,7 @@ pub fn kill_in(dir: &Path) -> anyhow::Result<()> {
 pub fn stop(running: &[Running]) -> anyhow::Result<()> {
     // etcd loses nothing to SIGKILL, and on SIGTERM spends seconds looking for a successor.
     for (role, signal) in [
+        (Role::Proxy, Signal::TERM),
         (Role::Coordinator, Signal::TERM),
         (Role::Node, Signal::TERM),
         (Role::Store, Signal::KILL),

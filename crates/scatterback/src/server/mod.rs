@@ -1,8 +1,9 @@
-//! The two servers: each is a state machine, handed to the real driver.
+//! The servers. A node and a coordinator are each a state machine, handed to the real driver.
 
 pub mod coordinator;
 mod monitor;
 pub mod node;
+pub mod proxy;
 pub mod watcher;
 
 use crate::flags;

@@ -33,6 +33,15 @@ impl Options {
         driver: &mut Driver<M>,
         take_snapshot: fn(&mut M) -> S,
     ) -> Result<()> {
+        let inspector = driver.inspector();
+        self.start_with(move |timeout| inspector.ask(timeout, take_snapshot))
+    }
+
+    /// `ask` is called on other threads, and returns None if it has no answer in the time given.
+    pub fn start_with<S: Snapshot>(
+        &self,
+        ask: impl Fn(Duration) -> Option<S> + Send + 'static,
+    ) -> Result<()> {
         let Some(addr) = self.metrics_addr else {
             return Ok(());
         };
@@ -42,11 +51,11 @@ impl Options {
         );
         let listener =
             TcpListener::bind(addr).with_context(|| format!("cannot listen on {addr}"))?;
-        let inspector = Mutex::new(driver.inspector());
+        let ask = Mutex::new(ask);
         let ask = move || {
-            let inspector = inspector.lock().expect("nothing panics under this lock");
+            let ask = ask.lock().expect("nothing panics under this lock");
             std::thread::sleep(PAUSE);
-            inspector.ask(TIMEOUT, take_snapshot)
+            ask(TIMEOUT)
         };
         let serve = move || monitor::serve(&listener, ask);
         std::thread::Builder::new()

@@ -12,7 +12,8 @@ pub const PROGRAM: &str = env!("CARGO_BIN_EXE_scatterback");
 /// Far more than anything should take, even on two busy cores.
 const TIMEOUT: Duration = Duration::from_secs(60);
 
-/// Nineteen ports that no other test has, in this process or another. The twentieth is the claim.
+/// Nineteen ports that no other test has, in this process or another. The twentieth is the claim,
+/// and the one before the first is for a proxy.
 pub struct Ports {
     pub first: u16,
     _claim: TcpListener,
@@ -62,14 +63,14 @@ impl Ports {
         let (_turn, addr) = (Turn::shared(), |port| ([127, 0, 0, 1], port).into());
         let claim = |first| {
             let claim = TcpListener::bind(addr(first + 19)).ok()?;
-            (first..first + 19)
+            (first - 1..first + 19)
                 .all(|port| try_port(addr(port)).is_ok())
                 .then_some((first, claim))
         };
         // Some machines give outgoing connections their ports from 16,384 up. Benchmarks begin at
         // 12,000.
         let (first, _claim) = (10_000..12_000)
-            .step_by(20)
+            .step_by(21)
             .find_map(claim)
             .expect("some ports are free");
         Ports {

@@ -1,0 +1,191 @@
+//! The proxy's side toward the nodes: the map, and the links that all clients share.
+
+use crate::Config;
+use crate::link::{Dial, Link, SILENCE_MAX};
+use crate::map::{Map, Node};
+use crate::stats::Counters;
+use foldhash::HashMap;
+use scatterback_client::routing::{Senders, Ticket};
+use scatterback_client::{Login, Tls};
+use scatterback_resp::slot::Slot;
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::watch;
+
+/// For each node and caller. More clients than this may watch or block at once, but then some open
+/// a connection each.
+const SPARES_MAX: usize = 32;
+
+pub struct Cluster {
+    /// How long a request is tried.
+    pub timeout: Duration,
+    pub counters: Counters,
+    /// Its owner answers the requests that any node could.
+    pub home: Slot,
+    tls: Option<Tls>,
+    own_login: Option<Login>,
+    /// Those that a node has accepted, so there are as few as the cluster has users.
+    logins: RefCell<Vec<Login>>,
+    senders: Arc<Senders>,
+    /// A ticket of `senders` is good for one slot only, since each slot has its own numbers.
+    roaming_senders: Arc<Senders>,
+    map: RefCell<Rc<Map>>,
+    maps: watch::Sender<Rc<Map>>,
+    shared: RefCell<HashMap<(Node, Caller, Lane), Rc<Link>>>,
+    spares: RefCell<HashMap<(Node, Caller), Vec<Link>>>,
+}
+
+/// Clients share a link only if they are the same in this. So the nodes check each request against
+/// its own user, and answer in its own protocol.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Caller {
+    pub user: Option<UserId>,
+    pub resp3: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct UserId(u32);
+
+/// A node answers each connection in order, so requests that wait for different things go apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Lane {
+    Reads,
+    /// Their replies wait until the log is saved.
+    Writes,
+    /// Scans, counts and questions about a node.
+    Other,
+    /// Only for checking passwords, since it is logged in as whoever was checked last.
+    Logins,
+}
+
+/// A link that one client has to itself, for a `WATCH` or a blocking command.
+pub struct PrivateLink {
+    pub node: Node,
+    pub link: Link,
+    caller: Caller,
+}
+
+impl Cluster {
+    pub fn new(config: &Config) -> std::io::Result<Cluster> {
+        let map = Rc::new(Map::empty());
+        Ok(Cluster {
+            timeout: config.timeout,
+            counters: Counters::default(),
+            home: Slot::of(&fastrand::u64(..).to_le_bytes()),
+            tls: config.node_tls.clone(),
+            own_login: config.login.clone(),
+            logins: RefCell::default(),
+            senders: Arc::new(Senders::new()?),
+            roaming_senders: Arc::new(Senders::new()?),
+            map: RefCell::new(map.clone()),
+            maps: watch::Sender::new(map),
+            shared: RefCell::default(),
+            spares: RefCell::default(),
+        })
+    }
+
+    pub fn map(&self) -> Rc<Map> {
+        self.map.borrow().clone()
+    }
+
+    pub fn owner(&self, slot: Slot) -> Option<Node> {
+        self.map.borrow().owner(slot)
+    }
+
+    /// Returns when the map is as wanted.
+    pub async fn await_map(&self, is_wanted: impl Fn(&Map) -> bool) {
+        let _ = self.maps.subscribe().wait_for(|map| is_wanted(map)).await;
+    }
+
+    pub fn adopt(&self, map: Rc<Map>) {
+        if self.map.replace(map.clone()).digest == map.digest {
+            return;
+        }
+        tracing::info!(version = map.version, nodes = map.nodes().len(), "new map");
+        self.counters.maps.add(1);
+        let mut shared = self.shared.borrow_mut();
+        shared.retain(|&(node, ..), link| !link.is_closed() && !map.has_lost(node));
+        self.spares
+            .borrow_mut()
+            .retain(|&(node, _), _| !map.has_lost(node));
+        self.maps.send_replace(map);
+    }
+
+    pub fn ticket(&self, slot: Slot) -> Ticket {
+        self.senders.ticket(slot)
+    }
+
+    pub fn ticket_for_any_slot(&self) -> Ticket {
+        self.roaming_senders.ticket(Slot::default())
+    }
+
+    pub fn has_users(&self) -> bool {
+        self.own_login.is_some()
+    }
+
+    /// `login` must have been accepted by a node.
+    pub fn register(&self, login: Login) -> UserId {
+        let mut logins = self.logins.borrow_mut();
+        let is_same = |known: &Login| known.user == login.user && known.password == login.password;
+        let position = logins.iter().position(is_same).unwrap_or_else(|| {
+            logins.push(login.clone());
+            logins.len() - 1
+        });
+        UserId(position as u32)
+    }
+
+    pub fn link(&self, node: Node, caller: Caller, lane: Lane) -> Rc<Link> {
+        let open = || match lane {
+            Lane::Logins => Rc::new(self.open_own(node)),
+            _ => Rc::new(Link::open(self.dial(node, caller))),
+        };
+        let mut shared = self.shared.borrow_mut();
+        let link = shared.entry((node, caller, lane)).or_insert_with(open);
+        if link.is_closed() {
+            *link = open();
+        }
+        link.clone()
+    }
+
+    pub fn take_private(&self, node: Node, caller: Caller) -> PrivateLink {
+        let mut spares = self.spares.borrow_mut();
+        let spares = spares.entry((node, caller)).or_default();
+        let spare = std::iter::from_fn(|| spares.pop()).find(|link| !link.is_closed());
+        let link = spare.unwrap_or_else(|| Link::open(self.dial(node, caller)));
+        PrivateLink { node, link, caller }
+    }
+
+    /// The link must owe nothing, and watch nothing.
+    pub fn give_back(&self, private: PrivateLink) {
+        let mut spares = self.spares.borrow_mut();
+        let spares = spares.entry((private.node, private.caller)).or_default();
+        if spares.len() < SPARES_MAX && !private.link.is_closed() {
+            private.link.allow_silence(Duration::ZERO);
+            spares.push(private.link);
+        }
+    }
+
+    /// A new link under the proxy's own login. No client's request may go on it.
+    pub fn open_own(&self, node: Node) -> Link {
+        Link::open(Dial {
+            login: self.own_login.clone(),
+            ..self.dial(node, Caller::default())
+        })
+    }
+
+    pub fn dial(&self, node: Node, caller: Caller) -> Dial {
+        self.counters.node_connections.add(1);
+        let login = |UserId(position)| self.logins.borrow()[position as usize].clone();
+        Dial {
+            node,
+            tls: self.tls.clone(),
+            login: caller.user.map(login),
+            resp3: caller.resp3,
+            maps: self.maps.subscribe(),
+            silence_max: SILENCE_MAX.min(self.timeout),
+            take_unasked: None,
+        }
+    }
+}

@@ -1,0 +1,166 @@
+//! Commands that block, such as `BLPOP`. Each has a link to itself, so that it holds up nobody.
+//!
+//! A pop goes inside `ONCE` like any write. A long wait is cut into slices with a ticket each,
+//! since a node keeps receipts only for some minutes after a request was first sent.
+
+use crate::cluster::Cluster;
+use crate::request::{Kind, Origin, Request};
+use scatterback_client::{Command, Error};
+use scatterback_commands::Command as Entry;
+use scatterback_resp::frames;
+use scatterback_resp::shape::{Keys, Timeout};
+use scatterback_resp::slot::Slot;
+use scatterback_resp::words::{Args, parse_integer};
+use std::pin::{Pin, pin};
+use std::time::Duration;
+use tokio::time::Instant;
+
+const SLICE: Duration = Duration::from_secs(60);
+/// A timeout of 0 would mean for ever.
+const SLICE_MIN: Duration = Duration::from_millis(1);
+/// Stands for any longer wait.
+const FOR_EVER: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
+/// The node refuses a longer timeout, as Redis does.
+const TIMEOUT_MS_MAX: f64 = 9e18;
+
+pub struct Blocking {
+    entry: &'static Entry,
+    slot: Slot,
+    words: Vec<Vec<u8>>,
+    /// The position of the timeout among the words.
+    position: usize,
+}
+
+impl Blocking {
+    /// None if these arguments do not ask to block.
+    pub fn new(entry: &'static Entry, slot: Slot, args: Args) -> Option<Blocking> {
+        Some(Blocking {
+            entry,
+            slot,
+            position: entry.timeout?.position_in(args)?,
+            words: args.iter().map(|word| word.to_vec()).collect(),
+        })
+    }
+
+    /// None if `cancelled` came first, and nothing was popped or ever will be.
+    pub async fn run(
+        mut self,
+        cluster: &Cluster,
+        origin: Origin,
+        cancelled: impl Future<Output = ()>,
+    ) -> Result<Option<Vec<u8>>, Error> {
+        let _blocked = cluster.counters.blocked.raise();
+        let mut cancelled = pin!(cancelled);
+        let end = Instant::now() + self.wait().unwrap_or_default();
+        if self.entry.keys == Keys::Streams {
+            self.pin_stream_ends(cluster, origin).await?;
+        }
+        loop {
+            let arrived = Instant::now();
+            let (origin, slice_end) = (Origin { arrived, ..origin }, end.min(arrived + SLICE));
+            match self
+                .run_slice(cluster, origin, slice_end, cancelled.as_mut())
+                .await?
+            {
+                Some(reply) if frames::is_nil(&reply) && slice_end < end => {}
+                reply => return Ok(reply),
+            }
+        }
+    }
+
+    async fn run_slice(
+        &self,
+        cluster: &Cluster,
+        origin: Origin,
+        end: Instant,
+        mut cancelled: Pin<&mut impl Future<Output = ()>>,
+    ) -> Result<Option<Vec<u8>>, Error> {
+        let kind = Kind::of(self.entry.writes);
+        let mut attempts = kind.attempts(cluster, self.slot, origin);
+        loop {
+            let node = attempts.next_node().await?;
+            let (private, began) = (cluster.take_private(node, origin.caller), Instant::now());
+            let wait = end.saturating_duration_since(began).max(SLICE_MIN);
+            private.link.allow_silence(wait);
+            let command = self.waiting_for(wait);
+            let request = Request::new(self.slot, kind, &command);
+            let outcome = tokio::select! {
+                biased;
+                outcome = request.send(&private.link, attempts.retries.ticket.as_ref()) => Some(outcome),
+                () = cancelled.as_mut() => None,
+            };
+            let Some(outcome) = outcome else {
+                drop(private);
+                return match kind {
+                    Kind::Write => Ok(attempts.settle().await?.filter(|it| !frames::is_nil(it))),
+                    _ => Ok(None),
+                };
+            };
+            // The time that it was blocked does not count toward the proxy's timeout.
+            if private.link.was_connected() {
+                attempts.retries.deadline += wait.min(began.elapsed());
+            }
+            cluster.give_back(private);
+            match outcome {
+                Ok(reply) => return Ok(Some(reply)),
+                Err(error) => attempts.pause_after(error, node).await?,
+            }
+        }
+    }
+
+    /// None if the timeout is malformed. It is then sent as it is, and the node gives the error.
+    fn wait(&self) -> Option<Duration> {
+        let word = &self.words[self.position];
+        let ms = match self.entry.timeout? {
+            Timeout::BlockOptionMs => parse_integer(word)? as f64,
+            _ => str::from_utf8(word).ok()?.parse::<f64>().ok()? * 1000.0,
+        };
+        let wait = Duration::try_from_secs_f64(ms / 1000.0)
+            .ok()
+            .filter(|_| ms < TIMEOUT_MS_MAX)?;
+        Some(if ms == 0.0 {
+            FOR_EVER
+        } else {
+            wait.min(FOR_EVER)
+        })
+    }
+
+    fn waiting_for(&self, wait: Duration) -> Command {
+        let ms = wait.as_micros().div_ceil(1000);
+        let timeout = match self.entry.timeout {
+            Some(Timeout::BlockOptionMs) => ms.to_string(),
+            _ => format!("{}.{:03}", ms / 1000, ms % 1000),
+        };
+        let mut words: Vec<_> = self.words.iter().map(Vec::as_slice).collect();
+        if self.wait().is_some() {
+            words[self.position] = timeout.as_bytes();
+        }
+        Command::from_words(&words)
+    }
+
+    /// Replaces each `$` by the id that it stands for now. Sent again as it is, it would skip the
+    /// entries that were added in between.
+    async fn pin_stream_ends(&mut self, cluster: &Cluster, origin: Origin) -> Result<(), Error> {
+        let words: Vec<_> = self.words.iter().map(Vec::as_slice).collect();
+        let keys: Vec<_> = Keys::Streams.positions_in(&words).collect();
+        for &key in &keys {
+            if self.words[key + keys.len()] != b"$" {
+                continue;
+            }
+            let last = Command::read("XREVRANGE", &self.words[key])
+                .arg("+")
+                .arg("-")
+                .arg("COUNT")
+                .number(1);
+            let reply = Request::new(self.slot, Kind::Read, &last)
+                .run(cluster, origin)
+                .await?;
+            let first_item = |reply| frames::items(reply)?.next();
+            let id = first_item(&reply)
+                .and_then(first_item)
+                .and_then(frames::string);
+            self.words[key + keys.len()] = id.unwrap_or(b"0-0").to_vec();
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,236 @@
+//! Commands about a client's connection, which the proxy answers itself.
+
+use crate::Proxy;
+use crate::clients::Client;
+use crate::cluster::{Caller, Cluster, Lane};
+use crate::replies::{self, OK, mistake, unexpected, unless_error};
+use crate::request::{Attempts, Kind, Origin};
+use scatterback_client::{Command, Error, Login};
+use scatterback_commands::{REDIS_VERSION, Role};
+use scatterback_resp::frames;
+use scatterback_resp::words::{Args, Keyword, parse_integer};
+use std::rc::Rc;
+
+pub const NOT_AUTHENTICATED: &str = "NOAUTH Authentication required.";
+const NAME_BYTES_MAX: usize = 256;
+
+/// Who a client is, and how it wants to be answered.
+pub struct Identity {
+    pub caller: Caller,
+    /// None until it has authenticated.
+    pub role: Option<Role>,
+    client: Rc<Client>,
+}
+
+impl Identity {
+    pub fn new(cluster: &Cluster, client: &Rc<Client>) -> Identity {
+        client.name.take();
+        client.user.replace("default".into());
+        Identity {
+            caller: Caller::default(),
+            role: (!cluster.has_users()).then_some(Role::Admin),
+            client: client.clone(),
+        }
+    }
+
+    pub async fn auth(
+        &mut self,
+        cluster: &Cluster,
+        origin: Origin,
+        args: Args<'_>,
+    ) -> Result<Vec<u8>, Error> {
+        match args[1..] {
+            [password] => self.log_in(cluster, origin, b"default", password).await?,
+            [user, password] => self.log_in(cluster, origin, user, password).await?,
+            _ => return Err(mistake("ERR syntax error")),
+        }
+        Ok(OK.to_vec())
+    }
+
+    pub async fn hello(
+        &mut self,
+        cluster: &Cluster,
+        origin: Origin,
+        args: Args<'_>,
+    ) -> Result<Vec<u8>, Error> {
+        let resp3 = match args.get(1).map(|version| parse_integer(version)) {
+            None => self.caller.resp3,
+            Some(Some(version @ (2 | 3))) => version == 3,
+            Some(Some(_)) => return Err(mistake("NOPROTO unsupported protocol version")),
+            Some(None) => {
+                return Err(mistake(
+                    "ERR Protocol version is not an integer or out of range",
+                ));
+            }
+        };
+        let (mut options, mut new_name) = (args.get(2..).unwrap_or_default(), None);
+        while let [option, rest @ ..] = options {
+            match (Keyword::new(option).as_str(), rest) {
+                ("setname", [name, rest @ ..]) => (new_name, options) = (Some(name), rest),
+                ("auth", [user, password, rest @ ..]) => {
+                    self.log_in(cluster, origin, user, password).await?;
+                    options = rest;
+                }
+                _ => {
+                    return Err(mistake(format!(
+                        "ERR Syntax error in HELLO option '{}'",
+                        excerpt(option)
+                    )));
+                }
+            }
+        }
+        self.role.ok_or_else(|| mistake(NOT_AUTHENTICATED))?;
+        new_name.map(|name| self.set_name(name)).transpose()?;
+        self.caller.resp3 = resp3;
+        Ok(replies::build(resp3, |reply| {
+            reply.map(7);
+            reply.field("server").bulk("scatterback");
+            reply.field("version").bulk(REDIS_VERSION);
+            reply.field("proto").integer(2 + u8::from(resp3));
+            reply.field("id").integer(self.client.id);
+            reply.field("mode").bulk("standalone");
+            reply.field("role").bulk("master");
+            reply.field("modules").array(0);
+        }))
+    }
+
+    /// `LIST` and `KILL` are about this proxy's own clients.
+    pub fn client(&self, proxy: &Proxy, args: Args) -> Result<Vec<u8>, Error> {
+        let resp3 = self.caller.resp3;
+        let describe_all = |clients: &[Rc<Client>]| {
+            let lines: String = clients.iter().map(|client| describe(client)).collect();
+            replies::build(resp3, |reply| reply.text(&lines))
+        };
+        match (Keyword::new(args[1]).as_str(), &args[2..]) {
+            ("id", []) => Ok(replies::integer(self.client.id as i64)),
+            ("getname", []) => {
+                let name = self.client.name.borrow();
+                Ok(replies::build(resp3, |reply| {
+                    reply.optional(Some(&name[..]).filter(|it| !it.is_empty()))
+                }))
+            }
+            ("setname", [name]) => self.set_name(name).map(|()| OK.to_vec()),
+            ("setinfo", [_, _]) | ("no-evict" | "no-touch", [_]) => Ok(OK.to_vec()),
+            ("info", []) => Ok(describe_all(std::slice::from_ref(&self.client))),
+            ("list" | "kill", _) if self.role < Some(Role::Admin) => Err(mistake(
+                "NOPERM only an admin may see or close other connections",
+            )),
+            ("list", filters) => Ok(describe_all(&select(proxy, filters)?)),
+            ("kill", [addr]) => {
+                let client = select(proxy, &[b"addr", addr])?.pop();
+                self.close(&*client.ok_or_else(|| mistake("ERR No such client"))?);
+                Ok(OK.to_vec())
+            }
+            ("kill", filters @ [_, _, ..]) => {
+                let mut clients = select(proxy, filters)?;
+                clients.retain(|client| client.id != self.client.id);
+                clients.iter().for_each(|client| self.close(client));
+                Ok(replies::integer(clients.len() as i64))
+            }
+            _ => Err(mistake(format!(
+                "ERR unknown subcommand or wrong number of arguments for CLIENT '{}'",
+                excerpt(args[1])
+            ))),
+        }
+    }
+
+    /// The proxy has no passwords of its own to compare with. A node checks this one, and the
+    /// client's requests then go on links that have logged in with it. A failure changes nothing.
+    async fn log_in(
+        &mut self,
+        cluster: &Cluster,
+        origin: Origin,
+        user: &[u8],
+        password: &[u8],
+    ) -> Result<(), Error> {
+        let check = [
+            Command::keyless("AUTH").arg(user).arg(password),
+            Command::keyless("CLIENT").arg("ROLE"),
+        ];
+        let mut attempts = Attempts::new(cluster, cluster.home, origin);
+        let replies = loop {
+            let node = attempts.next_node().await?;
+            let link = cluster.link(node, Caller::default(), Lane::Logins);
+            match attempts.in_time(link.ask(&check)).await {
+                Ok(replies) => break unless_error(replies)?,
+                Err(error) => {
+                    attempts
+                        .pause_after(Kind::Question.weigh(error), node)
+                        .await?
+                }
+            }
+        };
+        let name = frames::replies(&replies).nth(1).and_then(frames::string);
+        let role = Role::ALL
+            .into_iter()
+            .find(|role| Some(role.name().as_bytes()) == name);
+        self.role = Some(role.ok_or_else(unexpected)?);
+        let (user, password) = (
+            String::from_utf8_lossy(user).into_owned(),
+            password.to_vec(),
+        );
+        self.client.user.replace(user.clone());
+        self.caller.user = Some(cluster.register(Login { user, password }));
+        Ok(())
+    }
+
+    fn set_name(&self, name: &[u8]) -> Result<(), Error> {
+        if !name.iter().all(u8::is_ascii_graphic) {
+            return Err(mistake(
+                "ERR Client names cannot contain spaces, newlines or special characters.",
+            ));
+        }
+        if name.len() > NAME_BYTES_MAX {
+            return Err(mistake("ERR the name is too long"));
+        }
+        self.client.name.replace(name.to_vec());
+        Ok(())
+    }
+
+    /// A client that closes itself gets its reply first.
+    fn close(&self, client: &Client) {
+        if client.id == self.client.id {
+            client.ending.set();
+        } else {
+            client.kill();
+        }
+    }
+}
+
+fn select(proxy: &Proxy, filters: Args) -> Result<Vec<Rc<Client>>, Error> {
+    let (pairs, []) = filters.as_chunks() else {
+        return Err(mistake("ERR syntax error"));
+    };
+    let mut clients = proxy.clients.all();
+    clients.retain(|client| !client.killed.is_set());
+    for [filter, value] in pairs {
+        let field: fn(&Client) -> String = match Keyword::new(filter).as_str() {
+            "id" => |client| client.id.to_string(),
+            "addr" => |client| client.addr.clone(),
+            "user" => |client| client.user.borrow().clone(),
+            _ => {
+                return Err(mistake(
+                    "ERR the proxy knows only the filters ID, ADDR and USER",
+                ));
+            }
+        };
+        clients.retain(|client| field(client).as_bytes() == *value);
+    }
+    Ok(clients)
+}
+
+fn describe(client: &Client) -> String {
+    format!(
+        "id={} addr={} name={} age={} db=0 tot-mem={} user={}\n",
+        client.id,
+        client.addr,
+        String::from_utf8_lossy(&client.name.borrow()),
+        client.connected_at.elapsed().as_secs(),
+        client.bytes(),
+        client.user.borrow(),
+    )
+}
+
+fn excerpt(word: &[u8]) -> impl std::fmt::Display {
+    word[..word.len().min(128)].escape_ascii()
+}

@@ -1,0 +1,14 @@
+//! The commands that the proxy cannot simply pass on to one node.
+//!
+//! Nothing here lists the commands on keys. Those are described in the server's table, so a new
+//! data type works through the proxy as it is.
+
+pub mod blocking;
+pub mod connection;
+pub mod info;
+pub mod plan;
+pub mod pubsub;
+pub mod rename;
+pub mod scripts;
+pub mod watch;
+pub mod whole;

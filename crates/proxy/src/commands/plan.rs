@@ -1,0 +1,317 @@
+//! Transactions, and commands whose keys are in several slots. Both are cut into one part for each
+//! slot, and the parts' replies are put together again. Each part is atomic, and runs exactly once.
+
+use super::watch::Watch;
+use crate::clients::{Charge, Client};
+use crate::cluster::Cluster;
+use crate::replies::{self, OK, mistake, unexpected};
+use crate::request::{Body, Kind, Origin, Request};
+use foldhash::HashMap;
+use futures_util::{StreamExt, stream};
+use scatterback_client::{Command, Error};
+use scatterback_commands::Command as Entry;
+use scatterback_resp::frames;
+use scatterback_resp::shape::Split;
+use scatterback_resp::slot::Slot;
+use scatterback_resp::words::Args;
+use std::rc::Rc;
+
+/// How many parts of one plan are under way at a time.
+const PARTS_AT_ONCE: usize = 256;
+
+pub const CROSS_SLOT: &str = "CROSSSLOT Keys in request don't hash to the same slot: give them the same hash tag, as in {user1}coins and {user1}items";
+const NEEDS_FLAG: &str = ", or start the proxy with --split-writes if it need not be atomic";
+
+pub struct Plan {
+    is_transaction: bool,
+    /// Whether the proxy runs with `--split-writes`.
+    splits_writes: bool,
+    parts: Vec<Part>,
+    by_slot: HashMap<Slot, usize>,
+    /// One for each of the client's commands.
+    merges: Vec<Merge>,
+    bytes: usize,
+}
+
+struct Part {
+    /// None while it has only commands without keys.
+    slot: Option<Slot>,
+    commands: Vec<Command>,
+    has_effect: bool,
+}
+
+/// A command of a part: the part's position, and its own.
+type Piece = (usize, usize);
+
+/// How a command's reply is made of its pieces' replies.
+enum Merge {
+    Whole(Piece),
+    /// For each key, the piece that has it, and its position among that piece's keys.
+    Values(Vec<Piece>, Vec<(usize, usize)>),
+    Sum(Vec<Piece>),
+    AllOk(Vec<Piece>),
+}
+
+/// Where a command's keys are.
+pub enum Slots {
+    None,
+    One(Slot),
+    Several,
+}
+
+impl Slots {
+    #[inline]
+    pub fn of(entry: &Entry, args: Args) -> Slots {
+        let mut slots = entry.keys_in(args).map(Slot::of);
+        match slots.next() {
+            None => Slots::None,
+            Some(first) if slots.all(|slot| slot == first) => Slots::One(first),
+            Some(_) => Slots::Several,
+        }
+    }
+}
+
+pub fn needs_flag() -> Error {
+    mistake(format!("{CROSS_SLOT}{NEEDS_FLAG}"))
+}
+
+impl Plan {
+    pub fn new(is_transaction: bool, splits_writes: bool) -> Plan {
+        Plan {
+            is_transaction,
+            splits_writes,
+            parts: Vec::new(),
+            by_slot: HashMap::default(),
+            merges: Vec::new(),
+            bytes: 0,
+        }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// The slots that it touches. Empty if none of its commands has a key.
+    pub fn slots(&self) -> Vec<Slot> {
+        self.parts.iter().filter_map(|part| part.slot).collect()
+    }
+
+    /// Adds one of the client's commands. `has_effect` if repeating it could do harm.
+    pub fn add(&mut self, entry: &Entry, args: Args, has_effect: bool) -> Result<(), Error> {
+        let merge = match (Slots::of(entry, args), entry.split) {
+            (Slots::None, _) => Merge::Whole(self.place(None, args, has_effect)),
+            (Slots::One(slot), _) => Merge::Whole(self.place(Some(slot), args, has_effect)),
+            (Slots::Several, None | Some(Split::Rename)) => return Err(mistake(CROSS_SLOT)),
+            (Slots::Several, Some(Split::AllOk)) if !self.splits_writes => return Err(needs_flag()),
+            (Slots::Several, Some(split)) => self.split(entry, args, split)?,
+        };
+        self.merges.push(merge);
+        Ok(())
+    }
+
+    /// Says whether a transaction may run, once all its commands are added.
+    pub fn seal(&mut self, watched: Option<Slot>) -> Result<(), Error> {
+        if watched.is_some() || self.parts.is_empty() {
+            self.part_for(watched);
+        }
+        if self.parts.len() > 1 && !self.splits_writes {
+            return Err(needs_flag());
+        }
+        Ok(())
+    }
+
+    /// The watched slot's part goes first, and the others run only if it has.
+    pub async fn run(
+        self,
+        cluster: Rc<Cluster>,
+        client: Rc<Client>,
+        origin: Origin,
+        watch: Option<Watch>,
+    ) -> Result<Vec<u8>, Error> {
+        let mut results: Vec<Option<Result<Vec<u8>, Error>>> = vec![None; self.parts.len()];
+        if let Some(watch) = watch {
+            let part = self.by_slot[&watch.slot];
+            let request = self.request(part, &cluster);
+            let Some(reply) = watch.commit(&cluster, origin, &request).await? else {
+                return Ok(replies::build(origin.caller.resp3, |reply| {
+                    reply.null_array()
+                }));
+            };
+            results[part] = Some(Ok(replies::unless_error(reply)?));
+        }
+        // A refusal means "no effect", which is true of the whole only while no part has had one.
+        // After that, refused parts are tried until the deadline.
+        let mut charge = Charge::new(&client, 0);
+        let mut must_persist = self.may_have_effect(&results);
+        loop {
+            let open: Vec<_> = (0..results.len())
+                .filter(|&part| results[part].is_none())
+                .collect();
+            let run = |part| self.run_part(part, &cluster, origin, must_persist);
+            let mut runs = stream::iter(open).map(run).buffer_unordered(PARTS_AT_ONCE);
+            while let Some((part, mut result)) = runs.next().await {
+                charge.add(result.as_ref().map_or(0, Vec::len));
+                if client.killed.is_set() {
+                    result = result.map(|_| Vec::new());
+                }
+                results[part] = Some(result);
+            }
+            drop(runs);
+            if must_persist || !self.may_have_effect(&results) {
+                break;
+            }
+            must_persist = true;
+            for result in &mut results {
+                result.take_if(|result| matches!(result, Err(Error::NoEffect(_))));
+            }
+        }
+        let is_partial = self.may_have_effect(&results);
+        match results.into_iter().flatten().collect::<Result<Vec<_>, _>>() {
+            Ok(replies) => self.merge(&replies).ok_or_else(unexpected),
+            Err(Error::Server(why)) if is_partial => {
+                Err(Error::Unknown(format!("in one slot: {why}")))
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    async fn run_part(
+        &self,
+        part: usize,
+        cluster: &Cluster,
+        origin: Origin,
+        must_persist: bool,
+    ) -> (usize, Result<Vec<u8>, Error>) {
+        let request = self.request(part, cluster);
+        let mut attempts = request.attempts(cluster, origin);
+        attempts.retries.in_doubt = must_persist;
+        (
+            part,
+            attempts.run(&request).await.and_then(replies::unless_error),
+        )
+    }
+
+    fn may_have_effect(&self, results: &[Option<Result<Vec<u8>, Error>>]) -> bool {
+        let mut writes = (self.parts.iter().zip(results)).filter(|(part, _)| part.has_effect);
+        writes.any(|(_, result)| matches!(result, Some(Ok(_) | Err(Error::Unknown(_)))))
+    }
+
+    fn request(&self, part: usize, cluster: &Cluster) -> Request<'_> {
+        let part = &self.parts[part];
+        Request {
+            slot: part.slot.unwrap_or(cluster.home),
+            kind: match part.slot {
+                None if part.has_effect => Kind::WriteAnywhere,
+                _ => Kind::of(part.has_effect),
+            },
+            body: match &part.commands[..] {
+                [command] if !self.is_transaction => Body::Command(command),
+                commands => Body::Transaction(commands),
+            },
+        }
+    }
+
+    fn split(&mut self, entry: &Entry, args: Args, split: Split) -> Result<Merge, Error> {
+        let [_, _, width] = entry.keys.positions();
+        let groups = args[1..].chunks_exact(width as usize);
+        if !groups.remainder().is_empty() {
+            let name = entry.name();
+            return Err(mistake(format!(
+                "ERR wrong number of arguments for '{}' command",
+                name.as_str()
+            )));
+        }
+        let (mut pieces, mut by_slot) = (Vec::<(Slot, Vec<&[u8]>)>::new(), HashMap::default());
+        let mut keys = Vec::new();
+        for group in groups {
+            let slot = Slot::of(group[0]);
+            let piece = *by_slot.entry(slot).or_insert_with(|| {
+                pieces.push((slot, vec![args[0]]));
+                pieces.len() - 1
+            });
+            keys.push((piece, pieces[piece].1.len() - 1));
+            pieces[piece].1.extend(group);
+        }
+        let place =
+            |(slot, words): &(Slot, Vec<&[u8]>)| self.place(Some(*slot), words, entry.writes);
+        let pieces = pieces.iter().map(place).collect();
+        Ok(match split {
+            Split::Values => Merge::Values(pieces, keys),
+            Split::Sum => Merge::Sum(pieces),
+            Split::AllOk | Split::Rename => Merge::AllOk(pieces),
+        })
+    }
+
+    fn place(&mut self, slot: Option<Slot>, words: Args, has_effect: bool) -> Piece {
+        let (position, command) = (self.part_for(slot), Command::from_words(words));
+        self.bytes += command.bytes() + size_of::<(Command, Merge)>();
+        let part = &mut self.parts[position];
+        part.has_effect |= has_effect;
+        part.commands.push(command);
+        (position, part.commands.len() - 1)
+    }
+
+    /// Commands without keys join the first part.
+    fn part_for(&mut self, slot: Option<Slot>) -> usize {
+        let position = match (slot, self.parts.first()) {
+            (None, _) | (_, None | Some(Part { slot: None, .. })) => 0,
+            (Some(slot), _) => self.by_slot.get(&slot).copied().unwrap_or(self.parts.len()),
+        };
+        if position == self.parts.len() {
+            self.parts.push(Part {
+                slot,
+                commands: Vec::new(),
+                has_effect: false,
+            });
+        }
+        if let Some(slot) = slot {
+            self.parts[position].slot = Some(slot);
+            self.by_slot.insert(slot, position);
+        }
+        position
+    }
+
+    fn merge(&self, replies: &[Vec<u8>]) -> Option<Vec<u8>> {
+        let by_part = replies.iter().map(|reply| match self.is_transaction {
+            true => frames::items(reply).map(Iterator::collect),
+            false => Some(vec![&reply[..]]),
+        });
+        let by_part: Vec<Vec<&[u8]>> = by_part.collect::<Option<_>>()?;
+        let reply_to = |&(part, command): &Piece| by_part[part].get(command).copied();
+        let merged = self.merges.iter().map(|merge| merge.apply(reply_to));
+        let mut merged: Vec<_> = merged.collect::<Option<_>>()?;
+        match self.is_transaction {
+            true => Some(replies::array(&merged)),
+            false => merged.pop(),
+        }
+    }
+}
+
+impl Merge {
+    fn apply<'r>(&self, reply_to: impl Fn(&Piece) -> Option<&'r [u8]>) -> Option<Vec<u8>> {
+        let pieces = match self {
+            Merge::Whole(piece) => return reply_to(piece).map(<[u8]>::to_vec),
+            Merge::Values(pieces, _) | Merge::Sum(pieces) | Merge::AllOk(pieces) => pieces,
+        };
+        let replies: Vec<_> = pieces.iter().map(reply_to).collect::<Option<_>>()?;
+        if let Some(error) = replies.iter().find(|reply| frames::error(reply).is_some()) {
+            return Some(error.to_vec());
+        }
+        match self {
+            Merge::Values(_, keys) => {
+                let values = replies
+                    .iter()
+                    .map(|reply| frames::items(reply).map(Iterator::collect));
+                let values: Vec<Vec<&[u8]>> = values.collect::<Option<_>>()?;
+                let in_order = keys.iter().map(|&(piece, key)| values[piece].get(key));
+                Some(replies::array(&in_order.collect::<Option<Vec<_>>>()?))
+            }
+            Merge::Sum(_) => replies
+                .into_iter()
+                .map(frames::integer)
+                .sum::<Option<_>>()
+                .map(replies::integer),
+            Merge::Whole(_) | Merge::AllOk(_) => Some(OK.to_vec()),
+        }
+    }
+}

@@ -1,0 +1,495 @@
+//! Publish and subscribe.
+//!
+//! The proxy subscribes once for all its clients of one user that want a channel or a pattern, at
+//! the owner of the name's slot. When that connection is lost it subscribes again, and what was
+//! published in between is missed. A `PUBLISH` that may have gone out is never repeated.
+
+use super::whole;
+use crate::clients::{Charge, Client};
+use crate::cluster::{Caller, Cluster, UserId};
+use crate::link::{Dial, Link, SILENCE_MAX, encode_all};
+use crate::map::Node;
+use crate::pipeline::Pipeline;
+use crate::replies::{self, unless_error};
+use crate::request::{Attempts, Kind, Origin, Request, unless_refused};
+use foldhash::HashMap;
+use scatterback_client::{Command, Error};
+use scatterback_commands::glob;
+use scatterback_resp::frames;
+use scatterback_resp::slot::Slot;
+use scatterback_resp::words::{Args, Keyword};
+use std::cell::{Cell, OnceCell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::{Rc, Weak};
+use std::time::Duration;
+use tokio::sync::{Notify, oneshot, watch};
+use tokio::task::{AbortHandle, spawn_local};
+use tokio::time::{Instant, sleep, timeout_at};
+
+/// What a subscription costs besides its name.
+const SUBSCRIPTION_BYTES: usize = 2 << 10;
+/// After a node has refused a subscription for a reason that retrying will not soon cure.
+const REFUSED_PAUSE: Duration = Duration::from_secs(1);
+/// How long `PUBSUB` waits for each node.
+const NODE_TIMEOUT: Duration = Duration::from_millis(500);
+/// The most pairs of bytes that are compared to count the patterns that one `PUBLISH` matches.
+const MATCH_WORK_MAX: usize = 64 << 10;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Family {
+    Channel,
+    Pattern,
+    Shard,
+}
+
+/// All subscriptions of all clients.
+pub struct Hub {
+    cluster: Rc<Cluster>,
+    topics: RefCell<BTreeMap<TopicKey, Weak<Topic>>>,
+    feeds: RefCell<HashMap<(Node, Caller), Weak<Feed>>>,
+}
+
+type TopicKey = (Family, Vec<u8>, Option<UserId>);
+
+/// One subscription of the proxy's. It ends when the last client lets go of it.
+struct Topic {
+    hub: Rc<Hub>,
+    key: TopicKey,
+    /// By client id, with whether the client speaks RESP3.
+    listeners: RefCell<BTreeMap<u64, (Rc<Pipeline>, bool)>>,
+    /// Only this feed's messages count, so a subscription that lingers elsewhere repeats none.
+    feed: RefCell<Option<Rc<Feed>>>,
+    /// None while it is being made.
+    state: watch::Sender<Option<Result<(), Error>>>,
+    /// The node has ended the subscription, because the channel's slot has left it.
+    was_ended: Rc<Notify>,
+    keeper: OnceCell<AbortHandle>,
+}
+
+/// A link in RESP3 that carries only subscriptions.
+struct Feed {
+    node: Node,
+    link: Link,
+    /// The error that the latest command got, if any.
+    error: Rc<Cell<Option<Vec<u8>>>>,
+}
+
+/// One client's subscriptions.
+pub struct Subscriptions {
+    client: Rc<Client>,
+    pipeline: Rc<Pipeline>,
+    topics: BTreeMap<(Family, Vec<u8>), (Rc<Topic>, Charge)>,
+    shard_count: usize,
+}
+
+impl Family {
+    /// The prefix of its commands and messages.
+    fn letter(self) -> &'static str {
+        match self {
+            Family::Channel => "",
+            Family::Pattern => "p",
+            Family::Shard => "s",
+        }
+    }
+}
+
+impl Hub {
+    pub fn new(cluster: Rc<Cluster>) -> Rc<Hub> {
+        Rc::new(Hub {
+            cluster,
+            topics: RefCell::default(),
+            feeds: RefCell::default(),
+        })
+    }
+
+    /// `PUBLISH` or `SPUBLISH`. A message that is in doubt is reported as having reached nobody.
+    pub async fn publish(
+        &self,
+        origin: Origin,
+        family: Family,
+        args: Args<'_>,
+    ) -> Result<Vec<u8>, Error> {
+        let (channel, command) = (args[1], Command::from_words(args));
+        let request = Request::new(Slot::of(channel), Kind::Unrepeatable, &command);
+        let reply = match request.run(&self.cluster, origin).await {
+            Err(Error::Unknown(_)) => return Ok(replies::integer(0)),
+            result => result?,
+        };
+        let mut more = self.uncounted(family, channel);
+        if family == Family::Channel {
+            more += self.uncounted_patterns(channel);
+        }
+        Ok(frames::integer(&reply).map_or(reply, |count| replies::integer(count + more)))
+    }
+
+    /// `PUBSUB`. Each node knows only its own subscribers.
+    pub async fn pubsub(&self, origin: Origin, args: Args<'_>) -> Result<Vec<u8>, Error> {
+        let (cluster, subcommand) = (&*self.cluster, Keyword::new(args[1]));
+        let command = Command::from_words(args);
+        let first = Request::new(cluster.home, Kind::Question, &command)
+            .run(cluster, origin)
+            .await;
+        let first = unless_error(first?)?;
+        let caller = Caller {
+            resp3: false,
+            ..origin.caller
+        };
+        let all = whole::ask_all(cluster, Origin { caller, ..origin }, args, NODE_TIMEOUT).await;
+        let lists = || all.iter().filter_map(|reply| frames::items(reply));
+        let family = match subcommand.as_str() {
+            "channels" | "shardchannels" => {
+                let names: BTreeSet<_> = lists().flatten().collect();
+                return Ok(replies::array(&Vec::from_iter(names)));
+            }
+            "numpat" => {
+                return Ok(replies::integer(
+                    all.iter().filter_map(|it| frames::integer(it)).sum(),
+                ));
+            }
+            "numsub" => Family::Channel,
+            "shardnumsub" => Family::Shard,
+            _ => return Ok(first),
+        };
+        let mut counts: Vec<_> = args[2..]
+            .iter()
+            .map(|name| self.uncounted(family, name))
+            .collect();
+        for list in lists() {
+            let theirs = list.filter_map(frames::integer);
+            counts
+                .iter_mut()
+                .zip(theirs)
+                .for_each(|(count, more)| *count += more);
+        }
+        Ok(replies::build(false, |reply| {
+            reply.array(2 * counts.len());
+            for (name, count) in args[2..].iter().zip(counts) {
+                reply.bulk(name);
+                reply.integer(count);
+            }
+        }))
+    }
+
+    /// A node counts each of our subscriptions as one, however many clients share it.
+    fn uncounted(&self, family: Family, name: &[u8]) -> i64 {
+        let topics = self.topics.borrow();
+        let from_name = topics.range((family, name.to_vec(), None)..);
+        let same = from_name.take_while(|(key, _)| key.0 == family && key.1 == name);
+        let topics = same.filter_map(|(_, topic)| topic.upgrade());
+        topics
+            .map(|topic| topic.listeners.borrow().len().saturating_sub(1) as i64)
+            .sum()
+    }
+
+    /// Nor does the channel's node count the patterns that we have subscribed to at other nodes.
+    fn uncounted_patterns(&self, channel: &[u8]) -> i64 {
+        let (owner, mut work) = (self.cluster.owner(Slot::of(channel)), 0);
+        let topics = self.topics.borrow();
+        let patterns =
+            topics.range((Family::Pattern, Vec::new(), None)..(Family::Shard, Vec::new(), None));
+        let affordable = patterns.take_while(|((_, pattern, _), _)| {
+            work += (pattern.len() + 1) * (channel.len() + 1);
+            work <= MATCH_WORK_MAX
+        });
+        let matching = affordable.filter(|((_, pattern, _), _)| glob::matches(pattern, channel));
+        let uncounted = |topic: Rc<Topic>| {
+            let is_counted = topic.feed.borrow().as_ref().map(|feed| feed.node) == owner;
+            topic
+                .listeners
+                .borrow()
+                .len()
+                .saturating_sub(is_counted.into()) as i64
+        };
+        matching
+            .filter_map(|(_, topic)| topic.upgrade())
+            .map(uncounted)
+            .sum()
+    }
+
+    fn find(&self, key: &TopicKey) -> Option<Rc<Topic>> {
+        self.topics.borrow().get(key)?.upgrade()
+    }
+
+    fn topic(self: &Rc<Hub>, key: TopicKey) -> Rc<Topic> {
+        self.find(&key).unwrap_or_else(|| {
+            let topic = Rc::new(Topic {
+                hub: self.clone(),
+                key: key.clone(),
+                listeners: RefCell::default(),
+                feed: RefCell::default(),
+                state: watch::Sender::new(None),
+                was_ended: Rc::default(),
+                keeper: OnceCell::new(),
+            });
+            self.topics
+                .borrow_mut()
+                .insert(key.clone(), Rc::downgrade(&topic));
+            let keeper = spawn_local(self.clone().keep_subscribed(key, topic.was_ended.clone()));
+            topic.keeper.get_or_init(|| keeper.abort_handle());
+            topic
+        })
+    }
+
+    /// Runs until the topic is dropped. It never holds the topic while it waits.
+    async fn keep_subscribed(self: Rc<Hub>, key: TopicKey, was_ended: Rc<Notify>) {
+        let report = |state| self.find(&key).map(|topic| topic.state.send_replace(state));
+        loop {
+            match self.subscribe(&key).await {
+                Ok(feed) => {
+                    report(Some(Ok(())));
+                    tokio::select! {
+                        () = feed.link.closed() => {}
+                        () = was_ended.notified() => {}
+                    }
+                }
+                Err(error) => {
+                    report(Some(Err(error)));
+                    sleep(REFUSED_PAUSE).await;
+                }
+            }
+            report(None);
+        }
+    }
+
+    async fn subscribe(self: &Rc<Hub>, key: &TopicKey) -> Result<Rc<Feed>, Error> {
+        let (family, name, user) = key;
+        let caller = Caller {
+            user: *user,
+            resp3: true,
+        };
+        let origin = Origin {
+            caller,
+            arrived: Instant::now(),
+        };
+        let mut attempts = Attempts::new(&self.cluster, Slot::of(name), origin);
+        loop {
+            let feed = self.feed(attempts.next_node().await?, caller);
+            self.find(key)
+                .inspect(|topic| drop(topic.feed.replace(Some(feed.clone()))));
+            let confirmed = feed.command(&format!("{}subscribe", family.letter()), name);
+            match attempts.in_time(confirmed).await {
+                Ok(()) => return Ok(feed),
+                Err(error) => {
+                    attempts
+                        .pause_after(Kind::Question.weigh(error), feed.node)
+                        .await?
+                }
+            }
+        }
+    }
+
+    fn feed(self: &Rc<Hub>, node: Node, caller: Caller) -> Rc<Feed> {
+        let is_open = |feed: &Rc<Feed>| !feed.link.is_closed();
+        let mut feeds = self.feeds.borrow_mut();
+        if let Some(feed) = feeds
+            .get(&(node, caller))
+            .and_then(Weak::upgrade)
+            .filter(is_open)
+        {
+            return feed;
+        }
+        let error = Rc::new(Cell::new(None));
+        let (hub, latest_error) = (self.clone(), error.clone());
+        let take_unasked = move |frame: &[u8]| {
+            match frame.first() {
+                Some(b'>') => drop(hub.deliver(frame, node, caller.user)),
+                Some(b'-') => latest_error.set(Some(frame.to_vec())),
+                _ => return false,
+            }
+            true
+        };
+        let link = Link::open(Dial {
+            take_unasked: Some(Box::new(take_unasked)),
+            ..self.cluster.dial(node, caller)
+        });
+        let feed = Rc::new(Feed { node, link, error });
+        feeds.retain(|_, feed| feed.strong_count() > 0);
+        feeds.insert((node, caller), Rc::downgrade(&feed));
+        spawn_local(Feed::keep_pinging(Rc::downgrade(&feed)));
+        feed
+    }
+
+    fn deliver(&self, push: &[u8], node: Node, user: Option<UserId>) -> Option<()> {
+        let mut items = frames::items(push)?.map(frames::string);
+        let (kind, name) = (items.next()??, items.next()??);
+        let family = match kind {
+            b"message" => Family::Channel,
+            b"pmessage" => Family::Pattern,
+            b"smessage" | b"sunsubscribe" => Family::Shard,
+            _ => return None,
+        };
+        let topic = self.find(&(family, name.to_vec(), user))?;
+        topic
+            .feed
+            .borrow()
+            .as_ref()
+            .filter(|feed| feed.node == node)?;
+        if kind == b"sunsubscribe" {
+            topic.was_ended.notify_one();
+            return None;
+        }
+        let as_array = [b"*", &push[1..]].concat();
+        for (pipeline, resp3) in topic.listeners.borrow().values() {
+            pipeline
+                .output
+                .interject(if *resp3 { push } else { &as_array });
+        }
+        Some(())
+    }
+}
+
+impl Feed {
+    /// The command's own reply is a push, which looks like one that nobody asked for. So a `PING`
+    /// follows it, whose reply says that the command is done.
+    fn command(
+        &self,
+        name: &str,
+        argument: &[u8],
+    ) -> impl Future<Output = Result<(), Error>> + use<> {
+        let commands = [
+            Command::keyless(name).arg(argument),
+            Command::keyless("PING"),
+        ];
+        let (sender, receiver) = oneshot::channel();
+        let encode = |_: &_, wire: &mut Vec<u8>| encode_all(&commands, wire) - 1;
+        self.link
+            .send(self.error.clone(), encode, |error, outcome| {
+                let reply = outcome.map(|_| error.take().unwrap_or_default());
+                let _ = sender.send(
+                    reply
+                        .and_then(unless_refused)
+                        .and_then(unless_error)
+                        .map(drop),
+                );
+            });
+        async {
+            receiver
+                .await
+                .unwrap_or_else(|_| Err(replies::unexpected()))
+        }
+    }
+
+    /// A connection that has died silently is noticed only when it owes a reply.
+    async fn keep_pinging(feed: Weak<Feed>) {
+        while let Some(alive) = feed.upgrade().filter(|feed| !feed.link.is_closed()) {
+            drop(alive.link.ask(&[Command::keyless("PING")]));
+            drop(alive);
+            sleep(SILENCE_MAX).await;
+        }
+    }
+}
+
+impl Drop for Topic {
+    fn drop(&mut self) {
+        self.keeper.get().inspect(|keeper| keeper.abort());
+        self.hub.topics.borrow_mut().remove(&self.key);
+        if let Some(feed) = self.feed.take() {
+            drop(feed.command(&format!("{}unsubscribe", self.key.0.letter()), &self.key.1));
+        }
+    }
+}
+
+impl Subscriptions {
+    pub fn new(client: &Rc<Client>, pipeline: &Rc<Pipeline>) -> Subscriptions {
+        Subscriptions {
+            client: client.clone(),
+            pipeline: pipeline.clone(),
+            topics: BTreeMap::new(),
+            shard_count: 0,
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.topics.is_empty()
+    }
+
+    /// Each name is confirmed once later messages will reach the client. All its earlier requests
+    /// must have been answered.
+    pub async fn subscribe(
+        &mut self,
+        hub: &Rc<Hub>,
+        origin: Origin,
+        family: Family,
+        names: Args<'_>,
+    ) -> Result<(), Error> {
+        let (caller, mut wanted) = (origin.caller, Vec::new());
+        for name in names.iter().take_while(|_| !self.client.killed.is_set()) {
+            let charge = Charge::new(&self.client, 3 * name.len() + SUBSCRIPTION_BYTES);
+            wanted.push((hub.topic((family, name.to_vec(), caller.user)), charge));
+        }
+        for (name, (topic, charge)) in names.iter().zip(wanted) {
+            let mut state = topic.state.subscribe();
+            let made = timeout_at(
+                origin.arrived + hub.cluster.timeout,
+                state.wait_for(Option::is_some),
+            )
+            .await;
+            let made = made.ok().and_then(|state| state.ok()?.clone());
+            made.unwrap_or_else(|| Err(Error::NoEffect("no node took the subscription".into())))?;
+            self.remove(family, name);
+            topic
+                .listeners
+                .borrow_mut()
+                .insert(self.client.id, (self.pipeline.clone(), caller.resp3));
+            self.topics.insert((family, name.to_vec()), (topic, charge));
+            self.shard_count += usize::from(family == Family::Shard);
+            self.confirm(caller, family, "subscribe", Some(name));
+        }
+        Ok(())
+    }
+
+    /// Without names, it ends all subscriptions of the family.
+    pub fn unsubscribe(&mut self, caller: Caller, family: Family, names: Args) {
+        let mut names: Vec<_> = names.iter().map(|name| name.to_vec()).collect();
+        if names.is_empty() {
+            let own = self.topics.keys().filter(|(its, _)| *its == family);
+            names.extend(own.map(|(_, name)| name.clone()));
+        }
+        if names.is_empty() {
+            self.confirm(caller, family, "unsubscribe", None);
+        }
+        for name in names {
+            self.remove(family, &name);
+            self.confirm(caller, family, "unsubscribe", Some(&name));
+        }
+    }
+
+    /// For a client that has changed its protocol.
+    pub fn set_resp3(&self, resp3: bool) {
+        for (topic, _) in self.topics.values() {
+            topic
+                .listeners
+                .borrow_mut()
+                .insert(self.client.id, (self.pipeline.clone(), resp3));
+        }
+    }
+
+    fn remove(&mut self, family: Family, name: &[u8]) {
+        if let Some((topic, _)) = self.topics.remove(&(family, name.to_vec())) {
+            topic.listeners.borrow_mut().remove(&self.client.id);
+            self.shard_count -= usize::from(family == Family::Shard);
+        }
+    }
+
+    fn confirm(&self, caller: Caller, family: Family, verb: &str, name: Option<&[u8]>) {
+        self.pipeline
+            .output
+            .push(&replies::build(caller.resp3, |reply| {
+                reply.encoded(if caller.resp3 { b">3\r\n" } else { b"*3\r\n" });
+                reply.bulk(format!("{}{verb}", family.letter()));
+                reply.optional(name);
+                reply.integer(match family {
+                    Family::Shard => self.shard_count,
+                    _ => self.topics.len() - self.shard_count,
+                });
+            }));
+    }
+}
+
+impl Drop for Subscriptions {
+    fn drop(&mut self) {
+        for (topic, _) in self.topics.values() {
+            topic.listeners.borrow_mut().remove(&self.client.id);
+        }
+    }
+}

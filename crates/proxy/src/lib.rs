@@ -1,0 +1,161 @@
+//! A small process beside each application, which shows a whole cluster as one plain Redis server.
+//! Through any fault that the cluster recovers from, its clients see only a short wait, and each
+//! write is applied exactly once. `docs/proxy.md` says what it promises.
+//!
+//! It runs on one thread, so its parts share their state without locks.
+//!
+//! | file | concept |
+//! |---|---|
+//! | `listener`, `clients` | accepting connections, and the memory that they hold |
+//! | `input`, `session` | one client's requests, and how each is run |
+//! | `pipeline`, `output` | the order of one client's effects, and of its replies |
+//! | `commands` | whatever cannot simply be passed on |
+//! | `request` | one request's attempts, by the Rust client's rules |
+//! | `cluster`, `link` | connections to nodes |
+//! | `map`, `informants` | who owns each slot, and how that is learned |
+
+mod clients;
+mod cluster;
+mod commands;
+mod informants;
+mod input;
+mod link;
+mod listener;
+mod map;
+mod output;
+mod pipeline;
+mod replies;
+mod request;
+mod session;
+mod stats;
+
+pub use listener::Listener;
+pub use stats::{Counter, Counters, Stats};
+
+use clients::Clients;
+use cluster::Cluster;
+use commands::info::Sums;
+use commands::pubsub::Hub;
+use commands::scripts::Scripts;
+use futures_util::future::join_all;
+use informants::Informants;
+use scatterback_client::{Login, Tls};
+use std::io;
+use std::net::SocketAddr;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::{Instant, sleep, timeout};
+use tokio_rustls::rustls::ServerConfig;
+
+/// How often a proxy that is stopping looks whether its clients have gone.
+const DRAIN_POLL: Duration = Duration::from_millis(5);
+
+#[derive(Clone)]
+pub struct Config {
+    /// The client addresses of some nodes. There must be at least one.
+    pub seeds: Vec<SocketAddr>,
+    /// Whether `MSET`, `MULTI` and `RENAME` may span slots, although they are then not atomic.
+    pub splits_writes: bool,
+    /// How long a command is tried, not counting the time that it asks to block.
+    pub timeout: Duration,
+    pub clients_max: usize,
+    /// For all clients' requests and replies together.
+    pub buffer_bytes_max: usize,
+    /// For a cluster that has users. The proxy reads the map with it, and does nothing else.
+    pub login: Option<Login>,
+    pub node_tls: Option<Tls>,
+    /// For the clients that connect by TCP.
+    pub client_tls: Option<Arc<ServerConfig>>,
+}
+
+pub struct Proxy {
+    config: Config,
+    cluster: Rc<Cluster>,
+    informants: Informants,
+    clients: Rc<Clients>,
+    hub: Rc<Hub>,
+    scripts: Scripts,
+    sums: Sums,
+    started_at: Instant,
+}
+
+impl Proxy {
+    pub fn new(config: Config) -> io::Result<Rc<Proxy>> {
+        assert!(
+            !config.seeds.is_empty(),
+            "a proxy needs a node to start from"
+        );
+        let cluster = Rc::new(Cluster::new(&config)?);
+        Ok(Rc::new(Proxy {
+            informants: Informants::new(cluster.clone(), config.seeds.clone()),
+            clients: Clients::new(config.buffer_bytes_max),
+            hub: Hub::new(cluster.clone()),
+            scripts: Scripts::default(),
+            sums: Sums::default(),
+            started_at: Instant::now(),
+            cluster,
+            config,
+        }))
+    }
+
+    /// Serves clients from when it has a map until `stop`, and then finishes the commands that have
+    /// begun. It must run in a [`LocalSet`](tokio::task::LocalSet). It fails only if the cluster
+    /// refuses its login or it refuses the cluster's certificate, at the start.
+    pub async fn run(
+        self: Rc<Proxy>,
+        listeners: Vec<Listener>,
+        stop: impl Future<Output = ()>,
+    ) -> io::Result<()> {
+        let accept = async {
+            self.cluster.await_map(|map| !map.nodes().is_empty()).await;
+            tracing::info!("proxy is ready");
+            join_all(
+                listeners
+                    .into_iter()
+                    .map(|listener| listener.accept_for(&self)),
+            )
+            .await;
+        };
+        let serve = async {
+            tokio::select! {
+                () = accept => {}
+                () = stop => {}
+            }
+            self.drain().await;
+        };
+        tokio::select! {
+            () = serve => Ok(()),
+            why = self.informants.follow() => Err(io::Error::other(why)),
+        }
+    }
+
+    pub fn stats(&self) -> Stats {
+        let nodes = self.cluster.map().nodes().len();
+        Stats {
+            has_map: nodes > 0 && !self.informants.is_stale(),
+            nodes,
+            clients: self.clients.count(),
+            connections: self.clients.count_ever(),
+            buffer_bytes: self.clients.bytes(),
+            evictions: self.clients.evictions(),
+            counters: self.cluster.counters.clone(),
+        }
+    }
+
+    /// Every command has its answer within the timeout. A client that does not read it is then cut
+    /// off.
+    async fn drain(&self) {
+        tracing::info!(clients = self.clients.count(), "stopping");
+        self.clients
+            .all()
+            .iter()
+            .for_each(|client| client.ending.set());
+        let all_gone = async {
+            while self.clients.count() > 0 {
+                sleep(DRAIN_POLL).await;
+            }
+        };
+        let _ = timeout(self.config.timeout + Duration::from_secs(1), all_gone).await;
+    }
+}

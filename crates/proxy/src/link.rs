@@ -1,0 +1,284 @@
+//! One pipelined connection to a node, and the task that runs it.
+//!
+//! Replies are not decoded. Each is handed to a callback straight from the read buffer, so that a
+//! read which succeeds costs no task, no channel and no timer.
+
+use crate::clients::Latch;
+use crate::map::{Map, Node};
+use scatterback_client::routing::{Stream, dial, is_denial};
+use scatterback_client::{Command, Error, Login, Tls};
+use scatterback_resp::frames::Scanner;
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::io;
+use std::rc::Rc;
+use std::time::Duration;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::sync::{Notify, oneshot, watch};
+use tokio::task::spawn_local;
+use tokio::time::sleep;
+
+/// A link that owes replies and says nothing for this long is closed, and its requests go on a new
+/// one. Failover does not wait for that: a link closes as soon as its node leaves the map.
+pub const SILENCE_MAX: Duration = Duration::from_secs(5);
+const READ_BYTES: usize = 16 << 10;
+/// What an empty buffer may keep for next time.
+pub const SPARE_BYTES: usize = 64 << 10;
+
+/// The replies to one request, back to back. Without them the error is `NoEffect` if the request
+/// was never sent, `Unknown` if it may have been, and `Server` if the node does not let us in.
+pub type Outcome<'a> = Result<&'a [u8], Error>;
+
+/// Dropping it closes the connection. It is never opened again.
+pub struct Link(Rc<Shared>);
+
+/// It is shown every reply, and returns true if that one answers no request.
+pub type TakeUnasked = Box<dyn Fn(&[u8]) -> bool>;
+
+/// What it takes to open a link.
+pub struct Dial {
+    pub node: Node,
+    pub tls: Option<Tls>,
+    pub login: Option<Login>,
+    pub resp3: bool,
+    pub maps: watch::Receiver<Rc<Map>>,
+    pub silence_max: Duration,
+    /// For a link with subscriptions, whose requests must have one reply each.
+    pub take_unasked: Option<TakeUnasked>,
+}
+
+#[derive(Default)]
+struct Shared {
+    unsent: RefCell<Vec<u8>>,
+    owed: RefCell<VecDeque<Owed>>,
+    has_unsent: Notify,
+    dropped: Notify,
+    was_connected: Cell<bool>,
+    closed: Latch,
+    /// Whether anything has arrived, or nothing has been owed, since the last look.
+    is_lively: Cell<bool>,
+    /// How much longer than usual the node may be silent.
+    grace: Cell<Duration>,
+}
+
+struct Owed {
+    replies: usize,
+    then: Box<dyn FnOnce(Outcome)>,
+}
+
+impl Link {
+    pub fn open(dial: Dial) -> Link {
+        let link = Link(Rc::default());
+        // A node then refuses a request for a key that is not back yet, where it would otherwise
+        // hold it, and with it every other client's requests on this link.
+        drop(link.ask(&[Command::keyless("CLIENT").arg("NO-HOLD").arg("ON")]));
+        if dial.resp3 {
+            drop(link.ask(&[Command::keyless("HELLO").arg("3")]));
+        }
+        spawn_local(link.0.clone().run(dial));
+        link
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.0.closed.is_set()
+    }
+
+    pub async fn closed(&self) {
+        self.0.closed.wait().await
+    }
+
+    pub fn was_connected(&self) -> bool {
+        self.0.was_connected.get()
+    }
+
+    /// For a blocking command, during which the node has a reason to be silent.
+    pub fn allow_silence(&self, grace: Duration) {
+        self.0.grace.set(grace);
+    }
+
+    /// `encode` appends a request's commands, and returns how many. `then` gets the request back with
+    /// its outcome. It is called once, and never from within this call.
+    pub fn send<T: 'static>(
+        &self,
+        request: T,
+        encode: impl FnOnce(&T, &mut Vec<u8>) -> usize,
+        then: impl FnOnce(T, Outcome) + 'static,
+    ) {
+        if self.is_closed() {
+            spawn_local(async {
+                then(
+                    request,
+                    Err(Error::NoEffect("the connection has closed".into())),
+                )
+            });
+            return;
+        }
+        let (mut unsent, mut owed) = (self.0.unsent.borrow_mut(), self.0.owed.borrow_mut());
+        if unsent.is_empty() {
+            self.0.has_unsent.notify_one();
+        }
+        if owed.is_empty() {
+            self.0.is_lively.set(true);
+        }
+        owed.push_back(Owed {
+            replies: encode(&request, &mut unsent),
+            then: Box::new(|outcome| then(request, outcome)),
+        });
+    }
+
+    /// Sends at once, like [`Self::send`], and returns a future of the replies.
+    pub fn call<E: FnOnce(&mut Vec<u8>) -> usize>(&self, encode: E) -> Answer {
+        let (sender, receiver) = oneshot::channel();
+        self.send(
+            sender,
+            |_, wire| encode(wire),
+            |sender, outcome| drop(sender.send(outcome.map(<[u8]>::to_vec))),
+        );
+        Answer(receiver)
+    }
+
+    pub fn ask(&self, commands: &[Command]) -> Answer {
+        self.call(|wire| encode_all(commands, wire))
+    }
+}
+
+pub struct Answer(oneshot::Receiver<Result<Vec<u8>, Error>>);
+
+impl Future for Answer {
+    type Output = Result<Vec<u8>, Error>;
+
+    fn poll(
+        mut self: std::pin::Pin<&mut Self>,
+        context: &mut std::task::Context,
+    ) -> std::task::Poll<Self::Output> {
+        let received = std::pin::Pin::new(&mut self.0).poll(context);
+        received
+            .map(|it| it.unwrap_or_else(|_| Err(Error::Unknown("the proxy is stopping".into()))))
+    }
+}
+
+impl Drop for Link {
+    fn drop(&mut self) {
+        self.0.dropped.notify_one();
+    }
+}
+
+impl Dial {
+    pub async fn connect(&self) -> io::Result<Box<dyn Stream>> {
+        dial(
+            self.node.addr,
+            self.tls.as_ref(),
+            self.login.as_ref(),
+            self.silence_max,
+        )
+        .await
+    }
+
+    /// Returns when the node has left the map.
+    pub async fn outlive(&self) {
+        let _ = self
+            .maps
+            .clone()
+            .wait_for(|map| map.has_lost(self.node))
+            .await;
+    }
+}
+
+impl Shared {
+    async fn run(self: Rc<Shared>, dial: Dial) {
+        let error = tokio::select! {
+            biased;
+            Err(error) = self.serve(&dial) => error,
+            () = dial.outlive() => io::Error::other("it has left the cluster"),
+            () = self.await_silence(dial.silence_max) => io::Error::other("it is silent"),
+            () = self.dropped.notified() => io::Error::other("we have closed the connection"),
+        };
+        let why = format!("{}: {error}", dial.node.addr);
+        let error = match (is_denial(&error), self.was_connected.get()) {
+            (true, _) => Error::Server(format!("NOAUTH a node does not let this user in ({why})")),
+            (false, true) => Error::Unknown(why),
+            (false, false) => Error::NoEffect(why),
+        };
+        self.closed.set();
+        self.unsent.take();
+        for owed in self.owed.take() {
+            (owed.then)(Err(error.clone()));
+        }
+    }
+
+    async fn serve(&self, dial: &Dial) -> io::Result<()> {
+        let (reader, writer) = tokio::io::split(dial.connect().await?);
+        self.was_connected.set(true);
+        tokio::try_join!(self.write(writer), self.read(reader, dial)).map(drop)
+    }
+
+    async fn write(&self, mut writer: impl AsyncWrite + Unpin) -> io::Result<()> {
+        let mut sending = Vec::new();
+        loop {
+            self.has_unsent.notified().await;
+            std::mem::swap(&mut sending, &mut self.unsent.borrow_mut());
+            writer.write_all(&sending).await?;
+            writer.flush().await?;
+            sending.clear();
+            sending.shrink_to(SPARE_BYTES);
+        }
+    }
+
+    async fn read(&self, mut reader: impl AsyncRead + Unpin, dial: &Dial) -> io::Result<()> {
+        let (mut buffer, mut scanner) = (Vec::new(), Scanner::default());
+        loop {
+            read_more(&mut reader, &mut buffer).await?;
+            self.is_lively.set(true);
+            let mut rest = &buffer[..];
+            while !rest.is_empty() {
+                let count = self.owed.borrow().front().map(|owed| owed.replies);
+                let scanned = scanner.scan(rest, count.unwrap_or(1));
+                let Some(length) = scanned.map_err(io::Error::other)? else {
+                    break;
+                };
+                let replies;
+                (replies, rest) = rest.split_at(length);
+                if !dial.take_unasked.as_ref().is_some_and(|take| take(replies)) {
+                    let owed = self.owed.borrow_mut().pop_front();
+                    (owed
+                        .ok_or_else(|| io::Error::other("it spoke unasked"))?
+                        .then)(Ok(replies));
+                }
+            }
+            buffer.drain(..buffer.len() - rest.len());
+        }
+    }
+
+    async fn await_silence(&self, silence_max: Duration) {
+        let (step, mut silence) = (silence_max / 4, Duration::ZERO);
+        while silence < silence_max + self.grace.get() {
+            sleep(step).await;
+            let is_lively = self.is_lively.take() || self.owed.borrow().is_empty();
+            silence = if is_lively {
+                Duration::ZERO
+            } else {
+                silence + step
+            };
+        }
+    }
+}
+
+/// Appends at least one byte. The end of the stream is an error.
+pub async fn read_more(
+    reader: &mut (impl AsyncRead + Unpin),
+    buffer: &mut Vec<u8>,
+) -> io::Result<()> {
+    if buffer.is_empty() {
+        buffer.shrink_to(SPARE_BYTES);
+    }
+    buffer.reserve(READ_BYTES);
+    match reader.read_buf(buffer).await? {
+        0 => Err(io::Error::other("it closed the connection")),
+        _ => Ok(()),
+    }
+}
+
+pub fn encode_all(commands: &[Command], wire: &mut Vec<u8>) -> usize {
+    commands.iter().for_each(|command| command.encode(wire));
+    commands.len()
+}

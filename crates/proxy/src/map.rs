@@ -1,0 +1,101 @@
+//! The cluster's map, as a node pushes it: the live nodes, and the owner of each slot.
+
+use scatterback_resp::frames;
+use scatterback_resp::slot::{SLOT_COUNT, Slot, SlotRange};
+use std::net::SocketAddr;
+
+/// One incarnation of a node. A node that is declared dead and comes back is another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Node {
+    pub addr: SocketAddr,
+    /// The id of its log. None for an address that was given on the command line.
+    pub log: Option<u64>,
+}
+
+pub struct Map {
+    pub version: i64,
+    /// The same for all maps with the same nodes and owners.
+    pub digest: i64,
+    nodes: Vec<Node>,
+    /// By slot, a position in `nodes`.
+    owners: Vec<Option<u16>>,
+}
+
+impl Map {
+    /// What is known before any node has answered.
+    pub fn empty() -> Map {
+        Map {
+            version: -1,
+            digest: -1,
+            nodes: Vec::new(),
+            owners: vec![None; SLOT_COUNT],
+        }
+    }
+
+    /// Reads the answer to `CLUSTER NEXTMAP`.
+    pub fn parse(reply: &[u8]) -> Option<Map> {
+        let mut fields = frames::items(reply)?;
+        let version = frames::integer(fields.next()?)?;
+        let digest = frames::integer(fields.next()?)?;
+        let (mut members, mut nodes) = (frames::items(fields.next()?)?, Vec::new());
+        while let Some(addr) = members.next() {
+            nodes.push(Node {
+                addr: str::from_utf8(frames::string(addr)?).ok()?.parse().ok()?,
+                log: Some(frames::integer(members.next()?)?.try_into().ok()?),
+            });
+        }
+        let (mut ranges, mut owners) = (frames::items(fields.next()?)?, Vec::new());
+        while let Some(last) = ranges.next() {
+            let last = Slot::try_from(u16::try_from(frames::integer(last)?).ok()?).ok()?;
+            let owner = u16::try_from(frames::integer(ranges.next()?)?).ok();
+            let owner = owner.filter(|&owner| usize::from(owner) < nodes.len());
+            owners.resize(last.index() + 1, owner);
+        }
+        (owners.len() == SLOT_COUNT).then_some(Map {
+            version,
+            digest,
+            nodes,
+            owners,
+        })
+    }
+
+    pub fn nodes(&self) -> &[Node] {
+        &self.nodes
+    }
+
+    pub fn node_at(&self, addr: SocketAddr) -> Option<Node> {
+        self.nodes.iter().copied().find(|node| node.addr == addr)
+    }
+
+    pub fn has_lost(&self, node: Node) -> bool {
+        node.log.is_some() && !self.nodes.contains(&node)
+    }
+
+    /// None from a master's death until its slots are given to others.
+    pub fn owner(&self, slot: Slot) -> Option<Node> {
+        self.owners[slot.index()].map(|owner| self.nodes[usize::from(owner)])
+    }
+
+    /// The slots from `first` on that have the same owner as it.
+    pub fn range_from(&self, first: Slot) -> SlotRange {
+        let rest = &self.owners[first.index()..];
+        let count = rest.iter().take_while(|&owner| *owner == rest[0]).count();
+        SlotRange {
+            first,
+            last: Slot::at(first.index() + count - 1),
+        }
+    }
+
+    /// All slots, cut wherever the owner changes.
+    pub fn ranges(&self) -> Vec<SlotRange> {
+        let first = self.range_from(Slot::default());
+        std::iter::successors(Some(first), |range| {
+            Some(self.range_from(after(range.last)?))
+        })
+        .collect()
+    }
+}
+
+pub fn after(slot: Slot) -> Option<Slot> {
+    Slot::try_from(u16::from(slot) + 1).ok()
+}

@@ -1,0 +1,200 @@
+//! A client's replies, put back in the order of its requests and written to its socket.
+
+use crate::clients::{Charge, Client};
+use crate::link::SPARE_BYTES;
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::io;
+use std::rc::Rc;
+use tokio::io::{AsyncWrite, AsyncWriteExt};
+use tokio::sync::Notify;
+
+/// The most requests of one client that may be under way.
+const WINDOW_MAX: usize = 512;
+/// Fewer may be if their requests, or the replies that they are expected to get, are larger than
+/// this together. So a client that fetches large values leaves room on the links that it shares.
+const WINDOW_BYTES: usize = 2 << 20;
+/// What a new client's replies are expected to take.
+const FIRST_REPLY_BYTES: usize = 32 << 10;
+
+pub struct Output {
+    client: Rc<Client>,
+    state: RefCell<State>,
+    has_unsent: Notify,
+    /// A request has been answered, or replies have been sent.
+    progress: Notify,
+    is_progress_awaited: Cell<bool>,
+}
+
+/// A request's place among the replies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Place(u64);
+
+struct State {
+    /// The requests from the oldest that is unanswered on.
+    pending: VecDeque<Pending>,
+    first: u64,
+    request_bytes: usize,
+    /// The largest of the latest replies.
+    reply_bytes: usize,
+    /// Whole replies only, so that a published message can follow at any time.
+    unsent: Vec<u8>,
+    sending_bytes: usize,
+    charge: Charge,
+}
+
+enum Pending {
+    Request { bytes: usize },
+    Reply(Vec<u8>),
+}
+
+impl Output {
+    pub fn new(client: &Rc<Client>) -> Output {
+        Output {
+            client: client.clone(),
+            state: RefCell::new(State {
+                pending: VecDeque::new(),
+                first: 0,
+                request_bytes: 0,
+                reply_bytes: FIRST_REPLY_BYTES,
+                unsent: Vec::new(),
+                sending_bytes: 0,
+                charge: Charge::new(client, 0),
+            }),
+            has_unsent: Notify::new(),
+            progress: Notify::new(),
+            is_progress_awaited: Cell::new(false),
+        }
+    }
+
+    /// Keeps the next place for the reply to a request of this size.
+    pub fn reserve(&self, bytes: usize) -> Place {
+        let mut state = self.state.borrow_mut();
+        state.pending.push_back(Pending::Request { bytes });
+        state.request_bytes += bytes;
+        state.charge.add(bytes);
+        Place(state.first + state.pending.len() as u64 - 1)
+    }
+
+    pub fn fill(&self, Place(place): Place, reply: &[u8]) {
+        let reply = if self.client.killed.is_set() {
+            &[]
+        } else {
+            reply
+        };
+        let state = &mut *self.state.borrow_mut();
+        let position = (place - state.first) as usize;
+        let Pending::Request { bytes } = state.pending[position] else {
+            panic!("a request was answered twice");
+        };
+        state.request_bytes -= bytes;
+        state.reply_bytes = reply.len().max(state.reply_bytes - state.reply_bytes / 16);
+        state.charge.set(state.charge.bytes() + reply.len() - bytes);
+        if position > 0 {
+            state.pending[position] = Pending::Reply(reply.to_vec());
+            return;
+        }
+        self.append(&mut state.unsent, reply);
+        loop {
+            state.pending.pop_front();
+            state.first += 1;
+            let Some(Pending::Reply(next)) = state.pending.front() else {
+                break;
+            };
+            state.unsent.extend_from_slice(next);
+        }
+        self.note_progress();
+    }
+
+    /// For a reply that is known at once.
+    pub fn push(&self, reply: &[u8]) {
+        self.fill(self.reserve(0), reply);
+    }
+
+    /// For a published message, which belongs to no request.
+    pub fn interject(&self, message: &[u8]) {
+        if !self.client.killed.is_set() {
+            let state = &mut *self.state.borrow_mut();
+            state.charge.add(message.len());
+            self.append(&mut state.unsent, message);
+        }
+    }
+
+    /// Whether another request may begin.
+    pub fn has_room(&self) -> bool {
+        let state = self.state.borrow();
+        let (count, unread_bytes) = (
+            state.pending.len(),
+            state.unsent.len() + state.sending_bytes,
+        );
+        count < WINDOW_MAX
+            && state.request_bytes + count * state.reply_bytes < WINDOW_BYTES
+            && unread_bytes < self.client.unread_bytes_max()
+    }
+
+    pub fn is_all_answered(&self) -> bool {
+        self.state.borrow().pending.is_empty()
+    }
+
+    pub fn is_all_sent(&self) -> bool {
+        let state = self.state.borrow();
+        state.pending.is_empty() && state.unsent.is_empty() && state.sending_bytes == 0
+    }
+
+    /// Returns once the condition holds, or the client is killed.
+    pub async fn until(&self, holds: impl Fn(&Output) -> bool) {
+        while !holds(self) && !self.client.killed.is_set() {
+            self.is_progress_awaited.set(true);
+            tokio::select! {
+                () = self.progress.notified() => {}
+                () = self.client.killed.wait() => {}
+            }
+        }
+    }
+
+    /// Writes replies as they become due, until the socket fails.
+    pub async fn write_to(&self, writer: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
+        let mut sending = Vec::new();
+        loop {
+            self.has_unsent.notified().await;
+            {
+                let state = &mut *self.state.borrow_mut();
+                std::mem::swap(&mut sending, &mut state.unsent);
+                state.sending_bytes = sending.len();
+            }
+            writer.write_all(&sending).await?;
+            writer.flush().await?;
+            sending.clear();
+            sending.shrink_to(SPARE_BYTES / 4);
+            let state = &mut *self.state.borrow_mut();
+            state
+                .charge
+                .subtract(std::mem::take(&mut state.sending_bytes));
+            self.note_progress();
+        }
+    }
+
+    /// Frees the replies of a client that has been killed.
+    pub fn discard(&self) {
+        let state = &mut *self.state.borrow_mut();
+        state.unsent = Vec::new();
+        for pending in &mut state.pending {
+            if let Pending::Reply(reply) = pending {
+                *reply = Vec::new();
+            }
+        }
+    }
+
+    fn append(&self, unsent: &mut Vec<u8>, reply: &[u8]) {
+        if unsent.is_empty() {
+            self.has_unsent.notify_one();
+        }
+        unsent.extend_from_slice(reply);
+    }
+
+    fn note_progress(&self) {
+        if self.is_progress_awaited.take() {
+            self.progress.notify_one();
+        }
+    }
+}

@@ -1,0 +1,290 @@
+//! Runs one client's commands side by side, and keeps those of each slot in order.
+//!
+//! Nodes keep the order of a connection, but a retry would not: a later command can succeed while
+//! an earlier one is refused. So for each slot, only one of these is under way at a time.
+//!
+//! - **Reads**, any number, on one link. If one fails, the replies behind it are dropped, and those
+//!   reads are made again after it.
+//! - **One write.** The writes that queue behind it go next, together, as one transaction. So a
+//!   pipeline to one key shares its waits for the backups, and its receipts.
+//! - **One job**, such as a transaction or a split command. It begins when it has all its slots.
+
+use crate::clients::Client;
+use crate::cluster::{Cluster, Lane};
+use crate::link::{Link, Outcome, encode_all};
+use crate::output::{Output, Place};
+use crate::replies;
+use crate::request::{Body, Kind, Origin, Request, refusal};
+use foldhash::HashMap;
+use futures_util::future::LocalBoxFuture;
+use scatterback_client::routing::is_lasting;
+use scatterback_client::{Command, Error};
+use scatterback_resp::frames;
+use scatterback_resp::slot::Slot;
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
+use std::rc::Rc;
+use tokio::task::spawn_local;
+
+/// Of writes that go as one transaction.
+const BATCH_COMMANDS_MAX: usize = 256;
+const BATCH_BYTES_MAX: usize = 32 << 10;
+
+pub struct Pipeline {
+    pub output: Output,
+    cluster: Rc<Cluster>,
+    /// Only the slots on which something is under way.
+    slots: RefCell<HashMap<Slot, Turns>>,
+}
+
+/// One slot of one client.
+#[derive(Default)]
+struct Turns {
+    /// None while something other than reads has the slot.
+    reads: Option<Reads>,
+    waiting: VecDeque<Work>,
+}
+
+struct Reads {
+    link: Rc<Link>,
+    unanswered: usize,
+    /// The first that failed, and all that were sent after it.
+    to_repeat: Vec<Single>,
+}
+
+enum Work {
+    Read(Single),
+    /// A read that has failed, and is tried alone until it succeeds.
+    Reread(Single),
+    Write(Single),
+    Job(Rc<Job>),
+}
+
+struct Single {
+    place: Place,
+    origin: Origin,
+    command: Command,
+}
+
+/// Each slot that it waits for holds a reference to it, and the last to come free starts it.
+struct Job {
+    place: Place,
+    slots: Vec<Slot>,
+    run: LocalBoxFuture<'static, Result<Vec<u8>, Error>>,
+}
+
+impl Pipeline {
+    pub fn new(cluster: Rc<Cluster>, client: &Rc<Client>) -> Rc<Pipeline> {
+        Rc::new(Pipeline {
+            output: Output::new(client),
+            cluster,
+            slots: RefCell::default(),
+        })
+    }
+
+    /// For a command on one slot that can be part of a transaction.
+    pub fn submit(self: &Rc<Pipeline>, slot: Slot, writes: bool, command: Command, origin: Origin) {
+        let single = Single {
+            place: self.output.reserve(command.bytes()),
+            origin,
+            command,
+        };
+        let work = if writes {
+            Work::Write(single)
+        } else {
+            Work::Read(single)
+        };
+        self.enqueue(slot, work);
+    }
+
+    /// For anything else. `bytes` is the size of its request, and `slots` must not be empty.
+    pub fn submit_job(
+        self: &Rc<Pipeline>,
+        mut slots: Vec<Slot>,
+        bytes: usize,
+        run: impl Future<Output = Result<Vec<u8>, Error>> + 'static,
+    ) {
+        slots.sort_unstable();
+        slots.dedup();
+        let job = Rc::new(Job {
+            place: self.output.reserve(bytes),
+            slots: slots.clone(),
+            run: Box::pin(run),
+        });
+        for (job, slot) in std::iter::repeat_n(job, slots.len()).zip(slots) {
+            self.enqueue(slot, Work::Job(job));
+        }
+    }
+
+    fn enqueue(self: &Rc<Pipeline>, slot: Slot, work: Work) {
+        match self.slots.borrow_mut().entry(slot) {
+            Entry::Vacant(free) => self.begin(slot, free.insert(Turns::default()), work),
+            Entry::Occupied(mut busy) => match (busy.get_mut(), work) {
+                (
+                    Turns {
+                        reads: Some(reads),
+                        waiting,
+                    },
+                    Work::Read(read),
+                ) if waiting.is_empty() && reads.to_repeat.is_empty() => {
+                    self.send_read(slot, reads, read)
+                }
+                (turns, work) => turns.waiting.push_back(work),
+            },
+        }
+    }
+
+    /// Nothing is under way on the slot any more.
+    fn release(self: &Rc<Pipeline>, slot: Slot) {
+        if let Entry::Occupied(mut turns) = self.slots.borrow_mut().entry(slot) {
+            match turns.get_mut().waiting.pop_front() {
+                Some(work) => self.begin(slot, turns.get_mut(), work),
+                None => drop(turns.remove()),
+            }
+        }
+    }
+
+    fn begin(self: &Rc<Pipeline>, slot: Slot, turns: &mut Turns, work: Work) {
+        match (work, self.cluster.owner(slot)) {
+            (Work::Read(first), Some(owner)) => {
+                let reads = turns.reads.insert(Reads {
+                    link: self.cluster.link(owner, first.origin.caller, Lane::Reads),
+                    unanswered: 0,
+                    to_repeat: Vec::new(),
+                });
+                self.send_read(slot, reads, first);
+                let is_read = |work: &mut Work| matches!(work, Work::Read(_));
+                while let Some(Work::Read(read)) = turns.waiting.pop_front_if(is_read) {
+                    self.send_read(slot, reads, read);
+                }
+            }
+            (Work::Read(read) | Work::Reread(read), _) => {
+                let pipeline = self.clone();
+                spawn_local(async move {
+                    let request = Request::new(slot, Kind::Read, &read.command);
+                    pipeline.answer(
+                        read.place,
+                        request.run(&pipeline.cluster, read.origin).await,
+                    );
+                    pipeline.release(slot);
+                });
+            }
+            (Work::Write(first), _) => {
+                let (origin, mut bytes) = (first.origin, first.command.bytes());
+                let (mut places, mut commands) = (vec![first.place], vec![first.command]);
+                while let Some(Work::Write(next)) = turns.waiting.pop_front_if(|work| {
+                    matches!(work, Work::Write(next) if places.len() < BATCH_COMMANDS_MAX
+                        && bytes + next.command.bytes() <= BATCH_BYTES_MAX)
+                }) {
+                    bytes += next.command.bytes();
+                    places.push(next.place);
+                    commands.push(next.command);
+                }
+                let pipeline = self.clone();
+                spawn_local(async move {
+                    pipeline.write(slot, &places, &commands, origin).await;
+                    pipeline.release(slot);
+                });
+            }
+            (Work::Job(job), _) => {
+                let (Some(job), pipeline) = (Rc::into_inner(job), self.clone()) else {
+                    return;
+                };
+                spawn_local(async move {
+                    pipeline.answer(job.place, job.run.await);
+                    job.slots
+                        .into_iter()
+                        .for_each(|slot| pipeline.release(slot));
+                });
+            }
+        }
+    }
+
+    fn send_read(self: &Rc<Pipeline>, slot: Slot, reads: &mut Reads, read: Single) {
+        reads.unanswered += 1;
+        let pipeline = self.clone();
+        reads.link.send(
+            read,
+            |read, wire| encode_all(std::slice::from_ref(&read.command), wire),
+            move |read, outcome| pipeline.end_read(slot, read, outcome),
+        );
+    }
+
+    fn end_read(self: &Rc<Pipeline>, slot: Slot, read: Single, outcome: Outcome) {
+        let mut slots = self.slots.borrow_mut();
+        let turns = slots.get_mut(&slot).expect("a slot with reads is busy");
+        let reads = turns.reads.as_mut().expect("its reads are noted");
+        match outcome {
+            Ok(reply) if reads.to_repeat.is_empty() && refusal(reply).is_none() => {
+                self.output.fill(read.place, reply)
+            }
+            _ => reads.to_repeat.push(read),
+        }
+        reads.unanswered -= 1;
+        let Some(mut reads) = turns.reads.take_if(|reads| reads.unanswered == 0) else {
+            return;
+        };
+        while let Some(read) = reads.to_repeat.pop() {
+            let is_first = reads.to_repeat.is_empty();
+            turns.waiting.push_front(if is_first {
+                Work::Reread(read)
+            } else {
+                Work::Read(read)
+            });
+        }
+        drop(slots);
+        self.release(slot);
+    }
+
+    async fn write(&self, slot: Slot, places: &[Place], commands: &[Command], origin: Origin) {
+        if commands.len() > 1 {
+            match self.write_together(slot, commands, origin).await {
+                Ok(Some(reply)) => {
+                    let mut items = frames::items(&reply).into_iter().flatten();
+                    return places.iter().for_each(|&place| match items.next() {
+                        Some(item) => self.output.fill(place, item),
+                        None => self.answer(place, Err(replies::unexpected())),
+                    });
+                }
+                Ok(None) => {}
+                Err(error) => {
+                    return places
+                        .iter()
+                        .for_each(|&place| self.answer(place, Err(error.clone())));
+                }
+            }
+        }
+        for (&place, command) in places.iter().zip(commands) {
+            let request = Request::new(slot, Kind::Write, command);
+            self.answer(place, request.run(&self.cluster, origin).await);
+        }
+    }
+
+    /// None if the transaction had no effect and never will. Its commands may then fare better one
+    /// by one: together they may be too much, and a deletion may pass where the rest gets `-OOM`.
+    async fn write_together(
+        &self,
+        slot: Slot,
+        commands: &[Command],
+        origin: Origin,
+    ) -> Result<Option<Vec<u8>>, Error> {
+        let request = Request {
+            slot,
+            kind: Kind::Write,
+            body: Body::Transaction(commands),
+        };
+        let mut attempts = request.attempts(&self.cluster, origin);
+        match attempts.run(&request).await {
+            Ok(reply) if frames::error(&reply).is_none() => Ok(Some(reply)),
+            Err(Error::NoEffect(why)) if is_lasting(&why, false) => Ok(None),
+            Err(error) => Err(error),
+            Ok(_) if attempts.retries.in_doubt => attempts.settle().await,
+            Ok(_) => Ok(None),
+        }
+    }
+
+    fn answer(&self, place: Place, result: Result<Vec<u8>, Error>) {
+        self.output.fill(place, &replies::of(result, &self.cluster));
+    }
+}

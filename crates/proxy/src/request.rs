@@ -1,0 +1,250 @@
+//! One request to one slot: sent, refused or lost, and sent again until it has its reply.
+//!
+//! The rules are the Rust client's, in [`Retries`]. A write goes inside `ONCE`, so it may be sent
+//! again even if an earlier attempt has taken effect.
+
+use crate::cluster::{Caller, Cluster, Lane};
+use crate::link::{Link, encode_all};
+use crate::map::Node;
+use crate::stats::Raised;
+use scatterback_client::routing::{Retries, Ticket, error_of};
+use scatterback_client::{Command, Error};
+use scatterback_resp::frames;
+use scatterback_resp::slot::Slot;
+use std::time::Duration;
+use tokio::time::{Instant, sleep_until, timeout_at};
+
+/// An attempt gets at least this long, even if its request has used up its time in a queue.
+const ATTEMPT_MIN: Duration = Duration::from_millis(500);
+
+/// Who asks, and since when they have waited.
+#[derive(Clone, Copy)]
+pub struct Origin {
+    pub caller: Caller,
+    pub arrived: Instant,
+}
+
+pub struct Request<'a> {
+    pub slot: Slot,
+    pub kind: Kind,
+    pub body: Body<'a>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Kind {
+    Read,
+    Write,
+    /// A write that names no key, such as a script, and may turn out to be on any slot.
+    WriteAnywhere,
+    /// It is about a node rather than a key, and repeating it does no harm.
+    Question,
+    /// It has an effect but cannot go inside `ONCE`, so it is never repeated once it is in doubt.
+    Unrepeatable,
+}
+
+#[derive(Clone, Copy)]
+pub enum Body<'a> {
+    Command(&'a Command),
+    /// What goes between `MULTI` and `EXEC`.
+    Transaction(&'a [Command]),
+}
+
+/// Says where each attempt at a request goes, and makes the pauses between them.
+pub struct Attempts<'c> {
+    cluster: &'c Cluster,
+    slot: Slot,
+    caller: Caller,
+    pub retries: Retries,
+    /// A redirection holds for one attempt, and never changes the map. So a node with an old map
+    /// cannot send later requests to a dead one.
+    redirected: Option<Node>,
+    waiting: Option<Raised<'c>>,
+}
+
+impl<'a> Request<'a> {
+    pub fn new(slot: Slot, kind: Kind, command: &'a Command) -> Request<'a> {
+        let body = Body::Command(command);
+        Request { slot, kind, body }
+    }
+
+    /// Returns the reply, which may be an error that the command has earned.
+    pub async fn run(&self, cluster: &Cluster, origin: Origin) -> Result<Vec<u8>, Error> {
+        self.attempts(cluster, origin).run(self).await
+    }
+
+    pub fn attempts<'c>(&self, cluster: &'c Cluster, origin: Origin) -> Attempts<'c> {
+        self.kind.attempts(cluster, self.slot, origin)
+    }
+
+    /// Makes one attempt.
+    pub async fn send(&self, link: &Link, ticket: Option<&Ticket>) -> Result<Vec<u8>, Error> {
+        let replies = link.call(|wire| self.encode(ticket, wire)).await;
+        let reply = replies.and_then(|replies| match self.body {
+            Body::Command(_) => unless_refused(replies),
+            Body::Transaction(_) => unless_refused(reply_to_exec(&replies).to_vec()),
+        });
+        reply.map_err(|error| self.kind.weigh(error))
+    }
+
+    fn encode(&self, ticket: Option<&Ticket>, wire: &mut Vec<u8>) -> usize {
+        let wrap = |command: &Command, wire: &mut Vec<u8>| match ticket {
+            Some(ticket) => ticket.wrap(command).encode(wire),
+            None => command.encode(wire),
+        };
+        match self.body {
+            Body::Command(command) => {
+                wrap(command, wire);
+                1
+            }
+            Body::Transaction(commands) => {
+                Command::keyless("MULTI").encode(wire);
+                let queued = encode_all(commands, wire);
+                wrap(&Command::keyless("EXEC"), wire);
+                queued + 2
+            }
+        }
+    }
+}
+
+impl Kind {
+    pub fn of(writes: bool) -> Kind {
+        if writes { Kind::Write } else { Kind::Read }
+    }
+
+    pub fn attempts(self, cluster: &Cluster, slot: Slot, origin: Origin) -> Attempts<'_> {
+        let mut attempts = Attempts::new(cluster, slot, origin);
+        attempts.retries.ticket = match self {
+            Kind::Write => Some(cluster.ticket(slot)),
+            Kind::WriteAnywhere => Some(cluster.ticket_for_any_slot()),
+            Kind::Read | Kind::Question | Kind::Unrepeatable => None,
+        };
+        attempts
+    }
+
+    fn lane(self) -> Lane {
+        match self {
+            Kind::Read => Lane::Reads,
+            Kind::Write | Kind::WriteAnywhere => Lane::Writes,
+            Kind::Question | Kind::Unrepeatable => Lane::Other,
+        }
+    }
+
+    /// A request that changes nothing is never in doubt.
+    pub fn weigh(self, error: Error) -> Error {
+        match (self, error) {
+            (Kind::Read | Kind::Question, Error::Unknown(why)) => Error::NoEffect(why),
+            (_, error) => error,
+        }
+    }
+}
+
+impl<'c> Attempts<'c> {
+    pub fn new(cluster: &'c Cluster, slot: Slot, origin: Origin) -> Attempts<'c> {
+        Attempts {
+            cluster,
+            slot,
+            caller: origin.caller,
+            retries: Retries::new(origin.arrived, cluster.timeout),
+            redirected: None,
+            waiting: None,
+        }
+    }
+
+    /// Tries a request on the shared links until it has its reply.
+    pub async fn run(&mut self, request: &Request<'_>) -> Result<Vec<u8>, Error> {
+        loop {
+            let node = self.next_node().await?;
+            let link = self.cluster.link(node, self.caller, request.kind.lane());
+            let sent = request.send(&link, self.retries.ticket.as_ref());
+            match self.in_time(sent).await {
+                Ok(reply) => return Ok(reply),
+                Err(error) => self.pause_after(request.kind.weigh(error), node).await?,
+            }
+        }
+    }
+
+    /// Finds out what became of a write that is in doubt and cannot be sent again. A harmless
+    /// command goes under its ticket. That either finds the write's saved reply, or takes its
+    /// place, so that the write can never run. The write's reply must not be a number.
+    pub async fn settle(&mut self) -> Result<Option<Vec<u8>>, Error> {
+        self.retries.in_doubt = true;
+        let harmless = Command::read("EXISTS", self.slot.some_key());
+        let reply = self
+            .run(&Request::new(self.slot, Kind::Write, &harmless))
+            .await;
+        match reply {
+            Ok(reply) => Ok(frames::integer(&reply).is_none().then_some(reply)),
+            Err(Error::NoEffect(why) | Error::Unknown(why) | Error::Server(why)) => {
+                Err(Error::Unknown(why))
+            }
+        }
+    }
+
+    /// Where the next attempt goes. While the slot has no owner, it waits for a map that names one.
+    pub async fn next_node(&mut self) -> Result<Node, Error> {
+        let (cluster, slot) = (self.cluster, self.slot);
+        loop {
+            if let Some(node) = self.redirected.take().or_else(|| cluster.owner(slot)) {
+                return Ok(node);
+            }
+            self.become_waiter();
+            let owned = cluster.await_map(|map| map.owner(slot).is_some());
+            if timeout_at(self.retries.deadline, owned).await.is_err() {
+                let failure = Error::NoEffect(format!("slot {slot} has no owner"));
+                self.retries.after(failure, None, 0)?;
+            }
+        }
+    }
+
+    /// Gives up on an attempt at the deadline.
+    pub async fn in_time<T>(
+        &self,
+        attempt: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        let deadline = self.retries.deadline.max(Instant::now() + ATTEMPT_MIN);
+        let outcome = timeout_at(deadline, attempt).await;
+        outcome.unwrap_or_else(|_| Err(Error::Unknown("the node did not answer".into())))
+    }
+
+    /// Returns when it is time for the next attempt, or fails if there is to be none.
+    pub async fn pause_after(&mut self, failure: Error, node: Node) -> Result<(), Error> {
+        let (cluster, slot) = (self.cluster, self.slot);
+        self.become_waiter();
+        let waiters = cluster.counters.waiting.get() as usize;
+        let retry = self.retries.after(failure, Some(node.addr), waiters)?;
+        cluster.counters.retries.add(1);
+        let owner = cluster.owner(slot);
+        if retry.at > Instant::now() {
+            tokio::select! {
+                () = sleep_until(retry.at) => {}
+                () = cluster.await_map(|map| map.owner(slot) != owner) => return Ok(()),
+            }
+        }
+        self.redirected = retry
+            .redirection
+            .and_then(|it| cluster.map().node_at(it.to));
+        Ok(())
+    }
+
+    fn become_waiter(&mut self) {
+        self.waiting
+            .get_or_insert_with(|| self.cluster.counters.waiting.raise());
+    }
+}
+
+/// None unless the reply is an error that the rules for retries have a say in.
+#[inline]
+pub fn refusal(reply: &[u8]) -> Option<Error> {
+    Some(error_of(frames::error(reply)?.into())).filter(|error| !matches!(error, Error::Server(_)))
+}
+
+pub fn unless_refused(reply: Vec<u8>) -> Result<Vec<u8>, Error> {
+    refusal(&reply).map_or(Ok(reply), Err)
+}
+
+/// If a command could not be queued, its error says more than the `EXECABORT` that follows.
+fn reply_to_exec(replies: &[u8]) -> &[u8] {
+    let is_acknowledgement = |reply: &&[u8]| reply.starts_with(b"+");
+    let reply = frames::replies(replies).find(|reply| !is_acknowledgement(reply));
+    reply.unwrap_or(b"-ERR the node did not run the transaction\r\n")
+}

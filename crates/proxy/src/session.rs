@@ -1,0 +1,533 @@
+//! One client's connection: reads its requests, and decides how each is run.
+//!
+//! A command on keys goes into the [`Pipeline`], and the next is read at once. A command that waits
+//! alone, such as `SCAN`, `WATCH` or `BLPOP`, begins when all earlier ones are answered, and later
+//! ones begin after it.
+
+use crate::Proxy;
+use crate::clients::{Charge, Client};
+use crate::commands::blocking::Blocking;
+use crate::commands::connection::{Identity, NOT_AUTHENTICATED};
+use crate::commands::plan::{self, CROSS_SLOT, Plan, Slots};
+use crate::commands::pubsub::{Family, Subscriptions};
+use crate::commands::rename::Rename;
+use crate::commands::watch::Watch;
+use crate::commands::{info, whole};
+use crate::input::Input;
+use crate::output::Output;
+use crate::pipeline::Pipeline;
+use crate::replies::{self, OK, mistake};
+use crate::request::{Kind, Origin, Request};
+use scatterback_client::routing::Stream;
+use scatterback_client::{Command, Error};
+use scatterback_commands::Command as Entry;
+use scatterback_resp::parser::{Parsed, Parser, REQUEST_BYTES_MAX};
+use scatterback_resp::shape::Split;
+use scatterback_resp::slot::Slot;
+use scatterback_resp::words::{Args, Keyword};
+use smallvec::SmallVec;
+use std::rc::Rc;
+use std::time::Duration;
+use tokio::io::AsyncWriteExt;
+use tokio::time::{Instant, timeout, timeout_at};
+
+/// Until it has authenticated, a client is allowed what a node would allow it.
+const UNAUTHENTICATED_BYTES_MAX: usize = 4 << 10;
+const UNAUTHENTICATED_REQUESTS_MAX: u8 = 16;
+pub const UNAUTHENTICATED_TIMEOUT: Duration = Duration::from_secs(10);
+/// For TLS's farewell.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The reply, or None if the pipeline gives it later.
+type Dispatched = Result<Option<Vec<u8>>, Error>;
+
+struct Session {
+    proxy: Rc<Proxy>,
+    client: Rc<Client>,
+    pipeline: Rc<Pipeline>,
+    input: Input,
+    identity: Identity,
+    transaction: Option<Transaction>,
+    watch: Option<Watch>,
+    subscriptions: Subscriptions,
+    requests_as_unauthenticated: u8,
+    /// By when it must have authenticated.
+    authenticate_by: Instant,
+}
+
+struct Transaction {
+    /// None once a command could not be queued, so that none may run.
+    plan: Option<Plan>,
+    charge: Charge,
+}
+
+/// Returns when the connection has ended. Commands that have begun are still carried out.
+pub async fn serve(proxy: Rc<Proxy>, client: Rc<Client>, stream: impl Stream + 'static) {
+    let (reader, mut writer) = tokio::io::split(stream);
+    let pipeline = Pipeline::new(proxy.cluster.clone(), &client);
+    let session = Session {
+        input: Input::new(reader),
+        identity: Identity::new(&proxy.cluster, &client),
+        transaction: None,
+        watch: None,
+        subscriptions: Subscriptions::new(&client, &pipeline),
+        requests_as_unauthenticated: 0,
+        authenticate_by: Instant::now() + UNAUTHENTICATED_TIMEOUT,
+        proxy,
+        client: client.clone(),
+        pipeline: pipeline.clone(),
+    };
+    let converse = async {
+        session.read_requests().await;
+        pipeline.output.until(Output::is_all_sent).await;
+    };
+    tokio::select! {
+        biased;
+        () = converse => {}
+        _ = pipeline.output.write_to(&mut writer) => {}
+        () = client.killed.wait() => {}
+    }
+    client.kill();
+    pipeline.output.discard();
+    let _ = timeout(CLOSE_TIMEOUT, writer.shutdown()).await;
+}
+
+impl Session {
+    async fn read_requests(mut self) {
+        let (mut buffer, mut parser) = (Vec::new(), Parser::default());
+        let mut charge = Charge::new(&self.client, 0);
+        while self.read(&mut buffer).await {
+            charge.set(buffer.capacity());
+            let (arrived, mut start) = (Instant::now(), 0);
+            loop {
+                if !self.pipeline.output.has_room() {
+                    self.pipeline.output.until(Output::has_room).await;
+                }
+                let parsed = parser.parse(&mut buffer[start..]);
+                start += parser.take_discarded();
+                let is_whole = !matches!(parsed, Ok(Parsed::Incomplete));
+                if self.identity.role.is_none() && !self.admit_unauthenticated(&parser, is_whole) {
+                    return self.answer(Err(mistake(
+                        "NOAUTH too much was sent before authentication",
+                    )));
+                }
+                match parsed {
+                    Ok(Parsed::Incomplete) => break,
+                    Ok(Parsed::Request) => {
+                        let (ranges, request) = (parser.arguments().iter(), &buffer[start..]);
+                        let args: SmallVec<[&[u8]; 8]> =
+                            ranges.map(|it| &request[it.clone()]).collect();
+                        if !args.is_empty() {
+                            let dispatched = self.dispatch(&args, arrived).await;
+                            self.answer(dispatched);
+                        }
+                    }
+                    Ok(Parsed::Oversized) => {
+                        let error = self.spoil(mistake("ERR the request is too large"));
+                        self.answer(Err(error));
+                    }
+                    Err(malformed) => {
+                        return self
+                            .answer(Err(mistake(format!("ERR Protocol error: {malformed}"))));
+                    }
+                }
+                start += parser.finish();
+                if self.client.ending.is_set() {
+                    return;
+                }
+            }
+            buffer.drain(..start);
+            if buffer.is_empty() {
+                buffer.shrink_to(crate::link::SPARE_BYTES / 4);
+                charge.set(0);
+            }
+        }
+    }
+
+    async fn read(&mut self, buffer: &mut Vec<u8>) -> bool {
+        let read = self.input.read(buffer, &self.client);
+        match self.identity.role {
+            Some(_) => read.await,
+            None => timeout_at(self.authenticate_by, read)
+                .await
+                .unwrap_or(false),
+        }
+    }
+
+    fn admit_unauthenticated(&mut self, parser: &Parser, is_whole: bool) -> bool {
+        self.requests_as_unauthenticated += u8::from(is_whole);
+        self.requests_as_unauthenticated <= UNAUTHENTICATED_REQUESTS_MAX
+            && parser.extent() <= UNAUTHENTICATED_BYTES_MAX
+            && !parser.is_oversized()
+    }
+
+    fn answer(&self, dispatched: Dispatched) {
+        if let Some(result) = dispatched.transpose() {
+            self.pipeline
+                .output
+                .push(&replies::of(result, &self.proxy.cluster));
+        }
+    }
+
+    async fn dispatch(&mut self, args: Args<'_>, arrived: Instant) -> Dispatched {
+        self.proxy.cluster.counters.commands.add(1);
+        let entry = self.admit(args).map_err(|error| self.spoil(error))?;
+        let (name, caller) = (Keyword::new(args[0]), self.identity.caller);
+        let (name, origin) = (name.as_str(), Origin { caller, arrived });
+        let is_plain = self.transaction.is_none()
+            && (caller.resp3 || self.subscriptions.is_empty())
+            && entry.fits_transaction()
+            && entry.timeout.is_none()
+            && !name.starts_with("eval")
+            && name != "spublish";
+        if is_plain && let Slots::One(slot) = Slots::of(entry, args) {
+            self.pipeline
+                .submit(slot, entry.writes, Command::from_words(args), origin);
+            return Ok(None);
+        }
+        // The rest is rare, and would make every request's future large.
+        Box::pin(self.dispatch_other(entry, name, args, origin)).await
+    }
+
+    /// The nodes check the role again, for all that reaches them.
+    fn admit(&mut self, args: Args) -> Result<&'static Entry, Error> {
+        let entry = Entry::find_or_explain(args).map_err(|text| {
+            // A web page can make a browser post to this port. What follows must not be run.
+            if matches!(Keyword::new(args[0]).as_str(), "post" | "host:") {
+                self.client.ending.set();
+            }
+            mistake(text)
+        })?;
+        match (self.identity.role, entry.role_needed(args)) {
+            (None, Some(_)) => Err(mistake(NOT_AUTHENTICATED)),
+            (Some(role), Some(needed)) if role < needed => {
+                let (role, name) = (role.name(), entry.name());
+                Err(mistake(format!(
+                    "NOPERM a {role} user has no permissions to run this '{}' command",
+                    name.as_str()
+                )))
+            }
+            _ => Ok(entry),
+        }
+    }
+
+    async fn dispatch_other(
+        &mut self,
+        entry: &'static Entry,
+        name: &str,
+        args: Args<'_>,
+        origin: Origin,
+    ) -> Dispatched {
+        let is_subscriber = !origin.caller.resp3 && !self.subscriptions.is_empty();
+        let reply = match (name, &args[1..]) {
+            ("quit", _) => {
+                self.client.ending.set();
+                OK.to_vec()
+            }
+            ("reset", _) => self.reset().await,
+            ("ping", [] | [_]) if is_subscriber => replies::build(false, |reply| {
+                reply.bulks(&[b"pong", args.get(1).copied().unwrap_or_default()])
+            }),
+            _ if is_subscriber && !name.ends_with("subscribe") => {
+                return Err(mistake(format!(
+                    "ERR Can't execute '{name}': only (P|S)SUBSCRIBE / (P|S)UNSUBSCRIBE / PING / QUIT / RESET are allowed in this context"
+                )));
+            }
+            ("exec", _) => return self.exec(origin).await,
+            ("discard", _) => {
+                self.transaction
+                    .take()
+                    .ok_or_else(|| mistake("ERR DISCARD without MULTI"))?;
+                self.unwatch()
+            }
+            ("eval" | "eval_ro" | "evalsha" | "evalsha_ro", _) => {
+                return self.eval(entry, name, args, origin).await;
+            }
+            _ if self.transaction.is_some() => self.queue(entry, name, args)?,
+            ("multi", _) => {
+                self.transaction = Some(Transaction {
+                    plan: Some(Plan::new(true, self.proxy.config.splits_writes)),
+                    charge: Charge::new(&self.client, 0),
+                });
+                OK.to_vec()
+            }
+            ("unwatch", _) => self.unwatch(),
+            ("ping", []) => b"+PONG\r\n".to_vec(),
+            ("ping" | "echo", [message]) => replies::build(false, |reply| reply.bulk(message)),
+            ("select", [b"0"]) => OK.to_vec(),
+            ("client", _) => self.identity.client(&self.proxy, args)?,
+            ("cluster", _) => {
+                return Err(mistake("ERR This instance has cluster support disabled"));
+            }
+            ("once" | "inslots", _) => return Err(not_available(name)),
+            ("watch" | "spublish" | "ssubscribe" | "sunsubscribe", _) => {
+                return self.run_alone(entry, name, args, origin).await;
+            }
+            _ => return self.run_on_keys(entry, name, args, origin).await,
+        };
+        Ok(Some(reply))
+    }
+
+    async fn run_on_keys(
+        &mut self,
+        entry: &'static Entry,
+        name: &str,
+        args: Args<'_>,
+        origin: Origin,
+    ) -> Dispatched {
+        let (cluster, splits_writes) =
+            (self.proxy.cluster.clone(), self.proxy.config.splits_writes);
+        match Slots::of(entry, args) {
+            Slots::None => return self.run_alone(entry, name, args, origin).await,
+            Slots::One(slot) => {
+                if let Some(blocking) = Blocking::new(entry, slot, args) {
+                    self.await_turn().await;
+                    return blocking
+                        .run(&cluster, origin, self.input.await_end(&self.client))
+                        .await;
+                }
+                let command = Command::from_words(args);
+                let (bytes, kind) = (command.bytes(), Kind::of(entry.writes));
+                let run = async move {
+                    Request::new(slot, kind, &command)
+                        .run(&cluster, origin)
+                        .await
+                };
+                self.pipeline.submit_job(vec![slot], bytes, run);
+            }
+            Slots::Several if entry.split == Some(Split::Rename) => {
+                splits_writes.then_some(()).ok_or_else(plan::needs_flag)?;
+                let (from, to) = (args[1].to_vec(), args[2].to_vec());
+                let (slots, bytes) = (vec![Slot::of(&from), Slot::of(&to)], from.len() + to.len());
+                let rename = Rename {
+                    from,
+                    to,
+                    replaces: name == "rename",
+                };
+                self.pipeline
+                    .submit_job(slots, bytes, rename.run(cluster, origin));
+            }
+            Slots::Several => {
+                let mut plan = Plan::new(false, splits_writes);
+                plan.add(entry, args, entry.writes)?;
+                return self.run_plan(plan, None, origin).await;
+            }
+        }
+        Ok(None)
+    }
+
+    async fn run_alone(
+        &mut self,
+        entry: &Entry,
+        name: &str,
+        args: Args<'_>,
+        origin: Origin,
+    ) -> Dispatched {
+        self.await_turn().await;
+        let proxy = self.proxy.clone();
+        let (cluster, subcommand) = (
+            &*proxy.cluster,
+            Keyword::new(args.get(1).copied().unwrap_or_default()),
+        );
+        let family = match name {
+            "psubscribe" | "punsubscribe" => Family::Pattern,
+            "ssubscribe" | "sunsubscribe" | "spublish" => Family::Shard,
+            _ => Family::Channel,
+        };
+        let ask = async |kind| {
+            Request::new(cluster.home, kind, &Command::from_words(args))
+                .run(cluster, origin)
+                .await
+        };
+        let reply = match name {
+            "auth" => self.identity.auth(cluster, origin, args).await,
+            "hello" => {
+                let reply = self.identity.hello(cluster, origin, args).await;
+                self.subscriptions.set_resp3(self.identity.caller.resp3);
+                reply
+            }
+            "watch" => self.watch(entry, args, origin).await,
+            "subscribe" | "psubscribe" | "ssubscribe" => {
+                self.subscriptions
+                    .subscribe(&proxy.hub, origin, family, &args[1..])
+                    .await?;
+                return Ok(None);
+            }
+            "unsubscribe" | "punsubscribe" | "sunsubscribe" => {
+                self.subscriptions
+                    .unsubscribe(origin.caller, family, &args[1..]);
+                return Ok(None);
+            }
+            "publish" | "spublish" => proxy.hub.publish(origin, family, args).await,
+            "pubsub" => proxy.hub.pubsub(origin, args).await,
+            "script" => proxy.scripts.script(cluster, origin, args).await,
+            "eval" => ask(Kind::WriteAnywhere).await,
+            "info" => Ok(info::info(&proxy, origin, args).await),
+            "dbsize" => whole::dbsize(cluster, origin).await,
+            "keys" => whole::keys(cluster, &self.client, origin, args).await,
+            "scan" => whole::scan(cluster, origin, args).await,
+            "randomkey" => whole::random_key(cluster, origin).await,
+            "flushall" | "flushdb" => whole::flush(cluster, origin, args).await,
+            "config" if subcommand.as_str() == "set" => {
+                whole::tell_all(cluster, origin, args).await
+            }
+            "command" | "config" | "slowlog" | "memory" | "object" | "wait" => {
+                ask(Kind::Question).await
+            }
+            _ if entry.fits_transaction() => ask(Kind::Question).await,
+            // It might change the state of a link that other clients share.
+            _ => Err(not_available(name)),
+        };
+        reply.map(Some)
+    }
+
+    async fn await_turn(&self) {
+        self.pipeline.output.until(Output::is_all_answered).await;
+    }
+
+    /// A script whose text is known goes as `EVAL`, so that no node need have seen it.
+    async fn eval(
+        &mut self,
+        entry: &'static Entry,
+        name: &str,
+        args: Args<'_>,
+        origin: Origin,
+    ) -> Dispatched {
+        let proxy = self.proxy.clone();
+        let text;
+        let mut words = args.to_vec();
+        if name.starts_with("evalsha") {
+            let slot = entry.keys_in(args).next().map(Slot::of);
+            let found = proxy
+                .scripts
+                .find(&proxy.cluster, origin, args[1], slot)
+                .await;
+            text = found.map_err(|error| self.spoil(error))?;
+            match &text {
+                Some(text) => {
+                    (words[0], words[1]) = (
+                        if entry.writes {
+                            &b"EVAL"[..]
+                        } else {
+                            b"EVAL_RO"
+                        },
+                        text,
+                    )
+                }
+                None if self.transaction.is_some() => {}
+                None => return Err(mistake("NOSCRIPT No matching script. Please use EVAL.")),
+            }
+        } else {
+            proxy.scripts.remember(args[1]);
+        }
+        let name = if entry.writes { "eval" } else { "eval_ro" };
+        match self.transaction {
+            Some(_) => self.queue(entry, name, &words).map(Some),
+            None => self.run_on_keys(entry, name, &words, origin).await,
+        }
+    }
+
+    async fn watch(
+        &mut self,
+        entry: &Entry,
+        args: Args<'_>,
+        origin: Origin,
+    ) -> Result<Vec<u8>, Error> {
+        let (cluster, command) = (&self.proxy.cluster, Command::from_words(args));
+        let slot = self
+            .watch
+            .as_ref()
+            .map_or(Slot::of(args[1]), |watch| watch.slot);
+        let earlier = self.watch.replace(Watch::lost(slot));
+        if entry.keys_in(args).any(|key| Slot::of(key) != slot) {
+            return Err(mistake(CROSS_SLOT));
+        }
+        self.watch = Some(match earlier {
+            Some(watch) => watch.extend(command).await,
+            None => Watch::begin(cluster, origin, slot, command).await?,
+        });
+        Ok(OK.to_vec())
+    }
+
+    fn unwatch(&mut self) -> Vec<u8> {
+        if let Some(watch) = self.watch.take() {
+            watch.end(&self.proxy.cluster);
+        }
+        OK.to_vec()
+    }
+
+    fn queue(&mut self, entry: &Entry, name: &str, args: Args) -> Result<Vec<u8>, Error> {
+        if !entry.fits_transaction() && name != "unwatch" {
+            return Err(self.spoil(mistake(format!(
+                "ERR Command '{name}' not allowed inside a transaction"
+            ))));
+        }
+        if let Some(Transaction {
+            plan: Some(plan),
+            charge,
+        }) = &mut self.transaction
+        {
+            let added = plan.add(entry, args, entry.writes || name.ends_with("publish"));
+            charge.set(plan.bytes());
+            let fits = plan.bytes() <= REQUEST_BYTES_MAX;
+            let fits = fits
+                .then_some(())
+                .ok_or_else(|| mistake("ERR the transaction is too large"));
+            added.and(fits).map_err(|error| self.spoil(error))?;
+        }
+        Ok(b"+QUEUED\r\n".to_vec())
+    }
+
+    async fn exec(&mut self, origin: Origin) -> Dispatched {
+        let transaction = self
+            .transaction
+            .take()
+            .ok_or_else(|| mistake("ERR EXEC without MULTI"))?;
+        let watch = self.watch.take();
+        let aborted = || mistake("EXECABORT Transaction discarded because of previous errors.");
+        let mut plan = transaction.plan.ok_or_else(aborted)?;
+        plan.seal(watch.as_ref().map(|watch| watch.slot))?;
+        self.run_plan(plan, watch, origin).await
+    }
+
+    async fn run_plan(&mut self, plan: Plan, watch: Option<Watch>, origin: Origin) -> Dispatched {
+        let (slots, bytes) = (plan.slots(), plan.bytes());
+        let run = plan.run(
+            self.proxy.cluster.clone(),
+            self.client.clone(),
+            origin,
+            watch,
+        );
+        if slots.is_empty() {
+            self.await_turn().await;
+            return run.await.map(Some);
+        }
+        self.pipeline.submit_job(slots, bytes, run);
+        Ok(None)
+    }
+
+    /// Makes sure that the open transaction, if there is one, does not run without a command that
+    /// was meant for it.
+    fn spoil(&mut self, error: Error) -> Error {
+        if let Some(transaction) = &mut self.transaction {
+            transaction.plan = None;
+            transaction.charge.set(0);
+        }
+        error
+    }
+
+    async fn reset(&mut self) -> Vec<u8> {
+        self.await_turn().await;
+        self.unwatch();
+        self.transaction = None;
+        self.subscriptions = Subscriptions::new(&self.client, &self.pipeline);
+        self.identity = Identity::new(&self.proxy.cluster, &self.client);
+        self.requests_as_unauthenticated = 0;
+        self.authenticate_by = Instant::now() + UNAUTHENTICATED_TIMEOUT;
+        b"+RESET\r\n".to_vec()
+    }
+}
+
+fn not_available(name: &str) -> Error {
+    mistake(format!("ERR '{name}' is not available through the proxy"))
+}

@@ -1,0 +1,160 @@
+//! `scatterback proxy`
+
+use super::monitor;
+use crate::flags::{self, ClientAccess};
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use scatterback_protocol::Addr;
+use scatterback_proxy::{Config, Listener, Proxy, Stats};
+use scatterback_runtime::tls::Acceptor;
+use std::os::unix::fs::FileTypeExt;
+use std::path::{Path, PathBuf};
+use std::rc::Rc;
+use std::sync::mpsc::{SyncSender, sync_channel};
+use std::time::Duration;
+use tokio::net::{TcpSocket, UnixListener};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::mpsc;
+use tokio::task::{LocalSet, spawn_local};
+
+const BACKLOG: u32 = 4096;
+
+#[derive(Args)]
+pub struct Flags {
+    /// Where to listen for clients [default: 127.0.0.1:6379, unless --unix-socket is given]
+    #[arg(long, value_name = "HOST:PORT", value_parser = flags::address)]
+    listen: Option<Addr>,
+    /// Listen on a Unix socket at this path
+    #[arg(long, value_name = "PATH")]
+    unix_socket: Option<PathBuf>,
+    /// The client addresses of some nodes. It learns of the others from them
+    #[arg(long, required = true, value_delimiter = ',', value_name = "HOST:PORT,...", value_parser = flags::address)]
+    cluster: Vec<Addr>,
+    /// Let MSET, MULTI and RENAME span slots, although they are then atomic only within each slot
+    #[arg(long)]
+    split_writes: bool,
+    /// How long a command is tried before it gets an error, not counting time that it asks to block
+    #[arg(long, value_name = "TIME", default_value = "30s", value_parser = timeout)]
+    timeout: Duration,
+    /// Further clients get an error
+    #[arg(long, value_name = "COUNT", default_value = "10000")]
+    max_clients: usize,
+    /// For all clients' requests and replies. Beyond it, the client that holds most is disconnected
+    #[arg(long, value_name = "SIZE", default_value = "512MiB", value_parser = flags::size)]
+    buffer_memory: u64,
+    #[command(flatten)]
+    access: ClientAccess,
+    /// Speak TLS on --listen, with the client.pem and client.key in this folder
+    #[arg(long, value_name = "DIR")]
+    tls_dir: Option<PathBuf>,
+    /// Listen beyond loopback, although anyone who can connect can read and change everything
+    #[arg(long)]
+    allow_unauthenticated: bool,
+    #[command(flatten)]
+    monitor: monitor::Options,
+}
+
+pub fn run(flags: Flags) -> Result<()> {
+    scatterback_runtime::raise_file_limit();
+    let access = flags.access.options()?;
+    let client_tls = flags
+        .tls_dir
+        .as_deref()
+        .map(Acceptor::for_clients)
+        .transpose()?;
+    let config = Config {
+        seeds: flags.cluster.clone(),
+        splits_writes: flags.split_writes,
+        timeout: flags.timeout,
+        clients_max: flags.max_clients,
+        buffer_bytes_max: flags.buffer_memory as usize,
+        login: access.login,
+        node_tls: access.tls,
+        client_tls: client_tls.map(Acceptor::into_config),
+    };
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()?;
+    LocalSet::new().block_on(&runtime, serve(&flags, config))
+}
+
+async fn serve(flags: &Flags, config: Config) -> Result<()> {
+    let (mut terminate, mut interrupt) = (
+        signal(SignalKind::terminate())?,
+        signal(SignalKind::interrupt())?,
+    );
+    let stop = async {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    };
+    let default = flags
+        .unix_socket
+        .is_none()
+        .then(|| ([127, 0, 0, 1], 6379).into());
+    let mut listeners = Vec::new();
+    if let Some(addr) = flags.listen.or(default) {
+        let is_allowed = config.login.is_some() || flags.allow_unauthenticated;
+        flags::check_exposure(addr, is_allowed, "--user for a cluster with users")?;
+        listeners.push(listen_by_tcp(addr).with_context(|| format!("cannot listen on {addr}"))?);
+    }
+    if let Some(path) = &flags.unix_socket {
+        listeners
+            .push(listen_at(path).with_context(|| format!("cannot listen on {}", path.display()))?);
+    }
+    let proxy = Proxy::new(config)?;
+    start_monitor(&flags.monitor, proxy.clone())?;
+    let ended = proxy.run(listeners, stop).await;
+    ended.context("cannot read the cluster's map: see --user, --password-file and --ca-file")
+}
+
+fn listen_by_tcp(addr: Addr) -> Result<Listener> {
+    let socket = if addr.is_ipv4() {
+        TcpSocket::new_v4()
+    } else {
+        TcpSocket::new_v6()
+    }?;
+    socket.set_reuseaddr(true)?;
+    // Clients inherit it, so that one whose machine has gone does not keep its seat for ever.
+    socket.set_keepalive(true)?;
+    socket.bind(addr)?;
+    Ok(Listener::Tcp(socket.listen(BACKLOG)?))
+}
+
+/// It replaces a socket that an earlier proxy has left behind, and nothing else.
+fn listen_at(path: &Path) -> Result<Listener> {
+    if path
+        .symlink_metadata()
+        .is_ok_and(|it| it.file_type().is_socket())
+    {
+        ensure!(
+            std::os::unix::net::UnixStream::connect(path).is_err(),
+            "another process listens there"
+        );
+        std::fs::remove_file(path)?;
+    }
+    Ok(Listener::Unix(UnixListener::bind(path)?))
+}
+
+fn start_monitor(options: &monitor::Options, proxy: Rc<Proxy>) -> Result<()> {
+    let (questions, mut asked) = mpsc::channel::<SyncSender<Stats>>(1);
+    spawn_local(async move {
+        while let Some(answer) = asked.recv().await {
+            let _ = answer.try_send(proxy.stats());
+        }
+    });
+    options.start_with(move |timeout| {
+        let (answer, answered) = sync_channel(1);
+        questions.try_send(answer).ok()?;
+        answered.recv_timeout(timeout).ok()
+    })
+}
+
+/// Nodes keep receipts for ten minutes, and a write cannot be tried for longer than they do.
+fn timeout(text: &str) -> Result<Duration, String> {
+    let fits =
+        |time: &Duration| (Duration::from_millis(100)..=Duration::from_secs(300)).contains(time);
+    let timeout = humantime::parse_duration(text).ok().filter(fits);
+    timeout.ok_or_else(|| "expected a time from 100ms to 5m, such as 30s".into())
+}
