@@ -5,22 +5,23 @@
 
 use crate::Turn;
 use crate::active::Active;
-use crate::partition::{self, Candidate};
+use crate::partition::{self, Candidate, Fit, Runs};
 use crate::state::{Change, State};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::map::{Assignment, Duty, MapChange, Member, Source};
 use scatterback_protocol::segment::Size;
+use scatterback_protocol::slot::SLOT_COUNT;
 use scatterback_protocol::{AssignmentId, LogId, NodeId, Slot, SlotRange, Time};
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 
 /// In an outage, how long after the last node returned the others are still waited for.
 const HEARTBEATS_OF_OUTAGE: u32 = 6;
 const ORPHANED_LOGS_PER_TURN_MAX: usize = 16;
 /// Each handing on adds one, so slots cannot go round for ever.
 const MIGRATION_SOURCES_MAX: usize = 6;
-/// About what an entry takes in an index, which the sizes in a digest leave out.
-const INDEX_BYTES_PER_ENTRY: u64 = 12;
+/// Slots are handed on although only some of them fit, but not so often that the rest would have no
+/// move left for when there is room.
+const PARTIAL_HANDOVERS_MAX: usize = 2;
 
 #[derive(Default)]
 pub struct Assigner {
@@ -30,8 +31,8 @@ pub struct Assigner {
     /// all land on the first few nodes to return, so each node waits for its own.
     outage_until: Option<Time>,
     last_join: Time,
-    /// Memory that recovery masters have been asked for, and may not have counted yet.
-    promised: BTreeMap<AssignmentId, (NodeId, u64)>,
+    /// The memory that each assignment with sources will need, once its sources' sizes are known.
+    needs: BTreeMap<AssignmentId, u64>,
 }
 
 /// Some assignments of one log, cut up among new owners.
@@ -41,7 +42,8 @@ struct Division {
     slots: Vec<(usize, Slot)>,
     sizes: Vec<Size>,
     /// Ranges of `slots`, and who gets them.
-    shares: Vec<(Range<usize>, NodeId)>,
+    runs: Runs,
+    fit: Fit,
 }
 
 impl Assigner {
@@ -56,6 +58,13 @@ impl Assigner {
             .into_iter()
             .map(|log| (log, self.orphaned.get(&log).copied().unwrap_or(turn.now)))
             .collect();
+        let current: BTreeSet<AssignmentId> = draft
+            .map
+            .assignments()
+            .filter(|assignment| !assignment.sources.is_empty())
+            .map(|assignment| assignment.id)
+            .collect();
+        self.needs.retain(|id, _| current.contains(id));
         if self.orphaned.is_empty() && self.outage_until.is_some_and(|until| turn.now >= until) {
             self.outage_until = None;
         }
@@ -73,28 +82,6 @@ impl Assigner {
             *until = turn.now + turn.config.timing.heartbeat() * HEARTBEATS_OF_OUTAGE;
         }
     }
-
-    pub fn release(&mut self, assignment: AssignmentId) {
-        self.promised.remove(&assignment);
-    }
-}
-
-impl Division {
-    /// Whether each new owner would keep a quarter of its free memory.
-    fn fits(&self, candidates: &[Candidate]) -> bool {
-        self.shares.iter().all(|(run, node)| {
-            let mut size = Size::default();
-            self.sizes[run.clone()]
-                .iter()
-                .for_each(|&slot| size += slot);
-            let needed = size
-                .bytes
-                .saturating_add(size.entries.saturating_mul(INDEX_BYTES_PER_ENTRY));
-            candidates
-                .iter()
-                .any(|it| it.node == *node && needed < it.free_bytes / 4 * 3)
-        })
-    }
 }
 
 impl Active {
@@ -107,34 +94,40 @@ impl Active {
             return;
         }
         let is_outage = self.is_outage(turn);
-        for (log, since) in self.assigner.orphaned.clone() {
-            // The sizes come with the log's end. Without it the slots still need an owner, to say
-            // why they are unavailable.
-            let knows_sizes = self
-                .recoveries
-                .get(&log)
-                .is_none_or(|recovery| recovery.has_digest());
-            let is_ready =
-                knows_sizes || is_tick && turn.now >= since + turn.config.timing.failure_timeout;
-            if !is_ready || self.ledger.committed.live_log(log).is_some() {
-                continue;
-            }
-            if is_outage
-                && !self
-                    .detector
+        let is_ready = |&(&log, &since): &(&LogId, &Time)| {
+            // The sizes come with a digest. Without any the slots still need an owner, to say why
+            // they are unavailable. In an outage there is nothing to divide.
+            let has_waited = is_tick && turn.now >= since + turn.config.timing.failure_timeout;
+            let has_returned = || {
+                self.detector
                     .is_responsive(self.ledger.draft.logs[&log].node)
-            {
-                continue;
+            };
+            (is_outage || self.knows_sizes(log) || has_waited)
+                && self.ledger.committed.live_log(log).is_none()
+                && (!is_outage || has_returned())
+        };
+        let ready = self.assigner.orphaned.iter().filter(is_ready);
+        let mut orphans: BTreeMap<LogId, Vec<Assignment>> =
+            ready.map(|(&log, _)| (log, Vec::new())).collect();
+        if orphans.is_empty() {
+            return;
+        }
+        for assignment in self.ledger.draft.map.assignments() {
+            if let Some(orphans) = orphans.get_mut(&assignment.log) {
+                orphans.push(assignment.clone());
             }
-            let candidates = self.candidates(log, is_outage, turn);
-            if !candidates.is_empty() {
-                let orphans = self
-                    .ledger
-                    .draft
-                    .map
-                    .assignments()
-                    .filter(|assignment| assignment.log == log);
-                self.assign(self.divide(orphans.cloned().collect(), candidates));
+        }
+        let mut free_bytes = self.free_bytes();
+        for (log, orphans) in orphans {
+            let members = self.candidates(log, &orphans, is_outage);
+            if !members.is_empty() {
+                let division = self.divide(orphans, shuffled(members, &free_bytes, turn));
+                for (run, node) in &division.runs {
+                    let taken = memory_bytes(division.sizes[run.clone()].iter().copied());
+                    let free = free_bytes.entry(*node).or_default();
+                    *free = free.saturating_sub(taken);
+                }
+                self.assign(division);
                 self.assigner.orphaned.remove(&log);
             }
         }
@@ -161,14 +154,9 @@ impl Active {
             .sources
             .iter()
             .partition(|source| draft.live_log(source.log).is_some());
-        let has_digest = |source: &&Source| {
-            self.recoveries
-                .get(&source.log)
-                .is_some_and(|it| it.has_digest())
-        };
         if assignment.sources.is_empty()
             || migration_sources.len() >= MIGRATION_SOURCES_MAX
-            || !dead.iter().all(has_digest)
+            || !dead.iter().all(|source| self.has_digest(source.log))
         {
             return;
         }
@@ -185,21 +173,22 @@ impl Active {
                     .health(member.id)
                     .is_some_and(|health| health.takes_writes)
         };
-        let mut candidates = self.with_free_bytes(draft.map.up().filter(is_fit).collect(), turn);
-        if !migration_sources.is_empty() {
-            // What the migration sources have is not known, but a move is small.
-            candidates = Vec::from_iter(
-                candidates
-                    .into_iter()
-                    .max_by_key(|candidate| candidate.free_bytes),
-            );
+        let members = draft.map.up().filter(is_fit).map(|it| it.id).collect();
+        let (assignment, is_move) = (assignment.clone(), dead.is_empty());
+        let may_be_partial = migration_sources.len() < PARTIAL_HANDOVERS_MAX;
+        let mut candidates = shuffled(members, &self.free_bytes(), turn);
+        if is_move {
+            // What a live source has is not known, but a move is small.
+            let emptiest = candidates.into_iter().max_by_key(|it| it.free_bytes);
+            candidates = Vec::from_iter(emptiest.filter(|it| it.free_bytes > 0));
         }
         if candidates.is_empty() {
             return;
         }
-        let division = self.divide(vec![assignment.clone()], candidates.clone());
-        if division.fits(&candidates) {
-            tracing::warn!(%log, slots = %assignment.slots, "an owner cannot replay its slots; handing them on");
+        let slots = assignment.slots;
+        let division = self.divide(vec![assignment], candidates);
+        if division.fit == Fit::All || division.fit == Fit::Some && may_be_partial {
+            tracing::warn!(%log, %slots, "an owner cannot replay its slots; handing them on");
             self.assign(division);
         }
     }
@@ -235,24 +224,17 @@ impl Active {
 
     /// Who may inherit this log's slots. In an outage, that is only the same node in its next
     /// incarnation.
-    fn candidates(&self, log: LogId, is_outage: bool, turn: &mut Turn) -> Vec<Candidate> {
+    fn candidates(&self, log: LogId, orphans: &[Assignment], is_outage: bool) -> Vec<NodeId> {
         let draft = &self.ledger.draft;
         let dead = &draft.map.members[&draft.logs[&log].node];
-        let mut fit: Vec<_> = draft
-            .map
-            .up()
-            .filter(|member| self.is_available(member) && (!is_outage || member.id == dead.id))
-            .collect();
-        // A master that is migrating these slots still has them under their old assignment.
-        let sources = || {
-            draft
-                .map
-                .assignments()
-                .filter(|assignment| assignment.log == log)
-                .flat_map(|assignment| &assignment.sources)
+        let mut fit: Vec<&Member> = match is_outage {
+            true => Vec::from_iter(dead.up.then_some(dead)),
+            false => draft.map.up().collect(),
         };
-        let migration_sources: BTreeSet<LogId> = sources().map(|source| source.log).collect();
-        fit.retain(|member| !migration_sources.contains(&member.log));
+        // A master that is migrating these slots still has them under their old assignment.
+        let sources = orphans.iter().flat_map(|assignment| &assignment.sources);
+        let migration_sources: BTreeSet<LogId> = sources.map(|source| source.log).collect();
+        fit.retain(|member| self.is_available(member) && !migration_sources.contains(&member.log));
         // The dead node's neighbours may be just as dead, and not be missed yet.
         let is_doubtful = |member: &&Member| {
             member.profile.machine == dead.profile.machine && !dead.up
@@ -262,7 +244,7 @@ impl Active {
         if !fit.iter().all(is_doubtful) {
             fit.retain(|member| !is_doubtful(member));
         }
-        self.with_free_bytes(fit, turn)
+        fit.into_iter().map(|member| member.id).collect()
     }
 
     /// It answers, and the store knows of its present incarnation.
@@ -271,25 +253,31 @@ impl Active {
             && self.ledger.committed.live_log(member.log).is_some()
     }
 
-    /// In a random order, which decides among those with equal room.
-    fn with_free_bytes(&self, mut members: Vec<&Member>, turn: &mut Turn) -> Vec<Candidate> {
-        turn.rng.shuffle(&mut members);
-        let mut promised: BTreeMap<NodeId, u64> = BTreeMap::new();
-        for &(node, bytes) in self.assigner.promised.values() {
-            *promised.entry(node).or_default() += bytes;
-        }
-        let candidate = |member: &Member| {
-            let free = self
-                .detector
-                .health(member.id)
-                .map_or(0, |health| health.free_bytes());
-            let promised = promised.get(&member.id).copied().unwrap_or(0);
-            Candidate {
-                node: member.id,
-                free_bytes: free.saturating_sub(promised),
+    /// What each node will have free once it has all the slots that it is taking over.
+    fn free_bytes(&mut self) -> BTreeMap<NodeId, u64> {
+        let map = &self.ledger.draft.map;
+        let average = self.average_slot();
+        let mut expected: BTreeMap<LogId, u64> = BTreeMap::new();
+        let is_taken_over = |it: &&Assignment| !it.sources.is_empty() && map.owner(it).is_some();
+        for assignment in map.assignments().filter(is_taken_over) {
+            let is_known = |source: &Source| self.has_digest(source.log);
+            let bytes = match self.assigner.needs.get(&assignment.id) {
+                Some(&bytes) => bytes,
+                None => memory_bytes(self.sizes(assignment, average)),
+            };
+            if assignment.sources.iter().all(is_known) {
+                self.assigner.needs.insert(assignment.id, bytes);
             }
+            let sum = expected.entry(assignment.log).or_default();
+            *sum = sum.saturating_add(bytes);
+        }
+        let free = |member: &Member| {
+            let health = self.detector.health(member.id)?;
+            let expected = expected.get(&member.log).copied().unwrap_or(0);
+            let to_come = expected.saturating_sub(health.inherited_bytes);
+            Some((member.id, health.free_bytes().saturating_sub(to_come)))
         };
-        members.into_iter().map(candidate).collect()
+        map.up().filter_map(free).collect()
     }
 
     fn divide(&self, old: Vec<Assignment>, candidates: Vec<Candidate>) -> Division {
@@ -297,56 +285,37 @@ impl Active {
             assignment.slots.iter().map(move |slot| (place, slot))
         };
         let slots: Vec<_> = old.iter().enumerate().flat_map(slots_of).collect();
-        let sizes: Vec<Size> = slots
-            .iter()
-            .map(|&(place, slot)| self.size_of(&old[place], slot))
-            .collect();
+        let average = self.average_slot();
+        let sizes: Vec<Size> = old.iter().flat_map(|it| self.sizes(it, average)).collect();
+        let (runs, fit) = partition::divide(&sizes, candidates);
         Division {
-            shares: partition::divide(&sizes, candidates),
             old,
             slots,
             sizes,
+            runs,
+            fit,
         }
     }
 
-    /// Each share becomes a slot epoch, with one assignment for each of the old ones that it has
-    /// slots from.
-    fn assign(
-        &mut self,
-        Division {
-            old,
-            slots,
-            sizes,
-            shares,
-        }: Division,
-    ) {
-        old.iter()
-            .for_each(|assignment| self.assigner.release(assignment.id));
-        for (run, node) in shares {
-            let epoch = self.ledger.draft.last_assignment.next();
+    /// Each new owner gets a slot epoch, with one assignment for each of its runs in each of the
+    /// old assignments.
+    fn assign(&mut self, division: Division) {
+        let mut epochs = BTreeMap::new();
+        for (run, node) in division.runs {
+            let next = self.ledger.draft.last_assignment.next();
+            let epoch = *epochs.entry(node).or_insert(next);
             let log = self.ledger.draft.map.members[&node].log;
-            let mut sizes = sizes[run.clone()].iter();
-            for stretch in slots[run].chunk_by(|(one, _), (other, _)| one == other) {
+            for stretch in division.slots[run].chunk_by(|(one, _), (other, _)| one == other) {
                 let ((place, first), (_, last)) = (stretch[0], stretch[stretch.len() - 1]);
                 // Rule 12: a new assignment, whose entries cannot be mistaken for those of an
                 // earlier one.
-                let id = self.ledger.draft.last_assignment.next();
-                let sources = self.sources_after(&old[place]);
-                let bytes = sizes
-                    .by_ref()
-                    .take(stretch.len())
-                    .map(|size| size.bytes)
-                    .sum();
-                if !sources.is_empty() {
-                    self.assigner.promised.insert(id, (node, bytes));
-                }
                 let assignment = Assignment {
-                    id,
+                    id: self.ledger.draft.last_assignment.next(),
                     epoch,
                     slots: SlotRange { first, last },
                     node,
                     log,
-                    sources,
+                    sources: self.sources_after(&division.old[place]),
                 };
                 self.ledger
                     .propose(Change::Map(MapChange::Assignment(assignment)));
@@ -371,15 +340,62 @@ impl Active {
             .collect()
     }
 
-    /// A log and its sources mostly hold the same keys, so the largest of them is the best guess.
-    fn size_of(&self, assignment: &Assignment, slot: Slot) -> Size {
-        let logs = assignment
-            .sources
-            .iter()
-            .map(|source| source.log)
-            .chain([assignment.log]);
-        logs.filter_map(|log| self.recoveries.get(&log)?.size_of(slot))
-            .max_by_key(|size| size.bytes)
-            .unwrap_or_default()
+    fn has_digest(&self, log: LogId) -> bool {
+        self.recoveries.get(&log).is_some_and(|it| it.has_digest())
     }
+
+    /// False while a dead log that may hold data has shown no digest.
+    fn knows_sizes(&self, log: LogId) -> bool {
+        let draft = &self.ledger.draft;
+        let is_empty = draft
+            .logs
+            .get(&log)
+            .is_none_or(|it| !it.has_min_open_segment());
+        self.has_digest(log) || is_empty || draft.live_log(log).is_some()
+    }
+
+    /// The size of each of its slots. A log and its sources mostly hold the same keys, so the
+    /// largest of them is the best guess. A log without a digest is taken to have average slots.
+    fn sizes(&self, assignment: &Assignment, average: Size) -> impl Iterator<Item = Size> {
+        let sources = assignment.sources.iter().map(|source| source.log);
+        let logs: Vec<LogId> = sources.chain([assignment.log]).collect();
+        let guess = match logs.iter().all(|&log| self.knows_sizes(log)) {
+            true => Size::default(),
+            false => average,
+        };
+        let recoveries = logs.iter().filter_map(|log| self.recoveries.get(log));
+        let recoveries: Vec<_> = recoveries.collect();
+        assignment.slots.iter().map(move |slot| {
+            let known = recoveries.iter().filter_map(|it| it.size_of(slot));
+            known.max_by_key(|size| size.bytes).unwrap_or(guess)
+        })
+    }
+
+    fn average_slot(&self) -> Size {
+        let members = self.ledger.draft.map.up();
+        let healths = members.filter_map(|member| self.detector.health(member.id));
+        let live_bytes = healths.fold(0, |sum: u64, it| sum.saturating_add(it.live_bytes));
+        Size {
+            bytes: live_bytes / SLOT_COUNT as u64,
+            entries: 0,
+        }
+    }
+}
+
+fn memory_bytes(sizes: impl Iterator<Item = Size>) -> u64 {
+    sizes.map(Size::memory_bytes).fold(0, u64::saturating_add)
+}
+
+/// The order decides among candidates that have equal room.
+fn shuffled(
+    mut nodes: Vec<NodeId>,
+    free_bytes: &BTreeMap<NodeId, u64>,
+    turn: &mut Turn,
+) -> Vec<Candidate> {
+    turn.rng.shuffle(&mut nodes);
+    let candidate = |node| Candidate {
+        node,
+        free_bytes: free_bytes.get(&node).copied().unwrap_or(0),
+    };
+    nodes.into_iter().map(candidate).collect()
 }

@@ -10,7 +10,7 @@ use crate::Turn;
 use crate::active::Active;
 use crate::homes::Homes;
 use crate::selection::{Holdings, SLOT_WEIGHT};
-use crate::shares::{MOVE_BYTES_MAX, MOVES_PER_LEAVER_MAX, Reason, Share, Survey};
+use crate::shares::{self, MOVE_BYTES_MAX, MOVES_PER_LEAVER_MAX, Reason, Share, Survey};
 use crate::state::Change;
 use scatterback_probes::Mark;
 use scatterback_protocol::map::{Assignment, Duty, MapChange, Source};
@@ -331,7 +331,7 @@ impl Active {
             .any(|member| member.duty == Duty::Full && !member.profile.starts_empty);
         let mut is_calm =
             turn.config.rebalance && self.recoveries.values().all(|recovery| recovery.is_stuck());
-        let mut shares = Vec::new();
+        let (mut shares, mut live_bytes) = (Vec::new(), 0.0);
         for member in map.up() {
             let Some(health) = self
                 .detector
@@ -359,6 +359,7 @@ impl Active {
                 .range((member.log, LogId(0))..=(member.log, LogId(u64::MAX)))
                 .count()
                 + usize::from(is_stale);
+            live_bytes += health.live_bytes as f64;
             shares.push(Share {
                 node: member.id,
                 weight: if slots == 0 {
@@ -376,6 +377,7 @@ impl Active {
                     .get(&member.id)
                     .is_none_or(|&until| turn.now >= until),
                 free_bytes: health.free_bytes(),
+                kept_bytes: self.detector.kept_bytes(member.id),
                 is_leaving,
                 moves,
                 can_take: wants_slots
@@ -385,6 +387,7 @@ impl Active {
                 takes_writes: health.takes_writes,
             });
         }
+        shares::spare_keepers(&mut shares, live_bytes);
         let sum = |of: fn(&Share) -> f64| shares.iter().map(of).sum::<f64>();
         let (weight_per_capacity, masters) = (
             sum(|share| share.weight) / sum(|share| share.fair),

@@ -93,6 +93,12 @@ impl Detector {
         self.contacts.get(&node)?.health
     }
 
+    /// What the node keeps free for other masters' largest slots (rule 18).
+    pub fn kept_bytes(&self, node: NodeId) -> u64 {
+        let reserve = self.reserve.as_ref();
+        reserve.map_or(0, |reserve| reserve.kept_for_large_slots(node))
+    }
+
     /// It has answered in this incarnation, and there is no reason to doubt it.
     pub fn is_responsive(&self, node: NodeId) -> bool {
         self.health(node).is_some() && !self.is_in_doubt(node)
@@ -323,8 +329,9 @@ impl Detector {
         contact.asked.get_or_insert(turn.ticks);
         let growth_limit = self
             .reserve
+            .as_ref()
             .zip(contact.health)
-            .map(|(reserve, health)| reserve.growth_limit(health));
+            .map(|(reserve, health)| reserve.growth_limit(node, health));
         let (counter, map_version, can_record) =
             (state.counter, state.map.version, self.can_record);
         let ping = ToNode::Ping {
@@ -341,12 +348,9 @@ impl Detector {
     fn reserve_for(&self, absorb: usize) -> Option<Reserve> {
         let contacts = || self.contacts.values();
         let is_complete = contacts().all(|contact| contact.health.is_some() || contact.is_overdue);
-        is_complete.then(|| {
-            Reserve::new(
-                contacts().filter_map(|contact| contact.health).collect(),
-                absorb,
-            )
-        })
+        let heard = self.contacts.iter();
+        let heard = heard.filter_map(|(&node, contact)| Some((node, contact.health?)));
+        is_complete.then(|| Reserve::new(heard.collect(), absorb))
     }
 }
 

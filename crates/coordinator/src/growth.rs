@@ -1,35 +1,154 @@
 //! How far each master's data may grow, so that there is always room for dead masters' (rule 18).
 //!
-//! The others have room for some masters' data exactly when all the free memory, those masters'
-//! included, is at least those masters' capacity. So that much is held back, and each node holds
-//! back the same share of what it has free.
+//! The others have room for some masters' data when all the free memory, those masters' included,
+//! is at least those masters' capacity. So that much is held back, and each node holds back the
+//! same share of what it has free. Slots cannot be divided, which adds three things
+//! ([`scatterback_protocol::room`]):
+//!
+//! - Each node holds back one grain more, since up to that much of its room may be of no use.
+//! - The few emptiest nodes keep room for the largest slots. The balancer keeps them that empty.
+//! - A master with one of those slots grows only as far as that slot would still fit.
 
+use scatterback_protocol::NodeId;
 use scatterback_protocol::health::Health;
+use scatterback_protocol::room::{self, SLOTS_REPORTED};
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
-/// The share of its free memory that each node holds back.
-#[derive(Clone, Copy)]
-pub struct Reserve(f64);
+/// The room that is kept for a large slot exceeds it by one part in this many, so that it can grow.
+const LARGE_SLOT_MARGIN: u64 = 16;
+
+pub struct Reserve {
+    grain_bytes: u64,
+    /// The share of its free memory, beyond the grain, that each node holds back.
+    share: f64,
+    /// What some nodes keep free for others' large slots.
+    kept_bytes: BTreeMap<NodeId, u64>,
+    /// How much the masters of those slots may hold in all.
+    live_bytes_max: BTreeMap<NodeId, u64>,
+}
 
 impl Reserve {
-    /// For the `absorb` masters that have the most data.
-    pub fn new(mut healths: Vec<Health>, absorb: usize) -> Reserve {
+    /// The reserve for any `absorb` of these nodes.
+    pub fn new(nodes: Vec<(NodeId, Health)>, absorb: usize) -> Reserve {
+        let (ids, mut healths): (Vec<NodeId>, Vec<Health>) = nodes.into_iter().unzip();
+        let (mut kept_bytes, mut live_bytes_max) = (BTreeMap::new(), BTreeMap::new());
+        for failure in room::worst_failures(&healths, absorb) {
+            let mut placed = BTreeMap::<NodeId, u64>::new();
+            for slot in failure.placements {
+                if let Some(to) = slot.to {
+                    let sum = placed.entry(ids[to]).or_default();
+                    *sum = sum.saturating_add(slot.bytes);
+                    let kept = kept_bytes.entry(ids[to]).or_default();
+                    *kept = sum.saturating_add(*sum / LARGE_SLOT_MARGIN).max(*kept);
+                }
+                let live_bytes = healths[slot.from].live_bytes;
+                let most = live_bytes.saturating_add(slot.spare_bytes.unwrap_or(0));
+                let known = live_bytes_max.entry(ids[slot.from]).or_insert(most);
+                *known = most.min(*known);
+            }
+        }
+
+        let grains = healths
+            .iter()
+            .map(|it| it.largest_slots[SLOTS_REPORTED - 1]);
+        let grain_bytes = grains.max().filter(|_| absorb > 0).unwrap_or(0);
         healths.sort_by_key(|health| Reverse(health.live_bytes));
-        let needed: f64 = healths
-            .iter()
-            .take(absorb)
-            .map(|health| health.capacity_bytes as f64)
-            .sum();
-        let free: f64 = healths
-            .iter()
-            .map(|health| health.free_bytes() as f64)
-            .sum();
-        Reserve((needed / free.max(1.0)).min(1.0))
+        let fullest = healths.iter().take(absorb);
+        let needed: f64 = fullest.map(|health| health.capacity_bytes as f64).sum();
+        let usable = |health: &Health| health.free_bytes().saturating_sub(grain_bytes) as f64;
+        let usable: f64 = healths.iter().map(usable).sum();
+        Reserve {
+            grain_bytes,
+            share: (needed / usable.max(1.0)).min(1.0),
+            kept_bytes,
+            live_bytes_max,
+        }
     }
 
-    pub fn growth_limit(self, health: Health) -> u64 {
-        health
-            .capacity_bytes
-            .saturating_sub((health.free_bytes() as f64 * self.0) as u64)
+    pub fn kept_for_large_slots(&self, node: NodeId) -> u64 {
+        self.kept_bytes.get(&node).copied().unwrap_or(0)
+    }
+
+    pub fn growth_limit(&self, node: NodeId, health: Health) -> u64 {
+        let usable = health.free_bytes().saturating_sub(self.grain_bytes);
+        let shared = self
+            .grain_bytes
+            .saturating_add((usable as f64 * self.share) as u64);
+        let held_back = shared.max(self.kept_for_large_slots(node));
+        let most = self.live_bytes_max.get(&node).copied();
+        (health.capacity_bytes.saturating_sub(held_back)).min(most.unwrap_or(u64::MAX))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CAPACITY: u64 = 100_000;
+
+    /// Lets every node grow, in new slots of this size, until all are refused.
+    fn fill(mut nodes: Vec<Health>, slot_bytes: u64) -> Vec<Health> {
+        loop {
+            let named = || (0..).map(NodeId).zip(nodes.clone());
+            let reserve = Reserve::new(named().collect(), 2);
+            let grow = |(node, mut health): (NodeId, Health)| {
+                if health.live_bytes + slot_bytes <= reserve.growth_limit(node, health) {
+                    health.live_bytes += slot_bytes;
+                    let [.., smallest] = &mut health.largest_slots;
+                    *smallest = slot_bytes.max(*smallest);
+                    health.largest_slots.sort_by_key(|&bytes| Reverse(bytes));
+                }
+                health
+            };
+            let grown: Vec<Health> = named().map(grow).collect();
+            if grown == nodes {
+                return nodes;
+            }
+            nodes = grown;
+        }
+    }
+
+    fn with_one_slot(bytes: u64) -> Health {
+        Health {
+            largest_slots: [bytes, 0, 0, 0],
+            live_bytes: bytes,
+            capacity_bytes: CAPACITY,
+            ..Health::default()
+        }
+    }
+
+    fn percent_full(nodes: &[Health]) -> u64 {
+        nodes.iter().map(|it| it.live_bytes).sum::<u64>() * 100 / CAPACITY / nodes.len() as u64
+    }
+
+    #[test]
+    fn growth_stops_while_whole_slots_still_fit() {
+        for (count, slot_bytes, percent_min) in [(8, 100, 74), (8, 9000, 60), (400, 2400, 94)] {
+            let nodes = fill(vec![with_one_slot(0); count], slot_bytes);
+            assert!(room::failures_absorbed(&nodes) >= 2, "{nodes:?}");
+            assert!(percent_full(&nodes) >= percent_min, "{nodes:?}");
+        }
+    }
+
+    #[test]
+    fn only_a_few_nodes_keep_room_for_a_large_slot() {
+        let mut nodes = vec![with_one_slot(0); 40];
+        nodes[7] = with_one_slot(CAPACITY * 8 / 10);
+        let nodes = fill(nodes, 500);
+        assert!(room::failures_absorbed(&nodes) >= 2, "{nodes:?}");
+        assert!(percent_full(&nodes) >= 85, "{nodes:?}");
+    }
+
+    #[test]
+    fn a_slot_grows_only_as_far_as_another_node_has_room() {
+        let half_full = Health {
+            largest_slots: [100; 4],
+            ..with_one_slot(CAPACITY / 2)
+        };
+        let mut nodes = vec![half_full; 40];
+        nodes[0] = with_one_slot(CAPACITY * 4 / 10);
+        let reserve = Reserve::new((0..).map(NodeId).zip(nodes.clone()).collect(), 2);
+        assert!(reserve.growth_limit(NodeId(0), nodes[0]) <= CAPACITY / 2);
     }
 }

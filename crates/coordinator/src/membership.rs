@@ -240,7 +240,6 @@ impl Active {
             .cloned()
             .collect::<Vec<_>>()
         {
-            self.assigner.release(assignment.id);
             let draft = &self.ledger.draft;
             let migration_sources = assignment
                 .sources

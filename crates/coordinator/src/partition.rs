@@ -1,8 +1,12 @@
 //! Dividing a dead master's slots among recovery masters, by bytes, entries and free memory.
+//!
+//! Each recovery master usually gets one run of slots, and the runs take equally long to replay. If
+//! memory is too short for that, the slots are packed one by one.
 
 use scatterback_protocol::NodeId;
 use scatterback_protocol::segment::Size;
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 /// A master takes in this much in 30 to 50 ms. More partitions than that only mean more, smaller
@@ -18,6 +22,8 @@ const SMALL_PARTITIONS_MAX: u128 = 8;
 const ENTRY_COST_BYTES: u64 = 100;
 /// If there are masters to spare, none gives up more than one part in this many of its free memory.
 const MEMORY_SLACK: u64 = 4;
+/// When slots are packed, so many of the largest are placed before the others.
+const LARGE_SLOTS: usize = 16;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Candidate {
@@ -25,8 +31,111 @@ pub struct Candidate {
     pub free_bytes: u64,
 }
 
-/// Cuts `slots` into runs, at most one for each candidate, of whom there must be one at least.
-pub fn divide(slots: &[Size], mut candidates: Vec<Candidate>) -> Vec<(Range<usize>, NodeId)> {
+/// Ranges of places in a list of slots, and who gets them. A node may get several.
+pub type Runs = Vec<(Range<usize>, NodeId)>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fit {
+    All,
+    /// Some recovery masters can hold their shares. The slots that fit nowhere are with one other.
+    Some,
+    None,
+}
+
+/// Gives each slot to one of the candidates, of whom there must be one at least.
+pub fn divide(slots: &[Size], mut candidates: Vec<Candidate>) -> (Runs, Fit) {
+    candidates.sort_by_key(|candidate| Reverse(candidate.free_bytes));
+    let needs: Vec<u64> = slots.iter().map(|size| size.memory_bytes()).collect();
+    let runs = equal_runs(slots, candidates.clone());
+    let has_margin = |((run, _), candidate): (&(Range<usize>, NodeId), &Candidate)| {
+        sum(&needs[run.clone()]) <= candidate.free_bytes / 4 * 3
+    };
+    if runs.iter().zip(&candidates).all(has_margin) {
+        return (runs, Fit::All);
+    }
+    let attempts = [
+        (12, Choice::Emptiest),
+        (15, Choice::Emptiest),
+        (16, Choice::Emptiest),
+        (16, Choice::Tightest),
+    ];
+    let room = |sixteenths: u128| -> Vec<u64> {
+        let room = |it: &Candidate| (u128::from(it.free_bytes) * sixteenths / 16) as u64;
+        candidates.iter().map(room).collect()
+    };
+    let whole = attempts.into_iter().find_map(|(sixteenths, choice)| {
+        let owners = pack(&needs, room(sixteenths), choice);
+        owners.into_iter().collect::<Option<Vec<usize>>>()
+    });
+    if let Some(owners) = whole {
+        return (runs_of(&owners, &candidates), Fit::All);
+    }
+    // A master cannot finish any of its slots once it is out of memory. So those that fit nowhere
+    // all go to the candidate that has least to offer, and wait there to be handed on.
+    let (mut room, last) = (room(16), candidates.len() - 1);
+    room.truncate(last);
+    let owners = pack(&needs, room, Choice::Tightest);
+    let is_saved = |(owner, &need): (&Option<usize>, &u64)| owner.is_some() && need > 0;
+    let fit = match owners.iter().zip(&needs).any(is_saved) {
+        true => Fit::Some,
+        false => Fit::None,
+    };
+    let owners: Vec<usize> = owners.iter().map(|it| it.unwrap_or(last)).collect();
+    (runs_of(&owners, &candidates), fit)
+}
+
+/// Which of the candidates that have room for a slot gets it.
+#[derive(Clone, Copy)]
+enum Choice {
+    Emptiest,
+    Tightest,
+}
+
+/// Returns for each slot its candidate's place in `room`, or None if none has room left for it. The
+/// large slots go first. The others follow their neighbours while they can, to keep the map small.
+fn pack(needs: &[u64], room: Vec<u64>, choice: Choice) -> Vec<Option<usize>> {
+    let mut order: Vec<usize> = (0..needs.len()).collect();
+    order.sort_by_key(|&slot| Reverse(needs[slot]));
+    let filled = needs.iter().filter(|&&need| need > 0).count();
+    let large = filled.min(LARGE_SLOTS);
+    order[large..].sort_unstable();
+
+    let mut by_room: BTreeSet<(u64, usize)> = room.iter().copied().zip(0..).collect();
+    let (mut room, mut owners) = (room, vec![None; needs.len()]);
+    for (rank, slot) in order.into_iter().enumerate() {
+        let need = needs[slot];
+        let neighbour = slot.checked_sub(1).and_then(|before| owners[before]);
+        let neighbour = neighbour.filter(|&owner: &usize| rank >= large && room[owner] >= need);
+        let mut roomy = by_room.range((need, 0)..).map(|&(_, owner)| owner);
+        owners[slot] = neighbour.or_else(|| match choice {
+            Choice::Emptiest => roomy.next_back(),
+            Choice::Tightest => roomy.next(),
+        });
+        if let Some(owner) = owners[slot] {
+            by_room.remove(&(room[owner], owner));
+            room[owner] -= need;
+            by_room.insert((room[owner], owner));
+        }
+    }
+    owners
+}
+
+fn runs_of(owners: &[usize], candidates: &[Candidate]) -> Runs {
+    let mut end = 0;
+    let run = |stretch: &[usize]| {
+        end += stretch.len();
+        (end - stretch.len()..end, candidates[stretch[0]].node)
+    };
+    owners.chunk_by(usize::eq).map(run).collect()
+}
+
+fn sum(needs: &[u64]) -> u64 {
+    needs.iter().copied().fold(0, u64::saturating_add)
+}
+
+/// Cuts `slots` into at most one run for each candidate. Both the candidates and the runs have the
+/// largest first.
+fn equal_runs(slots: &[Size], mut candidates: Vec<Candidate>) -> Runs {
     let cost = |size: &Size| {
         u128::from(size.bytes) + u128::from(size.entries) * u128::from(ENTRY_COST_BYTES) + 1
     };
@@ -40,7 +149,6 @@ pub fn divide(slots: &[Size], mut candidates: Vec<Candidate>) -> Vec<(Range<usiz
         bytes(&(0..slots.len())),
     );
 
-    candidates.sort_by_key(|candidate| Reverse(candidate.free_bytes));
     let small = (total_cost / u128::from(SMALL_PARTITION_BYTES))
         .clamp(SMALL_PARTITIONS_MIN, SMALL_PARTITIONS_MAX);
     let for_speed = (total_cost / u128::from(PARTITION_BYTES)).max(small);
@@ -81,6 +189,8 @@ pub fn divide(slots: &[Size], mut candidates: Vec<Candidate>) -> Vec<(Range<usiz
 #[cfg(test)]
 mod tests {
     use super::*;
+    use scatterback_protocol::health::Health;
+    use scatterback_protocol::room::{self, SLOTS_REPORTED};
 
     const MB: u64 = 1_000_000;
 
@@ -97,7 +207,7 @@ mod tests {
             node: NodeId(node),
             free_bytes: mb * MB,
         });
-        let parts = divide(&slots, candidates.collect());
+        let (parts, _) = divide(&slots, candidates.collect());
         assert_eq!(
             parts.iter().map(|(run, _)| run.len()).sum::<usize>(),
             slots.len()
@@ -142,6 +252,73 @@ mod tests {
         );
     }
 
+    fn fits(shares: &[u64], free_mb: &[u64]) -> bool {
+        shares
+            .iter()
+            .zip(free_mb)
+            .all(|(share, free)| share <= free)
+    }
+
+    #[test]
+    fn a_slot_may_take_nearly_all_of_a_masters_free_memory() {
+        let free = [45, 45, 81, 45];
+        assert_eq!(shares(&[2, 80, 2, 2], &free)[2], 80);
+    }
+
+    #[test]
+    fn slots_are_packed_one_by_one_if_no_runs_would_fit() {
+        let free = [10, 10, 10];
+        assert!(fits(&shares(&[6, 6, 6, 4, 4, 4], &free), &free));
+        let free = [6, 4];
+        assert!(fits(&shares(&[3, 4, 3], &free), &free));
+    }
+
+    #[test]
+    fn a_slot_that_fits_nowhere_holds_up_no_other() {
+        assert_eq!(shares(&[5, 5, 80, 5, 5], &[45, 40, 30]), [0, 20, 80]);
+    }
+
+    /// What `status` and the limit on growth count as room is room in which a division is found.
+    #[test]
+    fn whatever_is_counted_as_room_can_be_used() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        let mut tight = 0;
+        for _ in 0..20_000 {
+            let most = rng.u64(2..40);
+            let slot_mb: Vec<u64> = (0..rng.usize(1..60))
+                .map(|_| {
+                    if rng.u8(..20) == 0 {
+                        rng.u64(..200)
+                    } else {
+                        rng.u64(..most)
+                    }
+                })
+                .collect();
+            let free_mb: Vec<u64> = (0..rng.usize(1..12)).map(|_| rng.u64(..250)).collect();
+            let mut largest = [&slot_mb[..], &[0; SLOTS_REPORTED]].concat();
+            largest.sort_by_key(|&mb| Reverse(mb));
+            let dead = Health {
+                live_bytes: sum(&slot_mb),
+                largest_slots: std::array::from_fn(|rank| largest[rank]),
+                ..Health::default()
+            };
+            let survivor = |&capacity_bytes: &u64| Health {
+                capacity_bytes,
+                ..Health::default()
+            };
+            let nodes: Vec<_> = [dead]
+                .into_iter()
+                .chain(free_mb.iter().map(survivor))
+                .collect();
+            if room::failures_absorbed(&nodes) > 0 {
+                tight += usize::from(dead.live_bytes > sum(&free_mb) / 4 * 3);
+                let shares = shares(&slot_mb, &free_mb);
+                assert!(fits(&shares, &free_mb), "{slot_mb:?} in {free_mb:?}");
+            }
+        }
+        assert!(tight > 100);
+    }
+
     #[test]
     fn empty_slots_are_spread_too() {
         let candidates = (0..9)
@@ -150,6 +327,6 @@ mod tests {
                 free_bytes: MB,
             })
             .collect();
-        assert_eq!(divide(&[Size::default(); 100], candidates).len(), 4);
+        assert_eq!(divide(&[Size::default(); 100], candidates).0.len(), 4);
     }
 }

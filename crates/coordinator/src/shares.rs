@@ -30,6 +30,8 @@ pub struct Share {
     /// False while its rate may still be that of before a move.
     pub knows_requests: bool,
     pub free_bytes: u64,
+    /// What it keeps free for other masters' largest slots (rule 18).
+    pub kept_bytes: u64,
     pub is_leaving: bool,
     /// How many other logs it is taking slots from or migrating them to.
     pub moves: usize,
@@ -56,6 +58,30 @@ pub enum Reason {
     Home(Share),
     Memory,
     Requests,
+}
+
+/// Lowers the fair shares of the nodes that keep room for large slots, if at the common level they
+/// would not have that room. Each `fair` is still its node's capacity.
+pub fn spare_keepers(shares: &mut [Share], live_bytes: f64) {
+    let most = |share: &Share| {
+        ((share.fair - share.kept_bytes as f64) * (1.0 - 2.0 * MEMORY_TOLERANCE)).max(1.0)
+    };
+    let at_level = |share: &Share, level: f64| match share.kept_bytes {
+        0 => share.fair,
+        _ => share.fair.min(most(share) / level),
+    };
+    // What the keepers are spared raises the level of the others, by less in each round.
+    let mut level = 0.0;
+    for _ in 0..4 {
+        let capacity: f64 = shares.iter().map(|share| at_level(share, level)).sum();
+        level = live_bytes / capacity.max(1.0);
+    }
+    // No moves can make that room if the others would be full.
+    if level < 1.0 - 2.0 * MEMORY_TOLERANCE {
+        for share in shares {
+            share.fair = at_level(share, level);
+        }
+    }
 }
 
 impl Survey {

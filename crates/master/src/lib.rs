@@ -35,7 +35,8 @@ use scatterback_protocol::health::Health;
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::{ClusterMap, Member};
 use scatterback_protocol::message::{Purpose, ToCoordinator, ToMaster};
-use scatterback_protocol::{Addr, Clock, LogId, NodeId, Time, Timing};
+use scatterback_protocol::segment::Size;
+use scatterback_protocol::{Addr, Clock, LogId, NodeId, Slot, Time, Timing};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Config {
@@ -164,6 +165,10 @@ impl Master {
             .iter()
             .flat_map(|head| head.backups())
             .map(|backup| backup.node)
+    }
+
+    pub fn slot_sizes(&self) -> Vec<(Slot, Size)> {
+        self.log.slot_sizes()
     }
 
     pub fn health(&self, now: Time) -> Health {

@@ -9,6 +9,7 @@ use scatterback_master::Master;
 use scatterback_protocol::Time;
 use scatterback_protocol::admin::Figures;
 use scatterback_protocol::health::Health;
+use scatterback_protocol::room::SLOTS_REPORTED;
 
 pub struct Report {
     /// Both are None between incarnations.
@@ -39,6 +40,7 @@ impl Node {
             takes_writes: health.takes_writes,
             live_bytes: health.live_bytes,
             capacity_bytes: health.capacity_bytes,
+            largest_slots: health.largest_slots,
             log_bytes: health.log_bytes,
             is_disk_low: health.is_disk_low,
             requests_per_second: health.requests_per_second,
@@ -52,6 +54,19 @@ impl Node {
     }
 
     pub(crate) fn health(&self, master: &Master, now: Time) -> Health {
+        let (mut largest_slots, mut inherited_bytes) = ([0; SLOTS_REPORTED], 0);
+        for (slot, size) in master.slot_sizes() {
+            let bytes = size.memory_bytes();
+            if let Some(rank) = largest_slots.iter().position(|&other| other < bytes) {
+                largest_slots[rank..].rotate_right(1);
+                largest_slots[rank] = bytes;
+            }
+            let assignment = self.map.assignment_of(slot);
+            if assignment.is_some_and(|it| it.log == master.member().log && !it.sources.is_empty())
+            {
+                inherited_bytes += bytes;
+            }
+        }
         let disk = self.backup.disk_stats();
         Health {
             is_disk_low: disk.is_disk_low,
@@ -66,6 +81,8 @@ impl Node {
             awaits_expiry_watermark: (self.map.expiry_watermark_ms + 1..=self.wall_ms)
                 .contains(&self.expiry_watermark_wanted_ms),
             map_version: self.map.version,
+            largest_slots,
+            inherited_bytes,
             ..master.health(now)
         }
     }

@@ -1,6 +1,7 @@
 //! What an operator's tools ask the coordinators, over the peer port.
 
 use crate::map::{Duty, Member};
+use crate::room::SLOTS_REPORTED;
 use crate::{Addr, FeatureLevel, FeatureLevels, LogId, SegmentId, Slot, SlotRange};
 use minicbor::{Decode, Encode};
 use serde::Serialize;
@@ -176,6 +177,9 @@ pub struct Figures {
     pub live_bytes: u64,
     #[n(5)]
     pub capacity_bytes: u64,
+    /// The memory that its largest slots need, the largest first.
+    #[n(19)]
+    pub largest_slots: [u64; SLOTS_REPORTED],
     /// Its log on disk, which is what a recovery reads.
     #[n(6)]
     pub log_bytes: u64,

@@ -3,6 +3,7 @@
 //! A figure that is only shown to operators belongs in [`Figures`](crate::admin::Figures) instead.
 
 use crate::Slot;
+use crate::room::SLOTS_REPORTED;
 use minicbor::{Decode, Encode};
 
 /// A node sends this with each heartbeat.
@@ -26,6 +27,12 @@ pub struct Health {
     pub live_bytes: u64,
     #[n(6)]
     pub capacity_bytes: u64,
+    /// The memory that its largest slots need, the largest first.
+    #[n(14)]
+    pub largest_slots: [u64; SLOTS_REPORTED],
+    /// The part of `live_bytes` in slots that it is still taking over.
+    #[n(15)]
+    pub inherited_bytes: u64,
     /// Its log on disk, which is what a recovery reads.
     #[n(7)]
     pub log_bytes: u64,

@@ -17,6 +17,7 @@ pub mod map;
 pub mod message;
 pub mod pages;
 mod retry;
+pub mod room;
 pub mod segment;
 pub mod store;
 pub mod time;

@@ -46,6 +46,16 @@ pub struct Size {
     pub entries: u64,
 }
 
+impl Size {
+    /// About what a slot of this size needs in a master's memory. The index takes 11 bytes for each
+    /// entry, and 160 for each slot that has any.
+    pub fn memory_bytes(self) -> u64 {
+        let index = self.entries.saturating_mul(11);
+        let shard = if self.entries > 0 { 160 } else { 0 };
+        self.bytes.saturating_add(index).saturating_add(shard)
+    }
+}
+
 /// Recorded with a min open segment whose head takes no writes. Its few backups could all be lost
 /// within our promises, so the log must be able to end without it.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

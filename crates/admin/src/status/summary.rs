@@ -3,7 +3,9 @@
 
 use scatterback_protocol::Slot;
 use scatterback_protocol::admin::{Figures, NodeStatus, Status};
+use scatterback_protocol::health::Health;
 use scatterback_protocol::map::Duty;
+use scatterback_protocol::room;
 use scatterback_protocol::slot::SLOT_COUNT;
 use serde::Serialize;
 use std::cmp::Reverse;
@@ -27,7 +29,7 @@ pub struct Summary<'a> {
     pub segments_short: u64,
     pub live_bytes: u64,
     pub capacity_bytes: u64,
-    /// How many of the fullest nodes the others have room for.
+    /// How many nodes may fail at once with room on the others for each of their slots.
     pub failures_absorbed: usize,
     pub next_recovery: Option<Forecast<'a>>,
     pub requests_per_second: u64,
@@ -99,7 +101,7 @@ impl Summary<'_> {
             segments_short: sum(|it| it.segments_short),
             live_bytes: sum(|it| it.live_bytes),
             capacity_bytes: sum(|it| it.capacity_bytes),
-            failures_absorbed: failures_absorbed(heard.clone()),
+            failures_absorbed: failures_absorbed(&heard),
             next_recovery: forecast(&heard, status),
             requests_per_second,
             median_sync_us,
@@ -117,21 +119,18 @@ impl Summary<'_> {
     }
 }
 
-fn failures_absorbed(mut nodes: Vec<Heard>) -> usize {
-    let room = |(node, health): &Heard| {
-        if node.member.duty == Duty::Full {
-            health.free_bytes()
-        } else {
-            0
-        }
+fn failures_absorbed(nodes: &[Heard]) -> usize {
+    // A node that is on its way out takes no slots.
+    let health = |&(node, figures): &Heard| Health {
+        live_bytes: figures.live_bytes,
+        largest_slots: figures.largest_slots,
+        capacity_bytes: match node.member.duty {
+            Duty::Full => figures.capacity_bytes,
+            Duty::Leaving | Duty::Draining => figures.live_bytes,
+        },
+        ..Health::default()
     };
-    nodes.sort_by_key(|(_, health)| Reverse(health.live_bytes));
-    let (mut free, mut needed) = (nodes.iter().map(room).sum::<u64>(), 0);
-    let fits = |node: &&Heard| {
-        (free, needed) = (free - room(node), needed + node.1.live_bytes);
-        needed < free
-    };
-    nodes.iter().take_while(fits).count()
+    room::failures_absorbed(&nodes.iter().map(health).collect::<Vec<_>>())
 }
 
 /// Every other node reads its share of the segments, and replays its share of them meanwhile.

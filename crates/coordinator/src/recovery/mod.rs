@@ -348,6 +348,7 @@ impl Recovery {
             proven => proven,
         };
         let Some(proven) = proven else {
+            self.learn_sizes(turn);
             self.fence = self.accepts_loss.then_some(turn.now + lease);
             return self.accepts_loss.then_some(End {
                 head: None,
@@ -433,6 +434,18 @@ impl Recovery {
             }
         }
         None
+    }
+
+    /// The end is slow to be proven, and the slots will soon be divided without it. The newest
+    /// digest that can be had gives nearly the same sizes. Nothing is served from it.
+    fn learn_sizes(&mut self, turn: &mut Turn) {
+        if turn.now >= self.declared + turn.config.timing.failure_timeout / 2
+            && let Some(guess) = proof::best_guess(&self.replica_map, turn.now, Duration::ZERO)
+            && let Some(known) = guess.head.and_then(|head| self.digest_of(head.id, turn))
+        {
+            let lengths = known.digest.segments.iter().map(|it| u64::from(it.length));
+            self.report.log_bytes = lengths.sum();
+        }
     }
 
     /// Asks all its holders at once: any of them may be slow.

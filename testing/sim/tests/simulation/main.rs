@@ -12,6 +12,7 @@ mod mutants;
 mod once;
 mod races;
 mod ranges;
+mod room;
 mod saturated;
 mod stage;
 mod stranded;

@@ -1,0 +1,196 @@
+//! Slots cannot be divided, so a recovery needs room for each of them whole (rule 18).
+
+use crate::limits::small_memories;
+use crate::stage::{FOREVER, SECOND, Stage, play_with};
+use scatterback_protocol::health::Health;
+use scatterback_protocol::{Slot, room};
+use scatterback_sim::clients::{Command, KeyKind, Reply, Request};
+use scatterback_sim::world::Id;
+use scatterback_sim::{Setup, World};
+use std::collections::BTreeMap;
+
+/// Each slot has enough keys to fill most of a master.
+fn few_slots(absorb: usize, seed: u64) -> Setup {
+    Setup {
+        absorb,
+        slots_used: 30,
+        cold_keys: 3000,
+        ..small_memories(seed)
+    }
+}
+
+fn cold_keys_by_slot(world: &World) -> BTreeMap<Slot, Vec<usize>> {
+    let mut slots = BTreeMap::<Slot, Vec<usize>>::new();
+    for key in world.keys(|key| key.kind == KeyKind::Cold) {
+        let slot = world.workload.keys[key].slot;
+        slots.entry(slot).or_default().push(key);
+    }
+    slots
+}
+
+fn master_of(world: &World, key: usize) -> Id {
+    let slot = world.workload.keys[key].slot;
+    world.observer.owner(slot).expect("it has a master")
+}
+
+/// Returns whether there was room.
+fn grow(world: &mut World, key: usize) -> bool {
+    let command = Command::Set(world.workload.values.issue(800));
+    world.run_for(SECOND / 50);
+    let reply = world.try_at(master_of(world, key), Request { key, command });
+    !reply.as_ref().is_some_and(Reply::is_refusal)
+}
+
+/// Returns them in the order of the nodes' ids.
+fn healths(world: &mut World) -> Vec<Health> {
+    world.run_for(SECOND * 2);
+    let mut nodes = world.status().expect("a coordinator answers").nodes;
+    nodes.sort_by_key(|node| node.member.profile.peer_addr);
+    let healths = nodes.iter().filter_map(|node| node.health);
+    healths
+        .map(|figures| Health {
+            live_bytes: figures.live_bytes,
+            capacity_bytes: figures.capacity_bytes,
+            largest_slots: figures.largest_slots,
+            ..Health::default()
+        })
+        .collect()
+}
+
+/// The checks after a script write every key, and need room for that.
+fn shrink(world: &mut World, keys: impl IntoIterator<Item = usize>) {
+    keys.into_iter().for_each(|key| world.delete(key));
+}
+
+/// The masters are about a quarter full to begin with. This grows one slot until it needs over
+/// three quarters of what the emptiest of them has free, and returns the keys that have grown.
+fn grow_a_large_slot(world: &mut World) -> Vec<usize> {
+    let slots = cold_keys_by_slot(world);
+    let mut on_master = BTreeMap::<Id, Vec<&Vec<usize>>>::new();
+    for keys in slots.values() {
+        let master = master_of(world, keys[0]);
+        on_master.entry(master).or_default().push(keys);
+    }
+    let emptiest = on_master.values().min_by_key(|slots| slots.len());
+    let mut grown = Vec::new();
+    for &key in emptiest.expect("some master has keys")[0] {
+        if grown.len() % 4 == 0 {
+            let mut healths = healths(world);
+            healths.sort_by_key(|health| health.largest_slots[0]);
+            let largest = healths.pop().expect("there are nodes").largest_slots[0];
+            if healths.iter().all(|it| largest > it.free_bytes() / 10 * 8) {
+                break;
+            }
+        }
+        if grow(world, key) {
+            grown.push(key);
+        }
+    }
+    grown
+}
+
+#[test]
+fn a_large_slot_finds_the_one_node_that_has_room_for_it() {
+    play_with(
+        |seed| few_slots(0, seed),
+        |world| {
+            let grown = grow_a_large_slot(world);
+            let master = master_of(world, grown[0]);
+            // Every other master that has keys is filled until the large slot would not fit there.
+            let mut ballast = Vec::new();
+            let before = healths(world);
+            let large = before[master].largest_slots[0];
+            let mut excess: Vec<u64> = before
+                .iter()
+                .map(|it| (it.free_bytes() + 4000).saturating_sub(large))
+                .collect();
+            for key in world.keys(|key| key.kind == KeyKind::Cold) {
+                let owner = master_of(world, key);
+                if owner != master && excess[owner] > 0 && grow(world, key) {
+                    excess[owner] = excess[owner].saturating_sub(780);
+                    ballast.push(key);
+                }
+            }
+            excess.remove(master);
+            if excess.iter().all(|&bytes| bytes == 0) {
+                assert_eq!(room::failures_absorbed(&healths(world)), 0);
+            }
+            world.kill(master);
+            world.start_after(master, SECOND * 2);
+            world.read_keys(|_| true);
+            shrink(world, grown.into_iter().chain(ballast));
+        },
+    );
+}
+
+#[test]
+fn growth_leaves_room_for_a_large_slot() {
+    play_with(
+        |seed| few_slots(1, seed),
+        |world| {
+            let mut grown = grow_a_large_slot(world);
+            let master = master_of(world, grown[0]);
+            let mut cold = world.keys(|key| key.kind == KeyKind::Cold);
+            cold.retain(|&key| master_of(world, key) != master);
+            grown.extend(cold.into_iter().take(700).filter(|&key| grow(world, key)));
+            world.kill(master);
+            world.read_keys(|_| true);
+            shrink(world, grown);
+        },
+    );
+}
+
+#[test]
+fn a_full_cluster_recovers_from_a_power_cut_although_one_node_returns_late() {
+    let setup = |seed| Setup {
+        absorb: 1,
+        slots_used: 240,
+        ..small_memories(seed)
+    };
+    play_with(setup, |world| {
+        let cold = world.keys(|key| key.kind == KeyKind::Cold);
+        let grown: Vec<usize> = cold.into_iter().filter(|&key| grow(world, key)).collect();
+        world.cut_all_power();
+        world.everyone().skip(1).for_each(|id| world.start(id));
+        world.run_for(SECOND * 8);
+        world.start(0);
+        world.read_keys(|_| true);
+        shrink(world, grown);
+    });
+}
+
+#[test]
+fn a_log_whose_tail_is_unreachable_is_divided_by_its_sizes() {
+    let setup = |seed| Setup {
+        memory_bytes: 1 << 20,
+        slots_used: 1000,
+        cold_keys: 2000,
+        value_bytes_max: 8,
+        ..Setup::plain(seed, 12)
+    };
+    play_with(setup, |world| {
+        let subject = world.subject();
+        // All its data is in the first fifth of its slots.
+        let mut keys: Vec<usize> = cold_keys_by_slot(world).into_values().flatten().collect();
+        keys.retain(|&key| master_of(world, key) == subject.master);
+        keys.truncate(keys.len() / 5);
+        keys.iter().for_each(|&key| assert!(grow(world, key)));
+        world.fill_heads(subject, 6);
+        let subject = world.subject_of(subject.key);
+        world.isolate(&subject.backups, FOREVER);
+        world.kill(subject.master);
+        world.run_for(SECOND * 3);
+
+        let mut shares = BTreeMap::<Id, usize>::new();
+        for &key in &keys {
+            *shares.entry(master_of(world, key)).or_default() += 1;
+        }
+        assert!(
+            shares.values().all(|&share| share < keys.len() * 2 / 3),
+            "{shares:?}"
+        );
+        let status = world.status().expect("a coordinator answers");
+        let report = status.recoveries.iter().find(|it| it.log == subject.log);
+        assert!(report.is_some_and(|it| it.proven.is_none() && it.log_bytes > 0));
+    });
+}
