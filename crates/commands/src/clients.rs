@@ -1,5 +1,6 @@
 //! All of a node's client connections, and whose turn it is.
 
+use crate::blocking::Waiters;
 use crate::connection::{Connection, Context, Hold, Session, Step};
 use crate::families::cluster::MapReplies;
 use crate::families::slowlog::Slowlog;
@@ -76,6 +77,7 @@ pub struct Clients {
 pub struct Shared {
     pub config: Config,
     pub watches: Watches,
+    pub waiters: Waiters,
     pub map_replies: MapReplies,
     pub encoded_map: EncodedMap,
     /// Parses ahead in any connection, to find keys to prefetch.
@@ -159,6 +161,9 @@ impl Clients {
         for client in self.map_waiters.take_due(clock.now, host) {
             self.schedule(client);
         }
+        for client in self.shared.waiters.take_due(clock.now, host) {
+            self.schedule(client);
+        }
         // The sweeper goes first, or clients could keep the log too backlogged for its deletions.
         let mut context = Context {
             clock,
@@ -169,11 +174,12 @@ impl Clients {
         self.sweeper.sweep(&mut context);
         wake = wake.min(self.take_turns(clock, host));
         wake = wake.min(self.map_waiters.wake_at());
+        wake = wake.min(self.shared.waiters.next_due());
         wake = wake.min(self.sweeper.next_turn(host.log()).max(clock.now));
         if self.arena.allocated_bytes() > ARENA_SPARE_BYTES {
             self.arena = Bump::new();
         }
-        if self.runnable.is_empty() {
+        if self.runnable.is_empty() && !self.shared.waiters.has_offers() {
             wake.min(self.overdue_at)
         } else {
             clock.now
@@ -277,6 +283,7 @@ impl Clients {
     fn take_turns(&mut self, clock: Clock, host: &mut dyn Host) -> Time {
         let (waiting, mut work, mut wake) = (self.runnable.len(), 0, Time::NEVER);
         for turn in 0.. {
+            wake = wake.min(self.resume_blocked(clock, host, &mut work));
             if work >= SERVE_WORK || turn >= waiting && clock.now < self.last_served.1 + SOLITUDE {
                 break;
             }
@@ -290,6 +297,25 @@ impl Clients {
                 self.last_served = (client, clock.now);
             }
             work += self.take_turn(client, clock, host);
+            wake = self
+                .held
+                .get(&client)
+                .map_or(wake, |hold| wake.min(hold.until));
+        }
+        wake
+    }
+
+    /// Runs the requests that were blocked for keys which have just been written. They go before all
+    /// others, so that no later request takes what they have waited for. Returns when the first that
+    /// was held is to be run again.
+    fn resume_blocked(&mut self, clock: Clock, host: &mut dyn Host, work: &mut usize) -> Time {
+        let mut wake = Time::NEVER;
+        while *work < SERVE_WORK
+            && self.shared.waiters.has_offers()
+            && let Some(client) = self.shared.waiters.next_offer(host.log())
+        {
+            self.held.remove(&client);
+            *work += self.run_requests(client, 0, clock, host);
             wake = self
                 .held
                 .get(&client)
@@ -315,12 +341,26 @@ impl Clients {
     /// Runs a connection's requests until it is idle, held or out of time, and returns the work
     /// done.
     fn take_turn(&mut self, client: ClientId, clock: Clock, host: &mut dyn Host) -> usize {
+        match self
+            .seat_mut(client)
+            .map(|seat| std::mem::take(&mut seat.is_runnable))
+        {
+            Some(true) => self.run_requests(client, TURN_WORK, clock, host),
+            _ => 0,
+        }
+    }
+
+    /// Runs one request, and more while they have done less than `work_max` and unblocked nobody.
+    fn run_requests(
+        &mut self,
+        client: ClientId,
+        work_max: usize,
+        clock: Clock,
+        host: &mut dyn Host,
+    ) -> usize {
         let Some(Some(seat)) = self.seats.get_mut(client.0) else {
             return 0;
         };
-        if !std::mem::take(&mut seat.is_runnable) {
-            return 0;
-        }
         let before = Visible::of(&seat.connection);
         let mut context = Context {
             clock,
@@ -330,14 +370,28 @@ impl Clients {
         };
         let mut work = 0;
         loop {
-            match seat.connection.step(&mut context) {
-                Step::Worked(more) if work + more < TURN_WORK => work += more,
+            let was_blocked = seat.connection.session.wait.is_some();
+            let step = seat.connection.step(&mut context);
+            let waiters = &mut context.shared.waiters;
+            match &seat.connection.session.wait {
+                Some(wait) => waiters.add(client, wait),
+                None if was_blocked => waiters.remove(client),
+                None => {}
+            }
+            match step {
+                Step::Worked(more) if work + more < work_max && !waiters.has_offers() => {
+                    work += more
+                }
                 Step::Worked(more) => {
                     work += more;
                     self.schedule(client);
                     break;
                 }
                 Step::Idle => break,
+                Step::Blocked(more) => {
+                    work += more;
+                    break;
+                }
                 Step::AwaitsMap => {
                     self.map_waiters.add(client);
                     break;
@@ -365,6 +419,7 @@ impl Clients {
 
     fn abort(&mut self, client: ClientId) {
         self.held.remove(&client);
+        self.shared.waiters.remove(client);
         self.update(client, Connection::abort);
     }
 
@@ -490,6 +545,7 @@ impl ClientPort for Clients {
             .watched
             .clear(&mut self.shared.watches);
         self.held.remove(&client);
+        self.shared.waiters.remove(client);
         if let Some(seq) = seat.gated_at {
             self.gated.remove(&(seq, client));
         }

@@ -1,5 +1,6 @@
 //! One client: runs its requests in order, and decides how long one of them may be held.
 
+use crate::blocking::Wait;
 use crate::clients::{Config, Shared};
 use crate::families::auth::{UNAUTHENTICATED_BYTES_MAX, UNAUTHENTICATED_REQUESTS_MAX};
 use crate::families::slowlog;
@@ -38,8 +39,6 @@ pub struct Connection {
     /// The last hold was given up. Requests that have waited behind it are then not held in their
     /// turn.
     shedding: bool,
-    /// When the front request was first run, if that was in an earlier turn.
-    began: Option<Time>,
     /// It is to be closed without waiting for its replies to be sent.
     aborted: bool,
 }
@@ -61,6 +60,12 @@ pub struct Session {
     pub flush_cursor: Option<u64>,
     /// Since when `CLUSTER NEXTMAP` has been waiting.
     pub awaits_map_since: Option<Time>,
+    /// How many requests it has finished.
+    pub requests: u64,
+    /// When the front request was first run, if that was in an earlier turn.
+    pub began: Option<Time>,
+    /// What the front request is blocked for.
+    pub wait: Option<Wait>,
     /// Nothing more is run, and the connection ends when its replies are sent.
     pub quitting: bool,
 }
@@ -81,6 +86,8 @@ pub enum Step {
     Held(Hold),
     /// It waits for another map.
     AwaitsMap,
+    /// It waits for a key to be written, after doing this much work.
+    Blocked(usize),
 }
 
 /// The request is to be run again at `until`, or as soon as the conditions of its slot are
@@ -147,14 +154,20 @@ impl Connection {
             Err(Stop::Error(text)) => self.output.reply.error(&text),
             Err(Stop::Refused(text)) => self.refuse(&text, context),
             Err(Stop::Unfinished) => {
-                self.began.get_or_insert(context.clock.now);
+                self.session.began.get_or_insert(context.clock.now);
                 return Step::Worked(work);
+            }
+            Err(Stop::Blocked(_)) => {
+                // Waiting for a key makes no request slow, and uses up none of its time to be held.
+                self.session.began = None;
+                self.input.forget_arrivals();
+                return Step::Blocked(work);
             }
             Err(Stop::Held(_, Cause::SameMap)) => return Step::AwaitsMap,
             Err(Stop::Held(slot, cause)) => match self.hold_until(cause, context.clock.now) {
                 Some(until) => {
                     Mark::RequestHeld.hit();
-                    self.began.get_or_insert(context.clock.now);
+                    self.session.began.get_or_insert(context.clock.now);
                     let conditions = Conditions::of(slot, context.host);
                     return Step::Held(Hold {
                         slot,
@@ -175,14 +188,16 @@ impl Connection {
         if !context.host.log().is_saved(tally.shown) && !Mutant::ReplyBeforeSaved.is_on() {
             self.output.gate(tally.shown, context.clock.now);
         }
-        if work >= slowlog::WORK_TIMED_MIN || self.began.is_some() {
+        if work >= slowlog::WORK_TIMED_MIN || self.session.began.is_some() {
             let args = self.input.args(context.arena);
+            let began = self.session.began.take();
             context
                 .shared
                 .slowlog
-                .consider(args, &self.session, self.began.take(), context.clock);
+                .consider(args, &self.session, began, context.clock);
         }
         context.shared.requests += 1;
+        (self.session.requests, self.session.wait) = (self.session.requests + 1, None);
         Step::Worked(work + self.input.pop())
     }
 
@@ -201,6 +216,7 @@ impl Connection {
         }
         self.input = Input::default();
         (self.session.transaction, self.session.flush_cursor) = (None, None);
+        self.session.wait = None;
         (self.session.quitting, self.aborted) = (true, true);
     }
 

@@ -131,6 +131,11 @@ impl Input {
         }
     }
 
+    /// The next [`Self::waiting`] takes all input as new.
+    pub fn forget_arrivals(&mut self) {
+        self.arrivals.clear();
+    }
+
     pub fn footprint(&self) -> usize {
         self.bytes.capacity() + size_of_val(self.parser.arguments())
     }

@@ -19,13 +19,15 @@
 //! | `input` | from bytes to requests |
 //! | `output` | from replies to bytes, once they are saved |
 //! | `request` | running one request on a `View` of the `keyspace` crate |
+//! | `blocking` | requests that wait for a key to be written |
 //! | `table`, `families` | the commands |
 //! | `receipts`, `sweeper` | data that takes hidden entries, and cleaning those up |
 //! | `next_map` | pushing the map to proxies |
 //! | `watches`, `users` | what `WATCH` and `AUTH` check |
-//! | `arguments`, `decimal`, `glob` | Redis's numbers and patterns |
+//! | `arguments`, `decimal`, `score`, `glob` | Redis's numbers and patterns |
 
 mod arguments;
+mod blocking;
 mod clients;
 mod connection;
 mod decimal;
@@ -37,12 +39,13 @@ mod next_map;
 mod output;
 mod receipts;
 mod request;
+mod score;
 mod sweeper;
 mod table;
 mod users;
 mod watches;
 
-use scatterback_keyspace::{hash, outcome, view};
+use scatterback_keyspace::{outcome, view};
 use scatterback_resp::{parser, reply};
 
 pub use clients::{ClientStats, Clients, Config};

@@ -1,6 +1,7 @@
 //! Runs one request. Every command that touches keys goes through [`Request::on_slot`].
 
 use crate::arguments::{Args, Keyword};
+use crate::blocking::{self, Attempt};
 use crate::clients::Shared;
 use crate::connection::Session;
 use crate::families::{auth, transactions};
@@ -9,9 +10,9 @@ use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, refused};
 use crate::reply::Reply;
 use crate::table::{Command, Run};
 use crate::users::Role;
-use crate::view::{FRESH_BYTE_WORK, STEP_WORK, View};
+use crate::view::{Effects, FRESH_BYTE_WORK, STEP_WORK, View};
 use bumpalo::Bump;
-use scatterback_log::{AppendError, Kind, Write};
+use scatterback_log::{AppendError, Kind};
 use scatterback_probes::Mark;
 use scatterback_protocol::{Clock, Seq, Slot, SlotRange};
 
@@ -45,6 +46,7 @@ pub struct Call<'a: 'log, 'log> {
     pub args: Args<'a>,
     pub keys: View<'a, 'log>,
     pub reply: &'log mut Reply,
+    pub attempt: Attempt<'a>,
 }
 
 impl<'a> Request<'a> {
@@ -59,6 +61,9 @@ impl<'a> Request<'a> {
             Run::Server(run) => run(self),
             Run::Keys(run) => {
                 let (args, slot) = (self.args, command.slot(self.args)?);
+                if command.may_block(args) {
+                    return blocking::run(self, run, args, slot, None);
+                }
                 self.on_slot(slot, |call| call.run(run, args))?;
                 if !command.writes
                     && self.is_first_in_line
@@ -108,6 +113,7 @@ impl<'a> Request<'a> {
             args: self.args,
             keys,
             reply: self.reply,
+            attempt: Attempt::default(),
         };
         // Writing adds work without checking the limit, so that is checked once more at the end.
         let result = body(&mut call).and_then(|result| call.keys.charge(0).map(|()| result));
@@ -125,7 +131,7 @@ impl<'a> Request<'a> {
         let appended = if needs_no_append {
             Seq(0)
         } else {
-            self.append(slot, &effects.writes)?
+            self.append(slot, &effects)?
         };
         self.tally.shown = self.tally.shown.max(effects.newest_seen).max(appended);
         Ok(result)
@@ -177,6 +183,7 @@ impl<'a> Request<'a> {
             args: self.args,
             keys,
             reply: self.reply,
+            attempt: Attempt::default(),
         };
         let outcome = call.run(run, self.args);
         let effects = call.keys.into_effects();
@@ -191,8 +198,10 @@ impl<'a> Request<'a> {
         }
     }
 
+    /// The same for each attempt, or a held request would wait for other random items each time.
     fn seed(&self) -> u64 {
-        self.clock.now.0 ^ self.shared.requests.rotate_right(24)
+        let began = self.session.began.unwrap_or(self.clock.now);
+        began.0 ^ self.session.requests.rotate_right(24) ^ self.session.id.rotate_right(40)
     }
 
     /// For a request that names no command, or has the wrong number of arguments.
@@ -232,14 +241,20 @@ impl<'a> Request<'a> {
         matches!(self.host.writes(), Writes::Refused(_)) && self.host.reach_expiry_watermark(at_ms)
     }
 
-    fn append(&mut self, slot: Slot, writes: &[Write]) -> Outcome<Seq> {
+    fn append(&mut self, slot: Slot, effects: &Effects) -> Outcome<Seq> {
+        let writes = &effects.writes[..];
         match self.host.writes() {
             Writes::Open => {}
             Writes::Backlogged => return Err(Stop::Held(slot, Cause::Backlog)),
             Writes::Refused(why) => return Err(Stop::Refused(format!("TRYAGAIN {why}").into())),
         }
         let log = self.host.log();
-        let seq = log.append(slot, writes).map_err(|error| match error {
+        let is_removal = effects.only_removes && writes.iter().any(|it| it.kind != Kind::Receipts);
+        let appended = match is_removal {
+            true => log.append_removal(slot, writes),
+            false => log.append(slot, writes),
+        };
+        let seq = appended.map_err(|error| match error {
             AppendError::OutOfMemory => {
                 Mark::WriteOutOfMemory.hit();
                 refused("OOM command not allowed: there is no room for more data")
@@ -254,6 +269,7 @@ impl<'a> Request<'a> {
             }
         })?;
         self.shared.watches.note(writes);
+        self.shared.waiters.note(writes);
         self.shared.pages_written += writes.iter().filter(|it| it.kind == Kind::Page).count();
         Ok(seq)
     }

@@ -4,10 +4,10 @@
 use crate::connection::{Context, Session};
 use crate::host::Access;
 use crate::outcome::Outcome;
+use crate::receipts;
 use crate::reply::Reply;
 use crate::request::{Call, Request, Tally};
 use crate::view::LOOKUP_WORK;
-use crate::{hash, receipts};
 use scatterback_log::{Kind, Log, RosterPlace};
 use scatterback_protocol::{Slot, Time};
 use std::time::Duration;
@@ -18,7 +18,7 @@ const BETWEEN_TURNS: Duration = Duration::from_millis(5);
 const BETWEEN_ROUNDS: Duration = Duration::from_secs(1);
 /// What each page that a client writes earns. It is more than finding and deleting a page costs, so
 /// pages are freed faster than they can be made.
-const CREDIT_PER_PAGE: usize = 8 * LOOKUP_WORK;
+const CREDIT_PER_PAGE: usize = 3 * LOOKUP_WORK;
 /// A turn spends no more credit than this, which takes a few milliseconds.
 const CREDIT_PER_TURN_MAX: usize = 16 << 20;
 
@@ -75,7 +75,7 @@ impl PageSweeper {
         let mut work = 0;
         while let Some(suspect) = next.filter(|_| work < allowed) {
             let is_unfinished = run(context, suspect.slot, &[], &mut work, |call| {
-                hash::sweep(&mut call.keys, suspect.collection)
+                scatterback_keyspace::sweep(&mut call.keys, suspect.collection)
             });
             let suspects = context.host.log().suspects();
             next = match is_unfinished {

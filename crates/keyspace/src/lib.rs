@@ -1,5 +1,30 @@
 //! Keys and collections, as one request sees them in the log.
+//!
+//! A request reads and writes the keys of one slot through a [`view::View`]. A string is one entry
+//! of the log. Every other type is a [`collection::Collection`] of items, which is one entry while
+//! it is small, and a tree of hidden entries, its *pages*, once it is large. The log knows nothing
+//! of the types: a new one needs a line in [`collection::Type`], and its commands.
+//!
+//! | file | concept |
+//! |---|---|
+//! | `view`, `outcome` | one request's reads and writes, and how it can end |
+//! | `collection` | the container under every type: start here |
+//! | `item`, `order` | what a collection holds, and how it is sorted |
+//! | `tree` | a counted B+ tree of pages |
+//! | `pages` | the names of pages, and freeing those of dead collections |
+//! | `sorted_set`, `stream` | the types whose items have more meaning than bytes |
+//! | `contents` | reading and writing a whole value of any type |
 
-pub mod hash;
+pub mod collection;
+pub mod contents;
+mod item;
+mod order;
 pub mod outcome;
+mod pages;
+pub mod sorted_set;
+pub mod stream;
+mod tree;
 pub mod view;
+
+pub use item::Item;
+pub use pages::sweep;

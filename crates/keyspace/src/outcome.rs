@@ -1,7 +1,9 @@
 //! The ways in which a request ends, other than with its reply.
 
+use crate::stream::StreamId;
 use scatterback_protocol::Slot;
 use std::borrow::Cow;
+use std::time::Duration;
 
 pub type Outcome<T = ()> = Result<T, Stop>;
 
@@ -15,6 +17,17 @@ pub enum Stop {
     Held(Slot, Cause),
     /// The request has done a turn's work, and goes on when it is run again.
     Unfinished,
+    /// The request has no effect yet, and is to be run again when one of some keys is written.
+    Blocked(Box<Blocked>),
+}
+
+#[derive(Clone, Debug)]
+pub struct Blocked {
+    pub keys: Vec<Vec<u8>>,
+    /// None means for ever.
+    pub timeout: Option<Duration>,
+    /// For each key of an `XREAD`, the id that it reads after. What `$` means is settled only once.
+    pub last_ids: Vec<StreamId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -6,7 +6,7 @@
 use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, WRONG_TYPE};
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
-use scatterback_log::{Entry, Kind, Log, Superseded, Write};
+use scatterback_log::{Entry, Kind, Log, Superseded, Write, hidden_tag};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::{AssignmentId, Seq, Slot};
 use std::collections::BTreeMap;
@@ -22,7 +22,15 @@ pub const FRESH_BYTE_WORK: usize = 2;
 pub const REQUEST_WORK_MAX: usize = 64 << 20;
 const SMALL_COPY_BYTES: usize = 16 << 10;
 /// So many writes are searched one by one, which spares most requests an index.
-const UNINDEXED_WRITES: usize = 8;
+const UNINDEXED_WRITES: usize = 16;
+/// Most pages that a request reads are branches, which are in the cache.
+const PAGE_READ_WORK: usize = 640;
+/// A page that is written has just been read, or is new.
+const PAGE_WRITE_WORK: usize = 1024;
+/// Items are stepped through one by one, and can be as small as two bytes.
+const ITEM_BYTE_WORK: usize = 3;
+/// Longer runs of items are mostly one large item.
+const ITEMS_BYTES_MAX: usize = 2048;
 
 /// What it costs the log to check an entry's checksum, which it does for every entry that is read.
 pub fn check_work(entry: &Entry) -> usize {
@@ -51,6 +59,8 @@ pub struct Effects<'a> {
     pub writes: ArenaVec<'a, Write<'a>>,
     /// If all that it has written is tombstones for expired keys: when the last of those expired.
     pub only_expiries: Option<u64>,
+    /// Whether all that it has written takes items out of collections, or deletes keys.
+    pub only_removes: bool,
     /// Of the unsaved entries that it has read.
     pub newest_seen: Seq,
     /// The key that was not final.
@@ -77,6 +87,7 @@ impl<'a, 'log> View<'a, 'log> {
         let effects = Effects {
             writes: ArenaVec::new_in(arena),
             only_expiries: None,
+            only_removes: true,
             newest_seen: Seq(0),
             awaited: None,
             work: 0,
@@ -107,7 +118,10 @@ impl<'a, 'log> View<'a, 'log> {
                 expires_at_ms: write.expires_at_ms,
                 bytes: write.value,
             }),
-            None => self.look_up(key)?,
+            None => {
+                self.effects.work += LOOKUP_WORK;
+                self.look_up(key)?
+            }
         };
         let value = value.filter(|value| value.kind != Kind::Tombstone);
         if let Some(Value { expires_at_ms, .. }) = value
@@ -127,6 +141,54 @@ impl<'a, 'log> View<'a, 'log> {
             return Ok(None);
         }
         Ok(value)
+    }
+
+    /// As [`Self::get`], for a collection's page.
+    #[inline]
+    pub(crate) fn page(&mut self, key: &'a [u8]) -> Outcome<Option<&'log [u8]>> {
+        self.charge(PAGE_READ_WORK)?;
+        let (kind, bytes) = match self.position(key).map(|it| &self.effects.writes[it]) {
+            Some(write) => (write.kind, write.value),
+            None => match self.look_up(key)? {
+                Some(value) => (value.kind, value.bytes),
+                None => return Ok(None),
+            },
+        };
+        Ok((kind == Kind::Page).then_some(bytes))
+    }
+
+    /// Whether a key may not be back yet, so that it pays to ask for many at once.
+    pub fn is_recovering(&self) -> bool {
+        self.final_above.is_some()
+    }
+
+    /// Visits each item, and goes on after one that holds the request. So a recovery is asked for
+    /// all that they lack at once, and not for one thing after another.
+    pub fn gather<T>(
+        &mut self,
+        items: impl IntoIterator<Item = T>,
+        mut visit: impl FnMut(&mut Self, T) -> Outcome,
+    ) -> Outcome {
+        let mut hold = Ok(());
+        for item in items {
+            match visit(self, item) {
+                Ok(()) => {}
+                held @ Err(Stop::Held(..)) => hold = held,
+                // An earlier item might have ended the command differently.
+                error @ Err(Stop::Error(_)) => return hold.and(error),
+                stop => return stop,
+            }
+        }
+        hold
+    }
+
+    /// Runs `body`, whose writes only take items away. They may take a few bytes more than they
+    /// replace, and are allowed although memory is full.
+    pub(crate) fn removing<T>(&mut self, body: impl FnOnce(&mut Self) -> T) -> T {
+        let only_removes = self.effects.only_removes;
+        let result = body(self);
+        self.effects.only_removes = only_removes;
+        result
     }
 
     /// What the log has for a key so far, although a replay may yet bring something newer.
@@ -158,11 +220,16 @@ impl<'a, 'log> View<'a, 'log> {
             value,
         };
         self.effects.only_expiries = None;
+        self.effects.only_removes &= matches!(kind, Kind::Tombstone | Kind::Receipts);
         if let Some(position) = self.position(key) {
             self.effects.writes[position] = write;
             return;
         }
-        self.effects.work += LOOKUP_WORK;
+        self.effects.work += if kind == Kind::Page {
+            PAGE_WRITE_WORK
+        } else {
+            LOOKUP_WORK
+        };
         if self.effects.writes.len() >= UNINDEXED_WRITES {
             self.positions.insert(key, self.effects.writes.len());
         }
@@ -194,19 +261,11 @@ impl<'a, 'log> View<'a, 'log> {
         joined.into_bump_slice()
     }
 
-    /// Begins the key of an entry that is ours and not a client's. Its hash tag belongs to another
-    /// slot than the one that it is stored in, so no client can name it.
+    /// Begins the key of an entry that is ours and not a client's.
+    #[inline]
     pub fn hidden_prefix(&self, purpose: u8) -> [u8; 4] {
-        [
-            b'{',
-            if self.slot == Slot::of(b"a") {
-                b'b'
-            } else {
-                b'a'
-            },
-            b'}',
-            purpose,
-        ]
+        let [open, tag, close] = hidden_tag(self.slot);
+        [open, tag, close, purpose]
     }
 
     /// A number that is unlikely to have been given out before.
@@ -214,11 +273,20 @@ impl<'a, 'log> View<'a, 'log> {
         self.seed.wrapping_add(self.effects.work as u64)
     }
 
-    /// For an answer that one entry cannot give: holds the request until the slot is replayed (rule
-    /// 13).
-    pub fn require_whole_slot(&self) -> Outcome {
-        self.final_above
-            .map_or(Ok(()), |_| Err(Stop::Held(self.slot, Cause::NotReady)))
+    /// The sequence number that the next new key of this request will be written with. No other
+    /// entry of the slot has had it or will have, under any owner.
+    pub(crate) fn next_seq(&self) -> Seq {
+        Seq(self.log.last_seq().0 + 1 + self.effects.writes.len() as u64)
+    }
+
+    /// Counts work that is done. The next [`Self::charge`] sees whether it was too much.
+    pub fn count_work(&mut self, work: usize) {
+        self.effects.work += work;
+    }
+
+    /// Counts the work of searching some encoded items.
+    pub(crate) fn count_items(&mut self, items: &[u8]) {
+        self.count_work(items.len().min(ITEMS_BYTES_MAX) * ITEM_BYTE_WORK);
     }
 
     /// Counts work, and refuses the request once it has done too much.
@@ -245,6 +313,19 @@ impl<'a, 'log> View<'a, 'log> {
         ))
     }
 
+    /// Refuses early what could not be appended as one record.
+    pub(crate) fn check_record_size(&self, bytes: usize) -> Outcome {
+        if bytes > self.record_bytes_max() {
+            Err(TOO_MUCH)
+        } else {
+            Ok(())
+        }
+    }
+
+    pub(crate) fn record_bytes_max(&self) -> usize {
+        self.log.record_bytes_max()
+    }
+
     pub fn assignment(&self) -> Option<AssignmentId> {
         self.log.assignment(self.slot)
     }
@@ -262,7 +343,6 @@ impl<'a, 'log> View<'a, 'log> {
     }
 
     fn look_up(&mut self, key: &'a [u8]) -> Outcome<Option<Value<'log>>> {
-        self.effects.work += LOOKUP_WORK;
         let entry = match self.is_of_saved {
             true => self
                 .log

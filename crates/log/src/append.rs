@@ -21,6 +21,22 @@ impl Log {
     /// Appends one record, which survives a crash whole or not at all, and returns its last
     /// sequence number. Of two writes to one key the later wins. The slot must have been adopted.
     pub fn append(&mut self, slot: Slot, writes: &[Write]) -> Result<Seq, AppendError> {
+        self.append_record(slot, writes, false)
+    }
+
+    /// As [`Self::append`], for a record that takes data away. It is not refused as growth, although
+    /// it may be larger than what it replaces.
+    pub fn append_removal(&mut self, slot: Slot, writes: &[Write]) -> Result<Seq, AppendError> {
+        self.append_record(slot, writes, true)
+    }
+
+    #[inline]
+    fn append_record(
+        &mut self,
+        slot: Slot,
+        writes: &[Write],
+        is_removal: bool,
+    ) -> Result<Seq, AppendError> {
         let assignment = self
             .index
             .assignment(slot)
@@ -29,7 +45,7 @@ impl Log {
             return Ok(self.last_seq);
         }
         let bytes = writes.iter().map(Write::encoded_bytes).sum();
-        self.admit(slot, writes, bytes)?;
+        self.admit(slot, writes, bytes, is_removal)?;
         let head = self.head_with_room(bytes);
         let (start, first_seq) = (self.buffers[head].held.end, self.last_seq.next());
         for (number, write) in (1..).zip(writes) {
@@ -66,7 +82,13 @@ impl Log {
 
     /// A full log refuses only growth: deletes and overwrites that are no larger are how it gets
     /// room again.
-    fn admit(&mut self, slot: Slot, writes: &[Write], bytes: usize) -> Result<(), AppendError> {
+    fn admit(
+        &mut self,
+        slot: Slot,
+        writes: &[Write],
+        bytes: usize,
+        is_removal: bool,
+    ) -> Result<(), AppendError> {
         let too_large = |write: &Write| {
             write.key.len() > KEY_BYTES_MAX || write.value.len() > self.value_bytes_max()
         };
@@ -95,7 +117,10 @@ impl Log {
             // Some of what fills the log may have expired.
             self.sweeper.encourage();
         }
-        let outgrows = !only_deletes && grown > limit && bytes > self.replaced_bytes(slot, writes);
+        let outgrows = !only_deletes
+            && !is_removal
+            && grown > limit
+            && bytes > self.replaced_bytes(slot, writes);
         if outgrows
             || self.lasting_bytes() + bytes > ceiling
             || self.last_seq.0 + writes.len() as u64 > SEQ_MAX.0

@@ -19,6 +19,18 @@ const ENTRIES_PER_TABLE: u64 = 1024;
 const ENTRY_BYTES_AVERAGE: usize = 11;
 const SHARD_BYTES_AVERAGE: usize = 160;
 
+/// What the key of every entry that is ours and not a client's begins with. This hash tag belongs to
+/// another slot than the one that the entry is stored in, so no client can name it.
+#[inline]
+pub fn hidden_tag(slot: Slot) -> [u8; 3] {
+    const SLOT_OF_A: usize = 15_495;
+    if slot.index() == SLOT_OF_A {
+        *b"{b}"
+    } else {
+        *b"{a}"
+    }
+}
+
 /// What the log may do with a slot's entries of its own accord.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SlotState {
@@ -132,10 +144,19 @@ impl Index {
 
     #[inline]
     pub fn hash(&self, slot: Slot, key: &[u8]) -> KeyHash {
+        let is_hidden = key.starts_with(&hidden_tag(slot));
+        let mark = if is_hidden { self.hidden_bit() } else { 0 };
         KeyHash {
             slot,
-            hash: self.hasher.hash(key) as u32,
+            hash: self.hasher.hash(key) as u32 & !self.hidden_bit() | mark,
         }
+    }
+
+    /// The lowest bit of a hash that the tables keep. It is set for hidden keys, so that a scan can
+    /// pass over millions of pages without reading them.
+    #[inline]
+    pub fn hidden_bit(&self) -> u32 {
+        1 << self.location_bits.saturating_sub(32)
     }
 
     #[inline]
@@ -301,11 +322,15 @@ impl Shard {
 
     /// Visits about `count` locations from the hash `cursor` on, and returns the hash to go on
     /// from, if any.
-    pub fn scan(
+    pub fn scan(&self, cursor: u32, count: usize, mut visit: impl FnMut(Location)) -> Option<u32> {
+        self.scan_with_hashes(cursor, count, |_, location| visit(location))
+    }
+
+    pub fn scan_with_hashes(
         &self,
         mut cursor: u32,
         count: usize,
-        mut visit: impl FnMut(Location),
+        mut visit: impl FnMut(u32, Location),
     ) -> Option<u32> {
         let (mut visited, mut last) = (0, None);
         loop {
@@ -315,7 +340,7 @@ impl Shard {
                 if visited >= count.max(1) && last != Some(hash) {
                     return Some(hash);
                 }
-                visit(location);
+                visit(hash, location);
                 (visited, last) = (visited + 1, Some(hash));
             }
             cursor = table.end(cursor)?;

@@ -56,7 +56,7 @@ mod victims;
 
 pub use append::AppendError;
 pub use buffer::BufferId;
-pub use index::SlotState;
+pub use index::{SlotState, hidden_tag};
 pub use log::{Config, Log};
 pub use memory::Usage;
 pub use replay::ReplayError;

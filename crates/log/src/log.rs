@@ -154,6 +154,26 @@ impl Log {
         })
     }
 
+    /// As [`Self::scan`], but an entry whose key has the [`crate::hidden_tag`] is not read, and is
+    /// visited as None. That takes next to no time.
+    pub fn scan_visible<'a>(
+        &'a self,
+        slot: Slot,
+        cursor: u32,
+        count: usize,
+        mut visit: impl FnMut(Option<Entry<'a>>),
+    ) -> Option<u32> {
+        let hidden_bit = self.index.hidden_bit();
+        self.index
+            .shard(slot)?
+            .scan_with_hashes(cursor, count, |hash, location| {
+                visit(
+                    (hash & hidden_bit == 0)
+                        .then(|| self.buffers.entry(location).verified().decode()),
+                )
+            })
+    }
+
     /// Counts expired keys too, until they are reclaimed.
     pub fn key_count(&self, slot: Slot) -> u64 {
         self.index.shard(slot).map_or(0, |shard| shard.keys())

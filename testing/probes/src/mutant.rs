@@ -31,6 +31,10 @@ listed_enum! {
         OverlookOwnReceipt,
         /// Receipts are dropped without raising the slot's expiry watermark.
         ForgetWithoutDedupWatermark,
+        /// The change that makes a branch fold its tally is left out of its counts.
+        FoldedTallyLosesChange,
+        /// A member that gets a new score keeps its old rank too.
+        OldScoreStaysRanked,
         /// A tombstone is dropped while the log on disk still holds a value that it hides.
         TombstoneDroppedEarly,
         /// A tombstone is dropped while a recovery would still read its slot's sources.

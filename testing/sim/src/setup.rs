@@ -32,6 +32,8 @@ pub struct Setup {
     /// Keys of each busy kind, and keys that are written about once and then only read.
     pub hot_keys: usize,
     pub cold_keys: usize,
+    /// The busy keys include sorted sets, sets, lists and streams.
+    pub collections: bool,
     /// Keys share this many slots. With few, one master gets all the traffic.
     pub slots_used: usize,
     pub value_bytes_max: usize,
@@ -85,6 +87,7 @@ impl Setup {
             turn_time: rng.spread(failure_timeout / 40_000..failure_timeout / 400),
             hot_keys: rng.usize(1..=6),
             cold_keys: rng.usize(4..=40),
+            collections: seed % 3 == 1,
             slots_used: rng.pick(&[1, 3, 8, 20, 60]),
             value_bytes_max: segment_bytes / rng.pick(&[5, 5, 8, 32]),
             crowded: rng.one_in(12),
@@ -127,6 +130,7 @@ impl Setup {
             turn_time: Duration::from_micros(20),
             hot_keys: 4,
             cold_keys: 30,
+            collections: false,
             slots_used: 30,
             value_bytes_max: 800,
             crowded: false,

@@ -1,9 +1,9 @@
 //! Commands for keys of any type.
 
-use crate::hash;
-use crate::outcome::{Outcome, error};
+use crate::arguments::{Keyword, integer};
+use crate::outcome::{Outcome, SYNTAX, error};
 use crate::request::Call;
-use scatterback_log::Kind;
+use scatterback_keyspace::collection::{Collection, Type};
 
 pub fn del(call: &mut Call) -> Outcome {
     let mut deleted = 0;
@@ -29,7 +29,7 @@ pub fn exists(call: &mut Call) -> Outcome {
 pub fn type_of(call: &mut Call) -> Outcome {
     let value = call.keys.get(call.args[1])?;
     call.reply
-        .status(value.map_or("none", |value| type_name(value.kind)));
+        .status(value.map_or("none", |value| Type::name_of(value.kind, value.bytes)));
     Ok(())
 }
 
@@ -45,12 +45,32 @@ pub fn renamenx(call: &mut Call) -> Outcome {
     Ok(())
 }
 
-pub fn type_name(kind: Kind) -> &'static str {
-    if kind == Kind::String {
-        "string"
-    } else {
-        "hash"
+pub fn copy(call: &mut Call) -> Outcome {
+    let (from, to, mut options) = (call.args[1], call.args[2], &call.args[3..]);
+    let mut overwrite = false;
+    while let Some(option) = options.split_off_first() {
+        match Keyword::new(option).as_str() {
+            "replace" => overwrite = true,
+            "db" if integer(options.split_off_first().ok_or(SYNTAX)?)? == 0 => {}
+            "db" => return Err(error("ERR DB index is out of range")),
+            _ => return Err(SYNTAX),
+        }
     }
+    if from == to {
+        return Err(error("ERR source and destination objects are the same"));
+    }
+    let mut value = call.keys.get(from)?;
+    if value.is_some() && !overwrite && call.keys.get(to)?.is_some() {
+        value = None;
+    }
+    if let Some(value) = value {
+        match Collection::of_value(&mut call.keys, from, value)? {
+            Some(collection) => collection.copy_to(&mut call.keys, to)?,
+            None => call.keys.put_copy(to, value, value.expires_at_ms),
+        }
+    }
+    call.reply.flag(value.is_some());
+    Ok(())
 }
 
 fn move_value(call: &mut Call, overwrite: bool) -> Outcome<bool> {
@@ -59,7 +79,9 @@ fn move_value(call: &mut Call, overwrite: bool) -> Outcome<bool> {
     if from == to || !overwrite && call.keys.get(to)?.is_some() {
         return Ok(false);
     }
-    hash::note_renamed(&mut call.keys, value, to)?;
+    if let Some(collection) = Collection::of_value(&mut call.keys, from, value)? {
+        collection.note_renamed(&mut call.keys, to);
+    }
     call.keys.put_copy(to, value, value.expires_at_ms);
     call.keys.delete(from);
     Ok(true)

@@ -2,6 +2,7 @@
 
 use super::transactions;
 use crate::arguments::parse_integer;
+use crate::blocking;
 use crate::outcome::{Outcome, Stop, refused};
 use crate::receipts::{self, RequestId};
 use crate::request::Request;
@@ -21,11 +22,16 @@ pub fn once(request: &mut Request) -> Outcome {
     }
     transactions::forbid_in_transaction(request)?;
     let (id, slot) = (parse_id(request)?, command.slot(args)?);
-    let (Run::Keys(run), Some(_)) = (command.run, slot) else {
+    // A command whose number of keys is malformed has no slot, and reports that itself.
+    let (Run::Keys(run), true) = (command.run, slot.is_some() || command.keys.are_movable()) else {
         return Err(NOT_WRAPPABLE);
     };
+    let id = slot.map(|_| id);
+    if command.may_block(args) {
+        return blocking::run(request, run, args, slot, id);
+    }
     request.on_slot(slot, |call| {
-        receipts::run_once(call, Some(id), |call| call.run(run, args))
+        receipts::run_once(call, id, |call| call.run(run, args))
     })
 }
 

@@ -2,24 +2,25 @@
 //! slot below.
 
 use super::cluster::my_slots;
-use super::keys::type_name;
 use crate::arguments::{Args, Keyword, excerpt, integer};
 use crate::glob;
 use crate::outcome::{Outcome, SYNTAX, Stop, TOO_MUCH, error, error_from};
 use crate::request::Request;
 use crate::view::{LOOKUP_WORK, REQUEST_WORK_MAX, check_work};
-use scatterback_log::Kind;
+use scatterback_keyspace::collection::Type;
 use scatterback_protocol::{Slot, SlotRange};
 
 /// `COUNT` is a hint, and no more than this is taken.
 const COUNT_MAX: usize = 10_000;
 /// On a node with more entries, `KEYS` is refused.
 const KEYS_ENTRIES_MAX: usize = 30_000;
+/// So many hidden entries, such as the pages of collections, count as one.
+const HIDDEN_PER_ENTRY: usize = 64;
 const FLUSH_ENTRIES_PER_STEP: usize = 64;
 /// What comparing one byte with one item of a pattern costs, in bytes copied.
 const MATCH_WORK: usize = 4;
 
-/// The options of `SCAN` and `HSCAN`.
+/// The options of `SCAN`, and of the scans of collections.
 pub struct Scan<'a> {
     pub count: usize,
     pub with_values: bool,
@@ -30,13 +31,13 @@ pub struct Scan<'a> {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Subject {
     Keys,
-    Fields,
+    Items(Type),
 }
 
 struct Found<'a> {
     slot: Slot,
     key: &'a [u8],
-    kind: Kind,
+    type_name: &'static str,
     is_expired: bool,
 }
 
@@ -155,8 +156,12 @@ impl<'a> Scan<'a> {
                 },
                 ("match", _) => scan.pattern = Some(value()?),
                 ("type", Subject::Keys) => scan.type_name = Some(known_type(value()?)?),
-                ("novalues", Subject::Fields) => scan.with_values = false,
-                ("novalues", Subject::Keys) => {
+                ("novalues", Subject::Items(Type::Hash))
+                | ("noscores", Subject::Items(Type::SortedSet)) => scan.with_values = false,
+                ("noscores", _) => {
+                    return Err(error("ERR NOSCORES option can only be used in ZSCAN"));
+                }
+                ("novalues", _) => {
                     return Err(error("ERR NOVALUES option can only be used in HSCAN"));
                 }
                 _ => return Err(SYNTAX),
@@ -196,6 +201,7 @@ fn walk<'a>(
 ) -> Outcome<(Vec<Found<'a>>, Option<u64>)> {
     let (arena, wall_ms) = (request.arena, request.clock.wall_ms);
     let (mut found, mut visited, mut key_bytes, mut checking) = (Vec::new(), 0, 0, 0);
+    let mut hidden = 0;
     for slots in my_slots(request)? {
         for slot in
             (slots.first.index().max((cursor >> 32) as usize)..=slots.last.index()).map(Slot::at)
@@ -210,10 +216,17 @@ fn walk<'a>(
                 {
                     return Ok((found, Some(start | u64::from(from))));
                 }
-                next = request
-                    .host
-                    .log()
-                    .scan(slot, from, (count - visited).min(64), |entry| {
+                next = request.host.log().scan_visible(
+                    slot,
+                    from,
+                    (count - visited).min(64),
+                    |entry| {
+                        let Some(entry) = entry else {
+                            hidden += 1;
+                            visited += usize::from(hidden % HIDDEN_PER_ENTRY == 0);
+                            request.tally.work += LOOKUP_WORK / HIDDEN_PER_ENTRY;
+                            return;
+                        };
                         visited += 1;
                         request.tally.work += LOOKUP_WORK + check_work(&entry);
                         checking += check_work(&entry);
@@ -223,11 +236,12 @@ fn walk<'a>(
                             found.push(Found {
                                 slot,
                                 key: arena.alloc_slice_copy(entry.key),
-                                kind: entry.kind,
+                                type_name: Type::name_of(entry.kind, entry.value),
                                 is_expired,
                             });
                         }
-                    });
+                    },
+                );
             }
         }
     }
@@ -252,17 +266,14 @@ fn select<'a>(
     for Found {
         slot,
         key,
-        kind,
+        type_name,
         is_expired,
     } in found
     {
         if is_expired {
             // Leaving it out says that it is gone, which looking at it makes true for good.
             request.on_slot(Some(slot), |call| call.keys.get(key).map(drop))?;
-        } else if scan.matches(key)
-            && scan
-                .type_name
-                .is_none_or(|name| name.as_str() == type_name(kind))
+        } else if scan.matches(key) && scan.type_name.is_none_or(|name| name.as_str() == type_name)
         {
             keys.push(key);
         }

@@ -180,7 +180,9 @@ fn sections(request: &mut Request) -> Vec<Section> {
     ];
     let clients = vec![
         ("connected_clients", shared.connections.to_string()),
-        ("blocked_clients", shared.connections_held.to_string()),
+        ("blocked_clients", shared.waiters.clients().to_string()),
+        ("total_blocking_keys", shared.waiters.keys().to_string()),
+        ("held_clients", shared.connections_held.to_string()),
     ];
     let memory = vec![
         ("used_memory", usage.used_bytes.to_string()),

@@ -46,7 +46,8 @@ fn a_hash_that_has_lost_a_page_can_still_be_read_and_mended() {
     fill(&mut rig, "h", 500);
     let (whole, mut pages) = (rig.ask("HGETALL h"), Vec::new());
     rig.host.log.scan(slot, 0, usize::MAX, |entry| {
-        pages.extend((entry.kind == Kind::Page).then(|| entry.key.to_vec()))
+        let is_leaf = entry.kind == Kind::Page && entry.value.len() > 100 && entry.value[0] == 0;
+        pages.extend(is_leaf.then(|| entry.key.to_vec()))
     });
     let loss = Write {
         kind: Kind::Tombstone,
@@ -69,7 +70,7 @@ fn a_small_hash_is_as_lean_as_a_string() {
         rig.send(0, command);
         rig.save()
     });
-    assert_eq!(hash, string + 2 * 2);
+    assert_eq!(hash, string + 1 + 2 * 2);
 }
 
 #[test]
@@ -82,13 +83,13 @@ fn the_pages_of_a_hash_go_when_it_does_and_not_before() {
         "FLUSHALL",
     ] {
         let mut rig = Rig::new();
-        fill(&mut rig, "{t}first", 3000);
+        fill(&mut rig, "{t}first", 12_000);
         let stored = sweep(&mut rig);
         rig.ask("RENAME {t}first {t}h");
         assert_eq!(sweep(&mut rig), stored);
         assert_eq!(
             rig.ask("HLEN {t}h; HSTRLEN {t}h item:2999; DBSIZE"),
-            ":3000 :40 :1"
+            ":12000 :40 :1"
         );
         rig.send(0, ending);
         rig.wait_ms(200);
@@ -127,7 +128,7 @@ fn pages_are_freed_as_fast_as_they_are_made_however_many_hashes_live() {
 }
 
 #[test]
-fn a_hash_in_pages_waits_for_the_end_of_replay() {
+fn a_hash_in_pages_waits_for_the_pages_that_it_needs() {
     let mut rig = Rig::new();
     fill(&mut rig, "h", 1000);
     let final_above = rig.host.log.last_seq();

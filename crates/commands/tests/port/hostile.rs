@@ -63,7 +63,11 @@ fn no_arguments_make_a_command_panic() {
                 args.extend(words.map(|&word| WORDS[usize::from(word) % WORDS.len()]));
                 rig.send_bytes(0, &encode(&args));
                 rig.save();
-                assert!(!rig.clients.output(ClientId(0)).is_empty(), "{args:?}");
+                if rig.clients.output(ClientId(0)).is_empty() {
+                    rig.send(1, "INFO clients");
+                    assert!(rig.read(1).contains("blocked_clients:1"), "{args:?}");
+                    rig.clients.open(ClientId(0));
+                }
                 rig.discard_output(0);
             }
         });

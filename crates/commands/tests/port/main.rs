@@ -1,6 +1,8 @@
 //! The client port against a scripted host, which decides when writes are saved and slots are
 //! served.
 
+mod blocking;
+mod collections;
 mod exactly_once;
 mod expensive;
 mod hashes;

@@ -1,10 +1,12 @@
 //! Cluster clients. Each has one pipeline in flight at a time, and records every answer.
 
+mod collections;
 mod resp;
 pub(crate) mod socket;
 mod values;
 mod workload;
 
+pub use collections::CollectionCommand;
 pub use resp::Reply;
 pub use workload::{Command, Key, KeyKind, Request, Tally, Workload};
 
@@ -97,7 +99,10 @@ impl Call {
     }
 
     fn is_once(&self) -> bool {
-        matches!(self.request.command, Command::IncrementOnce { .. })
+        matches!(
+            self.request.command,
+            Command::IncrementOnce { .. } | Command::CollectionOnce { .. }
+        )
     }
 }
 
@@ -258,7 +263,11 @@ impl World {
         }
         (client.in_flight, client.node) = (calls, node);
         client.totals.clear();
-        let timeout = client.habits.timeout;
+        let blocked = client
+            .in_flight
+            .iter()
+            .map(|call| call.request.blocks_for());
+        let timeout = client.habits.timeout + blocked.sum();
         let socket = client.sockets[node].unwrap_or_else(|| self.connect(index, node));
         self.clients[index].sockets[node] = Some(socket);
         self.send_on(socket, SocketEvent::ToNode(bytes));
@@ -318,16 +327,25 @@ impl World {
                 }
                 continue;
             }
-            let is_once =
-                request.command == Command::Increment && workload.keys[key].kind == KeyKind::Coins;
+            let is_once = match request.command {
+                Command::Increment => workload.keys[key].kind == KeyKind::Coins,
+                command => matches!(command, Command::Collection(CollectionCommand::Pop { .. })),
+            };
             if is_once {
                 client.increments += 1;
                 let sent_ms = WALL_ORIGIN_MS + self.now.0 / 1_000_000;
-                request.command = Command::IncrementOnce {
-                    client: index,
-                    seq: client.increments,
-                    acked,
-                    sent_ms,
+                let (client, seq) = (index, client.increments);
+                request.command = match request.command {
+                    Command::Collection(command) => Command::CollectionOnce {
+                        command,
+                        id: [client as u64, seq, acked, sent_ms],
+                    },
+                    _ => Command::IncrementOnce {
+                        client,
+                        seq,
+                        acked,
+                        sent_ms,
+                    },
                 };
             }
             calls.push_back(Call::new(request, is_once));

@@ -1,5 +1,6 @@
 //! What clients ask for, and what each answer says about the keys.
 
+use super::collections::CollectionCommand;
 use super::resp::{Reply, encode};
 use super::values::Values;
 use crate::dice::Dice;
@@ -42,6 +43,10 @@ pub enum KeyKind {
     Account,
     /// A counter that clients read and write back, under `WATCH`.
     Guarded,
+    /// A sorted set, and keys of the other types that change with it.
+    Board,
+    /// A list that clients push to, and block on.
+    Queue,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -78,6 +83,12 @@ pub enum Command {
     GetBalances,
     WatchAndGet,
     SetIfUntouched(i64),
+    Collection(CollectionCommand),
+    /// The id is the arguments of `ONCE`.
+    CollectionOnce {
+        command: CollectionCommand,
+        id: [u64; 4],
+    },
 }
 
 /// How many requests ended in each way.
@@ -100,6 +111,9 @@ impl Workload {
             String, String, Expiring, Hash, Counter, Coins, Account, Guarded,
         ]
         .repeat(setup.hot_keys);
+        // Boards need many writes to grow, so they are added in proportion.
+        let collections = [Board, Board, Queue]
+            .repeat(usize::from(setup.collections) * setup.hot_keys.div_ceil(3));
         let first_tag = rng.usize(..1_000_000);
         let key = |(index, kind)| {
             let name = format!("{{{}}}k{index}", first_tag + rng.usize(..setup.slots_used));
@@ -113,6 +127,7 @@ impl Workload {
         Workload {
             keys: hot
                 .into_iter()
+                .chain(collections)
                 .chain(vec![Cold; setup.cold_keys])
                 .enumerate()
                 .map(key)
@@ -129,6 +144,8 @@ impl Workload {
         let command = match self.keys[key].kind {
             KeyKind::Hash => Command::GetAllFields,
             KeyKind::Account => Command::GetBalances,
+            KeyKind::Board => Command::Collection(CollectionCommand::ReadBoard),
+            KeyKind::Queue => Command::Collection(CollectionCommand::ReadQueue),
             _ => Command::Get,
         };
         Request { key, command }
@@ -145,12 +162,21 @@ impl Workload {
             KeyKind::Hash => Command::SetField(rng.u8(..FIELDS), self.values.issue(length / 2)),
             KeyKind::Counter | KeyKind::Coins | KeyKind::Guarded => Command::Increment,
             KeyKind::Account => Command::Transfer,
+            KeyKind::Board => Command::Collection(CollectionCommand::random_score(rng)),
+            KeyKind::Queue => Command::Collection(CollectionCommand::Push),
         };
         Request { key, command }
     }
 
     pub fn random(&mut self, key: usize, rng: &mut Rng) -> Request {
         let kind = self.keys[key].kind;
+        if let KeyKind::Board | KeyKind::Queue = kind {
+            let command = Command::Collection(match kind {
+                KeyKind::Board => CollectionCommand::random_on_board(rng),
+                _ => CollectionCommand::random_on_queue(rng, self.expiry_ms_max / 8),
+            });
+            return Request { key, command };
+        }
         if rng.one_in(3) || kind == KeyKind::Cold && !rng.one_in(3) {
             let field = Request {
                 key,
@@ -179,7 +205,12 @@ impl Workload {
     /// The same request for another attempt. No value is written twice, so that a read names its
     /// write.
     pub fn renew(&mut self, request: Request, rng: &mut Rng) -> Request {
-        let is_value = matches!(request.command, Command::Set(_) | Command::SetField(..));
+        let is_value = matches!(
+            request.command,
+            Command::Set(_)
+                | Command::SetField(..)
+                | Command::Collection(CollectionCommand::Score(..))
+        );
         if is_value {
             self.write(request.key, rng)
         } else {
@@ -241,6 +272,17 @@ impl Workload {
                     out,
                 );
             }
+            Command::Collection(command) => return command.encode(name, "", out),
+            Command::CollectionOnce {
+                command,
+                id: [client, seq, acked, sent_ms],
+            } => {
+                return command.encode(
+                    name,
+                    &format!("ONCE {client} {seq} {acked} {sent_ms}"),
+                    out,
+                );
+            }
             Command::GetBalances => encode(&[b"MGET", key, format!("{name}-").as_bytes()], out),
             Command::WatchAndGet => {
                 encode(&[b"UNWATCH"], out);
@@ -289,8 +331,10 @@ impl Workload {
         if self.keys[key].forfeited {
             return;
         }
-        let outcomes = answer.map(|(_, reply)| self.outcomes(request, reply));
         let (fields, action) = match command {
+            Command::Collection(command) | Command::CollectionOnce { command, .. } => {
+                return self.record_effects(client, key, command, sent, answer);
+            }
             Command::Get | Command::GetBalances | Command::WatchAndGet => (0..1, Action::Get),
             Command::SetOnce {
                 is_repeat: true, ..
@@ -315,6 +359,7 @@ impl Workload {
             | Command::Transfer
             | Command::SetIfUntouched(_) => (0..1, Action::Add(1)),
         };
+        let outcomes = answer.map(|(_, reply)| self.outcomes(request, reply));
         for field in fields {
             let outcome =
                 outcomes.map_or(Outcome::Unknown, |outcomes| outcomes[usize::from(field)]);
@@ -354,6 +399,33 @@ impl Workload {
             Promise::RightAnswers.fail(format!(
                 "{kind:?} key {name} (field {field}, slot {slot}): {violation}"
             ));
+        }
+    }
+
+    fn record_effects(
+        &mut self,
+        client: usize,
+        key: usize,
+        command: CollectionCommand,
+        sent: Time,
+        answer: Option<(Time, &Reply)>,
+    ) {
+        let effects = match answer {
+            None => command.possible_effects(),
+            Some((_, reply)) => command.effects(reply).unwrap_or_else(|| {
+                let name = &self.keys[key].name;
+                Promise::RightAnswers.fail(format!("{command:?} on {name} got {reply:?}"))
+            }),
+        };
+        for (register, action, outcome) in effects {
+            let operation = Operation {
+                client: client as u32,
+                sent: sent.0,
+                answered: answer.map_or(0, |(at, _)| at.0),
+                action,
+                outcome,
+            };
+            self.history.record((key, register), operation);
         }
     }
 
@@ -416,10 +488,26 @@ impl Workload {
 }
 
 impl Request {
+    /// How long it asks the server to wait, which its client must allow for.
+    pub fn blocks_for(self) -> std::time::Duration {
+        std::time::Duration::from_millis(match self.command {
+            Command::CollectionOnce {
+                command: CollectionCommand::Pop { timeout_ms },
+                ..
+            } => timeout_ms,
+            _ => 0,
+        })
+    }
+
     /// Whether this reply says that the request had no effect, and never will.
     pub fn is_refused_by(self, reply: &Reply) -> bool {
         let is_guarded = matches!(self.command, Command::SetIfUntouched(_));
-        reply.is_refusal() || is_guarded && *reply == Reply::Nil
+        // A change that splits pages in all of a board's trees may not fit a tiny segment.
+        let is_too_large = matches!(
+            self.command,
+            Command::Collection(CollectionCommand::Score(..))
+        ) && reply.is_error("ERR key, value or request too large");
+        reply.is_refusal() || is_too_large || is_guarded && *reply == Reply::Nil
     }
 
     /// The value that this reply confirms as written.

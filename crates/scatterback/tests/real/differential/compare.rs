@@ -9,6 +9,15 @@ use std::time::{SystemTime, UNIX_EPOCH};
 const EPISODES_PER_PIPELINE: usize = 20;
 /// How much later one server may run a command than the other.
 const SKEW_SECONDS: i64 = 120;
+const READS: [&str; 7] = [
+    "GET key",
+    "HGETALL key",
+    "LRANGE key 0 -1",
+    "SMEMBERS key",
+    "ZRANGE key 0 -1 WITHSCORES",
+    "XRANGE key - +",
+    "PEXPIRETIME key",
+];
 
 pub struct Pair {
     pub ours: Wire,
@@ -28,12 +37,29 @@ impl Pair {
         }
     }
 
+    pub fn run_on_collections(&mut self, episodes: usize) {
+        let commands = script::large_collections(&mut self.random);
+        self.compare(&commands);
+        for _ in 0..episodes / EPISODES_PER_PIPELINE {
+            let commands =
+                (0..EPISODES_PER_PIPELINE).flat_map(|_| script::on_collections(&mut self.random));
+            let commands: Vec<_> = commands.collect();
+            self.compare(&commands);
+        }
+    }
+
     pub fn compare_all_data(&mut self) {
         let reads = |key: String| {
-            ["GET", "HGETALL", "PEXPIRETIME"].map(|read| vec![read.to_owned(), key.clone()])
+            READS.map(|read| {
+                read.replace("key", &key)
+                    .split(' ')
+                    .map(str::to_owned)
+                    .collect()
+            })
         };
         self.compare(
             &script::keys()
+                .chain(["{t}names".into()])
                 .flat_map(reads)
                 .chain([vec!["DBSIZE".into()]])
                 .collect::<Vec<_>>(),
@@ -114,11 +140,17 @@ fn agree(command: &Command, queued: &[Command], ours: &Frame, valkey: &Frame) ->
         "EXEC" => items
             .zip(queued)
             .all(|((ours, valkey), command)| agree(command, &[], ours, valkey)),
-        "HRANDFIELD" => shape(ours) == shape(valkey),
-        "HKEYS" | "HVALS" | "KEYS" => sorted(ours, 1) == sorted(valkey, 1),
+        "HRANDFIELD" | "SRANDMEMBER" | "ZRANDMEMBER" => shape(ours) == shape(valkey),
+        "HKEYS" | "HVALS" | "KEYS" | "SMEMBERS" | "SINTER" | "SUNION" | "SDIFF" | "SPOP" => {
+            sorted(ours, 1) == sorted(valkey, 1)
+        }
         "HGETALL" => sorted(ours, 2) == sorted(valkey, 2),
-        name @ ("SCAN" | "HSCAN") => {
-            let width = if name == "SCAN" || command.contains(&"NOVALUES".into()) {
+        // Valkey prints the scores of a scan in a way of its own, which depends on the set's size.
+        "ZSCAN" if !command.contains(&"NOSCORES".into()) => {
+            scanned_scores(ours) == scanned_scores(valkey)
+        }
+        name @ ("SCAN" | "HSCAN" | "SSCAN" | "ZSCAN") => {
+            let width = if name != "HSCAN" || command.contains(&"NOVALUES".into()) {
                 1
             } else {
                 2
@@ -126,7 +158,22 @@ fn agree(command: &Command, queued: &[Command], ours: &Frame, valkey: &Frame) ->
             ours.items[0] == valkey.items[0]
                 && sorted(&ours.items[1], width) == sorted(&valkey.items[1], width)
         }
+        name if name.contains('Z') => with_one_zero(ours) == with_one_zero(valkey),
         _ => ours == valkey,
+    }
+}
+
+/// Valkey keeps the sign of a score of zero in some sets, and we never do.
+fn with_one_zero(frame: &Frame) -> Frame {
+    let is_negative_zero = matches!(frame.text.as_str(), "-0" | "'-0");
+    Frame {
+        kind: frame.kind,
+        text: if is_negative_zero {
+            frame.text.replace('-', "")
+        } else {
+            frame.text.clone()
+        },
+        items: frame.items.iter().map(with_one_zero).collect(),
     }
 }
 
@@ -136,9 +183,16 @@ fn sorted(frame: &Frame, width: usize) -> Vec<&[Frame]> {
     items
 }
 
-/// Without the strings' contents.
+fn scanned_scores(frame: &Frame) -> Vec<(&str, f64)> {
+    let pairs = sorted(&frame.items[1], 2).into_iter();
+    pairs
+        .map(|pair| (pair[0].text.as_str(), pair[1].text[1..].parse().unwrap()))
+        .collect()
+}
+
+/// Without the strings' and scores' contents.
 fn shape(frame: &Frame) -> Frame {
-    let text = if frame.text.starts_with('\'') {
+    let text = if frame.text.starts_with('\'') || frame.kind == ',' {
         String::new()
     } else {
         frame.text.clone()

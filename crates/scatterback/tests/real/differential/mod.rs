@@ -18,8 +18,8 @@ const EPISODES: usize = 10_000;
 
 /// These speak of the server itself, so the two are meant to differ.
 const NOT_COMPARED: &[&str] = &[
-    "auth", "client", "cluster", "command", "config", "hello", "info", "quit", "reset", "slowlog",
-    "time",
+    "auth", "client", "cluster", "command", "config", "hello", "info", "inslots", "quit", "reset",
+    "slowlog", "time",
 ];
 
 #[test]
@@ -57,6 +57,7 @@ fn every_reply_is_valkeys_in_both_protocols_and_across_recoveries() {
             pair.valkey.call(protocol).unwrap();
             pair.compare_all_data();
             pair.run(EPISODES);
+            pair.run_on_collections(EPISODES / 2);
         }
         if recoveries < 2 {
             let commands = script::large_hash(&mut pair.random);
@@ -70,6 +71,7 @@ fn every_reply_is_valkeys_in_both_protocols_and_across_recoveries() {
 fn assert_all_are_scripted(ours: &mut Wire) {
     let templates = [
         script::ON_KEYS,
+        script::ON_COLLECTIONS,
         script::KEYLESS,
         script::OUTSIDE_TRANSACTIONS,
         &["MULTI", "ONCE"],
@@ -119,6 +121,9 @@ impl Valkey {
                 "127.0.0.1",
                 "--save",
                 "",
+                // Or a blocked command would time out only every 100 ms.
+                "--hz",
+                "500",
                 "--cluster-enabled",
                 "yes",
             ])

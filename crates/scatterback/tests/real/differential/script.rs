@@ -34,6 +34,56 @@ pub const ON_KEYS: &[&str] = &[
     "PEXPIRETIME key", "PTTL key", "TTL key",
 ];
 
+/// A type's name stands for a key that mostly has that type, and a plural for many arguments. Random
+/// replies are compared only by their shape, so nothing here removes random members. Ranges of names
+/// are defined only among equal scores, and so have a key of their own.
+#[rustfmt::skip]
+pub const ON_COLLECTIONS: &[&str] = &[
+    "LPUSH list member [member]", "RPUSH list member [long]", "LPUSH list members", "RPUSH list members",
+    "LPUSHX list member [member]", "RPUSHX list member [member]", "LPOP list [count]", "RPOP list [count]", "LLEN list",
+    "LINDEX list index", "LSET list small member|long", "LRANGE list index index", "LTRIM list int|0 int|-1|-2|200",
+    "LINSERT list BEFORE|AFTER|x member member", "LREM list int member", "LMOVE list list LEFT|RIGHT LEFT|RIGHT|x",
+    "LPOS list member [RANK+int] [COUNT+int] [MAXLEN+index]", "RPOPLPUSH list list",
+    "LMPOP 2|2|2|2|0|x list list LEFT|RIGHT [COUNT+count]", "BLMPOP timeout 2 list list LEFT|RIGHT|x [COUNT+count]",
+    "BLPOP list [list] timeout", "BRPOP list [list] timeout", "BLMOVE list list LEFT|RIGHT LEFT|RIGHT timeout",
+    "BRPOPLPUSH list list timeout",
+    "SADD set member [member]", "SADD set members", "SREM set member [member]", "SREM set members", "SCARD set",
+    "SISMEMBER set member", "SMISMEMBER set member [member]", "SMEMBERS set", "SMOVE set set member",
+    "SPOP set 0|0|0|-1|x|100000", "SPOP {t}none", "SRANDMEMBER set [small|-9223372036854775808]",
+    "SSCAN set 0|0|0|x COUNT 10000 [MATCH+pattern] [[NOVALUES|NOSCORES]]", "SINTER set [set] [set]",
+    "SUNION set [set] [set]", "SDIFF set [set] [set]", "SINTERSTORE set set [set]", "SUNIONSTORE set set [set]",
+    "SDIFFSTORE set set [set]", "SINTERCARD 2|2|2|0|9 set set [LIMIT+int]",
+    "ZADD zset score member [score+member]", "ZADD zset scored", "ZADD zset [NX|XX] [GT|LT] [CH] scored",
+    "ZADD zset [NX|XX] [GT|LT] [[NX|GT]] [CH] [INCR] score member [[score+member]]", "ZINCRBY zset score member",
+    "ZREM zset member [member]", "ZREM zset members", "ZCARD zset", "ZSCORE zset member", "ZMSCORE zset member [member]",
+    "ZRANK zset member [WITHSCORE]", "ZREVRANK zset member [WITHSCORE|x]", "ZCOUNT zset bound bound",
+    "ZRANGE zset index index [REV] [WITHSCORES] [[LIMIT+offset+int]]", "ZREVRANGE zset index index [WITHSCORES] [[REV]]",
+    "ZRANGE zset bound bound BYSCORE [REV] [WITHSCORES] [LIMIT+offset+int] [[BYLEX]]",
+    "ZRANGEBYSCORE zset bound bound [WITHSCORES] [LIMIT+offset+int]",
+    "ZREVRANGEBYSCORE zset bound bound [WITHSCORES] [LIMIT+offset+int]",
+    "ZRANGESTORE zset zset index index [REV] [[WITHSCORES]]", "ZRANGESTORE zset zset bound bound BYSCORE [LIMIT+offset+int]",
+    "ZREMRANGEBYRANK zset index index", "ZREMRANGEBYSCORE zset bound bound", "ZPOPMIN zset [count]", "ZPOPMAX zset [count]",
+    "ZMPOP 2|2|2|0 zset zset MIN|MAX|x [COUNT+count]", "BZMPOP timeout 2 zset zset MIN|MAX [COUNT+count]",
+    "BZPOPMIN zset [zset] timeout", "BZPOPMAX zset [zset] timeout", "ZRANDMEMBER zset [small|small+WITHSCORES|1+x]",
+    "ZSCAN zset 0|0|0|x COUNT 10000 [MATCH+pattern] [NOSCORES] [[NOVALUES]]",
+    "ZUNION 2|2|2|0 zset zset|set [WEIGHTS+weight+weight] [AGGREGATE+SUM|AGGREGATE+MIN|AGGREGATE+MAX] [WITHSCORES]",
+    "ZINTER 2 zset zset|set [WEIGHTS+weight+weight] [AGGREGATE+MIN|AGGREGATE+MAX|AGGREGATE+x] [WITHSCORES]",
+    "ZUNIONSTORE zset 2 zset zset|set [[WEIGHTS+weight+weight]] AGGREGATE MIN|MAX [[WITHSCORES]]",
+    "ZINTERSTORE zset 2 zset zset|set [[WEIGHTS+weight+weight]] [AGGREGATE+MAX]", "ZDIFFSTORE zset 2 zset zset|set",
+    "ZDIFF 2 zset zset|set [WITHSCORES] [[WEIGHTS+1+1]]", "ZINTERCARD 2 zset zset|set [LIMIT+int] [[WITHSCORES]]",
+    "ZADD {t}names level", "ZLEXCOUNT {t}names name name", "ZREMRANGEBYLEX {t}names name name",
+    "ZRANGEBYLEX {t}names name name [LIMIT+offset+int] [[WITHSCORES]]", "ZREVRANGEBYLEX {t}names name name [LIMIT+offset+int]",
+    "ZRANGE {t}names name name BYLEX [REV] [LIMIT+offset+int]",
+    "XADD stream next field long [field+value]", "XADD stream [NOMKSTREAM] [[MAXLEN+index|MINID+=+id]] id|next field value",
+    "XADD stream MAXLEN ~ 100000|-1 [LIMIT+int] next field long", "XLEN stream", "XDEL stream id [id]",
+    "XTRIM stream MAXLEN+index|MAXLEN+=+200|MINID+id|x [[LIMIT+1|MINID+1]]", "XRANGE stream edge edge [COUNT+int]",
+    "XREVRANGE stream edge edge [COUNT+int]", "XREAD [COUNT+int] [BLOCK+1|BLOCK+-1|BLOCK+x] STREAMS stream edge|$",
+    "XREAD [COUNT+int] STREAMS stream stream id id",
+    "SORT list|set|zset [ALPHA] [ASC|DESC] [LIMIT+int+int] [[STORE+list]]", "SORT list|set|zset BY nosort STORE list",
+    "SORT_RO list|set|zset ALPHA [GET+#] [GET+{t}*|GET+{t}*->f1|GET+{u}*] [[STORE+list]]",
+    "SORT list|set|zset BY {t}*|{t}*->f0|* [DESC] [LIMIT+int+int]", "COPY key key [REPLACE] [[DB+0|DB+1|DB+x]]",
+];
+
 #[rustfmt::skip]
 pub const KEYLESS: &[&str] = &["ECHO value", "PING [value]", "SELECT 0|0|1|x", "UNWATCH", "READONLY", "READWRITE", "NONSENSE [field]"];
 
@@ -44,7 +94,12 @@ pub const OUTSIDE_TRANSACTIONS: &[&str] = &[
 ];
 
 pub fn on_keys(random: &mut Rng) -> Command {
-    let template = pick(random, ON_KEYS);
+    let templates = if random.bool() {
+        ON_KEYS
+    } else {
+        ON_COLLECTIONS
+    };
+    let template = pick(random, templates);
     command(random, &template)
 }
 
@@ -64,10 +119,7 @@ pub fn episode(random: &mut Rng) -> Vec<Command> {
             ]
         }
         4..12 => {
-            let mut commands = vec![
-                one(random, &["WATCH key [key]", "PING"]),
-                one(random, ON_KEYS),
-            ];
+            let mut commands = vec![one(random, &["WATCH key [key]", "PING"]), on_keys(random)];
             commands.push(vec!["MULTI".into()]);
             for _ in 0..random.u8(..6) {
                 let templates = if random.u8(..20) == 0 {
@@ -75,18 +127,41 @@ pub fn episode(random: &mut Rng) -> Vec<Command> {
                 } else {
                     KEYLESS
                 };
-                let templates = if random.u8(..10) == 0 {
-                    templates
+                commands.push(if random.u8(..10) == 0 {
+                    one(random, templates)
                 } else {
-                    ON_KEYS
-                };
-                commands.push(one(random, templates));
+                    on_keys(random)
+                });
             }
             commands.push(vec![pick(random, &["EXEC", "EXEC", "EXEC", "DISCARD"])]);
             commands
         }
-        _ => vec![one(random, ON_KEYS)],
+        _ => vec![on_keys(random)],
     }
+}
+
+/// No key is deleted or flushed meanwhile, so collections grow into many pages.
+pub fn on_collections(random: &mut Rng) -> Vec<Command> {
+    let template = pick(random, ON_COLLECTIONS);
+    let mut commands = vec![command(random, &template)];
+    if random.u16(..400) == 0 {
+        commands.extend(large_collections(random));
+    }
+    commands
+}
+
+/// Gives each type's keys that type, and many items.
+pub fn large_collections(random: &mut Rng) -> Vec<Command> {
+    let mut commands = vec![["DEL".into()].into_iter().chain(keys().skip(4)).collect()];
+    for template in [
+        "RPUSH list members",
+        "SADD set members",
+        "ZADD zset scored",
+        "XADD stream next field long",
+    ] {
+        commands.extend((0..40).map(|_| command(random, template)));
+    }
+    commands
 }
 
 /// Makes sure that there is a hash in many pages.
@@ -118,17 +193,28 @@ fn command(random: &mut Rng, template: &str) -> Command {
             command.extend(
                 pick(random, &choices)
                     .split('+')
-                    .map(|part| argument(random, part)),
+                    .flat_map(|part| arguments(random, part)),
             );
         }
     }
     match random.u8(..50) {
-        0 if command.len() > 1 => drop(command.pop()),
+        0 if command.len() > 1 && command[0] != "SPOP" => drop(command.pop()),
         1 => command.push("{t}0".into()),
         2 => command[0].make_ascii_lowercase(),
         _ => {}
     }
     command
+}
+
+fn arguments(random: &mut Rng, kind: &str) -> Vec<String> {
+    let (parts, times): (&[&str], _) = match kind {
+        "members" => (&["any"], random.usize(1..100)),
+        "scored" => (&["points", "any"], random.usize(1..100)),
+        "level" => (&["7", "any"], random.usize(1..300)),
+        _ => (&[kind], 1),
+    };
+    let parts = parts.repeat(times).into_iter();
+    parts.map(|part| argument(random, part)).collect()
 }
 
 #[rustfmt::skip]
@@ -140,11 +226,41 @@ fn argument(random: &mut Rng, kind: &str) -> String {
         "0.1", "0.2", "-0.3", "1e3", "5.0e-18", ".5", "5.", "1e25", "-1e25", "1e5000", "1e-5000", "inf",
         "-Infinity", "nan", "1e", "3.14159265358979323846", "1_0",
     ];
+    const SCORES: &[&str] = &[
+        "inf", "-inf", "+inf", "nan", "0", "1e25", "-3e-9", "1e500", "1e-500", "9007199254740993", "0.1", "", " 1", "x",
+    ];
     const PATTERNS: &[&str] = &["*", "*1*", "f?", "f[1-3]*", "*[^12]", "\\{t}[9-2]", "*t*1", "f\\1", "[", "f[", "", "**?"];
     // No two are so close that it would matter which server is asked first.
     let far = 1000 * random.i64(1..1_000_000);
     match (kind, random.u8(..10)) {
         ("key", _) => random.choice(keys().collect::<Vec<_>>()).unwrap(),
+        ("list" | "set" | "zset" | "stream", 0) if random.bool() => argument(random, "key"),
+        ("list", _) => format!("{{t}}{}", random.u8(4..6)),
+        ("set", _) => format!("{{t}}{}", random.u8(6..8)),
+        ("zset", _) => format!("{{t}}{}", random.u8(8..10)),
+        ("stream", _) => format!("{{t}}{}", random.u8(10..12)),
+        ("member", 0..6) => random.u8(..12).to_string(),
+        ("member" | "any", _) => random.u16(..3000).to_string(),
+        ("score" | "weight", 0) => pick(random, SCORES),
+        ("weight", _) => random.i8(-2..4).to_string(),
+        ("score" | "points", _) => (f64::from(random.i16(-400..400)) / 4.0).to_string(),
+        ("bound", 0) => pick(random, &["(", "x", "nan", "((1", "1e500", "(inf", "(-inf"]),
+        ("bound", 1..4) => pick(random, &["-inf", "+inf"]),
+        ("bound", _) => pick(random, &["", "("]) + &argument(random, "points"),
+        ("name", 0..3) => pick(random, &["-", "+", "-", "+", "x", "[", "(", "+x"]),
+        ("name", _) => pick(random, &["[", "("]) + &argument(random, "member"),
+        // What Valkey makes of a negative offset depends on the set's size.
+        ("offset", _) => random.u8(..9).to_string(),
+        ("index", 0..5) | ("count", 0..2) => argument(random, "int"),
+        ("index", _) => random.i16(-300..300).to_string(),
+        ("count", _) => random.u8(..40).to_string(),
+        ("timeout", 0) => pick(random, &["-1", "x", "1e30", "nan"]),
+        ("timeout", _) => "0.001".into(),
+        ("next", _) => format!("{}-*", random.u8(..3)),
+        ("id" | "edge", 0) => pick(random, &["0", "0-0", "1-", "-1", "x", "1-2-3", "1-*", "01-01", "18446744073709551616"]),
+        ("edge", 1..5) => pick(random, &["-", "+", "-", "+", "(0-0", "(-", "(1", "2"]),
+        ("edge", 5) => format!("({}", argument(random, "id")),
+        ("id" | "edge", _) => format!("{}-{}", random.u8(1..3), random.u8(..30)),
         ("field", 0..5) => format!("f{}", random.u8(..4)),
         ("field", _) => format!("f{}", random.u8(..60)),
         ("int" | "float" | "value", 0) => pick(random, EDGES),

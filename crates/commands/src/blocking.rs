@@ -1,0 +1,301 @@
+//! Commands that wait for a key to be written, such as `BLPOP`.
+//!
+//! A blocked request has had no effect. It stays at the front of its connection, and is run again
+//! from the start when one of its keys is written, when its time is up, or when its slot has left.
+//! So it keeps every rule that other requests do: its pop is one record, `ONCE` looks for its
+//! receipt on each run, and a slot that has moved gets it `-MOVED`.
+
+use crate::arguments::{Args, parse_integer};
+use crate::host::{Access, Host};
+use crate::outcome::{Blocked, Outcome, Stop, error};
+use crate::receipts::{self, RequestId};
+use crate::reply::Reply;
+use crate::request::{Call, Request};
+use crate::score::parse_double;
+use crate::view::LOOKUP_WORK;
+use scatterback_keyspace::collection::{Collection, Type};
+use scatterback_keyspace::stream::StreamId;
+use scatterback_log::{Log, Write};
+use scatterback_probes::Mark;
+use scatterback_protocol::machine::ClientId;
+use scatterback_protocol::{AssignmentId, Slot, Time};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+/// How often the slots of blocked clients are checked for having left.
+const SLOT_CHECK_PERIOD: Duration = Duration::from_millis(20);
+/// A longer timeout is taken as none.
+const TIMEOUT_MAX: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
+
+/// What a command needs to know of its own waiting. The default is for a transaction or a script,
+/// in which nothing blocks.
+#[derive(Clone, Copy, Default)]
+pub struct Attempt<'a> {
+    may_block: bool,
+    /// It has blocked before.
+    pub is_resumed: bool,
+    /// What it noted when it first blocked.
+    pub last_ids: &'a [StreamId],
+}
+
+/// What a connection's front request is blocked for.
+pub struct Wait {
+    slot: Slot,
+    assignment: Option<AssignmentId>,
+    until: Time,
+    blocked: Box<Blocked>,
+}
+
+/// The blocked clients, and which of them should be run again.
+#[derive(Default)]
+pub struct Waiters {
+    by_client: BTreeMap<ClientId, Waiter>,
+    /// For each key, its clients by their tickets: first come, first served.
+    by_key: BTreeMap<Vec<u8>, Line>,
+    by_deadline: BTreeSet<(Time, ClientId)>,
+    by_slot: BTreeMap<(Slot, Option<AssignmentId>), BTreeSet<ClientId>>,
+    /// The keys that were written and are being offered to their clients.
+    written: VecDeque<Vec<u8>>,
+    last_ticket: u64,
+    next_slot_check: Time,
+}
+
+struct Waiter {
+    ticket: u64,
+    place: (Slot, Option<AssignmentId>),
+    until: Time,
+    keys: Vec<Vec<u8>>,
+}
+
+#[derive(Default)]
+struct Line {
+    clients: BTreeMap<u64, ClientId>,
+    /// While the key is among the written ones: the first ticket that it has not been offered to.
+    next_offer: Option<u64>,
+}
+
+/// Runs a command that may block, with an id if it came in `ONCE`.
+pub fn run<'a>(
+    request: &mut Request<'a>,
+    command: fn(&mut Call) -> Outcome,
+    args: Args<'a>,
+    slot: Option<Slot>,
+    id: Option<RequestId>,
+) -> Outcome {
+    let (now, wait) = (request.clock.now, request.session.wait.as_ref());
+    let attempt = Attempt {
+        may_block: wait.is_none_or(|wait| now < wait.until),
+        is_resumed: wait.is_some(),
+        last_ids: wait.map_or(&[], |wait| {
+            request.arena.alloc_slice_copy(&wait.blocked.last_ids)
+        }),
+    };
+    let outcome = request.on_slot(slot, |call| {
+        call.attempt = attempt;
+        receipts::run_once(call, id, |call| call.run(command, args))
+    });
+    if let Err(Stop::Blocked(blocked)) = &outcome {
+        Mark::ClientBlocked.hit();
+        let slot = slot.unwrap_or_default();
+        let timeout = blocked.timeout.filter(|&timeout| timeout < TIMEOUT_MAX);
+        let wait = request.session.wait.get_or_insert_with(|| Wait {
+            slot,
+            assignment: None,
+            until: timeout.map_or(Time::NEVER, |timeout| now + timeout),
+            blocked: blocked.clone(),
+        });
+        wait.assignment = request.host.log().assignment(slot);
+    }
+    outcome
+}
+
+/// For a command that has found nothing in its keys. It blocks if it may, and otherwise answers nil.
+pub fn block(
+    call: &mut Call,
+    keys: &[&[u8]],
+    timeout: Option<Duration>,
+    last_ids: Vec<StreamId>,
+) -> Outcome {
+    if !call.attempt.may_block {
+        Reply::null_array(call.reply);
+        return Ok(());
+    }
+    call.keys
+        .charge(keys.iter().map(|key| LOOKUP_WORK + 16 * key.len()).sum())?;
+    Err(Stop::Blocked(Box::new(Blocked {
+        keys: keys.iter().map(|key| key.to_vec()).collect(),
+        timeout,
+        last_ids,
+    })))
+}
+
+/// Opens a key that a command would wait for. Once it waits, it goes on waiting while the key has a
+/// value of another type.
+pub fn open<'a, 'log>(
+    call: &mut Call<'a, 'log>,
+    key: &'a [u8],
+    of: Type,
+) -> Outcome<Collection<'a, 'log>> {
+    match Collection::open(&mut call.keys, key, of) {
+        Err(Stop::Error(_)) if call.attempt.is_resumed => Ok(Collection::blank(key, of, None)),
+        outcome => outcome,
+    }
+}
+
+/// None means for ever.
+pub fn timeout_in_seconds(call: &Call, text: &[u8]) -> Outcome<Option<Duration>> {
+    let hexadecimal = || {
+        let digits = str::from_utf8(text.strip_prefix(b"0x")?).ok()?;
+        Some(u64::from_str_radix(digits, 16).ok()? as f64)
+    };
+    let seconds = parse_double(text).or_else(hexadecimal);
+    let seconds = seconds.ok_or(error("ERR timeout is not a float or out of range"))?;
+    timeout(call, (seconds * 1000.0).ceil() as i64)
+}
+
+pub fn timeout_in_ms(call: &Call, text: &[u8]) -> Outcome<Option<Duration>> {
+    let ms = parse_integer(text).ok_or(error("ERR timeout is not an integer or out of range"))?;
+    timeout(call, ms)
+}
+
+fn timeout(call: &Call, ms: i64) -> Outcome<Option<Duration>> {
+    match ms {
+        ..0 => Err(error("ERR timeout is negative")),
+        0 => Ok(None),
+        _ if ms.checked_add_unsigned(call.keys.wall_ms).is_none() => {
+            Err(error("ERR timeout is out of range"))
+        }
+        _ => Ok(Some(Duration::from_millis(ms as u64))),
+    }
+}
+
+impl Attempt<'_> {
+    /// Whether the command is in a transaction or a script.
+    pub fn is_nested(self) -> bool {
+        !self.may_block && !self.is_resumed
+    }
+}
+
+impl Waiters {
+    pub fn clients(&self) -> usize {
+        self.by_client.len()
+    }
+
+    pub fn keys(&self) -> usize {
+        self.by_key.len()
+    }
+
+    /// A client that is blocked already keeps its place in line.
+    pub fn add(&mut self, client: ClientId, wait: &Wait) {
+        let place = (wait.slot, wait.assignment);
+        let known = self.by_client.get(&client);
+        if known.is_some_and(|waiter| waiter.place == place) {
+            return;
+        }
+        self.remove(client);
+        self.last_ticket += 1;
+        let waiter = Waiter {
+            ticket: self.last_ticket,
+            place,
+            until: wait.until,
+            keys: wait.blocked.keys.clone(),
+        };
+        for key in &waiter.keys {
+            let line = self.by_key.entry(key.clone()).or_default();
+            line.clients.insert(waiter.ticket, client);
+        }
+        self.by_deadline.insert((waiter.until, client));
+        self.by_slot.entry(place).or_default().insert(client);
+        self.by_client.insert(client, waiter);
+    }
+
+    pub fn remove(&mut self, client: ClientId) {
+        let Some(waiter) = self.by_client.remove(&client) else {
+            return;
+        };
+        for key in &waiter.keys {
+            if let Some(line) = self.by_key.get_mut(key) {
+                line.clients.remove(&waiter.ticket);
+                if line.clients.is_empty() {
+                    self.by_key.remove(key);
+                }
+            }
+        }
+        self.by_deadline.remove(&(waiter.until, client));
+        if let Some(clients) = self.by_slot.get_mut(&waiter.place) {
+            clients.remove(&client);
+            if clients.is_empty() {
+                self.by_slot.remove(&waiter.place);
+            }
+        }
+    }
+
+    /// Looks among a record's writes for keys that clients wait for.
+    pub fn note(&mut self, writes: &[Write]) {
+        for write in writes.iter().filter(|write| write.kind.is_key()) {
+            if let Some(line) = self.by_key.get_mut(write.key)
+                && line.next_offer.replace(0).is_none()
+            {
+                self.written.push_back(write.key.to_vec());
+            }
+        }
+    }
+
+    pub fn has_offers(&self) -> bool {
+        !self.written.is_empty()
+    }
+
+    /// The next client for which a written key may have something. A key is offered to one client
+    /// after another for as long as it exists, so a single push wakes a single worker.
+    pub fn next_offer(&mut self, log: &Log) -> Option<ClientId> {
+        loop {
+            let key = self.written.front()?;
+            if let Some(line) = self.by_key.get_mut(key)
+                && let Some(from) = line.next_offer.take()
+                && let Some((&ticket, &client)) = line.clients.range(from..).next()
+                && log
+                    .get(Slot::of(key), key)
+                    .is_some_and(|entry| entry.kind.is_key())
+            {
+                line.next_offer = Some(ticket + 1);
+                return Some(client);
+            }
+            self.written.pop_front();
+        }
+    }
+
+    /// The clients whose time is up, or whose slot has left.
+    pub fn take_due(&mut self, now: Time, host: &mut dyn Host) -> Vec<ClientId> {
+        let mut due = Vec::new();
+        while let Some(&(until, client)) = self.by_deadline.first()
+            && until <= now
+        {
+            self.by_deadline.pop_first();
+            due.push(client);
+        }
+        if self.next_slot_check <= now && !self.by_slot.is_empty() {
+            self.next_slot_check = now + SLOT_CHECK_PERIOD;
+            for (&(slot, assignment), clients) in &self.by_slot {
+                // A slot that has been away may have been written there. One that merely has to
+                // wait for its lease will soon be either served or elsewhere.
+                let is_elsewhere =
+                    matches!(host.access(slot), Access::Moved(_) | Access::Unavailable(_));
+                if is_elsewhere || host.log().assignment(slot) != assignment {
+                    due.extend(clients);
+                }
+            }
+        }
+        due
+    }
+
+    /// When [`Self::take_due`] should be called at the latest.
+    pub fn next_due(&self) -> Time {
+        let deadline = self.by_deadline.first().map(|&(until, _)| until);
+        let slot_check = (!self.by_slot.is_empty()).then_some(self.next_slot_check);
+        deadline
+            .into_iter()
+            .chain(slot_check)
+            .min()
+            .unwrap_or(Time::NEVER)
+    }
+}

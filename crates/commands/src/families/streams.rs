@@ -1,0 +1,377 @@
+//! Streams, without consumer groups.
+
+use super::collections::{self, End};
+use crate::arguments::{Args, Keyword, integer, parse_integer};
+use crate::blocking;
+use crate::outcome::{Outcome, SYNTAX, Stop, error};
+use crate::request::Call;
+use scatterback_keyspace::Item;
+use scatterback_keyspace::collection::Type;
+use scatterback_keyspace::stream::{Stream, StreamEntry, StreamId};
+
+const INVALID_ID: Stop = error("ERR Invalid stream ID specified as stream command argument");
+const ID_TOO_SMALL: Stop =
+    error("ERR The ID specified in XADD is equal or smaller than the target stream top item");
+/// Trimming with `~` removes entries in multiples of this, as Valkey mostly does.
+const TRIM_STEP: u64 = 100;
+const TRIM_LIMIT_DEFAULT: u64 = 100 * TRIM_STEP;
+
+/// The options of `XADD` and `XTRIM`.
+#[derive(Default)]
+struct Options {
+    threshold: Option<Threshold>,
+    is_approximate: bool,
+    limit: Option<u64>,
+    must_exist: bool,
+}
+
+#[derive(Clone, Copy)]
+enum Threshold {
+    MaxLen(u64),
+    MinId(StreamId),
+}
+
+/// The id that `XADD` is given.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum NewId {
+    Any,
+    InMillisecond(u64),
+    Exactly(StreamId),
+}
+
+pub fn xadd(call: &mut Call) -> Outcome {
+    let mut args = &call.args[2..];
+    let options = Options::parse(&mut args, true)?;
+    let new_id = args
+        .split_off_first()
+        .map(|id| NewId::parse(id))
+        .transpose()?;
+    options.check(true)?;
+    let (Some(new_id), (fields @ [_, ..], [])) = (new_id, args.as_chunks()) else {
+        return Err(collections::wrong_arity_of(call));
+    };
+    if new_id == NewId::Exactly(StreamId::MIN) {
+        return Err(error(
+            "ERR The ID specified in XADD must be greater than 0-0",
+        ));
+    }
+    let mut stream = open(call)?;
+    if options.must_exist && !stream.items.exists() {
+        call.reply.null();
+        return Ok(());
+    }
+    let id = new_id.after(stream.history().last_id, call.keys.wall_ms)?;
+    let fields = fields
+        .iter()
+        .map(|&[name, value]| Item { name, value })
+        .collect();
+    stream.append(&mut call.keys, &[StreamEntry { id, fields }])?;
+    options.trim(call, &mut stream)?;
+    call.reply.bulk(id.to_string());
+    Ok(())
+}
+
+pub fn xtrim(call: &mut Call) -> Outcome {
+    let options = Options::parse(&mut &call.args[2..], false)?;
+    options.check(false)?;
+    let mut stream = open(call)?;
+    let removed = options.trim(call, &mut stream)?;
+    call.reply.integer(removed);
+    Ok(())
+}
+
+pub fn xdel(call: &mut Call) -> Outcome {
+    let (mut stream, mut deleted) = (open(call)?, 0);
+    if stream.items.exists() {
+        let ids = call.args[2..].iter().map(|id| parse_id(id, 0));
+        let ids = ids.collect::<Outcome<Vec<_>>>()?;
+        if call.keys.is_recovering() {
+            call.keys
+                .gather(&ids, |keys, &id| stream.ranks(keys, id..=id).map(drop))?;
+        }
+        for id in ids {
+            deleted += usize::from(stream.delete(&mut call.keys, id)?);
+        }
+    }
+    call.reply.integer(deleted);
+    Ok(())
+}
+
+pub fn xlen(call: &mut Call) -> Outcome {
+    collections::reply_with_length(call, Type::Stream)
+}
+
+pub fn xrange(call: &mut Call) -> Outcome {
+    range(call, call.args[2], call.args[3], End::Front)
+}
+
+pub fn xrevrange(call: &mut Call) -> Outcome {
+    range(call, call.args[3], call.args[2], End::Back)
+}
+
+pub fn xread(call: &mut Call) -> Outcome {
+    let (mut args, mut count, mut timeout) = (&call.args[1..], u64::MAX, None);
+    loop {
+        let [option, rest @ ..] = args else {
+            return Err(SYNTAX);
+        };
+        match (Keyword::new(option).as_str(), rest) {
+            ("streams", [_, ..]) => break args = rest,
+            ("block", [ms, ..]) => timeout = Some(blocking::timeout_in_ms(call, ms)?),
+            ("count", [it, ..]) => {
+                count = Some(integer(it)?)
+                    .filter(|&it| it > 0)
+                    .map_or(u64::MAX, |it| it as u64)
+            }
+            _ => return Err(SYNTAX),
+        }
+        args = &rest[1..];
+    }
+    if args.len() % 2 == 1 {
+        return Err(error(
+            "ERR Unbalanced 'xread' list of streams: for each stream key an ID or '$' must be specified.",
+        ));
+    }
+    let (keys, ids) = args.split_at(args.len() / 2);
+    let (mut found, mut last_ids) = (Vec::new(), Vec::new());
+    for (position, (&key, id)) in keys.iter().zip(ids).enumerate() {
+        let items = blocking::open(call, key, Type::Stream)?;
+        let stream = Stream { items };
+        let after = match call.attempt.last_ids.get(position) {
+            Some(&noted) => noted,
+            None => last_seen_id(call, &stream, id)?,
+        };
+        last_ids.push(after);
+        let Some(first) = after.next() else { continue };
+        let ranks = stream.ranks(&mut call.keys, first..=StreamId::MAX)?;
+        if !ranks.is_empty() {
+            found.push((
+                key,
+                stream.entries(&mut call.keys, End::Front.select(ranks, 0, count))?,
+            ));
+        }
+    }
+    match timeout {
+        Some(timeout) if found.is_empty() => return blocking::block(call, keys, timeout, last_ids),
+        None if found.is_empty() => call.reply.null_array(),
+        _ if call.reply.resp3 => call.reply.map(found.len()),
+        _ => call.reply.array(found.len()),
+    }
+    for (key, entries) in found {
+        if !call.reply.resp3 {
+            call.reply.array(2);
+        }
+        call.reply.bulk(key);
+        reply_with_entries(call, &entries);
+    }
+    Ok(())
+}
+
+fn open<'a, 'log>(call: &mut Call<'a, 'log>) -> Outcome<Stream<'a, 'log>> {
+    Stream::open(&mut call.keys, call.args[1])
+}
+
+/// The id after which `XREAD` begins: `$` is the last one given out, and `+` is just before the
+/// last entry.
+fn last_seen_id<'a, 'log>(
+    call: &mut Call<'a, 'log>,
+    stream: &Stream<'a, 'log>,
+    text: &[u8],
+) -> Outcome<StreamId> {
+    match text {
+        b"$" => Ok(stream.history().last_id),
+        b"+" => {
+            let last = stream.entries(
+                &mut call.keys,
+                End::Back.select(0..stream.items.len(), 0, 1),
+            )?;
+            Ok(last
+                .first()
+                .and_then(|last| last.id.previous())
+                .unwrap_or_default())
+        }
+        b">" => Err(error(
+            "ERR The > ID can be specified only when calling XREADGROUP using the GROUP <group> <consumer> option.",
+        )),
+        _ => parse_id(text, 0),
+    }
+}
+
+fn range(call: &mut Call, low: &[u8], high: &[u8], from: End) -> Outcome {
+    let ids = parse_bound(low, End::Front)?..=parse_bound(high, End::Back)?;
+    let mut count = u64::MAX;
+    for option in call.args[4..].chunks(2) {
+        match (Keyword::new(option[0]).as_str(), option) {
+            ("count", [_, it]) => count = integer(it)?.max(0) as u64,
+            _ => return Err(SYNTAX),
+        }
+    }
+    let stream = open(call)?;
+    if count == 0 && stream.items.exists() {
+        call.reply.null_array();
+        return Ok(());
+    }
+    let ranks = from.select(stream.ranks(&mut call.keys, ids)?, 0, count);
+    let mut entries = stream.entries(&mut call.keys, ranks)?;
+    if from == End::Back {
+        entries.reverse();
+    }
+    reply_with_entries(call, &entries);
+    Ok(())
+}
+
+fn reply_with_entries(call: &mut Call, entries: &[StreamEntry]) {
+    call.reply.array(entries.len());
+    for entry in entries {
+        call.reply.array(2);
+        call.reply.bulk(entry.id.to_string());
+        call.reply.array(2 * entry.fields.len());
+        for field in &entry.fields {
+            call.reply.bulk(field.name);
+            call.reply.bulk(field.value);
+        }
+    }
+}
+
+fn parse_number(digits: &[u8]) -> Outcome<u64> {
+    let text = str::from_utf8(digits).ok().filter(|text| text.len() < 64);
+    text.and_then(|text| text.trim_ascii_start().parse().ok())
+        .ok_or(INVALID_ID)
+}
+
+/// `seq` is taken if the id has only its milliseconds.
+fn parse_id(text: &[u8], seq: u64) -> Outcome<StreamId> {
+    let mut parts = text.splitn(2, |&byte| byte == b'-');
+    Ok(StreamId {
+        ms: parse_number(parts.next().unwrap_or_default())?,
+        seq: parts.next().map_or(Ok(seq), parse_number)?,
+    })
+}
+
+/// The first or last id within a range.
+fn parse_bound(text: &[u8], side: End) -> Outcome<StreamId> {
+    match (text, side) {
+        (b"-", _) => Ok(StreamId::MIN),
+        (b"+", _) => Ok(StreamId::MAX),
+        ([b'(', id @ ..], End::Front) => parse_id(id, 0)?
+            .next()
+            .ok_or(error("ERR invalid start ID for the interval")),
+        ([b'(', id @ ..], End::Back) => parse_id(id, u64::MAX)?
+            .previous()
+            .ok_or(error("ERR invalid end ID for the interval")),
+        (id, End::Front) => parse_id(id, 0),
+        (id, End::Back) => parse_id(id, u64::MAX),
+    }
+}
+
+impl NewId {
+    fn parse(text: &[u8]) -> Outcome<NewId> {
+        match text {
+            b"*" => Ok(NewId::Any),
+            [ms @ .., b'-', b'*'] => parse_number(ms).map(NewId::InMillisecond),
+            _ => parse_id(text, 0).map(NewId::Exactly),
+        }
+    }
+
+    /// Ids ascend even when a new owner's clock is behind the old one's.
+    fn after(self, last: StreamId, wall_ms: u64) -> Outcome<StreamId> {
+        let next = last.next().ok_or(error(
+            "ERR The stream has exhausted the last possible ID, unable to add more items",
+        ))?;
+        let first_in = |ms| next.max(StreamId { ms, seq: 0 });
+        match self {
+            NewId::Any => Ok(first_in(wall_ms)),
+            NewId::InMillisecond(ms) if next.ms <= ms => Ok(first_in(ms)),
+            NewId::Exactly(id) if id > last => Ok(id),
+            _ => Err(ID_TOO_SMALL),
+        }
+    }
+}
+
+impl Options {
+    /// Takes the options from the front of `args`. Those of `XADD` end before its id.
+    fn parse(args: &mut Args, is_adding: bool) -> Outcome<Options> {
+        let mut options = Options::default();
+        while let [option, rest @ ..] = *args {
+            *args = match (Keyword::new(option).as_str(), rest) {
+                (name @ ("maxlen" | "minid"), [_, ..]) => options.parse_threshold(name, rest)?,
+                ("limit", [limit, rest @ ..]) => {
+                    let limit = u64::try_from(integer(limit)?);
+                    options.limit =
+                        Some(limit.map_err(|_| error("ERR The LIMIT argument must be >= 0."))?);
+                    rest
+                }
+                ("nomkstream", _) if is_adding => {
+                    options.must_exist = true;
+                    rest
+                }
+                _ if is_adding => break,
+                _ => return Err(SYNTAX),
+            };
+        }
+        Ok(options)
+    }
+
+    /// Returns the arguments after it.
+    fn parse_threshold<'a>(&mut self, name: &str, mut args: Args<'a>) -> Outcome<Args<'a>> {
+        if self.threshold.is_some() {
+            return Err(error(
+                "ERR syntax error, MAXLEN and MINID options at the same time are not compatible",
+            ));
+        }
+        if let [sign @ (b"~" | b"="), _, ..] = args {
+            (self.is_approximate, args) = (*sign == b"~", &args[1..]);
+        }
+        self.threshold = Some(match (name, parse_integer(args[0])) {
+            ("minid", _) => Threshold::MinId(parse_id(args[0], 0)?),
+            (_, Some(..0)) => return Err(error("ERR The MAXLEN argument must be >= 0.")),
+            _ => Threshold::MaxLen(integer(args[0])? as u64),
+        });
+        Ok(&args[1..])
+    }
+
+    fn check(&self, is_adding: bool) -> Outcome {
+        if self.limit.is_some_and(|limit| limit > 0) && self.threshold.is_none() {
+            Err(error(
+                "ERR syntax error, LIMIT cannot be used without specifying a trimming strategy",
+            ))
+        } else if !is_adding && self.threshold.is_none() {
+            Err(error(
+                "ERR syntax error, XTRIM must be called with a trimming strategy",
+            ))
+        } else if self.limit.is_some() && !self.is_approximate {
+            Err(error(
+                "ERR syntax error, LIMIT cannot be used without the special ~ option",
+            ))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Returns how many entries it removed.
+    fn trim<'a, 'log>(
+        &self,
+        call: &mut Call<'a, 'log>,
+        stream: &mut Stream<'a, 'log>,
+    ) -> Outcome<u64> {
+        let len = stream.items.len();
+        let mut excess = match self.threshold {
+            None => 0,
+            Some(Threshold::MaxLen(most)) => len.saturating_sub(most),
+            Some(Threshold::MinId(id)) => stream.ranks(&mut call.keys, id..=StreamId::MAX)?.start,
+        };
+        if self.is_approximate {
+            let limit = self.limit.unwrap_or(TRIM_LIMIT_DEFAULT);
+            excess = if limit == 0 {
+                excess
+            } else {
+                excess.min(limit)
+            };
+            if excess < len {
+                excess -= excess % TRIM_STEP;
+            }
+        }
+        stream.items.remove_range(&mut call.keys, 0..excess)?;
+        Ok(excess)
+    }
+}

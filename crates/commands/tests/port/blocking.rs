@@ -1,0 +1,106 @@
+//! Commands that wait for a key to be written.
+
+use crate::rig::{Rig, START_MS, addr};
+use scatterback_commands::Access;
+use scatterback_protocol::machine::{ClientId, ClientPort};
+
+#[test]
+fn waiting_clients_are_served_in_order_and_before_later_requests() {
+    let mut rig = Rig::new();
+    for client in [2, 1, 3] {
+        rig.send(client, "BLPOP {t}other {t}q 0; PING");
+    }
+    rig.wait_ms(60_000);
+    assert_eq!(rig.ask("RPUSH {t}q a b; LPOP {t}q"), ":2 $-1");
+    assert_eq!(rig.read(2), "*2 $4 {t}q $1 a +PONG");
+    assert_eq!(rig.read(1), "*2 $4 {t}q $1 b +PONG");
+    assert_eq!(rig.read(3), "");
+}
+
+#[test]
+fn a_pop_is_shown_only_once_it_is_saved() {
+    let mut rig = Rig::new();
+    rig.send(1, "BZPOPMIN z 0");
+    rig.send(0, "ZADD z 1 a");
+    assert!(rig.save_one_record());
+    assert_eq!([rig.read(0), rig.read(1)], [":1", ""]);
+    rig.recover();
+    assert!(rig.is_closed(1));
+    assert_eq!(rig.ask("ZCARD z"), ":1");
+}
+
+#[test]
+fn a_timeout_counts_from_the_first_attempt() {
+    let mut rig = Rig::new();
+    rig.send(1, "BRPOP q 1");
+    rig.wait_ms(600);
+    rig.ask("SET q string; DEL q");
+    rig.wait_ms(399);
+    assert_eq!(rig.read(1), "");
+    rig.wait_ms(1);
+    assert_eq!(rig.read(1), "*-1");
+}
+
+#[test]
+fn nothing_blocks_in_a_transaction_and_nobody_sees_its_middle() {
+    let mut rig = Rig::new();
+    rig.send(1, "BLPOP {t}q 0");
+    let replies =
+        rig.ask("MULTI; BLPOP {t}q 0; BRPOPLPUSH {t}q {t}r 0; RPUSH {t}q a; DEL {t}q; EXEC");
+    assert!(replies.ends_with("*4 *-1 $-1 :1 :1"), "{replies}");
+    assert_eq!(rig.read(1), "");
+}
+
+#[test]
+fn a_blocked_client_is_redirected_when_its_slot_moves_but_not_for_a_late_lease() {
+    let mut rig = Rig::new();
+    rig.send(1, "CLIENT NO-HOLD ON; BLPOP q 0");
+    rig.host.access = Access::Wait;
+    rig.wait_ms(100);
+    assert_eq!(rig.read(1), "+OK");
+    rig.host.access = Access::Moved(addr(2));
+    rig.wait_ms(20);
+    assert_eq!(rig.read(1), "-MOVED 11958 127.0.0.1:7002");
+}
+
+#[test]
+fn a_client_that_has_gone_takes_nothing() {
+    let mut rig = Rig::new();
+    rig.send(1, "BLPOP q 0");
+    rig.clients.close(ClientId(1));
+    rig.clients.open(ClientId(1));
+    assert_eq!(rig.ask("RPUSH q a; LLEN q"), ":1 :1");
+}
+
+#[test]
+fn twins_in_once_pop_one_element_or_none() {
+    let mut rig = Rig::new();
+    let pop =
+        |seq: u64, seconds: u64| format!("ONCE c {seq} {} {START_MS} BLPOP q {seconds}", seq - 1);
+    [1, 2]
+        .into_iter()
+        .for_each(|client| rig.send(client, &pop(1, 0)));
+    assert_eq!(rig.ask("RPUSH q a b; LPOP q"), ":2 $1 b");
+    assert_eq!([rig.read(1), rig.read(2)], ["*2 $1 q $1 a"; 2]);
+
+    // The first has been told that its time was up, so the second may not pop later.
+    rig.send(1, &pop(2, 1));
+    rig.wait_ms(500);
+    rig.send(2, &pop(2, 1));
+    rig.wait_ms(600);
+    assert_eq!(rig.ask("RPUSH q c; LLEN q"), ":1 :1");
+    assert_eq!([rig.read(1), rig.read(2)], ["*-1"; 2]);
+}
+
+#[test]
+fn every_reader_of_a_stream_gets_what_came_after_it_began_to_wait() {
+    let mut rig = Rig::new();
+    rig.ask("XADD s 1 f old");
+    rig.send(1, "XREAD BLOCK 0 STREAMS s 9");
+    [2, 3]
+        .into_iter()
+        .for_each(|client| rig.send(client, "XREAD BLOCK 0 STREAMS s $"));
+    rig.ask("XADD s 2 f new");
+    let entry = "*1 *2 $1 s *1 *2 $3 2-0 *2 $1 f $3 new";
+    assert_eq!([1, 2, 3].map(|client| rig.read(client)), ["", entry, entry]);
+}

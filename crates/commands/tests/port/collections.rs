@@ -1,0 +1,318 @@
+//! The container under all collections, against plain models. What commands answer in unusual
+//! cases is compared with Valkey elsewhere.
+
+use crate::rig::{Rig, encode};
+use fastrand::Rng;
+use scatterback_log::{Config, Kind, Log, SlotState, hidden_tag};
+use scatterback_protocol::{AssignmentId, Slot, SlotRange};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// With small segments pages are small too, so a few thousand items make a deep tree.
+fn rig_with(segment_bytes: usize, memory_bytes: usize) -> Rig {
+    let mut rig = Rig::new();
+    rig.host.log = Log::new(Config {
+        memory_bytes,
+        segment_bytes,
+        hash_seed: [1, 2],
+    });
+    let log = &mut rig.host.log;
+    log.adopt(SlotRange::ALL, AssignmentId(1), SlotState::Owned);
+    rig
+}
+
+/// The strings and integers of the reply, without its structure.
+fn ask(rig: &mut Rig, command: &str) -> Vec<String> {
+    rig.send_bytes(0, &encode(&command.split(' ').collect::<Vec<_>>()));
+    rig.save();
+    let reply = rig.read(0);
+    assert!(!reply.starts_with('-'), "{command:.80}: {reply}");
+    let words = reply.split(' ').filter(|it| !it.starts_with(['*', '$']));
+    words
+        .map(|it| it.trim_start_matches(':').to_owned())
+        .collect()
+}
+
+fn count(rig: &mut Rig, command: &str) -> usize {
+    ask(rig, command)[0].parse().unwrap()
+}
+
+/// Runs `step` while a collection grows and shrinks, twice and with a crash between, and checks
+/// that no page is left in the end.
+fn exercise<Model: Default>(step: fn(&mut Rig, &mut Model, &mut Rng, bool)) {
+    for (seed, segment_bytes) in [(1, 16 << 10), (2, 8 << 20)] {
+        let mut rig = rig_with(segment_bytes, 256 << 20);
+        let (mut model, mut rng) = (Model::default(), Rng::with_seed(seed));
+        for phase in 0..4 {
+            (0..2500).for_each(|_| step(&mut rig, &mut model, &mut rng, phase % 2 == 0));
+            assert!(phase % 2 == 1 || rig.count(Kind::Page) > 20);
+            if phase == 2 {
+                rig.recover();
+            }
+        }
+        rig.ask("DEL k");
+        rig.wait_ms(1000);
+        assert_eq!([Kind::Anchor, Kind::Page].map(|it| rig.count(it)), [0, 0]);
+    }
+}
+
+/// Mostly short, and now and then larger than a page, or alike for long.
+fn name(rng: &mut Rng, numbers: u32) -> String {
+    let number = rng.u32(..numbers);
+    let width = match number % 97 {
+        0 => 300,
+        1..9 => 30,
+        _ => 0,
+    };
+    format!("m{number:0width$}")
+}
+
+/// A few ranks of `len`, most often at an end.
+fn some_ranks(rng: &mut Rng, len: usize, most: usize) -> (usize, usize) {
+    let count = rng.usize(..most);
+    let starts = [0, len.saturating_sub(count + 1), rng.usize(..=len)];
+    let first = rng.choice(starts).unwrap();
+    (first, first + count)
+}
+
+fn clamp((first, last): (usize, usize), len: usize) -> std::ops::Range<usize> {
+    first.min(len)..(last + 1).min(len)
+}
+
+#[test]
+fn a_sorted_set_agrees_with_a_sorted_vector() {
+    exercise(|rig, model: &mut Vec<(i64, String)>, rng, grows| {
+        // Many members share a score, so that boundaries need their names.
+        let score = |rng: &mut Rng| rng.i64(-40..40) * rng.choice([1, 1, 997]).unwrap();
+        let (first, last) = some_ranks(rng, model.len(), if grows { 3 } else { 12 });
+        let ranks = clamp((first, last), model.len());
+        match rng.u8(..10) {
+            0..5 => {
+                let (mut command, before) = ("ZADD k".to_owned(), model.len());
+                for _ in 0..if grows { rng.usize(1..7) } else { 1 } {
+                    let member = (score(rng), name(rng, 8000));
+                    command += &format!(" {} {}", member.0, member.1);
+                    model.retain(|it| it.1 != member.1);
+                    model.insert(model.binary_search(&member).unwrap_err(), member);
+                }
+                assert_eq!(count(rig, &command), model.len() - before);
+            }
+            5 if !ranks.is_empty() => {
+                let names: Vec<_> = model.drain(ranks).map(|it| it.1).collect();
+                assert_eq!(
+                    count(rig, &format!("ZREM k {}", names.join(" "))),
+                    names.len()
+                );
+            }
+            6 | 7 => {
+                let removed = count(rig, &format!("ZREMRANGEBYRANK k {first} {last}"));
+                assert_eq!(removed, model.drain(ranks).len());
+            }
+            8 if !ranks.is_empty() => {
+                let (score, name) = &model[first];
+                let answer = ask(rig, &format!("ZRANK k {name} WITHSCORE"));
+                assert_eq!(answer, [first.to_string(), score.to_string()]);
+                let lower = model.partition_point(|it| it.0 < *score);
+                assert_eq!(count(rig, &format!("ZCOUNT k -inf ({score}")), lower);
+            }
+            _ => {
+                let names: Vec<_> = model.iter().map(|it| it.1.as_str()).collect();
+                assert_eq!(ask(rig, "ZRANGE k 0 -1"), names);
+            }
+        }
+    });
+}
+
+#[test]
+fn a_list_agrees_with_a_vector() {
+    exercise(|rig, model: &mut Vec<String>, rng, grows| {
+        let (first, last) = some_ranks(rng, model.len(), if grows { 4 } else { 40 });
+        let new: Vec<_> = (0..rng.usize(1..if grows { 30 } else { 3 }))
+            .map(|_| name(rng, 2000))
+            .collect();
+        let (taken, pivot) = (
+            (last - first).min(model.len()),
+            model.iter().position(|it| *it == new[0]),
+        );
+        match rng.u8(..10) {
+            0 => {
+                ask(rig, &format!("LPUSH k {}", new.join(" ")));
+                model.splice(0..0, new.into_iter().rev());
+            }
+            1 => {
+                ask(rig, &format!("RPUSH k {}", new.join(" ")));
+                model.extend(new);
+            }
+            2 => assert!(
+                model
+                    .drain(..taken)
+                    .eq(ask(rig, &format!("LPOP k {taken}")))
+            ),
+            3 => assert!(
+                model
+                    .drain(model.len() - taken..)
+                    .rev()
+                    .eq(ask(rig, &format!("RPOP k {taken}")))
+            ),
+            4 if first < model.len() => {
+                ask(rig, &format!("LSET k {first} {}", new[0]));
+                model[first].clone_from(&new[0]);
+            }
+            5 if pivot.is_some() => {
+                ask(rig, &format!("LINSERT k AFTER {} x", new[0]));
+                model.insert(pivot.unwrap() + 1, "x".into());
+            }
+            6 => {
+                let removed = count(rig, &format!("LREM k 0 {}", new[0]));
+                assert_eq!(removed, model.extract_if(.., |it| *it == new[0]).count());
+            }
+            7 => assert_eq!(ask(rig, "LRANGE k 0 -1"), *model),
+            _ => assert_eq!(
+                ask(rig, &format!("LRANGE k {first} {last}")),
+                model[clamp((first, last), model.len())]
+            ),
+        }
+        assert_eq!(count(rig, "LLEN k"), model.len());
+    });
+}
+
+#[test]
+fn a_set_agrees_with_a_set() {
+    exercise(|rig, model: &mut BTreeSet<String>, rng, grows| {
+        let names: Vec<_> = (0..rng.usize(1..6)).map(|_| name(rng, 8000)).collect();
+        let listed = names.join(" ");
+        match rng.u8(..10) {
+            0..5 if grows => {
+                let added = names.into_iter().filter(|it| model.insert(it.clone()));
+                assert_eq!(count(rig, &format!("SADD k {listed}")), added.count());
+            }
+            0..6 => {
+                let wanted = names.len().min(model.len());
+                let popped = ask(rig, &format!("SPOP k {}", names.len()));
+                assert_eq!(popped.iter().filter(|it| model.remove(*it)).count(), wanted);
+            }
+            6..9 => {
+                let removed = names.iter().filter(|it| model.remove(*it));
+                assert_eq!(count(rig, &format!("SREM k {listed}")), removed.count());
+            }
+            _ => assert_eq!(BTreeSet::from_iter(ask(rig, "SMEMBERS k")), *model),
+        }
+        assert_eq!(count(rig, "SCARD k"), model.len());
+    });
+}
+
+#[test]
+fn a_stream_agrees_with_a_map() {
+    exercise(
+        |rig, model: &mut BTreeMap<(u64, u64), String>, rng, grows| {
+            let (first, last) = some_ranks(rng, model.len(), 20);
+            let chosen: Vec<_> = model.keys().copied().take(last + 1).skip(first).collect();
+            let text = |(ms, seq): (u64, u64)| format!("{ms}-{seq}");
+            match (rng.u8(..10), &chosen[..]) {
+                (0..6, _) if grows => {
+                    rig.wait_ms(rng.u64(..8) / 7);
+                    let value = name(rng, 1000);
+                    let id = ask(rig, &format!("XADD k * f {value}")).remove(0);
+                    let id = id
+                        .split_once('-')
+                        .map(|(ms, seq)| (ms.parse().unwrap(), seq.parse().unwrap()));
+                    assert!(model.keys().last() < id.as_ref());
+                    model.insert(id.unwrap(), value);
+                }
+                (0..7, &[.., id]) => {
+                    assert_eq!(count(rig, &format!("XDEL k {0} {0}", text(id))), 1);
+                    model.remove(&id);
+                }
+                (7, &[.., id]) if first == 0 && !grows => {
+                    let removed = count(rig, &format!("XTRIM k MINID {}", text(id)));
+                    assert_eq!(removed, model.extract_if(..id, |_, _| true).count());
+                }
+                (_, &[low, .., high]) => {
+                    let entries = model
+                        .range(low..=high)
+                        .flat_map(|(&id, it)| [text(id), "f".into(), it.clone()]);
+                    assert!(
+                        entries.eq(ask(rig, &format!("XRANGE k {} {}", text(low), text(high))))
+                    );
+                }
+                _ => assert_eq!(count(rig, "XLEN k"), model.len()),
+            }
+        },
+    );
+}
+
+#[test]
+fn a_new_score_on_a_large_board_appends_less_than_1_kb() {
+    let (mut rig, mut rng) = (Rig::new(), Rng::with_seed(1));
+    let mut appended = [0, 0];
+    for (round, bytes) in appended.iter_mut().enumerate() {
+        for member in 0..100_000 {
+            let member = if round == 0 {
+                member
+            } else {
+                rng.u32(..100_000)
+            };
+            rig.send(
+                0,
+                &format!("ZADD board {} player:{member}", rng.u32(..1 << 30)),
+            );
+            *bytes += rig.save();
+            rig.discard_output(0);
+        }
+    }
+    assert!(
+        appended.iter().all(|bytes| bytes / 100_000 < 1000),
+        "{appended:?}"
+    );
+}
+
+#[test]
+fn no_client_can_name_a_page() {
+    for slot in SlotRange::ALL.iter() {
+        assert_ne!(Slot::of(&hidden_tag(slot)), slot);
+    }
+}
+
+#[test]
+fn items_can_be_removed_although_memory_is_full() {
+    let mut rig = Rig::new();
+    for member in 0..3000 {
+        rig.ask(&format!(
+            "ZADD z {member} {member}; RPUSH l {member}; XADD x * f {member}"
+        ));
+    }
+    rig.host.log.set_growth_limit(Some(1000));
+    assert!(rig.ask("ZADD z 1 new").starts_with("-OOM"));
+    for left in (0..3000).rev() {
+        let replies = rig.ask(&format!("ZPOPMIN z; RPOP l; XTRIM x MAXLEN {left}"));
+        assert!(!replies.contains("OOM"), "{replies}");
+    }
+    assert_eq!(rig.ask("EXISTS z; EXISTS l; XLEN x"), ":0 :0 :0");
+}
+
+#[test]
+fn a_command_that_is_too_large_for_one_turn_has_no_effect() {
+    let mut rig = Rig::new();
+    for batch in 0..300 {
+        let members: String = (batch * 1000..(batch + 1) * 1000)
+            .map(|it| format!(" {it} m{it}"))
+            .collect();
+        ask(&mut rig, &format!("ZADD {{t}}z{members}"));
+        while rig.host.log.maintain(rig.clock.wall_ms, true) {}
+    }
+    for command in [
+        "ZREMRANGEBYRANK {t}z 0 150000",
+        "COPY {t}z {t}copy",
+        "ZUNIONSTORE {t}z 1 {t}z WEIGHTS 2",
+    ] {
+        rig.send(0, command);
+        assert_eq!(rig.save(), 0);
+        assert!(rig.read(0).contains("too much at once"), "{command}");
+    }
+    // Its pages are no obstacle to listing the keys.
+    assert_eq!(rig.ask("KEYS *"), "*1 $4 {t}z");
+    // To keep a few is as cheap as to remove a few.
+    assert_eq!(
+        rig.ask("ZREMRANGEBYRANK {t}z 0 -1001; ZRANGE {t}z 0 0"),
+        ":299000 *1 $7 m299000"
+    );
+}

@@ -1,0 +1,804 @@
+//! The container under hashes, sets, lists, sorted sets and streams.
+//!
+//! A small collection is one entry of the log. One that outgrows [`WHOLE_BYTES_MAX`] is moved into
+//! a [`Tree`] of pages for each order that its type needs, and its key keeps only a header:
+//!
+//! ```text
+//! Kind::Collection:  type, note, items
+//! Kind::Root:        id (8 bytes), type, note, number of items, their bytes, number of pages
+//! ```
+//!
+//! The *note* is what a type keeps besides its items. The key's entry is written on every change,
+//! so watching the key is enough to notice any.
+
+use crate::item::{Item, Varint};
+use crate::order::{Order, SortKey};
+use crate::outcome::{CORRUPT, Outcome, WRONG_TYPE};
+use crate::pages::Pages;
+use crate::stream;
+use crate::tree::{self, Edit, Leaf, Path, Target, Tree};
+use crate::view::{Value, View};
+use scatterback_log::Kind;
+use scatterback_probes::{Mark, Mutant};
+use std::ops::Range;
+
+const WHOLE_BYTES_MAX: usize = 2048;
+/// What sorting an item and building a tree around it costs, in bytes copied.
+const BUILD_WORK: usize = 192;
+/// A change to one item costs about as much as building a collection anew costs for this many bytes.
+const EDIT_IN_BYTES_BUILT: u64 = 256;
+/// Fewer changes than this are always made one by one.
+const BATCH_MIN: u64 = 16;
+/// What an edit costs besides its pages, and what hashing a byte costs, in bytes copied.
+const EDIT_WORK: usize = 512;
+const HASH_BYTE_WORK: usize = 2;
+
+/// The numbers are stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Type {
+    Hash = 0,
+    Set = 1,
+    List = 2,
+    SortedSet = 3,
+    Stream = 4,
+}
+
+/// The collection at one key, for the length of one command. Two that are open on the same key do
+/// not see each other's changes, so only one of them may be used once either has changed.
+pub struct Collection<'a, 'log> {
+    key: &'a [u8],
+    of: Type,
+    exists: bool,
+    expires_at_ms: Option<u64>,
+    note: &'log [u8],
+    shape: Shape<'log>,
+}
+
+#[derive(Clone, Copy)]
+enum Shape<'log> {
+    /// The items, in the order of the type's first tree.
+    Whole(&'log [u8]),
+    Paged(Paged),
+}
+
+#[derive(Clone, Copy)]
+struct Paged {
+    pages: Pages,
+    items: u64,
+    item_bytes: u64,
+}
+
+impl Type {
+    const ALL: [Type; 5] = [
+        Type::Hash,
+        Type::Set,
+        Type::List,
+        Type::SortedSet,
+        Type::Stream,
+    ];
+
+    /// None for a string, and for what is no key.
+    pub fn of(kind: Kind, bytes: &[u8]) -> Option<Type> {
+        let at = match kind {
+            Kind::Collection => 0,
+            Kind::Root => size_of::<u64>(),
+            _ => return None,
+        };
+        Type::ALL.get(usize::from(*bytes.get(at)?)).copied()
+    }
+
+    /// What `TYPE` says of an entry.
+    pub fn name_of(kind: Kind, bytes: &[u8]) -> &'static str {
+        match Type::of(kind, bytes) {
+            None => "string",
+            Some(Type::Hash) => "hash",
+            Some(Type::Set) => "set",
+            Some(Type::List) => "list",
+            Some(Type::SortedSet) => "zset",
+            Some(Type::Stream) => "stream",
+        }
+    }
+
+    /// The first tree gives the ranks. The last finds an item by its name, if it is sorted by hash.
+    ///
+    /// A change appends a whole leaf, and each leaf takes about 45 bytes of memory besides its
+    /// items. A new score changes three leaves, so a sorted set's are the smallest.
+    fn trees(self) -> &'static [Tree] {
+        const fn tree(root: u64, order: Order, leaf_bytes_max: usize) -> Tree {
+            Tree {
+                root,
+                order,
+                leaf_bytes_max,
+            }
+        }
+        match self {
+            Type::Hash | Type::Set => const { &[tree(0, Order::Hash, 640)] },
+            Type::List => const { &[tree(0, Order::Position, 1024)] },
+            Type::SortedSet => const { &[tree(0, Order::Value, 176), tree(1, Order::Hash, 176)] },
+            Type::Stream => const { &[tree(0, Order::Name, 1024)] },
+        }
+    }
+
+    fn ranked(self) -> Tree {
+        self.trees()[0]
+    }
+
+    fn by_name(self) -> Tree {
+        let tree = self.trees()[self.trees().len() - 1];
+        assert_eq!(tree.order, Order::Hash, "{self:?} has no named items");
+        tree
+    }
+
+    /// Whether putting an item that is there already counts as a change, as it does in Valkey.
+    fn is_touched_by_any_put(self) -> bool {
+        self == Type::Hash
+    }
+
+    /// The note of a new collection. Every note of the type is as long. A collection with a note
+    /// lives on when it has no items.
+    fn blank_note(self) -> &'static [u8] {
+        match self {
+            Type::Stream => &[0; stream::NOTE_BYTES],
+            _ => &[],
+        }
+    }
+}
+
+/// Reading.
+impl<'a: 'log, 'log> Collection<'a, 'log> {
+    /// A missing key is an empty collection.
+    #[inline]
+    pub fn open(keys: &mut View<'a, 'log>, key: &'a [u8], of: Type) -> Outcome<Self> {
+        let Some(value) = keys.get(key)? else {
+            return Ok(Collection::blank(key, of, None));
+        };
+        let collection = Collection::of_value(keys, key, value)?;
+        collection.filter(|it| it.of == of).ok_or(WRONG_TYPE)
+    }
+
+    /// None if the value is a string.
+    #[inline]
+    pub fn of_value(keys: &mut View, key: &'a [u8], value: Value<'log>) -> Outcome<Option<Self>> {
+        let Some(of) = Type::of(value.kind, value.bytes) else {
+            return Ok(None);
+        };
+        // This pays for counting a small collection's items, which most commands do.
+        keys.count_items(value.bytes);
+        Collection::decode(key, of, value).ok_or(CORRUPT).map(Some)
+    }
+
+    /// An empty collection, which replaces whatever the key has once it is changed.
+    pub fn blank(key: &'a [u8], of: Type, expires_at_ms: Option<u64>) -> Self {
+        Collection {
+            key,
+            of,
+            exists: false,
+            expires_at_ms,
+            note: of.blank_note(),
+            shape: Shape::Whole(&[]),
+        }
+    }
+
+    pub fn type_of(&self) -> Type {
+        self.of
+    }
+
+    pub fn exists(&self) -> bool {
+        self.exists
+    }
+
+    pub fn is_paged(&self) -> bool {
+        matches!(self.shape, Shape::Paged(_))
+    }
+
+    pub fn len(&self) -> u64 {
+        match self.shape {
+            Shape::Whole(items) => Item::walk(items).count() as u64,
+            Shape::Paged(paged) => paged.items,
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        matches!(self.shape, Shape::Whole([]))
+    }
+
+    /// About how much memory its items take, with their pages.
+    pub fn stored_bytes(&self) -> u64 {
+        let with_pages =
+            |tree: &Tree| self.item_bytes() + self.item_bytes() * 80 / tree.leaf_bytes_max as u64;
+        match self.shape {
+            Shape::Whole(_) => self.item_bytes(),
+            Shape::Paged(_) => self.of.trees().iter().map(with_pages).sum(),
+        }
+    }
+
+    /// The value of the item with this name.
+    #[inline]
+    pub fn get(&self, keys: &mut View<'a, 'log>, name: &[u8]) -> Outcome<Option<&'log [u8]>> {
+        let items = match self.shape {
+            Shape::Whole(items) => {
+                keys.count_items(items);
+                keys.charge(0).map(|()| items)?
+            }
+            Shape::Paged(paged) => {
+                keys.charge(HASH_BYTE_WORK * name.len())?;
+                let key = Order::Hash.key(Item::named(name));
+                self.of.by_name().items_at(keys, paged.pages, key)?
+            }
+        };
+        Ok(find(items, name).map(|(_, item)| item.value))
+    }
+
+    /// During a recovery, asks at once for the pages that hold these names. A command that is going
+    /// to visit many would otherwise be held for each in turn.
+    pub fn prefetch<'n>(
+        &self,
+        keys: &mut View<'a, 'log>,
+        names: impl IntoIterator<Item = &'n [u8]>,
+    ) -> Outcome {
+        if !keys.is_recovering() || !self.is_paged() {
+            return Ok(());
+        }
+        keys.gather(names, |keys, name| {
+            if let Some(value) = self.get(keys, name)?
+                && self.of.trees().len() > 1
+            {
+                self.rank(keys, self.of.ranked().order.key(Item { name, value }))?;
+            }
+            Ok(())
+        })
+    }
+
+    /// The items with these ranks, as far as there are any.
+    pub fn range(&self, keys: &mut View<'a, 'log>, ranks: Range<u64>) -> Outcome<Vec<Item<'log>>> {
+        let mut found = Vec::with_capacity(ranks.end.saturating_sub(ranks.start).min(32) as usize);
+        match self.shape {
+            _ if ranks.is_empty() => {}
+            Shape::Whole(items) => tree::range_of_leaf(keys, items, ranks, &mut found)?,
+            Shape::Paged(paged) => self
+                .of
+                .ranked()
+                .range(keys, paged.pages, ranks, &mut found)?,
+        }
+        Ok(found)
+    }
+
+    pub fn at(&self, keys: &mut View<'a, 'log>, rank: u64) -> Outcome<Option<Item<'log>>> {
+        let leaf = self.leaf(keys, Target::Rank(rank))?;
+        Ok(Item::decode_all(leaf.items).nth((rank - leaf.first_rank) as usize))
+    }
+
+    /// The items with these ranks, in the order given.
+    pub fn at_each(&self, keys: &mut View<'a, 'log>, ranks: &[u64]) -> Outcome<Vec<Item<'log>>> {
+        if self.stored_bytes() <= ranks.len() as u64 * EDIT_IN_BYTES_BUILT {
+            let all = self.all(keys)?;
+            return Ok(ranks
+                .iter()
+                .filter_map(|&rank| all.get(rank as usize).copied())
+                .collect());
+        }
+        let mut found = Vec::with_capacity(ranks.len());
+        keys.gather(ranks, |keys, &rank| {
+            found.extend(self.at(keys, rank)?);
+            Ok(())
+        })?;
+        Ok(found)
+    }
+
+    pub fn all(&self, keys: &mut View<'a, 'log>) -> Outcome<Vec<Item<'log>>> {
+        self.range(keys, 0..u64::MAX)
+    }
+
+    /// At least `count` items from `cursor` on, unless they run out, and the cursor to go on from.
+    /// A scan starts at 0, and meets every item that is there all along.
+    pub fn scan(
+        &self,
+        keys: &mut View<'a, 'log>,
+        mut cursor: u64,
+        count: usize,
+    ) -> Outcome<(Vec<Item<'log>>, Option<u64>)> {
+        let Shape::Paged(paged) = self.shape else {
+            return Ok((self.all(keys)?, None));
+        };
+        let (tree, mut found) = (self.of.by_name(), Vec::new());
+        loop {
+            let (items, end) = tree.items_and_end_at(keys, paged.pages, SortKey::at(cursor))?;
+            let before = found.len();
+            found.extend(Item::decode_all(items).filter(|&it| tree.order.key(it).head >= cursor));
+            keys.charge((found.len() - before) * BUILD_WORK)?;
+            match end.map(|end| end.head) {
+                Some(next) if found.len() < count => cursor = next,
+                next => return Ok((found, next)),
+            }
+        }
+    }
+
+    /// How many items are below this key.
+    pub(crate) fn rank(&self, keys: &mut View<'a, 'log>, key: SortKey) -> Outcome<u64> {
+        let (leaf, order) = (self.leaf(keys, Target::Key(key))?, self.of.ranked().order);
+        let below = Item::decode_all(leaf.items).take_while(|&item| order.key(item) < key);
+        Ok(leaf.first_rank + below.count() as u64)
+    }
+
+    pub(crate) fn note(&self) -> &'log [u8] {
+        self.note
+    }
+
+    fn item_bytes(&self) -> u64 {
+        match self.shape {
+            Shape::Whole(items) => items.len() as u64,
+            Shape::Paged(paged) => paged.item_bytes,
+        }
+    }
+
+    fn leaf(&self, keys: &mut View<'a, 'log>, target: Target) -> Outcome<Leaf<'log>> {
+        match self.shape {
+            Shape::Whole(_) => Ok(self.path(keys, self.of.ranked(), target)?.leaf),
+            Shape::Paged(paged) => self.of.ranked().leaf(keys, paged.pages, target),
+        }
+    }
+
+    fn path(&self, keys: &mut View<'a, 'log>, tree: Tree, target: Target) -> Outcome<Path<'log>> {
+        match self.shape {
+            Shape::Whole(items) => {
+                keys.count_items(items);
+                keys.charge(0).map(|()| Path::to_only_leaf(items))
+            }
+            Shape::Paged(paged) => tree.path(keys, paged.pages, target),
+        }
+    }
+
+    #[inline]
+    fn decode(key: &'a [u8], of: Type, value: Value<'log>) -> Option<Self> {
+        let (id, mut rest) = match value.kind {
+            Kind::Root => value
+                .bytes
+                .split_first_chunk()
+                .map(|(id, rest)| (Some(*id), rest))?,
+            _ => (None, value.bytes),
+        };
+        let note = &rest.split_off(..1 + of.blank_note().len())?[1..];
+        let shape = match id.map(u64::from_le_bytes) {
+            None => Shape::Whole(rest),
+            Some(id) => Shape::Paged(Paged {
+                items: Varint::read(&mut rest)?,
+                item_bytes: Varint::read(&mut rest)?,
+                pages: Pages {
+                    id,
+                    next: Varint::read(&mut rest)?,
+                },
+            }),
+        };
+        Some(Collection {
+            key,
+            of,
+            exists: true,
+            expires_at_ms: value.expires_at_ms,
+            note,
+            shape,
+        })
+    }
+}
+
+/// Changing.
+impl<'a: 'log, 'log> Collection<'a, 'log> {
+    /// Adds a named item, or replaces the one of that name. Returns whether the name is new.
+    pub fn put(&mut self, keys: &mut View<'a, 'log>, item: Item) -> Outcome<bool> {
+        Ok(self
+            .put_or_remove(keys, item.name, Some(item.value))?
+            .is_none())
+    }
+
+    /// Returns the value that the item had.
+    pub fn remove(
+        &mut self,
+        keys: &mut View<'a, 'log>,
+        name: &[u8],
+    ) -> Outcome<Option<&'log [u8]>> {
+        keys.removing(|keys| self.put_or_remove(keys, name, None))
+    }
+
+    /// As [`Self::put`] for each in turn. Returns how many names were new.
+    pub fn put_all(&mut self, keys: &mut View<'a, 'log>, items: &[Item]) -> Outcome<u64> {
+        let before = self.len();
+        if self.is_cheaper_to_rebuild(keys, items.len() as u64, before) {
+            let old: Vec<Item> = self.all(keys)?;
+            let mut all = [&old, items].concat();
+            merge_namesakes(keys, &mut all)?;
+            if self.of.is_touched_by_any_put() || all != old {
+                self.rebuild(keys, all)?;
+            }
+        } else {
+            self.prefetch(keys, items.iter().map(|item| item.name))?;
+            for &item in items {
+                self.put(keys, item)?;
+            }
+        }
+        Ok(self.len().saturating_sub(before))
+    }
+
+    /// Returns how many of the names were there.
+    pub fn remove_all(&mut self, keys: &mut View<'a, 'log>, names: &[&[u8]]) -> Outcome<u64> {
+        let before = self.len();
+        if self.is_cheaper_to_rebuild(keys, names.len() as u64, before) {
+            keys.charge(names.len() * BUILD_WORK)?;
+            let (mut names, mut kept) = (names.to_vec(), self.all(keys)?);
+            keys.charge(
+                kept.len() * BUILD_WORK + 16 * names.iter().map(|it| it.len()).sum::<usize>(),
+            )?;
+            names.sort_unstable();
+            kept.retain(|item| names.binary_search(&item.name).is_err());
+            if kept.len() as u64 != before {
+                keys.removing(|keys| self.rebuild(keys, kept))?;
+            }
+        } else {
+            self.prefetch(keys, names.iter().copied())?;
+            for name in names {
+                self.remove(keys, name)?;
+            }
+        }
+        Ok(before.saturating_sub(self.len()))
+    }
+
+    /// Puts items before the one with this rank, or at the end. It is for a type whose items are
+    /// not found by name, and the caller must keep them in order.
+    pub fn insert_at(&mut self, keys: &mut View<'a, 'log>, rank: u64, items: &[Item]) -> Outcome {
+        self.splice(keys, rank, 0, items).map(drop)
+    }
+
+    /// As [`Self::insert_at`], in place of the item with this rank.
+    pub fn replace_at(&mut self, keys: &mut View<'a, 'log>, rank: u64, item: Item) -> Outcome {
+        self.splice(keys, rank, 1, &[item]).map(drop)
+    }
+
+    /// Removes the items with these ranks.
+    pub fn remove_range(&mut self, keys: &mut View<'a, 'log>, ranks: Range<u64>) -> Outcome {
+        let len = self.len();
+        let mut ranks = ranks.start..ranks.end.min(len);
+        if ranks.is_empty() {
+            return Ok(());
+        }
+        let removed = ranks.end - ranks.start;
+        keys.removing(|keys| {
+            if self.is_cheaper_to_keep(keys, len - removed) {
+                let mut kept = self.range(keys, 0..ranks.start)?;
+                kept.append(&mut self.range(keys, ranks.end..len)?);
+                return self.rebuild(keys, kept);
+            }
+            if keys.is_recovering() {
+                let doomed = self.range(keys, ranks.clone())?;
+                if self.of.trees().len() > 1 {
+                    self.prefetch(keys, doomed.iter().map(|item| item.name))?;
+                }
+            }
+            while !ranks.is_empty() {
+                match self.splice(keys, ranks.start, ranks.end - ranks.start, &[])? {
+                    // Only a tree that has lost a page has fewer items than it counts.
+                    0 => break,
+                    count => ranks.end -= count,
+                }
+            }
+            Ok(())
+        })
+    }
+
+    /// Removes the items with other ranks than these.
+    pub fn keep_range(&mut self, keys: &mut View<'a, 'log>, ranks: Range<u64>) -> Outcome {
+        if self.exists && self.is_cheaper_to_keep(keys, ranks.end - ranks.start) {
+            let kept = self.range(keys, ranks)?;
+            return keys.removing(|keys| self.rebuild(keys, kept));
+        }
+        self.remove_range(keys, ranks.end..u64::MAX)?;
+        self.remove_range(keys, 0..ranks.start)
+    }
+
+    /// Removes the items with these ranks, which are all different.
+    pub fn remove_each(&mut self, keys: &mut View<'a, 'log>, mut ranks: Vec<u64>) -> Outcome {
+        ranks.sort_unstable();
+        if self.is_cheaper_to_rebuild(keys, ranks.len() as u64, self.len()) {
+            let (mut kept, mut rank) = (self.all(keys)?, 0..);
+            kept.retain(|_| {
+                rank.next()
+                    .is_some_and(|it| ranks.binary_search(&it).is_err())
+            });
+            return keys.removing(|keys| self.rebuild(keys, kept));
+        }
+        let mut runs = ranks.chunk_by(|a, b| a + 1 == *b).rev();
+        runs.try_for_each(|run| self.remove_range(keys, run[0]..run[0] + run.len() as u64))
+    }
+
+    /// Makes these its only items. Of several with one name, the last one's value counts. Old pages
+    /// are left to the sweeper.
+    pub fn replace_all(&mut self, keys: &mut View<'a, 'log>, mut items: Vec<Item>) -> Outcome {
+        if self.of.trees().iter().any(|tree| tree.order == Order::Hash) {
+            merge_namesakes(keys, &mut items)?;
+        }
+        self.rebuild(keys, items)
+    }
+
+    /// Stores a copy under another key, with the same expiry.
+    pub fn copy_to(&self, keys: &mut View<'a, 'log>, key: &'a [u8]) -> Outcome {
+        let items = self.all(keys)?;
+        Collection { key, ..*self }.rebuild(keys, items)
+    }
+
+    /// To be called when the key's entry is moved to another key.
+    pub fn note_renamed(&self, keys: &mut View<'a, 'log>, new_key: &[u8]) {
+        if let Shape::Paged(paged) = self.shape {
+            paged.pages.anchor_to(keys, new_key);
+        }
+    }
+
+    pub(crate) fn set_note(&mut self, keys: &mut View<'a, 'log>, note: &[u8]) {
+        assert_eq!(note.len(), self.note.len());
+        self.note = keys.keep(note);
+        self.store(keys);
+    }
+
+    /// As [`Self::replace_all`], for items without namesakes.
+    fn rebuild(&mut self, keys: &mut View<'a, 'log>, mut items: Vec<Item>) -> Outcome {
+        let bytes: usize = items.iter().map(|item| item.encoded_bytes()).sum();
+        keys.check_record_size(bytes * self.of.trees().len())?;
+        keys.charge(self.of.trees().len() * (items.len() * BUILD_WORK + 6 * bytes))?;
+        if self.of.ranked().order == Order::Value {
+            keys.charge(items.len() * BUILD_WORK + 4 * bytes)?;
+            items.sort_by_cached_key(|&item| Order::Value.key(item));
+        }
+        let items = keys.keep(&Item::encode_all(items));
+        self.set_whole(keys, items)
+    }
+
+    /// Returns the value that the name had.
+    fn put_or_remove(
+        &mut self,
+        keys: &mut View<'a, 'log>,
+        name: &[u8],
+        value: Option<&[u8]>,
+    ) -> Outcome<Option<&'log [u8]>> {
+        let (ranked, by_name) = (self.of.ranked(), self.of.by_name());
+        let new = value.map(|value| Item { name, value });
+        keys.check_value_size(new.map_or(0, Item::encoded_bytes))?;
+        keys.charge(EDIT_WORK + HASH_BYTE_WORK * name.len())?;
+        let target = match self.shape {
+            Shape::Whole(_) => Target::Rank(0),
+            Shape::Paged(_) => Target::Key(by_name.order.key(Item::named(name))),
+        };
+        let path = self.path(keys, by_name, target)?;
+        let (found, end) = (find(path.leaf.items, name), path.leaf.items.len());
+        let old = found.as_ref().map(|&(_, item)| item);
+        if old == new && (old.is_none() || !self.of.is_touched_by_any_put()) {
+            return Ok(old.map(|it| it.value));
+        }
+        let encoded = Item::encode_all(new);
+        let edit = Edit {
+            place: found.map_or(end..end, |(place, _)| place),
+            new: &encoded,
+            gain: i64::from(new.is_some()) - i64::from(old.is_some()),
+        };
+        if ranked.order == Order::Hash {
+            let only_leaf = self.edit(keys, ranked, path, edit)?;
+            return self
+                .settle(keys, only_leaf)
+                .map(|()| old.map(|it| it.value));
+        }
+        if self.is_paged() {
+            self.edit(keys, by_name, path, edit)?;
+        }
+        let mut only_leaf = None;
+        let is_skipped = new.is_some() && Mutant::OldScoreStaysRanked.is_on();
+        if let Some(old) = old.filter(|_| !is_skipped) {
+            only_leaf = self.edit_sorted(keys, old, None)?;
+        }
+        if let Some(new) = new {
+            only_leaf = self.edit_sorted(keys, new, Some(&encoded))?;
+        }
+        self.settle(keys, only_leaf)
+            .map(|()| old.map(|it| it.value))
+    }
+
+    /// Removes an item from the tree of ranks, or inserts it if it is given `encoded`.
+    fn edit_sorted(
+        &mut self,
+        keys: &mut View<'a, 'log>,
+        item: Item,
+        encoded: Option<&[u8]>,
+    ) -> Outcome<Option<&'log [u8]>> {
+        let tree = self.of.ranked();
+        let key = tree.order.key(item);
+        let path = self.path(keys, tree, Target::Key(key))?;
+        let end = path.leaf.items.len();
+        let next = Item::walk(path.leaf.items).find(|&(_, other)| tree.order.key(other) >= key);
+        let place = match next {
+            Some((place, other)) if other == item => place,
+            Some((place, _)) => place.start..place.start,
+            None => end..end,
+        };
+        let edit = Edit {
+            gain: i64::from(encoded.is_some()) - i64::from(!place.is_empty()),
+            new: encoded.unwrap_or_default(),
+            place,
+        };
+        self.edit(keys, tree, path, edit)
+    }
+
+    /// Removes up to `count` items from `rank` on, as far as they are in one leaf, and inserts
+    /// `new` there. Returns how many it removed.
+    fn splice(
+        &mut self,
+        keys: &mut View<'a, 'log>,
+        rank: u64,
+        count: u64,
+        new: &[Item],
+    ) -> Outcome<u64> {
+        let tree = self.of.ranked();
+        let path = self.path(keys, tree, Target::Rank(rank))?;
+        let Leaf { items, first_rank } = path.leaf;
+        let first = Item::walk(items).nth((rank - first_rank) as usize);
+        let start = first.map_or(items.len(), |(place, _)| place.start);
+        let (mut end, mut removed) = (start, 0);
+        for (place, item) in Item::walk(&items[start..]).take(count as usize) {
+            (end, removed) = (start + place.end, removed + 1);
+            self.forget_name(keys, item.name)?;
+        }
+        let new_bytes = new.iter().map(|item| item.encoded_bytes()).sum();
+        keys.check_record_size(new_bytes)?;
+        keys.charge(EDIT_WORK + new.len() * BUILD_WORK / 4 + 2 * new_bytes)?;
+        let edit = Edit {
+            place: start..end,
+            new: &Item::encode_all(new.iter().copied()),
+            gain: new.len() as i64 - removed as i64,
+        };
+        let only_leaf = self.edit(keys, tree, path, edit)?;
+        self.settle(keys, only_leaf).map(|()| removed)
+    }
+
+    /// Removes a name from the second tree, if there is one.
+    fn forget_name(&mut self, keys: &mut View<'a, 'log>, name: &[u8]) -> Outcome {
+        let (&[_, tree], Shape::Paged(_)) = (self.of.trees(), self.shape) else {
+            return Ok(());
+        };
+        let path = self.path(keys, tree, Target::Key(tree.order.key(Item::named(name))))?;
+        if let Some((place, _)) = find(path.leaf.items, name) {
+            let (new, gain) = (&[][..], -1);
+            self.edit(keys, tree, path, Edit { place, new, gain })?;
+        }
+        Ok(())
+    }
+
+    /// Changes one tree. Returns its items if they are now in one leaf. The caller must call
+    /// [`Self::settle`] after its last edit.
+    fn edit(
+        &mut self,
+        keys: &mut View<'a, 'log>,
+        tree: Tree,
+        path: Path<'log>,
+        edit: Edit,
+    ) -> Outcome<Option<&'log [u8]>> {
+        match &mut self.shape {
+            Shape::Whole(items) => {
+                *items = edit.apply(keys, items);
+                Ok(Some(items))
+            }
+            Shape::Paged(paged) => {
+                if tree.root == self.of.ranked().root {
+                    paged.items = paged.items.saturating_add_signed(edit.gain);
+                    paged.item_bytes = (paged.item_bytes + edit.new.len() as u64)
+                        .saturating_sub(edit.place.len() as u64);
+                }
+                tree.edit(keys, &mut paged.pages, path, edit)
+            }
+        }
+    }
+
+    /// Ends a change: gives the collection the shape that suits its size, and writes its key.
+    fn settle(&mut self, keys: &mut View<'a, 'log>, only_leaf: Option<&'log [u8]>) -> Outcome {
+        match only_leaf {
+            Some(items) if !self.is_paged() || items.len() <= whole_bytes_max(keys) / 2 => {
+                self.set_whole(keys, items)
+            }
+            _ => {
+                self.store(keys);
+                Ok(())
+            }
+        }
+    }
+
+    /// Makes these its items, and moves them into new pages if they are too many for one value.
+    fn set_whole(&mut self, keys: &mut View<'a, 'log>, items: &'log [u8]) -> Outcome {
+        self.shape = Shape::Whole(items);
+        // Pages would gain nothing for a single item.
+        if items.len() > whole_bytes_max(keys) && Item::walk(items).nth(1).is_some() {
+            Mark::CollectionCutIntoPages.hit();
+            let mut pages = Pages::create(keys, self.key);
+            for tree in self.of.trees() {
+                tree.build(keys, &mut pages, items)?;
+                keys.charge(0)?;
+            }
+            self.shape = Shape::Paged(Paged {
+                pages,
+                items: self.len(),
+                item_bytes: items.len() as u64,
+            });
+        }
+        self.store(keys);
+        Ok(())
+    }
+
+    fn store(&mut self, keys: &mut View<'a, 'log>) {
+        self.exists = !self.is_empty() || !self.note.is_empty();
+        let (kind, parts): (_, &[&[u8]]) = match self.shape {
+            _ if !self.exists => {
+                self.expires_at_ms = None;
+                return keys.delete(self.key);
+            }
+            Shape::Whole(items) => (Kind::Collection, &[&[self.of as u8], self.note, items]),
+            Shape::Paged(paged) => (
+                Kind::Root,
+                &[
+                    &paged.pages.id.to_le_bytes(),
+                    &[self.of as u8],
+                    self.note,
+                    &Varint::new(paged.items),
+                    &Varint::new(paged.item_bytes),
+                    &Varint::new(paged.pages.next),
+                ],
+            ),
+        };
+        let value = keys.join(parts);
+        keys.put(self.key, kind, self.expires_at_ms, value);
+    }
+
+    /// Whether to build the collection anew from `kept` neighbouring items, in place of removing the
+    /// others. With one tree an edit removes a whole leaf's items, and with two only one item.
+    fn is_cheaper_to_keep(&self, keys: &View, kept: u64) -> bool {
+        let (len, removed) = (self.len().max(1), self.len().saturating_sub(kept));
+        let edits = match self.of.trees() {
+            [tree] => removed * (self.item_bytes() / len) / tree.leaf_bytes_max as u64,
+            _ => removed,
+        };
+        kept == 0 || self.is_cheaper_to_rebuild(keys, edits, kept)
+    }
+
+    /// Whether to build the collection anew from `kept` of its items, in place of so many edits.
+    fn is_cheaper_to_rebuild(&self, keys: &View, edits: u64, kept: u64) -> bool {
+        let kept_bytes = kept * (self.item_bytes() / self.len().max(1)).max(16);
+        let fits_a_record =
+            kept_bytes * 2 * self.of.trees().len() as u64 <= keys.record_bytes_max() as u64;
+        edits >= BATCH_MIN && kept_bytes <= edits * EDIT_IN_BYTES_BUILT && fits_a_record
+    }
+}
+
+fn whole_bytes_max(keys: &View) -> usize {
+    WHOLE_BYTES_MAX.min(keys.value_bytes_max() / 8)
+}
+
+#[inline]
+fn find<'v>(items: &'v [u8], name: &[u8]) -> Option<(Range<usize>, Item<'v>)> {
+    // Names often begin alike, and comparing their last bytes first saves a call.
+    Item::walk(items).find(|(_, item)| item.name.last() == name.last() && item.name == name)
+}
+
+/// Leaves one item of each name, in the first one's place and with the last one's value.
+fn merge_namesakes(keys: &mut View, items: &mut Vec<Item>) -> Outcome {
+    keys.charge(
+        items
+            .iter()
+            .map(|it| BUILD_WORK + HASH_BYTE_WORK * it.name.len())
+            .sum(),
+    )?;
+    let hash = |(index, &item)| (Order::Hash.key(item).head, index);
+    let mut sorted: Vec<(u64, usize)> = items.iter().enumerate().map(hash).collect();
+    sorted.sort_unstable();
+    let mut is_repeat = vec![false; items.len()];
+    for alike in sorted.chunk_by(|a, b| a.0 == b.0) {
+        for (position, &(_, later)) in alike.iter().enumerate() {
+            let is_namesake = |&&(_, first): &&(u64, usize)| items[first].name == items[later].name;
+            if let Some(&(_, first)) = alike[..position].iter().find(is_namesake) {
+                (items[first].value, is_repeat[later]) = (items[later].value, true);
+            }
+        }
+    }
+    let mut is_repeat = is_repeat.into_iter();
+    items.retain(|_| is_repeat.next() == Some(false));
+    Ok(())
+}

@@ -1,0 +1,87 @@
+//! Reading and writing a whole value of any type, as `DUMP` and `RESTORE` do.
+
+use crate::collection::{Collection, Type};
+use crate::item::Item;
+use crate::outcome::{Outcome, error};
+use crate::sorted_set::{Score, SortedSet};
+use crate::stream::{History, Stream, StreamEntry};
+use crate::view::View;
+use scatterback_log::Kind;
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Contents<'v> {
+    String(&'v [u8]),
+    Hash(Vec<Item<'v>>),
+    Set(Vec<&'v [u8]>),
+    List(Vec<&'v [u8]>),
+    /// Read in the order of ranks, and written in any.
+    SortedSet(Vec<(&'v [u8], f64)>),
+    Stream(Vec<StreamEntry<'v>>, History),
+}
+
+/// None if the key does not exist.
+pub fn read<'a, 'log>(keys: &mut View<'a, 'log>, key: &'a [u8]) -> Outcome<Option<Contents<'log>>> {
+    let Some(value) = keys.get(key)? else {
+        return Ok(None);
+    };
+    let Some(items) = Collection::of_value(keys, key, value)? else {
+        return Ok(Some(Contents::String(value.bytes)));
+    };
+    let names = |items: Vec<Item<'log>>| items.iter().map(|item| item.name).collect();
+    Ok(Some(match items.type_of() {
+        Type::Hash => Contents::Hash(items.all(keys)?),
+        Type::Set => Contents::Set(names(items.all(keys)?)),
+        Type::List => Contents::List(names(items.all(keys)?)),
+        Type::SortedSet => {
+            let members = items.all(keys)?.into_iter();
+            Contents::SortedSet(members.map(|item| (item.name, Score::of(item))).collect())
+        }
+        Type::Stream => {
+            let stream = Stream { items };
+            Contents::Stream(stream.entries(keys, 0..u64::MAX)?, stream.history())
+        }
+    }))
+}
+
+/// Replaces whatever the key has. An empty collection deletes it, unless that is a stream. Of
+/// several fields or members with one name, the last counts.
+pub fn write<'a>(
+    keys: &mut View<'a, '_>,
+    key: &'a [u8],
+    contents: &Contents,
+    expires_at_ms: Option<u64>,
+) -> Outcome {
+    let blank = |of| Collection::blank(key, of, expires_at_ms);
+    match contents {
+        Contents::String(bytes) => {
+            let bytes = keys.keep(bytes);
+            keys.put(key, Kind::String, expires_at_ms, bytes);
+            Ok(())
+        }
+        Contents::Hash(fields) => blank(Type::Hash).replace_all(keys, fields.clone()),
+        Contents::Set(members) => blank(Type::Set).replace_all(keys, named(members)),
+        Contents::List(elements) => blank(Type::List).replace_all(keys, named(elements)),
+        Contents::SortedSet(members) => {
+            if members.iter().any(|(_, score)| score.is_nan()) {
+                return Err(error("ERR a score is not a number"));
+            }
+            let items = blank(Type::SortedSet);
+            SortedSet { items }.replace_all(keys, members)
+        }
+        Contents::Stream(entries, history) => {
+            let ends_in_time = entries.last().is_none_or(|last| last.id <= history.last_id);
+            if !entries.is_sorted_by(|a, b| a.id < b.id) || !ends_in_time {
+                return Err(error("ERR a stream's ids are out of order"));
+            }
+            let items = blank(Type::Stream);
+            let mut stream = Stream { items };
+            stream.append(keys, entries)?;
+            stream.set_history(keys, *history);
+            Ok(())
+        }
+    }
+}
+
+fn named<'v>(names: &[&'v [u8]]) -> Vec<Item<'v>> {
+    names.iter().copied().map(Item::named).collect()
+}

@@ -1,0 +1,101 @@
+//! What a collection holds. Items are stored one after another, each as two lengths (LEB128), the
+//! name and the value.
+
+use std::ops::Range;
+
+/// | type | name | value |
+/// |---|---|---|
+/// | hash | the field | its value |
+/// | set, list | the member | empty |
+/// | sorted set | the member | its score |
+/// | stream | the entry's id | its fields, stored as items |
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Item<'v> {
+    pub name: &'v [u8],
+    pub value: &'v [u8],
+}
+
+/// A number in LEB128: seven bits to a byte, the lowest first.
+pub(crate) struct Varint {
+    bytes: [u8; 10],
+    length: usize,
+}
+
+impl<'v> Item<'v> {
+    /// An item without a value.
+    pub fn named(name: &'v [u8]) -> Self {
+        Item { name, value: &[] }
+    }
+
+    pub(crate) fn encoded_bytes(self) -> usize {
+        let with_length = |part: &[u8]| Varint::new(part.len() as u64).len() + part.len();
+        with_length(self.name) + with_length(self.value)
+    }
+
+    pub(crate) fn encode_all(items: impl IntoIterator<Item = Item<'v>>) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        for Item { name, value } in items {
+            bytes.extend_from_slice(&Varint::new(name.len() as u64));
+            bytes.extend_from_slice(&Varint::new(value.len() as u64));
+            bytes.extend_from_slice(name);
+            bytes.extend_from_slice(value);
+        }
+        bytes
+    }
+
+    pub(crate) fn decode_all(bytes: &'v [u8]) -> impl Iterator<Item = Item<'v>> {
+        Item::walk(bytes).map(|(_, item)| item)
+    }
+
+    /// Each item, and where it lies.
+    #[inline]
+    pub(crate) fn walk(bytes: &'v [u8]) -> impl Iterator<Item = (Range<usize>, Item<'v>)> {
+        let mut rest = bytes;
+        std::iter::from_fn(move || {
+            let start = bytes.len() - rest.len();
+            let (name, value) = (Varint::read(&mut rest)?, Varint::read(&mut rest)?);
+            let item = Item {
+                name: rest.split_off(..name as usize)?,
+                value: rest.split_off(..value as usize)?,
+            };
+            Some((start..bytes.len() - rest.len(), item))
+        })
+    }
+}
+
+impl Varint {
+    #[inline]
+    pub fn new(mut number: u64) -> Varint {
+        let (mut bytes, mut last) = ([0; 10], 0);
+        while number >= 0x80 {
+            (bytes[last], last, number) = (number as u8 | 0x80, last + 1, number >> 7);
+        }
+        bytes[last] = number as u8;
+        Varint {
+            bytes,
+            length: last + 1,
+        }
+    }
+
+    /// Takes one number from the front of `bytes`.
+    #[inline]
+    pub fn read(bytes: &mut &[u8]) -> Option<u64> {
+        let (mut number, mut shift) = (0, 0);
+        loop {
+            let byte = *bytes.split_off_first()?;
+            number |= u64::from(byte & 0x7f).checked_shl(shift)?;
+            if byte < 0x80 {
+                return Some(number);
+            }
+            shift += 7;
+        }
+    }
+}
+
+impl std::ops::Deref for Varint {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.bytes[..self.length]
+    }
+}

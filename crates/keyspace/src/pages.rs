@@ -1,0 +1,209 @@
+//! The hidden entries of one paged collection, and how they are freed once it is gone.
+//!
+//! ```text
+//! hidden 'p' id number  -> Page:   its level, then a leaf's items or a branch's children
+//! hidden 't' id number  -> Page:   a branch's tally, the latest changes to its counts
+//! hidden 'a' id         -> Anchor: the collection's key, and the pages that are still to be freed
+//! ```
+//!
+//! Pages are named by the collection's id, so deleting, renaming, overwriting or expiring its key
+//! touches none of them. The log then reports the collection as a suspect, and [`sweep`] frees the
+//! pages if the anchor's key no longer refers to them.
+
+use crate::item::Varint;
+use crate::outcome::{Outcome, Stop};
+use crate::tree::Branch;
+use crate::view::View;
+use scatterback_log::Kind;
+use scatterback_probes::Mark;
+
+/// A collection has at most this many trees, and page `n` is the root of tree `n`.
+pub const TREES_MAX: u64 = 2;
+const PAGES_PER_SWEEP_MAX: usize = 256;
+
+#[derive(Clone, Copy)]
+pub struct Pages {
+    pub id: u64,
+    /// The number of the next new page. Numbers are never used twice.
+    pub next: u64,
+}
+
+#[derive(Clone, Copy)]
+pub enum Page<'v> {
+    Leaf(&'v [u8]),
+    Branch(Branch<'v>),
+}
+
+impl Pages {
+    /// Begins a new collection under `key`.
+    pub fn create(keys: &mut View, key: &[u8]) -> Pages {
+        let pages = Pages {
+            id: keys.next_seq().0,
+            next: TREES_MAX,
+        };
+        pages.anchor_to(keys, key);
+        pages
+    }
+
+    /// Records which key refers to these pages.
+    pub fn anchor_to(self, keys: &mut View, key: &[u8]) {
+        self.put_anchor(keys, key, &[]);
+    }
+
+    pub fn allocate(&mut self) -> u64 {
+        self.next += 1;
+        self.next - 1
+    }
+
+    /// Reads a page, and with `needs_counts` a branch's tally too. During a recovery both are asked
+    /// for at once.
+    ///
+    /// A page is known to be absent only after an operator has accepted a loss. It then counts as
+    /// an empty leaf, so that what is left can be read. A page that is merely not back yet holds
+    /// the request.
+    #[inline]
+    pub fn read<'log>(
+        self,
+        keys: &mut View<'_, 'log>,
+        number: u64,
+        needs_counts: bool,
+    ) -> Outcome<Page<'log>> {
+        match self.get(keys, b'p', number) {
+            Ok([]) => Ok(Page::Leaf(&[])),
+            Ok([0, items @ ..]) => Ok(Page::Leaf(items)),
+            Ok(branch) if needs_counts => {
+                Branch::decode(branch, self.get(keys, b't', number)?).map(Page::Branch)
+            }
+            Ok(branch) => Branch::decode(branch, &[]).map(Page::Branch),
+            Err(held @ Stop::Held(..)) if needs_counts => {
+                self.get(keys, b't', number).and(Err(held))
+            }
+            Err(stop) => Err(stop),
+        }
+    }
+
+    pub fn put_leaf(self, keys: &mut View, number: u64, items: &[u8]) {
+        self.put(keys, b'p', number, &[&[0], items]);
+    }
+
+    /// The branch's counts are up to date, so its tally starts afresh.
+    pub fn put_branch(self, keys: &mut View, number: u64, encoded: &[u8]) {
+        self.put(keys, b'p', number, &[encoded]);
+        self.put_tally(keys, number, &[]);
+    }
+
+    pub fn put_tally(self, keys: &mut View, number: u64, parts: &[&[u8]]) {
+        self.put(keys, b't', number, parts);
+    }
+
+    pub fn delete(self, keys: &mut View, number: u64, level: u8) {
+        let key = self.key(keys, b'p', number);
+        keys.delete(key);
+        if level > 0 {
+            self.delete_tally(keys, number);
+        }
+    }
+
+    pub fn delete_tally(self, keys: &mut View, number: u64) {
+        let key = self.key(keys, b't', number);
+        keys.delete(key);
+    }
+
+    #[inline]
+    fn get<'log>(self, keys: &mut View<'_, 'log>, purpose: u8, number: u64) -> Outcome<&'log [u8]> {
+        let key = self.key(keys, purpose, number);
+        Ok(keys.page(key)?.unwrap_or_default())
+    }
+
+    fn put(self, keys: &mut View, purpose: u8, number: u64, parts: &[&[u8]]) {
+        let (key, value) = (self.key(keys, purpose, number), keys.join(parts));
+        keys.put(key, Kind::Page, None, value);
+    }
+
+    #[inline]
+    fn key<'a>(self, keys: &mut View<'a, '_>, purpose: u8, number: u64) -> &'a [u8] {
+        let prefix = keys.hidden_prefix(purpose);
+        keys.join(&[&prefix, &Varint::new(self.id), &Varint::new(number)])
+    }
+
+    fn anchor_key<'a>(self, keys: &mut View<'a, '_>) -> &'a [u8] {
+        keys.join(&[&keys.hidden_prefix(b'a'), &self.id.to_le_bytes()])
+    }
+
+    fn put_anchor(self, keys: &mut View, key: &[u8], unfreed: &[Unfreed]) {
+        let mut value = [&Varint::new(key.len() as u64), key].concat();
+        for page in unfreed {
+            value.extend_from_slice(&Varint::new(page.number << 1 | u64::from(page.is_leaf)));
+        }
+        let (anchor_key, value) = (self.anchor_key(keys), keys.keep(&value));
+        keys.put(anchor_key, Kind::Anchor, None, value);
+    }
+}
+
+/// A page of a dead collection that is still there, with all that is below it.
+#[derive(Clone, Copy)]
+struct Unfreed {
+    number: u64,
+    /// It need not be read. This is not known of a root.
+    is_leaf: bool,
+}
+
+/// If the collection with this id is gone, deletes some of its pages, or at last its anchor.
+/// Returns whether there is more to delete.
+pub fn sweep(keys: &mut View, id: u64) -> Outcome<bool> {
+    let pages = Pages { id, next: 0 };
+    let anchor_key = pages.anchor_key(keys);
+    let Some((key, mut unfreed)) = keys.get(anchor_key)?.and_then(|it| decode_anchor(it.bytes))
+    else {
+        return Ok(false);
+    };
+    let key = keys.keep(key);
+    let owner = keys.get(key)?;
+    if owner.is_some_and(|it| it.kind == Kind::Root && it.bytes.starts_with(&id.to_le_bytes())) {
+        return Ok(false);
+    }
+    Mark::PagesSwept.hit();
+    keys.removing(|keys| {
+        for _ in 0..PAGES_PER_SWEEP_MAX.min(keys.value_bytes_max() / 64) {
+            let Some(Unfreed { number, is_leaf }) = unfreed.pop() else {
+                break;
+            };
+            let bytes = if is_leaf {
+                &[0]
+            } else {
+                pages.get(keys, b'p', number)?
+            };
+            if let Some(&level) = bytes.first() {
+                pages.delete(keys, number, level);
+            }
+            if let Ok(branch) = Branch::decode(bytes, &[]) {
+                unfreed.extend((0..branch.len()).map(|child| Unfreed {
+                    number: branch.page(child),
+                    is_leaf: branch.level == 1,
+                }));
+            }
+        }
+        if unfreed.is_empty() {
+            keys.delete(anchor_key);
+        } else {
+            pages.put_anchor(keys, key, &unfreed);
+        }
+        Ok(!unfreed.is_empty())
+    })
+}
+
+/// An anchor that lists no pages has not been swept yet, so all is left from the roots down.
+fn decode_anchor(mut bytes: &[u8]) -> Option<(&[u8], Vec<Unfreed>)> {
+    let key_bytes = Varint::read(&mut bytes)? as usize;
+    let key = bytes.split_off(..key_bytes)?;
+    let roots = 0..if bytes.is_empty() { TREES_MAX } else { 0 };
+    let listed = std::iter::from_fn(|| Varint::read(&mut bytes));
+    let unfreed = roots
+        .map(|root| root << 1)
+        .chain(listed)
+        .map(|code| Unfreed {
+            number: code >> 1,
+            is_leaf: code & 1 == 1,
+        });
+    Some((key, unfreed.collect()))
+}

@@ -1,0 +1,188 @@
+//! A page's content while it is being changed, and how it is cut when it has grown too large.
+
+use super::branch::{Branch, Child};
+use crate::item::Item;
+use crate::order::{Order, SortKey};
+use crate::pages::Page;
+use crate::view::View;
+
+/// About what a child takes in its branch, apart from the rest of its boundary.
+const CHILD_BYTES: usize = 8;
+/// What decoding, sorting and encoding one item or child costs, in bytes copied.
+const ENTRY_WORK: usize = 96;
+
+pub enum Node<'v> {
+    Leaf(&'v [u8]),
+    Branch(u8, Vec<Child<'v>>),
+}
+
+/// Where in its tree a node has grown. More is likely to come at the same end, so pages are left
+/// full there, and half full elsewhere.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Growth {
+    Front,
+    Middle,
+    Back,
+}
+
+/// One of the nodes that another was cut into.
+pub struct Part<'v> {
+    pub boundary: SortKey<'v>,
+    pub node: Node<'v>,
+}
+
+impl<'v> Node<'v> {
+    pub fn of(keys: &mut View, page: Page<'v>) -> Self {
+        match page {
+            Page::Leaf(items) => Node::Leaf(items),
+            Page::Branch(branch) => Node::Branch(branch.level, children_of(keys, &branch)),
+        }
+    }
+
+    pub fn level(&self) -> u8 {
+        match self {
+            Node::Leaf(_) => 0,
+            Node::Branch(level, _) => *level,
+        }
+    }
+
+    pub fn count(&self) -> u64 {
+        match self {
+            Node::Leaf(items) => Item::walk(items).count() as u64,
+            Node::Branch(_, children) => children.iter().map(|child| child.count).sum(),
+        }
+    }
+
+    /// Its size, for comparing with the limit `most`.
+    pub fn weight(&self, most: usize) -> usize {
+        match self {
+            Node::Leaf(items) => items.len(),
+            Node::Branch(_, children) => children.iter().map(|it| child_weight(it, most)).sum(),
+        }
+    }
+
+    /// This node followed by its right neighbour, which must be of the same level.
+    pub fn join<'a: 'v>(self, keys: &mut View<'a, '_>, boundary: SortKey<'v>, right: Self) -> Self {
+        match (self, right) {
+            (Node::Leaf(left), Node::Leaf(right)) => Node::Leaf(keys.join(&[left, right])),
+            (Node::Branch(level, mut left), Node::Branch(_, mut right)) => {
+                right[0].boundary = boundary;
+                left.append(&mut right);
+                Node::Branch(level, left)
+            }
+            _ => unreachable!("only nodes of one level are joined"),
+        }
+    }
+
+    /// Cuts it into parts that weigh at most `most`, as far as that is possible. A single item is
+    /// never cut, nor are two with the same hash parted. The first part's boundary is left blank.
+    pub fn cut<'a: 'v>(
+        self,
+        keys: &mut View<'a, '_>,
+        order: Order,
+        most: usize,
+        growth: Growth,
+    ) -> Vec<Part<'v>> {
+        if self.weight(most) <= most {
+            let boundary = SortKey::default();
+            return vec![Part {
+                boundary,
+                node: self,
+            }];
+        }
+        match self {
+            Node::Leaf(items) => cut_leaf(keys, items, order, most, growth),
+            Node::Branch(level, children) => {
+                keys.count_work(children.len() * ENTRY_WORK);
+                let weights: Vec<_> = children.iter().map(|it| child_weight(it, most)).collect();
+                let mut start = 0;
+                let part = |end| {
+                    let children = &children[std::mem::replace(&mut start, end)..end];
+                    Part {
+                        boundary: children[0].boundary,
+                        node: Node::Branch(level, children.to_vec()),
+                    }
+                };
+                part_ends(&weights, most, growth)
+                    .into_iter()
+                    .map(part)
+                    .collect()
+            }
+        }
+    }
+}
+
+pub fn children_of<'v>(keys: &mut View, branch: &Branch<'v>) -> Vec<Child<'v>> {
+    keys.count_work(branch.len() * ENTRY_WORK);
+    branch.children()
+}
+
+/// However long its boundaries are, a branch has room for four children.
+fn child_weight(child: &Child, most: usize) -> usize {
+    (CHILD_BYTES + child.boundary.rest.len()).min(most / 4)
+}
+
+fn cut_leaf<'a: 'v, 'v>(
+    keys: &mut View<'a, '_>,
+    bytes: &'v [u8],
+    order: Order,
+    most: usize,
+    growth: Growth,
+) -> Vec<Part<'v>> {
+    let mut items: Vec<_> = Item::walk(bytes)
+        .map(|(place, item)| (order.key(item), &bytes[place]))
+        .collect();
+    keys.count_work(items.len() * ENTRY_WORK);
+    if order == Order::Hash {
+        items.sort_unstable_by_key(|(key, _)| key.head);
+    }
+    let weights: Vec<_> = items.iter().map(|(_, bytes)| bytes.len()).collect();
+    let mut ends = part_ends(&weights, most, growth);
+    if order == Order::Hash {
+        ends.retain(|&end| items.get(end).is_none_or(|next| next.0 != items[end - 1].0));
+    }
+    let (mut start, mut pieces) = (0usize, Vec::new());
+    let part = |end| {
+        let below = start.checked_sub(1).map(|previous| items[previous].0);
+        let boundary = below.map(|below| items[start].0.shortened_above(below));
+        pieces.clear();
+        pieces.extend(items[start..end].iter().map(|&(_, bytes)| bytes));
+        start = end;
+        Part {
+            boundary: boundary.unwrap_or_default(),
+            node: Node::Leaf(keys.join(&pieces)),
+        }
+    };
+    ends.into_iter().map(part).collect()
+}
+
+/// Where each part ends. None is empty, and only one of a single piece weighs more than `most`.
+fn part_ends(weights: &[usize], most: usize, growth: Growth) -> Vec<usize> {
+    let total: usize = weights.iter().sum();
+    let aim = match growth {
+        Growth::Front => {
+            let reversed: Vec<_> = weights.iter().rev().copied().collect();
+            let starts = part_ends(&reversed, most, Growth::Back)
+                .into_iter()
+                .rev()
+                .skip(1);
+            return starts
+                .chain([0])
+                .map(|start| weights.len() - start)
+                .collect();
+        }
+        Growth::Middle => total.div_ceil(total.div_ceil(most)),
+        Growth::Back => most,
+    };
+    let (mut ends, mut part, mut left) = (Vec::new(), 0, total);
+    for (index, &weight) in weights.iter().enumerate() {
+        let is_enough = part + weight / 2 > aim && part + left > most;
+        if part > 0 && (is_enough || part + weight > most) {
+            ends.push(index);
+            part = 0;
+        }
+        (part, left) = (part + weight, left - weight);
+    }
+    ends.push(weights.len());
+    ends
+}
