@@ -24,7 +24,8 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
     let level = flags.to.unwrap_or(FeatureLevels::OF_THIS_BUILD.highest);
     let mut admin = flags.target.admin()?;
     check_coordinators(&admin, level)?;
-    // It is asked for until it shows, since a coordinator may fail before it has recorded the level.
+    // It is asked for until it shows, since a coordinator may fail before it has recorded the
+    // level.
     let began = Instant::now();
     while admin.status(TIMEOUT)?.feature_level != level {
         ensure!(

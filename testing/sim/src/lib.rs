@@ -3,7 +3,7 @@
 //! The nodes and coordinators are the real ones. Time, network, disks, store and clients are
 //! simulated on one thread, from one seed, so that any failure can be replayed.
 //!
-//! [`run_seed`] draws a cluster and its faults at random. [`run_script`] gives a [`World`] to a
+//! [`run_seed, storms`] draws a cluster and its faults at random. [`run_script`] gives a [`World`] to a
 //! test. [`full_size`] times one recovery among hundreds of nodes, which are only models.
 
 #![cfg(feature = "probes")]
@@ -24,7 +24,7 @@ pub mod upgrade;
 pub mod world;
 
 pub use failure::{Failure, Promise};
-pub use run::{Summary, run_script, run_seed};
+pub use run::{Summary, run_script, run_seed, storms};
 pub use setup::Setup;
 pub use sweep::{Findings, Sweep};
 pub use trace::traced;

@@ -10,6 +10,9 @@ use scatterback_protocol::segment::Digest;
 use scatterback_protocol::{COPIES, LogId, Slot, Time};
 use std::collections::{BTreeMap, BTreeSet};
 
+/// Is shown every message that is sent.
+pub type Tap = Box<dyn FnMut(&Message)>;
+
 pub struct Observer {
     /// The newest that any coordinator has sent.
     pub map: ClusterMap,
@@ -30,6 +33,7 @@ pub struct Observer {
     pub losses_accepted: u64,
     /// Those among them for which no more than two disks were harmed.
     pub known_limits_met: u64,
+    pub tap: Option<Tap>,
 }
 
 pub struct Head {
@@ -49,6 +53,7 @@ impl Observer {
         Observer {
             map: ClusterMap::default(),
             deaths: Vec::new(),
+            tap: None,
             heads: BTreeMap::new(),
             ended: vec![Time(0); processes],
             damaged: vec![Time(0); processes],

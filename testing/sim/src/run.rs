@@ -43,7 +43,8 @@ pub fn run_script(setup: Setup, script: impl FnOnce(&mut World)) -> Result<Summa
     })
 }
 
-fn storms(world: &mut World) {
+/// The script of a random seed.
+pub fn storms(world: &mut World) {
     let mut nemesis = Nemesis::new(world);
     if !world.rng.one_in(16) {
         world.await_service();

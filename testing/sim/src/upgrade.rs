@@ -23,7 +23,8 @@ pub enum Builds {
 }
 
 impl Builds {
-    /// An old coordinator has to found a mixed cluster, which would otherwise start at the new level.
+    /// An old coordinator has to found a mixed cluster, which would otherwise start at the new
+    /// level.
     pub(crate) fn choose(&mut self, may_found_cluster: bool) -> FeatureLevels {
         let is_new = match self {
             Builds::Old => false,
@@ -39,8 +40,9 @@ impl World {
         self.ask(&AdminRequest::RaiseFeatureLevel(NEW.highest))
     }
 
-    /// Replaces the old processes of a healthy cluster, and asks for the new level. It does not wait
-    /// for the nodes to hear of that level, so faults may strike while only some of them use it.
+    /// Replaces the old processes of a healthy cluster, and asks for the new level. It does not
+    /// wait for the nodes to hear of that level, so faults may strike while only some of them use
+    /// it.
     pub fn finish_upgrade(&mut self) {
         let is_old = |world: &World, id: Id| world.processes[id].feature_levels != NEW;
         if self.nodes().any(|node| is_old(self, node))

@@ -224,6 +224,10 @@ impl Cluster {
         Credentials(&self.dir).client_options(&self.settings)
     }
 
+    pub fn settings(&self) -> &Settings {
+        &self.settings
+    }
+
     pub fn dir(&self) -> &Path {
         &self.dir
     }
@@ -299,6 +303,13 @@ impl Cluster {
             .spawn()?;
         self.children.insert(name.into(), child);
         write_processes(&self.dir, &self.processes)
+    }
+
+    /// Starts a stopped process with another command line, such as another build's, and keeps that.
+    pub fn restart_with(&mut self, name: &str, argv: Vec<String>) -> anyhow::Result<()> {
+        let process = self.processes.iter_mut().find(|it| it.name == name);
+        process.with_context(|| format!("there is no {name}"))?.argv = argv;
+        self.restart(name)
     }
 
     /// Tells of one process that has ended without [`kill`](Self::kill), once.

@@ -56,13 +56,17 @@ impl Fixture {
             settings,
             home,
         };
-        let mut client = fixture.stock_client();
+        fixture.write_data();
+        fixture
+    }
+
+    pub fn write_data(&self) {
+        let mut client = self.stock_client();
         for index in 0..KEYS {
             eventually("a key is written", || {
                 client.set::<_, _, ()>(key(index), value(index))
             });
         }
-        fixture
     }
 
     pub fn traffic(&self) -> Traffic {

@@ -16,5 +16,6 @@ mod secure;
 mod settings;
 mod stores;
 mod traffic;
+mod upgrades;
 mod users;
 mod watcher;

@@ -112,6 +112,9 @@ impl World {
     }
 
     pub fn transmit(&mut self, packet: Box<Packet>) {
+        if let Some(tap) = &mut self.observer.tap {
+            tap(&packet.message);
+        }
         let latency = self.rng.up_to(self.setup.network_latency);
         let is_local = packet.from == packet.to || packet.from.max(packet.to) == OPERATOR;
         let mut obstacles = self.network.obstacles.iter().filter(|_| !is_local);

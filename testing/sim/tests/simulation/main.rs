@@ -4,6 +4,7 @@
 mod calm;
 mod drains;
 mod exits;
+mod fixtures;
 mod full_size;
 mod giving_way;
 mod limits;

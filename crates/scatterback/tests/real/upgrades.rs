@@ -1,0 +1,370 @@
+//! Rolling a cluster from an older build to this one and back, and reading older builds' files.
+
+use crate::fixture::{Fixture, Home};
+use crate::harness::{PROGRAM, eventually};
+use crate::traffic::Traffic;
+use redis::cluster::ClusterConnection;
+use redis::{RedisResult, Value};
+use scatterback::local::{self, Cluster, Process, Role, Settings};
+use scatterback_protocol::admin::NodeStatus;
+use scatterback_protocol::{FeatureLevel, FeatureLevels};
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::{Duration, SystemTime};
+use tempfile::TempDir;
+
+const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
+const LEVELS: FeatureLevels = FeatureLevels::OF_THIS_BUILD;
+const CAP: &str = "--feature-level-max";
+
+/// Until there is a release, this build stands in for it.
+#[test]
+fn the_last_release_rolls_to_this_build_and_back() {
+    let release = release_script("build").pop();
+    roll(Upgrade::start(release.as_deref().unwrap_or(PROGRAM), None));
+}
+
+#[test]
+fn a_build_with_a_lower_feature_level_rolls_to_this_one_and_back() {
+    roll(Upgrade::start(PROGRAM, Some(LEVELS.lowest)));
+}
+
+/// The files of this build are tried too, which shows that they would serve as a release's.
+#[test]
+fn the_files_and_the_store_of_every_release_give_the_same_answers() {
+    let scratch = TempDir::new().unwrap();
+    let own = std::env::var_os("KEEP_FIXTURES_IN").map_or(scratch.path().into(), PathBuf::from);
+    for level in LEVELS.lowest.0..=LEVELS.highest.0 {
+        record_cluster(level, &own.join(format!("cluster-at-level-{level}.tar.xz")));
+    }
+    let fixtures = Path::new(ROOT).join("testing/fixtures");
+    let releases = release_script("list")
+        .into_iter()
+        .map(|hash| fixtures.join(hash));
+    for folder in releases.chain([own]) {
+        let files = fs::read_dir(&folder).unwrap().map(|it| it.unwrap().path());
+        let archives: Vec<_> = files
+            .filter(|it| it.extension() == Some("xz".as_ref()))
+            .collect();
+        assert!(!archives.is_empty(), "{folder:?} has no cluster");
+        archives.iter().for_each(|archive| check_cluster(archive));
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Build {
+    Old,
+    New,
+}
+
+/// A cluster under load, each of whose processes can run either build.
+struct Upgrade {
+    fixture: Fixture,
+    traffic: Traffic,
+    /// The processes as the old build started them.
+    old: Vec<Process>,
+}
+
+fn roll(mut upgrade: Upgrade) {
+    let old_level = upgrade.level();
+    let is_level_new = old_level < LEVELS.highest;
+    let order = [Role::Coordinator, Role::Node]
+        .map(|role| upgrade.fixture.names(role))
+        .concat();
+    // The first part is the coordinators, and the nodes up to node-2.
+    let (first, second) = order.split_at(order.len() - 3);
+
+    upgrade.replace(&first[..1], Build::New);
+    if is_level_new {
+        upgrade.expect_refusal("upgrade it first");
+    }
+    let active = upgrade.fixture.cluster.status().unwrap().coordinator;
+    upgrade.crash(&[&active, "node-3"]);
+    upgrade.replace(&first[1..], Build::New);
+    if is_level_new {
+        upgrade.expect_refusal("nodes left to upgrade: 3");
+    }
+    upgrade.crash(&["node-0"]);
+    upgrade.crash(&["node-4"]);
+    upgrade.replace(second, Build::New);
+    assert_eq!(upgrade.level(), old_level);
+
+    // Here the old build meets files, messages and store records that the new one has written.
+    upgrade.replace(first, Build::Old);
+    upgrade.crash(&["node-1", "node-5"]);
+    upgrade.replace(second, Build::Old);
+    upgrade.crash(&["node-2"]);
+
+    upgrade.replace(&order, Build::New);
+    let (code, text) = upgrade.fixture.home.run("raise-feature-level", "");
+    assert_eq!((code, upgrade.level()), (0, LEVELS.highest), "{text}");
+    upgrade.traffic.await_writes();
+    upgrade.crash(&["node-3"]);
+    if is_level_new {
+        upgrade.expect_old_build_to_stop(&["node-0", "coordinator-0"]);
+    }
+
+    upgrade.fixture.check_data();
+    upgrade.traffic.check();
+    for process in &upgrade.old {
+        let log = fs::read_to_string(process.log_path()).unwrap();
+        assert!(!log.contains("refusing a peer"), "see {}", process.name);
+    }
+}
+
+impl Upgrade {
+    /// The old program lays out the cluster, since it may not know the flags that this one uses.
+    fn start(program: &str, cap: Option<FeatureLevel>) -> Upgrade {
+        let home = Home::new();
+        let flags = "local up --detach --nodes 6 --segment-size 64KiB --failure-timeout 1s";
+        let mut command = Command::new(program);
+        command
+            .args(flags.split(' '))
+            .arg("--dir")
+            .arg(home.dir.path());
+        command.arg(format!("--base-port={}", home.ports.first));
+        output_of(command.args(cap.map(|level| format!("{CAP}={level}"))));
+
+        // The processes are started again as our own children.
+        let mut cluster = Cluster::attach(home.dir.path()).unwrap();
+        let old = cluster.processes().to_vec();
+        local::stop_in(home.dir.path()).unwrap();
+        old.iter().for_each(|it| cluster.restart(&it.name).unwrap());
+        cluster.wait_until_ready(|_| Ok(())).unwrap();
+        let settings = cluster.settings().clone();
+        let fixture = Fixture {
+            cluster,
+            settings,
+            home,
+        };
+        fixture.write_data();
+        let traffic = fixture.traffic();
+        Upgrade {
+            fixture,
+            traffic,
+            old,
+        }
+    }
+
+    fn level(&mut self) -> FeatureLevel {
+        self.fixture.cluster.status().unwrap().feature_level
+    }
+
+    /// Stops each process cleanly, and starts the build with the same arguments.
+    fn replace(&mut self, names: &[impl AsRef<str>], build: Build) {
+        for name in names.iter().map(AsRef::as_ref) {
+            assert!(self.fixture.cluster.terminate(name).unwrap().success());
+            self.start_as(name, build);
+            self.fixture.wait_until_ready();
+        }
+        self.traffic.await_writes();
+    }
+
+    fn start_as(&mut self, name: &str, build: Build) {
+        let old = self.old.iter().find(|it| it.name == name).unwrap();
+        let mut argv = old.argv.clone();
+        if build == Build::New {
+            argv[0] = PROGRAM.into();
+            if let Some(at) = argv.iter().position(|word| word == CAP) {
+                argv.drain(at..at + 2);
+            }
+        }
+        self.fixture.cluster.restart_with(name, argv).unwrap();
+    }
+
+    /// All keys must come back while these processes are down.
+    fn crash(&mut self, names: &[&str]) {
+        let has_slots = |node: &&NodeStatus| node.slots > 0;
+        eventually("the nodes have their slots back", || {
+            let nodes = self.fixture.cluster.status().unwrap().nodes;
+            let masters = nodes.iter().filter(has_slots).count();
+            (masters == nodes.len()).then_some(()).ok_or(masters)
+        });
+        self.fixture.cluster.kill(names).unwrap();
+        self.fixture.check_data();
+        self.traffic.await_writes();
+        self.fixture.restart(names);
+        self.fixture.wait_until_ready();
+    }
+
+    fn expect_refusal(&self, reason: &str) {
+        let (code, text) = self.fixture.home.run("raise-feature-level", "");
+        assert!(code == 1 && text.contains(reason), "{text}");
+    }
+
+    fn expect_old_build_to_stop(&mut self, names: &[&str]) {
+        for name in names {
+            assert!(self.fixture.cluster.terminate(name).unwrap().success());
+            self.start_as(name, Build::Old);
+            let death = eventually("it stops", || {
+                self.fixture.cluster.unasked_death().ok_or(name)
+            });
+            let level = format!("feature level {}", LEVELS.highest);
+            assert!(death.starts_with(name) && death.contains(&level), "{death}");
+            self.start_as(name, Build::New);
+            self.fixture.wait_until_ready();
+        }
+    }
+}
+
+/// In an archive, each line is a command, a tab, and the reply that the release gave.
+const REPLIES: &str = "replies.txt";
+
+fn archived_settings() -> Settings {
+    Settings {
+        nodes: 5,
+        coordinators: 1,
+        rebalance: false,
+        segment_bytes: 64 << 10,
+        failure_timeout: Duration::from_secs(1),
+        ..Settings::default()
+    }
+}
+
+/// Pairs of a write and a read that shows its effect, for every kind of entry and of value. A
+/// collection is stored in one way while it is small, and in another once it is large.
+fn samples() -> Vec<(String, String)> {
+    let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis();
+    let once = &*format!("ONCE client 1 0 {now_ms} INCRBY once 5");
+    let single = [
+        ("SET string value", "GET string"),
+        (
+            "SET expiring value PXAT 4102444800000",
+            "PEXPIRETIME expiring",
+        ),
+        ("DEL key:7", "EXISTS key:7"),
+        (once, once),
+        ("INCRBY once 1", "GET once"),
+    ];
+    let collections = [
+        (
+            "HSET hash:# field@ value@",
+            "HMGET hash:# field0 field2 field1999",
+        ),
+        ("ZADD zset:# @.5 member@", "ZRANGE zset:# -3 -1 WITHSCORES"),
+        (
+            "SADD set:# member@",
+            "SMISMEMBER set:# member0 member2 member1999",
+        ),
+        ("RPUSH list:# element@", "LRANGE list:# -3 -1"),
+        (
+            "XADD stream:# 1-@ field value@",
+            "XREVRANGE stream:# + - COUNT 3",
+        ),
+    ];
+    let mut samples = Vec::from(single.map(|(write, read)| (write.into(), read.into())));
+    for (write, read) in collections {
+        for size in [3, 2000] {
+            let named = |command: &str| command.replace('#', &size.to_string());
+            let item = |item: u32| (named(write).replace('@', &item.to_string()), named(read));
+            samples.extend((0..size).map(item));
+        }
+    }
+    samples
+}
+
+/// Archives what is left on the disks when a whole cluster crashes. A recovery comes first, so that
+/// there are copies and side segments as well as heads.
+fn record_cluster(level: u16, archive: &Path) {
+    let mut fixture = Fixture::start(Settings {
+        feature_level_max: Some(level),
+        ..archived_settings()
+    });
+    fixture.cluster.kill(&["node-1"]).unwrap();
+    fixture.check_data();
+    fixture.restart(&["node-1"]);
+    fixture.wait_until_ready();
+
+    let mut client = fixture.stock_client();
+    let mut reads = Vec::from_iter(
+        (0..1500)
+            .step_by(25)
+            .map(|it| format!("GETRANGE key:{it} -9 -1")),
+    );
+    for (write, read) in samples() {
+        match ask(&mut client, &write) {
+            // A release is asked only for the types that it has.
+            Err(error) if error.to_string().contains("unknown command") => continue,
+            reply => drop(reply.expect(&write)),
+        }
+        reads.push(read);
+    }
+    reads.dedup();
+    let line = |read: &String| format!("{read}\t{}\n", ask(&mut client, read).unwrap());
+    let replies: String = reads.iter().map(line).collect();
+
+    let nodes = fixture.names(Role::Node);
+    let everyone = [fixture.names(Role::Coordinator), nodes.clone()].concat();
+    fixture.cluster.kill(&everyone).unwrap();
+    let dir = fixture.home.dir.path();
+    fs::write(dir.join(REPLIES), replies).unwrap();
+    let names = fs::read_dir(dir).unwrap().map(|it| it.unwrap().file_name());
+    let store = names.filter(|name| name.to_string_lossy().starts_with("store.db"));
+    let mut tar = Command::new("tar");
+    tar.arg("-cJf").arg(archive).arg("-C").arg(dir);
+    output_of(tar.arg(REPLIES).args(nodes).args(store));
+}
+
+fn check_cluster(archive: &Path) {
+    let home = Home::new();
+    output_of(
+        Command::new("tar")
+            .arg("-xJf")
+            .arg(archive)
+            .arg("-C")
+            .arg(home.dir.path()),
+    );
+    let replies = fs::read_to_string(home.dir.path().join(REPLIES)).unwrap();
+    let settings = Settings {
+        base_port: home.ports.first,
+        ..archived_settings()
+    };
+    let cluster = Cluster::start(PROGRAM.as_ref(), home.dir.path(), &settings).unwrap();
+    let fixture = Fixture {
+        cluster,
+        settings,
+        home,
+    };
+    let mut client = fixture.stock_client();
+    for (read, reply) in replies.lines().map(|line| line.split_once('\t').unwrap()) {
+        let found = eventually(read, || match ask(&mut client, read) {
+            // Old receipts may be dropped at any moment. Running the write again would be wrong.
+            Err(error) if error.code() == Some("FORGOTTEN") => Ok(reply.into()),
+            other => other,
+        });
+        assert_eq!(found, reply, "{read} in {archive:?}");
+    }
+    for node in fixture.cluster.nodes() {
+        let log = fs::read_to_string(node.log_path()).unwrap();
+        assert!(!log.contains("damaged"), "{} in {archive:?}", node.name);
+    }
+}
+
+fn ask(client: &mut ClusterConnection, command: &str) -> RedisResult<String> {
+    let words: Vec<_> = command.split(' ').collect();
+    redis::Cmd::new().arg(words).query(client).map(text_of)
+}
+
+fn text_of(reply: Value) -> String {
+    match reply {
+        Value::Array(items) => format!(
+            "[{}]",
+            Vec::from_iter(items.into_iter().map(text_of)).join(" ")
+        ),
+        Value::Nil => "nil".into(),
+        single => redis::from_redis_value(single).unwrap(),
+    }
+}
+
+fn release_script(action: &str) -> Vec<String> {
+    let output = output_of(Command::new(format!("{ROOT}/scripts/release")).arg(action));
+    output.lines().map(String::from).collect()
+}
+
+fn output_of(command: &mut Command) -> String {
+    let output = command.output().unwrap();
+    let errors = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success(), "{command:?}: {errors}");
+    String::from_utf8(output.stdout).unwrap()
+}

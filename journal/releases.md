@@ -1,0 +1,11 @@
+# Releases
+
+A cluster can be rolled from the last release in this list to the current code, and back until its feature level is
+raised. An older cluster passes through each release in turn. Nothing can be upgraded from before the first one, such as
+[the baseline](baseline.md), `d79f931022dee146b17b5fd09fbceb2ac7cb7294`.
+[docs/compatibility.md](../docs/compatibility.md) has the rules.
+
+`scripts/release cut` adds a row, and the tests read the rows. So the table comes last, with the oldest release first.
+
+| commit | date | last change |
+|---|---|---|
