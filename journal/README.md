@@ -68,6 +68,10 @@ Entries from before the renaming of terms keep the words of their time:
 - [etcd.md](etcd.md): failover, and members that forget
 - [embedded-store-and-pauses.md](embedded-store-and-pauses.md): a paused coordinator must not hold SQLite's lock
 
+## Upgrades
+- [tagged-formats.md](tagged-formats.md): messages and files that can change, and feature levels
+- [releases.md](releases.md): the commits from which a cluster can be upgraded
+
 ## Checking
 - [simulator.md](simulator.md): whole clusters in a seeded, hostile world
 - [fencing-model.md](fencing-model.md): every interleaving of a log's end and of fencing

@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit `d79f931022dee146b17b5fd09fbceb2ac7cb7294`. Its recovery is RAMCloud's: each backup reads
+The baseline is commit `d79f931022dee146b17b5fd09fbceb2ac7cb7294`. Its recovery is RAMCloud's: each backup reads
 its primary replicas, and the new owners replay, write three new copies, and only then serve.
 
 On 32 cores, with each disk limited to 100 MB/s. Times are in ms from the fault, as a client saw them; recent and old

@@ -8,7 +8,7 @@ from outside: `local up --detach`, `cluster.json` and the client port. Teaching 
 blanked half its report, which comes from our coordinator. So the two share only the traffic and the probes.
 
 ```sh
-git worktree add ../baseline baseline && (cd ../baseline && cargo build --release)
+git worktree add ../baseline d79f931022dee146b17b5fd09fbceb2ac7cb7294 && (cd ../baseline && cargo build --release)
 scripts/install                    # leaves Valkey in target/tools
 scatterback-bench compare freeze   # or loss, memory, speed
 scatterback-bench compare freeze --scatterback ../baseline/target/release/scatterback
