@@ -1,0 +1,228 @@
+//! A Lua 5.1 interpreter for clients' scripts, with the libraries that Valkey gives them.
+//!
+//! A script runs on the thread that also renews the node's lease, so it must be stopped within tens
+//! of milliseconds, whatever it does. Lua's own interpreter cannot promise that: it can be stopped
+//! only between instructions, and one instruction or library call may take minutes. This one counts
+//! all of its work and memory, and running out of either is not an error that a script can catch.
+//! It reads no clock and compares no addresses, so a run can be repeated exactly.
+//!
+//! | file | concept |
+//! |---|---|
+//! | `meter` | the limits, and the prices |
+//! | `lexer`, `compiler`, `emitter`, `code` | from source text to instructions |
+//! | `vm`, `operators` | running them |
+//! | `value`, `table`, `heap`, `number` | what they work on |
+//! | `library` | the functions that scripts may call |
+//! | `replies` | between Lua values and RESP |
+
+mod code;
+mod compiler;
+mod emitter;
+mod heap;
+mod lexer;
+mod library;
+mod meter;
+mod number;
+mod operators;
+mod replies;
+mod table;
+mod value;
+mod vm;
+
+pub use compiler::CompileError;
+pub use meter::{Halt, MEMORY_BYTES_MAX};
+
+use code::Chunk;
+use heap::Heap;
+use library::Libraries;
+use meter::Meter;
+use std::sync::Arc;
+use value::Value;
+use vm::{Fault, Run, Vm};
+
+/// What setting up a run and clearing up after it cost.
+const RUN_WORK: usize = 512;
+
+/// A compiled script. Clones share their code.
+#[derive(Clone)]
+pub struct Script(Arc<Chunk>);
+
+/// The SHA-1 of a text in lower-case hexadecimal, by which clients name scripts.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Digest(pub [u8; 40]);
+
+/// Runs one script at a time. Nothing that a script does is left for the next one to see.
+pub struct Sandbox {
+    heap: Heap,
+    libraries: Libraries,
+    /// The names `KEYS` and `ARGV`.
+    argument_names: [Value; 2],
+}
+
+/// One run of a script.
+#[derive(Clone, Copy)]
+pub struct Invocation<'i> {
+    pub keys: &'i [&'i [u8]],
+    pub args: &'i [&'i [u8]],
+    /// Whether the reply is to be in RESP3.
+    pub resp3: bool,
+    /// For `math.random`.
+    pub seed: u64,
+    /// Includes the work of the commands that it runs.
+    pub work_max: usize,
+}
+
+/// What a script's commands go to.
+pub trait Server {
+    /// Runs a command for a script that has done so much `work`. None ends the script.
+    fn call(&mut self, command: &[&[u8]], resp3: bool, work: usize) -> Option<Answer<'_>>;
+
+    /// Whether the script's user may run a command. None if there is no such command.
+    fn permits(&self, command: &[&[u8]]) -> Option<bool>;
+}
+
+pub struct Answer<'a> {
+    /// In RESP.
+    pub reply: &'a [u8],
+    /// What the command cost.
+    pub work: usize,
+}
+
+impl Script {
+    /// Also returns the work done.
+    pub fn compile(source: &[u8], work_max: usize) -> (Result<Script, CompileError>, usize) {
+        let mut meter = Meter::new(work_max);
+        let chunk = compiler::compile(source, "user_script", &mut meter);
+        (chunk.map(|chunk| Script(Arc::new(chunk))), meter.work())
+    }
+
+    pub fn footprint(&self) -> usize {
+        self.0.footprint()
+    }
+}
+
+impl Digest {
+    pub fn of(text: &[u8]) -> Digest {
+        let bytes = <sha1::Sha1 as sha1::Digest>::digest(text);
+        Digest(std::array::from_fn(|at| {
+            b"0123456789abcdef"[usize::from(bytes[at / 2] >> (4 - at % 2 * 4) & 15)]
+        }))
+    }
+
+    /// Accepts capitals too.
+    pub fn parse(text: &[u8]) -> Option<Digest> {
+        let digits = <[u8; 40]>::try_from(text).ok()?;
+        Some(Digest(digits.map(|digit| digit.to_ascii_lowercase())))
+    }
+
+    /// The price of a digest of so many bytes.
+    pub fn work(bytes: usize) -> usize {
+        4 * (bytes + 128)
+    }
+}
+
+impl Default for Sandbox {
+    fn default() -> Sandbox {
+        let mut heap = Heap::default();
+        heap.meter = Meter::new(usize::MAX);
+        let install = |heap: &mut Heap| {
+            let libraries = Libraries::install(heap)?;
+            let names = [heap.name("KEYS")?, heap.name("ARGV")?];
+            // Otherwise the first script would pay for making room for them.
+            for name in names {
+                heap.set(libraries.globals, name, Value::Bool(false))?;
+            }
+            Ok::<_, Halt>((libraries, names))
+        };
+        let (libraries, argument_names) = install(&mut heap).expect("the libraries are small");
+        heap.freeze();
+        Sandbox {
+            heap,
+            libraries,
+            argument_names,
+        }
+    }
+}
+
+impl Sandbox {
+    /// Appends the script's reply to `out`, which is an error reply if the script raises one. After
+    /// a halt, what it has appended means nothing. Also returns the work done.
+    pub fn run(
+        &mut self,
+        script: &Script,
+        invocation: Invocation,
+        server: &mut dyn Server,
+        out: &mut Vec<u8>,
+    ) -> (Result<(), Halt>, usize) {
+        self.heap.meter = Meter::new(invocation.work_max);
+        let outcome = self.run_metered(script, invocation, server, out);
+        self.heap.reset();
+        (outcome, self.heap.meter.work())
+    }
+
+    /// The memory that is kept between scripts.
+    pub fn footprint(&self) -> usize {
+        self.heap.footprint()
+    }
+
+    fn run_metered(
+        &mut self,
+        script: &Script,
+        invocation: Invocation,
+        server: &mut dyn Server,
+        out: &mut Vec<u8>,
+    ) -> Result<(), Halt> {
+        self.heap.meter.charge(RUN_WORK)?;
+        let lists = [invocation.keys, invocation.args];
+        for (name, list) in self.argument_names.into_iter().zip(lists) {
+            let table = self.heap.new_table()?;
+            for (key, bytes) in (1..).zip(list) {
+                let string = self.heap.string(bytes)?;
+                self.heap.set(table, Value::from(key), string)?;
+            }
+            self.heap
+                .set(self.libraries.globals, name, Value::Table(table))?;
+        }
+        let mut vm = Vm::new(&mut self.heap, &self.libraries, server, invocation.seed);
+        let result = vm.load(&script.0).and_then(|body| vm.call(body, &[]));
+        let result = match result {
+            Err(Fault::Error(error)) => describe(&mut vm, error),
+            result => result,
+        };
+        let mut writer = replies::Writer {
+            script_resp3: vm.settings.resp3,
+            resp3: invocation.resp3,
+            heap: vm.heap,
+            out,
+        };
+        match result {
+            Ok(value) => writer.value(value, 0),
+            Err(Fault::Halt(halt)) => Err(halt),
+            Err(Fault::Error(_) | Fault::Yield(_)) => writer.line(b'-', b"ERR unknown error"),
+        }
+    }
+}
+
+/// The error reply for an error that the script has not caught.
+fn describe(vm: &mut Vm, error: Value) -> Run<Value> {
+    let (code, message) = match error {
+        Value::Table(table) => ("", vm.heap.field(table, "err")),
+        _ => {
+            let tostring = vm.heap.field(vm.libraries.globals, "tostring");
+            ("ERR ", vm.call(tostring, &[error])?)
+        }
+    };
+    let message = match operators::to_str(vm, message)? {
+        Some(message) => message,
+        None => vm.heap.new_str(b"ERR unknown error")?,
+    };
+    let place = vm
+        .position(0)
+        .map_or(String::new(), |it| format!(" script: on @{it}."));
+    let (code, place) = (
+        vm.heap.new_str(code.as_bytes())?,
+        vm.heap.new_str(place.as_bytes())?,
+    );
+    let text = vm.heap.join([code, message, place])?;
+    Ok(replies::wrap(vm.heap, "err", Value::Str(text))?)
+}

@@ -1,0 +1,84 @@
+//! Counts a script's work and memory.
+//!
+//! The unit of work is the one that the client port uses: copying one byte, or about half a
+//! nanosecond. `examples/costs.rs` shows how closely the prices follow real time.
+
+/// Memory is not reused while a script runs, so this limits all that it ever allocates.
+pub const MEMORY_BYTES_MAX: usize = 32 << 20;
+
+/// The price of one instruction, or of one round of a simple loop in a library function.
+pub const STEP: usize = 8;
+/// The price of a call to the allocator, with the later call that frees the memory.
+pub const ALLOCATION: usize = 128;
+/// The price of filling a byte of new memory, which the kernel may first have to provide.
+const NEW_BYTE: usize = 2;
+
+/// Why a script was ended from outside. No script can catch this.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Halt {
+    TooMuchWork,
+    TooMuchMemory,
+    /// The server wants the script to end, and knows why.
+    ByServer,
+}
+
+#[derive(Default)]
+pub struct Meter {
+    work: usize,
+    work_max: usize,
+    memory_bytes: usize,
+}
+
+impl Meter {
+    pub fn new(work_max: usize) -> Meter {
+        Meter {
+            work_max,
+            ..Meter::default()
+        }
+    }
+
+    pub fn work(&self) -> usize {
+        self.work
+    }
+
+    /// Pays for work before it is done.
+    #[inline]
+    pub fn charge(&mut self, work: usize) -> Result<(), Halt> {
+        self.note(work);
+        if self.work > self.work_max {
+            return Err(Halt::TooMuchWork);
+        }
+        Ok(())
+    }
+
+    /// Counts a little work that is already done. The next charge checks the limit.
+    #[inline]
+    pub fn note(&mut self, work: usize) {
+        self.work = self.work.saturating_add(work);
+    }
+
+    /// Pays for memory before it is allocated.
+    #[inline]
+    pub fn allocate(&mut self, bytes: usize) -> Result<(), Halt> {
+        self.check_room(bytes)?;
+        self.memory_bytes += bytes;
+        self.charge(bytes * NEW_BYTE)
+    }
+
+    /// Checks the size of a temporary buffer.
+    #[inline]
+    pub fn check_room(&self, bytes: usize) -> Result<(), Halt> {
+        if bytes > MEMORY_BYTES_MAX - self.memory_bytes {
+            return Err(Halt::TooMuchMemory);
+        }
+        Ok(())
+    }
+
+    /// Adds to a temporary buffer.
+    pub fn append(&mut self, buffer: &mut Vec<u8>, bytes: &[u8]) -> Result<(), Halt> {
+        self.check_room(buffer.len() + bytes.len())?;
+        self.charge(2 * STEP + bytes.len() * NEW_BYTE)?;
+        buffer.extend_from_slice(bytes);
+        Ok(())
+    }
+}

@@ -1,0 +1,133 @@
+//! Numbers as text, the way that C's library reads and writes them.
+
+/// The price of printing a number that is not a small whole one.
+pub const PRINTING_WORK: usize = 1024;
+
+/// The same, with the arithmetic on long numbers that a very large or small one may need.
+pub fn printing_work(number: f64) -> usize {
+    match (1e-20..1e20).contains(&number.abs()) || number == 0.0 {
+        true => PRINTING_WORK,
+        false => 8 * PRINTING_WORK,
+    }
+}
+
+pub fn is_space(byte: u8) -> bool {
+    matches!(byte, b' ' | b'\t'..=b'\r')
+}
+
+pub fn trim(mut text: &[u8]) -> &[u8] {
+    while let [first, rest @ ..] = text
+        && is_space(*first)
+    {
+        text = rest;
+    }
+    while let [rest @ .., last] = text
+        && is_space(*last)
+    {
+        text = rest;
+    }
+    text
+}
+
+/// Reads a decimal or hexadecimal number, with spaces around it.
+pub fn parse(text: &[u8]) -> Option<f64> {
+    let text = trim(text);
+    let (sign, unsigned) = match text {
+        [b'-', rest @ ..] => (-1.0, rest),
+        [b'+', rest @ ..] => (1.0, rest),
+        _ => (1.0, text),
+    };
+    match unsigned {
+        [b'0', b'x' | b'X', digits @ ..] => Some(sign * parse_digits(digits, 16)?),
+        _ => str::from_utf8(text).ok()?.parse().ok(),
+    }
+}
+
+pub fn parse_digits(digits: &[u8], base: u32) -> Option<f64> {
+    digits.first()?;
+    digits.iter().try_fold(0.0, |number, &digit| {
+        Some(number * f64::from(base) + f64::from(char::from(digit).to_digit(base)?))
+    })
+}
+
+/// The number, if `tostring` prints it as plain digits.
+pub fn as_small_integer(number: f64) -> Option<i64> {
+    let whole = number as i64;
+    ((whole as f64).to_bits() == number.to_bits() && number.abs() < 1e14).then_some(whole)
+}
+
+/// What C makes of a cast to a 64-bit integer on x86.
+pub fn truncate(number: f64) -> i64 {
+    if number.abs() < -(i64::MIN as f64) {
+        number as i64
+    } else {
+        i64::MIN
+    }
+}
+
+/// `inf` or `nan` with their signs, for a number that is not finite.
+pub fn special(number: f64) -> Option<&'static str> {
+    match (number.is_nan(), number.is_sign_negative()) {
+        _ if number.is_finite() => None,
+        (true, true) => Some("-nan"),
+        (true, false) => Some("nan"),
+        (false, true) => Some("-inf"),
+        (false, false) => Some("inf"),
+    }
+}
+
+/// C's `%.*e`, for a finite number.
+pub fn scientific(number: f64, decimals: usize) -> String {
+    let text = format!("{number:.decimals$e}");
+    let (digits, exponent) = split_exponent(&text);
+    format!("{digits}e{exponent:+03}")
+}
+
+/// C's `%.*g`. Its flag `#` keeps the zeros at the end.
+pub fn general(number: f64, precision: usize, keeps_zeros: bool) -> String {
+    if let Some(text) = special(number) {
+        return text.to_owned();
+    }
+    let decimals = precision.max(1) - 1;
+    let text = format!("{number:.decimals$e}");
+    let (digits, exponent) = split_exponent(&text);
+    let trim = |digits: &str| match digits.contains('.') && !keeps_zeros {
+        true => digits
+            .trim_end_matches('0')
+            .trim_end_matches('.')
+            .to_owned(),
+        false => digits.to_owned(),
+    };
+    if (-4..=decimals as i32).contains(&exponent) {
+        let decimals = (decimals as i32 - exponent) as usize;
+        trim(&format!("{number:.decimals$}"))
+    } else {
+        format!("{}e{exponent:+03}", trim(digits))
+    }
+}
+
+/// The fewest digits that give the number back, laid out as Valkey does for a command's argument.
+pub fn shortest(number: f64) -> String {
+    if let Some(text) = special(number) {
+        return text.to_owned();
+    }
+    if number.fract() == 0.0 && number.abs() <= (i64::MAX / 2) as f64 {
+        return (number as i64).to_string();
+    }
+    let text = format!("{number:e}");
+    let (digits, exponent) = split_exponent(&text);
+    let count = digits.bytes().filter(u8::is_ascii_digit).count() as i32;
+    let is_plain = match exponent - (count - 1) {
+        0.. => exponent < count + 7,
+        last_place => last_place > -7 || exponent.abs() < 4,
+    };
+    match is_plain {
+        true => number.to_string(),
+        false => format!("{digits}e{exponent:+}"),
+    }
+}
+
+fn split_exponent(text: &str) -> (&str, i32) {
+    let (digits, exponent) = text.split_once('e').unwrap_or((text, "0"));
+    (digits, exponent.parse().unwrap_or(0))
+}

@@ -1,0 +1,168 @@
+//! What no script can do. That scripts do the right thing is shown by the differential test, which
+//! compares `programs.lua` and random calls with Valkey.
+
+mod rig;
+
+use rig::{WORK_MAX, hostile_scripts, run};
+use scatterback_lua::Sandbox;
+
+fn reply(sandbox: &mut Sandbox, source: &str) -> String {
+    run(sandbox, source.as_bytes(), WORK_MAX).0.unwrap()
+}
+
+#[test]
+fn every_hostile_script_is_halted_and_leaves_nothing_behind() {
+    let mut sandbox = Sandbox::default();
+    for script in hostile_scripts() {
+        let (outcome, _) = run(&mut sandbox, script.as_bytes(), WORK_MAX);
+        assert!(outcome.is_err(), "{script} gave {outcome:?}");
+        assert!(sandbox.footprint() <= 128 << 10, "{script}");
+        assert_eq!(reply(&mut sandbox, "return ('a'):len()"), ":1");
+    }
+}
+
+#[test]
+fn no_script_can_change_what_the_next_one_sees() {
+    let mut sandbox = Sandbox::default();
+    for attempt in [
+        "x = 1",
+        "rawset(_G, 'x', 1)",
+        "setmetatable(_G, nil)",
+        "getmetatable(_G).__index = nil",
+        "getmetatable('').__index = {}",
+        "getmetatable('').__index.len = nil",
+        "table.insert(redis, 1)",
+        "setmetatable({}, {__newindex = math}).pi = 3",
+    ] {
+        let reply = reply(&mut sandbox, attempt);
+        assert!(reply.contains("readonly table"), "{attempt} gave {reply}");
+    }
+    reply(
+        &mut sandbox,
+        "cjson.encode_max_depth(1) KEYS[2] = 'x' redis.setresp(3)",
+    );
+    assert_eq!(
+        reply(&mut sandbox, "return {cjson.encode({{}}), #KEYS, false}"),
+        "*3 $4 [{}] :1 $-1"
+    );
+}
+
+#[test]
+fn nothing_reaches_the_machine() {
+    let mut sandbox = Sandbox::default();
+    for name in [
+        "io", "require", "package", "debug", "dofile", "loadfile", "print", "getfenv", "setfenv",
+        "newproxy",
+    ] {
+        let reply = reply(&mut sandbox, &format!("return {name}"));
+        assert!(reply.contains("nonexistent global"), "{name} gave {reply}");
+    }
+    assert_eq!(reply(&mut sandbox, "return next(os, 'clock')"), "$-1");
+    assert_eq!(reply(&mut sandbox, "return (next(os))"), "$5 clock");
+}
+
+/// Each kind of nesting is taken to its limit, at the bottom of the deepest nesting of calls.
+#[test]
+fn the_deepest_script_fits_a_small_stack() {
+    let script = "
+        local cycle = {} cycle[1] = cycle
+        local function descend()
+            pcall(string.gsub, 'a', '.', descend)
+            pcall(cjson.encode, cycle)
+            pcall(cjson.decode, ('['):rep(2000))
+            pcall(cmsgpack.unpack, ('\\145'):rep(2000))
+            pcall(string.find, ('a'):rep(300), ('a?'):rep(300))
+            loadstring('return ' .. ('function() return {'):rep(300))
+        end
+        descend()
+        return 1";
+    let thread = std::thread::Builder::new().stack_size(1 << 20);
+    let reply = thread.spawn(|| run(&mut Sandbox::default(), script.as_bytes(), usize::MAX).0);
+    assert_eq!(reply.unwrap().join().unwrap().unwrap(), ":1");
+}
+
+/// Swaps words among valid programs, so that many of the results still compile. A second run must
+/// give the same reply for the same work.
+#[test]
+fn mutated_programs_never_panic_and_repeat_exactly() {
+    let programs: Vec<_> = include_str!("programs.lua")
+        .split("\n\n")
+        .chain(hostile_scripts())
+        .collect();
+    let extremes = [
+        "0", "-1", "2^31", "2^53", "-2^63", "1/0", "0/0", "nil", "''", "'%'", "{}", "...", "_G",
+        "KEYS",
+    ];
+    let all_words: Vec<_> = programs.iter().flat_map(|program| words(program)).collect();
+    let mut sandbox = std::panic::AssertUnwindSafe(Sandbox::default());
+    let edits = bolero::check!().with_type::<(u16, [(u16, u16, u8); 3])>();
+    edits.for_each(move |(program, edits)| {
+        let mut program = words(programs[usize::from(*program) % programs.len()]);
+        for &(at, with, how) in edits {
+            let (at, with) = (usize::from(at) % program.len(), usize::from(with));
+            let is_literal =
+                program[at].starts_with(|first: char| first.is_ascii_digit() || first == '\'');
+            let is_name = |word: &str| word.starts_with(char::is_alphabetic);
+            let other = all_words[with % all_words.len()];
+            match how % 8 {
+                _ if is_literal => program[at] = extremes[with % extremes.len()],
+                0 => program[at] = "",
+                1 => program.insert(at, other),
+                _ if is_name(program[at]) == is_name(other) && program[at] != " " => {
+                    program[at] = other
+                }
+                _ => {}
+            }
+        }
+        let source = program.concat();
+        let first = run(&mut sandbox, source.as_bytes(), 1 << 20);
+        assert_eq!(
+            first,
+            run(&mut sandbox, source.as_bytes(), 1 << 20),
+            "{source}"
+        );
+    });
+}
+
+/// Calls every library function with every kind of argument.
+#[test]
+fn no_arguments_make_a_library_function_panic() {
+    let call = "
+        local values = {0, 1, -1, 3, 2^31, -2^63, 1e308, 0/0, '', 'a', '%1', '(.-)%f[a]', '%5.3d%c', '>i0I32c0s', '\\221\\255',
+            '[1e', '\"\\\\ud800', {}, {1, nil, 'b'}, _G, true, cjson.null, tostring, function() return 1 end}
+        local functions = {}
+        for _, library in ipairs({_G, string, table, math, bit, struct, cjson, cmsgpack, coroutine, redis}) do
+            for _, f in pairs(library) do functions[#functions + 1] = f end
+        end
+        local function pick(list, n) return list[n % #list + 1] end
+        local args = {pick(values, B), pick(values, C), pick(values, D), pick(values, E)}
+        return {pcall(pick(functions, A), unpack(args, 1, F % 5))}";
+    let mut sandbox = std::panic::AssertUnwindSafe(Sandbox::default());
+    bolero::check!()
+        .with_type::<[u8; 6]>()
+        .for_each(move |[a, b, c, d, e, f]| {
+            let source = format!("local A, B, C, D, E, F = {a}, {b}, {c}, {d}, {e}, {f} {call}");
+            let (outcome, _) = run(&mut sandbox, source.as_bytes(), 1 << 20);
+            assert!(
+                !outcome.is_ok_and(|reply| !reply.starts_with('*')),
+                "{source}"
+            );
+        });
+}
+
+/// Cuts a program into names, numbers, simple strings and single characters.
+fn words(mut text: &str) -> Vec<&str> {
+    let mut words = Vec::new();
+    while let Some(first) = text.chars().next() {
+        let length = match first {
+            '\'' => text[1..].find('\'').map_or(1, |end| end + 2),
+            _ => text
+                .find(|it: char| !it.is_alphanumeric())
+                .unwrap_or(text.len())
+                .max(1),
+        };
+        words.push(&text[..length]);
+        text = &text[length..];
+    }
+    words
+}
