@@ -1,0 +1,133 @@
+//! Values in Redis's RDB format, as `DUMP`, `RESTORE` and RDB files have them.
+//!
+//! [`Reader`] takes every encoding that Redis and Valkey have used for the six types that we store.
+//! It trusts nothing in its input, and allocates only within a budget. [`Writer`] uses the plainest
+//! encodings, which every version since Redis 5 reads, except that a stream needs Redis 7.
+//!
+//! A file has each value's type, then its key, then the value. A payload of `DUMP` is:
+//!
+//! ```text
+//! type (1 byte) | value | RDB version (2 bytes, little-endian) | CRC-64 of all that (8 bytes)
+//! ```
+
+mod packed;
+mod reader;
+mod stream;
+mod writer;
+
+pub use reader::Reader;
+pub use stream::{Stream, StreamEntry, StreamId};
+pub use writer::Writer;
+
+use std::borrow::Cow;
+
+/// Borrowed from the input, unless that has it compressed or as a number.
+pub type Blob<'v> = Cow<'v, [u8]>;
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Value<'v> {
+    String(Blob<'v>),
+    List(Vec<Blob<'v>>),
+    Set(Vec<Blob<'v>>),
+    /// No score is NaN.
+    SortedSet(Vec<(Blob<'v>, f64)>),
+    Hash(Vec<(Blob<'v>, Blob<'v>)>),
+    Stream(Stream<'v>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    #[error("the payload's version or checksum is wrong")]
+    BadFooter,
+    #[error("the data ends too early")]
+    Truncated,
+    #[error("the data is malformed")]
+    Malformed,
+    #[error("the value is too large")]
+    TooLarge,
+    #[error("{0} are not supported")]
+    Unsupported(&'static str),
+}
+
+/// The first byte of a stored value, which names its type and its encoding.
+mod tag {
+    pub const STRING: u8 = 0;
+    pub const LIST: u8 = 1;
+    pub const SET: u8 = 2;
+    pub const SORTED_SET_WITH_TEXT_SCORES: u8 = 3;
+    pub const HASH: u8 = 4;
+    pub const SORTED_SET: u8 = 5;
+    pub const MODULE: u8 = 7;
+    pub const HASH_ZIPMAP: u8 = 9;
+    pub const LIST_ZIPLIST: u8 = 10;
+    pub const SET_INTSET: u8 = 11;
+    pub const SORTED_SET_ZIPLIST: u8 = 12;
+    pub const HASH_ZIPLIST: u8 = 13;
+    pub const LIST_OF_ZIPLISTS: u8 = 14;
+    pub const STREAM_1: u8 = 15;
+    pub const HASH_LISTPACK: u8 = 16;
+    pub const SORTED_SET_LISTPACK: u8 = 17;
+    pub const LIST_OF_LISTPACKS: u8 = 18;
+    pub const STREAM_2: u8 = 19;
+    pub const SET_LISTPACK: u8 = 20;
+    pub const STREAM_3: u8 = 21;
+    pub const HASHES_WITH_EXPIRY: std::ops::RangeInclusive<u8> = 22..=25;
+}
+
+impl Value<'_> {
+    /// The byte that [`Reader::value`] needs, to read what [`Writer::value`] has written.
+    pub fn tag(&self) -> u8 {
+        match self {
+            Value::String(_) => tag::STRING,
+            Value::List(_) => tag::LIST,
+            Value::Set(_) => tag::SET,
+            Value::SortedSet(_) => tag::SORTED_SET,
+            Value::Hash(_) => tag::HASH,
+            Value::Stream(_) => tag::STREAM_2,
+        }
+    }
+
+    /// The lowest RDB version that has it as we write it.
+    pub fn version(&self) -> u16 {
+        if matches!(self, Value::Stream(_)) {
+            10
+        } else {
+            9
+        }
+    }
+}
+
+/// Redis has come to 12. Valkey has jumped to 80, to keep out of its way.
+pub fn is_known_version(version: u16) -> bool {
+    matches!(version, 1..=12 | 80)
+}
+
+/// The checksum that ends a payload or a file.
+pub fn checksum(bytes: &[u8]) -> u64 {
+    crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Redis, bytes)
+}
+
+/// What `DUMP` answers.
+pub fn dump(value: &Value) -> Vec<u8> {
+    let mut payload = vec![value.tag()];
+    Writer(&mut payload).value(value);
+    payload.extend(value.version().to_le_bytes());
+    payload.extend(checksum(&payload).to_le_bytes());
+    payload
+}
+
+/// Reads what `RESTORE` is given, and takes what that costs from the [budget](Reader::new).
+pub fn restore<'v>(payload: &'v [u8], budget: &mut usize) -> Result<Value<'v>, Error> {
+    let (summed, sum) = payload.split_last_chunk().ok_or(Error::BadFooter)?;
+    let (body, version) = summed.split_last_chunk().ok_or(Error::BadFooter)?;
+    if !is_known_version(u16::from_le_bytes(*version)) || checksum(summed).to_le_bytes() != *sum {
+        return Err(Error::BadFooter);
+    }
+    let mut reader = Reader::new(body, budget);
+    let value = reader.byte().and_then(|tag| reader.value(tag))?;
+    reader
+        .rest()
+        .is_empty()
+        .then_some(value)
+        .ok_or(Error::Malformed)
+}
