@@ -25,6 +25,6 @@ pub fn pairs(args: Args<'_>, first: usize) -> Outcome<&[[&[u8]; 2]]> {
 pub fn unknown_subcommand(args: Args) -> Stop {
     let (command, subcommand) = (excerpt(args[0]).to_uppercase(), excerpt(args[1]));
     error_from(format!(
-        "ERR unknown subcommand or wrong number of arguments for {command} '{subcommand}'"
+        "ERR unknown subcommand or wrong number of arguments for '{subcommand}'. Try {command} HELP."
     ))
 }

@@ -1,21 +1,27 @@
 //! All of a node's client connections, and whose turn it is.
 
 use crate::blocking::Waiters;
-use crate::connection::{Connection, Context, Hold, Session, Step};
+use crate::connection::{Connection, Context, Hold, Origin, Session, Step};
+use crate::families::client::{self, Action, Inquiry};
 use crate::families::cluster::MapReplies;
 use crate::families::slowlog::Slowlog;
-use crate::host::{Conditions, Host};
+use crate::host::{Access, Conditions, Host};
 use crate::next_map::{EncodedMap, MapWaiters};
 use crate::output::Output;
 use crate::parser::Parser;
+use crate::pubsub::{Peers, PubSub, Scope};
+use crate::script_cache::ScriptCache;
+use crate::stats::Stats;
 use crate::sweeper::Sweeper;
 use crate::users::User;
 use crate::watches::Watches;
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
+use scatterback_lua::Sandbox;
 use scatterback_probes::Mark;
 use scatterback_protocol::machine::{ClientId, ClientPort};
-use scatterback_protocol::{Clock, Seq, Time};
+use scatterback_protocol::pubsub::PubSubMessage;
+use scatterback_protocol::{Addr, Clock, Seq, Slot, Time};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
@@ -66,6 +72,10 @@ pub struct Clients {
     unauthenticated_due: Time,
     /// Who had the last turn, and since when nobody else has had one.
     last_served: (ClientId, Time),
+    /// The time of the last call to `serve`.
+    now: Time,
+    /// The version of the map that sharded subscriptions were last checked against.
+    shards_checked: Option<u64>,
     shared: Shared,
     sweeper: Sweeper,
     /// Holds one request's arguments and writes, so that running it allocates nothing.
@@ -83,6 +93,12 @@ pub struct Shared {
     /// Parses ahead in any connection, to find keys to prefetch.
     pub scout: Parser,
     pub slowlog: Slowlog,
+    pub pubsub: PubSub,
+    pub scripts: ScriptCache,
+    /// Made for the first script, and taken while one runs.
+    pub sandbox: Option<Sandbox>,
+    pub stats: Stats,
+    pub started_at: Option<Time>,
     pub connections: usize,
     pub connections_ever: u64,
     pub connections_held: usize,
@@ -138,6 +154,8 @@ impl Clients {
                 Time(0)
             },
             last_served: (ClientId(0), Time(0)),
+            now: Time(0),
+            shards_checked: None,
             shared: Shared {
                 config,
                 ..Shared::default()
@@ -150,7 +168,10 @@ impl Clients {
     /// Releases the replies that are saved, and runs a bounded share of the requests. Returns when
     /// to be called again if nothing else happens.
     pub fn serve(&mut self, clock: Clock, host: &mut impl Host) -> Time {
+        self.now = clock.now;
+        self.shared.started_at.get_or_insert(clock.now);
         self.release_saved(host);
+        self.end_moved_shards(host);
         self.close_overdue(clock.now);
         if self.unauthenticated_due <= clock.now {
             self.close_unauthenticated(clock.now);
@@ -176,13 +197,33 @@ impl Clients {
         wake = wake.min(self.map_waiters.wake_at());
         wake = wake.min(self.shared.waiters.next_due());
         wake = wake.min(self.sweeper.next_turn(host.log()).max(clock.now));
+        self.deliver_messages();
         if self.arena.allocated_bytes() > ARENA_SPARE_BYTES {
             self.arena = Bump::new();
         }
-        if self.runnable.is_empty() && !self.shared.waiters.has_offers() {
+        if self.runnable.is_empty()
+            && !self.shared.waiters.has_offers()
+            && !self.shared.pubsub.has_deliveries()
+        {
             wake.min(self.overdue_at)
         } else {
             clock.now
+        }
+    }
+
+    /// Takes in what another node says about subscribers and messages.
+    pub fn hear(&mut self, from: Addr, message: PubSubMessage, peers: &mut Peers) {
+        self.shared.pubsub.handle(from, message, peers);
+        self.wake_subscribing();
+    }
+
+    /// Tells other nodes of this one's subscribers and messages. Returns when to be called again.
+    pub fn tell(&mut self, peers: &mut Peers) -> Time {
+        let wake = self.shared.pubsub.poll(peers);
+        if self.wake_subscribing() {
+            peers.now
+        } else {
+            wake
         }
     }
 
@@ -217,6 +258,7 @@ impl Clients {
             }
         }
         self.sweeper = Sweeper::default();
+        self.shared.pubsub.abandon_unsaved();
     }
 
     fn release_saved(&mut self, host: &mut dyn Host) {
@@ -224,6 +266,114 @@ impl Clients {
         while let Some(&(_, client)) = self.gated.first().filter(|(seq, _)| log.is_saved(*seq)) {
             self.update(client, |connection| connection.output.release_saved(log));
         }
+        self.shared.pubsub.release_saved(log);
+    }
+
+    /// Runs again the subscriptions that wait, if they may be confirmed now. Returns whether there
+    /// were any.
+    fn wake_subscribing(&mut self) -> bool {
+        if !self.shared.pubsub.take_progress() {
+            return false;
+        }
+        let is_subscribing = |client: &ClientId| {
+            self.connection(*client)
+                .is_some_and(|it| it.session.subscribing_since.is_some())
+        };
+        let waiting: Vec<_> = self.held.keys().copied().filter(is_subscribing).collect();
+        waiting.iter().for_each(|&client| self.schedule(client));
+        !waiting.is_empty()
+    }
+
+    fn deliver_messages(&mut self) {
+        let mut work_left = SERVE_WORK;
+        while let Some(delivery) = self.shared.pubsub.next_delivery(&mut work_left) {
+            self.update(delivery.client, |connection| {
+                if connection.output.is_flooded() {
+                    connection.abort();
+                } else if !connection.session.quitting {
+                    connection.output.reply.begin();
+                    delivery.write(&connection.session.subscribed, &mut connection.output.reply);
+                }
+            });
+        }
+    }
+
+    /// Ends the sharded subscriptions whose slots have left, and says so. Their clients then
+    /// subscribe at the new owner. Without a lease this node cannot know, and ends those that it
+    /// redirects.
+    fn end_moved_shards(&mut self, host: &dyn Host) {
+        let subscriptions = self.shared.pubsub.subscriptions();
+        let version = host.map().map(|map| map.version);
+        if subscriptions.names(Scope::Shard).len() == 0
+            || version.is_some() && version == self.shards_checked
+        {
+            return;
+        }
+        self.shards_checked = version;
+        let has_left =
+            |name: &&bytes::Bytes| matches!(host.access(Slot::of(name)), Access::Moved(_));
+        let mut ended = Vec::new();
+        for name in subscriptions.names(Scope::Shard).filter(has_left) {
+            ended.extend(
+                subscriptions
+                    .subscribers(Scope::Shard, name)
+                    .map(|it| (it, name.clone())),
+            );
+        }
+        for (client, name) in ended {
+            let Some(Some(seat)) = self.seats.get_mut(client.0) else {
+                continue;
+            };
+            let subscribed = &mut seat.connection.session.subscribed;
+            self.shared
+                .pubsub
+                .unsubscribe(subscribed, client, Scope::Shard, &name);
+            self.update(
+                client,
+                |Connection {
+                     session, output, ..
+                 }| {
+                    output.reply.begin();
+                    session.subscribed.confirm(
+                        "unsubscribe",
+                        Scope::Shard,
+                        Some(&name),
+                        &mut output.reply,
+                    );
+                },
+            );
+        }
+    }
+
+    /// Answers `CLIENT LIST`, `INFO` or `KILL`, and returns the work done.
+    fn answer_inquiry(&mut self, asker: ClientId, inquiry: &Inquiry, host: &dyn Host) -> usize {
+        let connections = self.seats.iter().flatten().map(|seat| &seat.connection);
+        let connections =
+            connections.filter(|it| !it.is_finished() && inquiry.selects(&it.session, self.now));
+        let own_addr = host.myself().map(|member| member.profile.client_addr);
+        let (mut selected, mut lines) = (Vec::new(), String::new());
+        for connection in connections.take(client::SELECTED_MAX) {
+            let client = connection.session.origin.client;
+            selected.push(client);
+            if inquiry.action == Action::List {
+                lines += &client::describe(
+                    connection,
+                    self.held.contains_key(&client) || connection.session.wait.is_some(),
+                    own_addr,
+                    self.now,
+                );
+            }
+        }
+        self.update(asker, |it| {
+            inquiry.answer(selected.len(), &lines, &mut it.output.reply)
+        });
+        for &client in selected.iter().filter(|_| inquiry.action != Action::List) {
+            match client == asker {
+                true => drop(self.update(client, |it| it.session.quitting = true)),
+                false => self.abort(client),
+            }
+        }
+        self.seats.len() * 64 + lines.len() * 8
     }
 
     fn close_overdue(&mut self, now: Time) {
@@ -378,10 +528,9 @@ impl Clients {
                 None if was_blocked => waiters.remove(client),
                 None => {}
             }
+            let may_go_on = !waiters.has_offers() && seat.connection.session.inquiry.is_none();
             match step {
-                Step::Worked(more) if work + more < work_max && !waiters.has_offers() => {
-                    work += more
-                }
+                Step::Worked(more) if work + more < work_max && may_go_on => work += more,
                 Step::Worked(more) => {
                     work += more;
                     self.schedule(client);
@@ -404,7 +553,10 @@ impl Clients {
             }
         }
         self.update_books(client, before);
-        work
+        let inquiry = self
+            .seat_mut(client)
+            .and_then(|it| it.connection.session.inquiry.take());
+        work + inquiry.map_or(0, |inquiry| self.answer_inquiry(client, &inquiry, host))
     }
 
     fn schedule(&mut self, client: ClientId) {
@@ -498,6 +650,10 @@ impl Clients {
             .session
             .watched
             .clear(&mut self.shared.watches);
+        let subscribed = &mut seat.connection.session.subscribed;
+        self.shared
+            .pubsub
+            .unsubscribe_all(subscribed, ClientId(index));
         seat.connection.output = Output::default();
         self.abort(ClientId(index));
     }
@@ -519,14 +675,26 @@ impl ClientPort for Clients {
         }
         self.shared.connections += 1;
         self.shared.connections_ever += 1;
-        let session = Session::new(self.shared.connections_ever, &self.shared.config);
+        let origin = Origin {
+            client,
+            addr: None,
+            opened_at: self.now,
+        };
+        let session = Session::new(self.shared.connections_ever, origin, &self.shared.config);
         self.seats[client.0]
             .insert(Box::default())
             .connection
             .session = session;
     }
 
+    fn set_address(&mut self, client: ClientId, addr: Addr) {
+        if let Some(seat) = self.seat_mut(client) {
+            seat.connection.session.origin.addr = Some(addr);
+        }
+    }
+
     fn receive(&mut self, client: ClientId, bytes: &[u8]) {
+        self.shared.stats.input_bytes += bytes.len() as u64;
         if self
             .connection(client)
             .is_some_and(|connection| !connection.session.quitting)
@@ -544,6 +712,8 @@ impl ClientPort for Clients {
             .session
             .watched
             .clear(&mut self.shared.watches);
+        let subscribed = &mut seat.connection.session.subscribed;
+        self.shared.pubsub.unsubscribe_all(subscribed, client);
         self.held.remove(&client);
         self.shared.waiters.remove(client);
         if let Some(seq) = seat.gated_at {
@@ -575,6 +745,7 @@ impl ClientPort for Clients {
     }
 
     fn advance(&mut self, client: ClientId, sent: usize) -> bool {
+        self.shared.stats.output_bytes += sent as u64;
         self.update(client, |connection| connection.output.advance(sent))
     }
 

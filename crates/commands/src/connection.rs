@@ -3,6 +3,8 @@
 use crate::blocking::Wait;
 use crate::clients::{Config, Shared};
 use crate::families::auth::{UNAUTHENTICATED_BYTES_MAX, UNAUTHENTICATED_REQUESTS_MAX};
+use crate::families::channels::ANNOUNCING_MAX;
+use crate::families::client::Inquiry;
 use crate::families::slowlog;
 use crate::families::transactions::{self, Transaction};
 use crate::host::{Access, Conditions, Host};
@@ -10,12 +12,15 @@ use crate::input::Input;
 use crate::outcome::{Cause, Outcome, Stop, refused};
 use crate::output::Output;
 use crate::parser::Parsed;
+use crate::pubsub::Subscribed;
 use crate::request::{Request, Tally};
+use crate::table::Command;
 use crate::users::Role;
 use crate::watches::Watched;
 use bumpalo::Bump;
 use scatterback_probes::{Mark, Mutant};
-use scatterback_protocol::{Clock, Slot, Time};
+use scatterback_protocol::machine::ClientId;
+use scatterback_protocol::{Addr, Clock, Slot, Time};
 use std::time::Duration;
 
 /// What parsing and answering a request costs, in bytes copied.
@@ -47,7 +52,13 @@ pub struct Connection {
 #[derive(Default)]
 pub struct Session {
     pub id: u64,
+    pub origin: Origin,
     pub name: Vec<u8>,
+    /// The name and the version of the client's library.
+    pub library: [Vec<u8>; 2],
+    pub user: Vec<u8>,
+    /// When it was answered, and what it ran.
+    pub last_request: Option<(Time, Option<&'static Command>)>,
     /// None until it has authenticated. Until then it is an unauthenticated client.
     pub role: Option<Role>,
     pub requests_as_unauthenticated: u8,
@@ -56,6 +67,11 @@ pub struct Session {
     pub no_hold: bool,
     pub transaction: Option<Transaction>,
     pub watched: Watched,
+    pub subscribed: Subscribed,
+    /// Since when a subscription has been waiting for other nodes to know of it.
+    pub subscribing_since: Option<Time>,
+    /// The last request, if the port has yet to answer it.
+    pub inquiry: Option<Box<Inquiry>>,
     /// How far an unfinished `FLUSHALL` has come.
     pub flush_cursor: Option<u64>,
     /// Since when `CLUSTER NEXTMAP` has been waiting.
@@ -68,6 +84,14 @@ pub struct Session {
     pub wait: Option<Wait>,
     /// Nothing more is run, and the connection ends when its replies are sent.
     pub quitting: bool,
+}
+
+/// What stays the same for as long as a connection is open.
+#[derive(Clone, Copy, Default)]
+pub struct Origin {
+    pub client: ClientId,
+    pub addr: Option<Addr>,
+    pub opened_at: Time,
 }
 
 /// What a turn needs from outside the connection.
@@ -101,9 +125,10 @@ pub struct Hold {
 }
 
 impl Session {
-    pub fn new(id: u64, config: &Config) -> Session {
+    pub fn new(id: u64, origin: Origin, config: &Config) -> Session {
         Session {
             id,
+            origin,
             role: config.users.is_empty().then_some(Role::Admin),
             ..Session::default()
         }
@@ -146,6 +171,7 @@ impl Connection {
             }
         };
         let work = REQUEST_WORK + tally.work + self.output.reply.written().len();
+        let has_run = matches!(outcome, Ok(()) | Err(Stop::Error(_)));
         if outcome.is_err() {
             self.output.reply.rewind(0);
         }
@@ -196,9 +222,29 @@ impl Connection {
                 .slowlog
                 .consider(args, &self.session, began, context.clock);
         }
-        context.shared.requests += 1;
+        self.count(tally.command, has_run.then_some(work), context);
         (self.session.requests, self.session.wait) = (self.session.requests + 1, None);
         Step::Worked(work + self.input.pop())
+    }
+
+    /// Counts a request that has been answered, with its work unless it was refused.
+    fn count(
+        &mut self,
+        command: Option<&'static Command>,
+        work: Option<usize>,
+        context: &mut Context,
+    ) {
+        let (reply, stats) = (self.output.reply.written(), &mut context.shared.stats);
+        match (command, work) {
+            (Some(command), Some(work)) => stats.count(command, work, reply),
+            (Some(command), None) => stats.count_rejected(command),
+            (None, _) => {}
+        }
+        if let [b'-', error @ ..] = reply {
+            stats.count_error(error);
+        }
+        context.shared.requests += 1;
+        self.session.last_request = Some((context.clock.now, command));
     }
 
     /// Whether the log's death would leave a request with an outcome that nobody knows.
@@ -235,7 +281,11 @@ impl Connection {
             .transaction
             .as_ref()
             .map_or(0, Transaction::footprint);
-        self.input.footprint() + self.output.footprint() + queued + self.session.watched.footprint()
+        self.input.footprint()
+            + self.output.footprint()
+            + queued
+            + self.session.watched.footprint()
+            + self.session.subscribed.footprint()
     }
 
     /// Counts a request that comes before authentication, and returns whether it is within the
@@ -290,6 +340,9 @@ impl Connection {
 
     /// When to run the front request again at the latest. None if it has been held for long enough.
     fn hold_until(&mut self, cause: Cause, now: Time) -> Option<Time> {
+        if cause == Cause::Announcing {
+            return Some(self.session.subscribing_since.unwrap_or(now) + ANNOUNCING_MAX);
+        }
         let waiting = self.input.waiting(now);
         let until = match (cause, waiting.next) {
             (Cause::Backlog | Cause::Cleaner, _) => waiting.front + HOLD_FOR_BACKLOG,

@@ -1,10 +1,53 @@
 //! Redis's patterns: `*`, `?`, `[a-z]`, `[^a]`, and `\` to escape.
 
+/// What looking at one byte of a pattern costs, in bytes copied.
+const BYTE_WORK: usize = 8;
+
+/// Matches many names or patterns, and gives up when that has cost too much.
+pub struct Budget {
+    spent: usize,
+    limit: usize,
+}
+
+impl Budget {
+    pub fn new(limit: usize) -> Budget {
+        Budget { spent: 0, limit }
+    }
+
+    pub fn spent(&self) -> usize {
+        self.spent
+    }
+
+    /// None once the budget is used up.
+    pub fn matches(&mut self, pattern: &[u8], text: &[u8]) -> Option<bool> {
+        self.spent += 4 * BYTE_WORK;
+        let is_match = matches_while(pattern, text, |rest| {
+            // A class is read to its end, and so is a pattern whose text has run out.
+            let is_long = rest.starts_with(b"[") || rest.starts_with(b"**");
+            self.spent += BYTE_WORK * if is_long { rest.len() } else { 1 };
+            self.spent <= self.limit
+        });
+        (self.spent <= self.limit).then_some(is_match)
+    }
+}
+
 /// Takes at most the product of the two lengths.
-pub fn matches(mut pattern: &[u8], mut text: &[u8]) -> bool {
+pub fn matches(pattern: &[u8], text: &[u8]) -> bool {
+    matches_while(pattern, text, |_| true)
+}
+
+/// Before each step, asks whether to go on with this rest of the pattern.
+fn matches_while(
+    mut pattern: &[u8],
+    mut text: &[u8],
+    mut may_go_on: impl FnMut(&[u8]) -> bool,
+) -> bool {
     // Only the last star ever needs to swallow more.
     let mut last_star: Option<(&[u8], &[u8])> = None;
     while let [byte, text_rest @ ..] = text {
+        if !may_go_on(pattern) {
+            return false;
+        }
         if let [b'*', rest @ ..] = pattern {
             last_star = Some((rest, text_rest));
             pattern = rest;
@@ -17,7 +60,7 @@ pub fn matches(mut pattern: &[u8], mut text: &[u8]) -> bool {
             return false;
         }
     }
-    pattern.iter().all(|&byte| byte == b'*')
+    may_go_on(pattern) && pattern.iter().all(|&byte| byte == b'*')
 }
 
 /// The rest of the pattern, if its first item matches the byte.

@@ -23,6 +23,8 @@
 //! | `table`, `families` | the commands |
 //! | `receipts`, `sweeper` | data that takes hidden entries, and cleaning those up |
 //! | `next_map` | pushing the map to proxies |
+//! | `pubsub` | subscribers, and how messages reach them from any node |
+//! | `script_cache`, `stats` | compiled scripts, and the counters of `INFO` |
 //! | `watches`, `users` | what `WATCH` and `AUTH` check |
 //! | `arguments`, `decimal`, `score`, `glob` | Redis's numbers and patterns |
 
@@ -37,9 +39,12 @@ mod host;
 mod input;
 mod next_map;
 mod output;
+mod pubsub;
 mod receipts;
 mod request;
 mod score;
+mod script_cache;
+mod stats;
 mod sweeper;
 mod table;
 mod users;
@@ -51,5 +56,6 @@ use scatterback_resp::{parser, reply};
 pub use clients::{ClientStats, Clients, Config};
 pub use families::server::REDIS_VERSION;
 pub use host::{Access, Host, Writes};
+pub use pubsub::Peers;
 pub use table::{Command, reference};
 pub use users::{PasswordHash, Role, User};

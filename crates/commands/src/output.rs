@@ -9,6 +9,8 @@ use std::collections::VecDeque;
 /// whole pipeline before they read anything.
 const UNSENT_BYTES_MAX: usize = 8 << 20;
 const GATES_MAX: usize = 4096;
+/// Nothing makes publishers wait, so a subscriber that is this far behind is closed, as in Redis.
+const FLOODED_BYTES: usize = 32 << 20;
 
 #[derive(Default)]
 pub struct Output {
@@ -80,6 +82,11 @@ impl Output {
 
     pub fn is_empty(&self) -> bool {
         self.len() == 0
+    }
+
+    /// Whether so much is unsent that the client cannot be keeping up with its subscriptions.
+    pub fn is_flooded(&self) -> bool {
+        self.len() > FLOODED_BYTES
     }
 
     pub fn has_room(&self) -> bool {

@@ -16,11 +16,12 @@
 //! A client that has had nothing but refusals for its newest request may quote it, and in that
 //! assignment needs no earlier receipts.
 
-use crate::outcome::{CORRUPT, Outcome, Stop, refused};
+use crate::outcome::{CORRUPT, Cause, Outcome, Stop, refused};
 use crate::request::Call;
 use crate::view::View;
 use scatterback_log::Kind;
 use scatterback_probes::{Mark, Mutant};
+use scatterback_protocol::Slot;
 use serde::{Deserialize, Serialize};
 
 const REPLIES_MAX: usize = 512;
@@ -62,6 +63,13 @@ pub fn run_once<'a, 'log>(
     body: impl FnOnce(&mut Call<'a, 'log>) -> Outcome,
 ) -> Outcome {
     let Some(id) = id else { return body(call) };
+    call.is_once = true;
+    if call.slot.is_none() {
+        body(call)?;
+        // Without keys, only a message can be an effect. The receipt then lies in its channel's slot.
+        let needed = call.publications.first().map(|it| Slot::of(it.channel()));
+        return needed.map_or(Ok(()), |slot| Err(Stop::Held(slot, Cause::NoSlot)));
+    }
     let key = call.keys.join(&[&call.keys.hidden_prefix(b'r'), id.client]);
     // Whether the client vouches that only this assignment's receipts can matter.
     let needs_no_sources = |keys: &View| {

@@ -4,13 +4,14 @@ use crate::arguments::{Args, Keyword};
 use crate::blocking::{self, Attempt};
 use crate::clients::Shared;
 use crate::connection::Session;
-use crate::families::{auth, transactions};
+use crate::families::{auth, channels, transactions};
 use crate::host::{Access, Host, Writes};
 use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, refused};
+use crate::pubsub::Publication;
 use crate::reply::Reply;
 use crate::table::{Command, Run};
 use crate::users::Role;
-use crate::view::{Effects, FRESH_BYTE_WORK, STEP_WORK, View};
+use crate::view::{Effects, FRESH_BYTE_WORK, REQUEST_WORK_MAX, STEP_WORK, View};
 use bumpalo::Bump;
 use scatterback_log::{AppendError, Kind};
 use scatterback_probes::Mark;
@@ -39,6 +40,10 @@ pub struct Tally {
     /// The newest entry that it wrote or read. The reply may not be sent until that is saved.
     pub shown: Seq,
     pub work: usize,
+    /// What it ran, or wrapped in `ONCE`.
+    pub command: Option<&'static Command>,
+    /// The slot that it turned out to need, although it names no key.
+    pub found_slot: Option<Slot>,
 }
 
 /// All that a command on keys is given.
@@ -47,14 +52,41 @@ pub struct Call<'a: 'log, 'log> {
     pub keys: View<'a, 'log>,
     pub reply: &'log mut Reply,
     pub attempt: Attempt<'a>,
+    pub shared: &'log mut Shared,
+    /// None if the request has named no key. The view must then not be used.
+    pub slot: Option<Slot>,
+    pub role: Role,
+    /// Its reply will be kept as a receipt.
+    pub is_once: bool,
+    /// These go out if the request takes effect, once that is saved.
+    pub publications: Vec<Publication>,
 }
 
 impl<'a> Request<'a> {
     pub fn run(&mut self) -> Outcome {
         let command = Command::find(self.args).map_err(|error| self.reject(error))?;
+        self.tally.command = Some(command);
         if self.session.role != Some(Role::Admin) {
             auth::permit(self, command)?;
         }
+        if !self.session.subscribed.is_empty()
+            && !self.reply.resp3
+            && let Some(outcome) = channels::intercept(self, command)
+        {
+            return outcome;
+        }
+        match self.dispatch(command) {
+            Err(Stop::Held(_, Cause::NoSlot)) if !self.can_afford_second_run() => Err(TOO_MUCH),
+            Err(Stop::Held(slot, Cause::NoSlot)) => {
+                self.reply.rewind(0);
+                self.tally.found_slot = Some(slot);
+                self.dispatch(command)
+            }
+            outcome => outcome,
+        }
+    }
+
+    fn dispatch(&mut self, command: &Command) -> Outcome {
         match command.run {
             Run::Control(run) => run(self),
             _ if self.session.transaction.is_some() => transactions::queue(self, command),
@@ -67,9 +99,10 @@ impl<'a> Request<'a> {
                 self.on_slot(slot, |call| call.run(run, args))?;
                 if !command.writes
                     && self.is_first_in_line
+                    && self.can_afford_second_run()
                     && !self.host.log().is_saved(self.tally.shown)
                 {
-                    self.answer_from_saved(slot.unwrap_or_default(), run);
+                    self.answer_from_saved(slot.or(self.tally.found_slot), run);
                 }
                 Ok(())
             }
@@ -83,6 +116,7 @@ impl<'a> Request<'a> {
         slot: Option<Slot>,
         body: impl FnOnce(&mut Call<'a, '_>) -> Outcome<T>,
     ) -> Outcome<T> {
+        let slot = slot.or(self.tally.found_slot);
         let result = self.on_slot_uncounted(slot, body)?;
         // Only now, or a write that is held and tried again every millisecond would make its slot
         // look hot.
@@ -99,25 +133,11 @@ impl<'a> Request<'a> {
         body: impl FnOnce(&mut Call<'a, '_>) -> Outcome<T>,
     ) -> Outcome<T> {
         let final_above = slot.map_or(Ok(None), |slot| self.admit(slot))?;
+        let mut call = self.call(slot, final_above);
         let slot = slot.unwrap_or_default();
-        let seed = self.seed();
-        let keys = View::new(
-            self.host.log(),
-            slot,
-            final_above,
-            self.clock.wall_ms,
-            seed,
-            self.arena,
-        );
-        let mut call = Call {
-            args: self.args,
-            keys,
-            reply: self.reply,
-            attempt: Attempt::default(),
-        };
         // Writing adds work without checking the limit, so that is checked once more at the end.
         let result = body(&mut call).and_then(|result| call.keys.charge(0).map(|()| result));
-        let effects = call.keys.into_effects();
+        let (effects, publications) = (call.keys.into_effects(), call.publications);
         self.tally.work += effects.work;
         effects.awaited.inspect(|key| self.host.hurry(slot, key));
         let result = result.map_err(|stop| self.unless_blocked(stop))?;
@@ -134,7 +154,45 @@ impl<'a> Request<'a> {
             self.append(slot, &effects)?
         };
         self.tally.shown = self.tally.shown.max(effects.newest_seen).max(appended);
+        self.shared.stats.expired += u64::from(effects.expired);
+        if self.tally.command.is_some_and(|command| !command.writes) {
+            self.shared.stats.hits += u64::from(effects.hits);
+            self.shared.stats.misses += u64::from(effects.misses);
+        }
+        publications.into_iter().for_each(|it| self.publish(it));
         Ok(result)
+    }
+
+    fn call(&mut self, slot: Option<Slot>, final_above: Option<Seq>) -> Call<'a, '_> {
+        let (seed, wall_ms) = (self.seed(), self.clock.wall_ms);
+        let (log, in_slot) = (self.host.log(), slot.unwrap_or_default());
+        Call {
+            args: self.args,
+            keys: View::new(log, in_slot, final_above, wall_ms, seed, self.arena),
+            reply: self.reply,
+            attempt: Attempt::default(),
+            shared: self.shared,
+            slot,
+            role: self.session.role.unwrap_or(Role::ReadOnly),
+            is_once: false,
+            publications: Vec::new(),
+        }
+    }
+
+    /// A message waits as its publisher's reply does. Whoever gets it can then read what was
+    /// written before it, in this request or an earlier one on the connection.
+    fn publish(&mut self, publication: Publication) {
+        let after = match self.is_first_in_line {
+            true => self.tally.shown,
+            false => self.host.log().last_seq(),
+        };
+        self.shared.pubsub.publish(publication, after);
+        self.shared.pubsub.release_saved(self.host.log());
+    }
+
+    /// Each run has the whole limit of work to itself, so a second one follows only a short first.
+    fn can_afford_second_run(&self) -> bool {
+        self.tally.work < REQUEST_WORK_MAX / 4
     }
 
     /// For scans and counts, which read the log without a view: all of the slot must be here, and
@@ -165,27 +223,14 @@ impl<'a> Request<'a> {
     /// A read has met an unsaved write, and its reply would have to wait. Replaces that reply, if
     /// it can, by the one that the read would have got just before that write.
     #[cold]
-    fn answer_from_saved(&mut self, slot: Slot, run: fn(&mut Call) -> Outcome) {
-        let Ok(final_above) = self.admit(slot) else {
+    fn answer_from_saved(&mut self, slot: Option<Slot>, run: fn(&mut Call) -> Outcome) {
+        let Ok(final_above) = self.admit(slot.unwrap_or_default()) else {
             return;
         };
-        let (first_bytes, seed) = (self.reply.written().len(), self.seed());
-        let mut keys = View::new(
-            self.host.log(),
-            slot,
-            final_above,
-            self.clock.wall_ms,
-            seed,
-            self.arena,
-        );
-        keys.is_of_saved = true;
-        let mut call = Call {
-            args: self.args,
-            keys,
-            reply: self.reply,
-            attempt: Attempt::default(),
-        };
-        let outcome = call.run(run, self.args);
+        let (first_bytes, args) = (self.reply.written().len(), self.args);
+        let mut call = self.call(slot, final_above);
+        call.keys.is_of_saved = true;
+        let outcome = call.run(run, args);
         let effects = call.keys.into_effects();
         self.tally.work += effects.work;
         // It writes if it finds a key expired, and that may be shown only once it is saved.
@@ -199,7 +244,7 @@ impl<'a> Request<'a> {
     }
 
     /// The same for each attempt, or a held request would wait for other random items each time.
-    fn seed(&self) -> u64 {
+    pub fn seed(&self) -> u64 {
         let began = self.session.began.unwrap_or(self.clock.now);
         began.0 ^ self.session.requests.rotate_right(24) ^ self.session.id.rotate_right(40)
     }

@@ -2,22 +2,31 @@
 
 use crate::arguments::{Args, Keyword, excerpt};
 use crate::families::{
-    algebra, auth, cluster, expiry, hashes, keys, lcs, lists, once, ranges, scans, server, session,
-    sets, slowlog, sort, sorted_sets, streams, strings, transactions,
+    algebra, auth, bits, channels, client, cluster, dump, expiry, hashes, info, keys, lcs, lists,
+    once, ranges, scans, scripts, server, session, sets, slowlog, sort, sorted_sets, streams,
+    strings, transactions,
 };
 use crate::outcome::{CROSS_SLOT, Outcome, Stop, error_from, wrong_arity};
 use crate::request::{Call, Request};
 use crate::users::Role;
-use Keys::{All, Counted, First, FirstTwo, Pairs};
+use Keys::{All, Counted, First, FirstTwo, NumKeys, Pairs};
 use scatterback_protocol::Slot;
 pub use scatterback_resp::shape::{Keys, Split, Timeout};
 use std::borrow::Cow;
 use std::fmt::Write;
 use std::sync::LazyLock;
 
+#[derive(Clone, Copy)]
 pub struct Command {
     /// Begins with the name.
-    usage: &'static str,
+    pub usage: &'static str,
+    /// The title of its part of the table.
+    pub family: &'static str,
+    /// Its position among all commands.
+    pub number: usize,
+    /// What `COMMAND` shows, in place of "write" or "readonly". Scripts may not run a command that
+    /// has "noscript".
+    pub flags: &'static [&'static str],
     /// The number of arguments, the name among them. If negative, there may be more than that many.
     pub arity: i8,
     pub keys: Keys,
@@ -36,6 +45,8 @@ enum Needs {
     Nothing,
     /// Any user if it only reads, and otherwise one who may write.
     User,
+    /// Any user. What a script writes is checked command by command.
+    AnyUser,
     /// An admin, except for these subcommands, which any user may run.
     Admin(&'static [&'static str]),
 }
@@ -49,6 +60,10 @@ pub enum Run {
     /// Runs at once even after `MULTI`.
     Control(fn(&mut Request) -> Outcome),
 }
+
+const SCRIPT: &[&str] = &["noscript"];
+const READING_SCRIPT: &[&str] = &["readonly", "noscript"];
+const PUBSUB: &[&str] = &["pubsub"];
 
 #[rustfmt::skip]
 static FAMILIES: &[(&str, &[Command])] = &[
@@ -79,6 +94,16 @@ static FAMILIES: &[(&str, &[Command])] = &[
         write(4, First, strings::setrange, "SETRANGE key offset value"),
         read(2, First, strings::strlen, "STRLEN key"),
         read(4, First, strings::getrange, "SUBSTR key start end"),
+    ]),
+    ("Bits", &[
+        read(-2, First, bits::bitcount, "BITCOUNT key [start [end [BYTE | BIT]]]"),
+        write(-2, First, bits::bitfield,
+            "BITFIELD key [GET type offset | SET type offset value | INCRBY type offset increment | OVERFLOW WRAP|SAT|FAIL ...]"),
+        read(-2, First, bits::bitfield_ro, "BITFIELD_RO key [GET type offset ...]"),
+        write(-4, Keys::AllButFirst, bits::bitop, "BITOP AND|OR|XOR|NOT destination key [key ...]"),
+        read(-3, First, bits::bitpos, "BITPOS key bit [start [end [BYTE | BIT]]]"),
+        read(3, First, bits::getbit, "GETBIT key offset"),
+        write(4, First, bits::setbit, "SETBIT key offset bit"),
     ]),
     ("Hashes", &[
         write(-3, First, hashes::hdel, "HDEL key field [field ...]"),
@@ -204,12 +229,15 @@ static FAMILIES: &[(&str, &[Command])] = &[
     ("Keys", &[
         write(-3, FirstTwo, keys::copy, "COPY source destination [DB 0] [REPLACE]"),
         write(-2, All, keys::del, "DEL key [key ...]").split(Split::Sum),
+        read(2, First, dump::dump, "DUMP key"),
         read(-2, All, keys::exists, "EXISTS key [key ...]").split(Split::Sum),
+        read(-2, Keys::Second, dump::memory, "MEMORY USAGE key [SAMPLES count]"),
         write(3, FirstTwo, keys::rename, "RENAME key new-key").split(Split::Rename),
         write(3, FirstTwo, keys::renamenx, "RENAMENX key new-key").split(Split::Rename),
         write(-2, Keys::FirstAndStore, sort::sort,
             "SORT key [BY pattern] [LIMIT offset count] [GET pattern ...] [ASC | DESC] [ALPHA] [STORE destination]"),
         read(-2, First, sort::sort_ro, "SORT_RO key [BY pattern] [LIMIT offset count] [GET pattern ...] [ASC | DESC] [ALPHA]"),
+        write(-4, First, dump::restore, "RESTORE key ms payload [REPLACE] [ABSTTL] [IDLETIME seconds | FREQ count]"),
         read(-2, All, keys::exists, "TOUCH key [key ...]").split(Split::Sum),
         read(2, First, keys::type_of, "TYPE key"),
         write(-2, All, keys::del, "UNLINK key [key ...]").split(Split::Sum),
@@ -233,18 +261,39 @@ static FAMILIES: &[(&str, &[Command])] = &[
         control(1, Keys::None, transactions::unwatch, "UNWATCH"),
         control(-2, All, transactions::watch, "WATCH key [key ...]"),
     ]),
+    ("Scripts", &[
+        write(-3, NumKeys(2), scripts::eval, "EVAL script count [key ...] [argument ...]").for_any_user().flagged(SCRIPT),
+        write(-3, NumKeys(2), scripts::evalsha, "EVALSHA digest count [key ...] [argument ...]").for_any_user().flagged(SCRIPT),
+        read(-3, NumKeys(2), scripts::eval_ro, "EVAL_RO script count [key ...] [argument ...]").flagged(READING_SCRIPT),
+        read(-3, NumKeys(2), scripts::evalsha_ro, "EVALSHA_RO digest count [key ...] [argument ...]").flagged(READING_SCRIPT),
+        read(-2, Keys::None, scripts::script, "SCRIPT LOAD script | EXISTS digest [digest ...] | SHOW digest | FLUSH [ASYNC | SYNC] | KILL").flagged(SCRIPT),
+    ]),
+    ("Publish and subscribe", &[
+        server(-2, channels::psubscribe, "PSUBSCRIBE pattern [pattern ...]").flagged(PUBSUB),
+        write(3, Keys::None, channels::publish, "PUBLISH channel message").flagged(PUBSUB),
+        read(-2, Keys::None, channels::pubsub,
+            "PUBSUB CHANNELS [pattern] | NUMSUB [channel ...] | NUMPAT | SHARDCHANNELS [pattern] | SHARDNUMSUB [channel ...]"),
+        server(-1, channels::punsubscribe, "PUNSUBSCRIBE [pattern ...]").flagged(PUBSUB),
+        write(3, First, channels::spublish, "SPUBLISH channel message").flagged(PUBSUB),
+        server(-2, channels::ssubscribe, "SSUBSCRIBE channel [channel ...]").routed_by(All).flagged(PUBSUB),
+        server(-2, channels::subscribe, "SUBSCRIBE channel [channel ...]").flagged(PUBSUB),
+        server(-1, channels::sunsubscribe, "SUNSUBSCRIBE [channel ...]").routed_by(All).flagged(PUBSUB),
+        server(-1, channels::unsubscribe, "UNSUBSCRIBE [channel ...]").flagged(PUBSUB),
+    ]),
     ("All keys of one node", &[
         server(1, scans::dbsize, "DBSIZE"),
         server(-1, scans::flushall, "FLUSHALL [ASYNC | SYNC]").writing().for_admins(&[]),
         server(-1, scans::flushall, "FLUSHDB [ASYNC | SYNC]").writing().for_admins(&[]),
-        server(-4, scans::inslots, "INSLOTS first-slot last-slot DBSIZE | FLUSHALL | KEYS ... | SCAN ..."),
+        server(-4, scans::inslots, "INSLOTS first-slot last-slot DBSIZE | FLUSHALL | KEYS ... | RANDOMKEY | SCAN ..."),
         server(2, scans::keys, "KEYS pattern"),
+        server(1, scans::randomkey, "RANDOMKEY"),
         server(-2, scans::scan, "SCAN cursor [MATCH pattern] [COUNT count] [TYPE type]"),
     ]),
     ("The connection", &[
         read(1, Keys::None, session::accept, "ASKING"),
         server(-2, auth::auth, "AUTH [user] password").for_unauthenticated(),
-        server(-2, session::client, "CLIENT ID | GETNAME | SETNAME name | SETINFO attribute value | NO-HOLD ON|OFF | ROLE"),
+        server(-2, client::client,
+            "CLIENT ID | GETNAME | SETNAME name | SETINFO attribute value | NO-HOLD ON|OFF | ROLE | INFO | LIST [filter ...] | KILL filter [filter ...]"),
         read(2, Keys::None, session::echo, "ECHO message"),
         server(-1, session::hello, "HELLO [2 | 3 [AUTH user password] [SETNAME name]]").for_unauthenticated(),
         read(-1, Keys::None, session::ping, "PING [message]"),
@@ -253,16 +302,30 @@ static FAMILIES: &[(&str, &[Command])] = &[
         read(1, Keys::None, session::accept, "READWRITE"),
         control(1, Keys::None, session::reset, "RESET"),
         read(2, Keys::None, session::select, "SELECT 0"),
+        read(3, Keys::None, session::wait, "WAIT backups timeout-ms"),
+        read(4, Keys::None, session::waitaof, "WAITAOF local backups timeout-ms"),
     ]),
     ("The node and the cluster", &[
         server(-2, cluster::cluster, "CLUSTER INFO | KEYSLOT key | MYID | NEXTMAP digest | NODES | SHARDS | SLOTS"),
-        server(-1, server::command, "COMMAND [COUNT | LIST | INFO [name ...] | GETKEYS command [argument ...]]"),
-        server(-2, server::config, "CONFIG GET pattern [pattern ...] | SET name value").for_admins(&["get"]),
-        server(-1, server::info, "INFO [section ...]"),
+        server(-1, server::command, "COMMAND [COUNT | LIST | INFO [name ...] | DOCS [name ...] | GETKEYS command [argument ...]]"),
+        server(-2, server::config, "CONFIG GET pattern [pattern ...] | SET name value | RESETSTAT").for_admins(&["get"]),
+        server(-1, info::info, "INFO [section ...]"),
         server(-2, slowlog::slowlog, "SLOWLOG GET [count] | LEN | RESET").for_admins(&["get", "len"]),
         read(1, Keys::None, server::time, "TIME"),
     ]),
 ];
+
+static COMMANDS: LazyLock<Vec<Command>> = LazyLock::new(|| {
+    let with_families = FAMILIES.iter().flat_map(|(family, commands)| {
+        commands
+            .iter()
+            .map(|command| Command { family, ..*command })
+    });
+    let with_numbers = with_families.enumerate();
+    with_numbers
+        .map(|(number, command)| Command { number, ..command })
+        .collect()
+});
 
 static BY_NAME: LazyLock<Vec<(u128, &Command)>> = LazyLock::new(|| {
     let mut commands: Vec<_> = Command::all()
@@ -285,7 +348,7 @@ pub fn reference() -> String {
 
 impl Command {
     pub fn all() -> impl Iterator<Item = &'static Command> {
-        FAMILIES.iter().flat_map(|(_, commands)| *commands)
+        COMMANDS.iter()
     }
 
     pub fn named(name: &[u8]) -> Option<&'static Command> {
@@ -309,8 +372,7 @@ impl Command {
                 "ERR unknown command '{name}', with args beginning with: {quoted}"
             )));
         };
-        let needed = usize::from(command.arity.unsigned_abs());
-        if args.len() == needed || command.arity < 0 && args.len() > needed {
+        if command.takes(args.len()) {
             Ok(command)
         } else {
             Err(wrong_arity(command.name().as_str()))
@@ -323,6 +385,12 @@ impl Command {
             Stop::Error(text) | Stop::Refused(text) => text,
             _ => unreachable!("looking up a command never waits"),
         })
+    }
+
+    /// Whether it may have so many arguments, its name among them.
+    pub fn takes(&self, count: usize) -> bool {
+        let needed = usize::from(self.arity.unsigned_abs());
+        count == needed || self.arity < 0 && count > needed
     }
 
     pub fn name(&self) -> Keyword {
@@ -357,6 +425,7 @@ impl Command {
         };
         match self.needs {
             Needs::Nothing => None,
+            Needs::AnyUser => Some(Role::ReadOnly),
             Needs::Admin(except) if !is_among(except) => Some(Role::Admin),
             _ => Some(if self.writes {
                 Role::ReadWrite
@@ -371,6 +440,21 @@ impl Command {
             needs: Needs::Nothing,
             ..self
         }
+    }
+
+    const fn for_any_user(self) -> Command {
+        Command {
+            needs: Needs::AnyUser,
+            ..self
+        }
+    }
+
+    const fn flagged(self, flags: &'static [&'static str]) -> Command {
+        Command { flags, ..self }
+    }
+
+    const fn routed_by(self, keys: Keys) -> Command {
+        Command { keys, ..self }
     }
 
     const fn for_admins(self, except: &'static [&'static str]) -> Command {
@@ -419,6 +503,9 @@ const fn read(
 ) -> Command {
     Command {
         usage,
+        family: "",
+        number: 0,
+        flags: &[],
         arity,
         keys,
         writes: false,
@@ -441,6 +528,9 @@ const fn write(
 const fn server(arity: i8, run: fn(&mut Request) -> Outcome, usage: &'static str) -> Command {
     Command {
         usage,
+        family: "",
+        number: 0,
+        flags: &[],
         arity,
         keys: Keys::None,
         writes: false,
@@ -459,6 +549,9 @@ const fn control(
 ) -> Command {
     Command {
         usage,
+        family: "",
+        number: 0,
+        flags: &[],
         arity,
         keys,
         writes: false,

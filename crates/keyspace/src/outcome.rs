@@ -40,6 +40,10 @@ pub enum Cause {
     Cleaner,
     /// `CLUSTER NEXTMAP` waits for the map to change.
     SameMap,
+    /// A new subscription is not known to the other nodes yet.
+    Announcing,
+    /// The request named no key, and has turned out to need this slot. It is run again at once.
+    NoSlot,
 }
 
 pub const SYNTAX: Stop = error("ERR syntax error");

@@ -66,6 +66,10 @@ pub struct Effects<'a> {
     /// The key that was not final.
     pub awaited: Option<&'a [u8]>,
     pub work: usize,
+    /// How many of the keys that it looked up were there, were not, and had expired.
+    pub hits: u32,
+    pub misses: u32,
+    pub expired: u32,
 }
 
 #[derive(Clone, Copy)]
@@ -91,6 +95,9 @@ impl<'a, 'log> View<'a, 'log> {
             newest_seen: Seq(0),
             awaited: None,
             work: 0,
+            hits: 0,
+            misses: 0,
+            expired: 0,
         };
         View {
             slot,
@@ -130,6 +137,7 @@ impl<'a, 'log> View<'a, 'log> {
             // The next owner's clock may be slower, so the key is gone only once the log says so.
             if !Mutant::ExpiryWithoutWrite.is_on() {
                 Mark::ExpiredOnAccess.hit();
+                self.effects.expired += 1;
                 let earlier = if self.effects.writes.is_empty() {
                     Some(0)
                 } else {
@@ -138,8 +146,11 @@ impl<'a, 'log> View<'a, 'log> {
                 self.delete(key);
                 self.effects.only_expiries = earlier.and(earlier.max(expires_at_ms));
             }
+            self.effects.misses += 1;
             return Ok(None);
         }
+        self.effects.hits += u32::from(value.is_some_and(|value| value.kind.is_key()));
+        self.effects.misses += u32::from(value.is_none());
         Ok(value)
     }
 
@@ -251,6 +262,14 @@ impl<'a, 'log> View<'a, 'log> {
         self.join(&[bytes])
     }
 
+    /// The same for the arguments of a command.
+    pub fn keep_all(&mut self, args: &[&[u8]]) -> Outcome<&'a [&'a [u8]]> {
+        let bytes: usize = args.iter().map(|arg| arg.len() + size_of::<&[u8]>()).sum();
+        self.charge(bytes * FRESH_BYTE_WORK)?;
+        let arena = self.arena;
+        Ok(arena.alloc_slice_fill_iter(args.iter().map(|arg| &*arena.alloc_slice_copy(arg))))
+    }
+
     pub fn join(&mut self, parts: &[&[u8]]) -> &'a [u8] {
         let mut joined =
             ArenaVec::with_capacity_in(parts.iter().map(|part| part.len()).sum(), self.arena);
@@ -301,6 +320,10 @@ impl<'a, 'log> View<'a, 'log> {
         } else {
             Ok(())
         }
+    }
+
+    pub fn work_left(&self) -> usize {
+        REQUEST_WORK_MAX.saturating_sub(self.effects.work)
     }
 
     pub fn check_value_size(&self, bytes: usize) -> Outcome {

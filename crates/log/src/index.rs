@@ -63,6 +63,7 @@ pub struct Found {
 pub struct Tally {
     pub entries: u64,
     pub keys: u64,
+    pub keys_expiring: u64,
     pub bytes: u64,
     pub tombstones: u64,
     pub tombstone_bytes: u64,
@@ -386,6 +387,7 @@ impl Tally {
         Tally {
             entries: 1,
             keys: u64::from(entry.kind().is_key()),
+            keys_expiring: u64::from(entry.kind().is_key() && entry.expires_at_ms().is_some()),
             bytes,
             tombstones,
             tombstone_bytes: tombstones * bytes,
@@ -409,6 +411,7 @@ impl std::ops::AddAssign for Tally {
     fn add_assign(&mut self, other: Tally) {
         self.entries += other.entries;
         self.keys += other.keys;
+        self.keys_expiring += other.keys_expiring;
         self.bytes += other.bytes;
         self.tombstones += other.tombstones;
         self.tombstone_bytes += other.tombstone_bytes;
@@ -419,6 +422,7 @@ impl std::ops::SubAssign for Tally {
     fn sub_assign(&mut self, other: Tally) {
         self.entries -= other.entries;
         self.keys -= other.keys;
+        self.keys_expiring -= other.keys_expiring;
         self.bytes -= other.bytes;
         self.tombstones -= other.tombstones;
         self.tombstone_bytes -= other.tombstone_bytes;

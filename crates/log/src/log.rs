@@ -44,6 +44,7 @@ pub struct Log {
     pub(crate) cleaner: Cleaner,
     pub(crate) sweeper: Sweeper,
     pub(crate) growth_limit: Option<u64>,
+    pub(crate) keys_expired: u64,
 }
 
 impl Log {
@@ -64,6 +65,7 @@ impl Log {
             cleaner: Cleaner::default(),
             sweeper: Sweeper::default(),
             growth_limit: None,
+            keys_expired: 0,
         }
     }
 

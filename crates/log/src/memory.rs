@@ -33,6 +33,9 @@ pub struct Usage {
     /// One copy of the log on disk, garbage included.
     pub disk_bytes: u64,
     pub keys: u64,
+    pub keys_expiring: u64,
+    /// How many keys have expired without being read.
+    pub keys_expired: u64,
 }
 
 impl Log {
@@ -44,6 +47,8 @@ impl Log {
             used_bytes: self.used_bytes() as u64,
             disk_bytes: self.revisions.disk_bytes as u64,
             keys: self.index.total.keys,
+            keys_expiring: self.index.total.keys_expiring,
+            keys_expired: self.keys_expired,
         }
     }
 

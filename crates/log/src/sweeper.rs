@@ -244,6 +244,7 @@ impl Log {
         let key = self.buffers.entry(lookup.location).key().to_vec();
         self.append(lookup.hash.slot, &[Write::tombstone(&key)])
             .inspect(|_| Mark::KeyExpiredUnread.hit())
+            .inspect(|_| self.keys_expired += 1)
             .is_ok()
     }
 

@@ -26,7 +26,7 @@ pub use report::Report;
 
 use leaving::Leaving;
 use scatterback_backup::Backup;
-use scatterback_commands::Clients;
+use scatterback_commands::{Clients, Peers};
 use scatterback_master::{Master, Turn};
 use scatterback_probes::Mutant;
 use scatterback_protocol::disk::Durability;
@@ -217,6 +217,11 @@ impl Node {
                 }
             }
             Message::Backup(message) => self.backup.handle(now, from, message, out),
+            Message::PubSub(message) => {
+                if let Some((clients, mut peers)) = self.clients_and_peers(now, out) {
+                    clients.hear(from, message, &mut peers);
+                }
+            }
             Message::Node(ToNode::ExitNoted) | Message::Coordinator(_) | Message::Operator(_) => {}
         }
     }
@@ -258,7 +263,26 @@ impl Node {
             .master
             .as_mut()
             .map_or(Time::NEVER, |master| master.finish(clock, turn));
-        replay.min(commands).min(replication)
+        let messages = self
+            .clients_and_peers(clock.now, out)
+            .map_or(Time::NEVER, |(clients, mut peers)| clients.tell(&mut peers));
+        replay.min(commands).min(replication).min(messages)
+    }
+
+    /// Between incarnations, published messages neither come nor go.
+    fn clients_and_peers<'a>(
+        &'a mut self,
+        now: Time,
+        out: &'a mut Outbox,
+    ) -> Option<(&'a mut Clients, Peers<'a>)> {
+        let peers = Peers {
+            now,
+            timing: self.config.timing,
+            map: &self.map,
+            myself: self.master.as_ref()?.member(),
+            out,
+        };
+        Some((&mut self.clients, peers))
     }
 }
 

@@ -16,6 +16,7 @@ pub mod machine;
 pub mod map;
 pub mod message;
 pub mod pages;
+pub mod pubsub;
 mod retry;
 pub mod room;
 pub mod segment;

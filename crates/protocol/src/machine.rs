@@ -65,12 +65,15 @@ impl Outbox {
 }
 
 /// A client's connection. The driver picks small numbers, and may reuse one after closing it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ClientId(pub usize);
 
 /// A node's client port, as streams of bytes. Commands run when the node is polled.
 pub trait ClientPort {
     fn open(&mut self, client: ClientId);
+
+    /// Says where a connection comes from, which only operators are shown.
+    fn set_address(&mut self, client: ClientId, addr: Addr);
 
     fn receive(&mut self, client: ClientId, bytes: &[u8]);
 

@@ -11,6 +11,7 @@ use crate::disk::DiskClass;
 use crate::exit::{ExitSecret, Watch};
 use crate::health::Health;
 use crate::map::{Profile, Source};
+use crate::pubsub::PubSubMessage;
 use crate::segment::{DurableMark, Inventory, ReadOnly, SEGMENT_BYTES_MAX, SegmentInfo, Size};
 use crate::{Addr, AssignmentId, LogId, NodeId, SegmentId, Seq, Slot, SlotRange, blob};
 use bytes::Bytes;
@@ -36,6 +37,8 @@ pub enum Message {
     Coordinator(#[n(0)] ToCoordinator),
     #[n(4)]
     Operator(#[n(0)] AdminReply),
+    #[n(5)]
+    PubSub(#[n(0)] PubSubMessage),
 }
 
 /// Each lane is a connection of its own, so that bulk transfers never delay an append or a renewal.
@@ -678,6 +681,7 @@ impl Message {
                 ToMaster::Chunk { .. }
                 | ToMaster::MigrationChunk(MigrationChunk { span: Some(_), .. }),
             )
+            | Message::PubSub(PubSubMessage::Deliver { .. })
             | Message::Backup(ToBackup::Fetched { .. }) => Lane::Bulk,
             _ => Lane::Urgent,
         }
@@ -695,3 +699,4 @@ macro_rules! wrap {
 }
 
 wrap!(ToNode => Node, ToMaster => Master, ToBackup => Backup, ToCoordinator => Coordinator, AdminReply => Operator);
+wrap!(PubSubMessage => PubSub);

@@ -67,6 +67,20 @@ impl Timing {
         heartbeat = 16;
     }
 
+    // Publish and subscribe.
+    timeouts! {
+        /// Before an unconfirmed announcement of subscribers is sent again.
+        announcement = 2..=16;
+        /// Between the announcements of one channel or pattern.
+        subscription_renewal = 400;
+        /// How long an announcement is believed.
+        subscription = 1200;
+        /// How long subscribers' nodes may take to follow a new map.
+        resubscription = 60;
+        /// How long a message waits to learn who wants it, before it is sent to every node.
+        audience = 2;
+    }
+
     // Requests in general.
     timeouts! {
         /// Before an unanswered request is sent again.

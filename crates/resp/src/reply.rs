@@ -112,6 +112,11 @@ impl Reply {
         self.number(if self.resp3 { b'~' } else { b'*' }, length);
     }
 
+    /// Begins something that the client has not asked for, or that is about a subscription.
+    pub fn push(&mut self, length: usize) {
+        self.number(if self.resp3 { b'>' } else { b'*' }, length);
+    }
+
     pub fn map(&mut self, pairs: usize) {
         if self.resp3 {
             self.number(b'%', pairs)

@@ -122,7 +122,7 @@ impl Clients {
         let Ok(session) = self.tls.as_ref().map(Acceptor::accept).transpose() else {
             return;
         };
-        let key = self.sockets.vacant_key();
+        let (key, addr) = (self.sockets.vacant_key(), stream.peer_addr());
         if let Ok(stream) = self
             .send_thread
             .register(stream, Source::Client(key).into())
@@ -136,6 +136,9 @@ impl Clients {
                 in_to_write: false,
             });
             port.open(ClientId(key));
+            if let Ok(addr) = addr {
+                port.set_address(ClientId(key), addr);
+            }
         }
     }
 

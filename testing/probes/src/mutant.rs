@@ -22,6 +22,14 @@ listed_enum! {
         IgnoreExpiryWatermark,
         /// A `WATCH` passes although its slot has been with another owner.
         WatchOutlivesAssignment,
+        /// A script takes a key that is not back yet for one that does not exist.
+        ScriptCatchesHold,
+        /// A message goes out before the writes that it tells of are saved.
+        MessageBeforeSaved,
+        /// A batch of messages that arrives twice is delivered twice.
+        DeliverRepeats,
+        /// A channel's new home takes the subscribers that it has heard of for all that there are.
+        NewHomeKnowsAll,
         /// `ONCE` runs a request again although it has a receipt.
         DuplicateRunsAgain,
         /// `ONCE` does without older receipts whichever assignment the request quotes.

@@ -434,7 +434,7 @@ fn kind(message: &Message) -> u64 {
         Message::Master(inner) => discriminant(inner).hash(digits),
         Message::Backup(inner) => discriminant(inner).hash(digits),
         Message::Coordinator(inner) => discriminant(inner).hash(digits),
-        Message::Operator(_) => {}
+        Message::Operator(_) | Message::PubSub(_) => {}
     }
     digits.finish()
 }

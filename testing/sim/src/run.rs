@@ -89,6 +89,10 @@ fn add_clients(world: &mut World) {
         };
         world.add_load(habits);
     }
+    for by_pattern in [false, true] {
+        let node = world.rng.usize(..world.setup.nodes);
+        world.listen_to_totals(node, by_pattern);
+    }
 }
 
 impl std::ops::AddAssign for Summary {

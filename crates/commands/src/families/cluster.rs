@@ -212,6 +212,9 @@ fn info(shown: &Shown, reply: &mut Reply) {
     reply.text(&format!("cluster_state:ok\r\n{lines}"));
 }
 
+/// Tools tell nodes apart by the first few characters, so those are a hash of the node's number.
+/// Multiplying by an odd number gives no two nodes the same.
 fn node_name(member: &Member) -> String {
-    format!("{:040x}", member.id.0)
+    let number = member.id.0;
+    format!("{:08x}{number:032x}", number.wrapping_mul(0x9e37_79b1))
 }

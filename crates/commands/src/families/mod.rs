@@ -2,16 +2,22 @@
 
 pub mod algebra;
 pub mod auth;
+pub mod bits;
+pub mod channels;
+pub mod client;
 pub mod cluster;
 pub mod collections;
+pub mod dump;
 pub mod expiry;
 pub mod hashes;
+pub mod info;
 pub mod keys;
 pub mod lcs;
 pub mod lists;
 pub mod once;
 pub mod ranges;
 pub mod scans;
+pub mod scripts;
 pub mod server;
 pub mod session;
 pub mod sets;

@@ -22,11 +22,13 @@ pub fn once(request: &mut Request) -> Outcome {
     }
     transactions::forbid_in_transaction(request)?;
     let (id, slot) = (parse_id(request)?, command.slot(args)?);
-    // A command whose number of keys is malformed has no slot, and reports that itself.
-    let (Run::Keys(run), true) = (command.run, slot.is_some() || command.keys.are_movable()) else {
+    // A script may name no key, and a command whose number of keys is malformed reports that itself.
+    let may_lack_keys = command.writes || command.keys.are_movable();
+    let (Run::Keys(run), true) = (command.run, slot.is_some() || may_lack_keys) else {
         return Err(NOT_WRAPPABLE);
     };
-    let id = slot.map(|_| id);
+    let id = Some(id);
+    request.tally.command = Some(command);
     if command.may_block(args) {
         return blocking::run(request, run, args, slot, id);
     }

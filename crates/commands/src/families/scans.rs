@@ -16,6 +16,7 @@ const COUNT_MAX: usize = 10_000;
 const KEYS_ENTRIES_MAX: usize = 30_000;
 /// So many hidden entries, such as the pages of collections, count as one.
 const HIDDEN_PER_ENTRY: usize = 64;
+const RANDOM_KEY_CANDIDATES: usize = 64;
 const FLUSH_ENTRIES_PER_STEP: usize = 64;
 /// What comparing one byte with one item of a pattern costs, in bytes copied.
 const MATCH_WORK: usize = 4;
@@ -55,7 +56,7 @@ pub fn inslots(request: &mut Request) -> Outcome {
     if first > last
         || !matches!(
             name.as_str(),
-            "dbsize" | "flushall" | "flushdb" | "keys" | "scan"
+            "dbsize" | "flushall" | "flushdb" | "keys" | "scan" | "randomkey"
         )
     {
         return Err(SYNTAX);
@@ -85,6 +86,35 @@ pub fn scan(request: &mut Request) -> Outcome {
     request.reply.array(2);
     request.reply.bulk(next.unwrap_or(0).to_string());
     request.reply.bulks(&keys);
+    Ok(())
+}
+
+/// One of the keys that a scan finds first, if it begins at a random slot.
+pub fn randomkey(request: &mut Request) -> Outcome {
+    let mut random = fastrand::Rng::with_seed(request.seed());
+    let slots: Vec<_> = my_slots(request)?
+        .into_iter()
+        .flat_map(|slots| slots.iter())
+        .collect();
+    let start = random
+        .choice(slots)
+        .map_or(0, |slot| (slot.index() as u64) << 32);
+    for mut cursor in [Some(start), Some(0)] {
+        while let Some(from) = cursor {
+            if request.tally.work > REQUEST_WORK_MAX {
+                return Err(TOO_MUCH);
+            }
+            let found;
+            (found, cursor) = walk(request, from, RANDOM_KEY_CANDIDATES)?;
+            if let Some(key) =
+                random.choice(select(request, found, &Scan::parse(&[], Subject::Keys)?)?)
+            {
+                request.reply.bulk(key);
+                return Ok(());
+            }
+        }
+    }
+    request.reply.null();
     Ok(())
 }
 

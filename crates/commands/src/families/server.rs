@@ -5,6 +5,7 @@ use crate::glob;
 use crate::outcome::{Outcome, TOO_MUCH, error, error_from};
 use crate::reply::Reply;
 use crate::request::{Call, Request};
+use crate::stats::Stats;
 use crate::table::{Command, Keys};
 use bytesize::ByteSize;
 
@@ -12,37 +13,10 @@ use bytesize::ByteSize;
 pub const REDIS_VERSION: &str = "7.2.4";
 const PATTERN_BYTES_MAX: usize = 4096;
 
-type Section = (&'static str, Vec<(&'static str, String)>);
-
 pub fn time(call: &mut Call) -> Outcome {
     let wall_ms = call.keys.wall_ms;
     call.reply
         .bulks(&[wall_ms / 1000, wall_ms % 1000 * 1000].map(|number| number.to_string()));
-    Ok(())
-}
-
-pub fn info(request: &mut Request) -> Outcome {
-    let asked: Vec<_> = request.args[1..]
-        .iter()
-        .map(|name| Keyword::new(name))
-        .collect();
-    let is_asked = |title: &str| {
-        let names = ["all", "default", "everything", &title.to_lowercase()];
-        asked.is_empty() || asked.iter().any(|name| names.contains(&name.as_str()))
-    };
-    let print = |(title, lines): Section| {
-        let lines: String = lines
-            .iter()
-            .map(|(name, value)| format!("{name}:{value}\r\n"))
-            .collect();
-        format!("# {title}\r\n{lines}")
-    };
-    let sections: Vec<_> = sections(request)
-        .into_iter()
-        .filter(|(title, _)| is_asked(title))
-        .map(print)
-        .collect();
-    request.reply.text(&sections.join("\r\n"));
     Ok(())
 }
 
@@ -78,6 +52,10 @@ pub fn config(request: &mut Request) -> Outcome {
             settings
                 .iter()
                 .for_each(|(name, value)| request.reply.field(name).bulk(value));
+        }
+        ("resetstat", []) => {
+            request.shared.stats = Stats::default();
+            request.reply.ok();
         }
         ("set", [name, size]) if Keyword::new(name).as_str() == "disk-rate" => {
             let size: Option<ByteSize> = excerpt(size).parse().ok();
@@ -128,6 +106,16 @@ pub fn command(request: &mut Request) -> Outcome {
                 }
             }
         }
+        ("docs", names) => {
+            let mut commands: Vec<_> = names.iter().filter_map(|it| Command::named(it)).collect();
+            commands.sort_by_key(|command| command.number);
+            commands.dedup_by_key(|command| command.number);
+            if names.is_empty() {
+                commands.extend(Command::all());
+            }
+            reply.map(commands.len());
+            commands.into_iter().for_each(|it| document(reply, it));
+        }
         ("getkeys", args @ [_, ..]) => reply.bulks(&keys_of(args)?),
         _ => return Err(unknown_subcommand(request.args)),
     }
@@ -146,14 +134,22 @@ fn keys_of(args: Args<'_>) -> Outcome<Vec<&[u8]>> {
     }
 }
 
+/// `redis-cli` shows this as its help.
+fn document(reply: &mut Reply, command: &Command) {
+    reply.field(command.name().as_str()).map(3);
+    reply.field("summary").bulk(command.usage);
+    reply.field("since").bulk(env!("CARGO_PKG_VERSION"));
+    reply.field("group").bulk(command.family.to_lowercase());
+}
+
 fn describe(reply: &mut Reply, command: &Command) {
-    let flags: &[&str] = match (command.writes, command.keys) {
-        (true, keys) if keys.are_movable() => &["write", "movablekeys"],
-        (false, keys) if keys.are_movable() => &["readonly", "movablekeys"],
-        (true, _) => &["write"],
-        (false, Keys::None) => &[],
-        (false, _) => &["readonly"],
+    let mut flags = match (command.flags, command.writes, command.keys) {
+        ([], true, _) => vec!["write"],
+        ([], false, Keys::None) => vec![],
+        ([], false, _) => vec!["readonly"],
+        (special, ..) => special.to_vec(),
     };
+    flags.extend(command.keys.are_movable().then_some("movablekeys"));
     reply.array(10);
     reply.bulk(command.name().as_str());
     reply.integer(command.arity);
@@ -167,51 +163,4 @@ fn describe(reply: &mut Reply, command: &Command) {
     // No categories, tips, key specifications or subcommands.
     reply.set(0);
     (0..3).for_each(|_| reply.array(0));
-}
-
-fn sections(request: &mut Request) -> Vec<Section> {
-    let (usage, shared) = (request.host.log().usage(), &*request.shared);
-    let fixed = |name, value: &str| (name, value.to_owned());
-    let server = vec![
-        fixed("redis_version", REDIS_VERSION),
-        fixed("redis_mode", "cluster"),
-        fixed("server_name", "scatterback"),
-        fixed("scatterback_version", env!("CARGO_PKG_VERSION")),
-    ];
-    let clients = vec![
-        ("connected_clients", shared.connections.to_string()),
-        ("blocked_clients", shared.waiters.clients().to_string()),
-        ("total_blocking_keys", shared.waiters.keys().to_string()),
-        ("held_clients", shared.connections_held.to_string()),
-    ];
-    let memory = vec![
-        ("used_memory", usage.used_bytes.to_string()),
-        ("used_memory_dataset", usage.live_bytes.to_string()),
-        ("maxmemory", usage.capacity_bytes.to_string()),
-        ("log_live_entry_bytes", usage.live_entry_bytes.to_string()),
-        ("log_disk_bytes", usage.disk_bytes.to_string()),
-        ("mem_clients_normal", shared.buffer_bytes.to_string()),
-    ];
-    let stats = vec![
-        (
-            "total_connections_received",
-            shared.connections_ever.to_string(),
-        ),
-        ("total_commands_processed", shared.requests.to_string()),
-    ];
-    let keyspace = (usage.keys > 0).then(|| ("db0", format!("keys={}", usage.keys)));
-    vec![
-        ("Server", server),
-        ("Clients", clients),
-        ("Memory", memory),
-        ("Persistence", vec![fixed("loading", "0")]),
-        ("Stats", stats),
-        (
-            "Replication",
-            vec![fixed("role", "master"), fixed("connected_slaves", "0")],
-        ),
-        ("Cluster", vec![fixed("cluster_enabled", "1")]),
-        ("Keyspace", keyspace.into_iter().collect()),
-        ("Scatterback", request.host.info()),
-    ]
 }

@@ -2,10 +2,11 @@
 
 use super::server::REDIS_VERSION;
 use super::{auth, transactions};
-use crate::arguments::{Keyword, excerpt, integer, parse_integer, unknown_subcommand};
+use crate::arguments::{Keyword, excerpt, integer, parse_integer};
 use crate::connection::Session;
 use crate::outcome::{Outcome, SYNTAX, error, error_from, wrong_arity};
 use crate::request::{Call, Request};
+use scatterback_protocol::COPIES;
 
 const NAME_BYTES_MAX: usize = 256;
 
@@ -36,6 +37,36 @@ pub fn select(call: &mut Call) -> Outcome {
     accept(call)
 }
 
+/// Every reply waits for the connection's writes to be saved, so this one has only to say on how
+/// many backups.
+pub fn wait(call: &mut Call) -> Outcome {
+    check_waiting(&call.args[1..])?;
+    call.reply.integer(COPIES);
+    Ok(())
+}
+
+/// A master does not write its own log to its own disk.
+pub fn waitaof(call: &mut Call) -> Outcome {
+    check_waiting(&call.args[1..])?;
+    call.reply.array(2);
+    call.reply.integer(0);
+    call.reply.integer(COPIES);
+    Ok(())
+}
+
+/// Checks some counts, and the timeout that follows them.
+fn check_waiting(args: &[&[u8]]) -> Outcome {
+    let (timeout, counts) = args.split_last().ok_or(SYNTAX)?;
+    counts
+        .iter()
+        .try_for_each(|count| integer(count).map(drop))?;
+    match parse_integer(timeout) {
+        Some(0..) => Ok(()),
+        Some(_) => Err(error("ERR timeout is negative")),
+        None => Err(error("ERR timeout is not an integer or out of range")),
+    }
+}
+
 pub fn quit(request: &mut Request) -> Outcome {
     request.session.quitting = true;
     request.reply.ok();
@@ -44,7 +75,11 @@ pub fn quit(request: &mut Request) -> Outcome {
 
 pub fn reset(request: &mut Request) -> Outcome {
     transactions::end(request.session, request.shared);
-    *request.session = Session::new(request.session.id, &request.shared.config);
+    let (session, shared) = (&mut *request.session, &mut *request.shared);
+    shared
+        .pubsub
+        .unsubscribe_all(&mut session.subscribed, session.origin.client);
+    *session = Session::new(session.id, session.origin, &shared.config);
     request.reply.resp3 = false;
     request.reply.status("RESET");
     Ok(())
@@ -97,31 +132,7 @@ pub fn hello(request: &mut Request) -> Outcome {
     Ok(())
 }
 
-pub fn client(request: &mut Request) -> Outcome {
-    let (session, reply) = (&mut *request.session, &mut *request.reply);
-    match (Keyword::new(request.args[1]).as_str(), &request.args[2..]) {
-        ("id", []) => reply.integer(session.id),
-        ("getname", []) => reply.optional(Some(&session.name[..]).filter(|name| !name.is_empty())),
-        ("setname", [name]) => {
-            session.name = checked_name(name)?;
-            reply.ok();
-        }
-        ("role", []) => reply.optional(session.role.map(|role| role.name().as_bytes())),
-        ("setinfo", [_, _]) => reply.ok(),
-        ("no-hold", [switch]) => {
-            session.no_hold = match Keyword::new(switch).as_str() {
-                "on" => true,
-                "off" => false,
-                _ => return Err(SYNTAX),
-            };
-            reply.ok();
-        }
-        _ => return Err(unknown_subcommand(request.args)),
-    }
-    Ok(())
-}
-
-fn checked_name(name: &[u8]) -> Outcome<Vec<u8>> {
+pub fn checked_name(name: &[u8]) -> Outcome<Vec<u8>> {
     if !name.iter().all(u8::is_ascii_graphic) {
         return Err(error(
             "ERR Client names cannot contain spaces, newlines or special characters.",

@@ -156,6 +156,10 @@ pub fn forbid_in_transaction(request: &mut Request) -> Outcome {
 }
 
 impl Transaction {
+    pub fn len(&self) -> usize {
+        self.queued.len()
+    }
+
     pub fn footprint(&self) -> usize {
         self.bytes
     }
@@ -181,7 +185,7 @@ impl Transaction {
             .collect();
         request.tally.work += self.bytes;
         request.on_slot(slot, |call| {
-            receipts::run_once(call, id.filter(|_| slot.is_some()), |call| {
+            receipts::run_once(call, id, |call| {
                 // Looking at them also makes a failure wait until the write that caused it is
                 // saved.
                 for (key, existed) in keys {

@@ -3,15 +3,18 @@
 
 mod blocking;
 mod collections;
+mod dumps;
 mod exactly_once;
 mod expensive;
 mod hashes;
 mod holding;
 mod hostile;
 mod maps;
+mod operating;
 mod ordering;
 mod rig;
 mod saving;
+mod scripts;
 mod slowlog;
 mod transactions;
 

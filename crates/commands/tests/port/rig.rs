@@ -1,12 +1,12 @@
 //! A client port on a real log, with a host that does only what a test tells it to.
 
-use scatterback_commands::{Access, Clients, Config, Host, Writes};
+use scatterback_commands::{Access, Clients, Config, Host, Peers, Writes};
 use scatterback_log::{Kind, Log, SlotState};
 use scatterback_probes::Mutant;
-use scatterback_protocol::machine::{ClientId, ClientPort};
+use scatterback_protocol::machine::{ClientId, ClientPort, Outbox};
 use scatterback_protocol::map::{Assignment, ClusterMap, Duty, MapChange, Member, Profile};
 use scatterback_protocol::{
-    Addr, AssignmentId, Clock, FeatureLevels, LogId, NodeId, Slot, SlotRange, Time,
+    Addr, AssignmentId, Clock, FeatureLevels, LogId, NodeId, Slot, SlotRange, Time, Timing,
 };
 use std::time::Duration;
 
@@ -103,7 +103,16 @@ impl Rig {
 
     pub fn serve(&mut self) -> Time {
         loop {
-            let wake = self.clients.serve(self.clock, &mut self.host);
+            let mut wake = self.clients.serve(self.clock, &mut self.host);
+            if let Some(map) = &self.host.map {
+                wake = wake.min(self.clients.tell(&mut Peers {
+                    now: self.clock.now,
+                    timing: Timing::default(),
+                    map,
+                    myself: &self.host.myself,
+                    out: &mut Outbox::default(),
+                }));
+            }
             if wake > self.clock.now {
                 return wake;
             }

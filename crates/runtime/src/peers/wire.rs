@@ -15,6 +15,7 @@
 use bytes::{Buf, BufMut, Bytes};
 use scatterback_protocol::message::{self, Lane, MESSAGE_BYTES_MAX, Malformed, WIRE_VERSION};
 use scatterback_protocol::message::{Message, ToBackup, ToMaster, ToNode};
+use scatterback_protocol::pubsub::PubSubMessage;
 use scatterback_protocol::{Addr, ClusterId, FeatureLevel, FeatureLevels};
 use std::net::Ipv6Addr;
 
@@ -218,6 +219,7 @@ fn payload_of(message: &mut Message) -> Option<&mut Bytes> {
         Message::Node(ToNode::Map { changes, .. }) => Some(changes),
         Message::Master(ToMaster::Chunk { entries, .. }) => Some(entries),
         Message::Master(ToMaster::MigrationChunk(migrated)) => Some(&mut migrated.entries),
+        Message::PubSub(PubSubMessage::Deliver { messages, .. }) => Some(messages),
         Message::Backup(ToBackup::Append(append)) => Some(&mut append.records),
         Message::Backup(ToBackup::Fetched { bytes, .. }) => bytes.as_mut(),
         _ => None,

@@ -1,6 +1,7 @@
 //! Cluster clients. Each has one pipeline in flight at a time, and records every answer.
 
 mod collections;
+pub(crate) mod listeners;
 mod resp;
 pub(crate) mod socket;
 mod values;
@@ -15,7 +16,7 @@ use crate::failure::Promise;
 use crate::world::network::id_of;
 use crate::world::{Event, Id, WALL_ORIGIN_MS, World};
 use scatterback_protocol::{Time, checksum::checksum};
-use socket::SocketEvent;
+use socket::{Caller, SocketEvent};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -268,7 +269,8 @@ impl World {
             .iter()
             .map(|call| call.request.blocks_for());
         let timeout = client.habits.timeout + blocked.sum();
-        let socket = client.sockets[node].unwrap_or_else(|| self.connect(index, node));
+        let socket =
+            client.sockets[node].unwrap_or_else(|| self.connect(Caller::Client(index), node));
         self.clients[index].sockets[node] = Some(socket);
         self.send_on(socket, SocketEvent::ToNode(bytes));
         self.wake_client(index, timeout);

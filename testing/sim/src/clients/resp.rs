@@ -76,6 +76,24 @@ impl Reply {
         )
     }
 
+    /// The channel and the payload, if this is a published message.
+    pub fn message(&self) -> Option<(&str, &str)> {
+        let Reply::Array(items) = self else {
+            return None;
+        };
+        match &items[..] {
+            [
+                Reply::Bulk(kind),
+                ..,
+                Reply::Bulk(channel),
+                Reply::Bulk(payload),
+            ] if kind.ends_with(b"message") => str::from_utf8(channel)
+                .ok()
+                .zip(str::from_utf8(payload).ok()),
+            _ => None,
+        }
+    }
+
     pub fn is_error(&self, code: &str) -> bool {
         self.error().is_some_and(|text| text.starts_with(code))
     }

@@ -7,13 +7,19 @@ use scatterback_protocol::machine::{ClientId, ClientPort};
 use std::time::Duration;
 
 pub(crate) struct Socket {
-    pub client: usize,
+    caller: Caller,
     pub node: Incarnation,
     /// The same each way and each time, which keeps the bytes in order.
     latency: Duration,
     accepted: bool,
     unread: Vec<u8>,
     closed_by_client: bool,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Caller {
+    Client(usize),
+    Listener(usize),
 }
 
 pub(crate) enum SocketEvent {
@@ -24,14 +30,14 @@ pub(crate) enum SocketEvent {
 }
 
 impl World {
-    pub(super) fn connect(&mut self, client: usize, node: Id) -> usize {
+    pub(super) fn connect(&mut self, caller: Caller, node: Id) -> usize {
         let (latency, index) = (
             self.rng.up_to(self.setup.network_latency),
             self.sockets.len(),
         );
         let node = self.incarnation(node);
         self.sockets.push(Socket {
-            client,
+            caller,
             node,
             latency,
             accepted: false,
@@ -53,12 +59,22 @@ impl World {
     }
 
     pub(crate) fn socket_event(&mut self, index: usize, event: SocketEvent) {
-        let Socket { client, node, .. } = self.sockets[index];
+        let Socket { caller, node, .. } = self.sockets[index];
         let is_open =
             self.process(node).is_some() && self.open_sockets[node.id].contains(&Some(index));
         match event {
-            SocketEvent::ToClient(bytes) => return self.client_receives(client, index, &bytes),
-            SocketEvent::NodeCloses => return self.client_is_cut_off(client, index),
+            SocketEvent::ToClient(bytes) => {
+                return match caller {
+                    Caller::Client(client) => self.client_receives(client, index, &bytes),
+                    Caller::Listener(listener) => self.listener_receives(listener, &bytes),
+                };
+            }
+            SocketEvent::NodeCloses => {
+                if let Caller::Client(client) = caller {
+                    self.client_is_cut_off(client, index);
+                }
+                return;
+            }
             SocketEvent::ToNode(_) if !is_open && self.processes[node.id].has_power => {
                 return self.send_on(index, SocketEvent::NodeCloses);
             }

@@ -10,6 +10,7 @@ use crate::world::WALL_ORIGIN_MS;
 use fastrand::Rng;
 use scatterback_history::{Action, History, Operation, Outcome};
 use scatterback_protocol::{AssignmentId, Slot, Time};
+use std::collections::BTreeMap;
 
 pub struct Workload {
     pub keys: Vec<Key>,
@@ -17,6 +18,8 @@ pub struct Workload {
     pub tally: Tally,
     /// By key, and by field for a hash.
     history: History<(usize, u8)>,
+    /// The accounts and totals that have been published, and when each was first heard.
+    published: BTreeMap<(usize, i64), Time>,
     value_bytes_max: usize,
     expiry_ms_max: u64,
 }
@@ -80,6 +83,8 @@ pub enum Command {
         is_repeat: bool,
     },
     Transfer,
+    /// The same by a script, which also publishes the new total.
+    TransferByScript,
     GetBalances,
     WatchAndGet,
     SetIfUntouched(i64),
@@ -103,6 +108,19 @@ pub struct Tally {
 }
 
 const FIELDS: u8 = 4;
+pub const TOTALS_CHANNEL: &str = "totals";
+
+/// It writes its first key before it reads the second, which it has not declared. It would catch
+/// any error in reading that.
+const TRANSFER_SCRIPT: &str = "
+    local gained = redis.call('INCR', KEYS[1])
+    redis.call('PUBLISH', ARGV[1], ARGV[2] .. ' ' .. gained)
+    local _, lost = pcall(redis.pcall, 'GET', KEYS[1] .. '-')
+    lost = (tonumber(lost) or 0) - 1
+    redis.call('SET', KEYS[1] .. '-', lost)
+    return {gained, lost}";
+/// It declares no key, so its slot is found only as it runs.
+const INCREMENT_SCRIPT: &str = "return redis.call('INCR', ARGV[1])";
 
 impl Workload {
     pub fn new(setup: &Setup, rng: &mut Rng) -> Workload {
@@ -135,6 +153,7 @@ impl Workload {
             values: Values::default(),
             tally: Tally::default(),
             history: History::default(),
+            published: BTreeMap::new(),
             value_bytes_max: setup.value_bytes_max,
             expiry_ms_max: setup.timing.failure_timeout.as_millis() as u64 * 4,
         }
@@ -161,6 +180,7 @@ impl Workload {
             }
             KeyKind::Hash => Command::SetField(rng.u8(..FIELDS), self.values.issue(length / 2)),
             KeyKind::Counter | KeyKind::Coins | KeyKind::Guarded => Command::Increment,
+            KeyKind::Account if length.is_multiple_of(2) => Command::TransferByScript,
             KeyKind::Account => Command::Transfer,
             KeyKind::Board => Command::Collection(CollectionCommand::random_score(rng)),
             KeyKind::Queue => Command::Collection(CollectionCommand::Push),
@@ -244,13 +264,13 @@ impl Workload {
                 acked,
                 sent_ms,
             } => {
+                let command: &[&[u8]] = match seq % 3 {
+                    0 => &[b"EVAL", INCREMENT_SCRIPT.as_bytes(), b"0", key],
+                    _ => &[b"INCRBY", key, b"1"],
+                };
                 let [client, seq, acked, sent_ms] = [client as u64, seq, acked, sent_ms].map(text);
-                encode(
-                    &[
-                        b"ONCE", &client, &seq, &acked, &sent_ms, b"INCRBY", key, b"1",
-                    ],
-                    out,
-                );
+                let prefix: &[&[u8]] = &[b"ONCE", &client, &seq, &acked, &sent_ms];
+                encode(&[prefix, command].concat(), out);
             }
             Command::SetOnce {
                 value: number,
@@ -284,6 +304,20 @@ impl Workload {
                 );
             }
             Command::GetBalances => encode(&[b"MGET", key, format!("{name}-").as_bytes()], out),
+            Command::TransferByScript => {
+                let (script, channel) = (TRANSFER_SCRIPT.as_bytes(), TOTALS_CHANNEL.as_bytes());
+                encode(
+                    &[
+                        b"EVAL",
+                        script,
+                        b"1",
+                        key,
+                        channel,
+                        &text(request.key as u64),
+                    ],
+                    out,
+                );
+            }
             Command::WatchAndGet => {
                 encode(&[b"UNWATCH"], out);
                 encode(&[b"WATCH", key], out);
@@ -324,7 +358,10 @@ impl Workload {
             &mut self.tally.unknown
         }) += 1;
         if answer.is_some() {
-            self.tally.transfers += u64::from(command == Command::Transfer);
+            self.tally.transfers += u64::from(matches!(
+                command,
+                Command::Transfer | Command::TransferByScript
+            ));
             self.tally.increments_once +=
                 u64::from(matches!(command, Command::IncrementOnce { .. }));
         }
@@ -357,9 +394,13 @@ impl Workload {
             Command::Increment
             | Command::IncrementOnce { .. }
             | Command::Transfer
+            | Command::TransferByScript
             | Command::SetIfUntouched(_) => (0..1, Action::Add(1)),
         };
         let outcomes = answer.map(|(_, reply)| self.outcomes(request, reply));
+        if let Some([Outcome::Value(total), ..]) = outcomes {
+            self.check_published(key, total.unwrap_or(0), sent);
+        }
         for field in fields {
             let outcome =
                 outcomes.map_or(Outcome::Unknown, |outcomes| outcomes[usize::from(field)]);
@@ -375,6 +416,30 @@ impl Workload {
                     outcome,
                 },
             );
+        }
+    }
+
+    /// Returns the account and its total, if a script has published this message.
+    pub fn note_published(
+        &mut self,
+        (channel, payload): (&str, &str),
+        now: Time,
+    ) -> Option<(usize, i64)> {
+        let (key, total) = payload
+            .split_once(' ')
+            .filter(|_| channel == TOTALS_CHANNEL)?;
+        let (key, total): (usize, i64) = (key.parse().ok()?, total.parse().ok()?);
+        self.published.entry((key, total)).or_insert(now);
+        (!self.keys[key].forfeited).then_some((key, total))
+    }
+
+    /// A total that has been published is saved, so no later request may find a lower one.
+    fn check_published(&self, key: usize, total: i64, sent: Time) {
+        let mut higher = self.published.range((key, total + 1)..(key + 1, 0));
+        if let Some(((_, published), _)) = higher.find(|(_, heard)| **heard < sent) {
+            Promise::RightAnswers.fail(format!(
+                "key {key} stood at {total} after {published} was published"
+            ));
         }
     }
 
@@ -465,12 +530,14 @@ impl Workload {
                 Outcome::Existed(*count == 1)
             }
             (SetField(..), Reply::Integer(added @ 0..=1)) => Outcome::Existed(*added == 0),
-            (Transfer | GetBalances, Reply::Array(both)) => match both.as_slice() {
-                [gained, lost] if number(gained) == number(lost).map(|total| -total) => {
-                    Outcome::Value(number(gained))
+            (Transfer | TransferByScript | GetBalances, Reply::Array(both)) => {
+                match both.as_slice() {
+                    [gained, lost] if number(gained) == number(lost).map(|total| -total) => {
+                        Outcome::Value(number(gained))
+                    }
+                    _ => wrong(),
                 }
-                _ => wrong(),
-            },
+            }
             (GetAllFields, Reply::Array(pairs)) => {
                 let mut outcomes = [Outcome::Value(None); FIELDS as usize];
                 for pair in pairs.chunks(2) {

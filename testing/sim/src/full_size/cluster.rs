@@ -357,7 +357,7 @@ impl<'a> Cluster<'a> {
                     },
                 );
             }
-            Message::Node(_) | Message::Operator(_) => {}
+            Message::Node(_) | Message::Operator(_) | Message::PubSub(_) => {}
         }
     }
 

@@ -6,6 +6,7 @@ pub mod network;
 pub mod process;
 pub mod store;
 
+use crate::clients::listeners::Listener;
 use crate::clients::socket::{Socket, SocketEvent};
 use crate::clients::{Client, Workload};
 use crate::failure::Promise;
@@ -43,6 +44,7 @@ pub struct World {
     /// Sums up the run so far, to show that a seed replays.
     pub fingerprint: u64,
     pub(crate) clients: Vec<Client>,
+    pub(crate) listeners: Vec<Listener>,
     pub(crate) sockets: Vec<Socket>,
     /// For each node, the sockets with which it has something to do.
     pub(crate) open_sockets: Vec<Vec<Option<usize>>>,
@@ -122,6 +124,7 @@ impl World {
             events: 0,
             fingerprint: 0,
             clients: Vec::new(),
+            listeners: Vec::new(),
             sockets: Vec::new(),
             open_sockets: vec![Vec::new(); processes.len()],
             network: Network::default(),

@@ -9,6 +9,7 @@ mod full_size;
 mod giving_way;
 mod limits;
 mod losses;
+mod messages;
 mod mutants;
 mod once;
 mod races;

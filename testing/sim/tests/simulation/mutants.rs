@@ -2,7 +2,7 @@
 
 use crate::races::{self, setup, setup_in_memory};
 use crate::stage::{threads, try_play};
-use crate::{exits, limits, losses, once, stranded};
+use crate::{exits, limits, losses, messages, once, stranded};
 use scatterback_probes::Mutant;
 use scatterback_sim::{Failure, Promise, Setup, Sweep, World, run_seed};
 
@@ -43,6 +43,8 @@ fn script(mutant: Mutant) -> Option<Script> {
             ));
         }
         SavedReadTrustsReplay => races::key_is_read_behind_an_unsaved_write_during_replay,
+        MessageBeforeSaved => messages::script_publishes_and_its_master_dies,
+        NewHomeKnowsAll => messages::home_dies_while_messages_flow,
         QuoteAnyAssignment => once::write_is_repeated_to_the_next_owner,
         OverlookOwnReceipt => {
             return Some((

@@ -66,6 +66,34 @@ impl Pair {
         );
     }
 
+    /// Each server restores what the other has dumped, and they must still agree.
+    pub fn swap_dumps(&mut self) {
+        for key in script::keys() {
+            let [ours, valkeys] =
+                [&mut self.ours, &mut self.valkey].map(|it| it.dump(&key).unwrap());
+            assert_eq!(ours.is_some(), valkeys.is_some());
+            let expiry = self
+                .valkey
+                .call(&format!("PEXPIRETIME {key}"))
+                .unwrap()
+                .text
+                .replace("-1", "0");
+            for (wire, payload) in [(&mut self.ours, valkeys), (&mut self.valkey, ours)] {
+                let Some(payload) = payload else { continue };
+                let restore = vec![
+                    b"RESTORE",
+                    key.as_bytes(),
+                    expiry.as_bytes(),
+                    &payload,
+                    b"REPLACE",
+                    b"ABSTTL",
+                ];
+                assert_eq!(wire.pipeline(&[restore]).unwrap()[0].text, "OK", "{key}");
+            }
+        }
+        self.compare_all_data();
+    }
+
     pub fn compare(&mut self, commands: &[Command]) {
         let (ours, valkey) = (
             self.ours.pipeline(commands).unwrap(),
@@ -140,10 +168,11 @@ fn agree(command: &Command, queued: &[Command], ours: &Frame, valkey: &Frame) ->
         "EXEC" => items
             .zip(queued)
             .all(|((ours, valkey), command)| agree(command, &[], ours, valkey)),
-        "HRANDFIELD" | "SRANDMEMBER" | "ZRANDMEMBER" => shape(ours) == shape(valkey),
+        "HRANDFIELD" | "RANDOMKEY" | "SRANDMEMBER" | "ZRANDMEMBER" => shape(ours) == shape(valkey),
         "HKEYS" | "HVALS" | "KEYS" | "SMEMBERS" | "SINTER" | "SUNION" | "SDIFF" | "SPOP" => {
             sorted(ours, 1) == sorted(valkey, 1)
         }
+        "PUBSUB" if command[1].ends_with("CHANNELS") => sorted(ours, 1) == sorted(valkey, 1),
         "HGETALL" => sorted(ours, 2) == sorted(valkey, 2),
         // Valkey prints the scores of a scan in a way of its own, which depends on the set's size.
         "ZSCAN" if !command.contains(&"NOSCORES".into()) => {

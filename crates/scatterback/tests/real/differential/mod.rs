@@ -1,6 +1,8 @@
 //! Scatterback against a real Valkey 9, on the same random commands.
 
+mod channels;
 mod compare;
+mod lua;
 mod script;
 mod wire;
 
@@ -19,7 +21,7 @@ const EPISODES: usize = 10_000;
 /// These speak of the server itself, so the two are meant to differ.
 const NOT_COMPARED: &[&str] = &[
     "auth", "client", "cluster", "command", "config", "hello", "info", "inslots", "quit", "reset",
-    "slowlog", "time",
+    "slowlog", "time", "wait", "waitaof", "memory",
 ];
 
 #[test]
@@ -52,16 +54,24 @@ fn every_reply_is_valkeys_in_both_protocols_and_across_recoveries() {
         let name;
         (name, pair.ours) = owner(&cluster);
         pair.valkey = Wire::connect(valkey.addr).unwrap();
+        let addr = pair.ours.addr();
+        // A slot's scripts do not follow it, as they do not when Valkey fails over.
+        pair.valkey.call("SCRIPT FLUSH").unwrap();
         for protocol in ["HELLO 2", "HELLO 3"] {
             pair.ours.call(protocol).unwrap();
             pair.valkey.call(protocol).unwrap();
             pair.compare_all_data();
+            pair.compare(&lua::programs());
+            channels::compare(&mut pair, addr, valkey.addr, protocol);
             pair.run(EPISODES);
+            pair.swap_dumps();
             pair.run_on_collections(EPISODES / 2);
+            pair.swap_dumps();
         }
         if recoveries < 2 {
             let commands = script::large_hash(&mut pair.random);
             pair.compare(&commands);
+            pair.swap_dumps();
             cluster.kill(&[name]).unwrap();
         }
     }
@@ -74,7 +84,8 @@ fn assert_all_are_scripted(ours: &mut Wire) {
         script::ON_COLLECTIONS,
         script::KEYLESS,
         script::OUTSIDE_TRANSACTIONS,
-        &["MULTI", "ONCE"],
+        &["MULTI", "ONCE", "DUMP"],
+        channels::COMMANDS,
         NOT_COMPARED,
     ];
     let scripted: Vec<_> = templates

@@ -1,5 +1,6 @@
 //! Random commands, valid and nearly so, on a few keys of one slot.
 
+use super::lua;
 use fastrand::Rng;
 
 pub type Command = Vec<String>;
@@ -32,6 +33,15 @@ pub const ON_KEYS: &[&str] = &[
     "UNLINK key", "EXPIRE key seconds [NX|XX|GT|LT] [[NX|XX|GT|LT]]", "EXPIREAT key at [NX|XX|GT|LT]",
     "EXPIRETIME key", "PERSIST key", "PEXPIRE key ms [NX|XX|GT|LT]", "PEXPIREAT key atms [NX|XX|GT|LT]",
     "PEXPIRETIME key", "PTTL key", "TTL key",
+    "SETBIT key small 0|1|1|2", "GETBIT key small", "BITCOUNT key [int|int+int|small+small+BIT|int+int+BYTE|0+1+x]",
+    "BITPOS key 0|1|0|1|2 [int|int+int|small+small+BIT|int+int+BYTE|0+1+x]", "BITOP AND|OR|XOR|NOT|x key key [key]",
+    "BITFIELD key [OVERFLOW+WRAP|OVERFLOW+SAT] SET|INCRBY bits place wide [GET+bits+place] [[OVERFLOW+x]]",
+    // Valkey hides from `WATCH` a key that only a failed change has made, so one here succeeds.
+    "BITFIELD key INCRBY u8 0 1 OVERFLOW FAIL SET|INCRBY bits place wide",
+    "RESTORE key ms|0 value [REPLACE] [ABSTTL] [IDLETIME+int|FREQ+int] [[FREQ+1]]",
+    "BITFIELD_RO key [GET+bits+place] [[SET+u8+0+1]]",
+    "EVAL lua 1|1|1|1|1|1|1|-1|x|9 key key value", "EVAL_RO lua 1 key key value", "EVAL expression 1 key", "EVAL expression 1 key",
+    "EVAL expression 1 key", "EVAL expression 1 key",
 ];
 
 /// A type's name stands for a key that mostly has that type, and a plural for many arguments. Random
@@ -90,6 +100,7 @@ pub const KEYLESS: &[&str] = &["ECHO value", "PING [value]", "SELECT 0|0|1|x", "
 #[rustfmt::skip]
 pub const OUTSIDE_TRANSACTIONS: &[&str] = &[
     "DBSIZE", "KEYS pattern", "SCAN 0|0|0|x COUNT 10000 [MATCH+pattern] [TYPE+hash|TYPE+STRING|TYPE+x] [[NOVALUES]]",
+    "RANDOMKEY", "SCRIPT LOAD|LOAD|SHOW|EXISTS|FLUSH return(KEYS)|digest|SYNC", "EVALSHA digest 1 key", "EVALSHA_RO digest 0",
     "FLUSHALL [ASYNC]", "FLUSHDB [SYNC]", "ASKING", "EXEC", "DISCARD", "WATCH key [key]",
 ];
 
@@ -184,7 +195,7 @@ pub fn keys() -> impl Iterator<Item = String> {
     (0..12).map(|number| format!("{{t}}{number}"))
 }
 
-fn command(random: &mut Rng, template: &str) -> Command {
+pub fn command(random: &mut Rng, template: &str) -> Command {
     let mut command = Vec::new();
     for word in template.split(' ') {
         let brackets = word.matches('[').count() as u32;
@@ -270,6 +281,14 @@ fn argument(random: &mut Rng, kind: &str) -> String {
         ("long", _) => (0..random.usize(..600)).map(|_| random.char('a'..='d')).collect(),
         ("int" | "float" | "value", _) => random.i8(-6..7).to_string(),
         ("small", _) => random.i8(-20..70).to_string(),
+        ("bits", _) => pick(random, &["u1", "i1", "u4", "i5", "u8", "i8", "i33", "u63", "i64", "u64", "x"]),
+        ("place", _) => pick(random, &["0", "1", "7", "13", "100", "#0", "#2", "-1", "4294967296"]),
+        ("wide", _) => (random.i64(..) >> random.u8(2..64)).to_string(),
+        ("lua", _) => lua::on_keys(random),
+        ("expression", _) => lua::expression(random),
+        ("digest", 0) => "none".into(),
+        // Of `return(KEYS)`.
+        ("digest", _) => "7785b4015ad2b4d94177fd1f7461fc9b741c5f7c".into(),
         ("pattern", _) => pick(random, PATTERNS),
         ("seconds" | "ms" | "at" | "atms", 0) => pick(random, &["0", "-1", "x", "1.5", "-9223372036854775808"]),
         ("seconds" | "ms" | "at", 1) => "9223372036854775807".into(),
@@ -282,6 +301,6 @@ fn argument(random: &mut Rng, kind: &str) -> String {
     }
 }
 
-fn pick(random: &mut Rng, choices: &[&str]) -> String {
+pub fn pick(random: &mut Rng, choices: &[&str]) -> String {
     choices[random.usize(..choices.len())].to_owned()
 }

@@ -22,24 +22,48 @@ impl Wire {
         Ok(Wire(BufReader::new(stream)))
     }
 
+    pub fn addr(&self) -> SocketAddr {
+        self.0.get_ref().peer_addr().unwrap()
+    }
+
     pub fn call(&mut self, command: &str) -> io::Result<Frame> {
         Ok(self
-            .pipeline(&[command.split(' ').map(str::to_owned).collect()])?
+            .pipeline(&[command.split(' ').collect::<Vec<_>>()])?
             .remove(0))
     }
 
-    pub fn pipeline(&mut self, commands: &[Vec<String>]) -> io::Result<Vec<Frame>> {
+    pub fn pipeline(&mut self, commands: &[Vec<impl AsRef<[u8]>>]) -> io::Result<Vec<Frame>> {
         let mut bytes = Vec::new();
         for args in commands {
             write!(bytes, "*{}\r\n", args.len())?;
-            args.iter()
-                .try_for_each(|arg| write!(bytes, "${}\r\n{arg}\r\n", arg.len()))?;
+            for arg in args.iter().map(AsRef::as_ref) {
+                write!(bytes, "${}\r\n", arg.len())?;
+                bytes.extend([arg, b"\r\n"].concat());
+            }
         }
         self.0.get_mut().write_all(&bytes)?;
         commands.iter().map(|_| self.read()).collect()
     }
 
-    fn read(&mut self) -> io::Result<Frame> {
+    pub fn dump(&mut self, key: &str) -> io::Result<Option<Vec<u8>>> {
+        let mut line = String::new();
+        self.0
+            .get_mut()
+            .write_all(format!("DUMP {key}\r\n").as_bytes())?;
+        self.0.read_line(&mut line)?;
+        assert!(!line.starts_with('-'), "{line}");
+        let length = line.trim_matches(['$', '\r', '\n']).parse().ok();
+        length.map(|length| self.read_string(length)).transpose()
+    }
+
+    fn read_string(&mut self, length: usize) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; length + 2];
+        self.0.read_exact(&mut bytes)?;
+        bytes.truncate(length);
+        Ok(bytes)
+    }
+
+    pub fn read(&mut self) -> io::Result<Frame> {
         let mut line = String::new();
         self.0.read_line(&mut line)?;
         let (kind, text) = line
@@ -56,11 +80,9 @@ impl Wire {
         };
         match (frame.kind, frame.text.parse::<usize>()) {
             ('$' | '=', Ok(length)) => {
-                let mut bytes = vec![0; length + 2];
-                self.0.read_exact(&mut bytes)?;
-                frame.text = format!("'{}", bytes[..length].escape_ascii());
+                frame.text = format!("'{}", self.read_string(length)?.escape_ascii());
             }
-            ('*' | '~' | '%', Ok(count)) => {
+            ('*' | '~' | '%' | '>', Ok(count)) => {
                 let count = if frame.kind == '%' { 2 * count } else { count };
                 frame.items = (0..count).map(|_| self.read()).collect::<io::Result<_>>()?;
             }

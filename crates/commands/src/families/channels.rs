@@ -1,0 +1,191 @@
+//! The commands of publish and subscribe. How messages travel is in `pubsub`.
+
+use crate::arguments::{Keyword, unknown_subcommand};
+use crate::glob::Budget;
+use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, error_from, refused, wrong_arity};
+use crate::pubsub::{Publication, Scope};
+use crate::request::{Call, Request};
+use crate::table::{Command, common_slot};
+use crate::view::{LOOKUP_WORK, REQUEST_WORK_MAX};
+use scatterback_protocol::Slot;
+use std::time::Duration;
+
+/// A subscription is confirmed after this long, even if a node that should know of it is silent.
+pub const ANNOUNCING_MAX: Duration = Duration::from_secs(1);
+const CHANNEL_BYTES_MAX: usize = 4096;
+/// Of one connection's subscriptions, which all end in one turn when it closes: about 50,000.
+const SUBSCRIBED_BYTES_MAX: usize = 16 << 20;
+const NAMES_PER_REQUEST_MAX: usize = 10_000;
+
+const NAME_TOO_LONG: Stop = refused("ERR a channel or pattern may have 4096 bytes");
+const TOO_MANY: Stop = refused("ERR there are too many subscriptions");
+
+pub fn publish(call: &mut Call) -> Outcome {
+    publish_message(call, false)
+}
+
+pub fn spublish(call: &mut Call) -> Outcome {
+    publish_message(call, true)
+}
+
+pub fn subscribe(request: &mut Request) -> Outcome {
+    add(request, Scope::Channel)
+}
+
+pub fn psubscribe(request: &mut Request) -> Outcome {
+    add(request, Scope::Pattern)
+}
+
+pub fn ssubscribe(request: &mut Request) -> Outcome {
+    let slot = common_slot(request.args[1..].iter().map(|name| Slot::of(name)))?;
+    request.admit(slot.unwrap_or_default())?;
+    add(request, Scope::Shard)
+}
+
+pub fn unsubscribe(request: &mut Request) -> Outcome {
+    remove(request, Scope::Channel)
+}
+
+pub fn punsubscribe(request: &mut Request) -> Outcome {
+    remove(request, Scope::Pattern)
+}
+
+pub fn sunsubscribe(request: &mut Request) -> Outcome {
+    remove(request, Scope::Shard)
+}
+
+/// Tells of this node's own subscribers, as in Redis Cluster.
+pub fn pubsub(call: &mut Call) -> Outcome {
+    let (subscriptions, subcommand) = (
+        call.shared.pubsub.subscriptions(),
+        Keyword::new(call.args[1]),
+    );
+    let (scope, question) = match subcommand.as_str().strip_prefix("shard") {
+        Some(question) => (Scope::Shard, question),
+        None => (Scope::Channel, subcommand.as_str()),
+    };
+    match (question, &call.args[2..]) {
+        ("channels", pattern @ ([] | [_])) => {
+            let pattern = pattern.first().copied().unwrap_or(b"*");
+            let (mut budget, mut names) = (Budget::new(REQUEST_WORK_MAX), Vec::new());
+            for name in subscriptions.names(scope) {
+                names.extend(
+                    budget
+                        .matches(pattern, name)
+                        .ok_or(TOO_MUCH)?
+                        .then_some(name),
+                );
+            }
+            call.keys.charge(budget.spent())?;
+            call.reply.bulks(&names);
+        }
+        ("numsub", names) => {
+            call.keys.charge(names.len() * LOOKUP_WORK)?;
+            call.reply.array(2 * names.len());
+            for name in names {
+                call.reply.bulk(name);
+                call.reply
+                    .integer(subscriptions.subscribers(scope, name).len());
+            }
+        }
+        ("numpat", []) if scope == Scope::Channel => call
+            .reply
+            .integer(subscriptions.names(Scope::Pattern).len()),
+        ("numpat", _) if scope == Scope::Channel => return Err(wrong_arity("pubsub|numpat")),
+        _ => return Err(unknown_subcommand(call.args)),
+    }
+    Ok(())
+}
+
+/// In RESP2, a subscriber could not tell most replies from messages. Answers or refuses a command
+/// of such a client, or returns None if it is to run as usual.
+pub fn intercept(request: &mut Request, command: &Command) -> Option<Outcome> {
+    match (command.name().as_str(), &request.args[1..]) {
+        (name, _) if name.ends_with("subscribe") || matches!(name, "quit" | "reset") => None,
+        ("ping", message @ ([] | [_])) => {
+            request.reply.bulks(&[&b"pong"[..], &message.concat()]);
+            Some(Ok(()))
+        }
+        ("ping", _) => Some(Err(wrong_arity("ping"))),
+        (name, _) => Some(Err(error_from(format!(
+            "ERR Can't execute '{name}': only (P|S)SUBSCRIBE / (P|S)UNSUBSCRIBE / PING / QUIT / RESET are allowed in this context"
+        )))),
+    }
+}
+
+fn publish_message(call: &mut Call, is_sharded: bool) -> Outcome {
+    let (channel, payload) = (call.args[1], call.args[2]);
+    if channel.len() > CHANNEL_BYTES_MAX {
+        return Err(NAME_TOO_LONG);
+    }
+    if !call.shared.pubsub.has_room() {
+        return Err(refused(
+            "TRYAGAIN too many messages are waiting to be delivered",
+        ));
+    }
+    let publication = Publication::new(channel, payload, is_sharded);
+    let (receivers, work) = call.shared.pubsub.subscriptions().count(&publication);
+    call.keys.charge(work + 4 * publication.footprint())?;
+    call.publications.push(publication);
+    call.reply.integer(receivers);
+    Ok(())
+}
+
+/// Waits until the cluster knows of the subscriptions, so that whatever is published after they are
+/// confirmed reaches them.
+fn add(request: &mut Request, scope: Scope) -> Outcome {
+    let (names, session) = (&request.args[1..], &mut *request.session);
+    let (pubsub, now) = (&mut request.shared.pubsub, request.clock.now);
+    let since = session.subscribing_since.take().unwrap_or(now);
+    if names.iter().any(|name| name.len() > CHANNEL_BYTES_MAX) {
+        return Err(NAME_TOO_LONG);
+    }
+    if names.len() > NAMES_PER_REQUEST_MAX || session.subscribed.footprint() > SUBSCRIBED_BYTES_MAX
+    {
+        return Err(TOO_MANY);
+    }
+    request.tally.work += names.len() * LOOKUP_WORK;
+    let mut is_known = true;
+    for name in names {
+        is_known &= pubsub.prepare(scope, name).ok_or(TOO_MANY)?;
+    }
+    if !is_known && now < since + ANNOUNCING_MAX {
+        session.subscribing_since = Some(since);
+        return Err(Stop::Held(Slot::of(names[0]), Cause::Announcing));
+    }
+    for name in names {
+        pubsub.subscribe(&mut session.subscribed, session.origin.client, scope, name);
+        session
+            .subscribed
+            .confirm("subscribe", scope, Some(name), request.reply);
+    }
+    Ok(())
+}
+
+fn remove(request: &mut Request, scope: Scope) -> Outcome {
+    let (names, session) = (&request.args[1..], &mut *request.session);
+    if names.len() > NAMES_PER_REQUEST_MAX {
+        return Err(TOO_MUCH);
+    }
+    if names.is_empty() && session.subscribed.len(scope) == 0 {
+        session
+            .subscribed
+            .confirm("unsubscribe", scope, None, request.reply);
+    }
+    let mut named = names.iter().map(|name| bytes::Bytes::copy_from_slice(name));
+    while let Some(name) = named
+        .next()
+        .or(session.subscribed.first(scope).filter(|_| names.is_empty()))
+    {
+        request.tally.work += LOOKUP_WORK;
+        let client = session.origin.client;
+        request
+            .shared
+            .pubsub
+            .unsubscribe(&mut session.subscribed, client, scope, &name);
+        session
+            .subscribed
+            .confirm("unsubscribe", scope, Some(&name), request.reply);
+    }
+    Ok(())
+}

@@ -1,0 +1,252 @@
+//! `CLIENT`.
+
+use super::session::checked_name;
+use crate::arguments::{Args, Keyword, excerpt, parse_integer, unknown_subcommand};
+use crate::connection::{Connection, Session};
+use crate::outcome::{Outcome, SYNTAX, error, error_from, refused};
+use crate::pubsub::Scope;
+use crate::reply::Reply;
+use crate::request::Request;
+use crate::table::Command;
+use crate::users::Role;
+use scatterback_protocol::{Addr, Time};
+use std::collections::BTreeSet;
+
+/// One `CLIENT LIST` shows, and one `CLIENT KILL` closes, at most so many connections.
+pub const SELECTED_MAX: usize = 10_000;
+
+/// A request about other connections. A command sees only its own, so it leaves this in its
+/// session, and the port answers.
+#[derive(Default)]
+pub struct Inquiry {
+    pub action: Action,
+    ids: Option<BTreeSet<u64>>,
+    addr: Option<Vec<u8>>,
+    name: Option<Vec<u8>>,
+    user: Option<Vec<u8>>,
+    kind: Option<Kind>,
+    age_s_min: u64,
+    skipped_id: Option<u64>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Action {
+    #[default]
+    List,
+    Kill,
+    /// The old form of `CLIENT KILL`, which answers `OK` in place of a number.
+    KillOne,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Kind {
+    Normal,
+    Subscriber,
+    /// There are none of these.
+    Replication,
+}
+
+pub fn client(request: &mut Request) -> Outcome {
+    let (session, reply) = (&mut *request.session, &mut *request.reply);
+    match (Keyword::new(request.args[1]).as_str(), &request.args[2..]) {
+        ("id", []) => reply.integer(session.id),
+        ("role", []) => reply.optional(session.role.map(|role| role.name().as_bytes())),
+        ("getname", []) => reply.optional(Some(&session.name[..]).filter(|name| !name.is_empty())),
+        ("setname", [name]) => {
+            session.name = checked_name(name)?;
+            reply.ok();
+        }
+        ("setinfo", [attribute, value]) => {
+            set_info(session, attribute, value)?;
+            reply.ok();
+        }
+        ("no-hold", [switch]) => {
+            session.no_hold = is_on(switch)?;
+            reply.ok();
+        }
+        // No key is ever evicted.
+        ("no-evict" | "no-touch", [switch]) => is_on(switch).map(|_| reply.ok())?,
+        ("info", []) => {
+            let ids = Some([session.id].into());
+            session.inquiry = Some(Box::new(Inquiry {
+                ids,
+                ..Inquiry::default()
+            }));
+        }
+        ("list", filters) => inquire(session, Action::List, filters)?,
+        ("kill", [addr]) => inquire(session, Action::KillOne, &[b"addr", addr])?,
+        ("kill", filters @ [_, ..]) => inquire(session, Action::Kill, filters)?,
+        _ => return Err(unknown_subcommand(request.args)),
+    }
+    Ok(())
+}
+
+fn is_on(switch: &[u8]) -> Outcome<bool> {
+    match Keyword::new(switch).as_str() {
+        "on" => Ok(true),
+        "off" => Ok(false),
+        _ => Err(SYNTAX),
+    }
+}
+
+fn set_info(session: &mut Session, attribute: &[u8], value: &[u8]) -> Outcome {
+    let shown = excerpt(attribute);
+    let place = match Keyword::new(attribute).as_str() {
+        "lib-name" => &mut session.library[0],
+        "lib-ver" => &mut session.library[1],
+        _ => return Err(error_from(format!("ERR Unrecognized option '{shown}'"))),
+    };
+    *place = checked_name(value).map_err(|_| {
+        error_from(format!(
+            "ERR {shown} cannot contain spaces, newlines or special characters."
+        ))
+    })?;
+    Ok(())
+}
+
+fn inquire(session: &mut Session, action: Action, mut filters: Args) -> Outcome {
+    if session.role != Some(Role::Admin) {
+        return Err(refused(
+            "NOPERM only an admin may list or close other connections",
+        ));
+    }
+    let mut inquiry = Inquiry {
+        action,
+        skipped_id: (action == Action::Kill).then_some(session.id),
+        ..Inquiry::default()
+    };
+    while let [filter, value, rest @ ..] = filters {
+        let positive = |text: &[u8]| parse_integer(text).filter(|&it| it > 0).map(|it| it as u64);
+        let lowered = Keyword::new(value);
+        filters = rest;
+        match (Keyword::new(filter).as_str(), lowered.as_str()) {
+            ("id", _) => {
+                let first =
+                    positive(value).ok_or(error("ERR client-id should be greater than 0"))?;
+                let more: Vec<_> = rest.iter().map_while(|id| positive(id)).collect();
+                filters = &rest[more.len()..];
+                inquiry.ids = Some(more.into_iter().chain([first]).collect());
+            }
+            ("addr", _) => inquiry.addr = Some(value.to_vec()),
+            ("name", _) => inquiry.name = Some(value.to_vec()),
+            ("user", _) => inquiry.user = Some(value.to_vec()),
+            ("maxage", _) => {
+                inquiry.age_s_min =
+                    positive(value).ok_or(error("ERR maxage should be greater than 0"))?
+            }
+            ("type", "normal") => inquiry.kind = Some(Kind::Normal),
+            ("type", "pubsub") => inquiry.kind = Some(Kind::Subscriber),
+            ("type", "master" | "primary" | "replica" | "slave") => {
+                inquiry.kind = Some(Kind::Replication)
+            }
+            ("type", _) => {
+                return Err(error_from(format!(
+                    "ERR Unknown client type '{}'",
+                    excerpt(value)
+                )));
+            }
+            ("skipme", answer @ ("yes" | "no")) => {
+                inquiry.skipped_id = (answer == "yes").then_some(session.id)
+            }
+            _ => return Err(SYNTAX),
+        }
+    }
+    if !filters.is_empty() {
+        return Err(SYNTAX);
+    }
+    session.inquiry = Some(Box::new(inquiry));
+    Ok(())
+}
+
+impl Inquiry {
+    pub fn selects(&self, session: &Session, now: Time) -> bool {
+        let kind = if session.subscribed.is_empty() {
+            Kind::Normal
+        } else {
+            Kind::Subscriber
+        };
+        self.ids
+            .as_ref()
+            .is_none_or(|ids| ids.contains(&session.id))
+            && self
+                .addr
+                .as_ref()
+                .is_none_or(|it| it == address(session.origin.addr).as_bytes())
+            && self.name.as_ref().is_none_or(|name| *name == session.name)
+            && self.user.as_ref().is_none_or(|it| it == user(session))
+            && self.kind.is_none_or(|wanted| wanted == kind)
+            && (now - session.origin.opened_at).as_secs() >= self.age_s_min
+            && self.skipped_id != Some(session.id)
+    }
+
+    /// `lines` describes the connections, if they were to be listed.
+    pub fn answer(&self, selected: usize, lines: &str, reply: &mut Reply) {
+        match self.action {
+            Action::List => reply.text(lines),
+            Action::Kill => reply.integer(selected),
+            Action::KillOne if selected > 0 => reply.ok(),
+            Action::KillOne => reply.error("ERR No such client"),
+        }
+    }
+}
+
+/// A line of `CLIENT LIST`. It has Redis's fields in their order, since some clients parse it by
+/// position. Those that mean nothing here are 0.
+pub fn describe(
+    connection: &Connection,
+    is_waiting: bool,
+    own_addr: Option<Addr>,
+    now: Time,
+) -> String {
+    let Connection {
+        session,
+        input,
+        output,
+        ..
+    } = connection;
+    let text = String::from_utf8_lossy;
+    let (id, addr, laddr) = (session.id, address(session.origin.addr), address(own_addr));
+    let (name, user) = (text(&session.name), text(user(session)));
+    let (last_at, last) = session
+        .last_request
+        .unwrap_or((session.origin.opened_at, None));
+    let [age, idle] = [session.origin.opened_at, last_at].map(|at| (now - at).as_secs());
+    let flags = match session.transaction {
+        Some(_) => 'x',
+        None if !session.subscribed.is_empty() => 'P',
+        None if is_waiting => 'b',
+        None => 'N',
+    };
+    let [sub, psub, ssub] = Scope::ALL.map(|scope| session.subscribed.len(scope));
+    let multi = session
+        .transaction
+        .as_ref()
+        .map_or(-1, |it| it.len() as i64);
+    let (qbuf, omem, total) = (
+        input.footprint(),
+        output.footprint(),
+        connection.footprint(),
+    );
+    let last = last.map(Command::name);
+    let cmd = last.as_ref().map_or("NULL", Keyword::as_str);
+    let (fd, resp) = (session.origin.client.0, 2 + u8::from(output.reply.resp3));
+    let [library, version] = session.library.each_ref().map(|it| text(it));
+    format!(
+        "id={id} addr={addr} laddr={laddr} fd={fd} name={name} age={age} idle={idle} flags={flags} \
+         db=0 sub={sub} psub={psub} ssub={ssub} multi={multi} qbuf={qbuf} qbuf-free=0 argv-mem=0 \
+         multi-mem=0 rbs=0 rbp=0 obl=0 oll=0 omem={omem} tot-mem={total} events=r cmd={cmd} \
+         user={user} redir=-1 resp={resp} lib-name={library} lib-ver={version}\n"
+    )
+}
+
+fn address(addr: Option<Addr>) -> String {
+    addr.map_or("?:0".to_owned(), |addr| addr.to_string())
+}
+
+fn user(session: &Session) -> &[u8] {
+    if session.user.is_empty() {
+        b"default"
+    } else {
+        &session.user
+    }
+}

@@ -1,0 +1,194 @@
+//! `DUMP` and `RESTORE`, in Redis's format, and `MEMORY USAGE`. They take a value of any type as a
+//! whole.
+
+use crate::arguments::{Args, Keyword, integer, unknown_subcommand};
+use crate::outcome::{Outcome, SYNTAX, Stop, TOO_MUCH, error, error_from, wrong_arity};
+use crate::request::Call;
+use scatterback_keyspace::Item;
+use scatterback_keyspace::collection::Collection;
+use scatterback_keyspace::contents::{self, Contents};
+use scatterback_keyspace::stream::{History, StreamEntry, StreamId};
+use scatterback_rdb::{self as rdb, Blob, Value};
+
+/// What it costs to decode as much as takes a byte of memory.
+const DECODING_WORK: usize = 6;
+/// What an entry takes beyond its key and value, with its place in the index.
+const ENTRY_OVERHEAD_BYTES: u64 = 32;
+
+const BAD_DATA: Stop = error("ERR Bad data format");
+
+struct RestoreOptions {
+    replaces: bool,
+    is_absolute: bool,
+}
+
+pub fn dump(call: &mut Call) -> Outcome {
+    match contents::read(&mut call.keys, call.args[1])? {
+        Some(contents) => {
+            let payload = rdb::dump(&to_rdb(contents));
+            call.keys.charge(payload.len() * DECODING_WORK)?;
+            call.reply.bulk(payload);
+        }
+        None => call.reply.null(),
+    }
+    Ok(())
+}
+
+pub fn restore(call: &mut Call) -> Outcome {
+    let (key, options) = (call.args[1], RestoreOptions::parse(&call.args[4..])?);
+    if call.keys.get(key)?.is_some() && !options.replaces {
+        return Err(error("BUSYKEY Target key name already exists."));
+    }
+    let expires_at_ms = match integer(call.args[2])? {
+        ..0 => return Err(error("ERR Invalid TTL value, must be >= 0")),
+        0 => None,
+        at if options.is_absolute => Some(at as u64),
+        ms => Some(ms.saturating_add_unsigned(call.keys.wall_ms) as u64),
+    };
+    let payload = call.args[3];
+    call.keys.charge(payload.len())?;
+    let granted = call.keys.work_left() / DECODING_WORK;
+    let mut budget = granted;
+    let value = rdb::restore(payload, &mut budget);
+    call.keys.charge((granted - budget) * DECODING_WORK)?;
+    let value = value.map_err(|why| match why {
+        rdb::Error::BadFooter => error("ERR DUMP payload version or checksum are wrong"),
+        rdb::Error::Truncated | rdb::Error::Malformed => BAD_DATA,
+        rdb::Error::TooLarge => TOO_MUCH,
+        rdb::Error::Unsupported(_) => error_from(format!("ERR Bad data format: {why}")),
+    })?;
+    if let Value::String(bytes) = &value {
+        call.keys.check_value_size(bytes.len())?;
+    }
+    contents::write(&mut call.keys, key, &from_rdb(&value), expires_at_ms)?;
+    call.reply.ok();
+    Ok(())
+}
+
+pub fn memory(call: &mut Call) -> Outcome {
+    let key = match (Keyword::new(call.args[1]).as_str(), &call.args[2..]) {
+        ("usage", []) => return Err(wrong_arity("memory|usage")),
+        ("usage", [key]) => key,
+        // The answer is exact without samples.
+        ("usage", [key, option, count])
+            if Keyword::new(option).as_str() == "samples" && integer(count)? >= 0 =>
+        {
+            key
+        }
+        ("usage", _) => return Err(SYNTAX),
+        _ => return Err(unknown_subcommand(call.args)),
+    };
+    let Some(value) = call.keys.get(key)? else {
+        call.reply.null();
+        return Ok(());
+    };
+    let collection = Collection::of_value(&mut call.keys, key, value)?;
+    let bytes = collection.map_or(value.bytes.len() as u64, |it| it.stored_bytes());
+    call.reply
+        .integer(ENTRY_OVERHEAD_BYTES + key.len() as u64 + bytes);
+    Ok(())
+}
+
+impl RestoreOptions {
+    /// `IDLETIME` and `FREQ` serve eviction, so they are only checked.
+    fn parse(mut args: Args) -> Outcome<RestoreOptions> {
+        let (mut replaces, mut is_absolute, mut hint) = (false, false, None);
+        while let Some(option) = args.split_off_first() {
+            let option = Keyword::new(option);
+            match (option.as_str(), args.first()) {
+                ("replace", _) => replaces = true,
+                ("absttl", _) => is_absolute = true,
+                (name @ ("idletime" | "freq"), Some(number))
+                    if *hint.get_or_insert(name == "freq") == (name == "freq") =>
+                {
+                    match (name, integer(number)?) {
+                        ("idletime", ..0) => {
+                            return Err(error("ERR Invalid IDLETIME value, must be >= 0"));
+                        }
+                        ("freq", ..0 | 256..) => {
+                            return Err(error("ERR Invalid FREQ value, must be >= 0 and <= 255"));
+                        }
+                        _ => args = &args[1..],
+                    }
+                }
+                _ => return Err(SYNTAX),
+            }
+        }
+        Ok(RestoreOptions {
+            replaces,
+            is_absolute,
+        })
+    }
+}
+
+fn to_rdb(contents: Contents) -> Value {
+    fn blobs(elements: Vec<&[u8]>) -> Vec<Blob<'_>> {
+        elements.into_iter().map(Blob::from).collect()
+    }
+    fn pairs(items: Vec<Item<'_>>) -> Vec<(Blob<'_>, Blob<'_>)> {
+        items
+            .into_iter()
+            .map(|item| (item.name.into(), item.value.into()))
+            .collect()
+    }
+    let id = |id: StreamId| (id.ms, id.seq);
+    match contents {
+        Contents::String(bytes) => Value::String(bytes.into()),
+        Contents::List(elements) => Value::List(blobs(elements)),
+        Contents::Set(members) => Value::Set(blobs(members)),
+        Contents::Hash(fields) => Value::Hash(pairs(fields)),
+        Contents::SortedSet(members) => Value::SortedSet(
+            members
+                .into_iter()
+                .map(|(name, score)| (name.into(), score))
+                .collect(),
+        ),
+        Contents::Stream(entries, history) => Value::Stream(rdb::Stream {
+            entries: entries
+                .into_iter()
+                .map(|entry| rdb::StreamEntry {
+                    id: id(entry.id),
+                    fields: pairs(entry.fields),
+                })
+                .collect(),
+            last_id: id(history.last_id),
+            max_deleted_id: id(history.max_deleted_id),
+            entries_added: history.entries_added,
+        }),
+    }
+}
+
+fn from_rdb<'v>(value: &'v Value) -> Contents<'v> {
+    let slices = |blobs: &'v [Blob]| blobs.iter().map(|blob| &**blob).collect();
+    let items = |pairs: &'v [(Blob, Blob)]| {
+        pairs
+            .iter()
+            .map(|(name, value)| Item { name, value })
+            .collect()
+    };
+    let id = |(ms, seq)| StreamId { ms, seq };
+    match value {
+        Value::String(bytes) => Contents::String(bytes),
+        Value::List(elements) => Contents::List(slices(elements)),
+        Value::Set(members) => Contents::Set(slices(members)),
+        Value::Hash(fields) => Contents::Hash(items(fields)),
+        Value::SortedSet(members) => Contents::SortedSet(
+            members
+                .iter()
+                .map(|(name, score)| (&**name, *score))
+                .collect(),
+        ),
+        Value::Stream(stream) => {
+            let entry = |it: &'v rdb::StreamEntry| StreamEntry {
+                id: id(it.id),
+                fields: items(&it.fields),
+            };
+            let history = History {
+                last_id: id(stream.last_id),
+                max_deleted_id: id(stream.max_deleted_id),
+                entries_added: stream.entries_added,
+            };
+            Contents::Stream(stream.entries.iter().map(entry).collect(), history)
+        }
+    }
+}

@@ -1,0 +1,231 @@
+//! `EVAL` and its kin. A script's commands share the request's view, so they become one record.
+//!
+//! Whatever stops the whole request stops the script at once, where `pcall` cannot catch it: a key
+//! that is not back yet, a limit, or a refusal. The view is then dropped, so the script has had no
+//! effect, and a held one is run again from its start.
+
+use crate::arguments::{Args, Keyword, integer, unknown_subcommand};
+use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, error, refused, wrong_arity};
+use crate::request::Call;
+use crate::script_cache::{Compiled, Origin, ScriptCache};
+use crate::table::{Command, Run};
+use crate::users::Role;
+use crate::view::STEP_WORK;
+use scatterback_lua::{Answer, Halt, Invocation, Server};
+use scatterback_probes::{Mark, Mutant};
+
+const NO_SCRIPT: &str = "NOSCRIPT No matching script.";
+const OTHER_SLOT: Stop =
+    error("ERR Script attempted to access keys that do not hash to the same slot");
+
+/// Runs a script's commands.
+struct Gateway<'c, 'a, 'log> {
+    call: &'c mut Call<'a, 'log>,
+    may_write: bool,
+    /// How much of the request's reply was written before the script began. Each command's reply is
+    /// written after that, and taken back when the script has read it.
+    replied: usize,
+    /// How much of the work that the script has counted is charged to the view.
+    charged: usize,
+    /// Why the script was ended.
+    stop: Option<Stop>,
+}
+
+pub fn eval(call: &mut Call) -> Outcome {
+    run_text(call, true)
+}
+
+pub fn eval_ro(call: &mut Call) -> Outcome {
+    run_text(call, false)
+}
+
+pub fn evalsha(call: &mut Call) -> Outcome {
+    run_cached(call, true)
+}
+
+pub fn evalsha_ro(call: &mut Call) -> Outcome {
+    run_cached(call, false)
+}
+
+pub fn script(call: &mut Call) -> Outcome {
+    let cache = &mut call.shared.scripts;
+    match (Keyword::new(call.args[1]).as_str(), &call.args[2..]) {
+        ("load", [source]) => call
+            .reply
+            .bulk(cache.add(source, Origin::Loaded, &mut call.keys)?.0.0),
+        ("exists", digests @ [_, ..]) => {
+            call.keys.charge(digests.len() * STEP_WORK)?;
+            call.reply.array(digests.len());
+            digests
+                .iter()
+                .for_each(|it| call.reply.flag(cache.get(it).is_some()));
+        }
+        ("show", [digest]) => call
+            .reply
+            .bulk(&cache.get(digest).ok_or(error(NO_SCRIPT))?.source),
+        ("flush", _) if call.role < Role::ReadWrite => {
+            return Err(error(
+                "NOPERM a read-only user has no permissions to run this 'script' command",
+            ));
+        }
+        ("flush", mode) => {
+            let is_mode = |it: &[u8]| matches!(Keyword::new(it).as_str(), "sync" | "async");
+            if mode.len() > 1 || !mode.iter().all(|it| is_mode(it)) {
+                return Err(error("ERR SCRIPT FLUSH only support SYNC|ASYNC option"));
+            }
+            *cache = ScriptCache::default();
+            call.reply.ok();
+        }
+        // A script that takes too long is ended without being asked.
+        ("kill", []) => return Err(error("NOTBUSY No scripts in execution right now.")),
+        (name @ ("load" | "exists" | "show" | "kill"), _) => {
+            return Err(wrong_arity(&format!("script|{name}")));
+        }
+        _ => return Err(unknown_subcommand(call.args)),
+    }
+    Ok(())
+}
+
+fn run_text(call: &mut Call, may_write: bool) -> Outcome {
+    let lists = split_arguments(call.args)?;
+    let (_, compiled) = call
+        .shared
+        .scripts
+        .add(call.args[1], Origin::Evaluated, &mut call.keys)?;
+    run(call, &compiled, lists, may_write)
+}
+
+fn run_cached(call: &mut Call, may_write: bool) -> Outcome {
+    let lists = split_arguments(call.args)?;
+    match call.shared.scripts.get(call.args[1]) {
+        Some(compiled) => run(call, &compiled, lists, may_write),
+        // This answer must not be kept as the request's, which is to be sent again with the text.
+        None if call.is_once => Err(refused(NO_SCRIPT)),
+        None => Err(error(NO_SCRIPT)),
+    }
+}
+
+/// Into `KEYS` and `ARGV`.
+fn split_arguments(args: Args<'_>) -> Outcome<(Args<'_>, Args<'_>)> {
+    let count = usize::try_from(integer(args[2])?);
+    let count = count.map_err(|_| error("ERR Number of keys can't be negative"))?;
+    args[3..].split_at_checked(count).ok_or(error(
+        "ERR Number of keys can't be greater than number of args",
+    ))
+}
+
+fn run(
+    call: &mut Call,
+    compiled: &Compiled,
+    (keys, args): (Args, Args),
+    may_write: bool,
+) -> Outcome {
+    let invocation = Invocation {
+        keys,
+        args,
+        resp3: call.reply.resp3,
+        seed: call.keys.fresh_number(),
+        work_max: call.keys.work_left(),
+    };
+    let (mut sandbox, mut reply) = (call.shared.sandbox.take().unwrap_or_default(), Vec::new());
+    let mut gateway = Gateway {
+        replied: call.reply.written().len(),
+        may_write: may_write && !compiled.is_read_only,
+        call,
+        charged: 0,
+        stop: None,
+    };
+    let (outcome, work) = sandbox.run(&compiled.script, invocation, &mut gateway, &mut reply);
+    let Gateway {
+        replied,
+        charged,
+        stop,
+        ..
+    } = gateway;
+    call.shared.sandbox = Some(sandbox);
+    call.reply.rewind(replied);
+    call.reply.resp3 = invocation.resp3;
+    let paid = call.keys.charge(work.saturating_sub(charged));
+    match outcome {
+        Ok(()) => paid.map(|()| call.reply.encoded(&reply)),
+        Err(Halt::TooMuchMemory) => Err(refused(
+            "ERR the script took too much memory, and has had no effect",
+        )),
+        Err(Halt::ByServer) if call.keys.work_left() > 0 => Err(stop.unwrap_or(TOO_MUCH)),
+        Err(_) => Err(refused(
+            "ERR the script ran for too long, and has had no effect",
+        )),
+    }
+}
+
+impl Gateway<'_, '_, '_> {
+    /// An error is a reply for the script. Any other stop ends it.
+    fn dispatch(&mut self, args: Args) -> Outcome {
+        let command =
+            Command::named(args[0]).ok_or(error("ERR Unknown command called from script"))?;
+        if !command.takes(args.len()) {
+            return Err(error(
+                "ERR Wrong number of args calling command from script",
+            ));
+        }
+        let (Run::Keys(run), false) = (command.run, command.flags.contains(&"noscript")) else {
+            return Err(error("ERR This Valkey command is not allowed from script"));
+        };
+        if command.writes && !self.may_write {
+            return Err(error(
+                "ERR Write commands are not allowed from read-only scripts.",
+            ));
+        }
+        if command.role_needed(args) > Some(self.call.role) {
+            return Err(error(
+                "NOPERM the user has no permissions to run this command from a script",
+            ));
+        }
+        match (self.call.slot, command.slot(args).map_err(|_| OTHER_SLOT)?) {
+            (None, Some(needed)) => return Err(Stop::Held(needed, Cause::NoSlot)),
+            (Some(slot), Some(needed)) if needed != slot => return Err(OTHER_SLOT),
+            _ => {}
+        }
+        let args = self.call.keys.keep_all(args)?;
+        self.call.run(run, args)?;
+        self.call
+            .shared
+            .stats
+            .count(command, 0, &self.call.reply.written()[self.replied..]);
+        Ok(())
+    }
+}
+
+impl Server for Gateway<'_, '_, '_> {
+    fn call(&mut self, command: &[&[u8]], resp3: bool, work: usize) -> Option<Answer<'_>> {
+        self.call.keys.charge(work - self.charged).ok()?;
+        let work_left = self.call.keys.work_left();
+        self.call.reply.rewind(self.replied);
+        self.call.reply.resp3 = resp3;
+        let outcome = self.dispatch(command);
+        let spent = work_left - self.call.keys.work_left();
+        self.charged = work + spent;
+        match outcome {
+            _ if self.call.reply.overflowed() => return None,
+            Ok(()) => {}
+            Err(Stop::Error(text)) => self.call.reply.error(&text),
+            Err(Stop::Held(..)) if Mutant::ScriptCatchesHold.is_on() => self.call.reply.null(),
+            Err(stop) => {
+                if matches!(stop, Stop::Held(_, Cause::NotReady)) {
+                    Mark::ScriptHeld.hit();
+                }
+                self.stop = Some(stop);
+                return None;
+            }
+        }
+        Some(Answer {
+            reply: &self.call.reply.written()[self.replied..],
+            work: spent,
+        })
+    }
+
+    fn permits(&self, args: &[&[u8]]) -> Option<bool> {
+        let command = Command::named(args[0]).filter(|it| it.takes(args.len()))?;
+        Some(command.role_needed(args) <= Some(self.call.role))
+    }
+}

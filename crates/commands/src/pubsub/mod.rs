@@ -1,0 +1,251 @@
+//! Publish and subscribe. Messages are not saved, and each is delivered at most once.
+//!
+//! A client may subscribe or publish on any node. The owner of a channel's slot is that channel's
+//! *home*, and knows which nodes have subscribers to it. Patterns are known to every node.
+//!
+//! ```text
+//! subscriber's node ---- Announce ----> home <---- Ask, Answer ----> publisher's node
+//!         ^                                                                 |
+//!         +------------------------------ Deliver --------------------------+
+//! ```
+//!
+//! So a `PUBLISH` costs two small messages, and one for each node that wants it. A node delivers
+//! its messages in the order of their publication, whatever their channels. If a home is silent, or
+//! too new to have heard from all subscribers, the message goes to every node. A crash therefore
+//! costs the surviving nodes' clients no messages.
+//!
+//! A sharded channel is used only at its home, and needs none of this.
+//!
+//! | file | concept |
+//! |---|---|
+//! | `subscriptions` | this node's subscribers |
+//! | `announcer` | telling other nodes of them |
+//! | `directory` | what other nodes have told this one |
+//! | `forwarder` | sending what is published here to other nodes |
+
+mod announcer;
+mod directory;
+mod forwarder;
+mod publication;
+mod subscriptions;
+
+pub use publication::Publication;
+pub use subscriptions::{Delivery, Scope, Subscribed, Subscriptions};
+
+use announcer::Announcer;
+use directory::Directory;
+use forwarder::Forwarder;
+use scatterback_log::Log;
+use scatterback_probes::{Mark, Mutant};
+use scatterback_protocol::machine::{ClientId, Outbox};
+use scatterback_protocol::map::{ClusterMap, Member};
+use scatterback_protocol::pubsub::PubSubMessage;
+use scatterback_protocol::{Addr, LogId, NodeId, Seq, Slot, Time, Timing};
+use std::collections::{BTreeMap, VecDeque};
+
+/// For all messages that wait on this node. Beyond it, publishing is refused, and what comes from
+/// other nodes is dropped.
+const QUEUED_BYTES_MAX: usize = 64 << 20;
+
+#[derive(Default)]
+pub struct PubSub {
+    subscriptions: Subscriptions,
+    announcer: Announcer,
+    directory: Directory,
+    forwarder: Forwarder,
+    /// Messages that may go out once the log has saved so much, in the order of their publication.
+    unsaved: BTreeMap<(Seq, u64), Publication>,
+    published: u64,
+    /// Messages for this node's subscribers.
+    inbox: VecDeque<Publication>,
+    /// Who has yet to get the message that was last taken from the inbox.
+    deliveries: VecDeque<Delivery>,
+    /// Of `unsaved` and `inbox`.
+    queued_bytes: usize,
+    /// The last batch from each node.
+    received: BTreeMap<NodeId, (LogId, u64)>,
+}
+
+/// This node's place in the cluster, at one instant.
+pub struct Peers<'a> {
+    pub now: Time,
+    pub timing: Timing,
+    pub map: &'a ClusterMap,
+    pub myself: &'a Member,
+    pub out: &'a mut Outbox,
+}
+
+impl<'a> Peers<'a> {
+    fn home(&self, slot: Slot) -> Option<&'a Member> {
+        self.map.owner(self.map.assignment_of(slot)?)
+    }
+}
+
+impl PubSub {
+    pub fn subscriptions(&self) -> &Subscriptions {
+        &self.subscriptions
+    }
+
+    /// Has the cluster told of a subscription that is about to be made. Returns whether it knows
+    /// already, or None if this node has too many.
+    pub fn prepare(&mut self, scope: Scope, name: &[u8]) -> Option<bool> {
+        scope
+            .topic(name)
+            .map_or(Some(true), |it| self.announcer.announce(it))
+    }
+
+    pub fn subscribe(
+        &mut self,
+        subscribed: &mut Subscribed,
+        client: ClientId,
+        scope: Scope,
+        name: &[u8],
+    ) {
+        let is_first = self.subscriptions.add(subscribed, client, scope, name);
+        if let Some(topic) = scope.topic(name).filter(|_| is_first) {
+            self.announcer.retain(&topic);
+        }
+    }
+
+    pub fn unsubscribe(
+        &mut self,
+        subscribed: &mut Subscribed,
+        client: ClientId,
+        scope: Scope,
+        name: &[u8],
+    ) {
+        let was_last = self.subscriptions.remove(subscribed, client, scope, name);
+        if let Some(topic) = scope.topic(name).filter(|_| was_last) {
+            self.announcer.release(&topic);
+        }
+    }
+
+    pub fn unsubscribe_all(&mut self, subscribed: &mut Subscribed, client: ClientId) {
+        for scope in Scope::ALL {
+            while let Some(name) = subscribed.first(scope) {
+                self.unsubscribe(subscribed, client, scope, &name);
+            }
+        }
+        *subscribed = Subscribed::default();
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.queued_bytes + self.forwarder.queued_bytes() < QUEUED_BYTES_MAX
+    }
+
+    /// Queues a message, which goes out once `after` is saved.
+    pub fn publish(&mut self, publication: Publication, after: Seq) {
+        let after = if Mutant::MessageBeforeSaved.is_on() {
+            Seq(0)
+        } else {
+            after
+        };
+        self.published += 1;
+        self.queued_bytes += publication.footprint();
+        self.unsaved.insert((after, self.published), publication);
+    }
+
+    pub fn release_saved(&mut self, log: &Log) {
+        while let Some(first) = self.unsaved.first_entry()
+            && log.is_saved(first.key().0)
+        {
+            let publication = first.remove();
+            if !publication.is_sharded() {
+                self.forwarder.push(publication.clone());
+            }
+            self.inbox.push_back(publication);
+        }
+    }
+
+    /// The log is dead, so the writes that these messages tell of may never have happened.
+    pub fn abandon_unsaved(&mut self) {
+        let abandoned = std::mem::take(&mut self.unsaved).into_values();
+        self.queued_bytes -= abandoned.map(|it| it.footprint()).sum::<usize>();
+    }
+
+    /// The next message for one of this node's subscribers, if it can be found within `work_left`.
+    pub fn next_delivery(&mut self, work_left: &mut usize) -> Option<Delivery> {
+        while self.deliveries.is_empty() && *work_left > 0 {
+            let publication = self.inbox.pop_front()?;
+            self.queued_bytes -= publication.footprint();
+            let work = self
+                .subscriptions
+                .address(&publication, &mut self.deliveries);
+            *work_left = work_left.saturating_sub(work);
+        }
+        let delivery = self.deliveries.pop_front_if(|_| *work_left > 0)?;
+        *work_left = work_left.saturating_sub(delivery.work());
+        Some(delivery)
+    }
+
+    pub fn has_deliveries(&self) -> bool {
+        !self.inbox.is_empty() || !self.deliveries.is_empty()
+    }
+
+    /// Whether more subscriptions have become known to the cluster since the last call.
+    pub fn take_progress(&mut self) -> bool {
+        self.announcer.take_progress()
+    }
+
+    /// Sends what is due, and returns when to be called again.
+    pub fn poll(&mut self, peers: &mut Peers) -> Time {
+        self.directory.follow(peers);
+        let announcing = self.announcer.poll(peers, &mut self.directory);
+        announcing.min(self.forwarder.poll(peers, &self.directory))
+    }
+
+    pub fn handle(&mut self, from: Addr, message: PubSubMessage, peers: &mut Peers) {
+        self.directory.follow(peers);
+        match message {
+            PubSubMessage::Announce {
+                subscriber,
+                round,
+                topics,
+            } => {
+                self.directory.note(subscriber, topics, peers);
+                let by = peers.myself.log;
+                peers.out.send(from, PubSubMessage::Announced { by, round });
+            }
+            PubSubMessage::Announced { by, round } => self.announcer.confirm(by, round),
+            PubSubMessage::Ask {
+                publisher,
+                channels,
+            } => {
+                let audiences = channels
+                    .into_iter()
+                    .map(|(number, channel)| (number, self.directory.audience(channel, peers)))
+                    .collect();
+                peers.out.send(
+                    from,
+                    PubSubMessage::Answer {
+                        publisher,
+                        audiences,
+                    },
+                );
+            }
+            PubSubMessage::Answer {
+                publisher,
+                audiences,
+            } if publisher == peers.myself.log => self.forwarder.learn(audiences),
+            PubSubMessage::Answer { .. } => {}
+            PubSubMessage::Deliver {
+                node,
+                publisher,
+                number,
+                mut messages,
+            } => {
+                let last = self.received.entry(node).or_insert((LogId(0), 0));
+                if (publisher, number) <= *last && !Mutant::DeliverRepeats.is_on() {
+                    return Mark::RepeatedMessageDropped.hit();
+                }
+                *last = (publisher, number);
+                while let Some(publication) = Publication::split_off(&mut messages)
+                    && self.has_room()
+                {
+                    self.queued_bytes += publication.footprint();
+                    self.inbox.push_back(publication);
+                }
+            }
+        }
+    }
+}

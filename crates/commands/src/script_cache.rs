@@ -1,0 +1,135 @@
+//! The scripts that this node has compiled, by their digests.
+//!
+//! It is only a cache, as in Redis: it is not saved, and does not follow a slot to another node. A
+//! client that gets `-NOSCRIPT` sends the text again.
+
+use crate::outcome::{Outcome, TOO_MUCH, error, error_from};
+use crate::view::View;
+use scatterback_lua::{CompileError, Digest, Script};
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+/// For the scripts of each [`Origin`]. Beyond it, the oldest are dropped.
+const BYTES_MAX: usize = 16 << 20;
+const OVERHEAD_BYTES: usize = 1024;
+
+#[derive(Default)]
+pub struct ScriptCache {
+    scripts: BTreeMap<Digest, (Arc<Compiled>, Origin)>,
+    /// For each origin, its scripts from the oldest on, with their sizes. A script that has changed
+    /// its origin is in both.
+    queues: [VecDeque<(Digest, usize)>; 2],
+    bytes: [usize; 2],
+}
+
+/// A client that makes up a new script for every `EVAL` must not push out those that were loaded.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Origin {
+    Evaluated,
+    Loaded,
+}
+
+pub struct Compiled {
+    pub source: Vec<u8>,
+    pub script: Script,
+    /// Its first line has the flag `no-writes`.
+    pub is_read_only: bool,
+}
+
+impl ScriptCache {
+    pub fn get(&self, digest: &[u8]) -> Option<Arc<Compiled>> {
+        Some(self.scripts.get(&Digest::parse(digest)?)?.0.clone())
+    }
+
+    /// Compiles a script unless it is here already, and charges that to the request.
+    pub fn add(
+        &mut self,
+        source: &[u8],
+        origin: Origin,
+        keys: &mut View,
+    ) -> Outcome<(Digest, Arc<Compiled>)> {
+        keys.charge(Digest::work(source.len()))?;
+        let digest = Digest::of(source);
+        let compiled = match self.scripts.get(&digest) {
+            Some((known, since)) if *since >= origin => return Ok((digest, known.clone())),
+            Some((known, _)) => known.clone(),
+            None => Arc::new(compile(source, keys)?),
+        };
+        let (queue, total) = (
+            &mut self.queues[origin as usize],
+            &mut self.bytes[origin as usize],
+        );
+        let bytes = OVERHEAD_BYTES + source.len() + 2 * compiled.script.footprint();
+        *total += bytes;
+        while let Some((oldest, bytes)) = queue.pop_front_if(|_| *total > BYTES_MAX) {
+            *total -= bytes;
+            if self.scripts.get(&oldest).is_some_and(|it| it.1 == origin) {
+                self.scripts.remove(&oldest);
+            }
+        }
+        queue.push_back((digest, bytes));
+        self.scripts.insert(digest, (compiled.clone(), origin));
+        Ok((digest, compiled))
+    }
+
+    pub fn len(&self) -> usize {
+        self.scripts.len()
+    }
+
+    pub fn footprint(&self) -> usize {
+        self.bytes.iter().sum()
+    }
+}
+
+fn compile(source: &[u8], keys: &mut View) -> Outcome<Compiled> {
+    let (is_read_only, body) = match source.strip_prefix(b"#!") {
+        None => (false, source),
+        Some(rest) => {
+            let end = rest.iter().take(1024).position(|&byte| byte == b'\n');
+            let (line, body) = rest.split_at(end.ok_or(error("ERR Invalid script shebang"))?);
+            (forbids_writes(&String::from_utf8_lossy(line))?, body)
+        }
+    };
+    let (script, work) = Script::compile(body, keys.work_left());
+    keys.charge(work)?;
+    Ok(Compiled {
+        source: source.to_vec(),
+        is_read_only,
+        script: script.map_err(|error| match error {
+            CompileError::Syntax(why) => {
+                error_from(format!("ERR Error compiling script (new function): {why}"))
+            }
+            CompileError::Halt(_) => TOO_MUCH,
+        })?,
+    })
+}
+
+/// Reads a line such as `lua flags=no-writes,allow-oom`. The other flags change nothing here.
+fn forbids_writes(shebang: &str) -> Outcome<bool> {
+    let (mut words, mut is_read_only) = (shebang.split_whitespace(), false);
+    let engine = words.next().unwrap_or_default();
+    if !engine.eq_ignore_ascii_case("lua") {
+        return Err(error_from(format!(
+            "ERR Could not find scripting engine '{engine}'"
+        )));
+    }
+    for option in words {
+        let Some(flags) = option.strip_prefix("flags=") else {
+            return Err(error_from(format!(
+                "ERR Unknown lua shebang option: {option}"
+            )));
+        };
+        for flag in flags.split_terminator(',') {
+            match flag {
+                "no-writes" => is_read_only = true,
+                "allow-oom" | "allow-stale" | "no-cluster" | "allow-cross-slot-keys" => {}
+                _ => {
+                    return Err(error_from(format!(
+                        "ERR Unexpected flag in script shebang: {flag}"
+                    )));
+                }
+            }
+        }
+    }
+    Ok(is_read_only)
+}

@@ -1,0 +1,63 @@
+//! What operators and their tools see of connections and commands.
+
+use crate::rig::{Rig, addr, encode};
+use scatterback_protocol::machine::{ClientId, ClientPort};
+
+#[test]
+fn connections_are_listed_and_closed() {
+    let mut rig = Rig::new();
+    rig.clients.set_address(ClientId(1), addr(50));
+    rig.send(1, "CLIENT SETNAME worker;SSUBSCRIBE jobs");
+    rig.wait_ms(3000);
+    assert_eq!(rig.ask("CLIENT LIST").lines().count(), 4);
+    let line = rig.ask("CLIENT LIST TYPE pubsub");
+    assert!(line.contains("id=2 addr=127.0.0.1:7050 "), "{line}");
+    assert!(
+        line.contains("name=worker age=3 idle=3 flags=P db=0 sub=0 psub=0 ssub=1"),
+        "{line}"
+    );
+    assert!(rig.ask("CLIENT INFO;PING").ends_with("lib-ver=\n +PONG"));
+
+    assert_eq!(
+        rig.ask("CLIENT KILL 127.0.0.1:7050;CLIENT KILL ID 2"),
+        "+OK :0"
+    );
+    assert!(rig.is_closed(1) && !rig.is_closed(2));
+    assert_eq!(rig.ask("CLIENT KILL TYPE normal"), ":2");
+    assert_eq!(rig.ask("CLIENT KILL ID 1 SKIPME no;PING"), ":1");
+    assert!(rig.is_closed(0));
+}
+
+#[test]
+fn info_counts_commands_keys_and_errors() {
+    let mut rig = Rig::new();
+    rig.ask("SET a 1 PX 5;SET b x EX 100;SET c 1;GET b;GET none;INCR b");
+    rig.wait_ms(10);
+    rig.ask("GET a");
+    let info = rig.ask("INFO all");
+    for line in [
+        "keyspace_hits:1 keyspace_misses:2",
+        "expired_keys:1",
+        "db0:keys=2,expires=1",
+        "cmdstat_set:calls=3,",
+        "errorstat_ERR:count=1",
+    ] {
+        assert!(info.contains(line), "{line} is not in {info}");
+    }
+}
+
+#[test]
+fn a_subscriber_that_does_not_read_is_closed_and_its_subscriptions_end() {
+    let mut rig = Rig::new();
+    rig.send(1, "SSUBSCRIBE k");
+    rig.send(2, "SSUBSCRIBE k");
+    let publish = encode(&["SPUBLISH", "k", &"x".repeat(1 << 20)]);
+    for _ in 0..40 {
+        rig.send_bytes(0, &publish);
+        rig.discard_output(2);
+    }
+    assert!(rig.is_closed(1) && !rig.is_closed(2));
+    rig.clients.close(ClientId(1));
+    rig.read(0);
+    assert_eq!(rig.ask("SPUBLISH k last"), ":1");
+}

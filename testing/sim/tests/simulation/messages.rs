@@ -1,0 +1,150 @@
+//! Publish and subscribe across nodes.
+
+use crate::races::setup;
+use crate::stage::{FOREVER, SECOND, Stage, play_with};
+use scatterback_protocol::Slot;
+use scatterback_protocol::message::{Message, ToBackup};
+use scatterback_protocol::pubsub::PubSubMessage;
+use scatterback_sim::clients::{Command, KeyKind, Reply, Request};
+use scatterback_sim::world::Id;
+use scatterback_sim::world::network::{Fate, Packet};
+use scatterback_sim::{Promise, Setup, World};
+use std::collections::BTreeSet;
+
+#[test]
+fn messages_keep_their_order_and_go_only_to_nodes_that_want_them() {
+    play_with(
+        |seed| Setup::plain(seed, 12),
+        |world| {
+            world.run_for(world.setup.timing.resubscription());
+            let by_name = subscribe(world, 1, "SUBSCRIBE a b c");
+            let by_pattern = subscribe(world, 2, "PSUBSCRIBE [ac]");
+            subscribe(world, 3, "SUBSCRIBE other");
+            subscribe(world, 4, "PSUBSCRIBE other*");
+            let publisher = world.listen(0, "PUBLISH nobody 0");
+            for (number, channel) in (1..).zip(["a", "b", "c"].repeat(3)) {
+                world.say(publisher, &format!("PUBLISH {channel} {number}"));
+            }
+            let mut reached = BTreeSet::new();
+            world.run_until_sent(SECOND, |packet| {
+                if let Message::PubSub(PubSubMessage::Deliver { .. }) = packet.message {
+                    reached.insert(packet.to);
+                }
+                false
+            });
+            assert_eq!(reached, [1, 2].into());
+            expect_messages(world, by_name, 1..=9);
+            expect_messages(world, by_pattern, [1, 3, 4, 6, 7, 9]);
+        },
+    );
+}
+
+#[test]
+fn a_confirmed_subscription_misses_nothing_although_its_announcement_was_lost() {
+    play_with(setup, |world| {
+        world.run_for(world.setup.timing.resubscription());
+        let [_, subscriber, publisher] = cast(world);
+        world.obstruct(Fate::Lost, SECOND / 4, is_announcement);
+        let listener = subscribe(world, subscriber, "SUBSCRIBE news");
+        world.listen(publisher, "PUBLISH news 1");
+        // The announcement is renewed, so it does not lapse.
+        world.run_for(world.setup.timing.subscription() + SECOND);
+        world.listen(publisher, "PUBLISH news 2");
+        expect_messages(world, listener, [1, 2]);
+    });
+}
+
+#[test]
+fn no_message_is_lost_with_the_home_of_its_channel() {
+    play_with(setup, home_dies_while_messages_flow);
+}
+
+#[test]
+fn a_script_that_is_never_saved_publishes_nothing() {
+    play_with(setup, script_publishes_and_its_master_dies);
+}
+
+#[test]
+fn a_sharded_subscription_ends_when_its_slot_leaves() {
+    play_with(setup, |world| {
+        let [home, ..] = cast(world);
+        let listener = subscribe(world, home, "SSUBSCRIBE news");
+        world.isolate(&[home], FOREVER);
+        world.run_for(SECOND * 2);
+        let bulk = |text: &str| Reply::Bulk(text.into());
+        let ended = Reply::Array(vec![bulk("sunsubscribe"), bulk("news"), Reply::Integer(0)]);
+        assert_eq!(world.heard(listener)[1..], [ended]);
+    });
+}
+
+/// The new home is slow to hear of the subscriber.
+pub fn home_dies_while_messages_flow(world: &mut World) {
+    world.run_for(world.setup.timing.resubscription());
+    let [home, subscriber, publisher] = cast(world);
+    let listener = subscribe(world, subscriber, "SUBSCRIBE news");
+    let publisher = world.listen(publisher, "PING");
+    world.obstruct(Fate::Lost, SECOND, is_announcement);
+    for number in 0..300 {
+        if number == 10 {
+            world.cut_power(world.processes[home].machine);
+        }
+        world.say(publisher, &format!("PUBLISH news {number}"));
+        world.run_for(SECOND / 50);
+    }
+    expect_messages(world, listener, 0..300);
+}
+
+pub fn script_publishes_and_its_master_dies(world: &mut World) {
+    let key = world.keys(|key| key.kind == KeyKind::Account)[0];
+    let master = world.subject_of(key).master;
+    let listener = world.listen_to_totals((master + 1) % world.setup.nodes, false);
+    world.run_until(SECOND, |world| !world.heard(listener).is_empty());
+    world.obstruct(Fate::Lost, FOREVER, move |packet| {
+        packet.from == master
+            && matches!(
+                packet.message,
+                Message::Backup(ToBackup::Append(_) | ToBackup::Open(_))
+            )
+    });
+    let command = Command::TransferByScript;
+    world.begin_at(master, Request { key, command });
+    world.run_for(world.setup.timing.audience() * 3 / 2);
+    world.kill(master);
+    world.heal_network();
+    let reader = world.begin(&[world.workload.read(key)]);
+    world.finish(reader, SECOND * 20);
+    expect_messages(world, listener, []);
+}
+
+/// The home of the channel "news", and two other nodes.
+fn cast(world: &World) -> [Id; 3] {
+    let home = world
+        .observer
+        .owner(Slot::of(b"news"))
+        .expect("every slot has an owner");
+    [0, 1, 2].map(|offset| (home + offset) % world.setup.nodes)
+}
+
+fn is_announcement(packet: &Packet) -> bool {
+    matches!(
+        packet.message,
+        Message::PubSub(PubSubMessage::Announce { .. })
+    )
+}
+
+/// Returns as soon as the subscription is confirmed.
+fn subscribe(world: &mut World, node: Id, command: &str) -> usize {
+    let listener = world.listen(node, command);
+    assert!(world.run_until(SECOND * 2, |world| !world.heard(listener).is_empty()));
+    listener
+}
+
+fn expect_messages(world: &mut World, listener: usize, numbers: impl IntoIterator<Item = u32>) {
+    world.run_for(SECOND);
+    let messages = world.heard(listener).iter().filter_map(Reply::message);
+    let heard: Vec<_> = messages.map(|(_, payload)| payload).collect();
+    let expected: Vec<_> = numbers.into_iter().map(|it| it.to_string()).collect();
+    if heard != expected {
+        Promise::RightAnswers.fail(format!("a subscriber heard {heard:?}, not {expected:?}"));
+    }
+}
