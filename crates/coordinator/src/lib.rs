@@ -66,6 +66,9 @@ pub struct Config {
     pub absorb: usize,
     /// Even out memory and requests. Otherwise slots move only off nodes that die or leave.
     pub rebalance: bool,
+    /// A log whose head's backups have all restarted stays unavailable until an operator confirms
+    /// their disks (rule 4).
+    pub confirm_disks: bool,
     /// A new cluster starts at the highest of these.
     pub feature_levels: FeatureLevels,
     pub timing: Timing,

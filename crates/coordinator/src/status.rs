@@ -26,6 +26,15 @@ impl Active {
                 feature_level::raise(&mut self.ledger, turn.config.feature_levels, level)
                     .map_or_else(AdminReply::Refused, |()| AdminReply::Done)
             }
+            AdminRequest::ConfirmDisks(logs) => {
+                tracing::warn!(?logs, "an operator confirms the disks that hold their ends");
+                for log in logs {
+                    self.recoveries
+                        .entry(log)
+                        .and_modify(|it| it.confirm_disks());
+                }
+                AdminReply::Done
+            }
             AdminRequest::AcceptLoss(log) => match self.recoveries.get_mut(&log) {
                 Some(recovery) if recovery.incomplete(view, turn).is_some() => {
                     tracing::warn!(%log, "an operator accepts the loss of what is missing");

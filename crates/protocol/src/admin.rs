@@ -30,6 +30,9 @@ pub enum AdminRequest {
     /// A standby answers this too, since no coordinator is active while the store is down.
     #[n(5)]
     Store,
+    /// The operator vouches that the disks which hold the ends of these logs have not gone back.
+    #[n(6)]
+    ConfirmDisks(#[n(0)] Vec<LogId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -239,6 +242,9 @@ pub struct IncompleteLog {
     /// Backups that have not said what they hold.
     #[n(6)]
     pub silent_backups: Vec<String>,
+    /// Restarted backups agree on its end, and are believed once an operator confirms their disks.
+    #[n(7)]
+    pub awaits_confirmation: bool,
 }
 
 /// The phases of one dead log's recovery. Each is timed from the declaration, and None until it

@@ -1,7 +1,8 @@
 //! The command line.
 
 use crate::{
-    accept_loss, certs, config, drain, local, raise_level, server, status, store_member, users,
+    accept_loss, certs, config, confirm_disks, drain, local, raise_level, server, status,
+    store_member, users,
 };
 use clap::error::ErrorKind;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand, ValueEnum};
@@ -60,6 +61,8 @@ enum Command {
     Drain(drain::Flags),
     /// Bring back the keys of a log that cannot be completed, without what is missing
     AcceptLoss(accept_loss::Flags),
+    /// Let all the logs be recovered that wait because of the coordinators' --confirm-disks
+    ConfirmDisks(confirm_disks::Flags),
     /// End an upgrade: let the cluster use newer formats, which older builds cannot read
     RaiseFeatureLevel(raise_level::Flags),
     /// Run a member of etcd, so that an old or empty disk cannot undo a commit
@@ -132,6 +135,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Proxy(flags) => server::proxy::run(flags)?,
         Command::Status(flags) => return status::run(&flags),
         Command::Drain(flags) => drain::run(&flags)?,
+        Command::ConfirmDisks(flags) => confirm_disks::run(&flags)?,
         Command::AcceptLoss(flags) => accept_loss::run(&flags)?,
         Command::RaiseFeatureLevel(flags) => raise_level::run(&flags)?,
         Command::StoreMember(flags) => store_member::run(flags)?,

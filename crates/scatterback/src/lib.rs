@@ -6,6 +6,7 @@ mod accept_loss;
 mod certs;
 pub mod cli;
 mod config;
+mod confirm_disks;
 pub mod drain;
 pub mod flags;
 pub mod local;

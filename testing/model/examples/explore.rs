@@ -24,6 +24,8 @@ fn main() -> Result<(), Box<dyn Error>> {
         writes: writes.parse()?,
         watch_lease: lease == "lease",
         restarting: restarting.parse()?,
+        watcher: false,
+        confirm_disks: false,
         flaw: None,
     };
     let threads = match std::env::var("THREADS") {

@@ -20,6 +20,8 @@ fn writing(heads: Heads, restarting: usize) -> Fencing {
         writes: 1,
         watch_lease: false,
         restarting,
+        watcher: false,
+        confirm_disks: false,
         flaw: None,
     }
 }
@@ -30,6 +32,8 @@ fn reading(heads: Heads, restarting: usize) -> Fencing {
         writes: 0,
         watch_lease: true,
         restarting,
+        watcher: false,
+        confirm_disks: false,
         flaw: None,
     }
 }
@@ -196,6 +200,42 @@ fn a_hasty_change_of_head_leaves_no_provable_end() {
         (Flaw::DataBeforeOpen, writing(SAME_BACKUPS, 3)),
     ] {
         breaks(flaw, PROVABLE, model);
+    }
+}
+
+#[test]
+fn only_the_masters_own_secret_may_end_the_wait() {
+    let watched = |model| Fencing {
+        watcher: true,
+        ..model
+    };
+    holds(watched(Fencing {
+        watch_lease: true,
+        ..writing(ONE_HEAD, 3)
+    }));
+    holds(watched(reading(ONE_REPLACED, 1)));
+    holds(watched(writing(ONE_REPLACED, 1)));
+    for flaw in [
+        Flaw::RefusalProvesExit,
+        Flaw::SecretIsReused,
+        Flaw::RevealOnSilence,
+    ] {
+        breaks(flaw, ONE_OWNER, watched(reading(ONE_HEAD, 0)));
+    }
+    breaks(
+        Flaw::ExitSparesProof,
+        WRITES_SURVIVE,
+        watched(writing(ONE_HEAD, 1)),
+    );
+}
+
+#[test]
+fn no_disks_can_lose_a_write_while_restarted_backups_await_confirmation() {
+    for heads in [ONE_HEAD, SAME_BACKUPS, TO_READ_ONLY] {
+        holds(Fencing {
+            confirm_disks: true,
+            ..writing(heads, 3)
+        });
     }
 }
 

@@ -80,6 +80,8 @@ listed_enum! {
         TrustRestartedReplica,
         /// Rule 4: old disks are believed although their master had saved more.
         IgnoreDurableMark,
+        /// Rule 4: restarted backups are believed without the confirmation that was asked for.
+        SkipConfirmation,
         /// Rule 4: a head is confirmed beyond its watermark, so that a cut can pass for its end.
         LateWatermark,
         /// Rule 4: an unsynced head is believed after a reboot.

@@ -19,6 +19,7 @@ pub struct Setup {
     pub memory_bytes: u64,
     pub absorb: usize,
     pub rebalance: bool,
+    pub confirm_disks: bool,
     pub disk_rate: u64,
     pub durability: Durability,
     pub timing: Timing,
@@ -72,6 +73,7 @@ impl Setup {
             memory_bytes: segment_bytes as u64 * rng.pick(&[32, 40, 64]),
             absorb: rng.usize(0..=2),
             rebalance: rng.bool(),
+            confirm_disks: false,
             disk_rate: segments_a_timeout * segment_bytes as u64 * 1000
                 / failure_timeout.as_millis() as u64,
             durability: if rng.one_in(3) {
@@ -120,6 +122,7 @@ impl Setup {
             memory_bytes: 256 << 10,
             absorb: 2,
             rebalance: false,
+            confirm_disks: false,
             disk_rate: 0,
             durability: Durability::Disk,
             timing: Timing::default(),

@@ -42,7 +42,11 @@ pub fn describe_incomplete(log: &IncompleteLog) -> Vec<String> {
         "  Unavailable slots  {count}: {}",
         some_of(&log.slots)
     ));
-    if !log.end_proven {
+    if log.awaits_confirmation {
+        lines.push(
+            "  Its end            on restarted backups: run `scatterback confirm-disks`".into(),
+        );
+    } else if !log.end_proven {
         lines.push("  Its end            not proven: the newest writes may be missing".into());
     }
     if !log.missing_segments.is_empty() {
@@ -82,6 +86,11 @@ pub fn render(status: &Status, all: bool) -> String {
             ),
             "If they never will, `scatterback accept-loss LOG` does without them.".into(),
         ]);
+        if status.incomplete.iter().any(|log| log.awaits_confirmation) {
+            let advice =
+                "Some wait only for `scatterback confirm-disks`, which covers all of those.";
+            sections.push(vec![advice.into()]);
+        }
     }
     if !status.nodes.is_empty() {
         sections.push(node_table(
@@ -399,6 +408,7 @@ mod tests {
         (0..300).for_each(|node| health(&mut status, 500 + node).segments_short = 2);
         status.slots_served -= 16;
         status.incomplete.push(IncompleteLog {
+            awaits_confirmation: false,
             log: LogId(18),
             node: "node-17".into(),
             slots: vec![SlotRange {

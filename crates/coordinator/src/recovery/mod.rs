@@ -19,6 +19,7 @@ use crate::Turn;
 use crate::detector::Detector;
 use crate::state::{End, LogRecord, Process, State};
 use copies::Copies;
+use proof::Restarted;
 use reading::Reading;
 use recovery_masters::RecoveryMaster;
 use replica_map::ReplicaMap;
@@ -61,6 +62,7 @@ pub struct Recovery {
     recovery_masters: BTreeMap<AssignmentId, RecoveryMaster>,
     /// An operator has just run `accept-loss`. It is good for one decision.
     accepts_loss: bool,
+    restarted: Restarted,
     report: RecoveryReport,
 }
 
@@ -96,6 +98,10 @@ impl Recovery {
             reading: None,
             recovery_masters: BTreeMap::new(),
             accepts_loss: false,
+            restarted: match turn.config.confirm_disks {
+                true => Restarted::Doubted,
+                false => Restarted::Believed,
+            },
             report: RecoveryReport {
                 log,
                 node,
@@ -155,6 +161,11 @@ impl Recovery {
 
     pub fn accept_loss(&mut self) {
         (self.accepts_loss, self.has_news) = (true, true);
+        self.confirm_disks();
+    }
+
+    pub fn confirm_disks(&mut self) {
+        (self.restarted, self.has_news) = (Restarted::Believed, true);
     }
 
     pub fn follow_map(&mut self, view: View, turn: &mut Turn) {
@@ -270,8 +281,11 @@ impl Recovery {
                 .collect(),
             (None, None) => Vec::new(),
         };
-        let end_proven =
-            record.end.is_some() || proof::prove(&self.replica_map, record, turn.now).is_some();
+        let has_end = |restarted| {
+            record.end.is_some()
+                || proof::prove(&self.replica_map, record, restarted, turn.now).is_some()
+        };
+        let end_proven = has_end(self.restarted);
         let is_needed = self
             .recovery_masters
             .values()
@@ -297,6 +311,7 @@ impl Recovery {
                 .map(|assignment| assignment.slots)
                 .collect(),
             end_proven,
+            awaits_confirmation: !end_proven && has_end(Restarted::Believed),
             missing_segments: missing.iter().map(|segment| segment.id).collect(),
             missing_bytes: missing
                 .iter()
@@ -340,11 +355,11 @@ impl Recovery {
     fn find_end(&mut self, record: &LogRecord, view: View, turn: &mut Turn) -> Option<End> {
         self.reading = None;
         let lease = turn.config.timing.lease();
-        let proven = match proof::prove(&self.replica_map, record, turn.now) {
+        let proven = match proof::prove(&self.replica_map, record, self.restarted, turn.now) {
             None if self.accepts_loss => proof::best_guess(&self.replica_map, turn.now, lease),
-            Some(newest) if turn.now >= self.declared + turn.config.timing.failure_timeout => {
-                Some(proof::with_most_copies(&self.replica_map, record, newest))
-            }
+            Some(newest) if turn.now >= self.declared + turn.config.timing.failure_timeout => Some(
+                proof::with_most_copies(&self.replica_map, record, self.restarted, newest),
+            ),
             proven => proven,
         };
         let Some(proven) = proven else {

@@ -24,18 +24,36 @@ pub struct Proven {
     pub fence: Time,
 }
 
-pub fn prove(replica_map: &ReplicaMap, record: &LogRecord, now: Time) -> Option<Proven> {
+/// Whether an end may rest on the disks of backups that have all restarted. If those disks have
+/// gone back a moment, they look exactly as they would after a power cut at that moment.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Restarted {
+    Believed,
+    Doubted,
+}
+
+pub fn prove(
+    replica_map: &ReplicaMap,
+    record: &LogRecord,
+    restarted: Restarted,
+    now: Time,
+) -> Option<Proven> {
     // The record comes first: the head that it names has three replicas already.
     let recorded = record
         .read_only
         .as_ref()
         .and_then(|read_only| by_record(replica_map, read_only, now));
-    recorded.or_else(|| by_open_heads(replica_map, record).next())
+    recorded.or_else(|| by_open_heads(replica_map, record, restarted).next())
 }
 
 /// For when the newest end cannot be copied. A master that was being cut off may have opened its
 /// last head only on nodes that are cut off with it.
-pub fn with_most_copies(replica_map: &ReplicaMap, record: &LogRecord, newest: Proven) -> Proven {
+pub fn with_most_copies(
+    replica_map: &ReplicaMap,
+    record: &LogRecord,
+    restarted: Restarted,
+    newest: Proven,
+) -> Proven {
     let copies = |proven: &Proven| {
         proven.head.map_or(COPIES, |head| {
             replica_map
@@ -44,7 +62,7 @@ pub fn with_most_copies(replica_map: &ReplicaMap, record: &LogRecord, newest: Pr
                 .count()
         })
     };
-    by_open_heads(replica_map, record).fold(newest, |best, next| {
+    by_open_heads(replica_map, record, restarted).fold(newest, |best, next| {
         if copies(&next) > copies(&best) {
             next
         } else {
@@ -83,7 +101,11 @@ fn by_record(replica_map: &ReplicaMap, read_only: &ReadOnly, now: Time) -> Optio
 }
 
 /// The newest first.
-fn by_open_heads(replica_map: &ReplicaMap, record: &LogRecord) -> impl Iterator<Item = Proven> {
+fn by_open_heads(
+    replica_map: &ReplicaMap,
+    record: &LogRecord,
+    restarted: Restarted,
+) -> impl Iterator<Item = Proven> {
     let min_open_segment = if Mutant::IgnoreMinOpenSegment.is_on() {
         SegmentId(0)
     } else {
@@ -92,10 +114,12 @@ fn by_open_heads(replica_map: &ReplicaMap, record: &LogRecord) -> impl Iterator<
     let replicas = replica_map
         .replicas()
         .take_while(move |(_, replica)| replica.segment.id >= min_open_segment);
-    replicas.filter_map(|(_, replica)| match &replica.state {
+    let is_believed = restarted == Restarted::Believed || Mutant::SkipConfirmation.is_on();
+    replicas.filter_map(move |(_, replica)| match &replica.state {
         ReplicaState::Open(terms) => by_unbroken_replica(replica_map, replica.segment.id, terms)
             .or_else(|| {
-                by_all_backups(replica_map, replica.segment.id, terms, record.durable_mark)
+                let (id, durable_mark) = (replica.segment.id, record.durable_mark);
+                is_believed.then(|| by_all_backups(replica_map, id, terms, durable_mark))?
             }),
         ReplicaState::Closed if Mutant::ClosedHeadIsEnd.is_on() => {
             best_guess(replica_map, Time(0), Duration::ZERO)
@@ -175,9 +199,7 @@ fn by_all_backups(
     if went_on || believed().count() < 2 {
         return None;
     }
-    let head = believed()
-        .map(|(_, segment, _)| segment)
-        .max_by_key(|segment| segment.length)?;
+    let head = longest(believed().map(|(_, segment, _)| segment).collect())?;
     if DurableMark::from(head) < durable_mark && !Mutant::IgnoreDurableMark.is_on() {
         return None;
     }
@@ -191,6 +213,18 @@ fn by_all_backups(
     })
 }
 
+/// Equally long replicas differ only if a disk has put sound entries in the wrong place. Most of
+/// them must then agree.
+fn longest(mut replicas: Vec<SegmentInfo>) -> Option<SegmentInfo> {
+    let length = replicas.iter().map(|replica| replica.length).max()?;
+    replicas.retain(|replica| replica.length == length);
+    let has_majority = |one: &&SegmentInfo| {
+        let alike = replicas.iter().filter(|it| it.checksum == one.checksum);
+        alike.count() * 2 > replicas.len()
+    };
+    replicas.iter().find(has_majority).copied()
+}
+
 fn open_replicas(
     replica_map: &ReplicaMap,
     id: SegmentId,
@@ -201,4 +235,30 @@ fn open_replicas(
             ReplicaState::Open(head) => Some((answer, replica.segment, head.custody)),
             _ => None,
         })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn chosen(replicas: &[(u32, u32)]) -> Option<(u32, u32)> {
+        let segment = |&(length, checksum): &(u32, u32)| SegmentInfo {
+            length,
+            checksum,
+            ..SegmentInfo::default()
+        };
+        longest(replicas.iter().map(segment).collect()).map(|it| (it.length, it.checksum))
+    }
+
+    #[test]
+    fn a_replica_with_misplaced_entries_is_outvoted() {
+        assert_eq!(chosen(&[(90, 1), (90, 1), (90, 7)]), Some((90, 1)));
+        assert_eq!(chosen(&[(90, 7), (90, 1), (90, 1)]), Some((90, 1)));
+        assert_eq!(chosen(&[(90, 7), (90, 1), (50, 2)]), None);
+    }
+
+    #[test]
+    fn two_old_replicas_do_not_outvote_a_longer_one() {
+        assert_eq!(chosen(&[(50, 2), (90, 1), (50, 2)]), Some((90, 1)));
+    }
 }

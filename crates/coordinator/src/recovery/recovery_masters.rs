@@ -139,6 +139,7 @@ impl Recovery {
         };
         Mark::LogIncomplete.hit();
         let what = match incomplete.missing_segments.len() {
+            0 if incomplete.awaits_confirmation => "its end awaits `confirm-disks`".to_owned(),
             0 => "its end cannot be proven".to_owned(),
             count => format!("{count} of its segments cannot be found"),
         };

@@ -80,6 +80,9 @@ pub struct Up {
     /// With off, slots move only by recovery or by an operator's command [default: on]
     #[arg(long, value_parser = flags::on_or_off())]
     rebalance: Option<bool>,
+    /// With on, a restart of everything waits for `scatterback confirm-disks` [default: off]
+    #[arg(long, value_parser = flags::on_or_off())]
+    confirm_disks: Option<bool>,
     /// Refuse growth once the others could not take over so many of the largest masters [default:
     /// 2]
     #[arg(long, value_name = "MASTERS")]
@@ -193,6 +196,7 @@ impl Up {
             durability: self.durability.unwrap_or(base.durability),
             store: self.store.unwrap_or(base.store),
             rebalance: self.rebalance.unwrap_or(base.rebalance),
+            confirm_disks: self.confirm_disks.unwrap_or(base.confirm_disks),
             absorb: self.absorb.unwrap_or(base.absorb),
             feature_level_max: self.feature_level_max.map(|level| level.0),
             allow_flush: self.allow_flush,

@@ -108,6 +108,9 @@ impl Plan<'_> {
         }
         coordinator.flag("initial-nodes", settings.nodes);
         coordinator.flag("absorb", settings.absorb);
+        if settings.confirm_disks {
+            coordinator.flag("confirm-disks", "on");
+        }
         coordinator.flag("rebalance", if settings.rebalance { "on" } else { "off" });
         coordinator.flag(
             "failure-timeout",

@@ -28,6 +28,7 @@ pub struct Settings {
     pub durability: Durability,
     pub store: StoreKind,
     pub rebalance: bool,
+    pub confirm_disks: bool,
     pub absorb: usize,
     pub allow_flush: bool,
     /// On every port.
@@ -63,6 +64,7 @@ impl Default for Settings {
             durability: Durability::Disk,
             store: StoreKind::Embedded,
             rebalance: true,
+            confirm_disks: false,
             absorb: 2,
             allow_flush: false,
             tls: false,

@@ -37,6 +37,10 @@ pub struct Flags {
     /// With off, slots move only off nodes that die, stop or are drained
     #[arg(long, default_value = "on", value_parser = flags::on_or_off(), action = clap::ArgAction::Set)]
     rebalance: bool,
+    /// With on, a log whose last backups have all restarted, as after a power cut, stays
+    /// unavailable until an operator runs `scatterback confirm-disks`
+    #[arg(long, default_value = "off", value_parser = flags::on_or_off(), action = clap::ArgAction::Set)]
+    confirm_disks: bool,
     /// A folder to lock against a second copy of this process. Nothing is kept there
     #[arg(long, value_name = "DIR")]
     data_dir: Option<PathBuf>,
@@ -68,6 +72,7 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
         absorb: flags.absorb,
         feature_levels: common.feature_levels(),
         rebalance: flags.rebalance,
+        confirm_disks: flags.confirm_disks,
         timing,
         seed: random_seed(),
     });

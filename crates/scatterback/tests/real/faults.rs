@@ -171,6 +171,33 @@ fn a_loss_is_accepted_only_when_an_operator_confirms_it() {
 }
 
 #[test]
+fn with_confirm_disks_a_restart_of_everything_waits_for_one_command() {
+    let mut fixture = Fixture::start(Settings {
+        confirm_disks: true,
+        ..Settings::default()
+    });
+    let everything = [Role::Coordinator, Role::Node]
+        .map(|role| fixture.names(role))
+        .concat();
+    fixture.cluster.kill(&everything).unwrap();
+    fixture.restart(&everything);
+    eventually("every log waits for the operator", || {
+        let status = fixture.cluster.status().map_err(|it| it.to_string())?;
+        let waiting = status.incomplete.iter().filter(|it| it.awaits_confirmation);
+        let slots: usize = waiting.flat_map(|it| &it.slots).map(|it| it.count()).sum();
+        (slots == SLOT_COUNT)
+            .then_some(())
+            .ok_or(format!("{status:?}"))
+    });
+    let (code, report) = fixture.home.run("status", "");
+    assert!(code == 3 && report.contains("confirm-disks"), "{report}");
+    assert_eq!(fixture.home.run("confirm-disks", "y\n").0, 1);
+    assert_eq!(fixture.cluster.status().unwrap().slots_served, 0);
+    assert_eq!(fixture.home.run("confirm-disks", "intact\n").0, 0);
+    fixture.check_data();
+}
+
+#[test]
 fn everything_killed_at_once_comes_back() {
     for store in [StoreKind::Embedded, StoreKind::Etcd] {
         let mut fixture = Fixture::start(Settings {

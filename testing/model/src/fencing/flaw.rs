@@ -76,6 +76,17 @@ pub enum Flaw {
     /// The shortest wins among restarted replicas too.
     ShortestOfRestarted,
 
+    /// A refused connection is taken for an exit.
+    RefusalProvesExit,
+    /// After a proven exit, any one replica is believed.
+    ExitSparesProof,
+
+    // A watcher's.
+    /// It uses the same secret as the watcher of the node's previous process.
+    SecretIsReused,
+    /// It reveals its secret when the node has merely been silent.
+    RevealOnSilence,
+
     // The world's.
     /// Two of a head's disks are old, and the third is bad too. No rule covers this.
     ThreeBadDisks,

@@ -15,6 +15,7 @@ mod backup;
 mod flaw;
 mod master;
 mod proof;
+mod watcher;
 
 pub use flaw::Flaw;
 
@@ -22,6 +23,7 @@ use backup::{Backup, BackupStep, Disk};
 use master::{Master, MasterStep};
 use stateright::{Model, Property};
 use std::hash::{Hash, Hasher};
+use watcher::{Watcher, WatcherStep};
 
 pub const WRITES_SURVIVE: &str = "every write that got an OK is within every provable end";
 pub const ONE_OWNER: &str = "the master's lease is over when a new owner may serve";
@@ -42,6 +44,10 @@ pub struct Fencing {
     pub watch_lease: bool,
     /// How many of the backups may restart, each as often as it likes.
     pub restarting: usize,
+    /// The master's process may exit, and its watcher report that.
+    pub watcher: bool,
+    /// Restarted backups prove nothing until an operator confirms their disks, which no step does.
+    pub confirm_disks: bool,
     pub flaw: Option<Flaw>,
 }
 
@@ -52,6 +58,7 @@ pub struct State {
     /// In the store.
     min_open_segment: Option<HeadId>,
     death: Option<Death>,
+    watcher: Watcher,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
@@ -65,6 +72,7 @@ pub enum Step {
     Backup(usize, BackupStep),
     RecordMinOpenSegment(HeadId),
     DeclareDead,
+    Watcher(WatcherStep),
 }
 
 impl Model for Fencing {
@@ -82,7 +90,10 @@ impl Model for Fencing {
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
-        self.master_steps(state, &mut |step| steps.push(Step::Master(step)));
+        if !state.watcher.has_exited() {
+            self.master_steps(state, &mut |step| steps.push(Step::Master(step)));
+        }
+        self.watcher_steps(state, &mut |step| steps.push(Step::Watcher(step)));
         for (index, backup) in state
             .backups
             .iter()
@@ -117,17 +128,15 @@ impl Model for Fencing {
             Step::Master(step) => self.master_takes(&mut state, step),
             Step::Backup(index, step) => self.backup_takes(&mut state.backups[index], before, step),
             Step::RecordMinOpenSegment(head) => state.min_open_segment = Some(head),
-            Step::DeclareDead => {
-                state.death = Some(Death {
-                    min_open_segment: state.min_open_segment,
-                })
-            }
+            Step::DeclareDead => state.declare_dead(),
+            Step::Watcher(step) => self.watcher_takes(&mut state, step),
         }
         (state != *before).then_some(state)
     }
 
     fn within_boundary(&self, state: &State) -> bool {
         self.has(Flaw::ThreeBadDisks)
+            || self.confirm_disks
             || !state
                 .master
                 .head_ids()
@@ -144,11 +153,14 @@ impl Model for Fencing {
                     .all(|end| end.writes >= state.master.saved)
             }),
             Property::<Self>::always(ONE_OWNER, |model, state| {
+                let waits = |end: proof::End| end.outwaits_watched && !state.watcher.waives_wait();
                 !model.has_watched_lease(state)
-                    || model.provable_ends(state).all(|end| end.outwaits_watched)
+                    || state.watcher.has_exited()
+                    || model.provable_ends(state).all(waits)
             }),
             Property::<Self>::always(PROVABLE, |model, state| {
-                !state.owes_proof() || model.provable_ends(state).next().is_some()
+                !state.owes_proof(model.confirm_disks)
+                    || model.provable_ends(state).next().is_some()
             }),
         ]
     }
@@ -165,6 +177,12 @@ impl Fencing {
 }
 
 impl State {
+    fn declare_dead(&mut self) {
+        self.death.get_or_insert(Death {
+            min_open_segment: self.min_open_segment,
+        });
+    }
+
     fn backups_of(&self, head: HeadId) -> impl Iterator<Item = &Backup> + Clone {
         self.backups
             .iter()
@@ -181,7 +199,7 @@ impl State {
 
     /// Either all backups but one ran without a break and have answered, or all have answered,
     /// after any restarts, and at most one had a bad disk.
-    fn owes_proof(&self) -> bool {
+    fn owes_proof(&self, confirm_disks: bool) -> bool {
         let count = |which: fn(&Backup) -> bool| {
             self.backups
                 .iter()
@@ -192,7 +210,7 @@ impl State {
         let silent = count(|backup| !backup.sealed);
         let bad_disks = count(|backup| backup.disk() != Disk::Intact);
         let outdated = count(|backup| backup.answer.is_some() && !backup.sealed);
-        outdated == 0 && (failed <= 1 || (silent == 0 && bad_disks <= 1))
+        outdated == 0 && (failed <= 1 || (silent == 0 && bad_disks <= 1 && !confirm_disks))
     }
 }
 
@@ -202,7 +220,7 @@ impl Hash for State {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
         let mut backups = self.backups;
         backups.sort_unstable();
-        (self.master, self.min_open_segment, self.death).hash(hasher);
+        (self.master, self.min_open_segment, self.death, self.watcher).hash(hasher);
         backups
             .iter()
             .filter(|backup| backup.takes_part())

@@ -82,7 +82,9 @@ impl Fencing {
             // It is empty, and only the min open segment lets a later head count, so no disk can be
             // too old.
             _ if !self.takes_writes(head) => (1, 1),
+            _ if self.confirm_disks => return None,
             Some(Flaw::RestartedProvesAlone) => (1, 1),
+            Some(Flaw::ExitSparesProof) if state.watcher.waives_wait() => (1, 1),
             Some(Flaw::TwoAnswersSuffice) => (2, 2),
             Some(Flaw::OneOpenSuffices) => (3, 1),
             _ => (3, 2),

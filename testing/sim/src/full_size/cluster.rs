@@ -61,6 +61,7 @@ impl<'a> Cluster<'a> {
             initial_nodes: scenario.nodes,
             absorb: 2,
             rebalance: false,
+            confirm_disks: false,
             timing: Timing::default(),
             seed,
         };

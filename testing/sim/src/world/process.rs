@@ -129,6 +129,7 @@ impl World {
                 absorb,
                 feature_levels: place.feature_levels,
                 rebalance: setup.rebalance,
+                confirm_disks: setup.confirm_disks,
                 timing,
                 seed,
             };

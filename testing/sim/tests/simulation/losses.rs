@@ -1,6 +1,7 @@
 //! Faults at and beyond the edge of the promises.
 
 use crate::stage::{FOREVER, SECOND, Stage, Subject, play, play_with};
+use scatterback_protocol::admin::AdminRequest;
 use scatterback_protocol::disk::Durability;
 use scatterback_sim::{Setup, World};
 
@@ -141,6 +142,48 @@ pub fn all_three_disks_of_a_head_go_back(world: &mut World) {
             world.coordinators().for_each(|id| world.kill(id));
         } else {
             world.run_for(SECOND / 3);
+        }
+    });
+}
+
+pub fn confirming(seed: u64) -> Setup {
+    Setup {
+        confirm_disks: true,
+        ..Setup::plain(seed, 9)
+    }
+}
+
+#[test]
+fn disks_that_go_back_a_moment_are_not_believed_if_a_confirmation_is_required() {
+    play_with(confirming, all_three_disks_of_a_head_go_back_unreported);
+}
+
+/// The master dies before it has told a coordinator of its last write.
+pub fn all_three_disks_of_a_head_go_back_unreported(world: &mut World) {
+    disks_go_back_after(world, |_| {});
+}
+
+#[test]
+fn one_confirmation_brings_all_back_after_a_power_cut() {
+    play_with(confirming, |world| {
+        let subject = world.subject();
+        world.cut_all_power();
+        world.end_faults();
+        stays_unavailable(world, subject);
+        let waiting = world.status().expect("a coordinator answers").incomplete;
+        assert!(waiting.iter().all(|log| log.awaits_confirmation));
+        let logs = waiting.iter().map(|log| log.log).collect();
+        world.ask(&AdminRequest::ConfirmDisks(logs));
+    });
+}
+
+#[test]
+fn two_crashes_need_no_confirmation() {
+    play_with(confirming, |world| {
+        let subject = world.subject();
+        for node in [subject.master, subject.backups[0]] {
+            world.kill(node);
+            world.start(node);
         }
     });
 }

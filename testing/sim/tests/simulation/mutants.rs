@@ -73,6 +73,12 @@ fn script(mutant: Mutant) -> Option<Script> {
             ));
         }
         IgnoreDurableMark => losses::all_three_disks_of_a_head_go_back,
+        SkipConfirmation => {
+            return Some((
+                losses::confirming,
+                losses::all_three_disks_of_a_head_go_back_unreported,
+            ));
+        }
         LateWatermark => losses::all_three_disks_of_a_head_are_cut_short,
         IgnoreOldStore => losses::store_goes_back,
         TrustHeadAfterReboot => return Some((setup_in_memory, races::power_is_lost_everywhere)),

@@ -1,0 +1,52 @@
+//! `scatterback confirm-disks`: an operator's word that no disk has gone back in time (rule 4).
+
+use crate::flags::Target;
+use anyhow::{bail, ensure};
+use clap::Args;
+use scatterback_protocol::admin::{AdminReply, AdminRequest};
+use std::io::Write;
+use std::time::Duration;
+
+const TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Args)]
+pub struct Flags {
+    #[command(flatten)]
+    target: Target,
+    /// Do not ask for confirmation
+    #[arg(long)]
+    yes: bool,
+}
+
+pub fn run(flags: &Flags) -> anyhow::Result<()> {
+    let mut admin = flags.target.admin()?;
+    let mut waiting = admin.status(TIMEOUT)?.incomplete;
+    waiting.retain(|log| log.awaits_confirmation);
+    if waiting.is_empty() {
+        println!("No log is waiting for a confirmation.");
+        return Ok(());
+    }
+    let masters: Vec<&str> = waiting.iter().map(|log| log.node.as_str()).collect();
+    println!(
+        "The logs of these masters end on backups that have all restarted: {}.\n\n\
+         Go on if the machines merely stopped or lost power. If disks were restored from snapshots,\n\
+         or dropped writes that they had synced, the last saved writes may be lost unnoticed.",
+        masters.join(", ")
+    );
+    if !flags.yes {
+        print!("Type \"intact\" to go on: ");
+        std::io::stdout().flush()?;
+        let mut answer = String::new();
+        std::io::stdin().read_line(&mut answer)?;
+        ensure!(
+            answer.trim() == "intact",
+            "not confirmed, so nothing was done"
+        );
+    }
+    let logs = waiting.iter().map(|log| log.log).collect();
+    match admin.ask(&AdminRequest::ConfirmDisks(logs), TIMEOUT)? {
+        AdminReply::Done => println!("Confirmed. Their slots are being recovered."),
+        other => bail!("the coordinator gave an unexpected answer: {other:?}"),
+    }
+    Ok(())
+}
