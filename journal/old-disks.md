@@ -50,3 +50,18 @@ one more write of 64 bytes to the page cache, on the disk's thread, for each hea
 487, 481 and 534 µs with it, and 524, 568 and 585 before, so that is lost in the noise.
 
 A loss of power can still take the last watermarks, and under `--durability memory` they are as late as they were.
+
+## What is left, and the operator's choice
+We tried again to close the last 0.2 s, and did not. With the master's machine gone and all three disks set back, every surviving
+bit in the cluster is as it would be after a power cut at that earlier moment. Only a further witness of each write could tell the two apart.
+
+| option | verdict |
+|---|---|
+| a fourth witness, which gets each saved length before the reply | It is a fourth backup, and its disk can go back with the others. In memory, it is gone after a power cut. |
+| the watcher reports its master's last saved length | It helps only if the master's machine stays up while three others are rolled back. Not built. |
+| compare the three replicas, against misplaced entries | Built for equally long replicas, whose checksums the coordinator has. Others need a checksum of a prefix from a backup, which is not built. |
+| **`--confirm-disks on`: restarted backups prove nothing until an operator says so** | built |
+
+The setting is off by default, because with it every power cut lasts until a person acts. The model shows that with it on, no
+combination of old and lost disks loses a write. A confirmation names the logs that the operator was shown, so a late or repeated
+request cannot vouch for a later outage. It is not stored: a new coordinator that finds no recorded end waits for it again.

@@ -1,6 +1,5 @@
 //! The active coordinator. Beyond the ledger it holds only what it can learn again by asking.
 
-use crate::Turn;
 use crate::assignment::Assigner;
 use crate::balance::Balancer;
 use crate::cut_off::CutOff;
@@ -9,6 +8,7 @@ use crate::durable_marks::DurableMarks;
 use crate::ledger::Ledger;
 use crate::recovery::{Decision, Recovery, View};
 use crate::state::{Change, LogRecord};
+use crate::{Ticks, Turn};
 use scatterback_probes::Mutant;
 use scatterback_protocol::admin::RecoveryReport;
 use scatterback_protocol::map::MapChange;
@@ -37,6 +37,8 @@ pub struct Active {
     queued: VecDeque<LogId>,
     pub reports: VecDeque<RecoveryReport>,
     pub recoveries_ended: u64,
+    /// Dead logs whose processes are proven to have exited, and since when that awaits recording.
+    pub late_exits: BTreeMap<LogId, Ticks>,
     /// Each change of the map goes to every node, so those that can wait are gathered.
     pub sources_to_drop: BTreeSet<(LogId, AssignmentId)>,
     /// Encoding it for each of a thousand nodes takes so long that a standby would take over.
@@ -58,6 +60,7 @@ impl Active {
             queued: VecDeque::new(),
             reports: VecDeque::new(),
             recoveries_ended: 0,
+            late_exits: BTreeMap::new(),
             sources_to_drop: BTreeSet::new(),
             whole_map: OnceCell::new(),
         };
@@ -92,7 +95,7 @@ impl Active {
             ToCoordinator::Exited { .. } if Mutant::ExitEndsSuccessor.is_on() => {
                 self.presume_exit(from)
             }
-            ToCoordinator::Exited { secret } => self.record_exits(&[secret.hash()].into()),
+            ToCoordinator::Exited { secret } => self.record_exits(&[secret.hash()].into(), turn),
             ToCoordinator::Leave { log } => self.let_leave(log),
             ToCoordinator::Loads {
                 log,
@@ -182,6 +185,7 @@ impl Active {
             self.declare_dead(log);
         }
         self.poll_recoveries(is_tick, turn);
+        self.record_late_exits(turn);
         self.assign_orphans(is_tick, turn);
         if !self.ledger.is_writing() {
             self.store_idle_at = turn.now;

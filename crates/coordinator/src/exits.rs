@@ -5,6 +5,7 @@
 
 use crate::active::Active;
 use crate::state::{Change, LogRecord, Process, State};
+use crate::{Ticks, Turn};
 use scatterback_probes::Mark;
 use scatterback_protocol::exit::ExitHash;
 use scatterback_protocol::{Addr, LogId};
@@ -42,11 +43,28 @@ fn logs_of(state: &State, exits: &BTreeSet<ExitHash>) -> Vec<LogId> {
 }
 
 impl Active {
-    pub fn record_exits(&mut self, exits: &BTreeSet<ExitHash>) {
+    pub fn record_exits(&mut self, exits: &BTreeSet<ExitHash>, turn: &Turn) {
         for log in logs_of(&self.ledger.draft, exits) {
             Mark::ExitProven.hit();
-            self.record_exit(log);
+            tracing::info!(%log, "its watcher has proven that its master's process has exited");
+            if self.ledger.draft.live_log(log).is_some() {
+                self.record_exit(log);
+            } else {
+                self.late_exits.entry(log).or_insert(turn.ticks);
+            }
         }
+    }
+
+    /// A refused connection often has a master declared dead a moment before its watcher is heard.
+    /// A write of its own for the exit would then hold up that of the log's end, without which
+    /// nothing can be served. So the exit goes with the end, unless that is slow to be found.
+    pub fn record_late_exits(&mut self, turn: &Turn) {
+        let logs = &self.ledger.draft.logs;
+        self.late_exits.retain(|log, _| logs.contains_key(log));
+        let is_due =
+            |log: &LogId, since: &mut Ticks| logs[log].end.is_some() || turn.ticks > *since + 1;
+        let due: Vec<_> = self.late_exits.extract_if(.., is_due).collect();
+        due.into_iter().for_each(|(log, _)| self.record_exit(log));
     }
 
     /// Only mutants call this. It takes whichever process now has this address to have exited.
@@ -65,7 +83,6 @@ impl Active {
             process: Process::Exited,
             ..self.ledger.draft.logs[&log].clone()
         };
-        tracing::info!(%log, "its watcher has proven that its master's process has exited");
         self.ledger.propose(Change::Log(log, record));
     }
 }

@@ -236,10 +236,12 @@ impl Coordinator {
                 if let Some(ledger) = won {
                     tracing::info!(counter = ledger.draft.counter, "now the active coordinator");
                     let cluster = ledger.draft.cluster;
-                    let mut active = Active::new(ledger, &mut turn);
-                    active.record_exits(&self.recent_exits.all());
-                    self.role = Role::Active(Box::new(active));
+                    self.role = Role::Active(Box::new(Active::new(ledger, &mut turn)));
                     self.cluster = cluster;
+                    let exits = self.recent_exits.all();
+                    if let (Role::Active(active), turn) = self.split(out) {
+                        active.record_exits(&exits, &turn);
+                    }
                 } else if let Some((cluster, counter)) = known {
                     self.cluster = cluster;
                     self.highest_counter = self.highest_counter.max(counter);

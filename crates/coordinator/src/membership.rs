@@ -80,7 +80,10 @@ impl Active {
                 process: watch.hash.map_or(Process::Unwatched, Process::Watched),
             },
         ));
-        self.record_exits(&watch.predecessor.iter().map(|it| it.hash()).collect());
+        self.record_exits(
+            &watch.predecessor.iter().map(|it| it.hash()).collect(),
+            turn,
+        );
         self.assigner.note_join(turn);
         if !self.ledger.draft.map.is_formed()
             && self.ledger.draft.map.up().count() >= turn.config.initial_nodes

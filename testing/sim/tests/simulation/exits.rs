@@ -72,6 +72,18 @@ fn a_report_that_comes_after_the_manifest_ends_the_wait() {
 }
 
 #[test]
+fn a_report_that_comes_just_after_the_verdict_is_recorded_with_the_end() {
+    play_with(watched, |world| {
+        let subject = world.subject();
+        world.obstruct(Fate::Held, FOREVER, is_report);
+        world.kill(subject.master);
+        world.await_death(subject.log);
+        world.heal_network();
+        assert_eq!(next_fence(world, subject), Duration::ZERO);
+    });
+}
+
+#[test]
 fn a_standby_uses_the_report_if_the_active_coordinator_dies_too() {
     play_with(watched, |world| {
         let subject = world.subject();
