@@ -1,5 +1,6 @@
 //! The catalogue of replica files.
 
+use crate::dead_logs::Place;
 use scatterback_format::replica::{Header, Key};
 use scatterback_protocol::segment::{Replica, ReplicaState, SegmentInfo};
 use scatterback_protocol::{LogId, SegmentId, Time};
@@ -66,6 +67,12 @@ impl Stored {
         });
     }
 
+    /// Nothing more will be added to its records, so its directory can be written behind them.
+    pub fn is_complete(&self) -> bool {
+        let state = self.replica.as_ref().map(|replica| &replica.state);
+        matches!(state, Some(ReplicaState::Closed | ReplicaState::Copy))
+    }
+
     pub fn is_damaged(&self) -> bool {
         self.replica
             .as_ref()
@@ -112,6 +119,26 @@ impl Catalog {
             let covers = stored.replica.as_ref()?.covers(wanted);
             covers.then_some((key, stored.header.as_ref()?.records_start()))
         })
+    }
+
+    /// As [`Self::covering`], but a complete replica of just these bytes is preferred, since it has
+    /// their directory.
+    pub fn place_of(&self, log: LogId, wanted: &SegmentInfo) -> Option<Place> {
+        let places = self
+            .of_segment(log, wanted.id)
+            .filter_map(|(file, stored)| {
+                let replica = stored.replica.as_ref().filter(|it| it.covers(wanted))?;
+                let records_start = stored.header.as_ref()?.records_start();
+                let records_end = records_start + wanted.length as usize;
+                let has_directory = stored.is_complete() && replica.segment.length == wanted.length;
+                let file_end = if has_directory { stored.file_bytes } else { 0 };
+                Some(Place {
+                    file,
+                    records_start,
+                    directory: records_end..file_end.max(records_end),
+                })
+            });
+        places.min_by_key(|place| place.directory.is_empty())
     }
 
     /// The key after this one, going round.

@@ -253,6 +253,7 @@ impl Backup {
         else {
             return self.fail(key, CopyOutcome::CannotFetch, out);
         };
+        self.directories.add(key, job.received, &bytes);
         job.received += bytes.len() as u32;
         job.checksum = checksum::extend(job.checksum, &bytes);
         job.stage = Stage::Fetched(bytes);
@@ -337,10 +338,18 @@ impl Backup {
             return;
         }
         let job = self.copies.jobs.remove(&key).expect("it is there");
-        self.catalog
+        let stored = self
+            .catalog
             .get_mut(key)
-            .expect("a running copy is on the catalog")
-            .advance(job.order.segment, ReplicaState::Copy);
+            .expect("a running copy is on the catalog");
+        stored.advance(job.order.segment, ReplicaState::Copy);
+        let records_start = stored
+            .header
+            .as_ref()
+            .expect("it was made here")
+            .records_start();
+        self.directories
+            .close(key, job.order.segment, records_start);
         self.report(job.requester, &job.order, CopyOutcome::Held, out);
         let damaged = self
             .catalog

@@ -185,6 +185,16 @@ impl Backup {
             .zip(read.as_ref().ok())
             .is_some_and(|(header, file)| still_holds(header, segment, file));
         if stored.verified {
+            if let Some((header, file)) = stored.header.as_ref().zip(read.ok())
+                && stored.is_complete()
+                && stored
+                    .replica
+                    .as_ref()
+                    .is_some_and(|it| it.segment == segment)
+            {
+                self.directories
+                    .scrub(key, segment, header.records_start(), &file);
+            }
             return;
         }
         self.examiner.hurried = 2 * self.catalog.len(); // Its repairs will be among them.

@@ -159,6 +159,7 @@ impl Backup {
                 Mark::AppendOutOfOrder.hit();
                 return self.refuse(master, key, out);
             }
+            self.directories.add(key, head.received.length, &records);
             head.queue(
                 head.records_start + u64::from(head.received.length),
                 records,
@@ -209,6 +210,9 @@ impl Backup {
                 .filter(|(replica, closed)| closed.length < replica.segment.length)
             {
                 replica.segment = closed;
+            }
+            if !self.sealed.contains(&key.log) {
+                self.directories.forget(key);
             }
             self.upkeep.checkpoint(key);
         }
@@ -380,6 +384,8 @@ impl Backup {
             }
             Achievement::Closed(segment) => {
                 stored.advance(segment, ReplicaState::Closed);
+                self.directories
+                    .close(key, segment, head.records_start as usize);
                 out.send(
                     head.master,
                     ToMaster::Closed {

@@ -89,6 +89,7 @@ impl Backup {
     }
 
     pub(crate) fn retire(&mut self, log: LogId) {
+        self.dead_logs.forget(log);
         self.cancel_copies(log);
         for key in self
             .catalog

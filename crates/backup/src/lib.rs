@@ -7,7 +7,9 @@
 //! | `heads` | replicas that a master is still writing |
 //! | `batch`, `journal` | one sync for the small writes to all heads |
 //! | `copies` | replicas that are fetched whole |
-//! | `reads`, `split` | reading, for recovery and for other backups |
+//! | `directories` | building each replica's key directory |
+//! | `dead_logs` | answering the new owners of a dead log's slots |
+//! | `reads` | all other reading |
 //! | `examine`, `finding` | start-up and scrubbing, and what a file's bytes show |
 //! | `inventory` | telling others what is here, and freeing it |
 //! | `upkeep` | deletions and late syncs |
@@ -17,6 +19,8 @@
 mod batch;
 mod catalog;
 mod copies;
+mod dead_logs;
+mod directories;
 mod examine;
 mod finding;
 mod heads;
@@ -26,7 +30,6 @@ mod journal;
 mod reads;
 mod scheduler;
 mod space;
-mod split;
 mod syncs;
 
 mod upkeep;
@@ -34,13 +37,14 @@ mod upkeep;
 pub use journal::JOURNAL_BYTES_MAX;
 pub use scatterback_format::replica::Identity;
 pub use scheduler::Charged;
-pub use split::Splitter;
 pub use syncs::Syncs;
 
-use scatterback_protocol::disk::{DiskDone, DiskLane, Durability};
+use scatterback_protocol::disk::{DiskClass, DiskDone, DiskLane, Durability};
+use scatterback_protocol::level::FeatureLevel;
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::{ClusterMap, Duty};
-use scatterback_protocol::message::ToBackup;
+use scatterback_protocol::message::{ToBackup, ToMaster};
+use scatterback_protocol::takeover::Read;
 use scatterback_protocol::{Addr, ClusterId, LogId, NodeId, Time, Timing};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -54,6 +58,8 @@ pub struct Config {
     pub durability: Durability,
     /// Of this node's own master. Other masters' segments may differ.
     pub segment_bytes: usize,
+    /// Of this node's own master. It bounds what is kept of dead logs.
+    pub memory_bytes: usize,
     /// Tests make it small, so that it is often reused.
     pub journal_bytes: usize,
     /// Must be new for each process.
@@ -85,6 +91,8 @@ pub struct Backup {
     heads: heads::Heads,
     journal: journal::Journal,
     copies: copies::Copies,
+    directories: directories::Directories,
+    dead_logs: dead_logs::DeadLogs,
     reads: reads::Reads,
     examiner: examine::Examiner,
     inventories: inventory::Inventories,
@@ -108,7 +116,13 @@ impl Backup {
             scheduler: scheduler::Scheduler::new(config.disk_rate, config.disk_seek),
             journal: journal::Journal::new(config.journal_bytes, config.seed),
             space: space::Space::new(config.segment_bytes),
+            dead_logs: dead_logs::DeadLogs::new(
+                config.memory_bytes,
+                config.segment_bytes,
+                config.timing,
+            ),
             config,
+            directories: Default::default(),
             identity: Identity::default(),
             membership: None,
             catalog: Default::default(),
@@ -163,15 +177,7 @@ impl Backup {
             ToBackup::Verify { log, segment } => self.verify(log, &segment),
             ToBackup::Seal { log } => self.seal(now, from, log, me, out),
             ToBackup::ReadDigest { log, segment } => self.read_digest(from, log, segment, out),
-            ToBackup::Split {
-                log,
-                segment,
-                partitions,
-            } => {
-                self.give_way_to_replay(now);
-                self.split(from, log, segment, partitions, out)
-            }
-            ToBackup::CancelSplit { log, segment } => self.reads.cancel_split(log, segment),
+            ToBackup::Read(read) => self.serve_read(now, from, read, out),
             ToBackup::Retired { log } => self.retire(log),
         }
     }
@@ -185,6 +191,12 @@ impl Backup {
                 self.journal_started(now, &done.results, out)
             }
             DiskLane::Head => self.heads_written(&done.results, out),
+            DiskLane::Lookup | DiskLane::Replay => {
+                self.dead_logs.disk_done(done, now, out);
+                for suspect in self.dead_logs.take_suspects() {
+                    self.scrub(suspect, DiskClass::Repair);
+                }
+            }
             DiskLane::Read => self.read_done(now, done.results, out),
             DiskLane::Background if self.upkeep.is_busy() => {
                 self.upkeep_done(now, &done.results, out)
@@ -204,8 +216,11 @@ impl Backup {
                 .is_some_and(|member| member.duty == Duty::Draining);
         }
 
+        self.directories
+            .set_stored(map.feature_level >= FeatureLevel::KEY_DIRECTORIES);
         let deadlines = [
             self.write_heads(now, out),
+            self.dead_logs.poll(&mut self.scheduler, now, out),
             self.examine_next(now),
             self.read_next(now, out),
             self.fetch_copies(now, out),
@@ -216,6 +231,17 @@ impl Backup {
             self.scheduler.end_turn(now),
         ];
         deadlines.into_iter().fold(Time::NEVER, Time::min)
+    }
+
+    fn serve_read(&mut self, now: Time, owner: Addr, read: Read, out: &mut Outbox) {
+        self.give_way_to_replay(now);
+        let Some(place) = self.catalog.place_of(read.source, &read.segment) else {
+            return out.send(owner, ToMaster::Unreadable(read));
+        };
+        let (file, segment) = (place.file, read.segment);
+        let in_memory = || self.directories.get(file, segment);
+        self.dead_logs
+            .serve((owner, read), place, in_memory, now, out);
     }
 
     /// This node has work to do for a recovery, from which copies would take the processor and the

@@ -1,14 +1,13 @@
 //! The disk's read lane: each task reads one range of one file, a chunk at a time.
 
 use crate::Backup;
-use crate::split::Splitter;
 use bytes::Bytes;
 use scatterback_format::replica::Key;
 use scatterback_probes::Mark;
 use scatterback_protocol::checksum::checksum;
 use scatterback_protocol::disk::{DiskClass, DiskLane, DiskOp, DiskResult, DiskValue, FileName};
 use scatterback_protocol::machine::Outbox;
-use scatterback_protocol::message::{Fetch, Partition, ToBackup, ToCoordinator};
+use scatterback_protocol::message::{Fetch, ToBackup, ToCoordinator};
 use scatterback_protocol::segment::SegmentInfo;
 use scatterback_protocol::{Addr, LogId, SegmentId, Time};
 use std::collections::VecDeque;
@@ -27,8 +26,6 @@ enum Lane {
     Idle,
     Listing,
     Reading(Box<Task>),
-    /// The disk is still busy with a read that nobody wants any more.
-    Cancelled,
 }
 
 pub struct Task {
@@ -62,11 +59,6 @@ pub enum Goal {
         key: Key,
         backup: Addr,
         fetch: Fetch,
-    },
-    Split {
-        key: Key,
-        coordinator: Addr,
-        splitter: Splitter,
     },
 }
 
@@ -111,22 +103,11 @@ impl Reads {
     pub fn is_idle(&self) -> bool {
         matches!(self.lane, Lane::Idle) && self.waiting.iter().all(VecDeque::is_empty)
     }
-
-    pub fn cancel_split(&mut self, log: LogId, segment: SegmentId) {
-        let cancelled = |task: &Task| match task.goal {
-            Goal::Split { key, .. } => (key.log, key.segment) == (log, segment),
-            _ => false,
-        };
-        self.waiting[DiskClass::Replay as usize].retain(|task| !cancelled(task));
-        if matches!(&self.lane, Lane::Reading(task) if cancelled(task)) {
-            self.lane = Lane::Cancelled;
-        }
-    }
 }
 
 impl Goal {
     fn repeats(&self, other: &Goal) -> bool {
-        use Goal::{Digest, Fetch, Scrub, Split};
+        use Goal::{Digest, Fetch, Scrub};
         match (self, other) {
             (Scrub { key, .. }, Scrub { key: other, .. }) => key == other,
             (
@@ -147,18 +128,6 @@ impl Goal {
                     ..
                 },
             ) => fetch == other && backup == to,
-            (
-                Split {
-                    splitter,
-                    coordinator,
-                    ..
-                },
-                Split {
-                    splitter: other,
-                    coordinator: to,
-                    ..
-                },
-            ) => splitter.does_same_as(other) && coordinator == to,
             _ => false,
         }
     }
@@ -222,34 +191,6 @@ impl Backup {
         );
     }
 
-    pub(crate) fn split(
-        &mut self,
-        coordinator: Addr,
-        log: LogId,
-        segment: SegmentInfo,
-        partitions: Vec<Partition>,
-        out: &mut Outbox,
-    ) {
-        let Some((key, start)) = self.catalog.covering(log, &segment) else {
-            return out.send(
-                coordinator,
-                ToCoordinator::SplitDone {
-                    log,
-                    segment: segment.id,
-                    sent: false,
-                },
-            );
-        };
-        let goal = Goal::Split {
-            key,
-            coordinator,
-            splitter: Splitter::new(log, segment, partitions),
-        };
-        let range = start..start + segment.length as usize;
-        self.reads
-            .add_unless_present(key.file_name(), range, DiskClass::Replay, goal);
-    }
-
     pub(crate) fn read_next(&mut self, now: Time, out: &mut Outbox) -> Time {
         if !matches!(self.reads.lane, Lane::Idle) {
             return Time::NEVER;
@@ -295,10 +236,7 @@ impl Backup {
             (Lane::Listing, _) => self.listed(now, None, out),
             (Lane::Reading(mut task), Some(Ok(DiskValue::Bytes(chunk)))) => {
                 task.unread.start += chunk.len();
-                match &mut task.goal {
-                    Goal::Split { splitter, .. } => splitter.feed(&chunk),
-                    _ => task.bytes.extend_from_slice(&chunk),
-                }
+                task.bytes.extend_from_slice(&chunk);
                 if task.unread.is_empty() || chunk.is_empty() {
                     self.finish(now, task.goal, Ok(task.bytes), out);
                 } else {
@@ -306,7 +244,7 @@ impl Backup {
                 }
             }
             (Lane::Reading(task), _) => self.finish(now, task.goal, Err(ReadFailed), out),
-            (Lane::Idle | Lane::Cancelled, _) => {}
+            (Lane::Idle, _) => {}
         }
     }
 
@@ -351,22 +289,6 @@ impl Backup {
                 let is_sound = bytes.is_some();
                 out.send(backup, ToBackup::Fetched { fetch, bytes });
                 (key, is_sound)
-            }
-            Goal::Split {
-                key,
-                coordinator,
-                splitter,
-            } => {
-                let sent = read.is_ok() && splitter.send_if_sound(out);
-                out.send(
-                    coordinator,
-                    ToCoordinator::SplitDone {
-                        log: key.log,
-                        segment: key.segment,
-                        sent,
-                    },
-                );
-                (key, sent)
             }
         };
         if !is_sound {

@@ -55,6 +55,8 @@ enum Chore {
     SaveIdentity,
     Delete(Key),
     MeasureSpace,
+    /// Done, however it went: a directory that is not on the disk is rebuilt when it is needed.
+    WriteDirectories,
 }
 
 impl Upkeep {
@@ -111,6 +113,7 @@ impl Backup {
         self.catalog.remove(key);
         self.heads.forget(key);
         self.copies.forget(key);
+        self.directories.forget(key);
     }
 
     pub(crate) fn do_upkeep(&mut self, now: Time, out: &mut Outbox) -> Time {
@@ -163,11 +166,22 @@ impl Backup {
             chores.push((Chore::MeasureSpace, ops.len()..ops.len() + 1));
             ops.push(DiskOp::FreeSpace);
         }
+        let mut directories_at = Time::NEVER;
+        if self.directories.has_writes() {
+            match self.scheduler.admit(now, DiskClass::Background) {
+                Ok(()) => {
+                    let (room, seek) = (self.scheduler.chunk_bytes(), self.scheduler.seek_bytes());
+                    ops.extend(self.directories.take_writes(room, seek));
+                    chores.push((Chore::WriteDirectories, 0..0));
+                }
+                Err(later) => directories_at = later,
+            }
+        }
         if ops.is_empty() {
             let checkpoint_at = if self.upkeep.dirty.is_empty() {
-                Time::NEVER
+                directories_at
             } else {
-                self.upkeep.checkpoint_at
+                self.upkeep.checkpoint_at.min(directories_at)
             };
             return if now < self.scheduler.deletions_rest_until()
                 && !self.upkeep.deletions.is_empty()
@@ -190,6 +204,13 @@ impl Backup {
             }
             match chore {
                 Chore::ReleaseJournal { records } => self.journal.checkpointed = records,
+                Chore::WriteDirectories => {
+                    for (key, file_bytes) in self.directories.written() {
+                        if let Some(stored) = self.catalog.get_mut(key) {
+                            stored.file_bytes = stored.file_bytes.max(file_bytes);
+                        }
+                    }
+                }
                 Chore::MeasureSpace => {
                     if let Ok(DiskValue::FreeSpace(bytes)) = results[ops.start] {
                         self.space.found(bytes);

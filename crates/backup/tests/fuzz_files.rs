@@ -8,12 +8,11 @@ use scatterback_log::{Kind, Log, SlotState, Write};
 use scatterback_protocol::checksum::checksum;
 use scatterback_protocol::disk::{DiskDone, DiskOp, DiskResult, DiskValue, Durability, FileName};
 use scatterback_protocol::machine::Outbox;
-use scatterback_protocol::map::{ClusterMap, Source};
-use scatterback_protocol::message::{
-    Append, CopyOrder, CopyOutcome, Fetch, Message, Open, Origin, Partition,
-};
+use scatterback_protocol::map::ClusterMap;
+use scatterback_protocol::message::{Append, CopyOrder, CopyOutcome, Fetch, Message, Open, Origin};
 use scatterback_protocol::message::{Purpose, ToBackup, ToCoordinator, ToMaster};
 use scatterback_protocol::segment::{Custody, Replica, ReplicaState, SegmentInfo};
+use scatterback_protocol::takeover::{Read, ReadPart, Ticket};
 use scatterback_protocol::{
     Addr, AssignmentId, ClusterId, LogId, NodeId, SegmentId, Slot, SlotRange, Time, Timing,
 };
@@ -233,16 +232,6 @@ fn start_on(name: &FileName, bytes: &[u8]) -> Seen {
         rig.wait(Duration::from_secs(3));
         seen.scrubbed = rig.inventory();
 
-        let source = Source {
-            log,
-            epoch: ASSIGNMENT,
-        };
-        let partitions = vec![Partition {
-            master: PEER,
-            assignment: AssignmentId(2),
-            slots: SlotRange::ALL,
-            source,
-        }];
         let fetch = Fetch {
             log,
             segment,
@@ -251,11 +240,7 @@ fn start_on(name: &FileName, bytes: &[u8]) -> Seen {
             purpose: Purpose::Repair,
         };
         let questions = [
-            ToBackup::Split {
-                log,
-                segment,
-                partitions,
-            },
+            read(segment, ReadPart::Entries(vec![SlotRange::ALL])),
             ToBackup::ReadDigest {
                 log,
                 segment: SEGMENT,
@@ -267,7 +252,7 @@ fn start_on(name: &FileName, bytes: &[u8]) -> Seen {
             let mut rig = start();
             for answer in (0..3).flat_map(|_| rig.ask(question.clone())) {
                 match answer {
-                    Message::Master(ToMaster::Chunk { entries, .. }) => seen.chunk = Some(entries),
+                    Message::Master(ToMaster::Chunk(chunk)) => seen.chunk = Some(chunk.entries),
                     Message::Master(ToMaster::Copy(report)) => {
                         seen.is_held |= report.outcome == CopyOutcome::Held
                     }
@@ -393,6 +378,18 @@ impl Truth {
     }
 }
 
+fn read(segment: SegmentInfo, part: ReadPart) -> ToBackup {
+    ToBackup::Read(Read {
+        ticket: Ticket {
+            owner: LogId(99),
+            number: 1,
+        },
+        source: LOG,
+        segment,
+        part,
+    })
+}
+
 fn copy_order(segment: SegmentInfo, digest: &'static [u8]) -> CopyOrder {
     CopyOrder {
         log: LOG,
@@ -429,6 +426,7 @@ impl Rig {
         let (timing, scrub_interval) = (Timing::default(), Duration::from_secs(2));
         let config = Config {
             segment_bytes: 4096,
+            memory_bytes: 1 << 20,
             journal_bytes: 8192,
             seed: 1,
             disk_rate: 0,

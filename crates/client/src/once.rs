@@ -25,13 +25,6 @@ pub struct Ticket {
     sender: u32,
     seq: i64,
     sent_ms: u128,
-    /// False if the clock has gone back. This write's receipt must then not replace earlier ones
-    /// unread, as they would be forgotten with its time, and a late duplicate of theirs could run
-    /// again.
-    is_latest: bool,
-    /// An assignment of the slot before which this write cannot have run. It spares the write the
-    /// wait for its receipt.
-    pub(crate) untried_before: Option<u64>,
 }
 
 #[derive(Debug, Default)]
@@ -39,7 +32,6 @@ struct SlotSenders {
     count: u32,
     idle: Vec<u32>,
     last_seq: i64,
-    latest_ms: u128,
 }
 
 impl Senders {
@@ -64,16 +56,12 @@ impl Senders {
             .duration_since(UNIX_EPOCH)
             .unwrap_or_default()
             .as_millis();
-        senders.latest_ms = senders.latest_ms.max(sent_ms);
-        let is_latest = sent_ms == senders.latest_ms;
         Ticket {
             senders: self.clone(),
             slot,
             sender,
             seq: senders.last_seq,
             sent_ms,
-            is_latest,
-            untried_before: None,
         }
     }
 
@@ -83,7 +71,7 @@ impl Senders {
 }
 
 impl Ticket {
-    /// `ONCE sender seq acked sent-ms[@assignment] command...`. Acknowledging all before it also
+    /// `ONCE sender seq acked sent-ms command...`. Acknowledging all before it also
     /// keeps a write that this sender gave up from taking effect after this one.
     pub fn wrap(&self, command: &Command) -> Command {
         let mut name = [0; 16];
@@ -93,12 +81,7 @@ impl Ticket {
             .arg(name)
             .number(self.seq)
             .number(self.seq - 1);
-        match self.untried_before.filter(|_| self.is_latest) {
-            Some(assignment) => once
-                .arg(format!("{}@{assignment}", self.sent_ms))
-                .then(command),
-            None => once.number(self.sent_ms as i64).then(command),
-        }
+        once.number(self.sent_ms as i64).then(command)
     }
 }
 

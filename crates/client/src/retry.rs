@@ -79,7 +79,6 @@ impl Retries {
     ) -> Result<Retry, Error> {
         let (why, may_retry) = match failure {
             Error::NoEffect(why) => {
-                self.note_assignment(&why);
                 // "No effect" would be a lie while an earlier attempt may have had one.
                 let may_retry = self.in_doubt || !is_lasting(&why, self.outwait_unavailable);
                 (why, may_retry)
@@ -108,16 +107,6 @@ impl Retries {
             self.may_hurry = !self.may_hurry;
         }
         Ok(Retry { redirection, at })
-    }
-
-    /// A slot that is being replayed refuses with `TRYAGAIN ... @assignment`.
-    fn note_assignment(&mut self, refusal: &str) {
-        let may_vouch = !self.in_doubt && code(refusal) == "TRYAGAIN";
-        if let Some(ticket) = self.ticket.as_mut().filter(|_| may_vouch) {
-            ticket.untried_before = refusal
-                .rsplit_once(" @")
-                .and_then(|(_, assignment)| assignment.parse().ok());
-        }
     }
 }
 

@@ -72,20 +72,6 @@ async fn a_refusal_does_not_settle_an_earlier_sending() {
 }
 
 #[tokio::test]
-async fn a_write_vouches_for_an_assignment_only_if_it_cannot_have_run_before() {
-    let (_, seen) = increment(
-        true,
-        &["-TRYAGAIN soon @7", HANG_UP, "-TRYAGAIN soon @8", ":1"],
-    )
-    .await;
-    let assignments: Vec<_> = seen
-        .iter()
-        .map(|words| words[4].split(|&byte| byte == b'@').nth(1))
-        .collect();
-    assert_eq!(assignments, [None, Some(&b"7"[..]), Some(b"7"), Some(b"7")]);
-}
-
-#[tokio::test]
 async fn a_node_that_returns_after_a_cut_gets_new_connections() {
     let listeners = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
     let addrs = listeners

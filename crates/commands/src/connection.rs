@@ -9,6 +9,7 @@ use crate::families::slowlog;
 use crate::families::transactions::{self, Transaction};
 use crate::host::{Access, Conditions, Host};
 use crate::input::Input;
+use crate::lookahead::{self, REHEARSAL_WORK};
 use crate::outcome::{Cause, Outcome, Stop, refused};
 use crate::output::Output;
 use crate::parser::Parsed;
@@ -170,10 +171,13 @@ impl Connection {
                 return Step::Idle;
             }
         };
-        let work = REQUEST_WORK + tally.work + self.output.reply.written().len();
         let has_run = matches!(outcome, Ok(()) | Err(Stop::Error(_)));
+        let mut work = REQUEST_WORK + tally.work + self.output.reply.written().len();
         if outcome.is_err() {
             self.output.reply.rewind(0);
+        }
+        if let Err(Stop::Held(slot, Cause::NotReady)) = outcome {
+            work += self.look_ahead(slot, tally, context);
         }
         match outcome {
             Ok(()) => {}
@@ -205,7 +209,7 @@ impl Connection {
                 None if cause != Cause::NotReady => {
                     self.refuse("TRYAGAIN writes are backed up", context)
                 }
-                None => self.refuse(&not_ready(slot, context.host), context),
+                None => self.refuse(&format!("TRYAGAIN slot {slot} is not ready yet"), context),
             },
         }
         if self.aborted {
@@ -324,6 +328,39 @@ impl Connection {
         (outcome, request.tally)
     }
 
+    /// Starts fetching what the held request, and those behind it, will wait for next. Returns the
+    /// work done.
+    fn look_ahead(&mut self, slot: Slot, held: Tally, context: &mut Context) -> usize {
+        if !matches!(context.host.access(slot), Access::Restoring { .. }) {
+            return 0;
+        }
+        // The last rehearsal did not get as far as that key, and so will not have for the others.
+        if held.began_fetch {
+            self.input.rehearse_again();
+        }
+        let mut request = Request {
+            args: &[],
+            clock: context.clock,
+            host: context.host,
+            shared: context.shared,
+            session: &mut self.session,
+            reply: &mut self.output.reply,
+            arena: context.arena,
+            is_first_in_line: false,
+            scope: None,
+            tally: Tally::default(),
+        };
+        while request.tally.work < REHEARSAL_WORK
+            && let Some((args, length)) = self
+                .input
+                .next_to_rehearse(&mut request.shared.scout, request.arena)
+        {
+            request.tally.work += REQUEST_WORK + length;
+            lookahead::rehearse(&mut request, args);
+        }
+        request.tally.work
+    }
+
     /// Says that the front request had no effect. Of a `FLUSHALL` that has begun, that would be a
     /// lie.
     fn refuse(&mut self, text: &str, context: &mut Context) {
@@ -361,16 +398,5 @@ impl Connection {
             until
         };
         (!self.shedding).then_some(retry)
-    }
-}
-
-/// The refusal names the slot's assignment once no earlier one can take a write. A client may quote
-/// that to spare its `ONCE` request the wait for old receipts: see `receipts`.
-fn not_ready(slot: Slot, host: &mut dyn Host) -> String {
-    match (host.log().assignment(slot), host.access(slot)) {
-        (Some(assignment), Access::Thawing { .. }) => {
-            format!("TRYAGAIN slot {slot} is not ready yet @{assignment}")
-        }
-        _ => format!("TRYAGAIN slot {slot} is not ready yet"),
     }
 }

@@ -27,8 +27,11 @@ pub trait Host {
     /// A request for this slot has been run.
     fn count_request(&mut self, _slot: Slot) {}
 
-    /// A request is held for this key of a thawing slot.
-    fn hurry(&mut self, _slot: Slot, _key: &[u8]) {}
+    /// A request waits for this key of a slot that is being restored. Returns whether that is news,
+    /// or why the key cannot be had.
+    fn fetch(&mut self, _slot: Slot, _key: &[u8]) -> Result<bool, &str> {
+        Ok(false)
+    }
 
     /// The lines of `INFO`'s "scatterback" section.
     fn info(&self) -> Vec<(&'static str, String)>;
@@ -42,12 +45,12 @@ pub trait Host {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Access<'a> {
     Open,
-    /// The slot is being replayed. An entry or tombstone above `final_above` is final. Anything
-    /// else, "not found" included, is not known yet: the request is held, or gets `-UNAVAILABLE` if
-    /// there is a reason why replay is `blocked`.
-    Thawing {
+    /// Not all of the slot is in memory. A request is held until the keys that it reads are settled:
+    /// those whose entries are above `final_above` are, and others are [fetched](Host::fetch). One
+    /// that needs the whole slot waits for the replay, or gets `-UNAVAILABLE` if that is `blocked`.
+    Restoring {
         final_above: Seq,
-        /// Changes when more entries may have become final although `final_above` is the same.
+        /// Changes whenever more keys may be settled.
         progress: u64,
         blocked: Option<&'a str>,
     },
@@ -80,11 +83,11 @@ impl Conditions {
     pub fn of(slot: Slot, host: &dyn Host) -> Conditions {
         let access = match host.access(slot) {
             Access::Open => Access::Open,
-            Access::Thawing {
+            Access::Restoring {
                 final_above,
                 progress,
                 blocked,
-            } => Access::Thawing {
+            } => Access::Restoring {
                 final_above,
                 progress,
                 blocked: blocked.map(|_| ""),

@@ -29,6 +29,8 @@ pub struct Input {
     parser: Parser,
     /// The keys of the requests before this offset have been given out by `upcoming_keys`.
     previewed: usize,
+    /// The requests before this offset have been given out by `next_to_rehearse`.
+    rehearsed: usize,
     /// The stream had reached each offset by that time. Kept only from when a request is held.
     arrivals: VecDeque<(usize, Time)>,
 }
@@ -94,6 +96,38 @@ impl Input {
         }
         self.previewed = self.offset + window - rest.len();
         keys.into_bump_slice()
+    }
+
+    /// Makes `next_to_rehearse` begin with the front request again.
+    pub fn rehearse_again(&mut self) {
+        self.rehearsed = self.offset;
+    }
+
+    /// The next whole request that has not been given out yet, and its length. The front request
+    /// must have been parsed.
+    pub fn next_to_rehearse<'a>(
+        &mut self,
+        scout: &mut Parser,
+        arena: &'a Bump,
+    ) -> Option<(Args<'a>, usize)> {
+        let copy = |request: &[u8], parser: &Parser| -> Args<'a> {
+            let arguments = parser.arguments().iter();
+            let args = arguments.map(|range| &*arena.alloc_slice_copy(&request[range.clone()]));
+            arena.alloc_slice_fill_iter(args)
+        };
+        let ahead = self.rehearsed.saturating_sub(self.offset);
+        let rest = self.bytes.get_mut(self.start + ahead..)?;
+        let (args, length) = if ahead == 0 {
+            (copy(rest, &self.parser), self.parser.extent())
+        } else {
+            let is_whole =
+                rest.starts_with(b"*") && matches!(scout.parse(rest), Ok(Parsed::Request));
+            let args = is_whole.then(|| copy(rest, scout));
+            let length = scout.finish();
+            (args?, length)
+        };
+        self.rehearsed = self.offset + ahead + length;
+        Some((args, length))
     }
 
     /// What is probably the key, if there is just one small request.

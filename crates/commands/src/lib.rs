@@ -37,6 +37,7 @@ mod families;
 pub mod glob;
 mod host;
 mod input;
+mod lookahead;
 mod next_map;
 mod output;
 mod pubsub;

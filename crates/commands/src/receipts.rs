@@ -10,11 +10,6 @@
 //! client are dropped in the record that raises the dedup watermark, and a request without a
 //! receipt runs only if it was sent after the dedup watermark. So clocks decide when to forget, but
 //! never whether a request runs twice.
-//!
-//! During a recovery, an old or absent receipt is certain only once the whole slot is replayed, and
-//! would hold up a write to a key that is long back. So a refusal then names the slot's assignment.
-//! A client that has had nothing but refusals for its newest request may quote it, and in that
-//! assignment needs no earlier receipts.
 
 use crate::outcome::{CORRUPT, Cause, Outcome, Stop, refused};
 use crate::request::Call;
@@ -39,9 +34,6 @@ pub struct RequestId<'a> {
     pub acked: u64,
     /// By the client's clock, of the first attempt.
     pub sent_ms: u64,
-    /// The client vouches that neither this request nor a later one of its own ran before this
-    /// assignment, and that none of its earlier ones has a later `sent_ms`.
-    pub untried_before: Option<u64>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -70,37 +62,13 @@ pub fn run_once<'a, 'log>(
         let needed = call.publications.first().map(|it| Slot::of(it.channel()));
         return needed.map_or(Ok(()), |slot| Err(Stop::Held(slot, Cause::NoSlot)));
     }
-    let key = call.keys.join(&[&call.keys.hidden_prefix(b'r'), id.client]);
-    // Whether the client vouches that only this assignment's receipts can matter.
-    let needs_no_sources = |keys: &View| {
-        let is_present = |quoted| {
-            keys.assignment()
-                .is_some_and(|it| u64::from(it.0) == quoted)
-        };
-        id.acked + 1 == id.seq
-            && id
-                .untried_before
-                .is_some_and(|quoted| is_present(quoted) || Mutant::QuoteAnyAssignment.is_on())
-    };
-    let mut receipts = match call.keys.get(key) {
-        Ok(Some(value)) => Receipts::decode(value.bytes)?,
-        Ok(None) => Receipts {
+    let key = receipts_key(&mut call.keys, id.client);
+    let mut receipts = match call.keys.get(key)? {
+        Some(value) => Receipts::decode(value.bytes)?,
+        None => Receipts {
             dedup_watermark_ms: dedup_watermark_ms(&mut call.keys)?,
             ..Receipts::default()
         },
-        // A receipt of this very assignment stops being final if a migration source dies, and its
-        // disks take its place.
-        Err(Stop::Held(..)) if needs_no_sources(&call.keys) => {
-            let tentative = call
-                .keys
-                .get_tentative(key)
-                .filter(|_| !Mutant::OverlookOwnReceipt.is_on());
-            tentative
-                .map(Receipts::decode)
-                .transpose()?
-                .unwrap_or_default()
-        }
-        Err(stop) => return Err(stop),
     };
     let place = match receipts
         .replies
@@ -130,6 +98,13 @@ pub fn run_once<'a, 'log>(
         .keep(&postcard::to_stdvec(&receipts).map_err(|_| CORRUPT)?);
     call.keys.put(key, Kind::Receipts, None, encoded);
     Ok(())
+}
+
+/// Has the keys fetched that [`run_once`] reads for this client.
+pub fn foresee(keys: &mut View, client: &[u8]) -> Outcome {
+    let (receipts, dedup_watermark) = (receipts_key(keys, client), dedup_watermark_key(keys));
+    keys.foresee(receipts)?;
+    keys.foresee(dedup_watermark)
 }
 
 /// Drops a client's receipts, if it has sent nothing for `kept_ms`.
@@ -188,6 +163,10 @@ fn dedup_watermark_ms(keys: &mut View) -> Outcome<u64> {
         .try_into()
         .map(u64::from_le_bytes)
         .map_err(|_| CORRUPT)
+}
+
+fn receipts_key<'a>(keys: &mut View<'a, '_>, client: &[u8]) -> &'a [u8] {
+    keys.join(&[&keys.hidden_prefix(b'r'), client])
 }
 
 fn dedup_watermark_key<'a>(keys: &mut View<'a, '_>) -> &'a [u8] {

@@ -13,7 +13,7 @@ use crate::table::{Command, Run};
 use crate::users::Role;
 use crate::view::{Effects, FRESH_BYTE_WORK, REQUEST_WORK_MAX, STEP_WORK, View};
 use bumpalo::Bump;
-use scatterback_log::{AppendError, Kind};
+use scatterback_log::{AppendError, Kind, Write};
 use scatterback_probes::Mark;
 use scatterback_protocol::{Clock, Seq, Slot, SlotRange};
 
@@ -44,6 +44,8 @@ pub struct Tally {
     pub command: Option<&'static Command>,
     /// The slot that it turned out to need, although it names no key.
     pub found_slot: Option<Slot>,
+    /// It is held for a key that was not being fetched yet.
+    pub began_fetch: bool,
 }
 
 /// All that a command on keys is given.
@@ -139,8 +141,11 @@ impl<'a> Request<'a> {
         let result = body(&mut call).and_then(|result| call.keys.charge(0).map(|()| result));
         let (effects, publications) = (call.keys.into_effects(), call.publications);
         self.tally.work += effects.work;
-        effects.awaited.inspect(|key| self.host.hurry(slot, key));
-        let result = result.map_err(|stop| self.unless_blocked(stop))?;
+        let result = match result {
+            Ok(result) => result,
+            Err(stop) if effects.awaited.is_empty() => return Err(self.unless_blocked(stop)),
+            Err(stop) => return Err(self.fetch(slot, &effects.awaited).err().unwrap_or(stop)),
+        };
         if self.reply.overflowed() {
             return Err(TOO_MUCH);
         }
@@ -211,7 +216,7 @@ impl<'a> Request<'a> {
     pub fn admit(&self, slot: Slot) -> Outcome<Option<Seq>> {
         match self.host.access(slot) {
             Access::Open => Ok(None),
-            Access::Thawing { final_above, .. } => Ok(Some(final_above)),
+            Access::Restoring { final_above, .. } => Ok(Some(final_above)),
             Access::Wait => Err(Stop::Held(slot, Cause::NotReady)),
             Access::Unavailable(why) => Err(unavailable(why)),
             Access::Moved(to) => Err(Stop::Refused(
@@ -265,13 +270,48 @@ impl<'a> Request<'a> {
         error
     }
 
+    /// Has these keys fetched. Fails if one of them may be in a segment that is lost.
+    fn fetch(&mut self, slot: Slot, keys: &[&[u8]]) -> Outcome {
+        let mut outcome = Ok(());
+        for key in keys {
+            match self.host.fetch(slot, key) {
+                Ok(is_news) => self.tally.began_fetch |= is_news,
+                Err(why) => outcome = Err(unavailable(why)),
+            }
+        }
+        outcome
+    }
+
+    /// A write that seems to be growth may replace values that are not replayed yet. So it is held
+    /// until those are in the log.
+    #[cold]
+    fn refuse_growth(&mut self, slot: Slot, writes: &[Write]) -> Stop {
+        if let Ok(Some(final_above)) = self.admit(slot) {
+            let log = &*self.host.log();
+            let is_unsettled = |key: &&[u8]| {
+                log.settled((slot, key), log.get(slot, key), final_above)
+                    .is_err()
+            };
+            let unsettled: Vec<_> = writes
+                .iter()
+                .map(|write| write.key)
+                .filter(is_unsettled)
+                .collect();
+            if !unsettled.is_empty() && self.fetch(slot, &unsettled).is_ok() {
+                return Stop::Held(slot, Cause::NotReady);
+            }
+        }
+        Mark::WriteOutOfMemory.hit();
+        refused("OOM command not allowed: there is no room for more data")
+    }
+
     /// A request is not held for a replay that cannot go on.
     fn unless_blocked(&self, stop: Stop) -> Stop {
         let Stop::Held(slot, Cause::NotReady) = stop else {
             return stop;
         };
         match self.host.access(slot) {
-            Access::Thawing {
+            Access::Restoring {
                 blocked: Some(why), ..
             } => unavailable(why),
             _ => stop,
@@ -300,13 +340,10 @@ impl<'a> Request<'a> {
             false => log.append(slot, writes),
         };
         let seq = appended.map_err(|error| match error {
-            AppendError::OutOfMemory => {
-                Mark::WriteOutOfMemory.hit();
-                refused("OOM command not allowed: there is no room for more data")
-            }
+            AppendError::OutOfMemory => self.refuse_growth(slot, writes),
             AppendError::CleanerBehind => Stop::Held(slot, Cause::Cleaner),
             AppendError::TooLarge => {
-                let most = log.value_bytes_max();
+                let most = self.host.log().value_bytes_max();
                 let limits = format!(
                     "a value may have {most} bytes, and one request's writes must fit a segment"
                 );

@@ -13,6 +13,7 @@ use scatterback_probes::Mutant;
 use scatterback_protocol::admin::RecoveryReport;
 use scatterback_protocol::map::MapChange;
 use scatterback_protocol::message::{ToBackup, ToCoordinator, ToMaster, ToNode, encode};
+use scatterback_protocol::segment::Inventory;
 use scatterback_protocol::{Addr, AssignmentId, LogId, Time, Timing};
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -21,6 +22,8 @@ const REPORTS_KEPT: usize = 32;
 /// A recovery asks every backup. When a whole cluster restarts, that is a million questions, which
 /// are put this many at a time so that the coordinator stays responsive.
 const SEALS_AWAITED_MAX: usize = 16_384;
+/// A turn files so many replicas, or locates so many segments, which takes a few milliseconds.
+const SEGMENTS_PER_TURN: usize = 8192;
 
 pub struct Active {
     pub ledger: Ledger,
@@ -35,6 +38,8 @@ pub struct Active {
     pub recoveries: BTreeMap<LogId, Recovery>,
     /// Such logs whose recoveries have not begun.
     queued: VecDeque<LogId>,
+    /// The backups' answers to seals, with their senders, that wait to be filed.
+    inventories: VecDeque<(Addr, Inventory)>,
     pub reports: VecDeque<RecoveryReport>,
     pub recoveries_ended: u64,
     /// Dead logs whose processes are proven to have exited, and since when that awaits recording.
@@ -58,6 +63,7 @@ impl Active {
             durable_marks: DurableMarks::default(),
             recoveries: BTreeMap::new(),
             queued: VecDeque::new(),
+            inventories: VecDeque::new(),
             reports: VecDeque::new(),
             recoveries_ended: 0,
             late_exits: BTreeMap::new(),
@@ -118,6 +124,12 @@ impl Active {
             ToCoordinator::Inventory(inventory) if state.is_retired(inventory.log) => {
                 turn.out
                     .send(from, ToBackup::Retired { log: inventory.log });
+            }
+            // Beyond that it is dropped, and the backup will be asked again.
+            ToCoordinator::Inventory(inventory) => {
+                if self.inventories.len() < 2 * SEALS_AWAITED_MAX {
+                    self.inventories.push_back((from, inventory));
+                }
             }
             // One that no node can reach had better let a standby try.
             ToCoordinator::Watching
@@ -184,7 +196,9 @@ impl Active {
         for log in self.detector.verdicts(&self.ledger.committed, turn) {
             self.declare_dead(log);
         }
-        self.poll_recoveries(is_tick, turn);
+        let mut work_left = SEGMENTS_PER_TURN;
+        self.file_inventories(&mut work_left, turn);
+        self.poll_recoveries(is_tick, &mut work_left, turn);
         self.record_late_exits(turn);
         self.assign_orphans(is_tick, turn);
         if !self.ledger.is_writing() {
@@ -193,7 +207,11 @@ impl Active {
         self.detector.can_record =
             turn.now < self.store_idle_at + turn.config.timing.failure_timeout;
         self.ledger.write(turn.out);
-        Time::NEVER
+        if work_left == 0 {
+            turn.now
+        } else {
+            Time::NEVER
+        }
     }
 
     /// Acts on what the store has just recorded.
@@ -266,7 +284,20 @@ impl Active {
         self.whole_map.get_or_init(encode_all).clone()
     }
 
-    fn poll_recoveries(&mut self, is_tick: bool, turn: &mut Turn) {
+    fn file_inventories(&mut self, work_left: &mut usize, turn: &mut Turn) {
+        let view = View {
+            state: &self.ledger.committed,
+            detector: &self.detector,
+        };
+        while let Some((from, inventory)) = self.inventories.pop_front_if(|_| *work_left > 0) {
+            *work_left = work_left.saturating_sub(1 + inventory.replicas.len());
+            if let Some(recovery) = self.recoveries.get_mut(&inventory.log) {
+                recovery.handle(from, ToCoordinator::Inventory(inventory), view, turn);
+            }
+        }
+    }
+
+    fn poll_recoveries(&mut self, is_tick: bool, work_left: &mut usize, turn: &mut Turn) {
         for (&log, recovery) in &mut self.recoveries {
             let view = View {
                 state: &self.ledger.committed,
@@ -278,7 +309,8 @@ impl Active {
                 .logs
                 .get(&log)
                 .filter(|draft| Some(*draft) == view.state.logs.get(&log));
-            if let Some(decision) = recovery.poll(is_tick, unchanged.is_some(), view, turn)
+            if let Some(decision) =
+                recovery.poll(is_tick, unchanged.is_some(), work_left, view, turn)
                 && let Some(record) = unchanged
             {
                 let end = match decision {

@@ -4,6 +4,8 @@
 //! |---|---|
 //! | [`entry`] | one entry of a log, which is the same in memory, on the wire and on disk |
 //! | [`replica`] | the file in which a backup keeps one segment |
+//! | [`directory`] | which keys may be in a segment, and where |
 
+pub mod directory;
 pub mod entry;
 pub mod replica;

@@ -63,8 +63,8 @@ pub struct Effects<'a> {
     pub only_removes: bool,
     /// Of the unsaved entries that it has read.
     pub newest_seen: Seq,
-    /// The key that was not final.
-    pub awaited: Option<&'a [u8]>,
+    /// The keys that were not settled, and have to be fetched.
+    pub awaited: ArenaVec<'a, &'a [u8]>,
     pub work: usize,
     /// How many of the keys that it looked up were there, were not, and had expired.
     pub hits: u32,
@@ -93,7 +93,7 @@ impl<'a, 'log> View<'a, 'log> {
             only_expiries: None,
             only_removes: true,
             newest_seen: Seq(0),
-            awaited: None,
+            awaited: ArenaVec::new_in(arena),
             work: 0,
             hits: 0,
             misses: 0,
@@ -202,14 +202,11 @@ impl<'a, 'log> View<'a, 'log> {
         result
     }
 
-    /// What the log has for a key so far, although a replay may yet bring something newer.
-    pub fn get_tentative(&mut self, key: &[u8]) -> Option<&'log [u8]> {
-        let entry = self
-            .log
-            .get(self.slot, key)
-            .filter(|entry| entry.kind != Kind::Tombstone)?;
-        self.effects.newest_seen = self.effects.newest_seen.max(entry.seq);
-        Some(entry.value)
+    /// Says that the request is likely to read this key. It is fetched if it is not settled.
+    pub fn foresee(&mut self, key: &'a [u8]) -> Outcome {
+        self.charge(STEP_WORK)?;
+        drop(self.look_up(key));
+        Ok(())
     }
 
     pub fn string(&mut self, key: &'a [u8]) -> Outcome<Option<Value<'log>>> {
@@ -373,16 +370,22 @@ impl<'a, 'log> View<'a, 'log> {
                 .map_err(|Superseded| Stop::Held(self.slot, Cause::NotReady))?,
             false => self.log.get(self.slot, key),
         };
+        let entry = match self
+            .final_above
+            .filter(|_| !Mutant::ServeBeforeFinal.is_on())
+        {
+            None => entry,
+            Some(final_above) => {
+                let Ok(entry) = self.log.settled((self.slot, key), entry, final_above) else {
+                    self.effects.awaited.push(key);
+                    return Err(Stop::Held(self.slot, Cause::NotReady));
+                };
+                Mark::ServedWhileRestoring.hit();
+                entry
+            }
+        };
         self.effects.work += entry.as_ref().map_or(0, check_work);
         let seq = entry.as_ref().map_or(Seq(0), |entry| entry.seq);
-        match self.final_above {
-            Some(final_above) if seq > final_above => Mark::ServedWhileThawing.hit(),
-            Some(_) if !Mutant::ServeBeforeFinal.is_on() => {
-                self.effects.awaited = Some(key);
-                return Err(Stop::Held(self.slot, Cause::NotReady));
-            }
-            _ => {}
-        }
         if !self.log.is_saved(seq)
             && self.log.is_unsaved(self.slot, key)
             && !Mutant::ReadShowsUnsaved.is_on()

@@ -1,7 +1,7 @@
 //! Writing to the head of the log, and deciding whether there is room.
 
-use crate::Log;
 use crate::buffer::{Handle, Stage};
+use crate::{Log, SlotState};
 use scatterback_format::entry::{KEY_BYTES_MAX, Kind, SEQ_MAX, Write};
 use scatterback_protocol::{Seq, Slot};
 
@@ -108,10 +108,12 @@ impl Log {
         } else {
             self.ceiling_bytes()
         };
-        let limit = self
-            .growth_limit
-            .unwrap_or(u64::MAX)
-            .min(self.capacity_bytes() as u64) as usize;
+        let reserved = match self.index.state(slot) {
+            Some(SlotState::Replaying) => self.replayed.needs.reserved_bytes,
+            _ => 0,
+        };
+        let capacity = self.capacity_bytes().saturating_sub(reserved);
+        let limit = self.growth_limit.unwrap_or(u64::MAX).min(capacity as u64) as usize;
         let grown = self.live_bytes() - self.tombstone_bytes() + bytes;
         if grown > limit - limit / 32 {
             // Some of what fills the log may have expired.

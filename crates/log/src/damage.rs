@@ -119,7 +119,7 @@ mod tests {
     #[test]
     fn a_damaged_entry_does_not_leave_the_master() {
         each_flip_stops(|log| _ = log.export(slot(), 0, usize::MAX, &mut Vec::new()));
-        each_flip_stops(|log| log.export_key(slot(), VICTIM.key, &mut Vec::new()));
+        each_flip_stops(|log| _ = log.export_key(slot(), VICTIM.key));
         each_flip_stops(|log| _ = log.checked_bytes(FIRST_BUFFER, 0..VICTIM.encoded_bytes()));
     }
 

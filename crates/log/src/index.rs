@@ -16,7 +16,7 @@ use siphasher::sip::SipHasher13;
 /// A shard gets another table for every so many entries.
 const ENTRIES_PER_TABLE: u64 = 1024;
 /// Tables are between 60% and 88% full, so this is about what an entry costs on average.
-const ENTRY_BYTES_AVERAGE: usize = 11;
+pub const ENTRY_BYTES_AVERAGE: usize = 11;
 const SHARD_BYTES_AVERAGE: usize = 160;
 
 /// What the key of every entry that is ours and not a client's begins with. This hash tag belongs to

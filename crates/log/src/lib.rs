@@ -20,6 +20,7 @@
 //! | `append`, `unsaved` | writes, and their way to the backups |
 //! | `saved` | reading a key as it was before its unsaved writes |
 //! | `replay`, `export` | entries that come from another master, or go to one |
+//! | `settled` | keys that were looked up ahead of a replay |
 //! | `page_pool` | memory that another thread makes ready |
 //! | `revision` | changing which buffers are on disk |
 //! | `memory` | what counts as full |
@@ -46,6 +47,7 @@ mod replay;
 mod revision;
 mod roster;
 mod saved;
+mod settled;
 mod survey;
 mod suspects;
 mod sweeper;
@@ -59,7 +61,7 @@ pub use buffer::BufferId;
 pub use index::{SlotState, hidden_tag};
 pub use log::{Config, Log};
 pub use memory::Usage;
-pub use replay::ReplayError;
+pub use replay::{ReplayError, ReplayNeeds, Unsettled};
 pub use revision::{Revision, RevisionId, SideBuffer};
 pub use roster::RosterPlace;
 pub use saved::Superseded;

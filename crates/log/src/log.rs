@@ -57,7 +57,7 @@ impl Log {
             head: None,
             last_seq: Seq(0),
             unsaved: Unsaved::default(),
-            replayed: Replayed::default(),
+            replayed: Replayed::new(config.memory_bytes),
             pages_ordered: 0,
             revisions: Revisions::default(),
             roster: BTreeSet::new(),

@@ -99,7 +99,10 @@ impl Log {
     }
 
     pub(crate) fn used_bytes(&self) -> usize {
-        self.buffers.held_bytes + self.buffers.grave_bytes + self.index.memory_bytes
+        self.buffers.held_bytes
+            + self.buffers.grave_bytes
+            + self.index.memory_bytes
+            + self.replayed.needs.directory_bytes
     }
 
     /// 95% of the memory, or less if that is needed to overwrite the largest value and still clean
@@ -129,6 +132,8 @@ impl Log {
 
     /// What would be in use with no garbage at all.
     fn needed_bytes(&self) -> usize {
-        self.index.total.bytes as usize + self.index.memory_bytes
+        self.index.total.bytes as usize
+            + self.index.memory_bytes
+            + self.replayed.needs.directory_bytes
     }
 }

@@ -257,7 +257,7 @@ impl Master {
                 chain.last_writable = Some(head.saved);
                 for revision in self.segments.take_published() {
                     self.log.revision_done(revision);
-                    self.slots.revision_done(revision);
+                    self.takeovers.revision_done(revision);
                 }
             }
             let lease = self.timing.lease();

@@ -10,23 +10,22 @@
 //! | `copying`, `inventory` | keeping three copies of each segment, and checking that they are there |
 //! | `placement`, `timeout` | choosing backups, and giving up on slow ones |
 //! | `slots`, `slot_set` | which slots are served |
-//! | `replay` | rebuilding inherited slots from their sources |
-//! | `migrating`, `migration` | the two sides of moving slots |
+//! | `takeover` | pulling inherited slots from their sources |
+//! | `migrating` | being such a source, while slots move away |
 
 mod chain;
 mod copying;
 mod head;
 mod inventory;
 mod migrating;
-mod migration;
 mod placement;
-mod replay;
 mod segments;
 mod slot_set;
 mod slots;
+mod takeover;
 mod timeout;
 
-pub use slots::Service;
+pub use takeover::Service;
 
 use scatterback_log::Log;
 use scatterback_probes::Mutant;
@@ -55,8 +54,7 @@ pub struct Master {
     placement: placement::Placement,
     slots: slots::Slots,
     migrating: migrating::MigrationsOut,
-    /// What the log's entries will add up to when a large share has been replayed, or else 0.
-    expected_bytes: u64,
+    takeovers: takeover::Takeovers,
     /// Beyond this, writes are held until the backups catch up.
     unsaved_bytes_max: usize,
     /// A backup or the coordinator has said that this log is dead, perhaps before the map does.
@@ -98,7 +96,12 @@ impl Master {
             placement: placement::Placement::new(&me, config.timing, rng),
             slots: Default::default(),
             migrating: Default::default(),
-            expected_bytes: 0,
+            takeovers: takeover::Takeovers::new(
+                me.log,
+                memory_bytes,
+                config.segment_bytes,
+                config.timing,
+            ),
             unsaved_bytes_max: (memory_bytes / 16).min(4 << 20),
             is_sealed: false,
             supervised_until: Time::NEVER,
@@ -112,6 +115,35 @@ impl Master {
 
     pub fn log(&mut self) -> &mut Log {
         &mut self.log
+    }
+
+    /// None if the slot is not this master's.
+    #[inline]
+    pub fn service(&self, slot: Slot, now: Time) -> Option<Service<'_>> {
+        if self.slots.is_open(slot) {
+            return Some(Service::Open);
+        }
+        self.takeovers.service(slot, now)
+    }
+
+    /// A client is waiting for this key of a slot that is being restored. Returns whether that is
+    /// news, or why the key cannot be had.
+    pub fn fetch(&mut self, slot: Slot, key: &[u8], now: Time) -> Result<bool, &str> {
+        self.takeovers.fetch(slot, key, now)
+    }
+
+    /// The slots whose data is not all in memory yet.
+    pub fn slots_restoring(&self) -> usize {
+        self.takeovers.slots_restoring()
+    }
+
+    /// The slots for which this master's death would start a recovery.
+    pub fn slots_kept(&self) -> usize {
+        self.slots.kept_count()
+    }
+
+    pub fn is_migrating_out(&self) -> bool {
+        !self.slots.migrating_out().is_empty()
     }
 
     /// Once true, the node must drop this master and all its keys.
@@ -178,11 +210,11 @@ impl Master {
         let is_cut_off = now >= self.chain.answered_in_full + self.timing.lease();
         Health {
             slots_served: if has_lease {
-                self.slots.served_count()
+                self.slots.open_count() + self.takeovers.slots_answering(now)
             } else {
                 0
             },
-            slots_waiting: self.slots.waiting_count(),
+            slots_waiting: self.takeovers.slots_restoring(),
             slots_kept: self.slots_kept(),
             takes_writes: has_lease && !is_cut_off && self.takes_writes() && self.has_disk_room(),
             is_cut_off,
@@ -211,7 +243,8 @@ impl Master {
         self.placement.follow_map(turn.map);
         self.check_head_backups(turn);
         self.check_holders(turn.map);
-        self.follow_assignments(turn);
+        self.slots
+            .follow_map(self.me.log, &mut self.log, &mut self.takeovers, turn);
         self.chain.follow_coordinator(turn.map);
     }
 
@@ -251,19 +284,32 @@ impl Master {
             ToMaster::Fetch(fetch) => self.serve_fetch(from, fetch, turn),
             ToMaster::Manifest {
                 source,
-                segments,
+                manifest,
                 fence,
                 sizes,
-            } => self.take_manifest(source, &segments, fence, &sizes, turn),
-            ToMaster::Incomplete { source, why } => self.note_incomplete(source, &why),
-            ToMaster::Chunk {
-                source,
-                segment,
-                assignment,
-                entries,
-            } => self.take_chunk(assignment, source, segment, entries),
-            ToMaster::Pull(pull) if is_mine(pull.source) => self.queue_pull(from, pull, turn.now),
-            ToMaster::MigrationChunk(migrated) => self.take_migrated(migrated, turn.now),
+            } => self.takeovers.take_manifest(
+                (source, &manifest),
+                fence,
+                &sizes,
+                &mut self.log,
+                turn,
+            ),
+            ToMaster::Incomplete { source, why } => self.takeovers.note_incomplete(source, &why),
+            ToMaster::Directory(runs) => self
+                .takeovers
+                .take_directory(from, runs, &self.log, turn.now),
+            ToMaster::Chunk(chunk) => self.takeovers.take_chunk(from, chunk, turn.now),
+            ToMaster::Found { ticket, entry } => {
+                self.takeovers.take_found(from, ticket, entry, turn.now)
+            }
+            ToMaster::Unreadable(read) => self.takeovers.note_unreadable(from, &read, turn.now),
+            ToMaster::MigrationChunk(chunk) => {
+                self.takeovers.take_migrated(chunk, &mut self.log, turn.now)
+            }
+            ToMaster::Pull(pull) if is_mine(pull.source) => {
+                self.migrating
+                    .queue(from, pull, turn.now + self.timing.retry())
+            }
             // Meant for an earlier incarnation of this node.
             _ => {}
         }
@@ -277,8 +323,12 @@ impl Master {
     /// replay. Both halves return when they want the next turn.
     pub fn prepare(&mut self, turn: &mut Turn) -> Time {
         self.count_confirmations();
-        self.migrate(turn);
-        self.replay(turn)
+        let leaving = self.slots.migrating_out();
+        let answers = self
+            .migrating
+            .answer(leaving, &self.log, turn.now, turn.out);
+        let open = |slots| self.slots.open(slots);
+        answers.min(self.takeovers.replay(&mut self.log, turn, open))
     }
 
     /// The second half: clean, and replicate what commands have appended.
@@ -292,7 +342,7 @@ impl Master {
         let deadline = self
             .copy_segments(turn)
             .min(self.drive_head(turn))
-            .min(self.ask_for_sources(turn));
+            .min(self.takeovers.ask(&mut self.log, turn));
         if has_more {
             turn.now
         } else {

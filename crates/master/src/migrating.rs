@@ -1,21 +1,26 @@
 //! The giving side of a move.
 //!
-//! A move is a recovery whose source is alive: the coordinator gives the slots a new assignment
-//! that has this log as a source. This master then stops serving them, and *migrates* their entries
-//! out of memory. It keeps them until the source is dropped, so if either side dies, recovery has
-//! all it needs.
+//! A move is a takeover whose source is alive: the coordinator gives the slots a new assignment
+//! that has this log as a source. This master then stops serving them, and answers the new owner's
+//! pulls out of memory. It keeps the entries until the source is dropped, so if either side dies,
+//! recovery has all it needs.
 //!
 //! The new owner waits out no lease. By answering it, this master says that it has stopped.
 
-use crate::{Master, Turn};
+use bytes::Bytes;
+use scatterback_log::Log;
 use scatterback_probes::{Mark, Mutant};
-use scatterback_protocol::message::{Cursor, MigrationChunk, MigrationPart, Pull, ToMaster};
-use scatterback_protocol::{Addr, Slot, SlotRange, Time};
-use std::collections::VecDeque;
+use scatterback_protocol::machine::Outbox;
+use scatterback_protocol::message::ToMaster;
+use scatterback_protocol::takeover::{Cursor, MigrationChunk, MigrationPart, Pull};
+use scatterback_protocol::{Addr, AssignmentId, Slot, SlotRange, Time};
+use std::collections::{BTreeMap, VecDeque};
 
 const CHUNK_BYTES_MAX: usize = 256 << 10;
+/// So much is answered in one turn.
+const TURN_BYTES: usize = 1 << 20;
 const ENTRIES_PER_STEP: usize = 8;
-const REQUESTS_MAX: usize = 256;
+const REQUESTS_MAX: usize = 1024;
 
 #[derive(Default)]
 pub struct MigrationsOut {
@@ -24,79 +29,77 @@ pub struct MigrationsOut {
     requests: VecDeque<(Addr, Pull, Time)>,
 }
 
-impl Master {
-    pub(crate) fn queue_pull(&mut self, target: Addr, pull: Pull, now: Time) {
-        let requests = &mut self.migrating.requests;
+impl MigrationsOut {
+    pub fn queue(&mut self, target: Addr, pull: Pull, expires: Time) {
+        let requests = &mut self.requests;
         if requests.len() < REQUESTS_MAX && requests.iter().all(|(_, other, _)| *other != pull) {
-            requests.push_back((target, pull, now + self.timing.retry()));
+            requests.push_back((target, pull, expires));
         }
     }
 
-    pub(crate) fn migrate(&mut self, turn: &mut Turn) {
+    /// Answers the requests for these assignments. Returns when it wants the next turn.
+    pub fn answer(
+        &mut self,
+        assignments: &BTreeMap<AssignmentId, SlotRange>,
+        log: &Log,
+        now: Time,
+        out: &mut Outbox,
+    ) -> Time {
         // Writes to other slots do not count: with too few machines, they may stay unsaved for
         // long.
-        let is_saved = |slots: &&SlotRange| {
-            !self.log.has_unsaved(**slots) || Mutant::MigrateBeforeSaved.is_on()
-        };
-        for (target, pull, expires) in std::mem::take(&mut self.migrating.requests) {
-            match self.slots.migrated.get(&pull.assignment).filter(is_saved) {
-                Some(&slots) => turn
-                    .out
-                    .send(target, ToMaster::MigrationChunk(self.export(pull, slots))),
-                None if turn.now < expires => {
-                    self.migrating.requests.push_back((target, pull, expires))
+        let is_saved =
+            |slots: &&SlotRange| !log.has_unsaved(**slots) || Mutant::MigrateBeforeSaved.is_on();
+        let mut bytes = 0;
+        for (target, pull, expires) in std::mem::take(&mut self.requests) {
+            let slots = assignments.get(&pull.assignment);
+            match slots.filter(|_| bytes < TURN_BYTES).filter(is_saved) {
+                Some(&slots) => {
+                    let (answer, size) = export(log, pull, slots);
+                    bytes += size;
+                    out.send(target, answer);
                 }
+                None if now < expires => self.requests.push_back((target, pull, expires)),
                 None => {}
             }
         }
-    }
-
-    fn export(
-        &self,
-        Pull {
-            source,
-            assignment,
-            part,
-        }: Pull,
-        slots: SlotRange,
-    ) -> MigrationChunk {
-        let (mut entries, chunk_bytes) =
-            (Vec::new(), self.log.value_bytes_max().min(CHUNK_BYTES_MAX));
-        let span = match part {
-            MigrationPart::Keys(keys) => {
-                Mark::KeyMigratedOutOfTurn.hit();
-                for (slot, key) in keys.iter().filter(|(slot, _)| slots.contains(*slot)) {
-                    if entries.len() < chunk_bytes {
-                        self.log.export_key(*slot, key, &mut entries);
-                    }
-                }
-                None
-            }
-            MigrationPart::From(start) => {
-                let mut next = Some(start).filter(|cursor| slots.contains(cursor.slot));
-                while let Some(Cursor { slot, position }) =
-                    next.filter(|_| entries.len() < chunk_bytes)
-                {
-                    next = match self
-                        .log
-                        .export(slot, position, ENTRIES_PER_STEP, &mut entries)
-                    {
-                        Some(position) => Some(Cursor { slot, position }),
-                        None => (slot < slots.last).then(|| Cursor {
-                            slot: Slot::at(slot.index() + 1),
-                            position: 0,
-                        }),
-                    };
-                }
-                Some((start, next))
-            }
-        };
-        MigrationChunk {
-            source,
-            assignment,
-            highest_seq: self.log.last_seq(),
-            span,
-            entries: entries.into(),
+        if bytes >= TURN_BYTES {
+            now
+        } else {
+            Time::NEVER
         }
     }
+}
+
+/// Returns the answer and its size.
+fn export(log: &Log, pull: Pull, slots: SlotRange) -> (ToMaster, usize) {
+    let start = match pull.part {
+        MigrationPart::From(start) => start,
+        MigrationPart::Key { ticket, slot, key } => {
+            Mark::KeyMigratedOutOfTurn.hit();
+            let entry = Bytes::copy_from_slice(log.export_key(slot, &key).unwrap_or_default());
+            let size = entry.len();
+            return (ToMaster::Found { ticket, entry }, size);
+        }
+    };
+    let (mut entries, chunk_bytes) = (Vec::new(), log.value_bytes_max().min(CHUNK_BYTES_MAX));
+    let mut next = Some(start).filter(|cursor| slots.contains(cursor.slot));
+    while let Some(Cursor { slot, position }) = next.filter(|_| entries.len() < chunk_bytes) {
+        next = match log.export(slot, position, ENTRIES_PER_STEP, &mut entries) {
+            Some(position) => Some(Cursor { slot, position }),
+            None => (slot < slots.last).then(|| Cursor {
+                slot: Slot::at(slot.index() + 1),
+                position: 0,
+            }),
+        };
+    }
+    let size = entries.len();
+    let chunk = MigrationChunk {
+        source: pull.source,
+        assignment: pull.assignment,
+        highest_seq: log.last_seq(),
+        start,
+        next,
+        entries: entries.into(),
+    };
+    (ToMaster::MigrationChunk(chunk), size)
 }

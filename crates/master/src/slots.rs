@@ -1,150 +1,94 @@
-//! The master's slots, and how far each can be served.
+//! The master's slots: which of them it serves, and which it only keeps for their next owner.
 
-use crate::replay::Replay;
+use crate::Turn;
 use crate::slot_set::SlotSet;
-use crate::{Master, Turn};
-use scatterback_log::{RevisionId, SlotState};
+use crate::takeover::Takeovers;
+use scatterback_log::{Log, SlotState};
 use scatterback_probes::Mutant;
-use scatterback_protocol::{AssignmentId, Seq, Slot, SlotRange, Time};
+use scatterback_protocol::{AssignmentId, LogId, Slot, SlotRange};
 use std::collections::{BTreeMap, BTreeSet};
-
-/// What can be done with one of the master's slots, if it has a lease.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Service<'a> {
-    Open,
-    /// Only entries newer than `final_above` are known to be the last word on their keys. More of
-    /// them may have arrived whenever `progress` has changed.
-    Thawing {
-        final_above: Seq,
-        progress: u64,
-        blocked: Option<&'a str>,
-    },
-    /// It is not known yet what its sources hold, or their masters may still be answering.
-    Frozen,
-    /// As `Frozen`, and for this reason it will stay so.
-    Unavailable(&'a str),
-}
 
 #[derive(Default)]
 pub struct Slots {
     /// This master's, in the last map.
     assignments: BTreeSet<AssignmentId>,
     /// Those that are wholly served. This is all that most requests look at.
-    pub open: SlotSet,
-    /// Those that the log has entries for: its own, and the migrated ones.
+    open: SlotSet,
+    /// Those that the log has entries for: its own, and those that are migrating away.
     kept: SlotSet,
-    /// The assignments that still have sources.
-    pub replays: BTreeMap<AssignmentId, Replay>,
     /// Other masters' assignments that have this log as a source.
-    pub migrated: BTreeMap<AssignmentId, SlotRange>,
+    migrating_out: BTreeMap<AssignmentId, SlotRange>,
 }
 
 impl Slots {
-    pub fn served_count(&self) -> usize {
-        let moving = self
-            .replays
-            .values()
-            .filter(|replay| replay.is_migrating_in());
-        self.open.len() + moving.map(|replay| replay.slots.count()).sum::<usize>()
+    #[inline]
+    pub fn is_open(&self, slot: Slot) -> bool {
+        self.open.contains(slot)
     }
 
-    pub fn waiting_count(&self) -> usize {
-        let waiting = self
-            .replays
-            .values()
-            .filter(|replay| !self.open.contains(replay.slots.first));
-        waiting.map(|replay| replay.slots.count()).sum()
+    pub fn open(&mut self, slots: SlotRange) {
+        self.open.extend(Some(slots));
     }
 
-    pub fn revision_done(&mut self, revision: RevisionId) {
-        self.replays
-            .values_mut()
-            .for_each(|replay| replay.revision_done(revision));
-    }
-}
-
-impl Master {
-    /// None if the slot is not this master's.
-    pub fn service(&self, slot: Slot, now: Time) -> Option<Service<'_>> {
-        if self.slots.open.contains(slot) {
-            return Some(Service::Open);
-        }
-        self.slots
-            .replays
-            .values()
-            .find(|replay| replay.slots.contains(slot))
-            .map(|replay| replay.service(now))
+    pub fn open_count(&self) -> usize {
+        self.open.len()
     }
 
-    /// The slots for which this master's death would start a recovery.
-    pub fn slots_kept(&self) -> usize {
-        self.slots.kept.len()
+    pub fn kept_count(&self) -> usize {
+        self.kept.len()
     }
 
-    pub fn is_migrating_out(&self) -> bool {
-        !self.slots.migrated.is_empty()
+    pub fn migrating_out(&self) -> &BTreeMap<AssignmentId, SlotRange> {
+        &self.migrating_out
     }
 
     /// The map may have skipped any number of versions, so this compares states and not changes.
-    pub(crate) fn follow_assignments(&mut self, turn: &mut Turn) {
-        let old = std::mem::take(&mut self.slots);
-        let (slots, mut old_replays) = (&mut self.slots, old.replays);
+    pub fn follow_map(&mut self, me: LogId, log: &mut Log, takeovers: &mut Takeovers, turn: &Turn) {
+        let old = std::mem::take(self);
         // Slots that may still have to be marked as owned in the log. They are kept as ranges and
-        // not by id, because assignments are cut when slots move, and fused when sources are
+        // not by id, because assignments are cut when slots move, and merged when sources are
         // dropped.
-        let mut unowned: Vec<SlotRange> = old_replays.values().map(|replay| replay.slots).collect();
+        let mut unowned: Vec<SlotRange> = takeovers.slots().collect();
+        let mut with_sources = Vec::new();
         for assignment in turn.map.assignments() {
-            if assignment.log == self.me.log {
+            let slots = assignment.slots;
+            if assignment.log == me {
                 if !old.assignments.contains(&assignment.id) {
-                    self.log
-                        .adopt(assignment.slots, assignment.epoch, SlotState::Replaying);
-                    unowned.push(assignment.slots);
-                    old_replays.insert(assignment.id, Replay::new(assignment, self.timing, turn));
+                    log.adopt(slots, assignment.epoch, SlotState::Replaying);
+                    unowned.push(slots);
                 }
-                match old_replays.remove(&assignment.id) {
-                    Some(mut replay) if !assignment.sources.is_empty() => {
-                        replay.follow_map(turn.map);
-                        slots
-                            .open
-                            .extend(replay.is_served.then_some(assignment.slots));
-                        slots.replays.insert(assignment.id, replay);
+                if assignment.sources.is_empty() {
+                    if unowned.iter().any(|it| it.overlaps(slots)) {
+                        log.set_state(slots, SlotState::Owned);
                     }
-                    _ => {
-                        if unowned.iter().any(|slots| slots.overlaps(assignment.slots)) {
-                            self.log.set_state(assignment.slots, SlotState::Owned);
-                        }
-                        slots.open.extend(Some(assignment.slots));
-                    }
+                    self.open(slots);
+                } else {
+                    with_sources.push(assignment);
                 }
-                slots.assignments.insert(assignment.id);
-            } else if let Some(source) = assignment
-                .sources
-                .iter()
-                .find(|source| source.log == self.me.log)
-            {
-                if !old.migrated.contains_key(&assignment.id) {
+                self.assignments.insert(assignment.id);
+            } else if let Some(source) = assignment.sources.iter().find(|it| it.log == me) {
+                if !old.migrating_out.contains_key(&assignment.id) {
                     // Nothing may change in them any more, not even by expiry.
-                    self.log
-                        .adopt(assignment.slots, source.epoch, SlotState::Replaying);
+                    log.adopt(slots, source.epoch, SlotState::Replaying);
                     if assignment.sources.len() > 1 {
                         // A replay may have been cut short, and only finishing it lets its buffers
                         // be cleaned.
-                        self.log.finish_replay();
+                        log.finish_replay();
                     }
                 }
-                slots.migrated.insert(assignment.id, assignment.slots);
-                slots.open.extend(
-                    Mutant::ServeWhileMigrating
-                        .is_on()
-                        .then_some(assignment.slots),
-                );
+                self.migrating_out.insert(assignment.id, slots);
+                if Mutant::ServeWhileMigrating.is_on() {
+                    self.open(slots);
+                }
             } else {
                 continue;
             }
-            slots.kept.extend(Some(assignment.slots));
+            self.kept.extend(Some(slots));
         }
-        for slot in old.kept.without(&slots.kept) {
-            self.log.drop_slots(SlotRange {
+        takeovers.follow_map(&with_sources, log, turn);
+        self.open.extend(takeovers.open_slots());
+        for slot in old.kept.without(&self.kept) {
+            log.drop_slots(SlotRange {
                 first: slot,
                 last: slot,
             });

@@ -68,11 +68,11 @@ impl Host for NodeHost<'_> {
             },
             Some(service) if master.has_lease(self.now) => match service {
                 Service::Open => Access::Open,
-                Service::Thawing {
+                Service::Restoring {
                     final_above,
                     progress,
                     blocked,
-                } => Access::Thawing {
+                } => Access::Restoring {
                     final_above,
                     progress,
                     blocked,
@@ -110,10 +110,9 @@ impl Host for NodeHost<'_> {
         self.traffic.count(slot);
     }
 
-    fn hurry(&mut self, slot: Slot, key: &[u8]) {
-        if let Some(master) = &mut self.master {
-            master.hurry(slot, key);
-        }
+    fn fetch(&mut self, slot: Slot, key: &[u8]) -> Result<bool, &str> {
+        let master = self.master.as_deref_mut();
+        master.map_or(Ok(false), |master| master.fetch(slot, key, self.now))
     }
 
     fn info(&self) -> Vec<(&'static str, String)> {
@@ -146,6 +145,10 @@ impl Host for NodeHost<'_> {
                     .unwrap_or_default(),
             ),
             ("slots_served", health.slots_served.to_string()),
+            (
+                "slots_restoring",
+                master.map_or(0, Master::slots_restoring).to_string(),
+            ),
             ("head_backups", backups.join(",")),
             (
                 "segments_short",

@@ -103,6 +103,7 @@ impl Node {
             master: None,
             backup: Backup::new(scatterback_backup::Config {
                 segment_bytes,
+                memory_bytes,
                 journal_bytes: config.journal_bytes,
                 seed: rng.u64(..),
                 disk_rate,
@@ -201,7 +202,7 @@ impl Node {
                     ToMaster::MinOpenSegmentRaised { counter, .. } => {
                         self.backup.remember_counter(counter)
                     }
-                    ToMaster::Chunk { .. } => self.backup.give_way_to_replay(now),
+                    ToMaster::Chunk(_) => self.backup.give_way_to_replay(now),
                     _ => {}
                 }
                 if let Some(master) = &mut self.master {

@@ -264,6 +264,9 @@ pub struct RecoveryReport {
     /// The old master's lease has run out.
     #[n(4)]
     pub fenced: Option<Duration>,
+    /// The new owners can answer for any key.
+    #[n(11)]
+    pub answering: Option<Duration>,
     /// The new owners have replayed everything.
     #[n(5)]
     pub replayed: Option<Duration>,

@@ -40,6 +40,10 @@ impl DiskClass {
 pub enum DiskLane {
     /// Writes to heads, which clients are waiting for.
     Head,
+    /// Directories and blocks of dead logs, which clients are waiting for.
+    Lookup,
+    /// Whole segments of dead logs.
+    Replay,
     Read,
     Background,
 }

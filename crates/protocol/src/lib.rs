@@ -21,6 +21,7 @@ mod retry;
 pub mod room;
 pub mod segment;
 pub mod store;
+pub mod takeover;
 pub mod time;
 mod timeouts;
 

@@ -10,10 +10,11 @@ use crate::admin::{AdminReply, AdminRequest};
 use crate::disk::DiskClass;
 use crate::exit::{ExitSecret, Watch};
 use crate::health::Health;
-use crate::map::{Profile, Source};
+use crate::map::Profile;
 use crate::pubsub::PubSubMessage;
 use crate::segment::{DurableMark, Inventory, ReadOnly, SEGMENT_BYTES_MAX, SegmentInfo, Size};
-use crate::{Addr, AssignmentId, LogId, NodeId, SegmentId, Seq, Slot, SlotRange, blob};
+use crate::takeover::{Chunk, DirectoryRuns, MigrationChunk, Pull, Read, TakeoverReport, Ticket};
+use crate::{Addr, AssignmentId, LogId, NodeId, SegmentId, Slot, blob};
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use std::time::Duration;
@@ -21,6 +22,9 @@ use std::time::Duration;
 /// The version of the framing and of the encoding, which peers exchange when they connect. A new
 /// field or a new message leaves it as it is.
 pub const WIRE_VERSION: u16 = 4;
+
+/// A larger entry that is fetched on demand must not delay appends and renewals.
+const URGENT_ENTRY_BYTES: usize = 32 << 10;
 
 /// The largest message is a whole segment.
 pub const MESSAGE_BYTES_MAX: usize = SEGMENT_BYTES_MAX + (1 << 20);
@@ -168,20 +172,21 @@ pub enum ToMaster {
     /// A backup wants part of a segment, out of the master's memory.
     #[n(7)]
     Fetch(#[n(0)] Fetch),
-    /// A dead log is complete, and consists of these. Its master may answer for `fence` longer.
+    /// A dead log's end is recorded. Its master may answer for `fence` longer.
     #[n(8)]
     Manifest {
         #[n(0)]
         source: LogId,
-        #[n(1)]
-        segments: Vec<(SegmentId, Seq)>,
-        #[n(2)]
+        /// An encoded [`Manifest`](crate::takeover::Manifest), which all new owners share.
+        #[cbor(n(4), with = "blob")]
+        manifest: Bytes,
+        #[n(5)]
         fence: Duration,
         /// About how much live data it has for each of this master's slots.
         #[n(3)]
         sizes: Vec<(Slot, Size)>,
     },
-    /// A dead log cannot be completed yet, for this reason.
+    /// A dead log's end cannot be found yet, for this reason.
     #[n(9)]
     Incomplete {
         #[n(0)]
@@ -189,21 +194,24 @@ pub enum ToMaster {
         #[n(1)]
         why: String,
     },
-    /// All the entries that one segment of a source has for an assignment.
     #[n(10)]
-    Chunk {
-        #[n(0)]
-        source: LogId,
-        #[n(1)]
-        segment: SegmentId,
-        #[n(2)]
-        assignment: AssignmentId,
-        #[cbor(n(3), with = "blob")]
-        entries: Bytes,
-    },
+    Directory(#[n(0)] DirectoryRuns),
     #[n(11)]
-    Pull(#[n(0)] Pull),
+    Chunk(#[n(0)] Chunk),
+    /// The answer to a question about one key. `entry` is empty if the key is not there.
     #[n(12)]
+    Found {
+        #[n(0)]
+        ticket: Ticket,
+        #[cbor(n(1), with = "blob")]
+        entry: Bytes,
+    },
+    /// The backup cannot answer this, which says nothing about what the segment holds.
+    #[n(13)]
+    Unreadable(#[n(0)] Read),
+    #[n(14)]
+    Pull(#[n(0)] Pull),
+    #[n(15)]
     MigrationChunk(#[n(0)] MigrationChunk),
 }
 
@@ -265,24 +273,8 @@ pub enum ToBackup {
         #[n(1)]
         segment: SegmentId,
     },
-    /// Read a segment of a dead log, and send each partition its chunk.
-    #[n(10)]
-    Split {
-        #[n(0)]
-        log: LogId,
-        #[n(1)]
-        segment: SegmentInfo,
-        #[n(2)]
-        partitions: Vec<Partition>,
-    },
-    /// Another backup has done this split already.
-    #[n(11)]
-    CancelSplit {
-        #[n(0)]
-        log: LogId,
-        #[n(1)]
-        segment: SegmentId,
-    },
+    #[n(13)]
+    Read(#[n(0)] Read),
     /// The store records that nothing needs this log any more.
     #[n(12)]
     Retired {
@@ -363,27 +355,7 @@ pub enum ToCoordinator {
     #[n(8)]
     Copy(#[n(0)] CopyReport),
     #[n(9)]
-    SplitDone {
-        #[n(0)]
-        log: LogId,
-        #[n(1)]
-        segment: SegmentId,
-        #[n(2)]
-        sent: bool,
-    },
-    /// The segments of a source that an assignment's owner has not received. None if it lacks the
-    /// manifest.
-    #[n(10)]
-    Lacking {
-        #[n(0)]
-        source: LogId,
-        #[n(1)]
-        assignment: AssignmentId,
-        #[n(2)]
-        segments: Option<Vec<SegmentId>>,
-        #[n(3)]
-        replayed: bool,
-    },
+    Takeover(#[n(0)] TakeoverReport),
     /// The assignment's log has its own copies of everything in its sources.
     #[n(11)]
     DropSources {
@@ -568,65 +540,6 @@ pub struct Fetch {
     pub purpose: Purpose,
 }
 
-/// The part of a source that one recovery master wants.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
-pub struct Partition {
-    #[n(0)]
-    pub master: Addr,
-    #[n(1)]
-    pub assignment: AssignmentId,
-    #[n(2)]
-    pub slots: SlotRange,
-    #[n(3)]
-    pub source: Source,
-}
-
-/// The owner of an assignment asks a source's master, which is alive, for some of its entries.
-#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
-pub struct Pull {
-    #[n(0)]
-    pub source: LogId,
-    #[n(1)]
-    pub assignment: AssignmentId,
-    #[n(2)]
-    pub part: MigrationPart,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
-pub enum MigrationPart {
-    #[n(0)]
-    From(#[n(0)] Cursor),
-    #[n(1)]
-    Keys(#[cbor(n(0), with = "blob")] Vec<(Slot, Bytes)>),
-}
-
-/// A place in a migration source's index.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
-pub struct Cursor {
-    #[n(0)]
-    pub slot: Slot,
-    #[n(1)]
-    pub position: u32,
-}
-
-/// The migration source has stopped serving the assignment's slots, and all its writes to them are
-/// saved.
-#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
-pub struct MigrationChunk {
-    #[n(0)]
-    pub source: LogId,
-    #[n(1)]
-    pub assignment: AssignmentId,
-    #[n(2)]
-    pub highest_seq: Seq,
-    /// Unless keys were asked for: where the entries begin, and where the next do if there are
-    /// more.
-    #[n(3)]
-    pub span: Option<(Cursor, Option<Cursor>)>,
-    #[cbor(n(4), with = "blob")]
-    pub entries: Bytes,
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct SlotLoad {
     #[n(0)]
@@ -677,9 +590,11 @@ impl Fetch {
 impl Message {
     pub fn lane(&self) -> Lane {
         match self {
+            Message::Master(ToMaster::Found { entry, .. }) if entry.len() > URGENT_ENTRY_BYTES => {
+                Lane::Bulk
+            }
             Message::Master(
-                ToMaster::Chunk { .. }
-                | ToMaster::MigrationChunk(MigrationChunk { span: Some(_), .. }),
+                ToMaster::Directory(_) | ToMaster::Chunk(_) | ToMaster::MigrationChunk(_),
             )
             | Message::PubSub(PubSubMessage::Deliver { .. })
             | Message::Backup(ToBackup::Fetched { .. }) => Lane::Bulk,

@@ -81,6 +81,22 @@ impl Timing {
         audience = 2;
     }
 
+    // Taking over slots.
+    timeouts! {
+        /// The least wait for a directory or a block, before another backup is asked too.
+        lookup_hedge = 1 / 5;
+        /// The same for a whole segment.
+        chunk_hedge = 1;
+        /// After the last directory that came, the replay begins without the rest.
+        directories_stalled = 2;
+        /// Nothing says when a client has stopped waiting, so a look-up is given up after this.
+        lookup_kept = 200;
+        /// How long a backup keeps a segment or a directory for new owners that have yet to ask.
+        read_kept = 40;
+        /// How long it keeps a block table that is not used.
+        block_table_kept = 600;
+    }
+
     // Requests in general.
     timeouts! {
         /// Before an unanswered request is sent again.

@@ -3,7 +3,8 @@
 
 use scatterback_protocol::machine::{Input, Machine, Outbox};
 use scatterback_protocol::message::{Message, ToMaster, ToNode};
-use scatterback_protocol::{Addr, AssignmentId, Clock, ClusterId, LogId, SegmentId, Time, Timing};
+use scatterback_protocol::takeover::{Chunk, Ticket};
+use scatterback_protocol::{Addr, Clock, ClusterId, LogId, SegmentId, Time, Timing};
 use scatterback_runtime::Driver;
 use std::io::{Read, Write};
 use std::net::{Ipv4Addr, TcpListener, TcpStream};
@@ -119,12 +120,16 @@ fn urgent(number: u64) -> Message {
 
 fn bulk(length: usize) -> Message {
     let entries = (0..length).map(|index| (index % 251) as u8).collect();
-    ToMaster::Chunk {
+    ToMaster::Chunk(Chunk {
+        ticket: Ticket {
+            owner: LogId(3),
+            number: 4,
+        },
         source: LogId(1),
-        segment: SegmentId(1),
-        assignment: AssignmentId(1),
+        segment: SegmentId(2),
+        is_partial: false,
         entries,
-    }
+    })
     .into()
 }
 

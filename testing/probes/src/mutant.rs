@@ -32,11 +32,6 @@ listed_enum! {
         NewHomeKnowsAll,
         /// `ONCE` runs a request again although it has a receipt.
         DuplicateRunsAgain,
-        /// `ONCE` does without older receipts whichever assignment the request quotes.
-        QuoteAnyAssignment,
-        /// A request that quotes its assignment overlooks a receipt that is not final, although it
-        /// may be its own.
-        OverlookOwnReceipt,
         /// Receipts are dropped without raising the slot's expiry watermark.
         ForgetWithoutDedupWatermark,
         /// The change that makes a branch fold its tally is left out of its counts.
@@ -140,6 +135,27 @@ listed_enum! {
         NoDiskCleaning,
         /// Rule 18: data grows until each master is full.
         IgnoreGrowthLimit,
+        /// A segment whose directory has not come is taken not to hold the key.
+        LateDirectoryIsEmpty,
+        /// A look-up goes through the segments by their ids, and not by their newest entries.
+        SegmentsInOrderOfId,
+        /// A look-up ends with the first entry that it finds, which may be the cleaner's copy of an
+        /// old value.
+        FirstHitWins,
+        /// A directory leaves out tombstones.
+        NoCellForTombstone,
+        /// A look-up takes an entry of any slot epoch.
+        HitOfAnyEpoch,
+        /// A directory is believed although it is damaged, or was built from other bytes.
+        BelieveAnyDirectory,
+        /// A block is searched without being checked against the segment's checksum.
+        UncheckedBlock,
+        /// A block that cannot be read is taken not to hold the key.
+        UnreadableIsAbsent,
+        /// A key counts as settled although the log had no room for its entry.
+        SettleWithoutEntry,
+        /// The scrubber leaves a missing or wrong directory as it is.
+        NoDirectoryScrubbing,
         /// Under `Durability::Disk`, a backup confirms a write before syncing it.
         HeldBeforeSync,
     }
@@ -160,6 +176,11 @@ impl Mutant {
     #[cfg(feature = "enabled")]
     pub fn is_on(self) -> bool {
         ACTIVE.get() == Some(self)
+    }
+
+    /// Assertions stand back then, so that the bug has to show in what clients see.
+    pub fn is_any_on() -> bool {
+        Mutant::ALL.iter().any(|mutant| mutant.is_on())
     }
 
     /// Chooses the bug for this thread.

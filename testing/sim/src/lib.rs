@@ -3,8 +3,8 @@
 //! The nodes and coordinators are the real ones. Time, network, disks, store and clients are
 //! simulated on one thread, from one seed, so that any failure can be replayed.
 //!
-//! [`run_seed, storms`] draws a cluster and its faults at random. [`run_script`] gives a [`World`] to a
-//! test. [`full_size`] times one recovery among hundreds of nodes, which are only models.
+//! [`run_seed`] draws a cluster and its faults at random. [`run_script`] gives a [`World`] to a
+//! test.
 
 #![cfg(feature = "probes")]
 
@@ -12,7 +12,6 @@ mod audit;
 pub mod clients;
 mod dice;
 mod failure;
-pub mod full_size;
 mod nemesis;
 pub mod observer;
 mod operator;

@@ -346,11 +346,13 @@ impl Nemesis {
             }
             Fault::TroubleDisk => {
                 let slow = Slow(self.rng.pick(&[10, 100, 1000]));
-                let stuck =
-                    Stuck(
-                        self.rng
-                            .pick(&[DiskLane::Head, DiskLane::Read, DiskLane::Background]),
-                    );
+                let stuck = Stuck(self.rng.pick(&[
+                    DiskLane::Head,
+                    DiskLane::Lookup,
+                    DiskLane::Replay,
+                    DiskLane::Read,
+                    DiskLane::Background,
+                ]));
                 let trouble = self.rng.pick(&[
                     slow,
                     stuck,

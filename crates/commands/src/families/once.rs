@@ -40,17 +40,13 @@ pub fn once(request: &mut Request) -> Outcome {
 fn parse_id<'a>(request: &Request<'a>) -> Outcome<RequestId<'a>> {
     let number = |digits: &[u8]| {
         let number = parse_integer(digits).and_then(|number| u64::try_from(number).ok());
-        number.ok_or(refused(
-            "ERR seq, acked, sent-ms and assignment must be whole numbers",
-        ))
+        number.ok_or(refused("ERR seq, acked and sent-ms must be whole numbers"))
     };
-    let mut sent = request.args[4].splitn(2, |&byte| byte == b'@');
     let id = RequestId {
         client: request.args[1],
         seq: number(request.args[2])?,
         acked: number(request.args[3])?,
-        sent_ms: number(sent.next().unwrap_or_default())?,
-        untried_before: sent.next().map(number).transpose()?,
+        sent_ms: number(request.args[4])?,
     };
     if !(1..=CLIENT_BYTES_MAX).contains(&id.client.len()) {
         return Err(refused("ERR a client's id must have 1 to 64 bytes"));

@@ -4,6 +4,7 @@ use super::once::PREFIX_ARGS;
 use crate::arguments::{Args, Keyword};
 use crate::clients::Shared;
 use crate::connection::Session;
+use crate::lookahead::{self, REHEARSAL_WORK};
 use crate::outcome::{Outcome, Stop, error, error_from};
 use crate::parser::REQUEST_BYTES_MAX;
 use crate::receipts::{self, RequestId};
@@ -110,6 +111,9 @@ pub fn execute(request: &mut Request, id: Option<RequestId>) -> Outcome {
         .take()
         .ok_or(error("ERR EXEC without MULTI"))?;
     let outcome = transaction.run(request, id);
+    if request.tally.began_fetch {
+        transaction.rehearse(request);
+    }
     match outcome {
         Err(Stop::Held(..)) => request.session.transaction = Some(transaction),
         _ => end(request.session, request.shared),
@@ -162,6 +166,16 @@ impl Transaction {
 
     pub fn footprint(&self) -> usize {
         self.bytes
+    }
+
+    fn rehearse(&self, request: &mut Request) {
+        let (arena, work_max) = (request.arena, request.tally.work + REHEARSAL_WORK);
+        for queued in &self.queued {
+            if request.tally.work < work_max {
+                let args = queued.args.iter().map(|arg| &*arena.alloc_slice_copy(arg));
+                lookahead::rehearse(request, arena.alloc_slice_fill_iter(args));
+            }
+        }
     }
 
     fn run(&self, request: &mut Request, id: Option<RequestId>) -> Outcome {

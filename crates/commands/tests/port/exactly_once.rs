@@ -1,7 +1,6 @@
 //! `ONCE`: a request that is sent again gets its first reply, or a refusal, and never runs twice.
 
 use crate::rig::{Rig, START_MS, catching};
-use scatterback_commands::Access;
 use scatterback_log::Kind;
 use scatterback_probes::Mutant;
 
@@ -105,25 +104,6 @@ fn a_quiet_client_is_forgotten_for_good_whatever_the_next_clock_says() {
 }
 
 #[test]
-fn a_request_that_quotes_its_assignment_finds_its_receipt_although_that_is_no_longer_final() {
-    catching(&[Mutant::OverlookOwnReceipt], |mut rig| {
-        let request = format!("ONCE c 1 0 {START_MS}@1 SET k first");
-        let thawing = |final_above| Access::Thawing {
-            final_above,
-            blocked: None,
-            progress: 0,
-        };
-        rig.host.access = thawing(rig.host.log.last_seq());
-        assert_eq!(rig.ask(&request), "+OK");
-        rig.host.access = thawing(rig.host.log.last_seq());
-        assert_eq!(
-            rig.ask(&format!("SET k second; {request}; GET k")),
-            "+OK +OK $6 second"
-        );
-    });
-}
-
-#[test]
 fn a_full_node_still_deletes() {
     let mut rig = Rig::new();
     rig.ask("SET k v");
@@ -133,41 +113,6 @@ fn a_full_node_still_deletes() {
             .starts_with("-OOM")
     );
     assert_eq!(rig.ask(&once("c", 2, 0, START_MS, "DEL k")), ":1");
-}
-
-#[test]
-fn a_request_that_is_new_in_this_assignment_does_not_wait_for_older_receipts() {
-    let mut rig = Rig::new();
-    let thaw = |rig: &mut Rig| {
-        rig.host.access = Access::Thawing {
-            final_above: rig.host.log.last_seq(),
-            blocked: None,
-            progress: 0,
-        };
-        rig.ask("CLIENT NO-HOLD ON; SET k 0");
-    };
-    let request = |seq, acked, assignment: &str| {
-        format!("ONCE c {seq} {acked} {START_MS}{assignment} INCR k")
-    };
-    rig.ask(&request(1, 0, ""));
-    thaw(&mut rig);
-    let refusal = rig.ask(&request(2, 1, ""));
-    let assignment = &refusal[refusal.find('@').unwrap()..];
-    assert!(
-        rig.ask(&request(2, 0, assignment)).starts_with("-TRYAGAIN"),
-        "the first reply may still be wanted"
-    );
-    assert_eq!(
-        [2, 2].map(|seq| rig.ask(&request(seq, 1, assignment))),
-        [":1", ":1"]
-    );
-    assert!(rig.ask(&request(1, 0, "")).starts_with("-FORGOTTEN"));
-    rig.recover();
-    thaw(&mut rig);
-    assert!(
-        rig.ask(&request(2, 1, assignment)).starts_with("-TRYAGAIN"),
-        "it may have run in the last assignment"
-    );
 }
 
 #[test]

@@ -133,7 +133,7 @@ fn a_hash_in_pages_waits_for_the_pages_that_it_needs() {
     fill(&mut rig, "h", 1000);
     let final_above = rig.host.log.last_seq();
     rig.ask("HSET h new 1");
-    rig.host.access = Access::Thawing {
+    rig.host.access = Access::Restoring {
         final_above,
         blocked: None,
         progress: 0,

@@ -9,7 +9,7 @@ const TRY_AGAIN: &str = "-TRYAGAIN slot 15495 is not ready yet";
 
 fn thaw(rig: &mut Rig, blocked: Option<&'static str>) {
     rig.ask("SET old 1");
-    rig.host.access = Access::Thawing {
+    rig.host.access = Access::Restoring {
         final_above: rig.host.log.last_seq(),
         blocked,
         progress: 0,
@@ -43,6 +43,33 @@ fn only_final_entries_are_served_during_replay() {
             [":2", "$-1", "$-1", ":1"]
         );
     });
+}
+
+#[test]
+fn a_held_request_has_all_the_keys_of_its_pipeline_fetched_at_once() {
+    let mut rig = Rig::new();
+    thaw(&mut rig, None);
+    let mut pipeline = String::new();
+    for request in "MGET {a}1 {a}2; SET {a}blind 1; INCR {a}3; MULTI; GET {a}4; EXEC".split("; ") {
+        pipeline += &format!("*{}\r\n", request.split(' ').count());
+        pipeline.extend(
+            request
+                .split(' ')
+                .map(|word| format!("${}\r\n{word}\r\n", word.len())),
+        );
+    }
+    rig.send_bytes(0, pipeline.as_bytes());
+    rig.save();
+    let fetched = rig
+        .host
+        .fetches
+        .iter()
+        .map(|key| String::from_utf8_lossy(key));
+    assert_eq!(
+        fetched.collect::<Vec<_>>(),
+        ["{a}1", "{a}2", "{a}3", "{a}4"]
+    );
+    assert_eq!((rig.read(0).as_str(), rig.host.log.usage().keys), ("", 1));
 }
 
 #[test]

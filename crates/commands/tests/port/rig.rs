@@ -24,6 +24,8 @@ pub struct Scripted {
     pub log: Log,
     pub map: Option<ClusterMap>,
     pub access: Access<'static>,
+    /// The keys that requests have waited for.
+    pub fetches: std::collections::BTreeSet<Vec<u8>>,
     pub writes: Writes,
     pub requests: u64,
     myself: Member,
@@ -49,6 +51,7 @@ impl Rig {
             map,
             myself,
             access: Access::Open,
+            fetches: Default::default(),
             writes: Writes::Open,
             requests: 0,
             disk_rate: 0,
@@ -271,6 +274,15 @@ impl Host for Scripted {
 
     fn access(&self, _: Slot) -> Access<'_> {
         self.access
+    }
+
+    fn fetch(&mut self, _slot: Slot, key: &[u8]) -> Result<bool, &str> {
+        match self.access {
+            Access::Restoring {
+                blocked: Some(why), ..
+            } => Err(why),
+            _ => Ok(self.fetches.insert(key.to_vec())),
+        }
     }
 
     fn writes(&self) -> Writes {

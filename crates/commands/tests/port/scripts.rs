@@ -71,7 +71,7 @@ fn a_script_that_is_halted_has_no_effect() {
 fn a_key_that_is_not_back_holds_the_script_even_under_pcall() {
     catching(&[Mutant::ScriptCatchesHold], |mut rig| {
         rig.ask("SET {t}cold 5;SET {t}hot 0");
-        rig.host.access = Access::Thawing {
+        rig.host.access = Access::Restoring {
             final_above: Seq(rig.host.log.last_seq().0 - 1),
             progress: 0,
             blocked: None,

@@ -25,7 +25,7 @@ fn a_transaction_is_all_or_nothing_wherever_the_log_ends() {
 fn a_transaction_that_is_held_halfway_runs_once_and_whole() {
     let mut rig = Rig::new();
     rig.ask("SET {t}old 1");
-    rig.host.access = Access::Thawing {
+    rig.host.access = Access::Restoring {
         final_above: rig.host.log.last_seq(),
         blocked: None,
         progress: 0,

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! seal, and take inventory -> prove the end -> read its digest -> three copies of the end
-//!   -> record the end -> locate every segment -> manifests to the new owners -> read and split
+//!   -> record the end -> locate every segment -> manifests to the new owners
 //! ```
 //!
 //! Only the end is recorded. The rest is worked out anew from what backups and owners say, so a new
@@ -10,8 +10,8 @@
 //! returns.
 
 mod copies;
+mod locator;
 mod proof;
-mod reading;
 mod recovery_masters;
 mod replica_map;
 
@@ -19,22 +19,24 @@ use crate::Turn;
 use crate::detector::Detector;
 use crate::state::{End, LogRecord, Process, State};
 use copies::Copies;
+use locator::Locator;
 use proof::Restarted;
-use reading::Reading;
-use recovery_masters::RecoveryMaster;
+use recovery_masters::RecoveryMasters;
 use replica_map::ReplicaMap;
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::admin::{IncompleteLog, RecoveryReport};
 use scatterback_protocol::map::Assignment;
-use scatterback_protocol::message::{ToBackup, ToCoordinator, decode};
+use scatterback_protocol::message::{ToBackup, ToCoordinator, ToMaster, decode};
 use scatterback_protocol::segment::{Digest, SegmentInfo, Size};
-use scatterback_protocol::{Addr, AssignmentId, LogId, SegmentId, Slot, Time};
-use std::collections::{BTreeMap, BTreeSet};
+use scatterback_protocol::takeover::{Progress, TakeoverReport};
+use scatterback_protocol::{Addr, LogId, SegmentId, Slot, Time};
 use std::time::Duration;
 
 /// A source is usually dropped within seconds, and repairing it meanwhile would only slow that
 /// down.
 const HEARTBEATS_BEFORE_REPAIR: u32 = 4;
+/// So many of the segments that lack a copy are considered for repair, until the next walk.
+const SHORT_SEGMENTS_PER_TURN: usize = 256;
 
 /// What a recovery may know of the cluster.
 #[derive(Clone, Copy)]
@@ -58,11 +60,13 @@ pub struct Recovery {
     exited: Option<Time>,
     copies: Copies,
     /// Exists once the end is recorded and its digest is known.
-    reading: Option<Reading>,
-    recovery_masters: BTreeMap<AssignmentId, RecoveryMaster>,
+    locator: Option<Locator>,
+    recovery_masters: RecoveryMasters,
     /// An operator has just run `accept-loss`. It is good for one decision.
     accepts_loss: bool,
     restarted: Restarted,
+    /// When an owner last reported, the log was incomplete.
+    is_stuck: bool,
     report: RecoveryReport,
 }
 
@@ -95,13 +99,14 @@ impl Recovery {
             fence: record.end.as_ref().map(|end| turn.now + end.lease),
             exited: None,
             copies: Copies::new(log),
-            reading: None,
-            recovery_masters: BTreeMap::new(),
+            locator: None,
+            recovery_masters: RecoveryMasters::new(log),
             accepts_loss: false,
             restarted: match turn.config.confirm_disks {
                 true => Restarted::Doubted,
                 false => Restarted::Believed,
             },
+            is_stuck: false,
             report: RecoveryReport {
                 log,
                 node,
@@ -116,19 +121,15 @@ impl Recovery {
         match message {
             ToCoordinator::Inventory(inventory) => Some(inventory.log),
             ToCoordinator::Copy(report) => Some(report.log),
-            ToCoordinator::Digest { log, .. } | ToCoordinator::SplitDone { log, .. } => Some(*log),
-            ToCoordinator::Lacking { source, .. } => Some(*source),
+            ToCoordinator::Digest { log, .. } => Some(*log),
+            ToCoordinator::Takeover(report) => Some(report.source),
             _ => None,
         }
     }
 
     /// It is waiting for a backup to return, and is no reason to hold up other work.
     pub fn is_stuck(&self) -> bool {
-        !self.recovery_masters.is_empty()
-            && self
-                .recovery_masters
-                .values()
-                .all(|&recovery_master| recovery_master == RecoveryMaster::ToldIncomplete)
+        self.is_stuck
     }
 
     /// A backup that has not answered within a heartbeat is probably not about to.
@@ -152,11 +153,7 @@ impl Recovery {
     }
 
     pub fn size_of(&self, slot: Slot) -> Option<Size> {
-        let slots = &self.digest.as_ref()?.digest.slots;
-        slots
-            .binary_search_by_key(&slot, |(slot, _)| *slot)
-            .ok()
-            .map(|found| slots[found].1)
+        self.digest.as_ref()?.size_of(slot)
     }
 
     pub fn accept_loss(&mut self) {
@@ -170,28 +167,10 @@ impl Recovery {
 
     pub fn follow_map(&mut self, view: View, turn: &mut Turn) {
         self.replica_map.follow_map(view, turn);
-        let recovery_masters = self
-            .dependents(view)
-            .filter(|assignment| view.state.map.owner(assignment).is_some());
-        self.recovery_masters = recovery_masters
-            .map(|assignment| {
-                (
-                    assignment.id,
-                    self.recovery_masters
-                        .get(&assignment.id)
-                        .copied()
-                        .unwrap_or(RecoveryMaster::Untold),
-                )
-            })
-            .collect();
-        let owners = self
-            .dependents(view)
-            .filter_map(|assignment| Some(view.state.map.owner(assignment)?.id));
-        let owners = owners.collect::<BTreeSet<_>>().len();
-        self.report.recovery_masters = self.report.recovery_masters.max(owners);
-        if let Some(reading) = &mut self.reading {
-            reading.follow_map(view);
-        }
+        self.recovery_masters
+            .follow_map(self.dependents(view), &view.state.map);
+        let count = self.recovery_masters.count();
+        self.report.recovery_masters = self.report.recovery_masters.max(count);
         self.has_news = true;
     }
 
@@ -219,27 +198,18 @@ impl Recovery {
             ToCoordinator::Copy(report) => {
                 self.has_news |= self.copies.reported(report, &mut self.replica_map, turn)
             }
-            ToCoordinator::SplitDone { segment, sent, .. } => {
-                if let Some(reading) = &mut self.reading {
-                    reading.split_done(from, segment, sent, turn);
-                }
-            }
-            ToCoordinator::Lacking {
-                assignment,
-                segments,
-                replayed,
-                ..
-            } => self.lacking(from, assignment, segments, replayed, view, turn),
+            ToCoordinator::Takeover(report) => self.heard_from_owner(from, report, view, turn),
             _ => {}
         }
     }
 
     /// It decides nothing unless it `may_record`, which is when the log's record has no change
-    /// under way.
+    /// under way. It takes one from `work_left` for each segment that it looks at.
     pub fn poll(
         &mut self,
         is_tick: bool,
         may_record: bool,
+        work_left: &mut usize,
         view: View,
         turn: &mut Turn,
     ) -> Option<Decision> {
@@ -248,11 +218,16 @@ impl Recovery {
         }
         let record = &view.state.logs[&self.log];
         if record.process == Process::Exited && self.exited.is_none() {
-            self.lift_fence(view, turn);
+            (self.exited, self.has_news) = (Some(turn.now), true);
+            self.recovery_masters.tell_all_again();
         }
-        let just_recorded = record.end.is_some() && self.reading.is_none();
+        let is_locating = self
+            .locator
+            .as_ref()
+            .is_none_or(|it| it.is_walking() || it.located().is_none());
+        let has_work = record.end.is_some() && is_locating;
         let mut to_record = None;
-        if may_record && (std::mem::take(&mut self.has_news) || is_tick || just_recorded) {
+        if may_record && (std::mem::take(&mut self.has_news) || is_tick || has_work) {
             to_record = match &record.end {
                 // An operator who has accepted an unproven end has not seen which segments it
                 // lacks.
@@ -260,11 +235,8 @@ impl Recovery {
                     .find_end(record, view, turn)
                     .inspect(|_| self.accepts_loss = false)
                     .map(Decision::Record),
-                Some(end) => self.use_end(end, view, turn),
+                Some(end) => self.use_end(end, work_left, view, turn),
             };
-        }
-        if let Some(reading) = &mut self.reading {
-            reading.poll(is_tick, turn);
         }
         to_record
     }
@@ -272,8 +244,8 @@ impl Recovery {
     /// What is missing, once there has been time for the backups to answer.
     pub fn incomplete(&self, view: View, turn: &Turn) -> Option<IncompleteLog> {
         let record = &view.state.logs[&self.log];
-        let missing: Vec<SegmentInfo> = match (&self.reading, &record.end) {
-            (Some(reading), _) => reading.missing().collect(),
+        let missing: Vec<SegmentInfo> = match (&self.locator, &record.end) {
+            (Some(_), _) => self.lost_segments(),
             (None, Some(end)) => end
                 .head
                 .filter(|head| !self.replica_map.has_digest(head.id))
@@ -286,11 +258,7 @@ impl Recovery {
                 || proof::prove(&self.replica_map, record, restarted, turn.now).is_some()
         };
         let end_proven = has_end(self.restarted);
-        let is_needed = self
-            .recovery_masters
-            .values()
-            .any(|&recovery_master| recovery_master != RecoveryMaster::Replayed)
-            || self.recovery_masters.is_empty();
+        let is_needed = self.recovery_masters.progress() != Some(Progress::Replayed);
         if end_proven && missing.is_empty()
             || !is_needed
             || turn.now < self.declared + turn.config.timing.failure_timeout
@@ -322,10 +290,7 @@ impl Recovery {
     }
 
     pub fn report(&self) -> RecoveryReport {
-        RecoveryReport {
-            backups_read: self.reading.as_ref().map_or(0, Reading::backups_read),
-            ..self.report.clone()
-        }
+        self.report.clone()
     }
 
     /// The log has been retired.
@@ -340,6 +305,7 @@ impl Recovery {
             log = report.log.0,
             proven_ms = ms(report.proven),
             fenced_ms = ms(report.fenced),
+            answering_ms = ms(report.answering),
             replayed_ms = ms(report.replayed),
             copied_ms = ms(report.copied),
             log_bytes = report.log_bytes,
@@ -353,7 +319,7 @@ impl Recovery {
 
     /// Rule 5: an end is recorded only when it can no longer be lost.
     fn find_end(&mut self, record: &LogRecord, view: View, turn: &mut Turn) -> Option<End> {
-        self.reading = None;
+        self.locator = None;
         let lease = turn.config.timing.lease();
         let proven = match proof::prove(&self.replica_map, record, self.restarted, turn.now) {
             None if self.accepts_loss => proof::best_guess(&self.replica_map, turn.now, lease),
@@ -392,38 +358,47 @@ impl Recovery {
         (is_safe || Mutant::RecordEndUncopied.is_on()).then_some(end)
     }
 
-    /// Locates the segments that a recorded end names, and tells the recovery masters once all are
-    /// found.
-    fn use_end(&mut self, end: &End, view: View, turn: &mut Turn) -> Option<Decision> {
-        if self.reading.is_none() {
-            let mut segments: Vec<SegmentInfo> = end
-                .head
-                .into_iter()
-                .filter(|head| head.length > 0)
-                .collect();
+    /// Locates the segments that a recorded end names, and tells the recovery masters.
+    fn use_end(
+        &mut self,
+        end: &End,
+        work_left: &mut usize,
+        view: View,
+        turn: &mut Turn,
+    ) -> Option<Decision> {
+        if self.locator.is_none() {
+            let mut segments = Vec::from_iter(end.head);
             if let Some(head) = end.head {
                 if self.accepts_loss && !self.replica_map.has_digest(head.id) {
                     return Some(Decision::ForgetEnd);
                 }
                 segments.extend(&self.digest_of(head.id, turn)?.digest.segments);
             }
+            segments.retain(|segment| segment.length > 0);
             self.report.segments = segments.len();
-            self.report.log_bytes = segments
-                .iter()
-                .map(|segment| u64::from(segment.length))
-                .sum();
-            self.reading = Some(Reading::new(self.log, segments, view));
+            self.report.log_bytes = segments.iter().map(|it| u64::from(it.length)).sum();
+            self.locator = Some(Locator::new(segments));
         }
-        let reading = self.reading.as_mut().expect("it has just been made");
-        reading.give_up(&end.given_up);
-        reading.follow_replica_map(&self.replica_map);
-        let missing: Vec<SegmentId> = reading.missing().map(|segment| segment.id).collect();
-        if std::mem::take(&mut self.accepts_loss) && !missing.is_empty() {
-            Mark::LossAccepted.hit();
-            return Some(Decision::Record(End {
-                given_up: [&end.given_up[..], &missing].concat(),
-                ..end.clone()
-            }));
+        let is_early = turn.now < self.declared + turn.config.timing.failure_timeout;
+        let locator = self.locator.as_mut().expect("it has just been made");
+        let missing_before = locator.located().map(|located| located.missing.len());
+        locator.give_up(&end.given_up);
+        let is_urgent = is_early && missing_before != Some(0);
+        locator.poll(&self.replica_map, is_urgent, work_left, view, turn);
+        let located = self.locator.as_ref()?.located()?;
+        if missing_before.is_some_and(|before| before != located.missing.len()) {
+            self.recovery_masters.tell_all_again();
+        }
+        if std::mem::take(&mut self.accepts_loss) {
+            let lost = self.lost_segments().into_iter().map(|segment| segment.id);
+            let given_up: Vec<SegmentId> = end.given_up.iter().copied().chain(lost).collect();
+            if given_up != end.given_up {
+                Mark::LossAccepted.hit();
+                return Some(Decision::Record(End {
+                    given_up,
+                    ..end.clone()
+                }));
+            }
         }
         if turn.now >= self.declared + turn.config.timing.heartbeat() * HEARTBEATS_BEFORE_REPAIR
             && !Mutant::NoSourceRepair.is_on()
@@ -432,22 +407,21 @@ impl Recovery {
                 .head
                 .zip(self.digest.as_ref())
                 .map(|(head, digest)| (head, digest.bytes.clone()));
+            let short = located.short.iter().copied().take(SHORT_SEGMENTS_PER_TURN);
             self.copies
-                .repair(head, reading.segments(), &self.replica_map, view, turn);
+                .repair(head, short, &self.replica_map, view, turn);
         }
-        if missing.is_empty() || Mutant::IgnoreMissingSegments.is_on() {
+        if located.missing.is_empty() {
             self.report.proven.get_or_insert(turn.now - self.declared);
-            let untold = self.dependents(view).filter(|assignment| {
-                self.recovery_masters.get(&assignment.id) == Some(&RecoveryMaster::Untold)
-            });
-            for assignment in untold.collect::<Vec<_>>() {
-                self.send_manifest(
-                    view.state.map.members[&assignment.node].profile.peer_addr,
-                    assignment.id,
-                    turn,
-                );
-            }
+        } else if is_early && self.replica_map.unanswered_count() > 0 {
+            // Keys would be called unavailable although their backups are about to answer.
+            return None;
         }
+        let fence = self.fence?.min(self.exited.unwrap_or(Time::NEVER));
+        self.report.fenced = Some(fence - self.declared);
+        self.report.backups_read = self.report.backups_read.max(located.readers);
+        let size_of = |slot| self.digest.as_ref()?.size_of(slot);
+        self.recovery_masters.tell(located, fence, size_of, turn);
         None
     }
 
@@ -460,6 +434,57 @@ impl Recovery {
         {
             let lengths = known.digest.segments.iter().map(|it| u64::from(it.length));
             self.report.log_bytes = lengths.sum();
+        }
+    }
+
+    /// The segments that no backup holds, or that have damaged entries.
+    fn lost_segments(&self) -> Vec<SegmentInfo> {
+        let Some(locator) = &self.locator else {
+            return Vec::new();
+        };
+        let missing = locator.located().into_iter().flat_map(|it| &it.missing);
+        // A holder may have returned since the last walk.
+        let missing = missing.filter(|&&it| self.replica_map.holders(it).next().is_none());
+        let damaged = self
+            .recovery_masters
+            .damaged()
+            .filter_map(|id| locator.find(id));
+        missing.copied().chain(damaged).collect()
+    }
+
+    fn heard_from_owner(
+        &mut self,
+        owner: Addr,
+        report: TakeoverReport,
+        view: View,
+        turn: &mut Turn,
+    ) {
+        let located = self.locator.as_ref().and_then(Locator::located);
+        let lacks_manifest = self
+            .recovery_masters
+            .heard(report, located.map(|it| it.checksum));
+        let (progress, took) = (self.recovery_masters.progress(), turn.now - self.declared);
+        if progress >= Some(Progress::Answering) {
+            self.report.answering.get_or_insert(took);
+        }
+        if progress == Some(Progress::Replayed) {
+            self.report.replayed.get_or_insert(took);
+        }
+        self.has_news |= self.locator.is_some();
+        let incomplete = self.incomplete(view, turn);
+        self.is_stuck = incomplete.is_some();
+        if let Some(incomplete) = incomplete.filter(|_| lacks_manifest && self.locator.is_none()) {
+            Mark::LogIncomplete.hit();
+            let what = match incomplete.end_proven {
+                true => "its last segment cannot be found",
+                false if incomplete.awaits_confirmation => "its end awaits `confirm-disks`",
+                false => "its end cannot be proven",
+            };
+            let (source, node) = (self.log, incomplete.node);
+            let why = format!(
+                "log {source} of dead master {node} is incomplete: {what}; see `scatterback status`"
+            );
+            turn.out.send(owner, ToMaster::Incomplete { source, why });
         }
     }
 
@@ -499,5 +524,13 @@ impl Recovery {
         view.state.map.assignments().filter(move |assignment| {
             assignment.log == log || assignment.sources.iter().any(|source| source.log == log)
         })
+    }
+}
+
+impl HeadDigest {
+    fn size_of(&self, slot: Slot) -> Option<Size> {
+        let slots = &self.digest.slots;
+        let found = slots.binary_search_by_key(&slot, |(slot, _)| *slot).ok()?;
+        Some(slots[found].1)
     }
 }

@@ -1,160 +1,123 @@
-//! Answering the new owners. Each keeps saying what it lacks, and is told what the log consists of,
-//! or why it cannot be had.
+//! The new owners of a dead log's slots. Each keeps saying how far it has come, and is told what
+//! the log consists of, or why that is not known.
 
-use super::{Recovery, View};
+use super::locator::Located;
 use crate::Turn;
-use scatterback_probes::{Mark, Mutant};
+use scatterback_probes::Mark;
+use scatterback_protocol::map::{Assignment, ClusterMap};
 use scatterback_protocol::message::ToMaster;
-use scatterback_protocol::{Addr, AssignmentId, SegmentId, Slot, SlotRange};
-use std::collections::BTreeSet;
+use scatterback_protocol::segment::Size;
+use scatterback_protocol::takeover::{Progress, TakeoverReport};
+use scatterback_protocol::{Addr, AssignmentId, LogId, SegmentId, Slot, SlotRange, Time};
+use std::collections::{BTreeMap, BTreeSet};
 
-/// What a live assignment that has this log as a source was last told, or has said.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum RecoveryMaster {
-    Untold,
-    Told,
-    ToldIncomplete,
-    Replayed,
+pub struct RecoveryMasters {
+    log: LogId,
+    /// The live assignments that have this log as a source.
+    assignments: BTreeMap<AssignmentId, Heard>,
+    /// The owners that are to be sent the manifest as soon as there is one.
+    untold: BTreeSet<Addr>,
+    /// The segments in which some owner has found damaged entries.
+    damaged: BTreeSet<SegmentId>,
 }
 
-impl Recovery {
-    /// `segments` is None if the owner has no manifest yet.
-    pub(super) fn lacking(
+struct Heard {
+    owner: Addr,
+    slots: SlotRange,
+    progress: Progress,
+}
+
+impl RecoveryMasters {
+    pub fn new(log: LogId) -> RecoveryMasters {
+        RecoveryMasters {
+            log,
+            assignments: BTreeMap::new(),
+            untold: BTreeSet::new(),
+            damaged: BTreeSet::new(),
+        }
+    }
+
+    pub fn count(&self) -> usize {
+        self.owners().len()
+    }
+
+    /// How far the slowest has come. None while the slots have no live owner.
+    pub fn progress(&self) -> Option<Progress> {
+        self.assignments.values().map(|heard| heard.progress).min()
+    }
+
+    pub fn damaged(&self) -> impl Iterator<Item = SegmentId> {
+        self.damaged.iter().copied()
+    }
+
+    pub fn follow_map<'a>(
         &mut self,
-        owner: Addr,
-        assignment: AssignmentId,
-        segments: Option<Vec<SegmentId>>,
-        replayed: bool,
-        view: View,
+        needy: impl Iterator<Item = &'a Assignment>,
+        map: &ClusterMap,
+    ) {
+        let mut old = std::mem::take(&mut self.assignments);
+        for assignment in needy {
+            let Some(owner) = map.owner(assignment).map(|it| it.profile.peer_addr) else {
+                continue;
+            };
+            let heard = old.remove(&assignment.id).unwrap_or_else(|| {
+                self.untold.insert(owner);
+                Heard {
+                    owner,
+                    slots: assignment.slots,
+                    progress: Progress::Waiting,
+                }
+            });
+            self.assignments.insert(assignment.id, heard);
+        }
+        self.untold = &self.untold & &self.owners();
+    }
+
+    /// `manifest` is the checksum of the newest. Returns whether the report is a live owner's that
+    /// has no manifest at all.
+    pub fn heard(&mut self, report: TakeoverReport, manifest: Option<u32>) -> bool {
+        let Some(heard) = self.assignments.get_mut(&report.assignment) else {
+            return false;
+        };
+        heard.progress = heard.progress.max(report.progress);
+        self.damaged.extend(report.damaged);
+        let is_needy = heard.progress != Progress::Replayed;
+        if is_needy && report.manifest != manifest {
+            self.untold.insert(heard.owner);
+        }
+        is_needy && report.manifest.is_none()
+    }
+
+    /// Something in the manifest, or the fence, has changed that no owner should wait for.
+    pub fn tell_all_again(&mut self) {
+        self.untold = self.owners();
+    }
+
+    /// Sends the manifest to those who lack it. The dead master may answer until `fence`.
+    pub fn tell(
+        &mut self,
+        located: &Located,
+        fence: Time,
+        size_of: impl Fn(Slot) -> Option<Size>,
         turn: &mut Turn,
     ) {
-        let Some(recovery_master) = self.recovery_masters.get(&assignment).copied() else {
-            return;
-        };
-        if replayed {
-            self.recovery_masters
-                .insert(assignment, RecoveryMaster::Replayed);
-            if self
-                .recovery_masters
-                .values()
-                .all(|&recovery_master| recovery_master == RecoveryMaster::Replayed)
-            {
-                self.report.replayed = Some(turn.now - self.declared);
+        for owner in std::mem::take(&mut self.untold) {
+            if !located.missing.is_empty() {
+                Mark::LogIncomplete.hit();
             }
-            return;
-        }
-        let Some(reading) = &mut self.reading else {
-            return self.send_incomplete(owner, assignment, view, turn);
-        };
-        let missing: BTreeSet<SegmentId> = reading
-            .missing()
-            .map(|segment| segment.id)
-            .filter(|_| !Mutant::IgnoreMissingSegments.is_on())
-            .collect();
-        let has_manifest = segments.is_some();
-        let (is_blocked, is_outdated) = match segments {
-            None => (!missing.is_empty(), true),
-            Some(lacking) => (
-                lacking.iter().any(|id| missing.contains(id)),
-                !reading.want(assignment, lacking, turn),
-            ),
-        };
-        if is_blocked {
-            if has_manifest {
-                Mark::SegmentLostInReplay.hit();
-            }
-            self.send_incomplete(owner, assignment, view, turn);
-        } else if is_outdated || recovery_master == RecoveryMaster::ToldIncomplete {
-            self.send_manifest(owner, assignment, turn);
-        }
-    }
-
-    /// The dead master's process has exited. Owners that were told to wait for its lease are sent
-    /// the manifest again.
-    pub(super) fn lift_fence(&mut self, view: View, turn: &mut Turn) {
-        self.exited = Some(turn.now);
-        if self.fence.is_none_or(|fence| fence <= turn.now) {
-            return;
-        }
-        for assignment in self.dependents(view) {
-            if let Some(&stage @ (RecoveryMaster::Told | RecoveryMaster::Replayed)) =
-                self.recovery_masters.get(&assignment.id)
-                && let Some(owner) = view.state.map.owner(assignment)
-                && self.is_complete()
-            {
-                self.send_manifest(owner.profile.peer_addr, assignment.id, turn);
-                self.recovery_masters.insert(assignment.id, stage);
-            }
-        }
-    }
-
-    fn is_complete(&self) -> bool {
-        let reading = self.reading.as_ref();
-        reading.is_some_and(|reading| reading.missing().next().is_none())
-    }
-
-    pub(super) fn send_manifest(&mut self, owner: Addr, assignment: AssignmentId, turn: &mut Turn) {
-        let (Some(reading), Some(fence)) = (&mut self.reading, self.fence) else {
-            return;
-        };
-        let fence = self.exited.map_or(fence, |exited| exited.min(fence));
-        reading.expect_answer(assignment, turn);
-        let is_left_out = |id| {
-            Mutant::IgnoreMissingSegments.is_on()
-                && reading.missing().any(|missing| missing.id == id)
-        };
-        let segments = reading
-            .segments()
-            .filter(|segment| !is_left_out(segment.id))
-            .map(|segment| (segment.id, segment.highest_seq))
-            .collect();
-        let slots: Vec<Slot> = reading.slots_for(owner).flat_map(SlotRange::iter).collect();
-        let sizes = slots
-            .into_iter()
-            .filter_map(|slot| Some((slot, self.size_of(slot)?)))
-            .collect();
-        turn.out.send(
-            owner,
-            ToMaster::Manifest {
+            let owned = self.assignments.values().filter(|it| it.owner == owner);
+            let slots = owned.flat_map(|heard| heard.slots.iter());
+            let manifest = ToMaster::Manifest {
                 source: self.log,
-                segments,
+                manifest: located.manifest.clone(),
                 fence: fence - turn.now,
-                sizes,
-            },
-        );
-        self.recovery_masters
-            .insert(assignment, RecoveryMaster::Told);
-        self.report.fenced = Some(fence - self.declared);
+                sizes: slots.filter_map(|it| Some((it, size_of(it)?))).collect(),
+            };
+            turn.out.send(owner, manifest);
+        }
     }
 
-    fn send_incomplete(
-        &mut self,
-        owner: Addr,
-        assignment: AssignmentId,
-        view: View,
-        turn: &mut Turn,
-    ) {
-        let Some(incomplete) = self.incomplete(view, turn) else {
-            return;
-        };
-        Mark::LogIncomplete.hit();
-        let what = match incomplete.missing_segments.len() {
-            0 if incomplete.awaits_confirmation => "its end awaits `confirm-disks`".to_owned(),
-            0 => "its end cannot be proven".to_owned(),
-            count => format!("{count} of its segments cannot be found"),
-        };
-        let why = format!(
-            "log {} of dead master {} is incomplete: {what}; see `scatterback status`",
-            self.log, incomplete.node
-        );
-        turn.out.send(
-            owner,
-            ToMaster::Incomplete {
-                source: self.log,
-                why,
-            },
-        );
-        self.recovery_masters
-            .insert(assignment, RecoveryMaster::ToldIncomplete);
+    fn owners(&self) -> BTreeSet<Addr> {
+        self.assignments.values().map(|heard| heard.owner).collect()
     }
 }

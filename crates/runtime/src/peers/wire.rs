@@ -217,7 +217,10 @@ impl Decoder {
 fn payload_of(message: &mut Message) -> Option<&mut Bytes> {
     match message {
         Message::Node(ToNode::Map { changes, .. }) => Some(changes),
-        Message::Master(ToMaster::Chunk { entries, .. }) => Some(entries),
+        Message::Master(ToMaster::Chunk(chunk)) => Some(&mut chunk.entries),
+        Message::Master(ToMaster::Directory(directory)) => Some(&mut directory.runs),
+        Message::Master(ToMaster::Found { entry, .. }) => Some(entry),
+        Message::Master(ToMaster::Manifest { manifest, .. }) => Some(manifest),
         Message::Master(ToMaster::MigrationChunk(migrated)) => Some(&mut migrated.entries),
         Message::PubSub(PubSubMessage::Deliver { messages, .. }) => Some(messages),
         Message::Backup(ToBackup::Append(append)) => Some(&mut append.records),
@@ -229,7 +232,8 @@ fn payload_of(message: &mut Message) -> Option<&mut Bytes> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use scatterback_protocol::{AssignmentId, LogId, SegmentId};
+    use scatterback_protocol::takeover::{Chunk, Ticket};
+    use scatterback_protocol::{LogId, SegmentId};
 
     const ADDR: Addr = Addr::new(
         std::net::IpAddr::V4(std::net::Ipv4Addr::new(10, 0, 0, 7)),
@@ -238,12 +242,16 @@ mod tests {
 
     fn chunk(length: usize) -> Message {
         let entries = (0..length).map(|index| index as u8).collect();
-        ToMaster::Chunk {
+        ToMaster::Chunk(Chunk {
+            ticket: Ticket {
+                owner: LogId(3),
+                number: 4,
+            },
             source: LogId(1),
             segment: SegmentId(2),
-            assignment: AssignmentId(3),
+            is_partial: false,
             entries,
-        }
+        })
         .into()
     }
 
@@ -275,7 +283,7 @@ mod tests {
         assert_eq!(&bytes[..HELLO_BYTES], hello);
         assert_eq!(
             &bytes[HELLO_BYTES..][..HEADER_BYTES],
-            b"\x0a\0\0\0\x02\0\0\0\x09\0\0\0\0\0\0\0"
+            b"\x0e\0\0\0\x02\0\0\0\x09\0\0\0\0\0\0\0"
         );
     }
 

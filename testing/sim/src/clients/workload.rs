@@ -9,7 +9,7 @@ use crate::setup::Setup;
 use crate::world::WALL_ORIGIN_MS;
 use fastrand::Rng;
 use scatterback_history::{Action, History, Operation, Outcome};
-use scatterback_protocol::{AssignmentId, Slot, Time};
+use scatterback_protocol::{Slot, Time};
 use std::collections::BTreeMap;
 
 pub struct Workload {
@@ -76,10 +76,9 @@ pub enum Command {
         acked: u64,
         sent_ms: u64,
     },
-    /// For scripts, one to a world. It quotes an assignment, and a repeat stays out of the history.
+    /// For scripts, one to a world. A repeat stays out of the history.
     SetOnce {
         value: i64,
-        assignment: AssignmentId,
         is_repeat: bool,
     },
     Transfer,
@@ -272,12 +271,8 @@ impl Workload {
                 let prefix: &[&[u8]] = &[b"ONCE", &client, &seq, &acked, &sent_ms];
                 encode(&[prefix, command].concat(), out);
             }
-            Command::SetOnce {
-                value: number,
-                assignment,
-                ..
-            } => {
-                let sent = format!("{WALL_ORIGIN_MS}@{assignment}");
+            Command::SetOnce { value: number, .. } => {
+                let sent = WALL_ORIGIN_MS.to_string();
                 encode(
                     &[
                         b"ONCE",

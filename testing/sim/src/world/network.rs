@@ -3,7 +3,9 @@
 use super::{Event, Id, World};
 use crate::dice::Dice;
 use scatterback_protocol::machine::Input;
+use scatterback_protocol::message::ToBackup;
 use scatterback_protocol::message::{Lane, Message};
+use scatterback_protocol::takeover::Read;
 use scatterback_protocol::{Addr, ClusterId, Time};
 use std::net::IpAddr;
 use std::time::Duration;
@@ -34,6 +36,8 @@ pub struct Obstacle {
     pub odds: u32,
     pub fate: Fate,
     pub until: Time,
+    /// It catches what a process sends to itself too, which no fault of a real network does.
+    pub is_also_local: bool,
 }
 
 #[derive(Default)]
@@ -85,8 +89,22 @@ impl World {
             odds,
             fate,
             until: self.now + duration,
+            is_also_local: false,
         });
         self.schedule(duration, Event::ObstacleEnds);
+    }
+
+    /// Until the network is healed, new owners get no answer to these requests for a dead log, not
+    /// even from their own backups.
+    pub fn lose_reads(&mut self, catches: impl Fn(&Read) -> bool + 'static) {
+        let catches = move |packet: &Packet| matches!(&packet.message, Message::Backup(ToBackup::Read(read)) if catches(read));
+        self.network.obstacles.push(Obstacle {
+            catches: Box::new(catches),
+            odds: 1,
+            fate: Fate::Lost,
+            until: Time::NEVER,
+            is_also_local: true,
+        });
     }
 
     /// Cuts these processes off from all others, both ways. Clients still reach them.
@@ -117,7 +135,11 @@ impl World {
         }
         let latency = self.rng.up_to(self.setup.network_latency);
         let is_local = packet.from == packet.to || packet.from.max(packet.to) == OPERATOR;
-        let mut obstacles = self.network.obstacles.iter().filter(|_| !is_local);
+        let mut obstacles = self
+            .network
+            .obstacles
+            .iter()
+            .filter(|obstacle| !is_local || obstacle.is_also_local);
         let obstacle = obstacles
             .find(|obstacle| (obstacle.catches)(&packet) && self.rng.one_in(obstacle.odds));
         match obstacle.map(|obstacle| obstacle.fate) {

@@ -1,9 +1,8 @@
 //! Copies give way to a replay, but are not stopped by one. Nor does a migration crowd itself out.
 
 use crate::stage::{FOREVER, SECOND, Stage, play_with};
-use scatterback_protocol::message::{
-    Fetch, Message, MigrationPart, Pull, Purpose, ToBackup, ToMaster,
-};
+use scatterback_protocol::message::{Fetch, Message, Purpose, ToBackup, ToMaster};
+use scatterback_protocol::takeover::{MigrationPart, Pull};
 use scatterback_sim::world::network::{Fate, Packet};
 use scatterback_sim::{Setup, World};
 
@@ -39,7 +38,7 @@ fn repair_fetches(world: &mut World, milliseconds: u32) -> usize {
 }
 
 fn is_chunk(packet: &Packet) -> bool {
-    matches!(packet.message, Message::Master(ToMaster::Chunk { .. }))
+    matches!(packet.message, Message::Master(ToMaster::Chunk(_)))
 }
 
 #[test]

@@ -1,11 +1,9 @@
 //! The rules about how much disk and memory may be used.
 
 use crate::races;
-use crate::stage::{FOREVER, SECOND, Stage, play_with};
-use scatterback_protocol::message::{Message, ToBackup};
+use crate::stage::{SECOND, Stage, play_with};
 use scatterback_sim::clients::{Command, KeyKind, Reply, Request};
 use scatterback_sim::world::Id;
-use scatterback_sim::world::network::Fate;
 use scatterback_sim::{Promise, Setup, World};
 use std::ops::Range;
 
@@ -59,9 +57,7 @@ fn writes_to_thawed_keys_leave_room_for_the_rest_of_a_full_master() {
             .expect("the log is long")
             .0
             - 50;
-        world.obstruct(Fate::Lost, FOREVER, move |packet| {
-            matches!(packet.message, Message::Backup(ToBackup::Split { segment, .. }) if segment.highest_seq.0 < old)
-        });
+        world.lose_reads(move |read| read.segment.highest_seq.0 < old);
         world.kill(subject.master);
         let recovery_master = world.await_recovery_master(subject);
         hot.iter()

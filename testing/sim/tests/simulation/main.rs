@@ -5,7 +5,6 @@ mod calm;
 mod drains;
 mod exits;
 mod fixtures;
-mod full_size;
 mod giving_way;
 mod limits;
 mod losses;

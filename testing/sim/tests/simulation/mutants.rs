@@ -2,7 +2,7 @@
 
 use crate::races::{self, setup, setup_in_memory};
 use crate::stage::{threads, try_play};
-use crate::{exits, limits, losses, messages, once, stranded};
+use crate::{exits, limits, losses, messages, stranded};
 use scatterback_probes::Mutant;
 use scatterback_sim::{Failure, Promise, Setup, Sweep, World, run_seed};
 
@@ -45,13 +45,6 @@ fn script(mutant: Mutant) -> Option<Script> {
         SavedReadTrustsReplay => races::key_is_read_behind_an_unsaved_write_during_replay,
         MessageBeforeSaved => messages::script_publishes_and_its_master_dies,
         NewHomeKnowsAll => messages::home_dies_while_messages_flow,
-        QuoteAnyAssignment => once::write_is_repeated_to_the_next_owner,
-        OverlookOwnReceipt => {
-            return Some((
-                once::rebalancing,
-                once::write_is_repeated_after_its_migration_source_died,
-            ));
-        }
         MigrateBeforeSaved => races::slot_is_migrated_with_an_unsaved_write_and_both_sides_die,
         ReuseDirtyJournal => races::power_is_lost_while_only_the_journal_is_synced,
         NoSourceRepair => races::source_loses_one_disk_after_another,

@@ -1,18 +1,18 @@
-//! An exactly-once write that quotes an assignment does without older receipts. It must still run
-//! only once.
+//! An exactly-once write runs only once, although its receipt has to be fetched on demand.
 
 use crate::races;
 use crate::stage::{FOREVER, SECOND, Stage, play_with};
 use scatterback_protocol::LogId;
-use scatterback_protocol::message::Message::{Backup, Master};
-use scatterback_protocol::message::{MigrationPart, Pull, ToBackup, ToMaster};
+use scatterback_protocol::message::Message::Master;
+use scatterback_protocol::message::ToMaster;
+use scatterback_protocol::takeover::{Cursor, MigrationPart, Pull, ReadPart};
 use scatterback_sim::clients::{Command, KeyKind, Reply, Request};
 use scatterback_sim::world::Id;
 use scatterback_sim::world::network::{Fate, Packet};
 use scatterback_sim::{Setup, World};
 
 #[test]
-fn a_quoted_assignment_counts_for_nothing_in_the_next() {
+fn a_repeated_write_finds_its_receipt_before_the_replay_does() {
     play_with(races::setup, write_is_repeated_to_the_next_owner);
 }
 
@@ -24,7 +24,7 @@ fn a_receipt_outlives_the_migration_source_of_its_slot() {
     );
 }
 
-pub fn rebalancing(seed: u64) -> Setup {
+fn rebalancing(seed: u64) -> Setup {
     Setup {
         rebalance: true,
         cold_keys: 400,
@@ -34,7 +34,7 @@ pub fn rebalancing(seed: u64) -> Setup {
     }
 }
 
-pub fn write_is_repeated_to_the_next_owner(world: &mut World) {
+fn write_is_repeated_to_the_next_owner(world: &mut World) {
     let subject = world.subject();
     let repeat = set_once(world, subject.master, subject.key);
     kill_and_stall_replay(world, subject.master, subject.log);
@@ -44,14 +44,14 @@ pub fn write_is_repeated_to_the_next_owner(world: &mut World) {
 
 /// The migration source's log goes on beyond the target's writes, so once it is replayed from disk
 /// they are not final.
-pub fn write_is_repeated_after_its_migration_source_died(world: &mut World) {
+fn write_is_repeated_after_its_migration_source_died(world: &mut World) {
     world.obstruct(Fate::Lost, FOREVER, |packet| {
         matches!(
             packet.message,
             Master(ToMaster::Pull(Pull {
-                part: MigrationPart::From(_),
+                part: MigrationPart::From(cursor),
                 ..
-            }))
+            })) if cursor.position != u32::MAX
         )
     });
     world.kill(0);
@@ -73,7 +73,7 @@ pub fn write_is_repeated_after_its_migration_source_died(world: &mut World) {
     assert!(world.run_until(SECOND * 20, |world| migrating_in(world).is_some()));
     let (key, assignment) = migrating_in(world).expect("it has just been found");
 
-    // One answer thaws the slots, and the rest of the migration never comes.
+    // One answer lets the slots be served, and the rest of the migration never comes.
     let packet = world.await_sent(
         |packet| matches!(&packet.message, Master(ToMaster::Pull(it)) if it.assignment == assignment),
     );
@@ -82,7 +82,10 @@ pub fn write_is_repeated_after_its_migration_source_died(world: &mut World) {
     };
     let (target, migration_source, log) = (packet.from, packet.to, pull.source);
     let message = ToMaster::Pull(Pull {
-        part: MigrationPart::Keys(Vec::new()),
+        part: MigrationPart::From(Cursor {
+            slot: world.workload.keys[key].slot,
+            position: u32::MAX,
+        }),
         ..pull
     })
     .into();
@@ -103,20 +106,10 @@ pub fn write_is_repeated_after_its_migration_source_died(world: &mut World) {
 
 /// Returns the request's duplicate.
 fn set_once(world: &mut World, node: Id, key: usize) -> Request {
-    let assignment = world
-        .observer
-        .map
-        .assignment_of(world.workload.keys[key].slot)
-        .expect("it is assigned")
-        .epoch;
     let value = world.workload.values.issue(16);
     let request = |is_repeat| Request {
         key,
-        command: Command::SetOnce {
-            value,
-            assignment,
-            is_repeat,
-        },
+        command: Command::SetOnce { value, is_repeat },
     };
     assert!(matches!(
         world.try_at(node, request(false)),
@@ -126,17 +119,13 @@ fn set_once(world: &mut World, node: Id, key: usize) -> Request {
 }
 
 fn kill_and_stall_replay(world: &mut World, master: Id, dead: LogId) {
-    world.obstruct(
-        Fate::Lost,
-        FOREVER,
-        move |packet| matches!(packet.message, Backup(ToBackup::Split { log, .. }) if log == dead),
-    );
+    world.lose_reads(move |read| read.source == dead && matches!(read.part, ReadPart::Entries(_)));
     world.kill(master);
     world.run_for(SECOND);
 }
 
 fn overwrite_and_repeat(world: &mut World, node: Id, repeat: Request) {
     world.set(repeat.key);
-    world.try_at(node, repeat);
+    assert!(matches!(world.try_at(node, repeat), Some(Reply::Status(_))));
     world.try_get_at(node, repeat.key);
 }

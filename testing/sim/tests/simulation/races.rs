@@ -112,7 +112,7 @@ pub fn key_is_read_behind_an_unsaved_write_during_replay(world: &mut World) {
     let subject = world.subject();
     let chunks_come_at = world.now + SECOND;
     world.obstruct(Fate::Held, SECOND, |packet| {
-        matches!(packet.message, Master(ToMaster::Chunk { .. }))
+        matches!(packet.message, Master(ToMaster::Chunk(_)))
     });
     world.kill(subject.master);
     let recovery_master = world.await_recovery_master(subject);
@@ -232,9 +232,7 @@ pub fn only_backup_with_the_chosen_end_is_wiped(world: &mut World) {
         .filter(|node| ![second, third].contains(node))
         .collect();
     limit_seal(world, log, &others);
-    world.obstruct(Fate::Lost, FOREVER, |packet| {
-        matches!(packet.message, Backup(ToBackup::Split { .. }))
-    });
+    world.lose_reads(|_| true);
     // The copies that were ordered before the end was recorded must be all that saves it.
     world.obstruct(Fate::Delayed(SECOND / 2), FOREVER, |packet| {
         matches!(packet.message, Backup(ToBackup::Fetch(_)))
@@ -514,11 +512,7 @@ pub fn power_is_lost_while_only_the_journal_is_synced(world: &mut World) {
 
 pub fn source_loses_one_disk_after_another(world: &mut World) {
     let subject = world.subject();
-    world.obstruct(
-        Fate::Lost,
-        FOREVER,
-        move |packet| matches!(packet.message, Backup(ToBackup::Split { log, .. }) if log == subject.log),
-    );
+    world.lose_reads(move |read| read.source == subject.log);
     world.kill(subject.master);
     for backup in subject.backups {
         world.run_for(SECOND * 6);
@@ -532,19 +526,14 @@ pub fn segment_becomes_unreadable_after_serving_began(world: &mut World) {
     world.fill_heads(subject, 1);
     world.run_for(SECOND);
     let subject @ Subject { key, log, .. } = world.subject();
-    let head = world
-        .observer
-        .head(log)
-        .expect("it has a head")
-        .open
-        .segment;
-    world.obstruct(Fate::Lost, FOREVER, move |packet| {
-        matches!(&packet.message, Backup(ToBackup::Split { log: of, segment, .. }) if *of == log && segment.id != head)
-    });
+    // It is newer than any cold key, so without it nothing can be said of those.
+    let segments = world.observer.digest(log).expect("it has a head").segments;
+    let newest = segments.iter().max_by_key(|segment| segment.highest_seq);
+    let segment = newest.expect("a head was filled").id;
+    world.lose_reads(move |read| (read.source, read.segment.id) == (log, segment));
     world.kill(subject.master);
     let recovery_master = world.await_recovery_master(subject);
     world.set(key);
-    let segment = world.observer.digest(log).expect("it has a head").segments[0].id;
     let holds_it = |node: &Id| {
         world.processes[*node].disk.files().any(|(name, _)| {
             name.starts_with(&format!("{log}-{segment}."))

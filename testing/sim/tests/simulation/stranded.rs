@@ -3,8 +3,9 @@
 use crate::limits::small_memories;
 use crate::races;
 use crate::stage::{FOREVER, SECOND, Stage, Subject, play, play_with};
-use scatterback_protocol::message::{Message, ToBackup, ToCoordinator, ToMaster, ToNode};
+use scatterback_protocol::message::{Message, ToCoordinator, ToMaster, ToNode};
 use scatterback_protocol::slot::SLOT_COUNT;
+use scatterback_protocol::takeover::Chunk;
 use scatterback_sim::clients::{Command, KeyKind, Reply, Request};
 use scatterback_sim::world::Id;
 use scatterback_sim::world::network::{Fate, Packet};
@@ -180,7 +181,7 @@ fn a_replay_ends_although_only_one_holder_of_a_segment_reaches_the_recovery_mast
         let mut unheard = subject.backups;
         world.rng.shuffle(&mut unheard);
         world.obstruct(Fate::Lost, FOREVER, move |packet| {
-            matches!(packet.message, Message::Master(ToMaster::Chunk { .. }))
+            matches!(packet.message, Message::Master(ToMaster::Chunk(_)))
                 && unheard[..2].contains(&packet.from)
         });
         world.kill(subject.master);
@@ -210,7 +211,7 @@ fn a_lost_chunk_is_soon_sent_again_when_a_source_is_read_a_second_time() {
             .segments;
         let lost = segments.first().expect("the log is long").id;
         world.obstruct(Fate::Lost, SECOND / 2, move |packet| {
-            matches!(packet.message, Message::Master(ToMaster::Chunk { source, segment, .. }) if (source, segment) == (first.log, lost))
+            matches!(packet.message, Message::Master(ToMaster::Chunk(Chunk { source, segment, .. })) if (source, segment) == (first.log, lost))
         });
         let recovery_master = world.subject_of(first.key).master;
         world.kill(recovery_master);
@@ -349,9 +350,7 @@ fn strand_a_recovery_master(world: &mut World) -> (Id, Vec<usize>) {
         .iter()
         .for_each(|&key| assert!(grow(world, subject.master, key)));
 
-    world.obstruct(Fate::Lost, FOREVER, |packet| {
-        matches!(packet.message, Message::Backup(ToBackup::Split { .. }))
-    });
+    world.lose_reads(|_| true);
     world.kill(subject.master);
     let recovery_master = world.await_recovery_master(subject);
     world.run_for(SECOND);

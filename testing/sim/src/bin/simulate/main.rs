@@ -1,8 +1,6 @@
 //! `cargo simulate --seeds 100000` sweeps; `cargo simulate --seed 7 --trace` shows one seed.
 
-mod full_size;
-
-use clap::{Parser, Subcommand};
+use clap::Parser;
 use scatterback_probes::Mutant;
 use scatterback_sim::{Findings, Summary, Sweep, run_seed, traced};
 use std::process::ExitCode;
@@ -10,10 +8,7 @@ use std::process::ExitCode;
 /// Runs Scatterback clusters in a simulated, hostile world. A seed and a commit replay a run
 /// exactly.
 #[derive(Parser)]
-#[command(args_conflicts_with_subcommands = true)]
 struct Options {
-    #[command(subcommand)]
-    command: Option<Command>,
     /// Run only this seed.
     #[arg(long, conflicts_with_all = ["seeds", "first"])]
     seed: Option<u64>,
@@ -36,19 +31,11 @@ struct Options {
     mutant: Option<Mutant>,
 }
 
-#[derive(Subcommand)]
-enum Command {
-    /// Time the recovery of a 60 GB master among 400 or 1,000, with the real coordinator and model
-    /// nodes.
-    FullSize(full_size::Options),
-}
-
 fn main() -> ExitCode {
     let options = Options::parse();
-    let passed = match (&options.command, options.seed) {
-        (Some(Command::FullSize(options)), _) => full_size::run(options),
-        (None, Some(seed)) => one_seed(seed, &options),
-        (None, None) => sweep(&options),
+    let passed = match options.seed {
+        Some(seed) => one_seed(seed, &options),
+        None => sweep(&options),
     };
     if passed {
         ExitCode::SUCCESS

@@ -1,0 +1,381 @@
+//! Answering the new owners of a dead log's slots.
+//!
+//! They ask for three things: their slots' part of a segment's key directory, one key from one
+//! block, and their slots' entries of a whole segment. Clients wait for the first two. All owners
+//! ask the same backup for a segment at about the same time, so it is read once and kept briefly.
+
+mod cache;
+mod lane;
+mod segment;
+
+use crate::scheduler::Scheduler;
+use bytes::Bytes;
+use cache::Cache;
+use lane::{ReadLane, Task};
+use scatterback_format::directory::{BlockSpan, BlockTable, Builder, Directory, Runs};
+use scatterback_format::entry::Encoded;
+use scatterback_format::replica::Key;
+use scatterback_probes::{Mark, Mutant};
+use scatterback_protocol::checksum::checksum;
+use scatterback_protocol::disk::{DiskClass, DiskDone, DiskLane};
+use scatterback_protocol::machine::Outbox;
+use scatterback_protocol::message::ToMaster;
+use scatterback_protocol::segment::SegmentInfo;
+use scatterback_protocol::takeover::{Chunk, DirectoryRuns, Read, ReadPart};
+use scatterback_protocol::{Addr, LogId, SegmentId, SlotRange, Time, Timing};
+use segment::{Scan, Segment};
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+
+/// The most that the three caches take together.
+const CACHE_BYTES_MAX: usize = 128 << 20;
+/// So much of segments is cut up in one turn.
+const TURN_BYTES: usize = 512 << 10;
+/// Beyond this many waiting blocks, a request is dropped. Its master will ask another holder.
+const BLOCKS_WAITING_MAX: usize = 8192;
+
+/// A file that should hold a segment.
+#[derive(Clone, Debug)]
+pub struct Place {
+    pub file: Key,
+    pub records_start: usize,
+    /// Where the directory of just that segment may be. It is empty if the file has none.
+    pub directory: Range<usize>,
+}
+
+pub struct DeadLogs {
+    /// Directories and blocks.
+    lookups: ReadLane<Lookup>,
+    replay: ReadLane<(Name, Scan)>,
+    /// The requests that wait for a directory or a segment that is being read.
+    for_directory: BTreeMap<Name, Vec<Request>>,
+    for_segment: BTreeMap<Name, Vec<Request>>,
+    /// The requests whose segment has been read.
+    to_cut: VecDeque<(Request, Arc<Segment>)>,
+    runs: Cache<Runs>,
+    block_tables: Cache<BlockTable>,
+    /// Each with the bytes of it that no owner has had yet.
+    segments: Cache<(Arc<Segment>, usize)>,
+    /// The files that have failed a check.
+    suspects: Vec<Key>,
+}
+
+/// A log, a segment of it, and that segment's length and checksum.
+type Name = (LogId, SegmentId, u32, u32);
+
+struct Request {
+    owner: Addr,
+    read: Read,
+    place: Place,
+}
+
+enum Lookup {
+    Directory(Name),
+    Block(Box<Request>, BlockSpan),
+}
+
+impl DeadLogs {
+    pub fn new(memory_bytes: usize, segment_bytes: usize, timing: Timing) -> DeadLogs {
+        let eighth = (memory_bytes / 4)
+            .max(segment_bytes * 8)
+            .min(CACHE_BYTES_MAX)
+            / 8;
+        DeadLogs {
+            lookups: ReadLane::new(DiskLane::Lookup, DiskClass::Lookup),
+            replay: ReadLane::new(DiskLane::Replay, DiskClass::Replay),
+            for_directory: BTreeMap::new(),
+            for_segment: BTreeMap::new(),
+            to_cut: VecDeque::new(),
+            runs: Cache::new(eighth, timing.read_kept()),
+            block_tables: Cache::new(eighth * 2, timing.block_table_kept()),
+            segments: Cache::new(eighth * 5, timing.read_kept()),
+            suspects: Vec::new(),
+        }
+    }
+
+    /// `in_memory` gives the segment's directory if that has not been written yet.
+    pub fn serve(
+        &mut self,
+        (owner, read): (Addr, Read),
+        place: Place,
+        in_memory: impl FnOnce() -> Option<Directory>,
+        now: Time,
+        out: &mut Outbox,
+    ) {
+        let request = Request { owner, read, place };
+        if matches!(request.read.part, ReadPart::Entries(_)) {
+            return self.await_segment(request, now, out);
+        }
+        let Err(request) = self.answer_from_directory(request, now, out) else {
+            return;
+        };
+        let (name, place) = (request.name(), request.place.clone());
+        if let Some(directory) = in_memory() {
+            self.answer_all(name, Some(directory), vec![*request], now, out);
+        } else if place.directory.is_empty() || self.for_segment.contains_key(&name) {
+            self.await_segment(*request, now, out);
+        } else if enlist(&mut self.for_directory, *request) {
+            let goal = Lookup::Directory(name);
+            self.lookups.add(place.file, place.directory, goal);
+        }
+    }
+
+    /// Nobody needs the log any more.
+    pub fn forget(&mut self, log: LogId) {
+        self.lookups.retain(|task| task.file.log != log);
+        self.replay.retain(|task| task.file.log != log);
+        self.for_directory.retain(|name, _| name.0 != log);
+        self.for_segment.retain(|name, _| name.0 != log);
+    }
+
+    /// The files that should be scrubbed.
+    pub fn take_suspects(&mut self) -> Vec<Key> {
+        std::mem::take(&mut self.suspects)
+    }
+
+    /// Returns when to be called again.
+    pub fn poll(&mut self, scheduler: &mut Scheduler, now: Time, out: &mut Outbox) -> Time {
+        let deadlines = [
+            self.lookups.poll(scheduler, now, out),
+            self.replay.poll(scheduler, now, out),
+            self.cut_segments(now, out),
+            self.runs.expire(now),
+            self.block_tables.expire(now),
+            self.segments.expire(now),
+        ];
+        deadlines.into_iter().fold(Time::NEVER, Time::min)
+    }
+
+    pub fn disk_done(&mut self, done: DiskDone, now: Time, out: &mut Outbox) {
+        if done.lane == DiskLane::Replay {
+            let scan = |task: &mut Task<(Name, Scan)>| task.goal.1.advance(&task.bytes);
+            for task in self.replay.done(done.results, scan) {
+                self.segment_read(task, now, out);
+            }
+            return;
+        }
+        for Task { goal, bytes, .. } in self.lookups.done(done.results, |_| {}) {
+            match goal {
+                Lookup::Directory(name) => self.directory_read(name, bytes.into(), now, out),
+                Lookup::Block(request, span) => self.block_read(*request, span, &bytes, out),
+            }
+        }
+    }
+
+    /// Gives the request back if the part of the directory that it needs is not at hand.
+    fn answer_from_directory(
+        &mut self,
+        request: Request,
+        now: Time,
+        out: &mut Outbox,
+    ) -> Result<(), Box<Request>> {
+        let name = request.name();
+        if let ReadPart::Directory(slots) = &request.read.part
+            && let Some(runs) = self.runs.get(name, now)
+        {
+            out.send(request.owner, select_runs(runs, slots, &request.read));
+        } else if let ReadPart::Key { block, .. } = request.read.part
+            && let Some(table) = self.block_tables.get(name, now)
+        {
+            match table.span(block) {
+                _ if self.lookups.backlog() >= BLOCKS_WAITING_MAX => {}
+                Some(span) => {
+                    let (start, range) = (request.place.records_start, span.range());
+                    let (file, range) =
+                        (request.place.file, start + range.start..start + range.end);
+                    let goal = Lookup::Block(Box::new(request), span);
+                    self.lookups.add(file, range, goal);
+                }
+                None => request.refuse(out),
+            }
+        } else {
+            return Err(Box::new(request));
+        }
+        Ok(())
+    }
+
+    /// Keeps a directory, and answers the requests that waited for it.
+    fn answer_all(
+        &mut self,
+        name: Name,
+        directory: Option<Directory>,
+        requests: Vec<Request>,
+        now: Time,
+        out: &mut Outbox,
+    ) {
+        if let Some(directory) = directory {
+            let (table, bytes) = (directory.block_table(), directory.bytes().len());
+            let table_bytes = table.memory_bytes();
+            self.block_tables.insert(name, table, table_bytes, now);
+            self.runs.insert(name, directory.runs(), bytes, now);
+        }
+        for request in requests {
+            if let Err(request) = self.answer_from_directory(request, now, out) {
+                request.refuse(out);
+            }
+        }
+    }
+
+    fn directory_read(&mut self, name: Name, bytes: Bytes, now: Time, out: &mut Outbox) {
+        let requests = self.for_directory.remove(&name).unwrap_or_default();
+        let Some(Request { read, .. }) = requests.first() else {
+            return;
+        };
+        match Directory::parse(read.source, read.segment, &bytes) {
+            Some(directory) => self.answer_all(name, Some(directory), requests, now, out),
+            None => (requests.into_iter()).for_each(|it| self.await_segment(it, now, out)),
+        }
+    }
+
+    fn block_read(&mut self, request: Request, span: BlockSpan, block: &[u8], out: &mut Outbox) {
+        let entry = (span.matches(block) || Mutant::UncheckedBlock.is_on())
+            .then(|| last_entry(block, &request.read.part));
+        let Some(entry) = entry else {
+            self.suspects.push(request.place.file);
+            return request.refuse(out);
+        };
+        let (ticket, entry) = (request.read.ticket, Bytes::copy_from_slice(entry));
+        out.send(request.owner, ToMaster::Found { ticket, entry });
+    }
+
+    /// The request needs the whole segment: for its entries, or to rebuild its directory.
+    fn await_segment(&mut self, request: Request, now: Time, out: &mut Outbox) {
+        let (name, place) = (request.name(), request.place.clone());
+        let range = place.records_start..place.records_start + name.2 as usize;
+        if let Some((segment, _)) = self.segments.get(name, now) {
+            let segment = segment.clone();
+            self.answer_from_segment(name, segment, vec![request], now, out);
+        } else if enlist(&mut self.for_segment, request) {
+            self.replay.add(place.file, range, (name, Scan::default()));
+        }
+    }
+
+    fn segment_read(&mut self, task: Task<(Name, Scan)>, now: Time, out: &mut Outbox) {
+        let (name, scan) = task.goal;
+        let requests = self.for_segment.remove(&name).unwrap_or_default();
+        let Some(expected) = requests.first().map(|request| request.read.segment) else {
+            return;
+        };
+        let Some(segment) = scan.finish(task.bytes, expected).map(Arc::new) else {
+            self.suspects.push(task.file);
+            return requests.into_iter().for_each(|request| request.refuse(out));
+        };
+        let (unsent, bytes) = (segment.bytes().len(), segment.memory_bytes());
+        self.segments
+            .insert(name, (segment.clone(), unsent), bytes, now);
+        self.answer_from_segment(name, segment, requests, now, out);
+    }
+
+    fn answer_from_segment(
+        &mut self,
+        name: Name,
+        segment: Arc<Segment>,
+        requests: Vec<Request>,
+        now: Time,
+        out: &mut Outbox,
+    ) {
+        let (for_entries, others): (Vec<_>, Vec<_>) = requests
+            .into_iter()
+            .partition(|request| matches!(request.read.part, ReadPart::Entries(_)));
+        if let Some(Request { read, .. }) = others.first() {
+            Mark::DirectoryRebuilt.hit();
+            let mut builder = Builder::new(read.source);
+            builder.add(segment.bytes());
+            self.answer_all(name, builder.finish(read.segment), others, now, out);
+        }
+        let with_segment = |request| (request, segment.clone());
+        self.to_cut
+            .extend(for_entries.into_iter().map(with_segment));
+    }
+
+    /// An empty chunk is sent too: its owner has to know that the segment holds nothing for it.
+    fn cut_segments(&mut self, now: Time, out: &mut Outbox) -> Time {
+        let mut work = 0;
+        while work < TURN_BYTES
+            && let Some((request, segment)) = self.to_cut.pop_front()
+            && let ReadPart::Entries(slots) = &request.read.part
+        {
+            let (name, entries) = (request.name(), segment.select(slots));
+            work += entries.len() + segment.bytes().len() / 128;
+            if let Some((_, unsent)) = self.segments.get(name, now) {
+                *unsent = unsent.saturating_sub(entries.len());
+                if *unsent == 0 {
+                    self.segments.remove(name);
+                }
+            }
+            let chunk = Chunk {
+                ticket: request.read.ticket,
+                source: request.read.source,
+                segment: request.read.segment.id,
+                is_partial: segment.has_damage(),
+                entries,
+            };
+            out.send(request.owner, ToMaster::Chunk(chunk));
+        }
+        if self.to_cut.is_empty() {
+            Time::NEVER
+        } else {
+            now
+        }
+    }
+}
+
+impl Request {
+    fn name(&self) -> Name {
+        let SegmentInfo {
+            id,
+            length,
+            checksum,
+            ..
+        } = self.read.segment;
+        (self.read.source, id, length, checksum)
+    }
+
+    fn refuse(self, out: &mut Outbox) {
+        Mark::BadReplicaPassedOver.hit();
+        out.send(self.owner, ToMaster::Unreadable(self.read));
+    }
+}
+
+/// Adds a request to those that wait for one read, unless it is a repeat. Returns whether it is
+/// the first, so that the read has to be started.
+fn enlist(waiting: &mut BTreeMap<Name, Vec<Request>>, request: Request) -> bool {
+    let requests = waiting.entry(request.name()).or_default();
+    let is_first = requests.is_empty();
+    if requests.iter().all(|other| other.read != request.read) {
+        requests.push(request);
+    }
+    is_first
+}
+
+fn select_runs(all: &Runs, slots: &[SlotRange], read: &Read) -> ToMaster {
+    let runs = all.select(slots);
+    let share = runs.words() as f64 / all.words().max(1) as f64;
+    ToMaster::Directory(DirectoryRuns {
+        ticket: read.ticket,
+        segment: read.segment.id,
+        entry_bytes: (f64::from(read.segment.length) * share) as u32,
+        checksum: checksum(runs.bytes()),
+        runs: runs.bytes().clone(),
+    })
+}
+
+/// The block's last entry with the very key and slot epoch (rule: hits-match-key-and-epoch), or no
+/// bytes if it has none.
+fn last_entry<'a>(mut block: &'a [u8], wanted: &ReadPart) -> &'a [u8] {
+    let mut last: Option<Encoded> = None;
+    while let Ok(entry) = Encoded::parse(block) {
+        block = &block[entry.len()..];
+        if let ReadPart::Key {
+            slot, epoch, key, ..
+        } = wanted
+            && (entry.slot(), entry.key()) == (*slot, key)
+            && (entry.assignment() == *epoch || Mutant::HitOfAnyEpoch.is_on())
+        {
+            debug_assert!(last.is_none_or(|last| last.seq() < entry.seq()) || Mutant::is_any_on());
+            last = Some(entry);
+        }
+    }
+    last.map_or(&[], Encoded::bytes)
+}

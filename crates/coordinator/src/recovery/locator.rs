@@ -1,0 +1,175 @@
+//! Finding the holders of each of a dead log's segments, and choosing which is to be read first.
+//!
+//! This is the only walk through a log's segments that the coordinator makes. It is made in steps,
+//! so that a turn stays short however many segments there are, and it is repeated only when backups
+//! have said something new.
+
+use super::View;
+use super::replica_map::ReplicaMap;
+use crate::Turn;
+use bytes::Bytes;
+use scatterback_probes::Mutant;
+use scatterback_protocol::checksum::checksum;
+use scatterback_protocol::message::encode;
+use scatterback_protocol::segment::{ReplicaState, SegmentInfo};
+use scatterback_protocol::takeover::{LocatedSegment, Manifest};
+use scatterback_protocol::{COPIES, NodeId, SegmentId, Time};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// A larger log is walked less often: once in a beat for every so many of its segments.
+const SEGMENTS_PER_BEAT: usize = 1000;
+
+pub struct Locator {
+    segments: Vec<SegmentInfo>,
+    given_up: BTreeSet<SegmentId>,
+    walk: Option<Walk>,
+    located: Option<Located>,
+    /// The replica map's revision when the last walk began, unless segments were given up since.
+    revision: Option<u64>,
+    walked_at: Time,
+}
+
+/// The result of one walk.
+pub struct Located {
+    /// An encoded [`Manifest`].
+    pub manifest: Bytes,
+    pub checksum: u32,
+    /// The segments that no backup holds.
+    pub missing: Vec<SegmentInfo>,
+    /// Those that are on too few machines.
+    pub short: Vec<SegmentInfo>,
+    /// How many backups are the first holder of some segment.
+    pub readers: usize,
+}
+
+#[derive(Default)]
+struct Walk {
+    next: usize,
+    manifest: Manifest,
+    /// Each backup's index in the manifest.
+    indexes: BTreeMap<NodeId, u32>,
+    /// By that index.
+    backups: Vec<Backup>,
+    missing: Vec<SegmentInfo>,
+    short: Vec<SegmentInfo>,
+}
+
+struct Backup {
+    machine: String,
+    /// Of the segments whose first holder it is.
+    bytes_to_read: u64,
+}
+
+impl Locator {
+    pub fn new(segments: Vec<SegmentInfo>) -> Locator {
+        Locator {
+            segments,
+            given_up: BTreeSet::new(),
+            walk: None,
+            located: None,
+            revision: None,
+            walked_at: Time(0),
+        }
+    }
+
+    pub fn located(&self) -> Option<&Located> {
+        self.located.as_ref()
+    }
+
+    pub fn is_walking(&self) -> bool {
+        self.walk.is_some()
+    }
+
+    pub fn find(&self, id: SegmentId) -> Option<SegmentInfo> {
+        let kept = self
+            .segments
+            .iter()
+            .filter(|_| !self.given_up.contains(&id));
+        kept.copied().find(|segment| segment.id == id)
+    }
+
+    /// An operator has accepted the loss of these.
+    pub fn give_up(&mut self, segments: &[SegmentId]) {
+        if segments.len() != self.given_up.len() {
+            self.given_up = segments.iter().copied().collect();
+            (self.revision, self.walk, self.located) = (None, None, None);
+        }
+    }
+
+    /// Walks on, taking one from `work_left` for each segment. Unless it `is_urgent`, there is
+    /// a pause between walks.
+    pub fn poll(
+        &mut self,
+        replica_map: &ReplicaMap,
+        is_urgent: bool,
+        work_left: &mut usize,
+        view: View,
+        turn: &Turn,
+    ) {
+        let beats = 1 + self.segments.len() / SEGMENTS_PER_BEAT;
+        let is_due = is_urgent
+            || self.located.is_none()
+            || turn.now >= self.walked_at + turn.config.timing.renewal() * beats as u32;
+        if self.walk.is_none() && is_due && self.revision != Some(replica_map.revision) {
+            (self.walk, self.revision) = (Some(Walk::default()), Some(replica_map.revision));
+        }
+        let Some(walk) = &mut self.walk else { return };
+        let step = self.segments[walk.next..].iter().take(*work_left);
+        (walk.next, *work_left) = (walk.next + step.len(), *work_left - step.len());
+        for &segment in step.filter(|segment| !self.given_up.contains(&segment.id)) {
+            walk.visit(segment, replica_map, view);
+        }
+        if let Some(walk) = self.walk.take_if(|walk| walk.next == self.segments.len()) {
+            (self.located, self.walked_at) = (Some(walk.finish()), turn.now);
+        }
+    }
+}
+
+impl Walk {
+    fn visit(&mut self, segment: SegmentInfo, replica_map: &ReplicaMap, view: View) {
+        let mut holders: Vec<(bool, u64, u32)> = Vec::with_capacity(COPIES);
+        for (answer, replica) in replica_map.holders(segment) {
+            let index = *self.indexes.entry(answer.node).or_insert_with(|| {
+                self.manifest.backups.push(answer.addr);
+                self.backups.push(Backup {
+                    machine: view.state.map.members[&answer.node].profile.machine.clone(),
+                    bytes_to_read: 0,
+                });
+                self.backups.len() as u32 - 1
+            });
+            // A head that was never closed has no directory on the disk.
+            let is_open = matches!(replica.state, ReplicaState::Open(_));
+            if holders.iter().all(|&(.., other)| other != index) {
+                holders.push((is_open, self.backups[index as usize].bytes_to_read, index));
+            }
+        }
+        holders.sort_unstable();
+        let holders: Vec<u32> = holders.into_iter().map(|(.., index)| index).collect();
+        let machine = |index: &u32| &self.backups[*index as usize].machine;
+        let machines = holders.iter().map(machine).collect::<BTreeSet<_>>().len();
+        match holders.first() {
+            None if Mutant::IgnoreMissingSegments.is_on() => return,
+            None => self.missing.push(segment),
+            Some(&first) => {
+                self.backups[first as usize].bytes_to_read += u64::from(segment.length);
+                self.short.extend((machines < COPIES).then_some(segment));
+            }
+        }
+        let info = segment;
+        self.manifest
+            .segments
+            .push(LocatedSegment { info, holders });
+    }
+
+    fn finish(self) -> Located {
+        let manifest = encode(&self.manifest);
+        let readers = self.backups.iter().filter(|it| it.bytes_to_read > 0);
+        Located {
+            checksum: checksum(&manifest),
+            manifest,
+            missing: self.missing,
+            short: self.short,
+            readers: readers.count(),
+        }
+    }
+}

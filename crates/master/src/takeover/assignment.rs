@@ -1,0 +1,306 @@
+//! One assignment, from when the master is given it until its sources are dropped.
+//!
+//! ```text
+//! frozen -> any key on demand -> all in memory -> copied to this log's backups -> sources dropped
+//! ```
+
+use super::dead_log::DeadLog;
+use super::migration::Migration;
+use super::{DeadLogs, Service};
+use crate::Turn;
+use scatterback_log::{Log, RevisionId, SlotState};
+use scatterback_probes::{Mark, Mutant};
+use scatterback_protocol::map::Assignment;
+use scatterback_protocol::message::ToCoordinator;
+use scatterback_protocol::takeover::{Progress, TakeoverReport, Ticket};
+use scatterback_protocol::{AssignmentId, LogId, Retry, Seq, SlotRange, Time, Timing};
+
+const BAD_DIRECTORY: &str = "a key directory was wrong, so it waits until all is in memory";
+
+pub struct Takeover {
+    id: AssignmentId,
+    slots: SlotRange,
+    /// Oldest first.
+    sources: Vec<Source>,
+    stage: Stage,
+    /// All is replayed and every fence has passed.
+    is_open: bool,
+    /// The replay has contradicted a look-up, so no more look-ups are believed.
+    distrusts_lookups: bool,
+    report: Retry,
+    /// What the coordinator was last told of the sources together.
+    reported: Progress,
+}
+
+pub struct Source {
+    pub log: LogId,
+    pub epoch: AssignmentId,
+    pub state: SourceState,
+    /// Until then, the source's master may be answering for these slots (rule 7).
+    fence: Time,
+    /// Why the coordinator cannot find the end of its log.
+    blocked: Option<String>,
+}
+
+pub enum SourceState {
+    /// Its master is dead, and the manifest has not come.
+    Unknown,
+    Live(Migration),
+    /// It is read together with the other assignments' parts of that log.
+    Dead(Ticket),
+    Replayed,
+}
+
+enum Stage {
+    Replaying,
+    /// Other masters are still replaying, and clients catching up. Copying would only slow them
+    /// down.
+    Resting {
+        until: Time,
+    },
+    /// The replayed entries join the master's own log with these.
+    Copying(Vec<RevisionId>),
+    /// The master tells the coordinator so, until the map shows the assignment without sources.
+    DroppingSources,
+}
+
+impl Takeover {
+    pub fn new(assignment: &Assignment, timing: Timing, turn: &Turn) -> Takeover {
+        let Assignment { id, slots, .. } = *assignment;
+        if assignment.sources.len() > 1 {
+            Mark::ChainOfSources.hit();
+        }
+        let sources = assignment.sources.iter().map(|source| {
+            let master = turn.map.master_of(source.log);
+            let migration = |addr| Migration::new(source.log, addr, id, slots.first);
+            Source {
+                log: source.log,
+                epoch: source.epoch,
+                state: master.map_or(SourceState::Unknown, |master| {
+                    SourceState::Live(migration(master.profile.peer_addr))
+                }),
+                fence: Time::NEVER,
+                blocked: None,
+            }
+        });
+        Takeover {
+            id,
+            slots,
+            sources: sources.collect(),
+            stage: Stage::Replaying,
+            is_open: false,
+            distrusts_lookups: false,
+            report: Retry::at(turn.now + timing.renewal()),
+            reported: Progress::Waiting,
+        }
+    }
+
+    pub fn id(&self) -> AssignmentId {
+        self.id
+    }
+
+    pub fn slots(&self) -> SlotRange {
+        self.slots
+    }
+
+    pub fn sources(&self) -> &[Source] {
+        &self.sources
+    }
+
+    pub fn sources_mut(&mut self) -> &mut [Source] {
+        &mut self.sources
+    }
+
+    pub fn migrations(&mut self) -> impl Iterator<Item = &mut Migration> {
+        self.sources.iter_mut().filter_map(Source::migration)
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.is_open
+    }
+
+    pub fn is_replaying(&self) -> bool {
+        matches!(self.stage, Stage::Replaying)
+    }
+
+    pub fn distrust_lookups(&mut self) {
+        self.distrusts_lookups = true;
+    }
+
+    pub fn service<'a>(
+        &'a self,
+        logs: &'a DeadLogs,
+        obstacle: Option<&'a str>,
+        now: Time,
+    ) -> Service<'a> {
+        if now < self.fence() {
+            let blocked = self.sources.iter().find_map(|it| it.blocked.as_deref());
+            return blocked.map_or(Service::Frozen, Service::Unavailable);
+        }
+        if self.distrusts_lookups {
+            return Service::Unavailable(BAD_DIRECTORY);
+        }
+        let bounds = (0..self.sources.len()).map(|source| self.final_above(source, logs));
+        Service::Restoring {
+            final_above: bounds.max().unwrap_or_default(),
+            progress: 0,
+            blocked: self.loss(logs).or(obstacle),
+        }
+    }
+
+    /// Why some of its keys are unavailable, if they are.
+    pub fn loss<'a>(&self, logs: &'a DeadLogs) -> Option<&'a str> {
+        let mut dead = self.sources.iter().filter_map(|it| it.dead_log(logs));
+        dead.find_map(DeadLog::loss)
+    }
+
+    /// No entry of the log that is above this can be replaced by one from this source.
+    pub fn final_above(&self, source: usize, logs: &DeadLogs) -> Seq {
+        match &self.sources[source].state {
+            SourceState::Unknown => Seq(u64::MAX),
+            // Whatever the log has came from there, or is later.
+            SourceState::Live(_) if source == 0 || Mutant::ThawBeforeMigrated.is_on() => Seq(0),
+            SourceState::Live(migration) => migration.highest_seq().unwrap_or(Seq(u64::MAX)),
+            SourceState::Dead(ticket) => logs[ticket].final_above(),
+            SourceState::Replayed => Seq(0),
+        }
+    }
+
+    /// Whether any key can be had within a few round trips.
+    pub fn answers_any_key(&self, logs: &DeadLogs, now: Time) -> bool {
+        let progress = self.sources.iter().map(|it| it.progress(logs, now));
+        progress.min() >= Some(Progress::Answering) && !self.distrusts_lookups
+    }
+
+    pub fn revision_done(&mut self, done: RevisionId) {
+        if let Stage::Copying(revisions) = &mut self.stage {
+            revisions.retain(|&revision| revision != done);
+        }
+    }
+
+    /// Moves on to the next stage when it can. Returns whether the slots are to be opened now.
+    pub fn advance(&mut self, log: &mut Log, timing: Timing, turn: &Turn) -> bool {
+        let is_replayed = |source: &Source| matches!(source.state, SourceState::Replayed);
+        if self.is_replaying() && self.sources.iter().all(is_replayed) {
+            let is_alive = |source: &Source| turn.map.master_of(source.log).is_some();
+            let until = match self.sources.iter().all(is_alive) {
+                true => turn.now,
+                false => turn.now + timing.failure_timeout,
+            };
+            self.stage = Stage::Resting { until };
+        }
+        if matches!(self.stage, Stage::Resting { until } if turn.now >= until) {
+            self.stage = Stage::Copying(log.finish_replay());
+        }
+        // The sources still have their three replicas, so serving need not wait for new ones.
+        let opens = !self.is_open && !self.is_replaying() && turn.now >= self.fence();
+        if opens {
+            self.is_open = true;
+            log.set_state(self.slots, SlotState::Replayed);
+        }
+        let is_copied =
+            |revisions: &[RevisionId]| revisions.is_empty() || Mutant::DropSourcesEarly.is_on();
+        if self.is_open && matches!(&self.stage, Stage::Copying(revisions) if is_copied(revisions))
+        {
+            (self.stage, self.report) = (Stage::DroppingSources, Retry::default());
+        }
+        opens
+    }
+
+    /// Tells the coordinator how far it has come, again and again, so that it does not matter
+    /// which message was lost or which coordinator is listening. Returns when to do so next.
+    pub fn report(
+        &mut self,
+        (owner, can_replay): (LogId, bool),
+        logs: &DeadLogs,
+        timing: Timing,
+        turn: &mut Turn,
+    ) -> Time {
+        let now = turn.now;
+        let progress = self.sources.iter().map(|it| it.progress(logs, now)).min();
+        if let Some(progress) = progress.filter(|&progress| progress > self.reported) {
+            (self.reported, self.report) = (progress, Retry::default());
+        }
+        let pause = match self.stage {
+            Stage::Resting { .. } | Stage::Copying(_) if self.is_open => timing.heartbeat(),
+            _ => timing.retry(),
+        };
+        if self.report.fire(now, pause) {
+            let (log, assignment) = (owner, self.id);
+            if matches!(self.stage, Stage::DroppingSources) {
+                turn.tell_coordinator(ToCoordinator::DropSources { log, assignment });
+            }
+            let is_stuck = self.migrations().any(|it| it.is_stuck(timing));
+            if self.is_replaying() && (is_stuck || !can_replay) {
+                turn.tell_coordinator(ToCoordinator::CannotReplay { log, assignment });
+            }
+            for source in &self.sources {
+                if turn.map.master_of(source.log).is_none() {
+                    let report = source.report(assignment, logs, now);
+                    turn.tell_coordinator(ToCoordinator::Takeover(report));
+                }
+            }
+        }
+        let fences = self.sources.iter().map(|source| source.fence);
+        fences
+            .filter(|&at| at > now)
+            .fold(self.report.due(), Time::min)
+    }
+
+    /// Until then, the master of some source may be answering.
+    fn fence(&self) -> Time {
+        let fences = self.sources.iter().map(|source| source.fence);
+        if Mutant::ExitLiftsAllFences.is_on() && fences.clone().all(|at| at != Time::NEVER) {
+            return fences.min().unwrap_or_default();
+        }
+        fences.max().unwrap_or_default()
+    }
+}
+
+impl Source {
+    pub fn migration(&mut self) -> Option<&mut Migration> {
+        match &mut self.state {
+            SourceState::Live(migration) => Some(migration),
+            _ => None,
+        }
+    }
+
+    pub fn dead_log<'a>(&self, logs: &'a DeadLogs) -> Option<&'a DeadLog> {
+        match &self.state {
+            SourceState::Dead(ticket) => Some(&logs[ticket]),
+            _ => None,
+        }
+    }
+
+    /// The source's master answers for nothing after this. Each such time holds by itself, so the
+    /// earliest counts.
+    pub fn fence_at(&mut self, at: Time) {
+        self.fence = self.fence.min(at);
+        self.blocked = None;
+    }
+
+    pub fn block(&mut self, why: &str) {
+        self.blocked = Some(why.to_owned());
+    }
+
+    fn progress(&self, logs: &DeadLogs, now: Time) -> Progress {
+        match &self.state {
+            _ if now < self.fence => Progress::Waiting,
+            SourceState::Replayed => Progress::Replayed,
+            SourceState::Live(migration) if migration.is_alive() => Progress::Answering,
+            SourceState::Dead(ticket) if logs[ticket].has_all_directories() => Progress::Answering,
+            _ => Progress::Waiting,
+        }
+    }
+
+    fn report(&self, assignment: AssignmentId, logs: &DeadLogs, now: Time) -> TakeoverReport {
+        let dead_log = self.dead_log(logs);
+        TakeoverReport {
+            source: self.log,
+            assignment,
+            manifest: dead_log.map(DeadLog::manifest_checksum),
+            progress: self.progress(logs, now),
+            damaged: dead_log.map(DeadLog::damaged).unwrap_or_default(),
+        }
+    }
+}

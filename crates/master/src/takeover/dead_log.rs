@@ -1,0 +1,478 @@
+//! A source whose master is dead, and whose segments are read from their backups.
+//!
+//! The new owner first loads each segment's key directory. From then on it can tell which blocks
+//! may hold any key, so the replay of the entries can take its time.
+
+use super::Budget;
+use super::lookups::{Place, Search};
+use super::schedule::{Ask, Schedule};
+use bytes::Buf;
+use scatterback_format::directory::{KeyHash, Runs};
+use scatterback_log::{Log, ReplayError};
+use scatterback_probes::Mutant;
+use scatterback_protocol::checksum::checksum;
+use scatterback_protocol::machine::Outbox;
+use scatterback_protocol::map::ClusterMap;
+use scatterback_protocol::message::ToBackup;
+use scatterback_protocol::segment::SegmentInfo;
+use scatterback_protocol::takeover::{Chunk, DirectoryRuns, Manifest, Read, ReadPart, Ticket};
+use scatterback_protocol::{Addr, AssignmentId, LogId, SegmentId, Seq, Slot, SlotRange};
+use scatterback_protocol::{Time, Timing};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+/// Directories are small, so a backup is asked for many at once.
+const DIRECTORIES_PER_BACKUP: usize = 16;
+/// A backup reads one segment while the one before is on its way.
+const CHUNKS_PER_BACKUP: usize = 2;
+
+/// One dead log, as far as some of this master's slots need it.
+pub struct DeadLog {
+    log: LogId,
+    ticket: Ticket,
+    timing: Timing,
+    /// The slots, in order, each with the slot epoch that it had in this log.
+    slots: Vec<(SlotRange, AssignmentId)>,
+    manifest_checksum: u32,
+    /// Newest first, by highest sequence number (rule: newest-segment-first). Ids would not do,
+    /// since the cleaner puts old entries into new segments.
+    segments: Vec<Segment>,
+    positions: BTreeMap<SegmentId, usize>,
+    /// All segments before this one are replayed.
+    first_unreplayed: usize,
+    backups: Backups,
+    directories: Schedule,
+    chunks: Schedule,
+    /// The chunks that have come and are not replayed yet, each with its segment's position.
+    waiting: VecDeque<(usize, Chunk)>,
+    tally: Tally,
+    loss: String,
+    /// The replay begins then at the latest, although directories are missing.
+    replay_at: Time,
+}
+
+struct Segment {
+    info: SegmentInfo,
+    /// Empty if the segment is lost.
+    holders: Vec<usize>,
+    /// The holder that last answered about it, and so has its block table at hand.
+    responsive: Option<usize>,
+    stage: Stage,
+}
+
+enum Stage {
+    /// Any key may be in it.
+    Unknown,
+    Listed(Runs),
+    /// Its sound entries are replayed, but a damaged one may have been any key's.
+    Damaged,
+    Replayed,
+}
+
+/// The backups that any manifest has named, each with an index that never changes.
+#[derive(Default)]
+struct Backups {
+    addrs: Vec<Addr>,
+    indexes: BTreeMap<Addr, usize>,
+    /// Those that the map does not have as up.
+    down: BTreeSet<usize>,
+}
+
+#[derive(Default)]
+struct Tally {
+    unknown: usize,
+    /// Unreplayed segments that have no holder or are damaged.
+    lost: usize,
+    directory_bytes: usize,
+    waiting_bytes: usize,
+}
+
+impl DeadLog {
+    /// `slots` must be in order.
+    pub fn new(
+        (log, ticket): (LogId, Ticket),
+        slots: Vec<(SlotRange, AssignmentId)>,
+        manifest: &Manifest,
+        now: Time,
+        timing: Timing,
+    ) -> DeadLog {
+        assert!(slots.is_sorted_by(|(one, _), (next, _)| one.last < next.first));
+        let mut infos: Vec<_> = manifest.segments.iter().map(|it| it.info).collect();
+        if Mutant::SegmentsInOrderOfId.is_on() {
+            infos.sort_by_key(|info| Reverse(info.id));
+        } else {
+            infos.sort_by_key(|info| Reverse((info.highest_seq, info.id)));
+        }
+        let count = infos.len();
+        let mut chunks = Schedule::new(count, CHUNKS_PER_BACKUP, timing.chunk_hedge(), timing);
+        for (position, info) in infos.iter().enumerate() {
+            chunks.set_bytes(position, info.length as usize);
+        }
+        let segment = |&info| Segment {
+            info,
+            holders: Vec::new(),
+            responsive: None,
+            stage: Stage::Unknown,
+        };
+        DeadLog {
+            log,
+            ticket,
+            timing,
+            slots,
+            manifest_checksum: 0,
+            segments: infos.iter().map(segment).collect(),
+            positions: infos.iter().map(|info| info.id).zip(0..).collect(),
+            first_unreplayed: 0,
+            backups: Backups::default(),
+            directories: Schedule::new(
+                count,
+                DIRECTORIES_PER_BACKUP,
+                timing.lookup_hedge(),
+                timing,
+            ),
+            chunks,
+            waiting: VecDeque::new(),
+            tally: Tally {
+                unknown: count,
+                ..Tally::default()
+            },
+            loss: format!(
+                "log {log} of a dead master is incomplete: some of its segments cannot be found; \
+                 see `scatterback status`"
+            ),
+            replay_at: now + timing.failure_timeout,
+        }
+    }
+
+    pub fn log(&self) -> LogId {
+        self.log
+    }
+
+    pub fn manifest_checksum(&self) -> u32 {
+        self.manifest_checksum
+    }
+
+    /// No entry above this can be replaced by one that is still to be replayed.
+    pub fn final_above(&self) -> Seq {
+        let newest = self.segments.get(self.first_unreplayed);
+        newest.map_or(Seq(0), |segment| segment.info.highest_seq)
+    }
+
+    pub fn has_all_directories(&self) -> bool {
+        self.tally.unknown == 0 && self.tally.lost == 0
+    }
+
+    pub fn is_replayed(&self) -> bool {
+        self.first_unreplayed == self.segments.len()
+    }
+
+    /// What to tell clients while some segment is lost.
+    pub fn loss(&self) -> Option<&str> {
+        (self.tally.lost > 0).then_some(&self.loss)
+    }
+
+    pub fn damaged(&self) -> Vec<SegmentId> {
+        let segments = self.segments.iter().filter(|_| self.tally.lost > 0);
+        let damaged = segments.filter(|segment| matches!(segment.stage, Stage::Damaged));
+        damaged.map(|segment| segment.info.id).collect()
+    }
+
+    pub fn directory_bytes(&self) -> usize {
+        self.tally.directory_bytes
+    }
+
+    pub fn bytes_waiting(&self) -> usize {
+        self.tally.waiting_bytes
+    }
+
+    pub fn bytes_expected(&self) -> usize {
+        self.chunks.bytes_expected()
+    }
+
+    /// A later manifest has other holders, and lacks the segments that an operator has given up.
+    pub fn follow_manifest(&mut self, manifest: &Manifest, checksum: u32, map: &ClusterMap) {
+        self.manifest_checksum = checksum;
+        let indexes: Vec<usize> = (manifest.backups.iter())
+            .map(|&addr| self.backups.add(addr))
+            .collect();
+        let mut given_up = vec![true; self.segments.len()];
+        for located in &manifest.segments {
+            if let Some(&position) = self.positions.get(&located.info.id) {
+                let holders = located.holders.iter();
+                let holders = holders.filter_map(|&it| indexes.get(it as usize).copied());
+                self.segments[position].holders = holders.collect();
+                given_up[position] = self.segments[position].info != located.info;
+            }
+        }
+        for position in (0..given_up.len()).filter(|&position| given_up[position]) {
+            self.set_stage(position, Stage::Replayed);
+        }
+        self.waiting.retain(|&(position, _)| !given_up[position]);
+        self.tally.waiting_bytes = self.waiting.iter().map(|(_, it)| it.entries.len()).sum();
+        self.tally.lost = self.segments.iter().filter(|it| it.is_lost()).count();
+        self.backups.follow_map(map);
+        self.tell_schedules();
+    }
+
+    pub fn follow_map(&mut self, map: &ClusterMap) {
+        if self.backups.follow_map(map) {
+            self.tell_schedules();
+        }
+    }
+
+    /// These slots have gone to another master.
+    pub fn drop_slots(&mut self, gone: SlotRange) {
+        self.slots.retain(|&(slots, _)| slots != gone);
+    }
+
+    pub fn has_slots(&self) -> bool {
+        !self.slots.is_empty()
+    }
+
+    /// Without `has_room` the directory is dropped, and asked for again later.
+    pub fn take_directory(&mut self, from: Addr, answer: DirectoryRuns, has_room: bool, now: Time) {
+        let Some((position, backup)) = self.locate(answer.segment, from) else {
+            return;
+        };
+        if self.directories.is_done(position) {
+            return;
+        }
+        let is_usable = has_room && checksum(&answer.runs) == answer.checksum;
+        let Some(runs) = Runs::parse(answer.runs).filter(|_| is_usable) else {
+            return self.directories.refused(position, backup, now);
+        };
+        self.directories.answered(position, backup, now);
+        self.chunks.set_bytes(position, answer.entry_bytes as usize);
+        self.segments[position].responsive = Some(backup);
+        self.set_stage(position, Stage::Listed(runs));
+        if now < self.replay_at {
+            self.replay_at = now + self.timing.directories_stalled();
+        }
+    }
+
+    /// Without `has_room` the chunk is dropped, and asked for again later.
+    pub fn take_chunk(&mut self, from: Addr, chunk: Chunk, has_room: bool, now: Time) {
+        let Some((position, backup)) = self.locate(chunk.segment, from) else {
+            return;
+        };
+        if !has_room {
+            self.chunks.refused(position, backup, now);
+        } else if !self.chunks.is_done(position) {
+            self.chunks.answered(position, backup, now);
+            self.tally.waiting_bytes += chunk.entries.len();
+            self.waiting.push_back((position, chunk));
+        }
+    }
+
+    pub fn note_unreadable(&mut self, from: Addr, read: &Read, now: Time) {
+        let Some((position, backup)) = self.locate(read.segment.id, from) else {
+            return;
+        };
+        match read.part {
+            ReadPart::Directory(_) => self.directories.refused(position, backup, now),
+            ReadPart::Entries(_) => self.chunks.refused(position, backup, now),
+            ReadPart::Key { .. } => {}
+        }
+    }
+
+    pub fn note_responsive(&mut self, place: Place, backup: Addr) {
+        if let Some(segment) = self.segments.get_mut(place.segment) {
+            segment.responsive = self.backups.indexes.get(&backup).copied();
+        }
+    }
+
+    /// Moves `place` on to the next block that may have an entry of the key that is above `best`.
+    pub fn search(
+        &self,
+        (slot, key): (Slot, &[u8]),
+        best: Seq,
+        place: &mut Place,
+        budget: &mut Budget,
+    ) -> Search {
+        let hash = KeyHash::new(self.log, slot, key);
+        if place.segment < self.first_unreplayed {
+            *place = Place::end_of(self.first_unreplayed);
+        }
+        while let Some(segment) = self.segments.get(place.segment)
+            && segment.info.highest_seq > best
+        {
+            budget.probes = budget.probes.saturating_sub(1);
+            let block = match &segment.stage {
+                Stage::Replayed => None,
+                Stage::Listed(runs) => runs.last_candidate(hash, place.before_block),
+                _ if segment.is_lost() && Mutant::IgnoreMissingSegments.is_on() => None,
+                _ if segment.is_lost() => return Search::Lost,
+                _ if Mutant::LateDirectoryIsEmpty.is_on() => None,
+                Stage::Unknown | Stage::Damaged => return Search::Wait,
+            };
+            match block {
+                Some(_) if segment.is_lost() => return Search::Lost,
+                Some(block) => return Search::Block(block),
+                None => *place = Place::end_of(place.segment + 1),
+            }
+        }
+        Search::Done
+    }
+
+    /// Whom to ask about a block of this segment, after so many attempts that brought nothing.
+    pub fn holder_of(&self, place: Place, attempts: usize) -> Option<(Addr, SegmentInfo)> {
+        let segment = &self.segments[place.segment];
+        let holders = self.backups.up(&segment.holders);
+        let first = holders
+            .iter()
+            .position(|&it| Some(it) == segment.responsive);
+        let turn = (first.unwrap_or(0) + attempts).checked_rem(holders.len())?;
+        Some((self.backups.addrs[holders[turn]], segment.info))
+    }
+
+    /// Replays the chunks that have come, as far as the budget allows.
+    pub fn replay(&mut self, log: &mut Log, budget: &mut Budget) -> Result<(), ReplayError> {
+        while budget.bytes > 0
+            && let Some((position, mut chunk)) = self.waiting.pop_front()
+        {
+            let wanted = |slot, epoch| self.wants(slot, epoch);
+            let outcome = log.replay_only(&chunk.entries, budget.bytes, wanted);
+            if outcome == Err(ReplayError::Corrupt) {
+                tracing::warn!(source = %self.log, "a chunk was damaged on its way; asking again");
+                self.tally.waiting_bytes -= chunk.entries.len();
+                let holders = self.backups.up(&self.segments[position].holders);
+                self.chunks.reopen(position, &holders);
+                continue;
+            }
+            let consumed = outcome.unwrap_or(0);
+            chunk.entries.advance(consumed);
+            self.tally.waiting_bytes -= consumed;
+            budget.spend_bytes(consumed);
+            if !chunk.entries.is_empty() {
+                self.waiting.push_front((position, chunk));
+            } else if chunk.is_partial {
+                tracing::error!(source = %self.log, segment = %chunk.segment, "a segment has damaged entries");
+                self.set_stage(position, Stage::Damaged);
+            } else {
+                self.set_stage(position, Stage::Replayed);
+            }
+            outcome?;
+        }
+        Ok(())
+    }
+
+    /// Asks for directories while `has_memory`, and then for as many chunks as fit in `window`.
+    /// Returns when to be called again.
+    pub fn ask(
+        &mut self,
+        has_memory: bool,
+        window: &mut usize,
+        now: Time,
+        out: &mut Outbox,
+    ) -> Time {
+        let mut room = if has_memory { usize::MAX } else { 0 };
+        let (asks, deadline) = self.directories.poll(now, &mut room);
+        self.send(asks, ReadPart::Directory, out);
+        // Clients wait for the directories, from which the replay would take disks and links.
+        if self.directories.is_idle() {
+            self.replay_at = self.replay_at.min(now);
+        }
+        if now < self.replay_at {
+            return deadline.min(self.replay_at);
+        }
+        let (asks, chunks_due) = self.chunks.poll(now, window);
+        self.send(asks, ReadPart::Entries, out);
+        deadline.min(chunks_due)
+    }
+
+    /// The log may have had the slot under another slot epoch, whose deletions are elsewhere
+    /// (rule 12).
+    fn wants(&self, slot: Slot, epoch: AssignmentId) -> bool {
+        let range = self.slots.partition_point(|(slots, _)| slots.last < slot);
+        self.slots.get(range).is_some_and(|&(slots, wanted)| {
+            slots.contains(slot) && (epoch == wanted || Mutant::ReplayOtherAssignments.is_on())
+        })
+    }
+
+    fn send(&self, asks: Vec<Ask>, part: fn(Vec<SlotRange>) -> ReadPart, out: &mut Outbox) {
+        for Ask { segment, backup } in asks {
+            let read = Read {
+                ticket: self.ticket,
+                source: self.log,
+                segment: self.segments[segment].info,
+                part: part(self.slots.iter().map(|&(slots, _)| slots).collect()),
+            };
+            out.send(self.backups.addrs[backup], ToBackup::Read(read));
+        }
+    }
+
+    fn set_stage(&mut self, position: usize, stage: Stage) {
+        let segment = &mut self.segments[position];
+        let weight = |segment: &Segment| match &segment.stage {
+            Stage::Unknown => [1, usize::from(segment.is_lost()), 0],
+            Stage::Listed(runs) => [0, usize::from(segment.is_lost()), runs.bytes().len()],
+            Stage::Damaged => [0, 1, 0],
+            Stage::Replayed => [0, 0, 0],
+        };
+        let before = weight(segment);
+        segment.stage = stage;
+        let after = weight(segment);
+        let Tally {
+            unknown,
+            lost,
+            directory_bytes,
+            ..
+        } = &mut self.tally;
+        for (index, sum) in [unknown, lost, directory_bytes].into_iter().enumerate() {
+            *sum = (*sum + after[index]).saturating_sub(before[index]);
+        }
+        self.directories.cancel(position);
+        if !matches!(segment.stage, Stage::Listed(_)) {
+            self.chunks.cancel(position);
+        }
+        let unreplayed = self.segments[self.first_unreplayed..].iter();
+        self.first_unreplayed += unreplayed
+            .take_while(|segment| matches!(segment.stage, Stage::Replayed))
+            .count();
+    }
+
+    fn tell_schedules(&mut self) {
+        for (position, segment) in self.segments.iter().enumerate() {
+            let holders = self.backups.up(&segment.holders);
+            self.directories.set_holders(position, &holders);
+            self.chunks.set_holders(position, &holders);
+        }
+    }
+
+    fn locate(&self, segment: SegmentId, backup: Addr) -> Option<(usize, usize)> {
+        let position = self.positions.get(&segment)?;
+        Some((*position, *self.backups.indexes.get(&backup)?))
+    }
+}
+
+impl Segment {
+    fn is_lost(&self) -> bool {
+        match self.stage {
+            Stage::Unknown | Stage::Listed(_) => self.holders.is_empty(),
+            Stage::Damaged => true,
+            Stage::Replayed => false,
+        }
+    }
+}
+
+impl Backups {
+    fn add(&mut self, addr: Addr) -> usize {
+        *self.indexes.entry(addr).or_insert_with(|| {
+            self.addrs.push(addr);
+            self.addrs.len() - 1
+        })
+    }
+
+    /// Returns whether some backup has gone down or come up.
+    fn follow_map(&mut self, map: &ClusterMap) -> bool {
+        let up: BTreeSet<Addr> = map.up().map(|member| member.profile.peer_addr).collect();
+        let down = (0..self.addrs.len()).filter(|&index| !up.contains(&self.addrs[index]));
+        let down = down.collect();
+        std::mem::replace(&mut self.down, down) != self.down
+    }
+
+    fn up(&self, holders: &[usize]) -> Vec<usize> {
+        let holders = holders.iter().copied();
+        holders.filter(|it| !self.down.contains(it)).collect()
+    }
+}

@@ -1,0 +1,373 @@
+//! Looking up, ahead of the replay, the keys that clients are waiting for.
+//!
+//! A look-up goes through the slot's sources, and asks each for whatever might be newer than the
+//! best entry so far. A live source is asked for the key itself. In a dead one, the directories
+//! name the blocks to ask for. When nothing is left to ask, the key is *settled* in the log.
+
+use super::Budget;
+use bytes::Bytes;
+use scatterback_format::entry::Encoded;
+use scatterback_log::Log;
+use scatterback_probes::{Mark, Mutant};
+use scatterback_protocol::machine::Outbox;
+use scatterback_protocol::message::Message;
+use scatterback_protocol::takeover::Ticket;
+use scatterback_protocol::{Addr, AssignmentId, Average, COPIES, LogId, Seq, Slot, Time, Timing};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+const QUESTIONS_MAX: usize = 256;
+/// For the keys that are being looked up, and again for those that were found to be unavailable.
+const KEY_BYTES_MAX: usize = 4 << 20;
+/// What a look-up takes besides its key.
+const OVERHEAD_BYTES: usize = 200;
+
+type Key = (Slot, Bytes);
+
+/// The sources of all the slots that are being taken over.
+pub trait Sources {
+    /// Moves `cursor` on to where the key may have an entry that is above `best`, and says what is
+    /// to be done there.
+    fn search(&self, key: (Slot, &[u8]), best: Seq, at: &mut Cursor, budget: &mut Budget)
+    -> Search;
+
+    /// Whom to ask about the key at `at`, and how, after so many attempts that brought nothing.
+    fn question(&self, key: &Key, at: Cursor, attempts: usize, ticket: Ticket) -> Option<Question>;
+}
+
+pub struct Question {
+    pub to: Addr,
+    pub message: Message,
+    /// The slot epoch that an entry from there must have.
+    pub epoch: AssignmentId,
+}
+
+/// How far a look-up has come.
+#[derive(Clone, Copy, Debug)]
+pub struct Cursor {
+    /// Counted from the newest source.
+    pub source: usize,
+    pub place: Place,
+    /// The block to ask for, if the source is dead.
+    pub block: Option<u16>,
+}
+
+/// Within a dead log: the blocks of this segment before that one, and all later segments, are left.
+#[derive(Clone, Copy, Debug)]
+pub struct Place {
+    pub segment: usize,
+    pub before_block: u16,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Search {
+    /// Nothing newer can be there.
+    Done,
+    /// This block of a dead source is to be asked for.
+    Block(u16),
+    /// A live source is to be asked for the key.
+    Live,
+    /// A directory or a manifest has yet to come.
+    Wait,
+    /// Something newer may be in a segment that is lost.
+    Lost,
+}
+
+pub struct Lookups {
+    owner: LogId,
+    timing: Timing,
+    /// The key of each look-up, which is in exactly one of the next three.
+    pending: KeySet,
+    runnable: VecDeque<Lookup>,
+    /// Those that wait for news of their sources.
+    parked: Vec<Lookup>,
+    asking: BTreeMap<u64, Asking>,
+    /// The keys that may be in a lost segment.
+    unavailable: KeySet,
+    last_ticket: u64,
+    /// The moving average of the time to an answer.
+    usual: Average<8>,
+}
+
+struct Lookup {
+    key: Key,
+    cursor: Cursor,
+    /// The newest entry that a source has sent.
+    best: Option<Bytes>,
+    expires: Time,
+}
+
+struct Asking {
+    lookup: Lookup,
+    epoch: AssignmentId,
+    first_sent: Time,
+    repeat_at: Time,
+    attempts: usize,
+}
+
+#[derive(Default)]
+struct KeySet {
+    keys: BTreeSet<Key>,
+    bytes: usize,
+}
+
+impl Place {
+    pub fn end_of(segment: usize) -> Place {
+        Place {
+            segment,
+            before_block: u16::MAX,
+        }
+    }
+}
+
+impl Cursor {
+    pub fn start_of(source: usize) -> Cursor {
+        Cursor {
+            source,
+            place: Place::end_of(0),
+            block: None,
+        }
+    }
+
+    /// The cursor after its question has been answered.
+    fn passed(self, was_found: bool) -> Cursor {
+        let Cursor { source, place, .. } = self;
+        let place = match self.block {
+            None => return Cursor::start_of(source + 1),
+            Some(_) if was_found && Mutant::FirstHitWins.is_on() => Place::end_of(usize::MAX),
+            // The segment's earlier entries of the key are older, but a later segment's need not be.
+            Some(_) if was_found => Place::end_of(place.segment + 1),
+            Some(before_block) => Place {
+                before_block,
+                ..place
+            },
+        };
+        Cursor { place, ..self }
+    }
+}
+
+impl Lookups {
+    pub fn new(owner: LogId, timing: Timing) -> Lookups {
+        Lookups {
+            owner,
+            timing,
+            pending: KeySet::default(),
+            runnable: VecDeque::new(),
+            parked: Vec::new(),
+            asking: BTreeMap::new(),
+            unavailable: KeySet::default(),
+            last_ticket: 0,
+            usual: Average::default(),
+        }
+    }
+
+    pub fn is_unavailable(&self, slot: Slot, key: &[u8]) -> bool {
+        let keys = &self.unavailable.keys;
+        !keys.is_empty() && keys.contains(&(slot, Bytes::copy_from_slice(key)))
+    }
+
+    /// Starts a look-up unless there is one, or too many. Returns whether it did.
+    pub fn start(&mut self, slot: Slot, key: &[u8], now: Time) -> bool {
+        let key = (slot, Bytes::copy_from_slice(key));
+        let starts = !self.pending.is_full() && self.pending.insert(key.clone());
+        self.runnable.extend(starts.then(|| Lookup {
+            key,
+            cursor: Cursor::start_of(0),
+            best: None,
+            expires: now + self.timing.lookup_kept(),
+        }));
+        starts
+    }
+
+    /// A directory has come or a segment is replayed, so parked look-ups may get further.
+    pub fn wake(&mut self) {
+        self.runnable.extend(self.parked.drain(..));
+    }
+
+    /// A lost segment may have been found, or given up.
+    pub fn forget_unavailable(&mut self) {
+        self.unavailable = KeySet::default();
+        self.wake();
+    }
+
+    /// The sources have changed, and cursors into them mean nothing any more.
+    pub fn clear(&mut self) {
+        *self = Lookups {
+            last_ticket: self.last_ticket,
+            ..Lookups::new(self.owner, self.timing)
+        };
+    }
+
+    /// Takes the answer to a question, and returns what it was about if it is believed.
+    pub fn found(&mut self, ticket: Ticket, entry: Bytes, now: Time) -> Option<(Slot, Cursor)> {
+        let asking = self.asking_mut(ticket)?;
+        let (slot, key) = &asking.lookup.key;
+        // Rule: hits-match-key-and-epoch.
+        let seq = Encoded::checked(&entry).ok().and_then(|it| {
+            let has_epoch = it.assignment() == asking.epoch || Mutant::HitOfAnyEpoch.is_on();
+            (has_epoch && it.slot() == *slot && it.key() == key).then(|| it.seq())
+        });
+        if seq.is_none() && !entry.is_empty() {
+            asking.fail(now);
+            return None;
+        }
+        let Asking {
+            mut lookup,
+            first_sent,
+            ..
+        } = self.asking.remove(&ticket.number)?;
+        self.usual.add(now - first_sent);
+        let asked = (lookup.key.0, lookup.cursor);
+        lookup.cursor = lookup.cursor.passed(seq.is_some());
+        if seq > lookup.best_entry().map(Encoded::seq) {
+            lookup.best = Some(entry);
+        }
+        self.runnable.push_front(lookup);
+        Some(asked)
+    }
+
+    /// A backup cannot read the block. That is not "the key is not there", so the next holder is
+    /// asked.
+    pub fn unreadable(&mut self, ticket: Ticket, now: Time) {
+        if Mutant::UnreadableIsAbsent.is_on() {
+            self.found(ticket, Bytes::new(), now);
+        } else if let Some(asking) = self.asking_mut(ticket) {
+            asking.fail(now);
+        }
+    }
+
+    /// Moves look-ups along. Returns how many have ended, and when to be called again.
+    pub fn poll(
+        &mut self,
+        sources: &impl Sources,
+        log: &mut Log,
+        budget: &mut Budget,
+        now: Time,
+        out: &mut Outbox,
+    ) -> (u64, Time) {
+        self.repeat_overdue(sources, now, out);
+        let mut ended = 0;
+        while budget.probes > 0
+            && self.asking.len() < QUESTIONS_MAX
+            && let Some(mut lookup) = self.runnable.pop_front()
+        {
+            budget.spend_lookup();
+            let (slot, key) = lookup.key.clone();
+            let fetched = lookup.best_entry().map(Encoded::seq);
+            let best = fetched.max(log.seq_of(slot, &key)).unwrap_or_default();
+            match sources.search((slot, &key), best, &mut lookup.cursor, budget) {
+                Search::Done => log.settle(slot, &key, lookup.best_entry()),
+                Search::Lost => self.note_unavailable(lookup.key.clone()),
+                _ if now >= lookup.expires => {}
+                Search::Wait => {
+                    self.parked.push(lookup);
+                    continue;
+                }
+                Search::Block(_) | Search::Live => {
+                    self.ask(lookup, sources, now, out);
+                    continue;
+                }
+            }
+            self.pending.remove(&lookup.key);
+            ended += 1;
+        }
+        let is_unfinished = !self.runnable.is_empty() && self.asking.len() < QUESTIONS_MAX;
+        let repeats = self.asking.values().map(|asking| asking.repeat_at);
+        let deadline = repeats.chain(is_unfinished.then_some(now)).min();
+        (ended, deadline.unwrap_or(Time::NEVER))
+    }
+
+    fn ask(&mut self, lookup: Lookup, sources: &impl Sources, now: Time, out: &mut Outbox) {
+        self.last_ticket += 1;
+        let ticket = self.ticket(self.last_ticket);
+        let Some(question) = sources.question(&lookup.key, lookup.cursor, 0, ticket) else {
+            return self.parked.push(lookup);
+        };
+        Mark::KeyFetchedOnDemand.hit();
+        out.send(question.to, question.message);
+        let asking = Asking {
+            lookup,
+            epoch: question.epoch,
+            first_sent: now,
+            repeat_at: now + self.timeout(0),
+            attempts: 1,
+        };
+        self.asking.insert(ticket.number, asking);
+    }
+
+    /// The ticket stays the same, so whichever holder answers first is believed.
+    fn repeat_overdue(&mut self, sources: &impl Sources, now: Time, out: &mut Outbox) {
+        let overdue = self.asking.extract_if(.., |_, it| now >= it.repeat_at);
+        for (number, mut asking) in overdue.collect::<Vec<_>>() {
+            let Lookup { key, cursor, .. } = &asking.lookup;
+            match sources.question(key, *cursor, asking.attempts, self.ticket(number)) {
+                Some(question) if now < asking.lookup.expires => {
+                    out.send(question.to, question.message);
+                    asking.repeat_at = now + self.timeout(asking.attempts);
+                    asking.attempts += 1;
+                    self.asking.insert(number, asking);
+                }
+                _ => self.runnable.push_back(asking.lookup),
+            }
+        }
+    }
+
+    /// It grows with the usual time, so that overloaded disks are not given more to do.
+    fn timeout(&self, attempts: usize) -> Duration {
+        let first = (self.usual.or_zero() * 3).max(self.timing.lookup_hedge());
+        (first * (1 << attempts.min(6))).min(self.timing.failure_timeout)
+    }
+
+    fn note_unavailable(&mut self, key: Key) {
+        Mark::KeyMayBeLost.hit();
+        if self.unavailable.is_full() {
+            self.unavailable = KeySet::default();
+        }
+        self.unavailable.insert(key);
+    }
+
+    fn asking_mut(&mut self, ticket: Ticket) -> Option<&mut Asking> {
+        let is_ours = ticket.owner == self.owner;
+        self.asking.get_mut(&ticket.number).filter(|_| is_ours)
+    }
+
+    fn ticket(&self, number: u64) -> Ticket {
+        let owner = self.owner;
+        Ticket { owner, number }
+    }
+}
+
+impl Asking {
+    /// The next holder is asked at once, unless all have had their turn.
+    fn fail(&mut self, now: Time) {
+        if self.attempts < COPIES {
+            self.repeat_at = now;
+        }
+    }
+}
+
+impl Lookup {
+    fn best_entry(&self) -> Option<Encoded<'_>> {
+        let entry = Encoded::parse(self.best.as_deref()?);
+        Some(entry.expect("the entry was checked when it came"))
+    }
+}
+
+impl KeySet {
+    fn is_full(&self) -> bool {
+        self.bytes >= KEY_BYTES_MAX
+    }
+
+    fn insert(&mut self, key: Key) -> bool {
+        let bytes = key.1.len() + OVERHEAD_BYTES;
+        let is_new = self.keys.insert(key);
+        self.bytes += if is_new { bytes } else { 0 };
+        is_new
+    }
+
+    fn remove(&mut self, key: &Key) {
+        if self.keys.remove(key) {
+            self.bytes -= key.1.len() + OVERHEAD_BYTES;
+        }
+    }
+}

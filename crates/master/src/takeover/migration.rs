@@ -1,0 +1,150 @@
+//! A source whose master is alive, and is asked for its entries directly.
+//!
+//! That master has only the last word on each key, so it needs no directories.
+
+use super::Budget;
+use bytes::{Buf, Bytes};
+use scatterback_log::{Log, ReplayError};
+use scatterback_probes::Mark;
+use scatterback_protocol::machine::Outbox;
+use scatterback_protocol::map::ClusterMap;
+use scatterback_protocol::message::ToMaster;
+use scatterback_protocol::takeover::{Cursor, MigrationChunk, MigrationPart, Pull};
+use scatterback_protocol::{Addr, AssignmentId, LogId, Seq, Slot, Time, Timing};
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// The next chunk is asked for only while fewer than this are waiting to be replayed.
+const CHUNKS_WAITING_MAX: usize = 2;
+/// How long one chunk is asked for. This outlasts the verdict on a master that is dead or cut off.
+const HEARTBEATS_UNANSWERED_MAX: u32 = 5;
+
+pub struct Migration {
+    source: LogId,
+    assignment: AssignmentId,
+    first_slot: Slot,
+    /// None once the source's master is dead. What is lacking must then come from its backups.
+    master: Option<Addr>,
+    /// The source's highest sequence number, once it has answered.
+    highest_seq: Option<Seq>,
+    /// Where the next chunk begins. None when everything has come.
+    next: Option<Cursor>,
+    waiting: VecDeque<Bytes>,
+    ask_at: Time,
+    /// When that chunk was first asked for, and how long the one before it took.
+    first_asked: Option<Time>,
+    last_trip: Duration,
+    /// The waits that have been allowed for that chunk, added up.
+    unanswered: Duration,
+}
+
+impl Migration {
+    pub fn new(source: LogId, master: Addr, assignment: AssignmentId, first_slot: Slot) -> Self {
+        Migration {
+            source,
+            assignment,
+            first_slot,
+            master: Some(master),
+            highest_seq: None,
+            next: Some(start_of(first_slot)),
+            waiting: VecDeque::new(),
+            ask_at: Time(0),
+            first_asked: None,
+            last_trip: Duration::ZERO,
+            unanswered: Duration::ZERO,
+        }
+    }
+
+    pub fn is_alive(&self) -> bool {
+        self.master.is_some()
+    }
+
+    pub fn highest_seq(&self) -> Option<Seq> {
+        self.highest_seq
+    }
+
+    pub fn is_replayed(&self) -> bool {
+        self.next.is_none() && self.waiting.is_empty()
+    }
+
+    /// The source's master is alive, but the link to it seems to be broken.
+    pub fn is_stuck(&self, timing: Timing) -> bool {
+        self.is_alive() && self.unanswered > timing.heartbeat() * HEARTBEATS_UNANSWERED_MAX
+    }
+
+    /// Chunks of a dead log are arriving, and this source's may only be queued behind more of them.
+    pub fn excuse_delay(&mut self) {
+        self.unanswered = Duration::ZERO;
+    }
+
+    pub fn follow_map(&mut self, map: &ClusterMap) {
+        if self.is_alive() && map.master_of(self.source).is_none() {
+            Mark::MigrationSourceDied.hit();
+            self.master = None;
+        }
+    }
+
+    pub fn take_chunk(&mut self, chunk: MigrationChunk, now: Time) {
+        self.highest_seq.get_or_insert(chunk.highest_seq);
+        if self.next == Some(chunk.start) {
+            (self.next, self.ask_at, self.unanswered) = (chunk.next, Time(0), Duration::ZERO);
+            self.last_trip = now - self.first_asked.take().unwrap_or(now);
+            self.waiting.push_back(chunk.entries);
+        }
+    }
+
+    /// Replays the chunks that have come, as far as the budget allows.
+    pub fn replay(&mut self, log: &mut Log, budget: &mut Budget) -> Result<(), ReplayError> {
+        while budget.bytes > 0
+            && let Some(entries) = self.waiting.front_mut()
+        {
+            let outcome = log.replay(entries, budget.bytes);
+            if outcome == Err(ReplayError::Corrupt) {
+                tracing::warn!(source = %self.source, "a chunk was damaged on its way; starting again");
+                self.waiting.clear();
+                self.next = Some(start_of(self.first_slot));
+                continue;
+            }
+            let consumed = outcome?;
+            entries.advance(consumed);
+            budget.spend_bytes(consumed);
+            self.waiting.pop_front_if(|entries| entries.is_empty());
+        }
+        Ok(())
+    }
+
+    /// The request for this part, and where to send it, unless the source's master is dead.
+    pub fn pull(&self, part: MigrationPart) -> Option<(Addr, ToMaster)> {
+        let pull = Pull {
+            source: self.source,
+            assignment: self.assignment,
+            part,
+        };
+        Some((self.master?, ToMaster::Pull(pull)))
+    }
+
+    /// Asks for the next chunk if there is room for it. Returns when to be called again.
+    pub fn ask(&mut self, timing: Timing, now: Time, out: &mut Outbox) -> Time {
+        let next = self
+            .next
+            .filter(|_| self.waiting.len() < CHUNKS_WAITING_MAX);
+        let Some((master, pull)) = next.and_then(|next| self.pull(MigrationPart::From(next)))
+        else {
+            return Time::NEVER;
+        };
+        if now >= self.ask_at {
+            // Each repeat brings a whole chunk, so on a slow link haste would fill the queue with
+            // repeats.
+            let waited = now - *self.first_asked.get_or_insert(now);
+            let wait =
+                (timing.renewal() + self.last_trip * 2 + waited / 2).min(timing.failure_timeout);
+            (self.ask_at, self.unanswered) = (now + wait, self.unanswered + wait);
+            out.send(master, pull);
+        }
+        self.ask_at
+    }
+}
+
+fn start_of(slot: Slot) -> Cursor {
+    Cursor { slot, position: 0 }
+}

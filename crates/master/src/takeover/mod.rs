@@ -1,0 +1,578 @@
+//! Taking over slots, after a crash or in a planned move.
+//!
+//! The slots' entries are in their *sources*: other logs, whose masters are dead or alive. The new
+//! owner pulls two things from each. It pulls the keys that clients are waiting for, at once, and
+//! it replays all the rest in the background. So how soon a key answers does not depend on how much
+//! data there is.
+//!
+//! | file | concept |
+//! |---|---|
+//! | `assignment` | the stages of one assignment |
+//! | `dead_log`, `schedule` | a source that is read from its backups, and which of them to ask |
+//! | `migration` | a source whose master is alive |
+//! | `lookups` | the keys that clients are waiting for |
+
+mod assignment;
+mod dead_log;
+mod lookups;
+mod migration;
+mod schedule;
+
+use crate::Turn;
+use assignment::{Source, SourceState, Takeover};
+use bytes::Bytes;
+use dead_log::DeadLog;
+use lookups::{Cursor, Lookups, Question, Search};
+use scatterback_log::{Log, ReplayError, ReplayNeeds, RevisionId};
+use scatterback_probes::Mutant;
+use scatterback_protocol::checksum::checksum;
+use scatterback_protocol::map::Assignment;
+use scatterback_protocol::message::{ToBackup, decode};
+use scatterback_protocol::segment::Size;
+use scatterback_protocol::takeover::{Chunk, DirectoryRuns, Manifest, MigrationChunk};
+use scatterback_protocol::takeover::{MigrationPart, Read, ReadPart, Ticket};
+use scatterback_protocol::time::drift;
+use scatterback_protocol::{Addr, LogId, Seq, Slot, SlotRange, Time, Timing};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// The most that chunks may take, on their way and waiting to be replayed.
+const WINDOW_BYTES_MAX: usize = 128 << 20;
+/// Directories beyond this count against the node's memory.
+const FREE_DIRECTORY_BYTES: usize = 64 << 20;
+/// For a smaller share, a thread that prepares memory would only take a core from others.
+const LARGE_SHARE_BYTES: u64 = 96 << 20;
+
+const NO_MEMORY: &str = "its new master has no memory left for it";
+const UNKNOWN_KIND: &str = "its log has a kind of entry that only a later build can read";
+
+type DeadLogs = BTreeMap<Ticket, DeadLog>;
+
+/// What can be done with one of the master's slots, if it has a lease.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Service<'a> {
+    Open,
+    /// Not all of its data is in memory. A key is settled if its entry is above `final_above`, or
+    /// if the log says so. Others have to be [fetched](crate::Master::fetch).
+    Restoring {
+        final_above: Seq,
+        /// Changes whenever a fetch may have ended.
+        progress: u64,
+        /// Why the replay cannot end, if it cannot.
+        blocked: Option<&'a str>,
+    },
+    /// It is not known yet where its sources end, or their masters may still be answering.
+    Frozen,
+    /// As `Frozen`, and for this reason it will stay so.
+    Unavailable(&'a str),
+}
+
+/// All of a master's assignments that still have sources.
+pub struct Takeovers {
+    owner: LogId,
+    timing: Timing,
+    /// By first slot.
+    assignments: BTreeMap<Slot, Takeover>,
+    dead_logs: DeadLogs,
+    last_ticket: u64,
+    lookups: Lookups,
+    window_bytes: usize,
+    /// Why this master cannot replay any further. It then asks for the slots to be handed on, and
+    /// meanwhile answers from their sources.
+    obstacle: Option<&'static str>,
+    progress: u64,
+    /// What the log's replayed bytes will come to, going by the manifests.
+    expected_bytes: u64,
+    has_large_share: bool,
+}
+
+/// What is left of one turn's work, after which the master's other keys get their turn. Each part
+/// takes about half a millisecond.
+struct Budget {
+    /// Of entries to replay.
+    bytes: usize,
+    /// Of directories to search for a key.
+    probes: usize,
+}
+
+/// The sources, as look-ups see them.
+struct AllSources<'a> {
+    assignments: &'a BTreeMap<Slot, Takeover>,
+    dead_logs: &'a DeadLogs,
+}
+
+impl Takeovers {
+    pub fn new(owner: LogId, memory_bytes: usize, segment_bytes: usize, timing: Timing) -> Self {
+        Takeovers {
+            owner,
+            timing,
+            assignments: BTreeMap::new(),
+            dead_logs: BTreeMap::new(),
+            last_ticket: 0,
+            lookups: Lookups::new(owner, timing),
+            window_bytes: (memory_bytes / 4)
+                .max(segment_bytes * 4)
+                .min(WINDOW_BYTES_MAX),
+            obstacle: None,
+            progress: 0,
+            expected_bytes: 0,
+            has_large_share: false,
+        }
+    }
+
+    /// None unless the slot is being taken over.
+    pub fn service(&self, slot: Slot, now: Time) -> Option<Service<'_>> {
+        let takeover = takeover_of(&self.assignments, slot)?;
+        let mut service = takeover.service(&self.dead_logs, self.obstacle, now);
+        if let Service::Restoring { progress, .. } = &mut service {
+            *progress = self.progress;
+        }
+        Some(service)
+    }
+
+    /// A client is waiting for this key, which is not settled. Returns whether that is news, or
+    /// why the key cannot be had.
+    pub fn fetch(&mut self, slot: Slot, key: &[u8], now: Time) -> Result<bool, &str> {
+        let Some(takeover) = takeover_of(&self.assignments, slot) else {
+            return Ok(false);
+        };
+        match takeover.loss(&self.dead_logs) {
+            Some(why) if self.lookups.is_unavailable(slot, key) => Err(why),
+            _ => Ok(self.lookups.start(slot, key, now)),
+        }
+    }
+
+    pub fn slots(&self) -> impl Iterator<Item = SlotRange> {
+        self.assignments.values().map(Takeover::slots)
+    }
+
+    /// The slots that are wholly in memory and served.
+    pub fn open_slots(&self) -> impl Iterator<Item = SlotRange> {
+        let open = self.assignments.values().filter(|it| it.is_open());
+        open.map(Takeover::slots)
+    }
+
+    /// How many slots are not open yet.
+    pub fn slots_restoring(&self) -> usize {
+        self.count_slots(|takeover| !takeover.is_open())
+    }
+
+    /// How many of those answer for any key already, and are not about to be handed on.
+    pub fn slots_answering(&self, now: Time) -> usize {
+        self.count_slots(|takeover| {
+            !takeover.is_open()
+                && self.obstacle.is_none()
+                && takeover.answers_any_key(&self.dead_logs, now)
+        })
+    }
+
+    /// Starts and ends takeovers, so that there is one for each of these assignments.
+    pub fn follow_map(&mut self, assignments: &[&Assignment], log: &mut Log, turn: &Turn) {
+        let mut ended = std::mem::take(&mut self.assignments);
+        for assignment in assignments {
+            let first = assignment.slots.first;
+            let kept = ended.extract_if(first..=first, |_, old| old.id() == assignment.id);
+            let mut takeover = match kept.last() {
+                Some((_, takeover)) => takeover,
+                None => Takeover::new(assignment, self.timing, turn),
+            };
+            assert_eq!(
+                takeover.slots(),
+                assignment.slots,
+                "cut while it had sources"
+            );
+            takeover.migrations().for_each(|it| it.follow_map(turn.map));
+            self.assignments.insert(first, takeover);
+        }
+        for takeover in ended.values() {
+            for source in takeover.sources() {
+                if let SourceState::Dead(ticket) = source.state {
+                    self.dead_log(ticket, |it| it.drop_slots(takeover.slots()));
+                }
+            }
+        }
+        self.dead_logs.retain(|_, dead_log| dead_log.has_slots());
+        for dead_log in self.dead_logs.values_mut() {
+            dead_log.follow_map(turn.map);
+        }
+        self.lookups.wake();
+        if !ended.is_empty() {
+            self.forget_lookups(log);
+        }
+    }
+
+    /// `fence` is how much longer the dead master may answer, and `sizes` how much of its data is
+    /// to come here.
+    pub fn take_manifest(
+        &mut self,
+        (source, encoded): (LogId, &[u8]),
+        fence: Duration,
+        sizes: &[(Slot, Size)],
+        log: &mut Log,
+        turn: &Turn,
+    ) {
+        let Ok(manifest) = decode::<Manifest>(encoded) else {
+            return;
+        };
+        let fence_at = match Mutant::NoWaitForLease.is_on() {
+            true => turn.now,
+            false => turn.now + fence.saturating_add(drift(fence)),
+        };
+        self.last_ticket += 1;
+        let (owner, number) = (self.owner, self.last_ticket);
+        let ticket = Ticket { owner, number };
+        let (mut slots, mut was_live) = (Vec::new(), false);
+        for takeover in self.assignments.values_mut() {
+            let range = takeover.slots();
+            for it in takeover
+                .sources_mut()
+                .iter_mut()
+                .filter(|it| it.log == source)
+            {
+                it.fence_at(fence_at);
+                if matches!(it.state, SourceState::Unknown | SourceState::Live(_)) {
+                    was_live |= it.migration().is_some();
+                    it.state = SourceState::Dead(ticket);
+                    slots.push((range, it.epoch));
+                }
+            }
+        }
+        if was_live {
+            // The disks have older entries than the master had, which a settled key must not show.
+            self.forget_lookups(log);
+        }
+        if !slots.is_empty() {
+            self.expect(&slots, sizes, log);
+            let seqs = manifest.segments.iter().map(|it| it.info.highest_seq);
+            if !Mutant::ReuseSequenceNumbers.is_on() {
+                log.skip_past(seqs.max().unwrap_or_default());
+            }
+            let dead_log = DeadLog::new((source, ticket), slots, &manifest, turn.now, self.timing);
+            self.dead_logs.insert(ticket, dead_log);
+        }
+        for dead_log in self.dead_logs.values_mut().filter(|it| it.log() == source) {
+            dead_log.follow_manifest(&manifest, checksum(encoded), turn.map);
+        }
+        self.lookups.forget_unavailable();
+        self.progress += 1;
+    }
+
+    pub fn note_incomplete(&mut self, source: LogId, why: &str) {
+        let sources = self
+            .assignments
+            .values_mut()
+            .flat_map(Takeover::sources_mut);
+        sources
+            .filter(|it| it.log == source)
+            .for_each(|it| it.block(why));
+    }
+
+    pub fn take_directory(&mut self, from: Addr, runs: DirectoryRuns, log: &Log, now: Time) {
+        let has_room = self.has_room_for_directories(log);
+        self.dead_log(runs.ticket, |it| {
+            it.take_directory(from, runs, has_room, now)
+        });
+        self.lookups.wake();
+    }
+
+    pub fn take_chunk(&mut self, from: Addr, chunk: Chunk, now: Time) {
+        let waiting: usize = self.dead_logs.values().map(DeadLog::bytes_waiting).sum();
+        let has_room = waiting < self.window_bytes;
+        self.dead_log(chunk.ticket, |it| it.take_chunk(from, chunk, has_room, now));
+        let migrations = self.assignments.values_mut().flat_map(Takeover::migrations);
+        migrations.for_each(|migration| migration.excuse_delay());
+    }
+
+    pub fn take_migrated(&mut self, chunk: MigrationChunk, log: &mut Log, now: Time) {
+        let mut takeovers = self.assignments.values_mut();
+        let takeover = takeovers.find(|takeover| takeover.id() == chunk.assignment);
+        let mut sources = takeover.into_iter().flat_map(Takeover::sources_mut);
+        if let Some(source) = sources.find(|source| source.log == chunk.source)
+            && let Some(migration) = source.migration()
+        {
+            log.skip_past(chunk.highest_seq);
+            migration.take_chunk(chunk, now);
+            // By answering, its master says that it has stopped, so no lease is waited out.
+            source.fence_at(now);
+        }
+    }
+
+    pub fn take_found(&mut self, from: Addr, ticket: Ticket, entry: Bytes, now: Time) {
+        if let Some((slot, cursor)) = self.lookups.found(ticket, entry, now)
+            && let Some((_, _, source)) = source_at(&self.assignments, slot, cursor)
+            && let SourceState::Dead(ticket) = source.state
+        {
+            self.dead_log(ticket, |it| it.note_responsive(cursor.place, from));
+        }
+    }
+
+    pub fn note_unreadable(&mut self, from: Addr, read: &Read, now: Time) {
+        match read.part {
+            ReadPart::Key { .. } => self.lookups.unreadable(read.ticket, now),
+            _ => self.dead_log(read.ticket, |it| it.note_unreadable(from, read, now)),
+        }
+    }
+
+    pub fn revision_done(&mut self, revision: RevisionId) {
+        for takeover in self.assignments.values_mut() {
+            takeover.revision_done(revision);
+        }
+    }
+
+    /// The work before commands run: takes in fetched keys, and replays. Calls `open` with the
+    /// slots that are now wholly served, and returns when it wants the next turn.
+    pub fn replay(&mut self, log: &mut Log, turn: &mut Turn, open: impl FnMut(SlotRange)) -> Time {
+        let mut deadline = Time::NEVER;
+        if !self.assignments.is_empty() {
+            let (mut budget, settled_before) = (Budget::new(), self.progress);
+            deadline = self.look_up(log, &mut budget, turn);
+            // Clients are waiting for those keys, and only then does the replay get a turn again.
+            if self.progress != settled_before {
+                budget.bytes /= 8;
+            }
+            self.replay_chunks(log, &mut budget);
+            if budget.bytes == 0 {
+                deadline = turn.now;
+            }
+            let takeovers = self.assignments.values_mut();
+            takeovers
+                .filter_map(|it| it.advance(log, self.timing, turn).then(|| it.slots()))
+                .for_each(open);
+        }
+        self.plan_memory(log, turn);
+        deadline
+    }
+
+    /// The work after commands have run: asks for the keys that they are waiting for, and for what
+    /// else is lacking. Returns when it wants the next turn.
+    pub fn ask(&mut self, log: &mut Log, turn: &mut Turn) -> Time {
+        if self.assignments.is_empty() {
+            return Time::NEVER;
+        }
+        let settled_before = self.progress;
+        let mut deadline = self.look_up(log, &mut Budget::new(), turn);
+        if self.progress != settled_before {
+            deadline = turn.now;
+        }
+        let has_room = self.has_room_for_directories(log);
+        let taken = |it: &DeadLog| it.bytes_waiting() + it.bytes_expected();
+        let taken = self.dead_logs.values().map(taken).sum();
+        let mut window = self.window_bytes.saturating_sub(taken);
+        for dead_log in self.dead_logs.values_mut() {
+            deadline = deadline.min(dead_log.ask(has_room, &mut window, turn.now, turn.out));
+        }
+        let me = (self.owner, self.obstacle.is_none());
+        for takeover in self.assignments.values_mut() {
+            for migration in takeover.migrations() {
+                deadline = deadline.min(migration.ask(self.timing, turn.now, turn.out));
+            }
+            deadline = deadline.min(takeover.report(me, &self.dead_logs, self.timing, turn));
+        }
+        deadline
+    }
+
+    fn look_up(&mut self, log: &mut Log, budget: &mut Budget, turn: &mut Turn) -> Time {
+        let sources = AllSources {
+            assignments: &self.assignments,
+            dead_logs: &self.dead_logs,
+        };
+        let (ended, deadline) = self.lookups.poll(&sources, log, budget, turn.now, turn.out);
+        self.progress += ended;
+        deadline
+    }
+
+    fn replay_chunks(&mut self, log: &mut Log, budget: &mut Budget) {
+        let bytes_before = budget.bytes;
+        let mut migrations = self.assignments.values_mut().flat_map(Takeover::migrations);
+        let mut dead_logs = self.dead_logs.values_mut();
+        let outcome = migrations
+            .try_for_each(|migration| migration.replay(log, budget))
+            .and_then(|()| dead_logs.try_for_each(|dead_log| dead_log.replay(log, budget)));
+        drop(migrations);
+        self.obstacle = match outcome {
+            Err(ReplayError::OutOfMemory) => Some(NO_MEMORY),
+            Err(ReplayError::UnknownKind) => Some(UNKNOWN_KIND),
+            _ => (!self.has_room_for_directories(log)).then_some(NO_MEMORY),
+        };
+        if log.take_contradiction() {
+            debug_assert!(Mutant::is_any_on(), "a look-up has missed an entry");
+            tracing::error!("a key directory was wrong; a key may have been answered wrongly");
+            let takeovers = self.assignments.values_mut();
+            takeovers.for_each(Takeover::distrust_lookups);
+        }
+        for source in self
+            .assignments
+            .values_mut()
+            .flat_map(Takeover::sources_mut)
+        {
+            let is_replayed = match &source.state {
+                SourceState::Live(migration) => migration.is_replayed(),
+                SourceState::Dead(ticket) => self.dead_logs[ticket].is_replayed(),
+                SourceState::Unknown | SourceState::Replayed => false,
+            };
+            if is_replayed {
+                source.state = SourceState::Replayed;
+            }
+        }
+        self.dead_logs.retain(|_, dead_log| !dead_log.is_replayed());
+        if budget.bytes < bytes_before {
+            self.lookups.wake();
+            self.progress += 1;
+        }
+    }
+
+    /// Notes what a dead log is going to bring.
+    fn expect<T>(&mut self, slots: &[(SlotRange, T)], sizes: &[(Slot, Size)], log: &mut Log) {
+        let mut bytes: u64 = 0;
+        for &(slot, size) in sizes {
+            let range = slots.partition_point(|(range, _)| range.last < slot);
+            if slots.get(range).is_some_and(|(it, _)| it.contains(slot)) {
+                log.expect_entries(slot, size.entries);
+                bytes = bytes.saturating_add(Log::live_bytes_of(size));
+            }
+        }
+        let present = self.expected_bytes.max(log.replayed_bytes());
+        self.expected_bytes = present.saturating_add(bytes);
+        self.has_large_share |= bytes >= LARGE_SHARE_BYTES;
+    }
+
+    fn plan_memory(&mut self, log: &mut Log, turn: &mut Turn) {
+        if self.dead_logs.is_empty() {
+            (self.expected_bytes, self.has_large_share) = (0, false);
+        }
+        let to_come = self.expected_bytes.saturating_sub(log.replayed_bytes());
+        log.set_replay_needs(ReplayNeeds {
+            reserved_bytes: usize::try_from(to_come).unwrap_or(usize::MAX),
+            directory_bytes: self.directory_bytes().saturating_sub(FREE_DIRECTORY_BYTES),
+        });
+        let pages_for = if self.has_large_share { to_come } else { 0 };
+        turn.out.pages.extend(log.order_pages(pages_for));
+    }
+
+    fn directory_bytes(&self) -> usize {
+        self.dead_logs.values().map(DeadLog::directory_bytes).sum()
+    }
+
+    fn has_room_for_directories(&self, log: &Log) -> bool {
+        self.directory_bytes() < FREE_DIRECTORY_BYTES || log.has_room_for_replay()
+    }
+
+    fn forget_lookups(&mut self, log: &mut Log) {
+        self.lookups.clear();
+        log.forget_settled();
+        self.progress += 1;
+    }
+
+    /// An answer may come after its dead log is done with.
+    fn dead_log(&mut self, ticket: Ticket, act: impl FnOnce(&mut DeadLog)) {
+        self.dead_logs.get_mut(&ticket).map(act);
+    }
+
+    fn count_slots(&self, counts: impl Fn(&Takeover) -> bool) -> usize {
+        let counted = self.assignments.values().filter(|it| counts(it));
+        counted.map(|takeover| takeover.slots().count()).sum()
+    }
+}
+
+impl lookups::Sources for AllSources<'_> {
+    fn search(
+        &self,
+        key: (Slot, &[u8]),
+        best: Seq,
+        at: &mut Cursor,
+        budget: &mut Budget,
+    ) -> Search {
+        while let Some((takeover, index, source)) = source_at(self.assignments, key.0, *at) {
+            let search = match &source.state {
+                SourceState::Replayed => Search::Done,
+                _ if best > takeover.final_above(index, self.dead_logs) => Search::Done,
+                SourceState::Unknown => Search::Wait,
+                SourceState::Live(_) => Search::Live,
+                SourceState::Dead(ticket) => {
+                    self.dead_logs[ticket].search(key, best, &mut at.place, budget)
+                }
+            };
+            match search {
+                Search::Done => *at = Cursor::start_of(at.source + 1),
+                Search::Block(block) => at.block = Some(block),
+                Search::Live | Search::Wait | Search::Lost => {}
+            }
+            if search != Search::Done {
+                return search;
+            }
+        }
+        Search::Done
+    }
+
+    fn question(
+        &self,
+        (slot, key): &(Slot, Bytes),
+        at: Cursor,
+        attempts: usize,
+        ticket: Ticket,
+    ) -> Option<Question> {
+        let (_, _, source) = source_at(self.assignments, *slot, at)?;
+        let (slot, key, epoch) = (*slot, key.clone(), source.epoch);
+        let (to, message) = match &source.state {
+            SourceState::Live(migration) => {
+                let (master, pull) = migration.pull(MigrationPart::Key { ticket, slot, key })?;
+                (master, pull.into())
+            }
+            SourceState::Dead(dead) => {
+                let (backup, segment) = self.dead_logs[dead].holder_of(at.place, attempts)?;
+                let read = Read {
+                    ticket,
+                    source: source.log,
+                    segment,
+                    part: ReadPart::Key {
+                        block: at.block?,
+                        slot,
+                        epoch,
+                        key,
+                    },
+                };
+                (backup, ToBackup::Read(read).into())
+            }
+            SourceState::Unknown | SourceState::Replayed => return None,
+        };
+        Some(Question { to, message, epoch })
+    }
+}
+
+impl Budget {
+    /// What starting or resuming a look-up costs, in probes.
+    const LOOKUP_PROBES: usize = 32;
+    /// What a chunk costs to replay even if it is empty, in bytes.
+    const CHUNK_BYTES: usize = 256;
+
+    fn new() -> Budget {
+        Budget {
+            bytes: 512 << 10,
+            probes: 16_384,
+        }
+    }
+
+    fn spend_bytes(&mut self, bytes: usize) {
+        self.bytes = self.bytes.saturating_sub(bytes + Budget::CHUNK_BYTES);
+    }
+
+    fn spend_lookup(&mut self) {
+        self.probes = self.probes.saturating_sub(Budget::LOOKUP_PROBES);
+    }
+}
+
+fn takeover_of(assignments: &BTreeMap<Slot, Takeover>, slot: Slot) -> Option<&Takeover> {
+    let (_, takeover) = assignments.range(..=slot).next_back()?;
+    takeover.slots().contains(slot).then_some(takeover)
+}
+
+/// The source at which a look-up stands, with its takeover and its index there.
+fn source_at(
+    assignments: &BTreeMap<Slot, Takeover>,
+    slot: Slot,
+    at: Cursor,
+) -> Option<(&Takeover, usize, &Source)> {
+    let takeover = takeover_of(assignments, slot)?;
+    let index = takeover.sources().len().checked_sub(at.source + 1)?;
+    Some((takeover, index, &takeover.sources()[index]))
+}

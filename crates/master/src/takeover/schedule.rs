@@ -1,0 +1,316 @@
+//! Deciding which backup to ask for each of a dead log's segments, and when.
+//!
+//! A segment is asked of its first holder, so that all new owners share one read of its disk. Only
+//! a backup that has nothing else to do takes over from one that is late. So a slow disk does not
+//! set the time, and when every disk is slow, nothing is read twice.
+
+use scatterback_probes::Mark;
+use scatterback_protocol::{Average, Time, Timing};
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+/// So many of a late backup's queued segments are offered to others in one turn.
+const OFFERED_MAX: usize = 32;
+const REPEAT_DOUBLINGS_MAX: u32 = 2;
+
+/// Segments and backups go by their indexes. Lower segments are asked for first.
+pub struct Schedule {
+    /// The most requests that one backup is given at a time.
+    depth: usize,
+    /// No request is late before this.
+    late_min: Duration,
+    timing: Timing,
+    items: Vec<Item>,
+    backups: Vec<Backup>,
+    /// Segments that every holder has refused, and when to try each again.
+    resting: VecDeque<(Time, usize)>,
+    /// The moving average of the time to an answer.
+    usual: Average<8>,
+}
+
+#[derive(Clone, Default)]
+struct Item {
+    is_done: bool,
+    holders: Vec<usize>,
+    refused_by: Vec<usize>,
+    /// The likely size of the answer.
+    bytes: usize,
+}
+
+#[derive(Default)]
+struct Backup {
+    /// The segments that it is to be asked for.
+    queue: BTreeSet<usize>,
+    requests: Vec<Request>,
+    /// Another backup was asked later and answered sooner, and this one has not answered since.
+    was_overtaken: bool,
+}
+
+struct Request {
+    item: usize,
+    first_sent: Time,
+    last_sent: Time,
+    repeats: u32,
+}
+
+/// A request that is to be sent now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Ask {
+    pub segment: usize,
+    pub backup: usize,
+}
+
+impl Schedule {
+    pub fn new(segments: usize, depth: usize, late_min: Duration, timing: Timing) -> Schedule {
+        Schedule {
+            depth,
+            late_min,
+            timing,
+            items: vec![Item::default(); segments],
+            backups: Vec::new(),
+            resting: VecDeque::new(),
+            usual: Average::default(),
+        }
+    }
+
+    /// `holders` are in the order of preference.
+    pub fn set_holders(&mut self, segment: usize, holders: &[usize]) {
+        if self.items[segment].is_done || self.items[segment].holders == holders {
+            return;
+        }
+        let old = std::mem::replace(&mut self.items[segment].holders, holders.to_vec());
+        for holder in old {
+            let backup = &mut self.backups[holder];
+            backup.queue.remove(&segment);
+            if !holders.contains(&holder) {
+                backup.requests.retain(|request| request.item != segment);
+            }
+        }
+        let needed = holders.iter().max().map_or(0, |last| last + 1);
+        self.backups
+            .resize_with(needed.max(self.backups.len()), Backup::default);
+        self.items[segment].refused_by.clear();
+        self.enqueue(segment);
+    }
+
+    pub fn set_bytes(&mut self, segment: usize, bytes: usize) {
+        self.items[segment].bytes = bytes;
+    }
+
+    pub fn is_done(&self, segment: usize) -> bool {
+        self.items[segment].is_done
+    }
+
+    /// Whether nothing is left to ask for, or to wait for, that some backup might deliver.
+    pub fn is_idle(&self) -> bool {
+        let is_idle = |backup: &Backup| backup.queue.is_empty() && backup.requests.is_empty();
+        self.backups.iter().all(is_idle)
+    }
+
+    /// The answers that are expected soon. A request that had to be repeated is not counted, or a
+    /// few silent backups could keep all others from being asked.
+    pub fn bytes_expected(&self) -> usize {
+        let requests = self.backups.iter().flat_map(|backup| &backup.requests);
+        let fresh = requests.filter(|request| request.repeats == 0);
+        fresh.map(|request| self.items[request.item].bytes).sum()
+    }
+
+    pub fn answered(&mut self, segment: usize, backup: usize, now: Time) {
+        if let Some(request) = self.request(segment, backup) {
+            let sent = request.first_sent;
+            // Timed from the first sending, an outage would pass for slowness, and make the next
+            // lost request wait four times as long as the outage lasted.
+            self.usual.add(now - request.last_sent);
+            self.backups[backup].was_overtaken = false;
+            for &other in &self.items[segment].holders {
+                let is_older = |request: &Request| request.first_sent < sent;
+                if self.request(segment, other).is_some_and(is_older) {
+                    Mark::ReadOvertaken.hit();
+                    self.backups[other].was_overtaken = true;
+                }
+            }
+        }
+        self.cancel(segment);
+    }
+
+    pub fn refused(&mut self, segment: usize, backup: usize, now: Time) {
+        if self.request(segment, backup).is_some() {
+            let requests = &mut self.backups[backup].requests;
+            requests.retain(|request| request.item != segment);
+            self.items[segment].refused_by.push(backup);
+            if !self.enqueue(segment) {
+                self.resting.push_back((now + self.timing.retry(), segment));
+            }
+        }
+    }
+
+    /// The segment is not wanted any more.
+    pub fn cancel(&mut self, segment: usize) {
+        self.items[segment].is_done = true;
+        for &holder in &self.items[segment].holders {
+            let backup = &mut self.backups[holder];
+            backup.queue.remove(&segment);
+            backup.requests.retain(|request| request.item != segment);
+        }
+    }
+
+    /// The segment's answer could not be used, so it is wanted once more.
+    pub fn reopen(&mut self, segment: usize, holders: &[usize]) {
+        let item = &mut self.items[segment];
+        (item.is_done, item.holders) = (false, Vec::new());
+        self.set_holders(segment, holders);
+    }
+
+    /// Returns what to ask for now, and when to be called again. Nothing new is asked for once the
+    /// answers' sizes have used up `room`.
+    pub fn poll(&mut self, now: Time, room: &mut usize) -> (Vec<Ask>, Time) {
+        while let Some((_, segment)) = self.resting.pop_front_if(|(at, _)| *at <= now) {
+            self.items[segment].refused_by.clear();
+            self.enqueue(segment);
+        }
+        let mut asks = Vec::new();
+        self.repeat_unanswered(now, &mut asks);
+        self.take_over_from_late(now, *room > 0, &mut asks);
+        self.ask_queued(now, room, &mut asks);
+        (asks, self.deadline(now))
+    }
+
+    /// The message may have been lost. A backup that is merely slow ignores the repeat.
+    fn repeat_unanswered(&mut self, now: Time, asks: &mut Vec<Ask>) {
+        let interval = self.repeat_interval();
+        for (backup, Backup { requests, .. }) in self.backups.iter_mut().enumerate() {
+            for request in requests {
+                if now >= request.repeat_at(interval) {
+                    (request.last_sent, request.repeats) = (now, request.repeats + 1);
+                    let segment = request.item;
+                    self.items[segment].refused_by.clear();
+                    asks.push(Ask { segment, backup });
+                }
+            }
+        }
+    }
+
+    fn take_over_from_late(&mut self, now: Time, has_room: bool, asks: &mut Vec<Ask>) {
+        if !has_room {
+            return;
+        }
+        let mut offered = Vec::new();
+        for backup in self.backups.iter().filter(|it| self.is_late(it, now)) {
+            offered.extend(backup.requests.iter().map(|request| request.item));
+            offered.extend(backup.queue.iter().rev().take(OFFERED_MAX));
+        }
+        for segment in offered {
+            if let Some(backup) = self.stand_in_for(segment, now) {
+                Mark::ReadRepeatedElsewhere.hit();
+                asks.push(self.start(segment, backup, now));
+            }
+        }
+    }
+
+    /// Another holder to ask for a segment that is queued at, or was asked of, a late backup.
+    fn stand_in_for(&self, segment: usize, now: Time) -> Option<usize> {
+        let item = &self.items[segment];
+        let requests = || {
+            item.holders
+                .iter()
+                .filter_map(|&it| self.request(segment, it))
+        };
+        if requests().any(|request| now < self.late_at(request)) {
+            return None;
+        }
+        // Its holders may be out of reach for good, so it does not wait for another to be idle.
+        let is_stuck = requests().next().is_some() && requests().all(|it| it.repeats > 0);
+        item.holders.iter().copied().find(|&holder| {
+            let backup = &self.backups[holder];
+            let is_idle = backup.queue.is_empty() && !self.is_late(backup, now);
+            (is_idle || is_stuck)
+                && backup.requests.len() < self.depth
+                && !item.refused_by.contains(&holder)
+                && self.request(segment, holder).is_none()
+        })
+    }
+
+    /// Every backup gets one request before any gets a second, so that all disks are busy.
+    fn ask_queued(&mut self, now: Time, room: &mut usize, asks: &mut Vec<Ask>) {
+        let place = |index, backup: &Backup, depth| {
+            let &segment = backup.queue.first()?;
+            (backup.requests.len() < depth).then_some((backup.requests.len(), segment, index))
+        };
+        let backups = self.backups.iter().enumerate().filter(|_| *room > 0);
+        let mut ready: BTreeSet<_> = backups
+            .filter_map(|(index, backup)| place(index, backup, self.depth))
+            .collect();
+        while *room > 0
+            && let Some((_, segment, backup)) = ready.pop_first()
+        {
+            *room = room.saturating_sub(self.items[segment].bytes);
+            asks.push(self.start(segment, backup, now));
+            ready.extend(place(backup, &self.backups[backup], self.depth));
+        }
+    }
+
+    fn start(&mut self, segment: usize, backup: usize, now: Time) -> Ask {
+        for &holder in &self.items[segment].holders {
+            self.backups[holder].queue.remove(&segment);
+        }
+        self.backups[backup].requests.push(Request {
+            item: segment,
+            first_sent: now,
+            last_sent: now,
+            repeats: 0,
+        });
+        Ask { segment, backup }
+    }
+
+    /// Queues the segment at its first holder that has not refused it, unless it is done or under
+    /// way. Returns false if there is no such holder.
+    fn enqueue(&mut self, segment: usize) -> bool {
+        let item = &self.items[segment];
+        let is_placed = |&holder: &usize| {
+            self.request(segment, holder).is_some() || self.backups[holder].queue.contains(&segment)
+        };
+        if item.is_done || item.holders.iter().any(is_placed) {
+            return true;
+        }
+        let holder = item.holders.iter().find(|it| !item.refused_by.contains(it));
+        holder.is_some_and(|&holder| self.backups[holder].queue.insert(segment))
+    }
+
+    fn request(&self, segment: usize, backup: usize) -> Option<&Request> {
+        let requests = &self.backups.get(backup)?.requests;
+        requests.iter().find(|request| request.item == segment)
+    }
+
+    fn is_late(&self, backup: &Backup, now: Time) -> bool {
+        let oldest = backup.requests.first();
+        backup.was_overtaken || oldest.is_some_and(|request| now >= self.late_at(request))
+    }
+
+    fn late_at(&self, request: &Request) -> Time {
+        let twice_usual = self
+            .usual
+            .get()
+            .map_or(self.timing.retry(), |usual| usual * 2);
+        request.first_sent + twice_usual.max(self.late_min)
+    }
+
+    fn repeat_interval(&self) -> Duration {
+        (self.usual.or_zero() * 4).max(self.timing.failure_timeout)
+    }
+
+    fn deadline(&self, now: Time) -> Time {
+        let interval = self.repeat_interval();
+        let requests = self.backups.iter().flat_map(|backup| &backup.requests);
+        requests
+            .flat_map(|request| [self.late_at(request), request.repeat_at(interval)])
+            .chain(self.resting.front().map(|&(at, _)| at))
+            .filter(|&at| at > now)
+            .fold(Time::NEVER, Time::min)
+    }
+}
+
+impl Request {
+    fn repeat_at(&self, interval: Duration) -> Time {
+        self.last_sent + interval * (1 << self.repeats.min(REPEAT_DOUBLINGS_MAX))
+    }
+}

@@ -1,0 +1,187 @@
+//! The messages by which a new owner pulls its slots from their sources.
+//!
+//! It asks a live master with a [`Pull`], and the backups of a dead one with a [`Read`]. Either way
+//! it asks for the next chunk of the replay, or for one key that a client is waiting for.
+
+use crate::segment::SegmentInfo;
+use crate::{Addr, AssignmentId, LogId, SegmentId, Seq, Slot, SlotRange, blob};
+use bytes::Bytes;
+use minicbor::{Decode, Encode};
+
+/// What a dead log consists of, and where its replicas are.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Manifest {
+    #[n(0)]
+    pub backups: Vec<Addr>,
+    #[n(1)]
+    pub segments: Vec<LocatedSegment>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct LocatedSegment {
+    #[n(0)]
+    pub info: SegmentInfo,
+    /// Indexes into [`Manifest::backups`], or none if the segment is lost. All new owners ask the
+    /// first holder first, so that one read of its disk serves them all.
+    #[n(1)]
+    pub holders: Vec<u32>,
+}
+
+/// Names a question, and comes back with its answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+pub struct Ticket {
+    /// The log of the master that asks.
+    #[n(0)]
+    pub owner: LogId,
+    #[n(1)]
+    pub number: u64,
+}
+
+/// A new owner asks a backup for part of one segment of a dead log.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Read {
+    #[n(0)]
+    pub ticket: Ticket,
+    #[n(1)]
+    pub source: LogId,
+    #[n(2)]
+    pub segment: SegmentInfo,
+    #[n(3)]
+    pub part: ReadPart,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub enum ReadPart {
+    /// The runs that the segment's key directory has for these slots, which are in order.
+    #[n(0)]
+    Directory(#[n(0)] Vec<SlotRange>),
+    /// All the entries of these slots.
+    #[n(1)]
+    Entries(#[n(0)] Vec<SlotRange>),
+    /// The last entry that one block has for this key and slot epoch.
+    #[n(2)]
+    Key {
+        #[n(0)]
+        block: u16,
+        #[n(1)]
+        slot: Slot,
+        #[n(2)]
+        epoch: AssignmentId,
+        #[cbor(n(3), with = "blob")]
+        key: Bytes,
+    },
+}
+
+/// A new owner asks a source's master, which is alive, for some of its entries.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Pull {
+    #[n(0)]
+    pub source: LogId,
+    #[n(1)]
+    pub assignment: AssignmentId,
+    #[n(2)]
+    pub part: MigrationPart,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub enum MigrationPart {
+    #[n(0)]
+    From(#[n(0)] Cursor),
+    #[n(1)]
+    Key {
+        #[n(0)]
+        ticket: Ticket,
+        #[n(1)]
+        slot: Slot,
+        #[cbor(n(2), with = "blob")]
+        key: Bytes,
+    },
+}
+
+/// A place in a migration source's index.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Cursor {
+    #[n(0)]
+    pub slot: Slot,
+    #[n(1)]
+    pub position: u32,
+}
+
+/// The answer to [`ReadPart::Directory`].
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct DirectoryRuns {
+    #[n(0)]
+    pub ticket: Ticket,
+    #[n(1)]
+    pub segment: SegmentId,
+    /// About how large the entries of these slots are.
+    #[n(2)]
+    pub entry_bytes: u32,
+    #[n(3)]
+    pub checksum: u32,
+    #[cbor(n(4), with = "blob")]
+    pub runs: Bytes,
+}
+
+/// The answer to [`ReadPart::Entries`].
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Chunk {
+    #[n(0)]
+    pub ticket: Ticket,
+    #[n(1)]
+    pub source: LogId,
+    #[n(2)]
+    pub segment: SegmentId,
+    /// The segment is as its master wrote it, but has damaged entries, which are left out.
+    #[n(3)]
+    pub is_partial: bool,
+    #[cbor(n(4), with = "blob")]
+    pub entries: Bytes,
+}
+
+/// The answer to [`MigrationPart::From`]. It also says that the migration source has stopped
+/// serving the assignment's slots, and that all its writes to them are saved.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct MigrationChunk {
+    #[n(0)]
+    pub source: LogId,
+    #[n(1)]
+    pub assignment: AssignmentId,
+    #[n(2)]
+    pub highest_seq: Seq,
+    #[n(3)]
+    pub start: Cursor,
+    /// Where the next chunk begins, if there is one.
+    #[n(4)]
+    pub next: Option<Cursor>,
+    #[cbor(n(5), with = "blob")]
+    pub entries: Bytes,
+}
+
+/// What a new owner tells the coordinator about one dead source, again and again.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct TakeoverReport {
+    #[n(0)]
+    pub source: LogId,
+    #[n(1)]
+    pub assignment: AssignmentId,
+    /// The checksum of the manifest that it has.
+    #[n(2)]
+    pub manifest: Option<u32>,
+    #[n(3)]
+    pub progress: Progress,
+    /// The segments that it cannot replay in full, because they have damaged entries.
+    #[n(4)]
+    pub damaged: Vec<SegmentId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+pub enum Progress {
+    #[n(0)]
+    Waiting,
+    /// It has all directories and the old lease has ended, so it can answer for any key.
+    #[n(1)]
+    Answering,
+    #[n(2)]
+    Replayed,
+}
