@@ -23,6 +23,13 @@ then one or two *storms* of faults under load. After each storm the faults end, 
 - **Disks keep only what they promised.** A power cut keeps any subset of unsynced sectors, creations and
   deletions. After a failed sync the data is in the cache, and never reaches the disk.
 
+Some seeds then tell a second story in a cluster of their own ([`sequels.rs`](../testing/sim/src/sequels.rs)):
+
+- **Victims stay dead**, in 4 seeds of 25. One or two servers, and some coordinators, never return. With no other fault every
+  key must be read within 10 failure timeouts. In a storm, the rest of the cluster must become whole without them.
+- **Every node is 85 to 90% full**, in 1 seed of 25, among 12 or 16 nodes. A storm follows, or one node dies for good. Among
+  12 nodes with large slots, rule 18 can stop the filling earlier.
+
 ## The checks
 | check | how |
 |---|---|
@@ -31,20 +38,23 @@ then one or two *storms* of faults under load. After each storm the faults end, 
 | OK means three copies | each value carries a label, and the disks note it when it is synced (or cached, for memory durability) |
 | no panic, no unasked exit | assertions and overflow checks are on |
 | recovery | within 100 failure timeouts: no sources, every key read and written, and on the disks themselves each segment intact on exactly three other machines and no other replica |
+| no early expiry | a key is found absent only after a delete, or once its time is up by the clocks' widest difference |
+| memory | after the hashes are deleted, no master keeps a page, an expired key or another's slot, and its counts match its entries |
 | replay | one seed in 50 runs twice |
 
 Crashes, pauses and partitions are unlimited. Harm to disks (wiped, rolled back, rotten, failing reads or syncs,
 a power cut under memory durability) is limited to two machines until the cluster has healed. One seed in eight
 goes beyond that: keys may then be unavailable but never wrong, and accepting the loss must bring the slots back.
 
-**Two cases are excused although only two disks were harmed**, and sweeps count them. In both the keys are
+**Three cases are excused although only two disks were harmed**, and sweeps count them. In each the keys are
 unavailable, never wrong, and the master has died as well:
 - Rule 4: two of a head's backups were harmed, and the third has restarted.
+- Rule 4 again: one of a head's backups is gone for good, and the other two have restarted.
 - Rule 5: a log's end was recorded when only two machines could hold it, and both were harmed.
 
-Scripts get neither excuse ([review.md](review.md)).
+Scripts get no excuse ([review.md](review.md)).
 
-Not checked here: that a key does not expire *early*, and the real driver (sockets, threads, etcd), which has
+Not checked here: the real driver (sockets, threads, etcd), which has
 tests on real processes.
 
 ## Bugs it found
@@ -66,6 +76,19 @@ or in the master's other slots, can still leave a slot saying that it has no mem
 
 For the read-only head, storing its digest with the floor would have been simpler. But a digest grows with the
 log, and a bad network can give every master such a head at once, which no etcd record would hold.
+
+## What it could not see
+Three deliberate bugs once passed 2,000 seeds each. Every victim was restarted before recovery was demanded, an expiring
+value was allowed to vanish at any time, and nothing looked at memory. The second stories and the two new checks were added
+without changing the first story, and the bugs are now mutants:
+
+| mutant | bug | of the first 60 seeds, it fails |
+|---|---|---|
+| `AwaitTheDead` | no failover until the dead node returns | 6 |
+| `ExpireEarly` | the sweep deletes keys a day early | 23 |
+| `KeepDeadPages` | the pages of deleted hashes are never freed | 35 |
+
+Before room for failures was counted in whole slots, 42 of 167 full clusters of 12 nodes left slots unavailable for good.
 
 ## Where the simulator itself was wrong
 - It tore a failed write in mid-sector, which a disk does not do.

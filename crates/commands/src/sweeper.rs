@@ -9,6 +9,7 @@ use crate::reply::Reply;
 use crate::request::{Call, Request, Tally};
 use crate::view::LOOKUP_WORK;
 use scatterback_log::{Kind, Log, RosterPlace};
+use scatterback_probes::Mutant;
 use scatterback_protocol::{Slot, Time};
 use std::time::Duration;
 
@@ -75,6 +76,9 @@ impl PageSweeper {
         let mut work = 0;
         while let Some(suspect) = next.filter(|_| work < allowed) {
             let is_unfinished = run(context, suspect.slot, &[], &mut work, |call| {
+                if Mutant::KeepDeadPages.is_on() {
+                    return Ok(false);
+                }
                 scatterback_keyspace::sweep(&mut call.keys, suspect.collection)
             });
             let suspects = context.host.log().suspects();

@@ -104,7 +104,7 @@ impl Active {
             };
             (is_outage || self.knows_sizes(log) || has_waited)
                 && self.ledger.committed.live_log(log).is_none()
-                && (!is_outage || has_returned())
+                && (!(is_outage || Mutant::AwaitTheDead.is_on()) || has_returned())
         };
         let ready = self.assigner.orphaned.iter().filter(is_ready);
         let mut orphans: BTreeMap<LogId, Vec<Assignment>> =

@@ -58,6 +58,7 @@ impl Log {
             let write_waits = std::mem::take(&mut self.cleaner.write_waits);
             let compacted = self.compaction_turn(wall_ms, write_waits);
             let merged = self.merge_turn(wall_ms, write_waits && !compacted);
+            let wall_ms = wall_ms + u64::from(Mutant::ExpireEarly.is_on()) * 86_400_000;
             self.sweep(wall_ms, may_append, write_waits) || compacted || merged
         })
     }

@@ -128,6 +128,11 @@ impl Node {
         }
     }
 
+    /// For looking into its memory. None between incarnations.
+    pub fn log(&mut self) -> Option<&scatterback_log::Log> {
+        self.master.as_mut().map(|master| &*master.log())
+    }
+
     pub fn clients(&mut self) -> &mut Clients {
         &mut self.clients
     }

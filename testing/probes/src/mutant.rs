@@ -18,6 +18,12 @@ listed_enum! {
         ServeBeforeFinal,
         /// A key is shown as expired without a tombstone, so a slower clock can revive it.
         ExpiryWithoutWrite,
+        /// The sweep deletes keys a day before they expire.
+        ExpireEarly,
+        /// The pages of a collection that is gone are never freed.
+        KeepDeadPages,
+        /// A dead node's slots wait until that node is back.
+        AwaitTheDead,
         /// A key that expired without a write is left to its next owner's own clock.
         IgnoreExpiryWatermark,
         /// A `WATCH` passes although its slot has been with another owner.

@@ -56,7 +56,7 @@ impl World {
 
     fn replica_files(&self) -> BTreeMap<(LogId, SegmentId), Vec<ReplicaFile<'_>>> {
         let mut files = BTreeMap::<_, Vec<_>>::new();
-        for node in self.nodes() {
+        for node in self.nodes().filter(|&node| !self.processes[node].is_gone) {
             let disk = &self.processes[node].disk;
             for (name, bytes) in disk.files() {
                 if let Some(Key { log, segment, .. }) = Key::from_file_name(name) {

@@ -146,8 +146,9 @@ impl World {
             };
             tracing::info!("not healthy yet: {complaint}");
             let incomplete = status.map(|status| status.incomplete).unwrap_or_default();
-            let is_excused =
-                |lost: &IncompleteLog| may_have_lost || self.observer.is_known_limit(lost);
+            let is_excused = |lost: &IncompleteLog| {
+                may_have_lost || self.observer.is_known_limit(lost) || self.awaits_the_gone(lost)
+            };
             if incomplete.is_empty() {
                 complete_at = self.now;
             } else if self.now - complete_at > self.timeout() * LOST_AFTER
@@ -167,6 +168,21 @@ impl World {
         }
     }
 
+    /// Rule 4: once none of a head's backups has run without a break, all three must answer. If one
+    /// is gone for good, only an operator can end the wait.
+    fn awaits_the_gone(&self, lost: &IncompleteLog) -> bool {
+        let mut heads = self.observer.heads.get(&lost.log).into_iter().flatten();
+        !lost.end_proven
+            && heads.any(|head| {
+                let backups = self.observer.backups(head);
+                let has_ended = |&id: &Id| {
+                    self.processes[id].is_gone || self.observer.ended[id] >= head.opened_at
+                };
+                backups.iter().any(|&id| self.processes[id].is_gone)
+                    && backups.iter().all(has_ended)
+            })
+    }
+
     fn check_health(&self, status: Option<&Status>) -> Result<(), String> {
         let is_stopping = |place: &&Place| {
             place
@@ -174,7 +190,12 @@ impl World {
                 .as_ref()
                 .is_none_or(|process| process.may_exit)
         };
-        if let Some(place) = self.processes.iter().find(is_stopping) {
+        if let Some(place) = self
+            .processes
+            .iter()
+            .filter(|place| !place.is_gone)
+            .find(is_stopping)
+        {
             return Err(format!("{} has yet to stop and start again", place.name));
         }
         let status = status.ok_or("no coordinator answers")?;
@@ -202,6 +223,9 @@ impl World {
             ));
         }
         for node in &status.nodes {
+            if self.processes[id_of(node.member.profile.peer_addr)].is_gone && !node.member.up {
+                continue;
+            }
             let is_well = node.health.is_some_and(|health| !health.is_copying());
             if !node.member.up || node.member.duty != Duty::Full || !is_well {
                 return Err(format!(

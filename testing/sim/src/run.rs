@@ -4,6 +4,7 @@ use crate::clients::{Habits, KeyKind, Tally};
 use crate::dice::Dice;
 use crate::failure::Failure;
 use crate::nemesis::Nemesis;
+use crate::sequels;
 use crate::setup::Setup;
 use crate::world::World;
 use std::time::Duration;
@@ -22,7 +23,14 @@ pub struct Summary {
 }
 
 pub fn run_seed(seed: u64) -> Result<Summary, Failure> {
-    run_script(Setup::random(seed), storms)
+    let mut summary = run_script(Setup::random(seed), storms)?;
+    if let Some((name, setup, story)) = sequels::of(seed) {
+        summary += run_script(setup, story).map_err(|failure| Failure {
+            details: format!("{name}, {}", failure.details),
+            ..failure
+        })?;
+    }
+    Ok(summary)
 }
 
 /// Runs the script in a new world, and then checks all that its clients have seen.
@@ -73,10 +81,12 @@ pub fn storms(world: &mut World) {
     if world.rng.one_in(16) && (1..world.store.counter).contains(&old_store.counter) {
         world.run_for(world.setup.timing.heartbeat() * 2);
         world.demand_refusal_of(old_store);
+        world.end_faults();
     }
+    world.demand_clean_memory();
 }
 
-fn add_clients(world: &mut World) {
+pub(crate) fn add_clients(world: &mut World) {
     let timeout = world.timeout();
     let (writers, stubborn) = (world.rng.u32(2..6), world.rng.u32(0..3));
     for index in 0..writers + stubborn {

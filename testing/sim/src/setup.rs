@@ -38,7 +38,8 @@ pub struct Setup {
     /// Keys share this many slots. With few, one master gets all the traffic.
     pub slots_used: usize,
     pub value_bytes_max: usize,
-    /// All keys are in one slot, and the cold ones fill its master to the brim.
+    /// The cold keys fill their masters, so writing one may be refused. In a seed's first story all
+    /// keys are then in one slot.
     pub crowded: bool,
     /// Receipts are kept so briefly that a retried request may get `-FORGOTTEN`.
     pub forgetful: bool,
@@ -48,14 +49,62 @@ pub struct Setup {
     pub watchers: bool,
 }
 
+/// So many nodes that are 90% full have room for the data of one of them.
+pub const FULL_NODES: usize = 16;
+/// Gives a seed's second cluster other dice than its first.
+const SEQUEL: u64 = 1 << 62;
+
 impl Setup {
     pub fn random(seed: u64) -> Setup {
+        let setup = Setup::drawn(seed);
+        if !setup.crowded {
+            return setup;
+        }
+        Setup {
+            memory_bytes: setup.segment_bytes as u64 * 32,
+            value_bytes_max: setup.segment_bytes / 5,
+            cold_keys: 300,
+            slots_used: 1,
+            ..setup
+        }
+    }
+
+    /// A random cluster that can lose a machine or two and still take writes.
+    pub fn with_spare_machines(seed: u64) -> Setup {
+        let setup = Setup::drawn(seed ^ SEQUEL);
+        Setup {
+            nodes: setup.nodes + 1,
+            machines: setup.machines + 1,
+            crowded: false,
+            ..setup
+        }
+    }
+
+    /// A random cluster whose nodes all have slots and little memory. It has no cold keys yet.
+    pub fn for_filling(seed: u64) -> Setup {
+        let setup = Setup::drawn(seed ^ SEQUEL);
+        let (nodes, absorb) = Rng::with_seed(seed).pick(&[(FULL_NODES, 1), (12, 1), (12, 0)]);
+        Setup {
+            nodes,
+            machines: nodes,
+            masters: nodes,
+            memory_bytes: setup.segment_bytes as u64 * 32,
+            value_bytes_max: setup.segment_bytes / 5,
+            absorb,
+            cold_keys: 0,
+            slots_used: 60,
+            crowded: true,
+            ..setup
+        }
+    }
+
+    fn drawn(seed: u64) -> Setup {
         let rng = &mut Rng::with_seed(!seed);
         let nodes = rng.pick(&[4, 5, 5, 6, 6, 6, 7, 7, 8, 9, 10]);
         let segment_bytes = rng.pick(&[4, 4, 4, 8, 16]) << 10;
         let failure_timeout = Duration::from_millis(rng.pick(&[80, 200, 400, 400, 1000]));
         let segments_a_timeout = rng.pick(&[0, 0, 100, 400, 2000]);
-        let setup = Setup {
+        Setup {
             seed,
             nodes,
             machines: if rng.one_in(3) {
@@ -96,17 +145,6 @@ impl Setup {
             forgetful: rng.one_in(6),
             mixed_builds: seed % 4 == 3,
             watchers: !rng.one_in(3),
-        };
-        if !setup.crowded {
-            return setup;
-        }
-        let (memory_bytes, value_bytes_max) = (segment_bytes as u64 * 32, segment_bytes / 5);
-        Setup {
-            memory_bytes,
-            value_bytes_max,
-            cold_keys: 300,
-            slots_used: 1,
-            ..setup
         }
     }
 

@@ -1,6 +1,7 @@
 //! Cluster clients. Each has one pipeline in flight at a time, and records every answer.
 
 mod collections;
+mod lifetimes;
 pub(crate) mod listeners;
 mod resp;
 pub(crate) mod socket;

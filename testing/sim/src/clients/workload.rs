@@ -1,6 +1,7 @@
 //! What clients ask for, and what each answer says about the keys.
 
 use super::collections::CollectionCommand;
+use super::lifetimes::Lifetimes;
 use super::resp::{Reply, encode};
 use super::values::Values;
 use crate::dice::Dice;
@@ -11,11 +12,13 @@ use fastrand::Rng;
 use scatterback_history::{Action, History, Operation, Outcome};
 use scatterback_protocol::{Slot, Time};
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 pub struct Workload {
     pub keys: Vec<Key>,
     pub values: Values,
     pub tally: Tally,
+    pub(crate) lifetimes: Lifetimes,
     /// By key, and by field for a hash.
     history: History<(usize, u8)>,
     /// The accounts and totals that have been published, and when each was first heard.
@@ -151,6 +154,7 @@ impl Workload {
                 .collect(),
             values: Values::default(),
             tally: Tally::default(),
+            lifetimes: Lifetimes::default(),
             history: History::default(),
             published: BTreeMap::new(),
             value_bytes_max: setup.value_bytes_max,
@@ -401,16 +405,21 @@ impl Workload {
                 outcomes.map_or(Outcome::Unknown, |outcomes| outcomes[usize::from(field)]);
             let (client, sent, answered) =
                 (client as u32, sent.0, answer.map_or(0, |(at, _)| at.0));
-            self.history.record(
-                (key, field),
-                Operation {
-                    client,
-                    sent,
-                    answered,
-                    action,
-                    outcome,
-                },
-            );
+            let operation = Operation {
+                client,
+                sent,
+                answered,
+                action,
+                outcome,
+            };
+            self.history.record((key, field), operation);
+            if self.keys[key].kind == KeyKind::Expiring {
+                let lifetime = match command {
+                    Command::SetExpiring(_, ms) => Some(Duration::from_millis(ms)),
+                    _ => None,
+                };
+                self.lifetimes.record(key, operation, lifetime);
+            }
         }
     }
 
@@ -459,6 +468,10 @@ impl Workload {
             Promise::RightAnswers.fail(format!(
                 "{kind:?} key {name} (field {field}, slot {slot}): {violation}"
             ));
+        }
+        if let Some((key, write, absence)) = self.lifetimes.find_early_expiry() {
+            let name = &self.keys[key].name;
+            Promise::RightAnswers.fail(format!("key {name} expired early:\n{write}\n{absence}"));
         }
     }
 

@@ -89,6 +89,18 @@ impl World {
         }
     }
 
+    /// The machine's processes crash, or it loses power. Nothing starts them again.
+    pub fn destroy(&mut self, machine: usize) {
+        tracing::info!("m{machine} is gone for good");
+        if self.rng.bool() {
+            self.cut_power(machine);
+        }
+        for id in self.on_machine(machine) {
+            self.wipe(id);
+            self.processes[id].is_gone = true;
+        }
+    }
+
     pub fn wipe(&mut self, node: Id) {
         self.replace_disk(node, Disk::default());
     }
@@ -150,6 +162,7 @@ impl World {
     /// Puts the machine's wall clock this far from the true time.
     pub fn set_wall_clock(&mut self, machine: usize, error_ms: i64) {
         tracing::info!("m{machine}'s wall clock is now off by {error_ms} ms");
+        self.workload.lifetimes.note_clock_error(error_ms);
         for id in self.on_machine(machine) {
             self.processes[id].wall_origin_ms =
                 super::WALL_ORIGIN_MS.saturating_add_signed(error_ms);

@@ -100,6 +100,7 @@ impl World {
             machine,
             disk: Default::default(),
             has_power: true,
+            is_gone: false,
             boot_id: 1,
             wall_origin_ms: WALL_ORIGIN_MS,
             starts: 0,

@@ -20,6 +20,8 @@ pub struct Place {
     pub machine: usize,
     pub disk: Disk,
     pub has_power: bool,
+    /// It is never started again.
+    pub is_gone: bool,
     pub boot_id: u64,
     pub wall_origin_ms: u64,
     pub starts: u32,
@@ -84,9 +86,9 @@ impl Process {
 }
 
 impl World {
-    /// Does nothing if it is running.
+    /// Does nothing if it is running, or is gone for good.
     pub fn start(&mut self, id: Id) {
-        if self.is_running(id) {
+        if self.is_running(id) || self.processes[id].is_gone {
             return;
         }
         tracing::info!("{} starts", self.processes[id].name);

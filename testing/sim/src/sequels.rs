@@ -1,0 +1,185 @@
+//! Two more stories, which some seeds tell in a cluster of their own. In the first story every
+//! victim is restarted before recovery is demanded, and at most one master is full. That would hide
+//! a recovery that waits for the dead, or one that needs more memory than a real cluster has.
+
+use crate::clients::{Command, Key, KeyKind, Request};
+use crate::dice::Dice;
+use crate::failure::Promise;
+use crate::nemesis::Nemesis;
+use crate::run::add_clients;
+use crate::setup::{FULL_NODES, Setup};
+use crate::world::World;
+use scatterback_protocol::slot::SLOT_COUNT;
+use scatterback_protocol::{COPIES, Slot};
+use std::ops::{RangeFrom, RangeInclusive};
+
+pub type Sequel = (&'static str, Setup, fn(&mut World));
+
+/// In failure timeouts: how soon every key must be read after deaths with no other fault.
+const FAILOVER_TIMEOUTS: u32 = 10;
+const FILL_ROUNDS_MAX: u32 = 14;
+const FULL_PERCENT: RangeInclusive<u64> = 85..=90;
+/// With fewer nodes and larger slots, rule 18 may stop the filling this early.
+const SMALL_FULL_PERCENT_MIN: u64 = 75;
+
+pub fn of(seed: u64) -> Option<Sequel> {
+    match seed % 25 {
+        1 | 7 | 13 | 19 => Some((
+            "with victims that stay dead",
+            Setup::with_spare_machines(seed),
+            lasting_deaths,
+        )),
+        3 => Some(("in a full cluster", Setup::for_filling(seed), full_cluster)),
+        _ => None,
+    }
+}
+
+/// One or two servers, and all but one coordinator, may die for good.
+fn lasting_deaths(world: &mut World) {
+    world.await_service();
+    world.demand_recovery(false);
+    let spare = (world.setup.machines - COPIES - 1).min(2);
+    let mut machines: Vec<_> = (0..world.setup.machines).collect();
+    world.rng.shuffle(&mut machines);
+    machines.truncate(world.rng.usize(1..=spare));
+    let mut nemesis = Nemesis::new(world);
+    nemesis.budget.machines.extend(&machines);
+    let spared = world.rng.usize(world.coordinators());
+    for id in world.coordinators().filter(|&id| id != spared) {
+        machines.extend(world.rng.one_in(4).then_some(world.processes[id].machine));
+    }
+    let is_stormy = world.rng.bool();
+    add_clients(world);
+    for machine in machines {
+        let gap = world.rng.up_to(world.timeout() * 6) * world.rng.u32(..2);
+        match is_stormy {
+            true => nemesis.storm(world, gap),
+            false => world.run_for(gap),
+        }
+        world.destroy(machine);
+    }
+    if is_stormy {
+        let duration = world.timeout() * world.rng.u32(..8);
+        nemesis.storm(world, duration);
+        world.end_faults();
+    } else {
+        let reads: Vec<_> = world
+            .keys(|_| true)
+            .into_iter()
+            .map(|key| world.workload.read(key))
+            .collect();
+        let readers: Vec<_> = reads.chunks(4).map(|reads| world.begin(reads)).collect();
+        let deadline = world.now + world.timeout() * FAILOVER_TIMEOUTS;
+        readers
+            .into_iter()
+            .for_each(|reader| drop(world.finish(reader, deadline - world.now)));
+    }
+    world.end_load();
+    world.demand_recovery(false);
+    world.demand_clean_memory();
+}
+
+/// Every node is 85 to 90% full. Then comes a storm, or one node dies for good, for which rule 18
+/// has kept room.
+fn full_cluster(world: &mut World) {
+    world.await_service();
+    world.write_keys(|_| true);
+    fill(world);
+    add_clients(world);
+    if world.setup.absorb > 0 && world.rng.one_in(3) {
+        let (before, machine) = (
+            world.rng.up_to(world.timeout() * 4),
+            world.rng.usize(world.nodes()),
+        );
+        world.run_for(before);
+        world.destroy(machine);
+        world.run_for(world.timeout() * 4);
+    } else {
+        let duration = world.timeout() * world.rng.u32(4..16);
+        Nemesis::new(world).storm(world, duration);
+        world.end_faults();
+    }
+    world.end_load();
+    world.demand_recovery(false);
+    world.demand_clean_memory();
+}
+
+/// Adds cold keys until each node has its share, or rule 18 keeps the rest of its memory free.
+fn fill(world: &mut World) {
+    let percent = world.rng.u64(FULL_PERCENT);
+    let mut tags = 0..;
+    for _ in 0..FILL_ROUNDS_MAX {
+        let lacking = lacking_bytes(world, percent);
+        if lacking.iter().all(|&bytes| bytes == 0) {
+            return;
+        }
+        let writes = new_cold_keys(world, lacking, &mut tags);
+        let writers: Vec<_> = writes.iter().map(|writes| world.begin(writes)).collect();
+        for writer in writers {
+            world.finish(writer, world.timeout() * 100);
+        }
+        // The limit on growth follows the nodes' reports, and so lags behind.
+        world.run_for(world.setup.timing.heartbeat());
+    }
+    let is_small = world.setup.nodes < FULL_NODES;
+    let least = if is_small {
+        SMALL_FULL_PERCENT_MIN
+    } else {
+        *FULL_PERCENT.start()
+    };
+    let lacking = lacking_bytes(world, least);
+    if lacking.iter().any(|&bytes| bytes > 0) {
+        Promise::Limits.fail(format!(
+            "the nodes cannot be filled to {least}%: they lack {lacking:?}"
+        ));
+    }
+}
+
+fn lacking_bytes(world: &mut World, percent: u64) -> Vec<u64> {
+    let nodes = world.nodes();
+    let lacking = |node| {
+        let usage = world
+            .log_in_memory(node)
+            .map(|log| log.usage())
+            .unwrap_or_default();
+        (usage.capacity_bytes * percent / 100).saturating_sub(usage.live_bytes)
+    };
+    nodes.map(lacking).collect()
+}
+
+/// For each node, the writes of new keys that make up half of what it lacks. So the last round
+/// overshoots by one value at most.
+fn new_cold_keys(
+    world: &mut World,
+    mut lacking: Vec<u64>,
+    tags: &mut RangeFrom<u32>,
+) -> Vec<Vec<Request>> {
+    let value_bytes = world.setup.value_bytes_max;
+    // In the small cluster a slot can be half of what a node has free.
+    let keys_max = if world.setup.nodes < FULL_NODES { 6 } else { 3 };
+    let mut writes = vec![Vec::new(); lacking.len()];
+    for tag in tags.take(SLOT_COUNT) {
+        let slot = Slot::of(format!("full{tag}").as_bytes());
+        let owner = world.observer.owner(slot).expect("no node has failed yet");
+        for number in 0..world.rng.u32(1..=keys_max) {
+            if lacking[owner] == 0 {
+                break;
+            }
+            lacking[owner] = lacking[owner].saturating_sub(2 * value_bytes as u64);
+            let (key, name) = (world.workload.keys.len(), format!("{{full{tag}}}{number}"));
+            world.workload.keys.push(Key {
+                name,
+                slot,
+                kind: KeyKind::Cold,
+                forfeited: false,
+            });
+            world.setup.cold_keys += 1;
+            let command = Command::Set(world.workload.values.issue(value_bytes));
+            writes[owner].push(Request { key, command });
+        }
+        if lacking.iter().all(|&bytes| bytes == 0) {
+            break;
+        }
+    }
+    writes
+}
