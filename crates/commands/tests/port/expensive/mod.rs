@@ -17,6 +17,7 @@ use fastrand::Rng;
 use grammar::{KEYS, LONG, Template, Usage};
 use rustix::time::{ClockId, clock_gettime};
 use scatterback_protocol::machine::{ClientId, ClientPort};
+use std::collections::BTreeSet;
 use std::sync::Mutex;
 use std::time::Duration;
 
@@ -88,7 +89,7 @@ fn no_request_holds_the_thread_for_long() {
             }
         }
     };
-    let threads = std::thread::available_parallelism().unwrap().get().min(8);
+    let threads = std::thread::available_parallelism().unwrap().get().min(16);
     std::thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
     let too_slow = too_slow.into_inner().unwrap();
     assert!(too_slow.is_empty(), "{}", too_slow.join("\n"));
@@ -165,9 +166,15 @@ impl Runner<'_> {
                 .clone()
         });
         let mut worst = (Duration::ZERO, best[0].1.clone());
-        for (_, case) in &best {
-            self.repeat(case.clone(), &mut worst);
-        }
+        let mut repeated = BTreeSet::new();
+        let mut repeat_new = |runner: &mut Self, best: &[(Cost, Case)]| {
+            for (_, case) in best {
+                if repeated.insert(format!("{case:?}")) {
+                    runner.repeat(case.clone(), &mut worst);
+                }
+            }
+        };
+        repeat_new(self, &best);
         for attempt in 1..=tries {
             let mut case = self.random_case(usage, all, rng);
             let parent = best[rng.usize(..2)].1.clone();
@@ -199,9 +206,7 @@ impl Runner<'_> {
                 }
             }
             if attempt % 50 == 0 || attempt == tries {
-                for (_, case) in &best {
-                    self.repeat(case.clone(), &mut worst);
-                }
+                repeat_new(self, &best);
             }
         }
         worst
@@ -213,13 +218,15 @@ impl Runner<'_> {
             (case.in_transaction, case.times) = (in_transaction, 1);
             while worst.0 <= LIMIT {
                 let cost = self.run(&case);
-                if cost.longest_turn > worst.0 {
-                    // Other programs can make a run slower, but never faster.
-                    let again = [(); 2].map(|()| self.run(&case).longest_turn);
-                    let time = again.into_iter().fold(cost.longest_turn, Duration::min);
-                    if time > worst.0 {
-                        *worst = (time, case.clone());
+                let mut time = cost.longest_turn;
+                // Other programs can make a run slower, but never faster.
+                for _ in 0..3 {
+                    if time > worst.0.max(LIMIT / 2) {
+                        time = time.min(self.run(&case).longest_turn);
                     }
+                }
+                if time > worst.0 {
+                    *worst = (time, case.clone());
                 }
                 let room = SENT_BYTES_MAX / (cost.sent_bytes + 150 * case.times);
                 if room < 2 || !in_transaction && cost.total > PIPELINE_TIME_MAX {
