@@ -216,8 +216,17 @@ impl World {
             return Err(format!("log {log} {what} ({} incomplete)", logs.len()));
         }
         if status.nodes.len() < self.setup.nodes || status.slots_served < SLOT_COUNT {
+            let healths = status.nodes.iter().filter_map(|node| node.health);
+            let free = healths.map(|it| it.capacity_bytes as i64 - it.live_bytes as i64);
+            let free: Vec<_> = free.collect();
+            let unfinished = self
+                .observer
+                .map
+                .assignments()
+                .filter(|it| !it.sources.is_empty());
+            let unfinished: Vec<_> = unfinished.take(3).collect();
             return Err(format!(
-                "{} nodes serve {} slots",
+                "{} nodes serve {} slots, with {free:?} bytes free; unfinished: {unfinished:?}",
                 status.nodes.len(),
                 status.slots_served
             ));
