@@ -12,7 +12,6 @@ mod audit;
 pub mod clients;
 mod dice;
 mod failure;
-pub mod full_size;
 mod memory;
 mod nemesis;
 pub mod observer;
