@@ -29,8 +29,18 @@ pub struct Share {
 
 #[derive(Clone, Copy)]
 pub enum Achievement {
-    Holds(SegmentInfo),
+    /// The file holds so many bytes of records, of which the segment has the whole ones.
+    Holds {
+        segment: SegmentInfo,
+        bytes: u32,
+    },
     Closed(SegmentInfo),
+}
+
+impl Achievement {
+    pub fn ends_within_record(self) -> bool {
+        matches!(self, Achievement::Holds { segment, bytes } if bytes > segment.length)
+    }
 }
 
 impl Batch {
@@ -69,7 +79,7 @@ impl Batch {
     pub fn add_watermarks(&self, ops: &mut Vec<DiskOp>) {
         ops.push(DiskOp::StopOnFailure);
         for share in &self.shares {
-            if let Some(Achievement::Holds(segment)) = share.achieves {
+            if let Some(Achievement::Holds { segment, .. }) = share.achieves {
                 ops.push(
                     Watermark {
                         segment,

@@ -22,7 +22,8 @@ use std::time::Duration;
 
 /// A silent master is reported to the coordinator this many times, each after twice the wait. Then
 /// its head is taken to be abandoned.
-const REPORTS_MAX: u32 = 8;
+const REPORTS_MAX: u32 = 16;
+const CLOSES_REMEMBERED: usize = 64;
 
 #[derive(Default)]
 pub struct Heads {
@@ -33,6 +34,9 @@ pub struct Heads {
     last_served: Option<Key>,
     /// For each log, the highest head that this process has opened.
     highest: BTreeMap<LogId, SegmentId>,
+    /// The last few heads whose close this process has confirmed. It may say so again, which it may not
+    /// of one that it finds closed on the disk: a seal may have come between.
+    closed: VecDeque<Key>,
 }
 
 struct Head {
@@ -42,12 +46,14 @@ struct Head {
     terms: OpenHead,
     /// All that has come, written or not.
     received: SegmentInfo,
+    /// The same, up to the end of the last whole record.
+    whole: SegmentInfo,
     /// How much of it has been confirmed. None until the digest has.
     held: Option<u32>,
     /// The highest that its master has sent, which each answer repeats.
     ticket: u64,
     unwritten: VecDeque<Step>,
-    /// The first of them is the rest of a write that did not fit one batch.
+    /// The next write is the rest of one that did not fit one batch, or of a large record.
     is_split: bool,
     /// Set once its master has closed it, until that is on the disk.
     closing: Option<SegmentInfo>,
@@ -75,6 +81,12 @@ impl Heads {
             .iter()
             .flat_map(|batch| &batch.shares)
             .any(|share| share.key == key)
+    }
+
+    fn note_closed(&mut self, key: Key) {
+        self.open.remove(&key);
+        self.closed.push_front(key);
+        self.closed.truncate(CLOSES_REMEMBERED);
     }
 
     pub fn forget(&mut self, key: Key) {
@@ -125,7 +137,7 @@ impl Backup {
                 .create(&head.file)
                 .map(|op| Step { op, achieves: None }),
         );
-        head.queue(BLOCKS_BYTES as u64, open.digest, head.received);
+        head.queue(BLOCKS_BYTES as u64, open.digest);
         self.catalog
             .insert(key, Stored::being_written(header, self.inventories.stamp));
         self.heads.open.insert(key, head);
@@ -139,20 +151,17 @@ impl Backup {
             segment,
             ticket,
             records,
+            is_partial,
         } = append;
         let (key, is_disk_low) = (Key::head(log, segment.id), self.space.is_disk_low);
         if Mutant::AppendAfterRestart.is_on() {
             self.revive_head(master, key);
         }
-        let Some(head) = self
-            .heads
-            .open
-            .get_mut(&key)
-            .filter(|head| head.closing.is_none())
-        else {
+        let Some(head) = self.heads.open.get_mut(&key) else {
             return self.refuse(master, key, out);
         };
-        let is_news = segment.length > head.received.length;
+        // A head that is being closed still renews the lease.
+        let is_news = segment.length > head.received.length && head.closing.is_none();
         if is_news {
             let follows = head.received.length as usize + records.len() == segment.length as usize;
             if !follows || checksum::extend(head.received.checksum, &records) != segment.checksum {
@@ -160,12 +169,12 @@ impl Backup {
                 return self.refuse(master, key, out);
             }
             self.directories.add(key, head.received.length, &records);
-            head.queue(
-                head.records_start + u64::from(head.received.length),
-                records,
-                segment,
-            );
+            let offset = head.records_start + u64::from(head.received.length);
             head.received = segment;
+            if !is_partial {
+                head.whole = segment;
+            }
+            head.queue(offset, records);
         }
         let head = self.grant(now, key, ticket);
         // New records are answered when they are held. A renewal must not wait for the disk.
@@ -184,7 +193,7 @@ impl Backup {
         let key = Key::head(log, segment.id);
         match self.heads.open.get_mut(&key) {
             Some(head) if head.closing.is_some() => {}
-            Some(head) if segment.length <= head.received.length => {
+            Some(head) if segment.length <= head.whole.length => {
                 let op = Closing(segment).write_to_head(&head.file);
                 head.unwritten.push_back(Step {
                     op,
@@ -376,9 +385,9 @@ impl Backup {
             return;
         };
         match achievement {
-            Achievement::Holds(segment) => {
+            Achievement::Holds { segment, bytes } => {
                 stored.advance(segment, ReplicaState::Open(head.terms.clone()));
-                head.held = Some(segment.length);
+                head.held = Some(bytes);
                 head.acknowledge(key, self.space.is_disk_low, out);
                 self.upkeep.checkpoint(key);
             }
@@ -393,7 +402,7 @@ impl Backup {
                         segment: key.segment,
                     },
                 );
-                self.heads.open.remove(&key);
+                self.heads.note_closed(key);
             }
         }
     }
@@ -410,10 +419,13 @@ impl Backup {
         head
     }
 
-    fn refuse(&self, master: Addr, Key { log, segment, .. }: Key, out: &mut Outbox) {
+    fn refuse(&self, master: Addr, key: Key, out: &mut Outbox) {
+        let Key { log, segment, .. } = key;
         if self.sealed.contains(&log) {
             Mark::SealedLogRefused.hit();
             out.send(master, ToMaster::Sealed { log });
+        } else if self.heads.closed.contains(&key) {
+            out.send(master, ToMaster::Closed { log, segment });
         } else {
             out.send(master, ToMaster::Refused { log, segment });
         }
@@ -431,7 +443,8 @@ impl Backup {
             && !self.sealed.contains(&key.log)
         {
             let mut head = Head::new(master, key, header, terms.backups.clone(), terms.lease);
-            (head.received, head.held) = (replica.segment, Some(replica.segment.length));
+            (head.received, head.whole) = (replica.segment, replica.segment);
+            head.held = Some(replica.segment.length);
             self.heads.open.insert(key, head);
         }
     }
@@ -439,6 +452,10 @@ impl Backup {
 
 impl Head {
     fn new(master: Addr, key: Key, header: &Header, backups: Vec<NodeId>, lease: Duration) -> Head {
+        let empty = SegmentInfo {
+            id: key.segment,
+            ..SegmentInfo::default()
+        };
         Head {
             master,
             file: key.file_name(),
@@ -448,10 +465,8 @@ impl Head {
                 lease,
                 custody: Custody::Unbroken,
             },
-            received: SegmentInfo {
-                id: key.segment,
-                ..SegmentInfo::default()
-            },
+            received: empty,
+            whole: empty,
             held: None,
             ticket: 0,
             unwritten: VecDeque::new(),
@@ -461,7 +476,8 @@ impl Head {
         }
     }
 
-    fn queue(&mut self, offset: u64, bytes: Bytes, then_holds: SegmentInfo) {
+    /// With these bytes, the file will hold all that has been received.
+    fn queue(&mut self, offset: u64, bytes: Bytes) {
         let op = DiskOp::Write {
             file: self.file.clone(),
             offset,
@@ -469,7 +485,10 @@ impl Head {
         };
         self.unwritten.push_back(Step {
             op,
-            achieves: Some(Achievement::Holds(then_holds)),
+            achieves: Some(Achievement::Holds {
+                segment: self.whole,
+                bytes: self.received.length,
+            }),
         });
     }
 
@@ -499,7 +518,7 @@ impl Head {
                 *room = room.saturating_sub(bytes.len());
             }
             ops.push(step.op);
-            self.is_split = false;
+            self.is_split = step.achieves.is_some_and(Achievement::ends_within_record);
             achieved = step.achieves.or(achieved);
             if *room == 0 {
                 break;

@@ -347,6 +347,7 @@ impl Truth {
         let head = vec![
             ToBackup::Open(open),
             ToBackup::Append(Append {
+                is_partial: false,
                 log,
                 segment,
                 ticket: 2,

@@ -4,26 +4,16 @@
 //!
 //! | file | concept |
 //! |---|---|
-//! | `head` | one head and its three backups |
-//! | `chain` | from head to head: when a write is saved, and how long the lease lasts |
-//! | `segments` | the rest of the log on disk, and how it is revised |
-//! | `copying`, `inventory` | keeping three copies of each segment, and checking that they are there |
-//! | `placement`, `timeout` | choosing backups, and giving up on slow ones |
+//! | `replication` | keeping the log on backups, and holding the lease |
 //! | `slots`, `slot_set` | which slots are served |
 //! | `takeover` | pulling inherited slots from their sources |
 //! | `migrating` | being such a source, while slots move away |
 
-mod chain;
-mod copying;
-mod head;
-mod inventory;
 mod migrating;
-mod placement;
-mod segments;
+mod replication;
 mod slot_set;
 mod slots;
 mod takeover;
-mod timeout;
 
 pub use takeover::Service;
 
@@ -33,7 +23,7 @@ use scatterback_protocol::admin::Figures;
 use scatterback_protocol::health::Health;
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::{ClusterMap, Member};
-use scatterback_protocol::message::{Purpose, ToCoordinator, ToMaster};
+use scatterback_protocol::message::{ToCoordinator, ToMaster};
 use scatterback_protocol::segment::Size;
 use scatterback_protocol::{Addr, Clock, LogId, NodeId, Slot, Time, Timing};
 
@@ -48,10 +38,7 @@ pub struct Master {
     me: Member,
     timing: Timing,
     log: Log,
-    chain: chain::Chain,
-    segments: segments::Segments,
-    copying: copying::Copying,
-    placement: placement::Placement,
+    replication: replication::Replication,
     slots: slots::Slots,
     migrating: migrating::MigrationsOut,
     takeovers: takeover::Takeovers,
@@ -59,8 +46,6 @@ pub struct Master {
     unsaved_bytes_max: usize,
     /// A backup or the coordinator has said that this log is dead, perhaps before the map does.
     is_sealed: bool,
-    /// After this, no coordinator could be expected to raise its min open segment.
-    pub supervised_until: Time,
 }
 
 /// What every step of a master needs from its node.
@@ -90,10 +75,7 @@ impl Master {
                 segment_bytes: config.segment_bytes,
                 hash_seed,
             }),
-            chain: chain::Chain::new(now),
-            segments: Default::default(),
-            copying: Default::default(),
-            placement: placement::Placement::new(&me, config.timing, rng),
+            replication: replication::Replication::new(config, &me, rng, now),
             slots: Default::default(),
             migrating: Default::default(),
             takeovers: takeover::Takeovers::new(
@@ -104,7 +86,7 @@ impl Master {
             ),
             unsaved_bytes_max: (memory_bytes / 16).min(4 << 20),
             is_sealed: false,
-            supervised_until: Time::NEVER,
+
             me,
         }
     }
@@ -153,50 +135,38 @@ impl Master {
 
     /// Until then, no other node answers for this master's slots.
     pub fn lease_until(&self) -> Time {
-        self.chain.lease_until
+        self.replication.lease_until()
     }
 
     pub fn has_lease(&self, now: Time) -> bool {
-        now < self.chain.lease_until || Mutant::ReadWithoutLease.is_on()
+        now < self.replication.lease_until() || Mutant::ReadWithoutLease.is_on()
     }
 
     /// False while there are too few machines for three backups (rule 9).
     pub fn takes_writes(&self) -> bool {
-        self.chain
-            .head
-            .as_ref()
-            .is_some_and(head::Head::takes_writes)
+        self.replication.takes_writes()
     }
 
     /// Its backups have all answered within a stall. The coordinator learns only later when they
     /// have not.
     pub fn is_in_touch(&self, now: Time) -> bool {
-        now < self.chain.answered_in_full + self.timing.stall()
+        self.replication.is_in_touch(now)
     }
 
     /// False while too many disks are nearly full. Their last room is for the heads that keep reads
     /// going.
     pub fn has_disk_room(&self) -> bool {
-        self.placement.has_room()
+        self.replication.has_disk_room()
     }
 
     /// Writes should wait: the backups are behind, or one is running out of room and is about to be
     /// left.
     pub fn is_backlogged(&self) -> bool {
-        self.log.unsaved_bytes() >= self.unsaved_bytes_max
-            || self
-                .chain
-                .head
-                .as_ref()
-                .is_some_and(head::Head::is_disk_low)
+        self.log.unsaved_bytes() >= self.unsaved_bytes_max || self.replication.is_head_low_on_disk()
     }
 
     pub fn head_backups(&self) -> impl Iterator<Item = NodeId> {
-        self.chain
-            .head
-            .iter()
-            .flat_map(|head| head.backups())
-            .map(|backup| backup.node)
+        self.replication.head_backups()
     }
 
     pub fn slot_sizes(&self) -> Vec<(Slot, Size)> {
@@ -205,9 +175,7 @@ impl Master {
 
     pub fn health(&self, now: Time) -> Health {
         let (usage, has_lease) = (self.log.usage(), self.has_lease(now));
-        // A head that is only waiting for the min open segment or for a disk is answered all the
-        // same.
-        let is_cut_off = now >= self.chain.answered_in_full + self.timing.lease();
+        let is_cut_off = self.replication.is_cut_off(now);
         Health {
             slots_served: if has_lease {
                 self.slots.open_count() + self.takeovers.slots_answering(now)
@@ -217,71 +185,30 @@ impl Master {
             slots_waiting: self.takeovers.slots_restoring(),
             slots_kept: self.slots_kept(),
             takes_writes: has_lease && !is_cut_off && self.takes_writes() && self.has_disk_room(),
-            is_cut_off,
             live_bytes: usage.live_bytes,
             capacity_bytes: usage.capacity_bytes,
             log_bytes: usage.disk_bytes,
+            is_cut_off,
             ..Health::default()
         }
     }
 
     /// Those that only the master knows, and that are not part of its health.
     pub fn figures(&self) -> Figures {
-        Figures {
-            segments: (self.segments.all.len() + self.chain.head.iter().len()) as u64,
-            heads_abandoned: self.chain.heads_abandoned,
-            segments_short: self.copying.count(Purpose::Repair),
-            segments_staged: self.copying.count(Purpose::Replayed)
-                + self.copying.count(Purpose::Merged),
-            staged: self.copying.staged(),
-            ..Figures::default()
-        }
+        self.replication.figures()
     }
 
     /// Called first, and then whenever the map has changed.
     pub fn follow_map(&mut self, turn: &mut Turn) {
-        self.placement.follow_map(turn.map);
-        self.check_head_backups(turn);
-        self.check_holders(turn.map);
+        self.replication.follow_map(turn);
         self.slots
             .follow_map(self.me.log, &mut self.log, &mut self.takeovers, turn);
-        self.chain.follow_coordinator(turn.map);
     }
 
     pub fn handle(&mut self, from: Addr, message: ToMaster, turn: &mut Turn) {
         let is_mine = |log: LogId| log == self.me.log;
         match message {
-            ToMaster::Ack {
-                log,
-                segment,
-                ticket,
-                held,
-                is_disk_low,
-            } if is_mine(log) => self.acked(
-                from,
-                segment,
-                head::Answer {
-                    ticket,
-                    held,
-                    is_disk_low,
-                },
-                turn,
-            ),
-            ToMaster::Closed { log, segment } if is_mine(log) => self.closed(from, segment),
-            ToMaster::Refused { log, segment } if is_mine(log) => {
-                self.refused(from, segment, turn.now)
-            }
             ToMaster::Sealed { log } if is_mine(log) => self.is_sealed = true,
-            ToMaster::MinOpenSegmentRaised {
-                log,
-                min_open_segment,
-                ..
-            } if is_mine(log) => self.min_open_segment_raised(min_open_segment),
-            ToMaster::Inventory(inventory) if is_mine(inventory.log) => {
-                self.reconcile(inventory, turn)
-            }
-            ToMaster::Copy(report) if is_mine(report.log) => self.copy_reported(report, turn.now),
-            ToMaster::Fetch(fetch) => self.serve_fetch(from, fetch, turn),
             ToMaster::Manifest {
                 source,
                 manifest,
@@ -310,19 +237,35 @@ impl Master {
                 self.migrating
                     .queue(from, pull, turn.now + self.timing.retry())
             }
-            // Meant for an earlier incarnation of this node.
-            _ => {}
+            message => self.replication.handle(from, message, &self.log, turn),
         }
     }
 
     pub fn probe_answered(&mut self, incarnation: LogId) {
-        self.placement.probe_answered(incarnation);
+        self.replication.probe_answered(incarnation);
+    }
+
+    /// A connection to this peer has closed, and whatever was on its way is lost.
+    pub fn disconnected(&mut self, peer: Addr, now: Time) {
+        self.replication.disconnected(peer, now);
+    }
+
+    /// After this, no coordinator can be expected to raise the log's min open segment.
+    pub fn set_supervised_until(&mut self, until: Time) {
+        self.replication.set_supervised_until(until);
     }
 
     /// The first half of a turn, before commands run: take in what the backups have confirmed, and
     /// replay. Both halves return when they want the next turn.
     pub fn prepare(&mut self, turn: &mut Turn) -> Time {
-        self.count_confirmations();
+        for revision in self
+            .replication
+            .count_confirmations(&mut self.log, turn.now)
+        {
+            self.log.revision_done(revision);
+            self.takeovers.revision_done(revision);
+        }
+
         let leaving = self.slots.migrating_out();
         let answers = self
             .migrating
@@ -335,13 +278,10 @@ impl Master {
     pub fn finish(&mut self, clock: Clock, turn: &mut Turn) -> Time {
         let may_append = self.has_lease(turn.now) && self.takes_writes() && !self.is_backlogged();
         let has_more = self.log.maintain(clock.wall_ms, may_append);
-        self.placement.forget_disk_low(turn);
-        self.collect_appends();
-        self.stage_revisions();
-        self.free_retired(turn);
+
         let deadline = self
-            .copy_segments(turn)
-            .min(self.drive_head(turn))
+            .replication
+            .replicate(&mut self.log, turn)
             .min(self.takeovers.ask(&mut self.log, turn));
         if has_more {
             turn.now

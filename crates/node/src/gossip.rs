@@ -20,7 +20,7 @@ impl Node {
             let until = if can_record { self.ask_around_at } else { now };
             self.master
                 .iter_mut()
-                .for_each(|master| master.supervised_until = until);
+                .for_each(|master| master.set_supervised_until(until));
         }
     }
 

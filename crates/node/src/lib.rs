@@ -310,7 +310,7 @@ impl Machine for Node {
                         .as_ref()
                         .is_some_and(|coordinator| coordinator.addr == peer)
                     {
-                        master.supervised_until = now;
+                        master.set_supervised_until(now);
                     }
                 }
                 if refused {

@@ -430,7 +430,7 @@ pub struct Open {
     pub digest: Bytes,
 }
 
-/// Whole records for a head. Without any, it only renews the lease.
+/// Records for a head. Without any, it only renews the lease.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Append {
     #[n(0)]
@@ -442,6 +442,9 @@ pub struct Append {
     pub ticket: u64,
     #[cbor(n(3), with = "blob")]
     pub records: Bytes,
+    /// The last record is cut short, and the next append goes on with it.
+    #[n(4)]
+    pub is_partial: bool,
 }
 
 /// Tells a backup to hold a segment, and where to fetch it unless it has it.

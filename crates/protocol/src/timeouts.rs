@@ -97,6 +97,54 @@ impl Timing {
         block_table_kept = 600;
     }
 
+    // Changing heads.
+    timeouts! {
+        /// The least time by which a backup may be later than the other two before its head is left.
+        hedge = 1 / 10;
+        /// The same when two backups are later than the third.
+        slow_disk = 4;
+        /// The most that either of those grows to, among disks that are all slow.
+        slow_disk_max = 64;
+        /// How soon the lags that backups have shown count for half as much.
+        lag_half_life = 80;
+        /// Between the tries of each step of a change of head.
+        head_change = 1..=4;
+        /// How long a head is kept when the reason for a new one can wait: the first on quick
+        /// disks, and the longest on slow ones.
+        head_rest = 2..=32;
+        /// Between a master's requests for a min open segment that only lets it free replicas.
+        freeing = 16;
+        /// Between a master's reports of how far its log is saved: the first while that grows, and
+        /// otherwise the longest.
+        durable_mark = 4..=64;
+        /// How long a master has too few backups before it makes do with one.
+        before_lone_backup = 96;
+    }
+
+    // Choosing backups.
+    timeouts! {
+        /// How long a master avoids a backup that has failed it.
+        avoid_failed = 32;
+        /// How long it prefers other machines to one that was slow.
+        avoid_slow = 128;
+        /// How long it believes a backup that said that its disk is nearly full.
+        avoid_full_disk = 64;
+        /// How long a peer has to answer a probe.
+        reachability = 4;
+    }
+
+    // Copying segments.
+    timeouts! {
+        /// Between the repeats of an order to copy.
+        copy_order = 4;
+        /// After so long without an answer to those, the order goes to another backup.
+        copy_unanswered = 16;
+        /// Before another try, when there was no backup to copy to or from.
+        copy_pause = 1;
+        /// How long a segment that has two copies left waits for its third backup to return.
+        repair_delay = 0;
+    }
+
     // Requests in general.
     timeouts! {
         /// Before an unanswered request is sent again.

@@ -11,6 +11,7 @@ const SAME_BACKUPS: Heads = &[&[0, 1, 2], &[0, 1, 2]];
 const ONE_REPLACED: Heads = &[&[0, 1, 2], &[1, 2, 3]];
 const ALL_REPLACED: Heads = &[&[0, 1, 2], &[3, 4, 5]];
 const THREE_HEADS: Heads = &[&[0, 1, 2], &[0, 1, 2], &[0, 1, 2]];
+const ABANDONED_ELSEWHERE: Heads = &[&[0, 1, 2], &[1, 2, 3], &[0, 1, 2]];
 const FROM_READ_ONLY: Heads = &[&[0, 1], &[0, 1, 2]];
 const TO_READ_ONLY: Heads = &[&[0, 1, 2], &[0, 1]];
 
@@ -186,6 +187,10 @@ fn a_flawed_lease_outlasts_the_wait() {
         (Flaw::StartIsNoGrant, reading(ONE_HEAD, 3)),
         (Flaw::LeaseBeforeCounting, reading(ONE_REPLACED, 0)),
         (Flaw::RenewEndedHead, reading(ONE_REPLACED, 0)),
+        (
+            Flaw::LeaseSkipsAbandonedHead,
+            reading(ABANDONED_ELSEWHERE, 0),
+        ),
         (Flaw::OpenIsNoGrant, reading(ONE_REPLACED, 0)),
     ] {
         breaks(flaw, ONE_OWNER, model);

@@ -65,6 +65,10 @@ listed_enum! {
         KeepUnsavedTail,
         /// Rule 2: a new head counts without waiting for closes or the min open segment.
         HeadCountsAtOnce,
+        /// Rule 2: closing the last head that counted is enough, although a later one was abandoned.
+        CountPastAbandonedHead,
+        /// Rule 7: a head that does not count yet gives a lease without the old one's backups.
+        LeaseFromNewHeadAlone,
         /// Rule 2: the old head is closed before the new one is open.
         CloseBeforeOpen,
         /// Rule 2: a dead master is told that its min open segment was raised.

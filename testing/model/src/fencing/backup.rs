@@ -22,7 +22,8 @@ pub struct Backup {
     pub sealed: bool,
     /// Kept only until it has answered.
     granted_since_watched: bool,
-    pub answered_watched: bool,
+    /// For each head.
+    pub answered_watched: [bool; HEADS_MAX],
     /// What the coordinator has from it, however long ago.
     pub answer: Option<Answer>,
 }
@@ -58,6 +59,7 @@ pub enum BackupStep {
     Open(HeadId),
     Append(HeadId),
     Close(HeadId),
+    /// For all heads that it holds open. To answer for fewer could only shorten the lease.
     AnswerWatched,
     Restart,
     /// A replica from an earlier incarnation is never written again, so what the disk did to it can
@@ -72,6 +74,10 @@ impl Backup {
 
     pub fn confirmed(&self, head: HeadId) -> Option<Replica> {
         self.confirmed[usize::from(head)]
+    }
+
+    pub fn has_closed(&self, head: HeadId) -> bool {
+        self.confirmed(head).is_some_and(|replica| replica.closed)
     }
 
     pub fn disk(&self) -> Disk {
@@ -133,7 +139,13 @@ impl Fencing {
                     .closed = true
             }
             BackupStep::AnswerWatched => {
-                (backup.answered_watched, backup.granted_since_watched) = (true, now)
+                for head in
+                    (0..HEADS_MAX as HeadId).filter(|&head| Some(head) <= state.master.watched)
+                {
+                    backup.answered_watched[usize::from(head)] |=
+                        self.usable(backup, head).is_some();
+                }
+                backup.granted_since_watched = now;
             }
             BackupStep::Restart => {
                 backup.has_restarted = true;
@@ -213,12 +225,7 @@ impl Fencing {
         if !backup.sealed && !unbroken && names_this_incarnation {
             offer(BackupStep::Open(head));
         }
-        // Rule 6: only replicas that this process opened, so that a restart cannot undo a seal.
-        let usable = unbroken || self.has(Flaw::ResumeAfterRestart);
-        let Some(replica) = backup
-            .confirmed(head)
-            .filter(|replica| usable && !replica.closed)
-        else {
+        let Some(replica) = self.usable(backup, head) else {
             return;
         };
         if unsealed_or(Flaw::ConfirmDataAfterSeal)
@@ -229,9 +236,17 @@ impl Fencing {
         if unsealed_or(Flaw::ConfirmCloseAfterSeal) && self.sent_close(state, head) {
             offer(BackupStep::Close(head));
         }
-        if unsealed_or(Flaw::RenewAfterSeal) && state.master.watched == Some(head) {
+        if unsealed_or(Flaw::RenewAfterSeal) && state.master.watched >= Some(head) {
             offer(BackupStep::AnswerWatched);
         }
+    }
+
+    /// Rule 6: only a replica that this process opened, so that a restart cannot undo a seal.
+    fn usable(&self, backup: &Backup, head: HeadId) -> Option<Replica> {
+        let is_own = backup.unbroken[usize::from(head)] || self.has(Flaw::ResumeAfterRestart);
+        backup
+            .confirmed(head)
+            .filter(|replica| is_own && !replica.closed)
     }
 
     /// Offers every answer that the disk could give about the heads from `head` on. Each replica

@@ -34,7 +34,9 @@ pub enum Flaw {
     LeaseFromAnswer,
     /// A head gives a lease before it counts.
     LeaseBeforeCounting,
-    /// The old head is renewed while the new one opens.
+    /// A lease needs the last head that counted and the newest, but not one abandoned between them.
+    LeaseSkipsAbandonedHead,
+    /// The old head alone gives a lease while the new one opens.
     RenewEndedHead,
     /// A closed replica is freed, say as a surplus after a repair, before the min open segment has
     /// passed it.

@@ -10,7 +10,8 @@ pub struct Master {
     pub current: HeadId,
     /// The writes up to this one got an OK.
     pub saved: u8,
-    /// The head to whose backups the watched request went, once it has.
+    /// The newest head to whose backups the watched request went, once it has. It goes to those of
+    /// the earlier heads too.
     pub watched: Option<HeadId>,
 }
 
@@ -102,7 +103,8 @@ impl Fencing {
                 if self.has(Flaw::LeaseFromAnswer) {
                     // The lease starts now, on the strength of grants made earlier.
                     for backup in &mut state.backups {
-                        backup.answered_watched = backup.confirmed(head).is_some();
+                        backup.answered_watched[usize::from(head)] =
+                            backup.confirmed(head).is_some();
                     }
                 }
             }
@@ -110,13 +112,26 @@ impl Fencing {
     }
 
     /// Whether the master holds, or can come to hold, a lease that starts with the watched request.
+    /// Rule 7: it needs an answer or a close from each backup of each head since one that counted.
     pub(super) fn has_watched_lease(&self, state: &State) -> bool {
-        state.master.watched.is_some_and(|head| {
-            let counts =
-                state.master.phase(head) == Phase::Counting || self.has(Flaw::LeaseBeforeCounting);
+        let Some(newest) = state.master.watched else {
+            return false;
+        };
+        let has_granted = |head: HeadId| {
+            self.all_backups(state, head, Flaw::LeaseFromTwo, |backup| {
+                backup.answered_watched[usize::from(head)]
+                    || (head < newest && backup.has_closed(head))
+            })
+        };
+        (0..=newest).any(|oldest| {
+            let counts = state.master.phase(oldest) == Phase::Counting
+                || self.has(Flaw::LeaseBeforeCounting);
+            let is_joint = oldest < newest;
             counts
-                && self.all_backups(state, head, Flaw::LeaseFromTwo, |backup| {
-                    backup.answered_watched
+                && (oldest..=newest).all(|head| {
+                    let is_left_out =
+                        self.has(Flaw::LeaseSkipsAbandonedHead) && oldest < head && head < newest;
+                    (has_granted(head) || is_left_out) && (!is_joint || self.takes_writes(head))
                 })
         })
     }
@@ -155,7 +170,7 @@ impl Fencing {
         let counted = |head| state.master.phase(head) == Phase::Counting;
         let closed = |head| {
             self.all_backups(state, head, Flaw::CountAfterTwoCloses, |backup| {
-                backup.confirmed(head).is_some_and(|replica| replica.closed)
+                backup.has_closed(head)
             })
         };
         match self.flaw {
@@ -164,7 +179,11 @@ impl Fencing {
                 (0..head).rfind(|&head| counted(head)).is_some_and(closed)
             }
             Some(Flaw::CountAfterUncountedHead) => closed(previous),
-            _ => counted(previous) && closed(previous),
+            _ => (0..head).any(|oldest| {
+                counted(oldest)
+                    && (oldest..head)
+                        .all(|head| closed(head) && (self.takes_writes(head) || head == previous))
+            }),
         }
     }
 

@@ -133,6 +133,13 @@ impl World {
         self.add_client(habits, requests)
     }
 
+    /// The same, with a client that never gives up a connection for being slow.
+    pub fn begin_patiently(&mut self, requests: &[Request]) -> usize {
+        let client = self.begin(requests);
+        self.clients[client].habits.timeout = Duration::from_secs(3600);
+        client
+    }
+
     /// Adds a client that sends one request to this node, and waits for as long as it takes.
     pub fn begin_at(&mut self, node: Id, request: Request) -> usize {
         let client = self.begin(&[request]);

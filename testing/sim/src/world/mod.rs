@@ -1,5 +1,6 @@
 //! Time, and everything that happens in it.
 
+pub mod costs;
 pub mod disk;
 mod faults;
 pub mod network;
@@ -31,6 +32,7 @@ pub type Id = usize;
 
 pub struct World {
     pub setup: Setup,
+    pub costs: costs::Costs,
     pub now: Time,
     pub rng: Rng,
     pub processes: Vec<Place>,
@@ -49,6 +51,7 @@ pub struct World {
     /// For each node, the sockets with which it has something to do.
     pub(crate) open_sockets: Vec<Vec<Option<usize>>>,
     network: Network,
+    queues: costs::Queues,
     store_trouble: (u32, Time),
     agenda: Agenda,
     /// The packet that [`run_until_sent`](Self::run_until_sent) was waiting for.
@@ -129,6 +132,8 @@ impl World {
             sockets: Vec::new(),
             open_sockets: vec![Vec::new(); processes.len()],
             network: Network::default(),
+            costs: Default::default(),
+            queues: Default::default(),
             store_trouble: (0, Time(0)),
             agenda: Agenda::default(),
             tripped: None,

@@ -134,6 +134,10 @@ impl World {
             tap(&packet.message);
         }
         let latency = self.rng.up_to(self.setup.network_latency);
+        let latency = latency
+            + self
+                .queues
+                .link_time(packet.from, &packet.message, self.costs, self.now);
         let is_local = packet.from == packet.to || packet.from.max(packet.to) == OPERATOR;
         let mut obstacles = self
             .network

@@ -46,6 +46,8 @@ pub struct Process {
     pub busy_until: Time,
     wanted_at: Time,
     scheduled_at: Time,
+    /// Those taken in and sent in this turn.
+    messages: u32,
     pub jobs: Vec<DiskJob>,
     pub may_exit: bool,
 }
@@ -109,6 +111,7 @@ impl World {
             busy_until: self.now,
             wanted_at: Time::NEVER,
             scheduled_at: Time::NEVER,
+            messages: 0,
             jobs: Vec::new(),
             may_exit: false,
         });
@@ -236,6 +239,7 @@ impl World {
             Step::Receive => {
                 (process.step, process.wanted_at) = (Step::ReadClock, Time::NEVER);
                 let reading = process.reading(now);
+                process.messages += process.inbox.len() as u32;
                 for input in process.inbox.drain(..) {
                     self.observer.process_receives(&input);
                     process
@@ -277,6 +281,7 @@ impl World {
         while let Some(process) = &mut self.processes[from].process
             && let Some((to, message)) = process.outbox.messages.pop()
         {
+            process.messages += 1;
             let cluster = process.program.machine().cluster();
             let packet = Box::new(Packet {
                 from,
@@ -306,7 +311,9 @@ impl World {
             .process
             .as_mut()
             .expect("a turn ends with its process");
-        (process.step, process.busy_until) = (Step::Receive, self.now + busy);
+        let messages = std::mem::take(&mut process.messages);
+        let work = self.costs.message * messages * u32::from(id < self.setup.nodes);
+        (process.step, process.busy_until) = (Step::Receive, self.now + busy + work);
         let Outbox {
             disk,
             store,
@@ -351,6 +358,9 @@ impl World {
             }
             _ => {}
         }
+        latency += self
+            .queues
+            .disk_time(incarnation.id, &job.ops, self.costs, self.now);
         let (jobs, lane) = (
             &mut place
                 .process

@@ -1,6 +1,7 @@
 //! A fixed share of the random seeds, and scripts for what chance would seldom arrange or cannot
 //! judge.
 
+mod bystanders;
 mod calm;
 mod drains;
 mod exits;
@@ -11,6 +12,7 @@ mod losses;
 mod messages;
 mod mutants;
 mod once;
+mod overload;
 mod races;
 mod ranges;
 mod room;

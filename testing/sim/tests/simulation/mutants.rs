@@ -25,6 +25,8 @@ fn script(mutant: Mutant) -> Option<Script> {
         RaiseDeadMinOpenSegment | HeadCountsAtOnce => {
             races::zombie_opens_a_head_where_it_is_not_sealed
         }
+        LeaseFromNewHeadAlone => races::zombie_is_renewed_by_its_new_head_alone,
+        CountPastAbandonedHead => races::abandoned_head_stays_open_while_the_one_before_is_closed,
         OpenFromEarlierIncarnation => races::open_is_repeated_to_a_wiped_backup,
         RecordEndUncopied => races::only_backup_with_the_chosen_end_is_wiped,
         FreeAboveMinOpenSegment => races::two_old_disks_show_a_freed_head,

@@ -53,6 +53,8 @@ tests!(
     master_wrongly_declared_dead_is_asked_at_once,
     zombie_wakes_after_its_backups_restarted,
     zombie_opens_a_head_where_it_is_not_sealed,
+    zombie_is_renewed_by_its_new_head_alone,
+    abandoned_head_stays_open_while_the_one_before_is_closed,
     open_is_repeated_to_a_wiped_backup,
     only_backup_with_the_chosen_end_is_wiped,
     two_old_disks_show_a_freed_head,
@@ -176,6 +178,80 @@ pub fn zombie_opens_a_head_where_it_is_not_sealed(world: &mut World) {
     world.run_for(SECOND / 2);
     let write = world.new_value(key);
     world.try_at(master, write);
+}
+
+pub fn zombie_is_renewed_by_its_new_head_alone(world: &mut World) {
+    let subject @ Subject {
+        master, backups, ..
+    } = world.subject();
+    let coordinators = world.coordinators();
+    world.obstruct(Fate::Lost, FOREVER, move |packet| {
+        let is_cut_off = |peer: Id| backups.contains(&peer) || coordinators.contains(&peer);
+        packet.to == master && is_cut_off(packet.from)
+            || packet.from == master && is_cut_off(packet.to)
+    });
+    world.run_for(SECOND / 5);
+    let new_backups = world.subject_of(subject.key).backups;
+    let others: Vec<Id> = world
+        .nodes()
+        .filter(|node| !new_backups.contains(node))
+        .collect();
+    limit_seal(world, subject.log, &others);
+
+    world.obstruct(Fate::Lost, FOREVER, move |packet| {
+        packet.to == master && matches!(packet.message, Master(ToMaster::Sealed { .. }))
+    });
+    have_wrongly_declared_dead(world, subject);
+    let recovery_master = world.await_recovery_master(subject);
+    let write = world.new_value(subject.key);
+    world.try_at(recovery_master, write);
+    world.try_get_at(master, subject.key);
+}
+
+pub fn abandoned_head_stays_open_while_the_one_before_is_closed(world: &mut World) {
+    let subject @ Subject {
+        key,
+        master,
+        log,
+        backups,
+    } = world.subject();
+    let first = world
+        .observer
+        .head(log)
+        .expect("it has a head")
+        .open
+        .segment;
+    let closes = move |packet: &Packet| match packet.message {
+        Backup(ToBackup::Close {
+            log: closed,
+            segment,
+        }) if closed == log => Some(segment.id),
+        _ => None,
+    };
+    world.obstruct(Fate::Lost, FOREVER, move |packet| {
+        let asks = matches!(
+            packet.message,
+            Coordinator(ToCoordinator::RaiseMinOpenSegment { .. })
+        );
+        asks && packet.from == master || closes(packet).is_some_and(|id| id > first)
+    });
+    world.obstruct(Fate::Held, SECOND / 20, move |packet| {
+        closes(packet).is_some()
+    });
+    world.hint(master, backups[0], false);
+    world.run_for(SECOND / 50);
+    let abandoned = world.subject_of(key).backups;
+    world.hint(master, abandoned[0], false);
+    let write = world.new_value(key);
+    world.try_at(master, write);
+    let newest = world.subject_of(key).backups;
+    let others: Vec<Id> = world
+        .nodes()
+        .filter(|node| !newest.contains(node))
+        .collect();
+    limit_seal(world, log, &others);
+    world.kill(subject.master);
+    world.run_for(SECOND);
 }
 
 pub fn open_is_repeated_to_a_wiped_backup(world: &mut World) {

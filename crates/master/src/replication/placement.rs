@@ -3,29 +3,16 @@
 
 use crate::Turn;
 use scatterback_probes::Mutant;
+use scatterback_protocol::copies::BackupId;
 use scatterback_protocol::map::{ClusterMap, Duty, Member};
-use scatterback_protocol::message::ToNode;
-use scatterback_protocol::{Addr, COPIES, LogId, NodeId, Time, Timing};
+use scatterback_protocol::probes::Probes;
+use scatterback_protocol::{COPIES, LogId, NodeId, Penalties, Retry, Time, Timing};
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
-
-/// How long a backup that was slow at a copy is chosen only if there is no other.
-const HEARTBEATS_SLOW: u32 = 8;
-const HEARTBEATS_DISK_LOW: u32 = 4;
-const HEARTBEATS_PENALIZED: u32 = 2;
-
-/// One incarnation of a backup. What it held in an earlier one has to be checked again (rule 15).
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct BackupId {
-    pub node: NodeId,
-    pub incarnation: LogId,
-    pub addr: Addr,
-}
 
 pub struct Placement {
     machine: String,
     timing: Timing,
-    pub rng: fastrand::Rng,
+    rng: fastrand::Rng,
     /// The nodes that are up on other machines, and meet the standard.
     candidates: Vec<NodeId>,
     /// They are on more than one machine.
@@ -34,12 +21,12 @@ pub struct Placement {
     /// Backups that have told this master of a nearly full disk, and until when that is believed.
     /// The map says so too, but later, and not at all without a coordinator.
     disk_low: BTreeMap<LogId, Time>,
-    /// Backups that have lately failed this master, by their incarnations.
-    penalized: BTreeMap<LogId, Penalize>,
-    probe_at: Time,
-    /// Backups that work, but slowly, and until when others are preferred.
-    slow: BTreeMap<LogId, Time>,
-    usual_copy_time: Option<Duration>,
+    /// Backups that have lately failed this master.
+    failed: Penalties<BackupId>,
+    /// Machines that have lately been slow, and are chosen only if there is no other.
+    slow: Penalties<String>,
+    probes: Probes,
+    next_probes: Retry,
 }
 
 /// What is asked of a backup: the most that still leaves three machines to choose from.
@@ -50,49 +37,20 @@ enum Standard {
     Any,
 }
 
-struct Penalize {
-    backup: BackupId,
-    until: Time,
-    strikes: u32,
-    owes_answer: bool,
-}
-
-impl BackupId {
-    pub fn of(member: &Member) -> BackupId {
-        BackupId {
-            node: member.id,
-            incarnation: member.log,
-            addr: member.profile.peer_addr,
-        }
-    }
-
-    pub fn is_alive(self, map: &ClusterMap) -> bool {
-        map.alive(self.node, self.incarnation).is_some()
-    }
-
-    /// A draining backup's replicas are made again as if they were lost, and freed when that is
-    /// done.
-    pub fn keeps_replicas(self, map: &ClusterMap) -> bool {
-        map.alive(self.node, self.incarnation)
-            .is_some_and(|member| member.duty != Duty::Draining)
-    }
-}
-
 impl Placement {
     pub fn new(me: &Member, timing: Timing, rng: fastrand::Rng) -> Placement {
-        let machine = me.profile.machine.clone();
         Placement {
-            machine,
+            machine: me.profile.machine.clone(),
             timing,
             rng,
             candidates: Vec::new(),
             has_choice: false,
             standard: Standard::Staying,
             disk_low: BTreeMap::new(),
-            penalized: BTreeMap::new(),
-            probe_at: Time(0),
-            slow: BTreeMap::new(),
-            usual_copy_time: None,
+            failed: Penalties::default(),
+            slow: Penalties::default(),
+            probes: Probes::default(),
+            next_probes: Retry::default(),
         }
     }
 
@@ -124,14 +82,8 @@ impl Placement {
     }
 
     pub fn note_disk_low(&mut self, backup: BackupId, turn: &Turn) {
-        if self
-            .disk_low
-            .insert(
-                backup.incarnation,
-                turn.now + self.timing.heartbeat() * HEARTBEATS_DISK_LOW,
-            )
-            .is_none()
-        {
+        let until = turn.now + self.timing.avoid_full_disk();
+        if self.disk_low.insert(backup.incarnation, until).is_none() {
             self.follow_map(turn.map);
         }
     }
@@ -165,101 +117,73 @@ impl Placement {
     }
 
     pub fn penalize(&mut self, backup: BackupId, now: Time) {
-        self.penalized.retain(|_, penalize| now < penalize.until);
-        let strikes = self
-            .penalized
-            .get(&backup.incarnation)
-            .map_or(0, |penalize| penalize.strikes)
-            + 1;
-        let until = now + self.timing.heartbeat() * HEARTBEATS_PENALIZED;
-        self.penalized.insert(
-            backup.incarnation,
-            Penalize {
-                backup,
-                until,
-                strikes,
-                owes_answer: false,
-            },
-        );
+        self.failed
+            .penalize(backup, now, self.timing.avoid_failed());
+    }
+
+    /// What holds up one node often holds up its whole machine.
+    pub fn note_slow(&mut self, backup: BackupId, turn: &Turn) {
+        if let Some(member) = turn.map.members.get(&backup.node) {
+            let machine = member.profile.machine.clone();
+            self.slow
+                .penalize(machine, turn.now, self.timing.avoid_slow());
+        }
     }
 
     /// For a master that lacks backups. Trying a silent one with a head would cost it its lease, so
     /// those stay penalized until they answer a probe.
-    pub fn probe_on_penalized(&mut self, turn: &mut Turn) {
-        if turn.now < self.probe_at {
+    pub fn probe_penalized(&mut self, turn: &mut Turn) {
+        if !self.next_probes.fire(turn.now, self.timing.reachability()) {
             return;
         }
-        self.probe_at = turn.now + self.timing.silence();
-        for penalize in self
-            .penalized
-            .values_mut()
-            .filter(|penalize| turn.now < penalize.until && penalize.backup.is_alive(turn.map))
-        {
-            if std::mem::replace(&mut penalize.owes_answer, true) {
-                penalize.until = penalize.until.max(turn.now + self.timing.heartbeat());
+        let avoided = self.failed.avoided(turn.now).copied();
+        let avoided: Vec<BackupId> = avoided.filter(|it| it.is_alive(turn.map)).collect();
+        let last_round = std::mem::take(&mut self.probes);
+        for backup in avoided {
+            if last_round.is_unanswered(backup.incarnation) {
+                self.failed
+                    .prolong(&backup, turn.now + self.timing.avoid_failed() / 2);
             }
-            turn.out.send(penalize.backup.addr, ToNode::Probe);
+            self.probes
+                .send(backup.incarnation, backup.addr, Time::NEVER, turn.out);
         }
     }
 
     pub fn probe_answered(&mut self, incarnation: LogId) {
-        self.penalized
-            .entry(incarnation)
-            .and_modify(|penalize| penalize.owes_answer = false);
+        self.probes.answered(incarnation);
     }
 
-    pub fn note_copy(&mut self, took: Duration) {
-        self.usual_copy_time = Some(
-            self.usual_copy_time
-                .map_or(took, |usual| (usual * 7 + took) / 8),
-        );
-    }
-
-    /// Whether a copy that has taken this long should go to another backup. An equal share of the
-    /// copies would let one slow disk decide when there are three of everything again.
-    pub fn should_replace(
-        &mut self,
-        backup: BackupId,
-        took: Duration,
-        others: &[BackupId],
-        turn: &Turn,
-    ) -> bool {
-        if self
-            .usual_copy_time
-            .is_none_or(|usual| took < usual * 4 + self.timing.failure_timeout)
-        {
-            return false;
-        }
-        self.slow.retain(|_, until| turn.now < *until);
-        self.slow.insert(
-            backup.incarnation,
-            turn.now + self.timing.heartbeat() * HEARTBEATS_SLOW,
-        );
-        self.another(turn.map, turn.now, others)
-            .is_some_and(|other| !self.slow.contains_key(&other.incarnation))
-    }
-
-    /// Three backups if at all possible. With fewer, the head takes no writes (rule 9).
-    pub fn for_head(&mut self, map: &ClusterMap, now: Time, one_will_do: bool) -> Vec<BackupId> {
+    /// Three backups if at all possible, starting with those to `keep`. With fewer, the head takes
+    /// no writes (rule 9).
+    pub fn for_head(&mut self, keep: &[BackupId], one_will_do: bool, turn: &Turn) -> Vec<BackupId> {
+        let is_fit = |backup: &BackupId| {
+            backup.is_alive(turn.map) && self.is_still_eligible(*backup, turn.map)
+        };
+        let keep: Vec<BackupId> = keep.iter().copied().filter(is_fit).collect();
         // In a small cluster a backup gets a second chance. After that a few that work are better
         // than three that do not, since they keep reads going.
         for (strikes_max, enough) in [(0, COPIES), (1, if one_will_do { 1 } else { COPIES - 1 })] {
-            let chosen = self.choose_all(map, now, strikes_max);
+            let chosen = self.choose_all(keep.clone(), strikes_max, turn);
             if chosen.len() >= enough {
                 return chosen;
             }
         }
-        self.choose_all(map, now, u32::MAX)
+        self.choose_all(keep, u32::MAX, turn)
     }
 
     /// One more backup for a segment that has these.
-    pub fn another(
-        &mut self,
-        map: &ClusterMap,
-        now: Time,
-        others: &[BackupId],
-    ) -> Option<BackupId> {
-        self.choose(map, now, others, 0)
+    pub fn another(&mut self, others: &[BackupId], turn: &Turn) -> Option<BackupId> {
+        self.choose(others, 0, turn).map(|(backup, _)| backup)
+    }
+
+    /// Whether there is another machine than these, against which nothing is known.
+    pub fn has_spare(&mut self, others: impl Iterator<Item = BackupId>, turn: &Turn) -> bool {
+        let found = self.choose(&others.collect::<Vec<_>>(), 0, turn);
+        found.is_some_and(|(_, is_slow)| !is_slow)
+    }
+
+    pub fn any_of(&mut self, backups: &[BackupId]) -> Option<BackupId> {
+        self.rng.choice(backups).copied()
     }
 
     /// Whether it may hold a segment beside these others: no two of them and the master share a
@@ -290,39 +214,41 @@ impl Placement {
         }
     }
 
-    fn choose_all(&mut self, map: &ClusterMap, now: Time, strikes_max: u32) -> Vec<BackupId> {
-        let mut chosen = Vec::new();
+    fn choose_all(
+        &mut self,
+        mut chosen: Vec<BackupId>,
+        strikes_max: u32,
+        turn: &Turn,
+    ) -> Vec<BackupId> {
         while chosen.len() < COPIES
-            && let Some(backup) = self.choose(map, now, &chosen, strikes_max)
+            && let Some((backup, _)) = self.choose(&chosen, strikes_max, turn)
         {
             chosen.push(backup);
         }
         chosen
     }
 
+    /// Also says whether it had to take a slow one.
     fn choose(
         &mut self,
-        map: &ClusterMap,
-        now: Time,
         others: &[BackupId],
         strikes_max: u32,
-    ) -> Option<BackupId> {
+        turn: &Turn,
+    ) -> Option<(BackupId, bool)> {
         let mut second_best = None;
         // A shuffle that stops at the first that will do.
         for dealt in 0..self.candidates.len() {
             let pick = self.rng.usize(dealt..self.candidates.len());
             self.candidates.swap(dealt, pick);
-            let member = &map.members[&self.candidates[dealt]];
-            let strikes = self
-                .penalized
-                .get(&member.log)
-                .filter(|penalize| now < penalize.until)
-                .map_or(0, |penalize| penalize.strikes);
-            if strikes <= strikes_max && self.may_join(map, member, others) {
-                if self.slow.get(&member.log).is_none_or(|&until| now >= until) {
-                    return Some(BackupId::of(member));
+            let member = &turn.map.members[&self.candidates[dealt]];
+            let backup = BackupId::of(member);
+            if self.failed.strikes(&backup, turn.now) <= strikes_max
+                && self.may_join(turn.map, member, others)
+            {
+                if !self.slow.is_avoided(&member.profile.machine, turn.now) {
+                    return Some((backup, false));
                 }
-                second_best.get_or_insert(BackupId::of(member));
+                second_best.get_or_insert((backup, true));
             }
         }
         second_best

@@ -1,0 +1,546 @@
+//! From head to head: when to change, and when a write is saved.
+//!
+//! Recovery takes an open head for the end of the log. So a new head is opened before the old one
+//! is closed, and it *counts* only when the [`Fence`] is behind it. No write is saved before then.
+//!
+//! ```text
+//! end N at what is saved -> open N+1 on all three -> close N, or raise the min open segment -> N+1 counts
+//!                                                 -> append to N+1
+//! ```
+
+use super::fence::Fence;
+use super::head::{Answer, Head, Trouble};
+use super::lease::Lease;
+use super::patience::Patience;
+use super::placement::Placement;
+use super::segments::Segments;
+use crate::{Config, Turn};
+use scatterback_log::{Appended, Log};
+use scatterback_probes::{Mark, Mutant};
+use scatterback_protocol::copies::BackupId;
+use scatterback_protocol::map::{ClusterMap, Leader};
+use scatterback_protocol::message::{ToCoordinator, encode};
+use scatterback_protocol::segment::{DurableMark, ReadOnly, SegmentInfo};
+use scatterback_protocol::{Addr, COPIES, LogId, Retry, SegmentId, Seq, Time, Timing};
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// A larger record is sent in parts. So this is how finely a slow backup shows progress.
+const APPEND_BYTES_MAX: usize = 128 << 10;
+/// Renewals queue behind appends, so this must cross the network well within a stall.
+const UNCONFIRMED_BYTES_MAX: usize = 1 << 20;
+/// When this many heads in a row have failed, the next must wait. Each costs its backups a file.
+const QUICK_CHANGES_MAX: u32 = 3;
+
+pub struct Chain {
+    log: LogId,
+    timing: Timing,
+    append_bytes: usize,
+    head: Option<Head>,
+    stage: Stage,
+    fence: Fence,
+    lease: Lease,
+    patience: Patience,
+    /// Records of which the present head does not have all yet.
+    unsent: VecDeque<Appended>,
+    last_appended: Seq,
+    /// The last head that counted and took writes. While a read-only one stands in for it, recovery
+    /// may fall back on it, so nothing that it needs is freed and no revision is published.
+    last_writable: Option<SegmentInfo>,
+    /// When the head was last changed.
+    changed: Time,
+    /// How often that has happened since a head last counted.
+    changes: u32,
+    heads_abandoned: u64,
+    supervised_until: Time,
+    coordinator: Option<Leader>,
+    /// For a min open segment that only lets replicas be freed.
+    ask_at_leisure: Retry,
+    /// How far the coordinator was last told that the log is saved, and when.
+    durable_mark: (DurableMark, Time),
+}
+
+/// The rest of the master, as far as a change of head needs it.
+pub struct Parts<'a> {
+    pub log: &'a mut Log,
+    pub segments: &'a mut Segments,
+    pub placement: &'a mut Placement,
+}
+
+/// How far the present head has come.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    /// Some of its backups do not hold its digest yet.
+    Opening {
+        after_trouble: bool,
+    },
+    /// It is open, but recovery could still take an earlier head for the end. `ask` says when to
+    /// stop hoping for the closes alone, and ask for the min open segment.
+    Fencing {
+        ask: Retry,
+    },
+    Counts,
+}
+
+impl Chain {
+    pub fn new(
+        log: LogId,
+        Config {
+            segment_bytes,
+            timing,
+            ..
+        }: Config,
+        now: Time,
+    ) -> Chain {
+        Chain {
+            log,
+            timing,
+            append_bytes: APPEND_BYTES_MAX.min(segment_bytes / 4),
+            head: None,
+            stage: Stage::Opening {
+                after_trouble: false,
+            },
+            fence: Fence::default(),
+            lease: Lease::new(timing, now),
+            patience: Patience::new(timing),
+            unsent: VecDeque::new(),
+            last_appended: Seq(0),
+            last_writable: None,
+            changed: now,
+            changes: 0,
+            heads_abandoned: 0,
+            supervised_until: Time::NEVER,
+            coordinator: None,
+            ask_at_leisure: Retry::default(),
+            durable_mark: (DurableMark::default(), now),
+        }
+    }
+
+    pub fn head(&self) -> Option<&Head> {
+        self.head.as_ref()
+    }
+
+    pub fn lease(&self) -> &Lease {
+        &self.lease
+    }
+
+    pub fn last_appended(&self) -> Seq {
+        self.last_appended
+    }
+
+    pub fn heads_abandoned(&self) -> u64 {
+        self.heads_abandoned
+    }
+
+    /// No recovery can end the log with a head before this one.
+    pub fn earliest_end(&self) -> SegmentId {
+        if Mutant::FreeAboveMinOpenSegment.is_on() {
+            return SegmentId(u64::MAX);
+        }
+        let last_writable = self.last_writable.map_or(SegmentId(0), |head| head.id);
+        self.fence.min_open_segment().min(last_writable)
+    }
+
+    /// Whether there is a head, and this is not it nor one that is still being closed.
+    pub fn is_past(&self, id: SegmentId) -> bool {
+        self.head().is_some_and(|head| head.id() != id) && !self.fence.is_closing(id)
+    }
+
+    /// Every recovery will use the present head's digest, or a later one.
+    pub fn has_saved_its_digest(&self) -> bool {
+        self.stage == Stage::Counts && self.head().is_some_and(Head::takes_writes)
+    }
+
+    pub fn set_supervised_until(&mut self, until: Time) {
+        self.supervised_until = until;
+    }
+
+    pub fn follow_map(&mut self, map: &ClusterMap) {
+        if let Some(head) = &mut self.head
+            && head.backups().any(|backup| !backup.is_alive(map))
+        {
+            head.mark_broken();
+        }
+        // A new coordinator knows only the durable mark that was last recorded.
+        if self.coordinator != map.coordinator {
+            (self.coordinator, self.durable_mark) = (map.coordinator.clone(), Default::default());
+            self.hurry_min_open_segment(Time(0));
+        }
+    }
+
+    pub fn acked(
+        &mut self,
+        from: Addr,
+        id: SegmentId,
+        answer: Answer,
+        placement: &mut Placement,
+        turn: &Turn,
+    ) {
+        let Some(head) = self.head.as_mut().filter(|head| head.id() == id) else {
+            return self.fence.acked(from, id, answer, turn.now);
+        };
+        if let Some(backup) = head.backup_at(from).filter(|_| answer.is_disk_low) {
+            placement.note_disk_low(backup, turn);
+        }
+        head.acked(from, answer, turn.now);
+        if head.is_open()
+            && let Stage::Opening { after_trouble } = self.stage
+        {
+            let wait = if self.fence.closes_may_do() && head.takes_writes() && !after_trouble {
+                self.patience.with_closes()
+            } else {
+                Duration::ZERO
+            };
+            let ask = Retry::at(turn.now + wait);
+            self.stage = Stage::Fencing { ask };
+        }
+    }
+
+    pub fn closed(&mut self, from: Addr, id: SegmentId, now: Time) {
+        self.fence.closed(from, id);
+        if self.fence.closes_awaited() == 1 {
+            self.hurry_min_open_segment(now + self.patience.with_one_late(Duration::ZERO, now));
+        }
+    }
+
+    pub fn refused(&mut self, from: Addr, id: SegmentId, now: Time, placement: &mut Placement) {
+        if let Some(head) = self.head.as_mut().filter(|head| head.id() == id)
+            && let Some(backup) = head.backup_at(from)
+        {
+            head.mark_broken();
+            placement.penalize(backup, now);
+        } else {
+            self.fence.refused(from, id);
+            if !self.fence.closes_may_do() {
+                self.hurry_min_open_segment(now);
+            }
+        }
+    }
+
+    /// A connection to this peer has closed, and whatever was on its way is lost.
+    pub fn disconnected(&mut self, peer: Addr, now: Time, placement: &mut Placement) {
+        if let Some(head) = self.head().filter(|head| head.backup_at(peer).is_some()) {
+            self.refused(peer, head.id(), now, placement);
+        }
+    }
+
+    pub fn min_open_segment_raised(&mut self, to: SegmentId) {
+        self.fence.min_open_segment_raised(to);
+    }
+
+    /// The only place where a write becomes saved, or the lease longer (rules 2 and 7).
+    pub fn count_confirmations(&mut self, log: &mut Log, placement: &Placement, now: Time) {
+        let Some(head) = &mut self.head else { return };
+        if head.takes_writes() || placement.can_expect_no_more_than(head.backups().count()) {
+            self.lease.note_full_answer(head.granted());
+        }
+        if matches!(self.stage, Stage::Fencing { .. }) && self.fence.is_behind(head) {
+            (self.stage, self.changes) = (Stage::Counts, 0);
+            self.patience.note_change(now - self.changed);
+        }
+        if self.stage == Stage::Counts {
+            assert!(head.is_open());
+            if head.confirm() {
+                log.mark_saved(head.saved().highest_seq);
+            }
+            if head.takes_writes() {
+                self.last_writable = Some(head.saved());
+            }
+            self.lease.extend_from(head.granted());
+        } else if let Some(ended) = self.fence.granted().filter(|_| head.takes_writes()) {
+            // Reads go on while slow disks open and close heads.
+            if Mutant::LeaseFromNewHeadAlone.is_on() {
+                self.lease.extend_from(head.granted());
+            }
+            self.lease.extend_from(head.granted().min(ended));
+        }
+    }
+
+    /// Takes the log's new records, and joins neighbours so that a backlog goes out in few
+    /// messages.
+    pub fn collect_appends(&mut self, log: &mut Log) {
+        while let Some(appended) = log.take_appended(self.append_bytes) {
+            self.last_appended = appended.last_seq;
+            match self.unsent.back_mut() {
+                Some(last)
+                    if last.buffer == appended.buffer
+                        && appended.range.end - last.range.start <= self.append_bytes =>
+                {
+                    (last.range.end, last.last_seq) = (appended.range.end, appended.last_seq);
+                }
+                _ => self.unsent.push_back(appended),
+            }
+        }
+    }
+
+    /// Does whatever the head needs next, and returns when to look at it again.
+    pub fn drive(&mut self, parts: &mut Parts, turn: &mut Turn) -> Time {
+        let closes = self.close_ended_heads(parts.segments, turn);
+        if !self.head().is_some_and(Head::takes_writes) {
+            parts.placement.probe_penalized(turn);
+        }
+        if let Some(trouble) = self.reason_to_leave(parts.placement, turn) {
+            self.leave_head(trouble, parts, turn);
+        } else if !self.head_is_outdated(parts, turn) {
+            self.send_appends(parts.log, turn);
+        } else if self.head().is_none_or(Head::is_drained) {
+            let backups = self.next_backups(&[], parts.placement, turn);
+            self.change_head(&backups, false, parts, turn);
+        }
+        self.tell_durable_mark(turn);
+        let min_open_segment = self.ask_for_min_open_segment(parts.segments, turn);
+        closes.min(min_open_segment).min(self.renew(turn))
+    }
+
+    fn renew(&mut self, turn: &mut Turn) -> Time {
+        let Some(head) = &mut self.head else {
+            return Time::NEVER;
+        };
+        if turn.now >= head.renewal_due() {
+            head.send_renewal(turn.now, turn.out);
+            self.fence.send_renewals(turn.now, turn.out);
+        }
+        let trouble_at = head.trouble(&self.patience, turn.now).err();
+        head.renewal_due().min(trouble_at.unwrap_or(Time::NEVER))
+    }
+
+    fn send_appends(&mut self, log: &Log, turn: &mut Turn) {
+        let takes_records = |head: &&mut Head| head.is_open() && head.takes_writes();
+        let Some(head) = self.head.as_mut().filter(takes_records) else {
+            return;
+        };
+        while head.unconfirmed_bytes() < UNCONFIRMED_BYTES_MAX
+            && let Some(next) = self.unsent.front()
+            && head.start().is_none_or(|(buffer, _)| buffer == next.buffer)
+        {
+            let records = log.bytes(next.buffer, next.range.clone());
+            let records = records.expect("unsaved records stay in place");
+            if head.append((next, records), self.append_bytes, turn.now, turn.out) {
+                self.unsent.pop_front();
+            }
+        }
+    }
+
+    /// A master gives up on a backup without waiting for a verdict on it (rule 1), but only if a
+    /// new head can help.
+    fn reason_to_leave(&self, placement: &mut Placement, turn: &Turn) -> Option<Trouble> {
+        let head = self.head()?;
+        let trouble = head.trouble(&self.patience, turn.now).ok()?;
+        let must_rest = self.changes >= QUICK_CHANGES_MAX
+            && turn.now < self.changed + self.timing.head_change().first;
+        let would_help = match &trouble {
+            Trouble::Broken => true,
+            // The next head could count only once these very backups had closed this one.
+            _ if self.needs_closes(turn.now) => false,
+            Trouble::Silent(_) => true,
+            // A slow backup is better than none.
+            Trouble::Late(late) => {
+                late.len() == head.backups().count() || placement.has_spare(head.backups(), turn)
+            }
+        };
+        (would_help && !must_rest).then_some(trouble)
+    }
+
+    /// No coordinator is expected to help, but the present backups can still do without one.
+    fn needs_closes(&self, now: Time) -> bool {
+        now >= self.supervised_until
+            && self.head().is_some_and(Head::takes_writes)
+            && (self.stage == Stage::Counts || self.fence.closes_may_do())
+    }
+
+    fn leave_head(&mut self, trouble: Trouble, parts: &mut Parts, turn: &mut Turn) {
+        let head = self.head().expect("it is in trouble");
+        tracing::info!(log = %self.log, head = %head.id(), ?trouble, "leaving the head");
+        Mark::HeadAbandoned.hit();
+        let mut prompt = Vec::new();
+        if let Trouble::Silent(culprits) | Trouble::Late(culprits) = &trouble {
+            prompt.extend(head.backups().filter(|it| !culprits.contains(it)));
+            for &backup in culprits {
+                parts.placement.penalize(backup, turn.now);
+                parts.placement.note_slow(backup, turn);
+            }
+            self.heads_abandoned += 1;
+        }
+        if let Trouble::Late(late) = &trouble {
+            self.patience.note_hedge(late.len(), turn.now);
+        }
+        let backups = self.next_backups(&prompt, parts.placement, turn);
+        self.change_head(&backups, true, parts, turn);
+    }
+
+    /// Whether a sound head should give way to another, once what was sent to it is saved.
+    fn head_is_outdated(&self, parts: &mut Parts, turn: &Turn) -> bool {
+        let Some(head) = self.head() else {
+            return true;
+        };
+        if self.stage != Stage::Counts {
+            return false;
+        }
+        if let Some(((buffer, start), next)) = head.start().zip(self.unsent.front()) {
+            // A head mirrors one buffer, and the log has gone on to the next.
+            if buffer != next.buffer {
+                return true;
+            }
+            // A record that has been sent in part is finished first.
+            if start + head.sent_bytes() > next.range.start {
+                return false;
+            }
+        }
+        // A change holds up writes for two trips to the disks, so those that can wait are spaced
+        // out.
+        if turn.now < self.changed + self.patience.between_changes() {
+            return false;
+        }
+        if !head.takes_writes() {
+            let one_will_do = self.lease.one_backup_will_do(turn.now);
+            return parts.placement.for_head(&[], one_will_do, turn).len() > head.backups().count();
+        }
+        let is_eligible = |backup| parts.placement.is_still_eligible(backup, turn.map);
+        parts.segments.has_ready_revision(parts.log) || !head.backups().all(is_eligible)
+    }
+
+    /// Backups that have just been `prompt` are kept: they are known to work, and are connected.
+    fn next_backups(
+        &self,
+        prompt: &[BackupId],
+        placement: &mut Placement,
+        turn: &Turn,
+    ) -> Vec<BackupId> {
+        // With no coordinator the map may name the dead, and a head that failed on one of those
+        // could never be left. So a master then stays with the backups that it knows.
+        let may_stay = |backup: BackupId| {
+            backup.is_alive(turn.map) && placement.is_still_eligible(backup, turn.map)
+        };
+        match self.head() {
+            Some(head) if self.needs_closes(turn.now) && head.backups().all(may_stay) => {
+                head.backups().collect()
+            }
+            _ => placement.for_head(prompt, self.lease.one_backup_will_do(turn.now), turn),
+        }
+    }
+
+    fn change_head(
+        &mut self,
+        backups: &[BackupId],
+        after_trouble: bool,
+        parts: &mut Parts,
+        turn: &mut Turn,
+    ) {
+        self.end_head(parts, turn);
+        (self.stage, self.changed) = (Stage::Opening { after_trouble }, turn.now);
+        if backups.is_empty() {
+            return;
+        }
+        self.changes += 1;
+        let id = parts.segments.new_id();
+        if backups.len() == COPIES {
+            parts.segments.publish_revisions(id, parts.log);
+        }
+        let digest = encode(&parts.segments.digest(parts.log.slot_sizes()));
+        let mut head = Head::new((self.log, id), backups, digest, self.timing, turn.now);
+        head.send_renewal(turn.now, turn.out);
+        if !head.takes_writes() {
+            Mark::ReadOnlyHead.hit();
+        }
+        self.head = Some(head);
+        if Mutant::CloseBeforeOpen.is_on() {
+            self.fence.send_closes(turn.now, self.timing, turn.out);
+        }
+    }
+
+    /// The head joins the log with what is saved. The rest will be appended again (rule 1).
+    fn end_head(&mut self, parts: &mut Parts, turn: &Turn) {
+        let Some(mut head) = self.head.take() else {
+            return;
+        };
+        self.patience.note_lag(head.usual_lag(turn.now), turn.now);
+        for appended in head.end().into_iter().rev() {
+            Mark::TailAppendedAgain.hit();
+            self.unsent.push_front(appended);
+        }
+        if let Some(start) = head.start().filter(|_| head.saved().length > 0) {
+            if Mutant::KeepUnsavedTail.is_on() {
+                parts.log.mark_saved(head.saved().highest_seq);
+            }
+            let segments = &mut *parts.segments;
+            segments.add_ended_head(head.saved(), start, head.backups(), turn.map);
+        }
+        self.fence.add_ended(head, self.stage == Stage::Counts);
+    }
+
+    /// Earlier heads are closed only when recovery can do without them: once the present one is
+    /// open, or if that takes no writes, once it counts.
+    fn close_ended_heads(&mut self, segments: &mut Segments, turn: &mut Turn) -> Time {
+        match (&self.head, self.stage) {
+            (Some(head), Stage::Counts) => {
+                for ended in self.fence.finish(turn.out) {
+                    if ended.saved().length == 0 {
+                        segments.retire(ended.id(), ended.backups().collect(), head.id());
+                    }
+                }
+                Time::NEVER
+            }
+            (Some(head), Stage::Fencing { .. }) if head.takes_writes() => {
+                self.fence.send_closes(turn.now, self.timing, turn.out)
+            }
+            _ => Time::NEVER,
+        }
+    }
+
+    /// Often while writes are being saved. Seldom otherwise, for a coordinator that has restarted
+    /// or missed it.
+    fn tell_durable_mark(&mut self, turn: &mut Turn) {
+        let Some(durable_mark) = self.last_writable.map(DurableMark::from) else {
+            return;
+        };
+        let ((told, told_at), pauses) = (self.durable_mark, self.timing.durable_mark());
+        let pause = if durable_mark > told {
+            pauses.first
+        } else {
+            pauses.longest
+        };
+        if turn.now >= told_at + pause {
+            self.durable_mark = (durable_mark, turn.now);
+            let log = self.log;
+            turn.tell_coordinator(ToCoordinator::Reached { log, durable_mark });
+        }
+    }
+
+    fn hurry_min_open_segment(&mut self, at: Time) {
+        if let Stage::Fencing { ask } = &mut self.stage
+            && (ask.tries() == 0 || at == Time(0))
+        {
+            *ask = Retry::at(at.min(ask.due()));
+        }
+    }
+
+    /// Asks at once if the head cannot count without it, and at leisure if it only lets replicas be
+    /// freed.
+    fn ask_for_min_open_segment(&mut self, segments: &Segments, turn: &mut Turn) -> Time {
+        let recorded = self.fence.min_open_segment();
+        let Some(head) = self.head.as_ref().filter(|head| head.id() > recorded) else {
+            return Time::NEVER;
+        };
+        let (ask, backoff) = match &mut self.stage {
+            Stage::Fencing { ask } => (ask, self.timing.head_change()),
+            Stage::Counts if segments.min_open_segment_wanted() > recorded => {
+                (&mut self.ask_at_leisure, self.timing.freeing().into())
+            }
+            _ => return Time::NEVER,
+        };
+        assert!(head.is_open(), "recovery must be able to find it");
+        if ask.fire(turn.now, backoff) {
+            let read_only = (!head.takes_writes()).then(|| ReadOnly {
+                backups: head.backups().map(|it| (it.node, it.addr)).collect(),
+                lease: self.timing.lease(),
+                last_writable: self.last_writable,
+            });
+            turn.tell_coordinator(ToCoordinator::RaiseMinOpenSegment {
+                log: self.log,
+                min_open_segment: head.id(),
+                read_only,
+            });
+        }
+        ask.due()
+    }
+}

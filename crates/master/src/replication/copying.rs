@@ -1,0 +1,311 @@
+//! Keeping three copies of each segment: new side segments get them, and lost ones are made again.
+//!
+//! The master only gives orders, and only a few at a time. Each backup fetches the bytes from the
+//! master's memory if the segment is still there unchanged, and otherwise from another backup. A
+//! backup that returns with its disk gets the same orders, and finds that it need only check what
+//! it has.
+
+use super::placement::Placement;
+use super::segments::{News, Segment, Segments};
+use crate::Turn;
+use bytes::Bytes;
+use scatterback_log::Log;
+use scatterback_probes::Mark;
+use scatterback_protocol::copies::{BackupId, Transfer, Transfers};
+use scatterback_protocol::map::Member;
+use scatterback_protocol::message::{CopyOrder, CopyOutcome, CopyReport, Origin, Purpose};
+use scatterback_protocol::{Addr, Average, COPIES, LogId, SegmentId, Time, Timing};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Segments being copied at once, for each purpose, so that repairs, moves and the cleaner cannot
+/// hold each other up.
+const RUNNING_MAX: usize = 4;
+/// A copy that takes this many times as long as is usual goes to another backup. An equal share of
+/// the copies would let one slow disk decide when there are three of everything again.
+const SLOW_COPY_FACTOR: u32 = 4;
+
+pub struct Copying {
+    log: LogId,
+    master: Addr,
+    timing: Timing,
+    queues: BTreeMap<Purpose, Queue>,
+    transfers: Transfers,
+    /// Backups that have shown a replica which the segment could use.
+    offers: BTreeMap<SegmentId, Vec<BackupId>>,
+    copy_time: Average<8>,
+}
+
+/// The segments of one purpose that lack a copy.
+#[derive(Default)]
+struct Queue {
+    /// When each may start.
+    waiting: BTreeMap<SegmentId, Time>,
+    in_order: BTreeSet<(Time, SegmentId)>,
+    running: BTreeSet<SegmentId>,
+    /// Set when a segment could not be given a backup, which the next is unlikely to fare better
+    /// at.
+    paused_until: Time,
+}
+
+impl Copying {
+    pub fn new(me: &Member, timing: Timing) -> Copying {
+        Copying {
+            log: me.log,
+            master: me.profile.peer_addr,
+            timing,
+            queues: BTreeMap::new(),
+            transfers: Transfers::default(),
+            offers: BTreeMap::new(),
+            copy_time: Average::default(),
+        }
+    }
+
+    pub fn count(&self, purpose: Purpose) -> u64 {
+        let queue = self.queues.get(&purpose);
+        queue.map_or(0, |queue| queue.waiting.len() + queue.running.len()) as u64
+    }
+
+    /// The oldest and the newest side segment that has yet to get its copies.
+    pub fn staged(&self) -> Option<(SegmentId, SegmentId)> {
+        let queues = self.queues.range(Purpose::Replayed..);
+        let ids = queues.flat_map(|(_, queue)| queue.waiting.keys().chain(&queue.running));
+        ids.clone().min().copied().zip(ids.max().copied())
+    }
+
+    /// The backups that hold the segment, and those that are fetching it.
+    pub fn backups(&self, segment: &Segment) -> Vec<BackupId> {
+        let mut backups = segment.holders();
+        backups.extend(self.transfers.of(segment.info.id).map(|it| it.target));
+        backups
+    }
+
+    /// This backup has the segment, though it is not counted as a holder.
+    pub fn offer(&mut self, segment: &Segment, backup: BackupId, now: Time) {
+        let backups = self.backups(segment);
+        if backups.len() < COPIES && !backups.contains(&backup) {
+            let offers = self.offers.entry(segment.info.id).or_default();
+            offers.retain(|other| other.node != backup.node);
+            offers.push(backup);
+            self.queue(segment.purpose()).add(segment.info.id, now);
+        }
+    }
+
+    pub fn reported(
+        &mut self,
+        report: CopyReport,
+        segments: &mut Segments,
+        placement: &mut Placement,
+        now: Time,
+    ) {
+        let Some(transfer) = self.transfers.reported(&report, now) else {
+            return;
+        };
+        match report.outcome {
+            CopyOutcome::Held => {
+                self.copy_time.add(now - transfer.started);
+                segments.add_holder(report.segment.id, transfer.target, report.stamp);
+            }
+            CopyOutcome::CannotStore => placement.penalize(transfer.target, now),
+            CopyOutcome::CannotFetch | CopyOutcome::Working => {
+                self.queue(transfer.order.purpose).paused_until = now + self.timing.copy_pause()
+            }
+        }
+    }
+
+    /// Gives the orders that are due, and returns when to be called again.
+    pub fn poll(
+        &mut self,
+        segments: &mut Segments,
+        placement: &mut Placement,
+        log: &mut Log,
+        turn: &mut Turn,
+    ) -> Time {
+        self.take_news(segments, turn.now);
+        self.drop_bad_transfers(segments, placement, turn);
+        for purpose in [Purpose::Repair, Purpose::Replayed, Purpose::Merged] {
+            let Some(queue) = self.queues.get_mut(&purpose) else {
+                continue;
+            };
+            let has_copies = |id: &SegmentId| {
+                let segment = segments.get(*id).expect("it would have left the queue");
+                segment.holders().len() >= COPIES
+            };
+            for id in queue.running.extract_if(.., has_copies) {
+                self.offers.remove(&id);
+            }
+            queue.start_some(turn.now);
+            for id in queue.running.clone() {
+                let segment = segments.get(id).expect("it would have left the queue");
+                self.start_transfers(segment, purpose, placement, log, turn);
+            }
+        }
+        self.transfers.send_orders(turn.now, self.timing, turn.out)
+    }
+
+    fn take_news(&mut self, segments: &mut Segments, now: Time) {
+        for (id, news) in segments.take_news() {
+            let Some(segment) = segments.get(id) else {
+                self.queues.values_mut().for_each(|queue| queue.remove(id));
+                self.offers.remove(&id);
+                for transfer in self.transfers.cancel(|it| it.order.segment.id == id) {
+                    segments.retire_copy(id, transfer.target);
+                }
+                continue;
+            };
+            let purpose = segment.purpose();
+            let start_at = match news {
+                _ if purpose != Purpose::Repair => now,
+                _ if segment.holders().len() < COPIES - 1 => Time(0),
+                News::BackupDied => now + self.timing.repair_delay(),
+                News::LacksCopies | News::LeftTheLog => now,
+            };
+            // It may have been published since it was last copied.
+            for (_, queue) in self
+                .queues
+                .iter_mut()
+                .filter(|(other, _)| **other != purpose)
+            {
+                queue.remove(id);
+            }
+            self.queue(purpose).add(id, start_at);
+        }
+    }
+
+    /// Gives up the transfers whose backups are dead, silent or far slower than others.
+    fn drop_bad_transfers(&mut self, segments: &Segments, placement: &mut Placement, turn: &Turn) {
+        let (now, timing) = (turn.now, self.timing);
+        let is_lost =
+            |it: &Transfer| !it.target.keeps_replicas(turn.map) || it.is_unanswered(now, timing);
+        for transfer in self.transfers.cancel(is_lost) {
+            placement.penalize(transfer.target, now);
+        }
+        let Some(usual) = self.copy_time.get() else {
+            return;
+        };
+        let too_long = usual * SLOW_COPY_FACTOR + timing.failure_timeout;
+        // Each is looked at only when its order is due again, which is often enough.
+        self.transfers.cancel(|transfer| {
+            if !transfer.is_due(now) || now < transfer.started + too_long {
+                return false;
+            }
+            placement.note_slow(transfer.target, turn);
+            let holders = segments
+                .get(transfer.order.segment.id)
+                .map(Segment::holders);
+            placement.has_spare(holders.into_iter().flatten(), turn)
+        });
+    }
+
+    fn start_transfers(
+        &mut self,
+        segment: &Segment,
+        purpose: Purpose,
+        placement: &mut Placement,
+        log: &mut Log,
+        turn: &Turn,
+    ) {
+        let (id, mut backups) = (segment.info.id, self.backups(segment));
+        while backups.len() < COPIES && turn.now >= self.queue(purpose).paused_until {
+            let origin = if segment.bytes(log).is_some() {
+                Some(Origin::Master(self.master))
+            } else {
+                let holder = placement.any_of(&segment.holders());
+                holder.map(|holder| Origin::Backup(holder.addr))
+            };
+            let target = match self.take_offer(id, &backups, placement, turn) {
+                Some(target) => Some((target, origin.unwrap_or(Origin::Master(self.master)))),
+                None => placement.another(&backups, turn).zip(origin),
+            };
+            let Some((target, from)) = target else {
+                if origin.is_none() && backups.is_empty() {
+                    // No replica is left and memory has been compacted, so the cleaner must make it
+                    // anew.
+                    Mark::SegmentRewritten.hit();
+                    log.rewrite(segment.buffer);
+                }
+                self.queue(purpose).paused_until = turn.now + self.timing.copy_pause();
+                break;
+            };
+            let order = CopyOrder {
+                log: self.log,
+                segment: segment.info,
+                from,
+                purpose,
+                digest: Bytes::new(),
+            };
+            self.transfers.start(order, target, turn.now);
+            backups.push(target);
+        }
+        if self.transfers.of(id).next().is_none() {
+            let queue = self.queue(purpose);
+            queue.remove(id);
+            queue.add(id, turn.now);
+        }
+    }
+
+    fn take_offer(
+        &mut self,
+        id: SegmentId,
+        others: &[BackupId],
+        placement: &Placement,
+        turn: &Turn,
+    ) -> Option<BackupId> {
+        let offers = self.offers.get_mut(&id)?;
+        let may_join = |backup: &BackupId| {
+            let member = turn.map.alive(backup.node, backup.incarnation);
+            member.is_some_and(|member| placement.may_join(turn.map, member, others))
+        };
+        let found = std::iter::from_fn(|| offers.pop()).find(may_join);
+        found.inspect(|_| Mark::OldReplicaAdopted.hit())
+    }
+
+    fn queue(&mut self, purpose: Purpose) -> &mut Queue {
+        self.queues.entry(purpose).or_default()
+    }
+}
+
+impl Queue {
+    /// A segment that is waiting already keeps the earlier time.
+    fn add(&mut self, id: SegmentId, start_at: Time) {
+        if self.running.contains(&id) || self.waiting.get(&id).is_some_and(|&at| at <= start_at) {
+            return;
+        }
+        self.remove(id);
+        self.waiting.insert(id, start_at);
+        self.in_order.insert((start_at, id));
+    }
+
+    fn remove(&mut self, id: SegmentId) {
+        self.running.remove(&id);
+        if let Some(at) = self.waiting.remove(&id) {
+            self.in_order.remove(&(at, id));
+        }
+    }
+
+    fn start_some(&mut self, now: Time) {
+        while self.running.len() < RUNNING_MAX
+            && let Some(&(at, id)) = self.in_order.first()
+            && now >= at.max(self.paused_until)
+        {
+            self.remove(id);
+            self.running.insert(id);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_few_start_at_once_and_the_most_urgent_first() {
+        let mut queue = Queue::default();
+        (1..=9).for_each(|id| queue.add(SegmentId(id), Time(10)));
+        queue.add(SegmentId(9), Time(0));
+        queue.add(SegmentId(9), Time(20));
+        queue.start_some(Time(5));
+        assert_eq!(queue.running, [SegmentId(9)].into());
+        queue.start_some(Time(10));
+        assert_eq!(queue.running, [1, 2, 3, 9].map(SegmentId).into());
+    }
+}

@@ -1,0 +1,176 @@
+//! Making sure that recovery cannot take an earlier head for the end of the log (rule 2).
+//!
+//! There are two ways, and whichever comes first will do. All three backups of every earlier head
+//! close it, which needs no coordinator. Or the coordinator records a *min open segment* above
+//! them all, which needs none of their backups.
+
+use super::head::{Answer, Head};
+use scatterback_probes::Mutant;
+use scatterback_protocol::machine::Outbox;
+use scatterback_protocol::{Addr, Retry, SegmentId, Time, Timing};
+use std::collections::VecDeque;
+
+/// A master that is cut off gives up head after head. Backups report the older ones in the end.
+const ENDED_MAX: usize = 4;
+
+#[derive(Default)]
+pub struct Fence {
+    /// As the coordinator has recorded it. Until there is one, recovery takes the log to be empty.
+    min_open_segment: SegmentId,
+    /// The heads that have ended since one last counted, that one first.
+    ended: VecDeque<Head>,
+    /// `ended` is complete, and each of them took writes. The closes of fewer than three backups
+    /// could be undone by two old disks.
+    is_complete: bool,
+    /// A backup has refused a close.
+    is_refused: bool,
+    resend: Retry,
+}
+
+impl Fence {
+    pub fn min_open_segment(&self) -> SegmentId {
+        self.min_open_segment
+    }
+
+    pub fn min_open_segment_raised(&mut self, to: SegmentId) {
+        self.min_open_segment = self.min_open_segment.max(to);
+    }
+
+    pub fn add_ended(&mut self, head: Head, has_counted: bool) {
+        if has_counted {
+            assert!(self.ended.is_empty(), "it counted, so they were fenced off");
+            (self.is_complete, self.is_refused) = (true, false);
+        }
+        self.is_complete &= head.takes_writes() && self.ended.len() < ENDED_MAX;
+        // The oldest stays: it is the one that may hold saved writes.
+        if self.ended.len() == ENDED_MAX {
+            self.ended.remove(1);
+        }
+        self.ended.push_back(head);
+        self.resend = Retry::default();
+    }
+
+    /// Whether closes could yet let a new head count, without a coordinator.
+    pub fn closes_may_do(&self) -> bool {
+        self.is_complete && !self.is_refused
+    }
+
+    pub fn is_closing(&self, id: SegmentId) -> bool {
+        self.ended.iter().any(|head| head.id() == id)
+    }
+
+    pub fn closes_awaited(&self) -> usize {
+        self.ended.iter().map(Head::closes_awaited).sum()
+    }
+
+    /// Whether no head before this one can be taken for the end any more. One that takes no writes
+    /// counts only by the min open segment, whose record then names the one before.
+    pub fn is_behind(&self, head: &Head) -> bool {
+        let all_closed = if Mutant::CountPastAbandonedHead.is_on() {
+            self.ended
+                .front()
+                .is_some_and(|it| it.closes_awaited() == 0)
+        } else {
+            self.closes_awaited() == 0
+        };
+        self.min_open_segment >= head.id()
+            || (self.is_complete && all_closed && head.takes_writes())
+            || (Mutant::HeadCountsAtOnce.is_on() && self.min_open_segment > SegmentId(0))
+    }
+
+    /// When the newest request was sent that has been answered by every backup that could prove an
+    /// ended head to be the end (rule 7).
+    pub fn granted(&self) -> Option<Time> {
+        let granted = self.ended.iter().map(Head::granted).min();
+        granted.filter(|_| self.is_complete)
+    }
+
+    pub fn acked(&mut self, from: Addr, id: SegmentId, answer: Answer, now: Time) {
+        if let Some(head) = self.ended.iter_mut().find(|head| head.id() == id) {
+            head.acked(from, answer, now);
+        }
+    }
+
+    pub fn closed(&mut self, from: Addr, id: SegmentId) {
+        if let Some(head) = self.ended.iter_mut().find(|head| head.id() == id) {
+            head.closed(from);
+        }
+    }
+
+    pub fn refused(&mut self, from: Addr, id: SegmentId) {
+        let is_it = |head: &Head| head.id() == id && head.awaits_close_by(from);
+        self.is_refused |= self.resend.tries() > 0 && self.ended.iter().any(is_it);
+    }
+
+    pub fn send_renewals(&mut self, now: Time, out: &mut Outbox) {
+        if self.closes_may_do() {
+            let heads = self.ended.iter_mut();
+            heads.for_each(|head| head.send_renewal(now, out));
+        }
+    }
+
+    /// The caller has made sure that recovery can do without these heads. Returns when the closes
+    /// are to be repeated.
+    pub fn send_closes(&mut self, now: Time, timing: Timing, out: &mut Outbox) -> Time {
+        if self.ended.is_empty() {
+            return Time::NEVER;
+        }
+        if self.resend.fire(now, timing.head_change().first) {
+            self.ended.iter().for_each(|head| head.send_close(out));
+        }
+        self.resend.due()
+    }
+
+    /// A later head counts. Returns the ended heads, each of which has been told to close.
+    pub fn finish(&mut self, out: &mut Outbox) -> VecDeque<Head> {
+        if self.resend.tries() == 0 {
+            self.ended.iter().for_each(|head| head.send_close(out));
+        }
+        self.is_complete = false;
+        std::mem::take(&mut self.ended)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::head::tests::{answer, at, backup, open_head};
+    use super::*;
+
+    fn close(fence: &mut Fence, id: u64, backups: &[u8]) {
+        for &number in backups {
+            fence.closed(backup(number).addr, SegmentId(id));
+        }
+    }
+
+    #[test]
+    fn the_first_head_needs_a_min_open_segment() {
+        let mut fence = Fence::default();
+        assert!(!fence.is_behind(&open_head(1)) && fence.granted().is_none());
+        fence.min_open_segment_raised(SegmentId(1));
+        assert!(fence.is_behind(&open_head(1)));
+    }
+
+    #[test]
+    fn every_backup_of_every_ended_head_must_close_it() {
+        let (mut fence, head) = (Fence::default(), open_head(3));
+        fence.add_ended(open_head(1), true);
+        fence.add_ended(open_head(2), false);
+        close(&mut fence, 1, &[0, 1, 2]);
+        close(&mut fence, 2, &[0, 1]);
+        assert!(!fence.is_behind(&head));
+        close(&mut fence, 2, &[2]);
+        assert!(fence.is_behind(&head));
+    }
+
+    #[test]
+    fn a_lease_needs_an_answer_or_a_close_from_each_backup() {
+        let mut fence = Fence::default();
+        fence.add_ended(open_head(1), true);
+        for number in [0, 1] {
+            fence.acked(backup(number).addr, SegmentId(1), answer(at(50), 0), at(51));
+        }
+        assert_eq!(fence.granted(), Some(at(1)));
+        close(&mut fence, 1, &[2]);
+        assert_eq!(fence.granted(), Some(at(50)));
+    }
+}

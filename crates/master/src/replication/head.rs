@@ -1,0 +1,463 @@
+//! One head: a segment that is being written to three backups, which never change (rule 1).
+//!
+//! A head mirrors one stretch of one of the log's buffers. When it ends early, the next head simply
+//! carries on from there, and nothing moves in memory.
+
+use super::patience::{Patience, Peak};
+use bytes::Bytes;
+use scatterback_log::{Appended, BufferId};
+use scatterback_probes::Mutant;
+use scatterback_protocol::copies::BackupId;
+use scatterback_protocol::machine::Outbox;
+use scatterback_protocol::message::{Append, Open, ToBackup};
+use scatterback_protocol::segment::SegmentInfo;
+use scatterback_protocol::{Addr, COPIES, LogId, SegmentId, Time, Timing, checksum};
+use std::collections::VecDeque;
+use std::time::Duration;
+
+pub struct Head {
+    log: LogId,
+    timing: Timing,
+    links: Vec<Link>,
+    digest: Bytes,
+    /// Where its first byte is in memory, once it has one.
+    start: Option<(BufferId, usize)>,
+    /// The head with all that has been sent to its backups, which may end within a record.
+    sent: SegmentInfo,
+    /// The part that has been confirmed to clients, or may have been.
+    saved: SegmentInfo,
+    /// The records that were sent beyond that, each with the head as it is up to there.
+    in_flight: VecDeque<(Appended, SegmentInfo)>,
+    /// The open and the appends that some backup does not hold yet, in order.
+    unconfirmed: VecDeque<Unconfirmed>,
+    /// When the last renewal was sent.
+    renewed: Time,
+    /// When a backup last came to hold more.
+    progressed: Time,
+    is_broken: bool,
+}
+
+/// What is known of one backup of the head.
+struct Link {
+    backup: BackupId,
+    /// When the newest request that it has answered was sent. Each request carries that time as its
+    /// *ticket*, and the answer brings it back, so the lease is timed by the master's clock alone.
+    granted: Time,
+    /// Since when it has owed an answer to a renewal, without a word.
+    silent_since: Option<Time>,
+    /// How many bytes of records it holds. None until it holds the digest.
+    held: Option<u32>,
+    /// How long after the quickest backup it confirms.
+    lag: Peak,
+    is_disk_low: bool,
+    is_closed: bool,
+}
+
+struct Unconfirmed {
+    /// What a backup holds once it has this.
+    held: Option<u32>,
+    sent_at: Time,
+    /// When the first backup confirmed it, and the second.
+    confirmed_at: [Option<Time>; COPIES - 1],
+}
+
+/// What a backup says in a [`ToMaster::Ack`](scatterback_protocol::message::ToMaster::Ack).
+#[derive(Clone, Copy)]
+pub struct Answer {
+    pub ticket: u64,
+    pub held: Option<u32>,
+    pub is_disk_low: bool,
+}
+
+/// A reason to leave a head.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Trouble {
+    /// A backup is gone, or has refused.
+    Broken,
+    /// These do not answer renewals, which need no disk.
+    Silent(Vec<BackupId>),
+    /// These have not confirmed a write in time.
+    Late(Vec<BackupId>),
+}
+
+impl Head {
+    /// Nothing is sent until [`send_renewal`](Self::send_renewal).
+    pub fn new(
+        (log, id): (LogId, SegmentId),
+        backups: &[BackupId],
+        digest: Bytes,
+        timing: Timing,
+        now: Time,
+    ) -> Head {
+        assert!((1..=COPIES).contains(&backups.len()));
+        let link = |&backup| Link {
+            backup,
+            granted: Time(0),
+            silent_since: None,
+            held: None,
+            lag: Peak::default(),
+            is_disk_low: false,
+            is_closed: false,
+        };
+        let empty = SegmentInfo {
+            id,
+            ..SegmentInfo::default()
+        };
+        Head {
+            log,
+            timing,
+            links: backups.iter().map(link).collect(),
+            digest,
+            start: None,
+            sent: empty,
+            saved: empty,
+            in_flight: VecDeque::new(),
+            unconfirmed: [Unconfirmed::new(0, now)].into(),
+            renewed: now,
+            progressed: now,
+            is_broken: false,
+        }
+    }
+
+    pub fn id(&self) -> SegmentId {
+        self.sent.id
+    }
+
+    pub fn backups(&self) -> impl Iterator<Item = BackupId> {
+        self.links.iter().map(|link| link.backup)
+    }
+
+    pub fn backup_at(&self, addr: Addr) -> Option<BackupId> {
+        self.backups().find(|backup| backup.addr == addr)
+    }
+
+    /// All its backups hold its digest.
+    pub fn is_open(&self) -> bool {
+        self.links.iter().all(|link| link.held.is_some())
+    }
+
+    pub fn takes_writes(&self) -> bool {
+        self.links.len() == COPIES || Mutant::WriteWithFewBackups.is_on()
+    }
+
+    pub fn is_disk_low(&self) -> bool {
+        self.links.iter().any(|link| link.is_disk_low)
+    }
+
+    pub fn start(&self) -> Option<(BufferId, usize)> {
+        self.start
+    }
+
+    pub fn saved(&self) -> SegmentInfo {
+        self.saved
+    }
+
+    pub fn sent_bytes(&self) -> usize {
+        self.sent.length as usize
+    }
+
+    /// All that was sent to it is saved.
+    pub fn is_drained(&self) -> bool {
+        self.sent == self.saved
+    }
+
+    /// The bytes that have been sent, and that some backup does not hold yet.
+    pub fn unconfirmed_bytes(&self) -> usize {
+        let held = self.links.iter().map(|link| link.held).min().flatten();
+        (self.sent.length - held.unwrap_or(0)) as usize
+    }
+
+    /// When the newest request was sent that all its backups have answered, apart from those that
+    /// have closed it.
+    pub fn granted(&self) -> Time {
+        let open = self.links.iter().filter(|link| !link.is_closed);
+        open.map(|link| link.granted).fold(Time::NEVER, Time::min)
+    }
+
+    /// Sends the next part of these records, at most so many bytes. Returns whether that was the
+    /// last of it.
+    pub fn append(
+        &mut self,
+        (appended, records): (&Appended, &[u8]),
+        bytes_max: usize,
+        now: Time,
+        out: &mut Outbox,
+    ) -> bool {
+        assert!(self.is_open(), "data shows that all three opened (rule 4)");
+        let (buffer, start) = *self
+            .start
+            .get_or_insert((appended.buffer, appended.range.start));
+        assert_eq!(buffer, appended.buffer, "a head mirrors one buffer");
+        let rest = &records[start + self.sent.length as usize - appended.range.start..];
+        let (part, is_partial) = (&rest[..rest.len().min(bytes_max)], rest.len() > bytes_max);
+        self.sent.length += part.len() as u32;
+        self.sent.checksum = checksum::extend(self.sent.checksum, part);
+        if !is_partial {
+            self.sent.highest_seq = appended.last_seq;
+            self.in_flight.push_back((appended.clone(), self.sent));
+        }
+        self.unconfirmed
+            .push_back(Unconfirmed::new(self.sent.length, now));
+        let append = Append {
+            log: self.log,
+            segment: self.sent,
+            ticket: now.0,
+            records: Bytes::copy_from_slice(part),
+            is_partial,
+        };
+        for link in &self.links {
+            out.send(link.backup.addr, ToBackup::Append(append.clone()));
+        }
+        !is_partial
+    }
+
+    pub fn acked(&mut self, from: Addr, answer: Answer, now: Time) {
+        let Some(link) = self.links.iter_mut().find(|link| link.backup.addr == from) else {
+            return;
+        };
+        link.is_disk_low = answer.is_disk_low;
+        link.granted = link.granted.max(Time(answer.ticket).min(now));
+        link.silent_since = (link.granted < self.renewed).then_some(now);
+        if answer.held <= link.held || answer.held > Some(self.sent.length) {
+            return;
+        }
+        let known = self.unconfirmed.partition_point(|it| it.held <= link.held);
+        let news = self.unconfirmed.range_mut(known..);
+        let mut first_confirmed = now;
+        for item in news.take_while(|item| item.held <= answer.held) {
+            first_confirmed = first_confirmed.min(item.confirmed_at[0].unwrap_or(now));
+            if let Some(place) = item.confirmed_at.iter_mut().find(|at| at.is_none()) {
+                *place = Some(now);
+            }
+        }
+        link.lag.add(now - first_confirmed, now, self.timing);
+        (link.held, self.progressed) = (answer.held, now);
+        let all_hold = self.links.iter().map(|link| link.held).min().flatten();
+        let done = self.unconfirmed.partition_point(|it| it.held <= all_hold);
+        self.unconfirmed.drain(..done);
+    }
+
+    /// Moves `saved` over what all three backups hold, and says whether it moved.
+    pub fn confirm(&mut self) -> bool {
+        let all_hold = |length: u32| {
+            let lacks = |link: &&Link| link.held < Some(length);
+            let lacking = self.links.iter().filter(lacks).count();
+            lacking == 0 || (lacking == 1 && Mutant::OkAfterTwoBackups.is_on())
+        };
+        let before = self.saved;
+        while let Some((_, segment)) = self.in_flight.pop_front_if(|(_, it)| all_hold(it.length)) {
+            assert!(self.takes_writes(), "OK means three backups");
+            self.saved = segment;
+        }
+        self.saved != before
+    }
+
+    /// One of its backups is gone or has refused.
+    pub fn mark_broken(&mut self) {
+        self.is_broken = true;
+    }
+
+    /// What is wrong with it, or else when to look again.
+    pub fn trouble(&self, patience: &Patience, now: Time) -> Result<Trouble, Time> {
+        if self.is_broken {
+            return Ok(Trouble::Broken);
+        }
+        let stalls_at = |link: &Link| {
+            let since = link.silent_since.unwrap_or(Time::NEVER);
+            since + patience.with_silence()
+        };
+        let silent_at = self
+            .links
+            .iter()
+            .map(stalls_at)
+            .fold(Time::NEVER, Time::min);
+        if now >= silent_at {
+            return Ok(Trouble::Silent(self.those(|link| now >= stalls_at(link))));
+        }
+        let Some(oldest) = self.unconfirmed.front() else {
+            return Err(silent_at);
+        };
+        let late_at = match oldest.confirmed_at {
+            [_, Some(second)] => {
+                let others = self.links.iter().filter(|link| link.held >= oldest.held);
+                let their_lag = others.map(|link| link.lag.get(now, self.timing)).max();
+                second + patience.with_one_late(their_lag.unwrap_or_default(), now)
+            }
+            [Some(first), None] => first + patience.with_two_late(now),
+            [None, None] => oldest.sent_at.max(self.progressed) + patience.with_all_late(now),
+        };
+        if now >= late_at {
+            return Ok(Trouble::Late(self.those(|link| link.held < oldest.held)));
+        }
+        Err(late_at.min(silent_at))
+    }
+
+    /// The lag of its second worst backup, which one straggler does not distort.
+    pub fn usual_lag(&self, now: Time) -> Duration {
+        let lags = self.links.iter().map(|link| link.lag.get(now, self.timing));
+        let mut lags: Vec<Duration> = lags.collect();
+        lags.sort_unstable();
+        lags.into_iter().nth_back(1).unwrap_or_default()
+    }
+
+    /// The next multiple of the interval after the last renewal or answered append. Nodes that
+    /// share a machine share its clock, so they renew together, and each wakes once for several
+    /// messages.
+    pub fn renewal_due(&self) -> Time {
+        let (last, interval) = (self.granted().max(self.renewed), self.timing.renewal());
+        Time(last.0 - last.0 % interval.as_nanos() as u64) + interval
+    }
+
+    pub fn send_renewal(&mut self, now: Time, out: &mut Outbox) {
+        self.renewed = now;
+        for link in self.links.iter().filter(|link| !link.is_closed) {
+            // A backup that has yet to answer may have missed the open, for not having joined yet.
+            let message = if link.held.is_none() && link.granted == Time(0) {
+                ToBackup::Open(Open {
+                    log: self.log,
+                    segment: self.id(),
+                    incarnation: link.backup.incarnation,
+                    backups: self.backups().map(|backup| backup.node).collect(),
+                    lease: self.timing.lease(),
+                    ticket: now.0,
+                    digest: self.digest.clone(),
+                })
+            } else {
+                ToBackup::Append(Append {
+                    log: self.log,
+                    segment: self.sent,
+                    ticket: now.0,
+                    records: Bytes::new(),
+                    is_partial: false,
+                })
+            };
+            out.send(link.backup.addr, message);
+        }
+        for link in &mut self.links {
+            link.silent_since.get_or_insert(now);
+        }
+    }
+
+    /// Ends it at what is saved, and returns the whole records beyond that, which the next head
+    /// must have (rule 1).
+    pub fn end(&mut self) -> VecDeque<Appended> {
+        if Mutant::KeepUnsavedTail.is_on()
+            && let Some((_, sent)) = self.in_flight.drain(..).next_back()
+        {
+            self.saved = sent;
+        }
+        self.sent = self.saved;
+        self.in_flight.drain(..).map(|(it, _)| it).collect()
+    }
+
+    /// Tells the backups that have not closed it yet to do so.
+    pub fn send_close(&self, out: &mut Outbox) {
+        assert!(self.is_drained(), "it has ended");
+        for link in self.links.iter().filter(|link| !link.is_closed) {
+            let (log, segment) = (self.log, self.saved);
+            out.send(link.backup.addr, ToBackup::Close { log, segment });
+        }
+    }
+
+    pub fn closed(&mut self, from: Addr) {
+        let links = self.links.iter_mut();
+        links.for_each(|link| link.is_closed |= link.backup.addr == from);
+    }
+
+    /// Whether this backup is one of its own, and has not closed it.
+    pub fn awaits_close_by(&self, addr: Addr) -> bool {
+        let mut open = self.links.iter().filter(|link| !link.is_closed);
+        open.any(|link| link.backup.addr == addr)
+    }
+
+    pub fn closes_awaited(&self) -> usize {
+        self.links.iter().filter(|link| !link.is_closed).count()
+    }
+
+    fn those(&self, chosen: impl Fn(&Link) -> bool) -> Vec<BackupId> {
+        let links = self.links.iter().filter(|link| chosen(link));
+        links.map(|link| link.backup).collect()
+    }
+}
+
+impl Unconfirmed {
+    fn new(length: u32, now: Time) -> Unconfirmed {
+        Unconfirmed {
+            held: Some(length),
+            sent_at: now,
+            confirmed_at: [None; COPIES - 1],
+        }
+    }
+}
+
+#[cfg(test)]
+pub(super) mod tests {
+    use super::*;
+    use scatterback_protocol::{NodeId, Seq};
+
+    pub fn at(ms: u32) -> Time {
+        Time(0) + Duration::from_millis(ms.into())
+    }
+
+    pub fn backup(number: u8) -> BackupId {
+        BackupId {
+            node: NodeId(number.into()),
+            incarnation: LogId(number.into()),
+            addr: ([10, 0, 0, number], 1).into(),
+        }
+    }
+
+    pub fn answer(ticket: Time, held: u32) -> Answer {
+        Answer {
+            ticket: ticket.0,
+            held: Some(held),
+            is_disk_low: false,
+        }
+    }
+
+    /// Its backups are 0, 1 and 2, which all opened it after a millisecond.
+    pub fn open_head(id: u64) -> Head {
+        let (name, backups) = ((LogId(9), SegmentId(id)), [0, 1, 2].map(backup));
+        let mut head = Head::new(name, &backups, Bytes::new(), Timing::default(), at(1));
+        for backup in backups {
+            head.acked(backup.addr, answer(at(1), 0), at(2));
+        }
+        head
+    }
+
+    fn append(head: &mut Head, length: usize, bytes_max: usize, now: Time) -> bool {
+        let appended = Appended {
+            buffer: BufferId(0),
+            range: 0..length,
+            last_seq: Seq(1),
+        };
+        let records = (&appended, &vec![7; length][..]);
+        head.append(records, bytes_max, now, &mut Outbox::default())
+    }
+
+    #[test]
+    fn a_record_in_parts_is_saved_only_when_all_three_hold_all_of_it() {
+        let mut head = open_head(1);
+        assert!(!append(&mut head, 150, 100, at(3)) && append(&mut head, 150, 100, at(3)));
+        for (number, held) in [(0, 150), (1, 150), (2, 100)] {
+            head.acked(backup(number).addr, answer(at(3), held), at(4));
+        }
+        assert!(!head.confirm() && head.unconfirmed_bytes() == 50);
+        head.acked(backup(2).addr, answer(at(3), 150), at(5));
+        assert!(head.confirm() && head.is_drained());
+    }
+
+    #[test]
+    fn a_backup_is_late_only_by_comparison_with_the_others() {
+        let (mut head, patience) = (open_head(1), Patience::new(Timing::default()));
+        append(&mut head, 10, 10, at(3));
+        assert!(head.trouble(&patience, at(500)).is_err());
+        for number in [0, 1] {
+            head.acked(backup(number).addr, answer(at(3), 10), at(500));
+        }
+        assert_eq!(head.trouble(&patience, at(504)), Err(at(505)));
+        let late = Trouble::Late(vec![backup(2)]);
+        assert_eq!(head.trouble(&patience, at(505)), Ok(late));
+        assert_eq!((head.end().len(), head.saved().length), (1, 0));
+    }
+}

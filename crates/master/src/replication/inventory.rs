@@ -1,0 +1,72 @@
+//! Comparing what a backup says that it holds with what it is thought to hold (rules 14 and 15).
+//!
+//! This is how a master learns of replicas that have rotted or been wiped, takes back those that a
+//! restarted backup still has, and frees those whose `Free` message was lost.
+
+use super::chain::Chain;
+use super::copying::Copying;
+use super::segments::Segments;
+use crate::Turn;
+use scatterback_protocol::copies::BackupId;
+use scatterback_protocol::message::ToBackup;
+use scatterback_protocol::segment::{Inventory, ReplicaState};
+use scatterback_protocol::{COPIES, SegmentId};
+use std::collections::BTreeMap;
+
+/// What one backup's files of one segment amount to.
+#[derive(Clone, Copy, Default)]
+struct Listed {
+    /// One of them holds the segment as it is in the log.
+    is_sound: bool,
+    /// One of them was written as a head, and so is evidence of where the log ends.
+    is_head: bool,
+}
+
+pub fn reconcile(
+    inventory: Inventory,
+    chain: &Chain,
+    segments: &mut Segments,
+    copying: &mut Copying,
+    turn: &mut Turn,
+) {
+    let Some(member) = turn.map.alive(inventory.backup, inventory.incarnation) else {
+        return;
+    };
+    let backup = BackupId::of(member);
+    let mut listed: BTreeMap<SegmentId, Listed> = BTreeMap::new();
+    for replica in &inventory.replicas {
+        let files = listed.entry(replica.segment.id).or_default();
+        let segment = segments.get(replica.segment.id);
+        files.is_sound |= segment.is_some_and(|segment| replica.covers(&segment.info));
+        files.is_head |= matches!(replica.state, ReplicaState::Open(_) | ReplicaState::Closed);
+    }
+    let shows = |id| listed.get(&id).is_some_and(|files| files.is_sound);
+    segments.check_holder(backup, inventory.stamp, shows);
+
+    let mut spare = Vec::new();
+    for (id, Listed { is_sound, is_head }) in listed {
+        let is_spare = match segments.get(id) {
+            Some(segment) => {
+                if is_sound {
+                    copying.offer(segment, backup, turn.now);
+                }
+                segment.holders().len() >= COPIES && !copying.backups(segment).contains(&backup)
+            }
+            None => segments.is_forgotten(id) && chain.is_past(id),
+        };
+        // Rule 5: a head's file goes only when the min open segment is above it.
+        if is_spare && is_head && id >= chain.earliest_end() {
+            segments.want_min_open_segment(id.next());
+        } else if is_spare {
+            spare.push(id);
+        }
+    }
+    if !spare.is_empty() {
+        let free = ToBackup::Free {
+            log: inventory.log,
+            segments: spare,
+            stamp: Some((inventory.incarnation, inventory.stamp)),
+        };
+        turn.out.send(backup.addr, free);
+    }
+}

@@ -1,0 +1,194 @@
+//! Keeping the log on backups, and holding the lease.
+//!
+//! | file | concept |
+//! |---|---|
+//! | `chain` | from head to head: when to change, and when a write is saved |
+//! | `head` | one head and its three backups |
+//! | `patience` | how long to wait for a backup that is later than the others |
+//! | `fence` | making sure that recovery cannot take an earlier head for the end |
+//! | `lease` | until when the master may answer |
+//! | `placement` | choosing backups |
+//! | `segments` | the rest of the log on disk, and how it is revised |
+//! | `copying`, `inventory` | keeping three copies of each segment, and checking that they are there |
+
+mod chain;
+mod copying;
+mod fence;
+mod head;
+mod inventory;
+mod lease;
+mod patience;
+mod placement;
+mod segments;
+
+use crate::{Config, Turn};
+use chain::{Chain, Parts};
+use copying::Copying;
+use head::Head;
+use placement::Placement;
+use scatterback_log::{Log, RevisionId};
+use scatterback_protocol::admin::Figures;
+use scatterback_protocol::map::Member;
+use scatterback_protocol::message::{Purpose, ToMaster};
+use scatterback_protocol::{Addr, LogId, NodeId, Time, Timing};
+use segments::Segments;
+
+pub struct Replication {
+    log: LogId,
+    timing: Timing,
+    chain: Chain,
+    segments: Segments,
+    copying: Copying,
+    placement: Placement,
+}
+
+impl Replication {
+    pub fn new(config: Config, me: &Member, rng: fastrand::Rng, now: Time) -> Replication {
+        Replication {
+            log: me.log,
+            timing: config.timing,
+            chain: Chain::new(me.log, config, now),
+            segments: Segments::new(me.log),
+            copying: Copying::new(me, config.timing),
+            placement: Placement::new(me, config.timing, rng),
+        }
+    }
+
+    pub fn lease_until(&self) -> Time {
+        self.chain.lease().until()
+    }
+
+    pub fn takes_writes(&self) -> bool {
+        self.chain.head().is_some_and(Head::takes_writes)
+    }
+
+    pub fn is_in_touch(&self, now: Time) -> bool {
+        now < self.chain.lease().answered_in_full() + self.timing.stall()
+    }
+
+    pub fn has_disk_room(&self) -> bool {
+        self.placement.has_room()
+    }
+
+    pub fn is_head_low_on_disk(&self) -> bool {
+        self.chain.head().is_some_and(Head::is_disk_low)
+    }
+
+    pub fn head_backups(&self) -> impl Iterator<Item = NodeId> {
+        let backups = self.chain.head().into_iter().flat_map(Head::backups);
+        backups.map(|backup| backup.node)
+    }
+
+    /// A head that is only waiting for the coordinator or for a disk is answered all the same.
+    pub fn is_cut_off(&self, now: Time) -> bool {
+        now >= self.chain.lease().answered_in_full() + self.timing.lease()
+    }
+
+    pub fn figures(&self) -> Figures {
+        Figures {
+            segments: (self.segments.count() + self.chain.head().iter().len()) as u64,
+            heads_abandoned: self.chain.heads_abandoned(),
+            segments_short: self.copying.count(Purpose::Repair),
+            segments_staged: self.copying.count(Purpose::Replayed)
+                + self.copying.count(Purpose::Merged),
+            staged: self.copying.staged(),
+            ..Figures::default()
+        }
+    }
+
+    /// Until then, a coordinator can be expected to record a min open segment.
+    pub fn set_supervised_until(&mut self, until: Time) {
+        self.chain.set_supervised_until(until);
+    }
+
+    pub fn follow_map(&mut self, turn: &Turn) {
+        self.placement.follow_map(turn.map);
+        self.chain.follow_map(turn.map);
+        self.segments.follow_map(turn.map);
+    }
+
+    pub fn disconnected(&mut self, peer: Addr, now: Time) {
+        self.chain.disconnected(peer, now, &mut self.placement);
+    }
+
+    pub fn probe_answered(&mut self, incarnation: LogId) {
+        self.placement.probe_answered(incarnation);
+    }
+
+    /// Messages that are not about replication, or are for an earlier incarnation, are ignored.
+    pub fn handle(&mut self, from: Addr, message: ToMaster, log: &Log, turn: &mut Turn) {
+        let mine = self.log;
+        match message {
+            ToMaster::Ack {
+                log,
+                segment,
+                ticket,
+                held,
+                is_disk_low,
+            } if log == mine => {
+                let answer = head::Answer {
+                    ticket,
+                    held,
+                    is_disk_low,
+                };
+                self.chain
+                    .acked(from, segment, answer, &mut self.placement, turn);
+            }
+            ToMaster::Closed { log, segment } if log == mine => {
+                self.chain.closed(from, segment, turn.now)
+            }
+            ToMaster::Refused { log, segment } if log == mine => {
+                self.chain
+                    .refused(from, segment, turn.now, &mut self.placement)
+            }
+            ToMaster::MinOpenSegmentRaised {
+                log,
+                min_open_segment,
+                ..
+            } if log == mine => self.chain.min_open_segment_raised(min_open_segment),
+            ToMaster::Inventory(inventory) if inventory.log == mine => {
+                let (segments, copying) = (&mut self.segments, &mut self.copying);
+                inventory::reconcile(inventory, &self.chain, segments, copying, turn);
+            }
+            ToMaster::Copy(report) if report.log == mine => {
+                self.copying
+                    .reported(report, &mut self.segments, &mut self.placement, turn.now)
+            }
+            ToMaster::Fetch(fetch) => self.segments.serve_fetch(from, fetch, log, turn.out),
+            _ => {}
+        }
+    }
+
+    /// Takes in what the backups have confirmed. Returns the revisions that are now part of the log
+    /// on disk.
+    pub fn count_confirmations(&mut self, log: &mut Log, now: Time) -> Vec<RevisionId> {
+        self.chain.count_confirmations(log, &self.placement, now);
+        if self.chain.has_saved_its_digest() {
+            self.segments.take_published()
+        } else {
+            Vec::new()
+        }
+    }
+
+    /// Sends what is new in the log, and returns when to be called again.
+    pub fn replicate(&mut self, log: &mut Log, turn: &mut Turn) -> Time {
+        let Replication {
+            chain,
+            segments,
+            copying,
+            placement,
+            ..
+        } = self;
+        placement.forget_disk_low(turn);
+        chain.collect_appends(log);
+        segments.stage_revisions(log, chain.last_appended());
+        let copies = copying.poll(segments, placement, log, turn);
+        segments.free_retired(chain.earliest_end(), turn);
+        let parts = &mut Parts {
+            log,
+            segments,
+            placement,
+        };
+        copies.min(chain.drive(parts, turn))
+    }
+}

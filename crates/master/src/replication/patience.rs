@@ -1,0 +1,145 @@
+//! How long a master waits for a backup before it leaves the head.
+//!
+//! A new head helps when one backup is much later than the other two. When all disks are slow or
+//! erratic, it only adds to their work. So a backup is given twice the worst lag that *other*
+//! backups have lately shown, and never less than a change of head takes. Leaving a head counts as
+//! such a lag, and so doubles the next wait. The master therefore leaves a lone straggler within
+//! milliseconds, and among disks that all struggle it leaves a head only once in several seconds.
+
+use scatterback_protocol::{Average, Time, Timing};
+use std::time::Duration;
+
+/// How many times longer a head waits when two of its backups are late, and again when all are.
+const WEAKER_EVIDENCE: u32 = 8;
+/// Changes of head that could wait take at most one part in this many of the time.
+const CHANGING_SHARE: u32 = 20;
+
+pub struct Patience {
+    timing: Timing,
+    /// Of the backups of earlier heads.
+    lag: Peak,
+    /// From opening a head until it counts.
+    change_time: Average<4>,
+}
+
+/// The highest of some durations, each of which fades as it ages.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Peak {
+    height: Duration,
+    at: Time,
+}
+
+impl Peak {
+    pub fn add(&mut self, sample: Duration, now: Time, timing: Timing) {
+        *self = Peak {
+            height: sample.max(self.get(now, timing)),
+            at: now,
+        };
+    }
+
+    /// It falls to a half in each half-life, in a straight line.
+    pub fn get(self, now: Time, timing: Timing) -> Duration {
+        let ages = (now - self.at).div_duration_f64(timing.lag_half_life());
+        let whole = self.height / 2u32.saturating_pow(ages as u32);
+        whole.mul_f64(1.0 - ages.fract() / 2.0)
+    }
+}
+
+impl Patience {
+    pub fn new(timing: Timing) -> Patience {
+        Patience {
+            timing,
+            lag: Peak::default(),
+            change_time: Average::default(),
+        }
+    }
+
+    /// For the one backup that has not confirmed what the other two have. `their_lag` is the worst
+    /// that those two have shown in this head.
+    pub fn with_one_late(&self, their_lag: Duration, now: Time) -> Duration {
+        let lag = their_lag.max(self.lag.get(now, self.timing));
+        let wait = (lag * 2).max(self.change_time.or_zero());
+        wait.clamp(self.timing.hedge(), self.timing.slow_disk_max())
+    }
+
+    pub fn with_two_late(&self, now: Time) -> Duration {
+        let wait = self.with_one_late(Duration::ZERO, now) * WEAKER_EVIDENCE;
+        wait.clamp(self.timing.slow_disk(), self.timing.slow_disk_max())
+    }
+
+    /// If all three disks are slow, the next three probably are too.
+    pub fn with_all_late(&self, now: Time) -> Duration {
+        (self.with_two_late(now) * WEAKER_EVIDENCE / 2).min(self.timing.slow_disk_max() * 2)
+    }
+
+    /// For an answer to a renewal. That needs no disk, but it does need a processor.
+    pub fn with_silence(&self) -> Duration {
+        let stall = self.timing.stall();
+        (self.change_time.or_zero() * 2).clamp(stall, stall * WEAKER_EVIDENCE)
+    }
+
+    /// For the closes of the old head, before the coordinator is asked instead.
+    pub fn with_closes(&self) -> Duration {
+        self.with_silence() / 2
+    }
+
+    /// How long a head is kept, at least, when the reason for a new one can wait.
+    pub fn between_changes(&self) -> Duration {
+        let rest = self.timing.head_rest();
+        (self.change_time.or_zero() * CHANGING_SHARE).clamp(rest.first, rest.longest)
+    }
+
+    pub fn note_lag(&mut self, lag: Duration, now: Time) {
+        self.lag.add(lag, now, self.timing);
+    }
+
+    /// A head has been left because some of its backups were late.
+    pub fn note_hedge(&mut self, late_backups: usize, now: Time) {
+        let waited = match late_backups {
+            1 => self.with_one_late(Duration::ZERO, now),
+            _ => self.with_two_late(now) / WEAKER_EVIDENCE,
+        };
+        self.note_lag(waited, now);
+    }
+
+    /// One outage of the coordinator must not make the master patient for long afterwards.
+    pub fn note_change(&mut self, took: Duration) {
+        let most = self.change_time.or_zero().max(self.timing.hedge()) * WEAKER_EVIDENCE;
+        self.change_time.add(took.min(most));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+
+    #[test]
+    fn a_lone_straggler_is_left_within_milliseconds() {
+        let mut patience = Patience::new(Timing::default());
+        patience.note_change(MS * 3);
+        assert_eq!(patience.with_one_late(MS, Time(0)), MS * 5);
+    }
+
+    #[test]
+    fn among_erratic_or_slow_disks_it_waits_longer() {
+        let mut patience = Patience::new(Timing::default());
+        assert_eq!(patience.with_one_late(MS * 30, Time(0)), MS * 60);
+        (0..20).for_each(|_| patience.note_change(MS * 500));
+        assert!(patience.with_one_late(MS, Time(0)) > MS * 450);
+    }
+
+    #[test]
+    fn changes_that_do_not_help_become_rare_and_are_forgotten_later() {
+        let (mut patience, mut now, mut changes) = (Patience::new(Timing::default()), Time(0), 0);
+        while now < Time(0) + MS * 60_000 {
+            now = now + patience.with_one_late(Duration::ZERO, now);
+            patience.note_hedge(1, now);
+            changes += 1;
+        }
+        assert!(changes < 35, "{changes}");
+        let later = now + MS * 60_000;
+        assert_eq!(patience.with_one_late(Duration::ZERO, later), MS * 5);
+    }
+}

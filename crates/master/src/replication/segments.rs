@@ -1,0 +1,347 @@
+//! The log on disk, apart from its head: ended heads, and side segments from the cleaner and from
+//! replay.
+//!
+//! Side segments are *staged* until they have three copies, then *published* by the next head's
+//! digest, in the same step that drops the segments they replace. A crash at any point leaves one
+//! whole set.
+
+use crate::Turn;
+use bytes::Bytes;
+use scatterback_log::{BufferId, Log, RevisionId};
+use scatterback_probes::{Mark, Mutant};
+use scatterback_protocol::copies::BackupId;
+use scatterback_protocol::machine::Outbox;
+use scatterback_protocol::map::ClusterMap;
+use scatterback_protocol::message::{Fetch, Purpose, ToBackup};
+use scatterback_protocol::segment::{Digest, SegmentInfo, Size};
+use scatterback_protocol::{Addr, COPIES, LogId, SegmentId, Seq, Slot};
+use std::collections::{BTreeMap, VecDeque};
+
+pub struct Segments {
+    log: LogId,
+    all: BTreeMap<SegmentId, Segment>,
+    last_id: SegmentId,
+    /// Revisions that wait for their copies, or for a change of head.
+    staged: Vec<Staged>,
+    /// In a digest whose head does not count yet.
+    published: Vec<RevisionId>,
+    retired: VecDeque<Retired>,
+    /// Nothing waits for this min open segment but the freeing of replicas.
+    min_open_segment_wanted: SegmentId,
+    news: Vec<(SegmentId, News)>,
+}
+
+pub struct Segment {
+    pub info: SegmentInfo,
+    /// Where its bytes are in memory, unless that buffer has been compacted.
+    pub buffer: BufferId,
+    start: usize,
+    kind: Kind,
+    holders: Vec<Holder>,
+}
+
+/// What has happened to a segment, for whoever copies it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum News {
+    /// It is new, or has lost a replica for good.
+    LacksCopies,
+    /// A backup of it has died, and may return with its disk.
+    BackupDied,
+    LeftTheLog,
+}
+
+/// A backup that has a segment.
+#[derive(Clone, Copy)]
+struct Holder {
+    backup: BackupId,
+    /// Inventories with a later stamp must show the replica.
+    since_stamp: u64,
+}
+
+/// How a segment came to be. All but staged ones are in the digest.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Kind {
+    EndedHead,
+    Staged(Purpose),
+    Published,
+}
+
+struct Staged {
+    revision: RevisionId,
+    added: Vec<SegmentId>,
+    removed: Vec<BufferId>,
+    /// The cleaner has dropped entries that writes up to this one replaced, so those must be saved
+    /// first.
+    after: Seq,
+}
+
+/// A segment that has left the log, but that recovery would need if it chose an earlier end.
+struct Retired {
+    id: SegmentId,
+    backups: Vec<BackupId>,
+    /// The first head whose digest lacks it.
+    dropped_by: SegmentId,
+}
+
+impl Segments {
+    pub fn new(log: LogId) -> Segments {
+        Segments {
+            log,
+            all: BTreeMap::new(),
+            last_id: SegmentId(0),
+            staged: Vec::new(),
+            published: Vec::new(),
+            retired: VecDeque::new(),
+            min_open_segment_wanted: SegmentId(0),
+            news: Vec::new(),
+        }
+    }
+
+    pub fn count(&self) -> usize {
+        self.all.len()
+    }
+
+    pub fn get(&self, id: SegmentId) -> Option<&Segment> {
+        self.all.get(&id)
+    }
+
+    pub fn new_id(&mut self) -> SegmentId {
+        self.last_id = self.last_id.next();
+        self.last_id
+    }
+
+    pub fn digest(&self, slots: Vec<(Slot, Size)>) -> Digest {
+        let is_in_log = |segment: &&Segment| !matches!(segment.kind, Kind::Staged(_));
+        let in_log = self.all.values().filter(is_in_log);
+        Digest {
+            segments: in_log.map(|segment| segment.info).collect(),
+            slots,
+        }
+    }
+
+    pub fn take_news(&mut self) -> Vec<(SegmentId, News)> {
+        std::mem::take(&mut self.news)
+    }
+
+    pub fn min_open_segment_wanted(&self) -> SegmentId {
+        self.min_open_segment_wanted
+    }
+
+    pub fn want_min_open_segment(&mut self, wanted: SegmentId) {
+        self.min_open_segment_wanted = self.min_open_segment_wanted.max(wanted);
+    }
+
+    pub fn add_ended_head(
+        &mut self,
+        info: SegmentInfo,
+        (buffer, start): (BufferId, usize),
+        backups: impl Iterator<Item = BackupId>,
+        map: &ClusterMap,
+    ) {
+        let holder = |backup| Holder {
+            backup,
+            since_stamp: 0,
+        };
+        let segment = Segment {
+            info,
+            buffer,
+            start,
+            kind: Kind::EndedHead,
+            holders: backups.map(holder).collect(),
+        };
+        self.all.insert(info.id, segment);
+        self.lose_holders(info.id, News::BackupDied, |it| !it.backup.is_alive(map));
+        self.lose_holders(info.id, News::LacksCopies, |it| {
+            !it.backup.keeps_replicas(map)
+        });
+    }
+
+    /// Rule 15: a backup that has died holds nothing, until its next incarnation shows otherwise.
+    pub fn follow_map(&mut self, map: &ClusterMap) {
+        if Mutant::TrustDeadHolders.is_on() {
+            return;
+        }
+        let is_gone = |holder: &Holder| !holder.backup.keeps_replicas(map);
+        let touched = self
+            .all
+            .iter()
+            .filter(|(_, it)| it.holders.iter().any(is_gone));
+        for id in touched.map(|(id, _)| *id).collect::<Vec<_>>() {
+            self.lose_holders(id, News::BackupDied, |it| !it.backup.is_alive(map));
+            self.lose_holders(id, News::LacksCopies, is_gone);
+        }
+    }
+
+    pub fn add_holder(&mut self, id: SegmentId, backup: BackupId, since_stamp: u64) {
+        if let Some(segment) = self.all.get_mut(&id) {
+            assert!(!segment.holders().contains(&backup));
+            segment.holders.push(Holder {
+                backup,
+                since_stamp,
+            });
+        }
+    }
+
+    /// Forgets each replica that this backup's inventory should show as sound, and does not.
+    pub fn check_holder(
+        &mut self,
+        backup: BackupId,
+        stamp: u64,
+        shows: impl Fn(SegmentId) -> bool,
+    ) {
+        let should_show = |holder: &Holder| holder.backup == backup && holder.since_stamp < stamp;
+        let is_lost = |it: &&Segment| it.holders.iter().any(should_show) && !shows(it.info.id);
+        let lost = self.all.values().filter(is_lost);
+        for id in lost.map(|it| it.info.id).collect::<Vec<_>>() {
+            Mark::ReplicaFoundMissing.hit();
+            self.lose_holders(id, News::LacksCopies, should_show);
+        }
+    }
+
+    pub fn serve_fetch(&self, backup: Addr, fetch: Fetch, log: &Log, out: &mut Outbox) {
+        let segment = self.get(fetch.segment.id).filter(|_| fetch.log == self.log);
+        let bytes = segment.and_then(|segment| segment.bytes(log)?.get(fetch.range()?));
+        let bytes = bytes.map(Bytes::copy_from_slice);
+        out.send(backup, ToBackup::Fetched { fetch, bytes });
+    }
+
+    /// Gives the log's new side buffers their segment ids.
+    pub fn stage_revisions(&mut self, log: &mut Log, last_appended: Seq) {
+        while let Some(revision) = log.take_revision() {
+            let kind = Kind::Staged(if revision.removed.is_empty() {
+                Purpose::Replayed
+            } else {
+                Purpose::Merged
+            });
+            let mut added = Vec::new();
+            for side in revision.added.iter().filter(|side| side.length > 0) {
+                let id = self.new_id();
+                let info = SegmentInfo {
+                    id,
+                    length: side.length as u32,
+                    checksum: side.checksum,
+                    highest_seq: side.highest_seq,
+                };
+                let segment = Segment {
+                    info,
+                    buffer: side.buffer,
+                    start: 0,
+                    kind,
+                    holders: Vec::new(),
+                };
+                self.all.insert(id, segment);
+                self.news.push((id, News::LacksCopies));
+                added.push(id);
+            }
+            self.staged.push(Staged {
+                revision: revision.id,
+                added,
+                removed: revision.removed,
+                after: last_appended,
+            });
+        }
+    }
+
+    pub fn has_ready_revision(&self, log: &Log) -> bool {
+        self.staged.iter().any(|it| it.is_ready(&self.all, log))
+    }
+
+    /// Applies the revisions that are ready, for the digest of this head.
+    pub fn publish_revisions(&mut self, head: SegmentId, log: &Log) {
+        let ready = self.staged.extract_if(.., |it| it.is_ready(&self.all, log));
+        for staged in ready.collect::<Vec<_>>() {
+            Mark::RevisionPublished.hit();
+            for id in &staged.added {
+                self.all.get_mut(id).expect("staged segments stay").kind = Kind::Published;
+            }
+            let is_removed = |_: &SegmentId, it: &mut Segment| staged.removed.contains(&it.buffer);
+            for (id, segment) in self.all.extract_if(.., is_removed).collect::<Vec<_>>() {
+                self.news.push((id, News::LeftTheLog));
+                self.retire(id, segment.holders(), head);
+            }
+            self.published.push(staged.revision);
+        }
+    }
+
+    pub fn take_published(&mut self) -> Vec<RevisionId> {
+        std::mem::take(&mut self.published)
+    }
+
+    pub fn retire(&mut self, id: SegmentId, backups: Vec<BackupId>, dropped_by: SegmentId) {
+        self.want_min_open_segment(dropped_by);
+        self.retired.push_back(Retired {
+            id,
+            backups,
+            dropped_by,
+        });
+    }
+
+    /// This backup was fetching a segment when that left the log.
+    pub fn retire_copy(&mut self, id: SegmentId, backup: BackupId) {
+        if let Some(retired) = self.retired.iter_mut().rfind(|retired| retired.id == id) {
+            retired.backups.push(backup);
+        }
+    }
+
+    /// Whether it has left the log and is needed no longer, if it ever was part of it.
+    pub fn is_forgotten(&self, id: SegmentId) -> bool {
+        !self.all.contains_key(&id) && self.retired.iter().all(|retired| retired.id != id)
+    }
+
+    /// Rule 5: a segment is freed only when no recovery can end the log where it is still needed.
+    pub fn free_retired(&mut self, earliest_end: SegmentId, turn: &mut Turn) {
+        while let Some(retired) = self
+            .retired
+            .pop_front_if(|it| it.dropped_by <= earliest_end)
+        {
+            for backup in retired.backups.iter().filter(|it| it.is_alive(turn.map)) {
+                let free = ToBackup::Free {
+                    log: self.log,
+                    segments: vec![retired.id],
+                    stamp: None,
+                };
+                turn.out.send(backup.addr, free);
+            }
+        }
+    }
+
+    fn lose_holders(&mut self, id: SegmentId, news: News, is_lost: impl Fn(&Holder) -> bool) {
+        let segment = self.all.get_mut(&id).expect("it is in the log");
+        let before = segment.holders.len();
+        segment.holders.retain(|holder| !is_lost(holder));
+        if segment.holders.len() < before.min(COPIES) {
+            self.news.push((id, news));
+            if segment.kind == Kind::EndedHead {
+                // The lost replica was evidence that this head is not the end, and a copy will not
+                // be.
+                self.want_min_open_segment(id.next());
+            }
+        }
+    }
+}
+
+impl Staged {
+    fn is_ready(&self, all: &BTreeMap<SegmentId, Segment>, log: &Log) -> bool {
+        let is_saved = log.is_saved(self.after) || Mutant::PublishBeforeSaved.is_on();
+        is_saved && self.added.iter().all(|id| all[id].holders.len() >= COPIES)
+    }
+}
+
+impl Segment {
+    pub fn holders(&self) -> Vec<BackupId> {
+        self.holders.iter().map(|holder| holder.backup).collect()
+    }
+
+    /// Why it would be copied.
+    pub fn purpose(&self) -> Purpose {
+        match self.kind {
+            Kind::Staged(purpose) => purpose,
+            Kind::EndedHead | Kind::Published => Purpose::Repair,
+        }
+    }
+
+    pub fn bytes<'a>(&self, log: &'a Log) -> Option<&'a [u8]> {
+        let end = self.start + self.info.length as usize;
+        log.bytes(self.buffer, self.start..end)
+    }
+}

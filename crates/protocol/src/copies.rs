@@ -1,0 +1,109 @@
+//! Orders to copy a segment, as seen by whoever gave them: a master for its own log, or the
+//! coordinator for a dead one.
+//!
+//! The backup fetches the bytes at its own pace. The order is repeated until it is done, and the
+//! backup answers each repeat, so silence means that the backup is gone.
+
+use crate::machine::Outbox;
+use crate::map::{ClusterMap, Duty, Member};
+use crate::message::{CopyOrder, CopyOutcome, CopyReport, ToBackup};
+use crate::{Addr, LogId, NodeId, Retry, SegmentId, Time, Timing};
+
+/// One incarnation of a backup. What it held in an earlier one has to be checked again (rule 15).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct BackupId {
+    pub node: NodeId,
+    pub incarnation: LogId,
+    pub addr: Addr,
+}
+
+/// The orders that stand, oldest first.
+#[derive(Default)]
+pub struct Transfers(Vec<Transfer>);
+
+pub struct Transfer {
+    pub order: CopyOrder,
+    pub target: BackupId,
+    pub started: Time,
+    resend: Retry,
+    heard: Time,
+}
+
+impl BackupId {
+    pub fn of(member: &Member) -> BackupId {
+        BackupId {
+            node: member.id,
+            incarnation: member.log,
+            addr: member.profile.peer_addr,
+        }
+    }
+
+    pub fn is_alive(self, map: &ClusterMap) -> bool {
+        map.alive(self.node, self.incarnation).is_some()
+    }
+
+    /// A draining backup's replicas are made again as if they were lost, and freed when that is
+    /// done.
+    pub fn keeps_replicas(self, map: &ClusterMap) -> bool {
+        map.alive(self.node, self.incarnation)
+            .is_some_and(|member| member.duty != Duty::Draining)
+    }
+}
+
+impl Transfers {
+    pub fn start(&mut self, order: CopyOrder, target: BackupId, now: Time) {
+        self.0.push(Transfer {
+            order,
+            target,
+            started: now,
+            resend: Retry::default(),
+            heard: now,
+        });
+    }
+
+    pub fn count(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn of(&self, segment: SegmentId) -> impl Iterator<Item = &Transfer> {
+        self.0
+            .iter()
+            .filter(move |it| it.order.segment.id == segment)
+    }
+
+    /// Returns the transfer, if the report says that it has ended.
+    pub fn reported(&mut self, report: &CopyReport, now: Time) -> Option<Transfer> {
+        let place = self.0.iter().position(|it| {
+            (it.target.incarnation, it.order.segment) == (report.incarnation, report.segment)
+        })?;
+        self.0[place].heard = now;
+        (report.outcome != CopyOutcome::Working).then(|| self.0.remove(place))
+    }
+
+    /// Withdraws the chosen orders, and returns them. A backup drops one that is not repeated.
+    pub fn cancel(&mut self, mut chosen: impl FnMut(&Transfer) -> bool) -> Vec<Transfer> {
+        self.0.extract_if(.., |transfer| chosen(transfer)).collect()
+    }
+
+    /// Sends the orders that are due, and returns when the next are.
+    pub fn send_orders(&mut self, now: Time, timing: Timing, out: &mut Outbox) -> Time {
+        for transfer in &mut self.0 {
+            if transfer.resend.fire(now, timing.copy_order()) {
+                out.send(transfer.target.addr, ToBackup::Copy(transfer.order.clone()));
+            }
+        }
+        let dues = self.0.iter().map(|transfer| transfer.resend.due());
+        dues.fold(Time::NEVER, Time::min)
+    }
+}
+
+impl Transfer {
+    pub fn is_unanswered(&self, now: Time, timing: Timing) -> bool {
+        now >= self.heard + timing.copy_unanswered()
+    }
+
+    /// Its order is about to be sent again.
+    pub fn is_due(&self, now: Time) -> bool {
+        self.resend.is_due(now)
+    }
+}

@@ -1,0 +1,132 @@
+//! A cluster that is offered more than its disks or processors can do slows its writers, goes on
+//! reading, declares no live node dead, still recovers a real death, and soon is itself again.
+
+use crate::stage::{SECOND, Stage, play_with};
+use scatterback_protocol::message::{Message, ToBackup};
+use scatterback_sim::clients::{Command, KeyKind, Request};
+use scatterback_sim::world::costs::Costs;
+use scatterback_sim::{Setup, World};
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+const MS: Duration = Duration::from_millis(1);
+const NODES: usize = 8;
+
+fn setup(seed: u64) -> Setup {
+    Setup {
+        segment_bytes: 64 << 10,
+        memory_bytes: 4 << 20,
+        hot_keys: 24,
+        ..Setup::plain(seed, NODES)
+    }
+}
+
+/// Each takes 200 kB a second at best, and a change of head takes longer than a lease.
+fn slow_disks() -> Costs {
+    Costs {
+        disk_trip: MS * 15,
+        disk_kilobyte: MS * 5,
+        ..Costs::default()
+    }
+}
+
+fn slow_processors() -> Costs {
+    Costs {
+        message: MS,
+        disk_trip: MS,
+        ..Costs::default()
+    }
+}
+
+/// Starts a writer for each string key, which pipelines so many large writes.
+fn burst(world: &mut World, writes: usize) -> Vec<usize> {
+    let keys = world.keys(|key| key.kind == KeyKind::String);
+    let start = |key| {
+        let write = |_| Request {
+            key,
+            command: Command::Set(world.workload.values.issue(4000)),
+        };
+        let requests: Vec<Request> = (0..writes).map(write).collect();
+        world.begin_patiently(&requests)
+    };
+    keys.into_iter().map(start).collect()
+}
+
+fn time_of(world: &mut World, request: Request) -> Duration {
+    let (began, client) = (world.now, world.begin_patiently(&[request]));
+    world.finish(client, SECOND * 30);
+    world.now - began
+}
+
+/// Within 5 s of the end of the excess, writes are as quick as these costs allow.
+fn demand_settling(world: &mut World, writers: Vec<usize>, write_time_max: Duration) {
+    for writer in writers {
+        world.finish(writer, SECOND * 120);
+    }
+    world.run_for(SECOND * 5);
+    for key in world.keys(|key| key.kind == KeyKind::String) {
+        let write = world.new_value(key);
+        let took = time_of(world, write);
+        assert!(took <= write_time_max, "{took:?}");
+    }
+}
+
+#[test]
+fn an_overloaded_cluster_reads_on_and_settles() {
+    for (costs, read_time_max, write_time_max) in [
+        (slow_disks(), MS * 5, MS * 600),
+        (slow_processors(), MS * 200, MS * 100),
+    ] {
+        play_with(setup, |world| {
+            world.costs = costs;
+            let (began, writers) = (world.now, burst(world, 20));
+            let cold = world.keys(|key| key.kind == KeyKind::Cold);
+            while !writers.iter().all(|&writer| world.is_done(writer)) {
+                let key = cold[world.rng.usize(..cold.len())];
+                let took = time_of(world, world.workload.read(key));
+                assert!(took <= read_time_max, "a read took {took:?}");
+                assert!(world.now - began < SECOND * 60);
+                world.run_for(MS * 20);
+            }
+            demand_settling(world, writers, write_time_max);
+            assert_eq!(world.observer.deaths, []);
+            world.costs = Costs::default();
+        });
+    }
+}
+
+#[test]
+fn masters_do_not_add_to_the_work_of_disks_that_are_all_slow() {
+    play_with(setup, |world| {
+        world.costs = slow_disks();
+        let writers = burst(world, 40);
+        let mut heads = BTreeSet::new();
+        world.run_until_sent(SECOND * 10, |packet| {
+            if let Message::Backup(ToBackup::Open(open)) = &packet.message {
+                heads.insert((open.log, open.segment));
+            }
+            false
+        });
+        assert!(!writers.iter().all(|&writer| world.is_done(writer)));
+        // Fewer than one a second for each master, those that are simply full included.
+        assert!(heads.len() < NODES * 10, "{}", heads.len());
+        world.costs = Costs::default();
+    });
+}
+
+#[test]
+fn an_overloaded_cluster_recovers_a_real_death() {
+    play_with(setup, |world| {
+        let cold = world.keys(|key| key.kind == KeyKind::Cold)[0];
+        let victim = world.subject_of(cold);
+        world.costs = slow_disks();
+        let writers = burst(world, 20);
+        world.run_for(SECOND * 2);
+        world.kill(victim.master);
+        let took = time_of(world, world.workload.read(cold));
+        assert!(took < SECOND * 5, "{took:?}");
+        demand_settling(world, writers, SECOND);
+        assert_eq!(world.observer.deaths, [victim.log]);
+        world.costs = Costs::default();
+    });
+}
