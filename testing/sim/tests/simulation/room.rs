@@ -13,8 +13,8 @@ use std::collections::BTreeMap;
 fn few_slots(absorb: usize, seed: u64) -> Setup {
     Setup {
         absorb,
-        slots_used: 30,
-        cold_keys: 3000,
+        slots_used: 12,
+        cold_keys: 1700,
         ..small_memories(seed)
     }
 }
@@ -62,8 +62,7 @@ fn shrink(world: &mut World, keys: impl IntoIterator<Item = usize>) {
     keys.into_iter().for_each(|key| world.delete(key));
 }
 
-/// The masters are about a quarter full to begin with. This grows one slot until it needs over
-/// three quarters of what the emptiest of them has free, and returns the keys that have grown.
+/// Grows one slot until it fills four fifths of its master, and returns the keys that have grown.
 fn grow_a_large_slot(world: &mut World) -> Vec<usize> {
     let slots = cold_keys_by_slot(world);
     let mut on_master = BTreeMap::<Id, Vec<&Vec<usize>>>::new();
@@ -75,10 +74,8 @@ fn grow_a_large_slot(world: &mut World) -> Vec<usize> {
     let mut grown = Vec::new();
     for &key in emptiest.expect("some master has keys")[0] {
         if grown.len() % 4 == 0 {
-            let mut healths = healths(world);
-            healths.sort_by_key(|health| health.largest_slots[0]);
-            let largest = healths.pop().expect("there are nodes").largest_slots[0];
-            if healths.iter().all(|it| largest > it.free_bytes() / 10 * 8) {
+            let health = healths(world)[master_of(world, key)];
+            if health.largest_slots[0] > health.capacity_bytes / 5 * 4 {
                 break;
             }
         }
