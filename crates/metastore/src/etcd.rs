@@ -136,7 +136,9 @@ impl Etcd {
     fn transact(&mut self, body: Value, is_large: bool) -> Result<Answer, String> {
         let (began, body, (sender, results)) = (Instant::now(), Arc::new(body), channel());
         let (mut attempts, mut problem) = (0, String::from("no member answers"));
-        let members = self.addresses.starting_with(self.favourite);
+        // A follower would only forward the request, which costs a round trip.
+        let first = self.addresses.take_leader().unwrap_or(self.favourite);
+        let members = self.addresses.starting_with(first);
         let mut refusals = 0_usize;
         'attempts: while began.elapsed() < self.timeout {
             let member = members[attempts % members.len()];

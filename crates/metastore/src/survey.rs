@@ -19,7 +19,11 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The members' client addresses, of which there is always at least one. Clones share them.
 #[derive(Clone)]
-pub struct Addresses(Arc<Mutex<Vec<Addr>>>);
+pub struct Addresses {
+    members: Arc<Mutex<Vec<Addr>>>,
+    /// The leader at the last survey, unless that has been taken since.
+    leader: Arc<Mutex<Option<Addr>>>,
+}
 
 pub struct Surveyor {
     addresses: Addresses,
@@ -28,7 +32,14 @@ pub struct Surveyor {
 
 impl Addresses {
     pub fn new(members: Vec<Addr>) -> Addresses {
-        Addresses(Arc::new(Mutex::new(members)))
+        Addresses {
+            members: Arc::new(Mutex::new(members)),
+            leader: Arc::default(),
+        }
+    }
+
+    pub fn take_leader(&self) -> Option<Addr> {
+        self.leader.lock().unwrap().take()
     }
 
     /// All the addresses, in a ring that begins with `first` if that is still among them.
@@ -40,13 +51,13 @@ impl Addresses {
     }
 
     fn get(&self) -> Vec<Addr> {
-        self.0.lock().unwrap().clone()
+        self.members.lock().unwrap().clone()
     }
 
     /// Takes the addresses from etcd's own list. That list lacks a member that is being replaced,
     /// and it is of no use if the members are called by other addresses than they publish.
     fn follow(&self, listed: Vec<Addr>) {
-        let mut members = self.0.lock().unwrap();
+        let mut members = self.members.lock().unwrap();
         if listed.len() >= members.len() && listed.iter().any(|it| members.contains(it)) {
             *members = listed;
             members.sort();
@@ -68,6 +79,10 @@ impl Surveyor {
             addr,
             state: self.state(addr),
         });
+        let leader = members
+            .iter()
+            .find(|it| it.state == StoreMemberState::Leader);
+        *self.addresses.leader.lock().unwrap() = leader.map(|it| it.addr);
         let listed = members
             .iter()
             .filter(|member| member.state.is_in_quorum())

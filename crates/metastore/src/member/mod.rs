@@ -224,7 +224,7 @@ impl Launcher {
                 let is_new = self
                     .find(&members, other.peer_addr)
                     .is_some_and(|it| !has_served(it));
-                is_new && !matches!(seen, Seen::Waiting(_))
+                is_new && matches!(seen, Seen::Silent | Seen::Founding)
             };
             if !self.others.iter().zip(&seen).any(is_joining) || began.elapsed() > LISTING_TIMEOUT {
                 return Some(members);
