@@ -67,7 +67,8 @@ Entries from before the renaming of terms keep the words of their time:
 - [tls.md](tls.md): what it costs, and how it was made cheap
 
 ## The coordinators' store
-- [etcd.md](etcd.md): failover, and members that forget
+- [five-members.md](five-members.md): riding out the loss of any two of etcd's members, and a quicker failover
+- [etcd.md](etcd.md): the earlier design with three members
 - [embedded-store-and-pauses.md](embedded-store-and-pauses.md): a paused coordinator must not hold SQLite's lock
 
 ## Upgrades

@@ -1,5 +1,8 @@
 # etcd: failover, and members that forget
 
+This describes the first design, with three members. [five-members.md](five-members.md) has what replaced its rule 11, its
+timeouts and its remedy for two empty members.
+
 All figures are from etcd 3.4.23 with a 250 ms election timeout, on a shared machine (load about 11).
 
 ## Failover
@@ -53,7 +56,7 @@ code: a standby takes over once *one* node answers, and its own writes then rais
 floor is told to one master only, so the loss of that record can go unnoticed.
 
 **So it heals only on proof.** Only coordinators use the store. One whose request is turned away by a waiting member tells it
-the highest counter that it has seen ([`testimony.rs`](../crates/metastore/src/testimony.rs)). If all have, and the
+the highest counter that it has seen (`testimony.rs`). If all have, and the
 survivor has applied that much, whatever it lacks was never acted on. One empty member then starts under the identity
 that the survivor knows, and elects it; the other joins anew. Nothing is restarted, and no second cluster is founded.
 

@@ -20,6 +20,7 @@ use scatterback_protocol::Addr;
 use scatterback_runtime::tls::Realm;
 use scatterback_runtime::{DataDir, Error};
 use serde_json::{Value, json};
+use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
@@ -312,18 +313,26 @@ impl Launcher {
     }
 
     /// The members, if this one is now among them. A new etcd asks any other for that list, and
-    /// exits if that one has yet to hear of the addition.
+    /// exits if the answer is not the one it was given. So all must agree on it first: a member
+    /// that is catching up lists past members as well, and may have yet to hear of this one.
     fn await_listing(&self, gateway: &Gateway) -> Option<Value> {
         let has_us_as_new = |members: &Value| {
             self.find(members, self.myself.peer_addr)
                 .is_some_and(|us| !has_served(us))
         };
+        let ids = |members: &Value| -> BTreeSet<_> {
+            let members = gateway::list(members).iter();
+            members.map(|listed| listed["id"].as_u64()).collect()
+        };
         let began = Instant::now();
         loop {
-            let lists = self.member_lists(gateway).into_iter();
-            let (mut knowing, behind): (Vec<_>, Vec<_>) = lists.partition(has_us_as_new);
-            if behind.is_empty() || began.elapsed() > LISTING_TIMEOUT {
-                return knowing.pop();
+            let lists = self.member_lists(gateway);
+            let all_agree = lists
+                .iter()
+                .all(|it| has_us_as_new(it) && ids(it) == ids(&lists[0]));
+            if all_agree || began.elapsed() > LISTING_TIMEOUT {
+                let knowing = lists.into_iter().filter(has_us_as_new);
+                return knowing.min_by_key(|members| gateway::list(members).len());
             }
             std::thread::sleep(ROUND_PAUSE);
         }

@@ -51,7 +51,9 @@ fn etcd_goes_on_without_any_two_members() {
 #[test]
 fn two_empty_members_rejoin_also_after_everything_was_killed() {
     let (mut members, mut written) = (Members::start(), Vec::new());
-    for (killed, emptied) in [(&[0, 1][..], [0, 1]), (&ALL, [2, 3]), (&ALL, [4, 0])] {
+    // In the later rounds, a new member replays many changes of membership as the next one joins.
+    let rounds = [(&[0, 1][..], [0, 1]), (&ALL, [2, 3]), (&ALL, [4, 0])];
+    for (killed, emptied) in rounds.repeat(2) {
         write_more(&mut *members.store(&ALL), &mut written);
         members.kill(killed);
         members.wipe(&emptied);
