@@ -1,7 +1,7 @@
 # The watcher
 
 When a node's process crashes, its keys used to wait up to 250 ms for its lease to run out, although the dead process could answer
-nobody. Now each node starts a small *watcher* process, which proves the exit to the coordinators. The wait is then over 3 to 8 ms
+nobody. Now each node starts a small *watcher* process, which proves the exit to the coordinators. The wait is then over 3 to 7 ms
 after the kill, on a busy machine. Without a watcher, or if the whole machine fails, the lease is waited out as before.
 
 ## The problem
@@ -26,21 +26,22 @@ Only the chosen options were built. After a power cut there is no proof: a new b
 since the machine may be a clone.
 
 ## Measurements
-Twelve empty nodes on a machine with a load average of 85 on 32 cores, five kills each. Times are ms after the kill.
+Twelve empty nodes on a busy machine of 32 cores, five kills each. Times are ms after the kill. The first version ran at a load
+average of 85, and the final one at 50, so not all of the difference between them is the change's.
 
-| | death recorded | wait for the lease over | end of the log recorded |
+| | death recorded | new owners may answer | the same in the first version |
 |---|---|---|---|
-| no watcher | 1.6 to 4.3 | 204 to 248 | 3 to 6 |
-| watcher | 0.8 to 5.8 | 2.5 to 8.4 | 3 to 9 |
-| watcher, TLS | 3.1 to 9.9 | 5.1 to 10.8 | 6 to 13 |
-| watcher, etcd | 3.8 to 14.1 | 6.6 to 24.5 | 15 to 32 |
+| no watcher | 0.9 to 1.6 | 205 to 248 | 204 to 248 |
+| watcher | 1.1 to 1.9 | 2.5 to 3.7 | 3 to 9 |
+| watcher, TLS | 1.3 to 3.2 | 2.5 to 4.6 | 6 to 13 |
+| watcher, etcd | 1.0 to 2.7 | 4.4 to 7.4 | 15 to 32 |
 
-A watcher has 0.8 MB of memory of its own, 0.9 MB with TLS, and one sleeping thread. A thousand take under 1 GB.
+A watcher has one sleeping thread and about 1 MB of memory: 400 took 381 MB. After a stop and a start of those 400 nodes, all 400 proofs
+came from the data folders.
 
 ## What we got wrong
 - **The watcher is seldom first.** The kernel closes the sockets before the pidfd fires, so the old detection usually wins by 1 to 4 ms.
   The exit then took a write to the store of its own, between those of the death and of the log's end. It now goes with the end.
-  The table is from before that change.
 - **The outage timer.** Before, a coordinator declared nobody dead when all nodes were killed, since no witness answered. Now it
   records every death at once. Its wait for nodes to return to their own slots then ran out long before the first one did, so that
   wait now begins anew with each join (`nodes_that_all_exited_long_ago_get_their_own_slots_back`).

@@ -43,3 +43,7 @@ The balancer would have evened out the nodes that keep room, so it now gives the
 A log whose newest segment could not be reached was divided as if it were empty, and one node once got 600 of its 784 slots.
 Closed heads keep their digests, so the coordinator now takes the sizes from the newest digest that it can get. With none at all,
 it assumes slots of the cluster's average size.
+
+## A restart of everything
+Dividing each dead log scanned the whole map three times. The orphaned slots are now grouped once in a turn. In a restart of 400
+empty nodes on a busy machine, the longest division took 11 ms.
