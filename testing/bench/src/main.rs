@@ -11,6 +11,7 @@ mod harness;
 mod limits;
 mod operations;
 mod recovery;
+mod sidecar;
 mod traffic;
 mod witness;
 mod workload;
@@ -31,6 +32,7 @@ enum Bench {
     Operations(operations::Operations),
     Witness(witness::Witness),
     Compare(compare::Compare),
+    Sidecar(sidecar::Proxy),
     /// Any other command is one of `scatterback`'s.
     #[command(external_subcommand)]
     Scatterback(#[expect(dead_code, reason = "it parses them itself")] Vec<OsString>),
@@ -46,6 +48,7 @@ fn main() -> ExitCode {
         Bench::Operations(bench) => bench.run(),
         Bench::Witness(bench) => bench.run(),
         Bench::Compare(bench) => bench.run(),
+        Bench::Sidecar(bench) => bench.run(),
         Bench::Scatterback(_) => return scatterback::cli::main(),
     };
     match result {

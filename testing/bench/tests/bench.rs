@@ -131,6 +131,31 @@ fn chaos_finds_nothing_wrong_under_tls() {
 }
 
 #[test]
+fn chaos_finds_nothing_wrong_behind_the_proxy() {
+    let (report, _) = bench("chaos --seed 3 --seconds 15 --rate 200 --proxy");
+    for name in ["foreseen_replies", "shared_operations", "watched_commits"] {
+        assert!(report["proxy"][name].as_u64() > Some(0), "{report}");
+    }
+    assert!(!report["faults"].as_object().unwrap().is_empty());
+}
+
+#[test]
+fn stock_clients_count_exactly_through_the_proxy() {
+    let (report, _) = bench("sidecar clients --together --faults kill,pause");
+    let rows = report.as_array().unwrap();
+    assert!(rows.len() == 10 && rows.iter().all(|row| row["increments"].as_u64() > Some(0)));
+}
+
+#[test]
+fn sidecar_speed_measures_both_ways() {
+    let (report, _) = bench("sidecar speed --seconds 0.1 --rounds 1");
+    assert!(
+        report[0]["proxied"]["gets_per_second"].as_f64() > Some(0.0),
+        "{report}"
+    );
+}
+
+#[test]
 fn operations_leave_the_cluster_even_and_lose_nothing() {
     let steps = "grow,heat,drain,crash,big-slot";
     let flags = "--nodes 5 --size 4MB --segment-size 64KiB --rate 400 --crashes 5";

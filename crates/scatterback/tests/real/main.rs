@@ -11,6 +11,7 @@ mod monitoring;
 mod operations;
 mod overload;
 mod program;
+mod proxy;
 mod rust_client;
 mod secure;
 mod settings;

@@ -25,6 +25,24 @@ impl Firewall {
         Ok(Firewall(()))
     }
 
+    /// Cuts a node off from its peers and its clients alike, as if its machine had lost power.
+    pub fn darken(&self, node: &Process) -> Result<()> {
+        let (ip, port) = (
+            node.peer_addr.ip(),
+            node.client_addr.context("it is no node")?.port(),
+        );
+        let until = (UNIX_EPOCH.elapsed()? + RULE_LIFE).as_secs();
+        let packets = [
+            format!("ip saddr {ip}"),
+            format!("ip daddr {ip}"),
+            format!("tcp sport {port}"),
+            format!("tcp dport {port}"),
+        ];
+        nft(&packets
+            .map(|it| format!("add rule {TABLE} cuts meta time < {until} {it} drop"))
+            .join("; "))
+    }
+
     /// Makes the rules match the cuts among these faults, in one step.
     pub fn enforce(&self, faults: &[&Fault], processes: &[Process]) -> Result<()> {
         let ips = |targets: &[Target]| {

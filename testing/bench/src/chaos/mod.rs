@@ -8,10 +8,11 @@ mod disks;
 pub mod firewall;
 mod havoc;
 pub mod plan;
+mod proxied;
 
-use super::harness::{Crew, Keys, Scratch, Sizes, print_report};
+use super::harness::{Crew, Keys, Scratch, Sidecar, Sizes, print_report};
 use super::workload::{Totals, Workload};
-use anyhow::Result;
+use anyhow::{Context, Result};
 use havoc::Havoc;
 use plan::Planner;
 use scatterback::flags::word;
@@ -44,6 +45,9 @@ pub struct Chaos {
     /// Use TLS on every port, and a password
     #[arg(long)]
     tls: bool,
+    /// Also run plain clients behind a proxy, and check that they see no fault
+    #[arg(long)]
+    proxy: bool,
     /// Print the report as JSON
     #[arg(long)]
     json: bool,
@@ -59,6 +63,7 @@ struct Report {
     slowest_healing_ms: u128,
     #[serde(flatten)]
     totals: Totals,
+    proxy: Option<proxied::Totals>,
 }
 
 /// Each node's memory is overwritten every minute or so, and a fifth of it is old data that has to
@@ -117,9 +122,13 @@ impl Chaos {
             rng: rng.fork(),
         };
         let mut planner = Planner::new(cluster.processes(), self.partitions, rng.fork());
+        let sidecar = self.proxy.then(|| Sidecar::start(cluster)).transpose()?;
         let mut havoc = Havoc::new(cluster, began, self.partitions, rng.fork())?;
-        let (faults, totals) = std::thread::scope(|scope| {
+        let (faults, totals, proxy) = std::thread::scope(|scope| {
             let clients = scope.spawn(|| workload.run(&over));
+            let proxied = sidecar
+                .as_ref()
+                .map(|it| scope.spawn(|| proxied::run(it, &over, rng.fork())));
             let mut faults = Ok(());
             while faults.is_ok()
                 && !clients.is_finished()
@@ -131,7 +140,8 @@ impl Chaos {
             if let Err(error) = &faults {
                 eprintln!("{error:#}");
             }
-            (faults, clients.join().expect("a thread panicked"))
+            let proxied = proxied.map(|thread| thread.join().expect("a thread panicked"));
+            (faults, clients.join().expect("a thread panicked"), proxied)
         });
         let totals = faults.and(totals)?;
         crew.check(&ballast)?;
@@ -144,6 +154,7 @@ impl Chaos {
             faults: havoc.counts.clone(),
             slowest_healing_ms,
             totals,
+            proxy: proxy.transpose().context("through the proxy")?,
         })
     }
 }
@@ -166,6 +177,7 @@ impl fmt::Display for Report {
             "  healing     whole again after each round, in {} ms at worst",
             self.slowest_healing_ms
         )?;
-        self.totals.fmt(f)
+        self.totals.fmt(f)?;
+        self.proxy.iter().try_for_each(|totals| totals.fmt(f))
     }
 }

@@ -7,6 +7,7 @@ pub mod echo;
 mod keys;
 mod latency;
 mod pace;
+mod sidecar;
 mod value;
 mod zipf;
 
@@ -17,6 +18,7 @@ pub use crew::{Crew, block_on};
 pub use keys::{Failure, Keys};
 pub use latency::{Latencies, Percentiles};
 pub use pace::{Pace, Waiting};
+pub use sidecar::{Plain, Sidecar};
 pub use value::{Sizes, check_value, make_value};
 pub use zipf::Zipf;
 

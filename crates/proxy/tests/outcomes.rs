@@ -1,0 +1,322 @@
+//! What the proxy makes of each kind of answer, against one scripted node that owns every slot.
+
+use scatterback_proxy::{Config, Listener, Proxy};
+use scatterback_resp::frames::Scanner;
+use scatterback_resp::parser::{Parsed, Parser};
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+/// In a script: close the connection without an answer.
+const HANG_UP: &str = "";
+
+#[test]
+fn a_lost_write_is_sent_again_under_the_same_name() {
+    let rig = Rig::in_turn(&[HANG_UP, "-TRYAGAIN", "-MOVED 1 127.0.0.1:1", ":1"]);
+    assert_eq!(rig.connect().ask("INCR a", 1), ":1");
+    let seen = rig.seen();
+    assert!(
+        seen.len() == 4
+            && seen
+                .iter()
+                .all(|it| it.name == seen[0].name && it.name.is_some())
+    );
+}
+
+#[test]
+fn a_refusal_is_passed_on_only_while_nothing_can_have_been_applied() {
+    for refusal in ["-OOM full", "-UNAVAILABLE a segment is missing"] {
+        let answer = |script: &[&'static str]| Rig::in_turn(script).connect().ask("INCR a", 1);
+        assert_eq!(answer(&["-TRYAGAIN", refusal, ":1"]), refusal);
+        assert_eq!(answer(&[HANG_UP, refusal, refusal, ":1"]), ":1");
+        assert!(answer(&[HANG_UP, refusal]).contains("may have been applied"));
+    }
+    let given_up = Rig::in_turn(&["-TRYAGAIN"]).connect().ask("INCR a", 1);
+    assert!(given_up.starts_with("-UNAVAILABLE") && given_up.contains("no effect"));
+}
+
+#[test]
+fn a_part_that_is_refused_is_tried_again_if_another_part_was_applied() {
+    let refusing_b = |times| {
+        Rig::new(move |command, tries| match command {
+            "DEL b" if tries < times => "-UNAVAILABLE".into(),
+            _ => ":1".into(),
+        })
+    };
+    assert_eq!(refusing_b(3).connect().ask("DEL a b", 1), ":2");
+    assert!(
+        refusing_b(usize::MAX)
+            .connect()
+            .ask("DEL a b", 1)
+            .contains("may have been applied")
+    );
+    assert_eq!(
+        Rig::in_turn(&["-OOM full"]).connect().ask("DEL a b", 1),
+        "-OOM full"
+    );
+}
+
+#[test]
+fn commands_on_one_slot_keep_their_order_through_refusals() {
+    // Each reply says how many commands the node had answered before.
+    let clock = Mutex::new(0);
+    let rig = Rig::new(move |command, tries| {
+        let mut clock = clock.lock().unwrap();
+        *clock += 1;
+        if command.ends_with("cold") && tries < 3 {
+            "-TRYAGAIN".into()
+        } else {
+            format!(":{clock}")
+        }
+    });
+    let pipeline = "GET {a}cold;GET {a}hot;INCR {a}cold;GET {a}hot;DEL b {a}cold;STRLEN {a}hot";
+    let replies = rig.connect().ask(pipeline, 6);
+    let mut times: Vec<u32> = replies
+        .split(' ')
+        .map(|it| it[1..].parse().unwrap())
+        .collect();
+    // That reply is a sum.
+    times.remove(4);
+    assert!(times.is_sorted(), "{replies}");
+    assert_eq!(rig.seen().last().unwrap().command, "STRLEN {a}hot");
+}
+
+#[test]
+fn a_request_that_waits_holds_up_no_other_client_and_no_other_slot() {
+    let rig = Rig::new(|command, _| {
+        if command.ends_with("cold") {
+            "-TRYAGAIN"
+        } else {
+            ":1"
+        }
+        .into()
+    });
+    let mut waiting = rig.connect();
+    waiting.ask("INCR {a}cold;GET {a}cold;INCR b", 0);
+    assert_eq!(rig.connect().ask("INCR {a}hot;GET {a}hot", 2), ":1 :1");
+    while !rig.seen().iter().any(|it| it.command == "INCR b") {
+        std::thread::yield_now();
+    }
+    waiting.0.set_nonblocking(true).unwrap();
+    assert!(
+        waiting.0.peek(&mut [0]).is_err(),
+        "the cold key was given up first"
+    );
+}
+
+#[test]
+fn writes_that_are_refused_together_are_tried_one_by_one() {
+    let rig = Rig::new(|command, _| {
+        if command.contains("SET") {
+            "-OOM full"
+        } else {
+            ":1"
+        }
+        .into()
+    });
+    let replies = rig.connect().ask("DEL a;SET a 1;DEL a", 3);
+    assert_eq!(replies, ":1 -OOM full :1");
+    assert_eq!(rig.seen()[1].command, "SET a 1,DEL a,EXEC");
+}
+
+#[test]
+fn writes_that_are_in_doubt_together_are_not_tried_one_by_one_until_that_is_settled() {
+    let rig = Rig::in_turn(&[":1", HANG_UP, "-ERR too much", "*2\r\n:2\r\n:3"]);
+    assert_eq!(rig.connect().ask("INCR a;INCR a;INCR a", 3), ":1 :2 :3");
+    let seen = rig.seen();
+    assert!(seen[3].command.starts_with("EXISTS") && seen[3].name == seen[1].name);
+}
+
+#[test]
+fn a_watched_transaction_is_sent_only_once() {
+    for (script, expected) in [
+        (&["+OK", HANG_UP, "*1\r\n:7"][..], "*1 :7"),
+        (&["+OK", HANG_UP, ":0"], "*-1"),
+        (&["-TRYAGAIN", "+OK", "-MOVED 1 127.0.0.1:1"], "*-1"),
+        (&["+OK", "-OOM full"], "-OOM full"),
+    ] {
+        let rig = Rig::in_turn(script);
+        let replies = rig.connect().ask("WATCH a;MULTI;INCR a;EXEC", 4);
+        assert_eq!(replies, format!("+OK +OK +QUEUED {expected}"));
+        let seen = rig.seen();
+        assert_eq!(
+            seen.iter()
+                .filter(|it| it.command.ends_with("EXEC"))
+                .count(),
+            1
+        );
+        assert_eq!(seen.len(), script.len());
+    }
+}
+
+#[test]
+fn a_watch_that_is_lost_is_not_renewed() {
+    let rig = Rig::in_turn(&["+OK", HANG_UP, "+OK"]);
+    let replies = rig
+        .connect()
+        .ask("WATCH a;WATCH {a}2;WATCH {a}3;MULTI;INCR a;EXEC", 6);
+    assert_eq!(
+        (&*replies, rig.seen().len()),
+        ("+OK +OK +OK +OK +QUEUED *-1", 2)
+    );
+}
+
+struct Rig {
+    proxy: SocketAddr,
+    seen: Arc<Mutex<Vec<Seen>>>,
+}
+
+/// A request that the script answered. A transaction's commands are joined by commas.
+#[derive(Clone)]
+struct Seen {
+    /// The arguments of `ONCE`.
+    name: Option<Vec<Vec<u8>>>,
+    command: String,
+}
+
+struct Connection(TcpStream);
+
+impl Rig {
+    /// The node gives these answers in turn, and the last for ever.
+    fn in_turn(script: &[&'static str]) -> Rig {
+        let (script, turn) = (script.to_vec(), Mutex::new(0));
+        Rig::new(move |_, _| {
+            let mut turn = turn.lock().unwrap();
+            *turn += 1;
+            script[script.len().min(*turn) - 1].into()
+        })
+    }
+
+    /// `script` is given a command, and how often it has seen that one before.
+    fn new(script: impl Fn(&str, usize) -> String + Send + Sync + 'static) -> Rig {
+        let [node, proxy] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        let (node_addr, script) = (node.local_addr().unwrap(), Arc::new(script));
+        let rig = Rig {
+            proxy: proxy.local_addr().unwrap(),
+            seen: Arc::default(),
+        };
+        let seen = rig.seen.clone();
+        std::thread::spawn(move || {
+            for stream in node.incoming().flatten() {
+                let (seen, script) = (seen.clone(), script.clone());
+                let answer = move |request: Seen| {
+                    let tries = {
+                        let mut seen = seen.lock().unwrap();
+                        seen.push(request.clone());
+                        seen.iter()
+                            .filter(|it| it.command == request.command)
+                            .count()
+                    };
+                    script(&request.command, tries - 1)
+                };
+                std::thread::spawn(move || play_node(stream, node_addr, answer));
+            }
+        });
+        std::thread::spawn(move || run_proxy(proxy, node_addr));
+        rig
+    }
+
+    fn connect(&self) -> Connection {
+        Connection(TcpStream::connect(self.proxy).unwrap())
+    }
+
+    fn seen(&self) -> Vec<Seen> {
+        self.seen.lock().unwrap().clone()
+    }
+}
+
+impl Connection {
+    /// Sends commands, separated by semicolons. Returns so many replies, with a space for each
+    /// line's end.
+    fn ask(&mut self, commands: &str, replies: usize) -> String {
+        self.0
+            .write_all(format!("{}\r\n", commands.replace(';', "\r\n")).as_bytes())
+            .unwrap();
+        let (mut bytes, mut scanner) = (Vec::new(), Scanner::default());
+        while scanner.scan(&bytes, replies).unwrap().is_none() {
+            read_more(&mut self.0, &mut bytes).unwrap();
+        }
+        String::from_utf8(bytes)
+            .unwrap()
+            .trim_end()
+            .replace("\r\n", " ")
+    }
+}
+
+fn run_proxy(listener: TcpListener, node: SocketAddr) {
+    let config = Config {
+        seeds: vec![node],
+        splits_writes: true,
+        timeout: Duration::from_secs(2),
+        clients_max: 10,
+        buffer_bytes_max: 16 << 20,
+        login: None,
+        node_tls: None,
+        client_tls: None,
+    };
+    listener.set_nonblocking(true).unwrap();
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()
+        .unwrap();
+    tokio::task::LocalSet::new().block_on(&runtime, async {
+        let listeners = vec![Listener::Tcp(listener.try_into().unwrap())];
+        Proxy::new(config)
+            .unwrap()
+            .run(listeners, std::future::pending())
+            .await
+            .unwrap()
+    });
+}
+
+fn play_node(
+    mut stream: TcpStream,
+    addr: SocketAddr,
+    script: impl Fn(Seen) -> String,
+) -> Option<()> {
+    let (mut bytes, mut parser, mut queued) = (Vec::new(), Parser::default(), None::<String>);
+    loop {
+        while parser.parse(&mut bytes).unwrap() != Parsed::Request {
+            read_more(&mut stream, &mut bytes)?;
+        }
+        let mut words: Vec<_> = parser
+            .arguments()
+            .iter()
+            .map(|it| bytes[it.clone()].to_vec())
+            .collect();
+        bytes.drain(..parser.finish());
+        let name = (words[0] == b"ONCE").then(|| words.drain(..5).collect());
+        let command = String::from_utf8(words.join(&b' ')).unwrap();
+        let answer = match (&*command, &mut queued) {
+            ("CLUSTER NEXTMAP -1", _) => {
+                format!("*4\r\n:1\r\n:7\r\n*2\r\n+{addr}\r\n:1\r\n*2\r\n:16383\r\n:0")
+            }
+            ("CLUSTER NEXTMAP 7", _) => {
+                std::thread::sleep(Duration::from_secs(1));
+                "$-1".into()
+            }
+            ("CLIENT NO-HOLD ON" | "HELLO 3" | "UNWATCH", _) => "+OK".into(),
+            ("MULTI", _) => {
+                queued = Some(String::new());
+                "+OK".into()
+            }
+            ("EXEC", _) | (_, None) => {
+                let command = queued.take().unwrap_or_default() + &command;
+                Some(script(Seen { name, command })).filter(|answer| answer != HANG_UP)?
+            }
+            (_, Some(queued)) => {
+                *queued += &format!("{command},");
+                "+QUEUED".into()
+            }
+        };
+        stream.write_all(format!("{answer}\r\n").as_bytes()).ok()?;
+    }
+}
+
+fn read_more(stream: &mut TcpStream, bytes: &mut Vec<u8>) -> Option<()> {
+    let mut chunk = [0; 4096];
+    let length = stream.read(&mut chunk).ok().filter(|&length| length > 0)?;
+    bytes.extend_from_slice(&chunk[..length]);
+    Some(())
+}
