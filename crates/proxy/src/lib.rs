@@ -100,7 +100,7 @@ impl Proxy {
     }
 
     /// Serves clients from when it has a map until `stop`, and then finishes the commands that have
-    /// begun. It must run in a [`LocalSet`](tokio::task::LocalSet). It fails only if the cluster
+    /// begun. It must run in a local runtime. It fails only if the cluster
     /// refuses its login or it refuses the cluster's certificate, at the start.
     pub async fn run(
         self: Rc<Proxy>,

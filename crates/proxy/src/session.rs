@@ -20,7 +20,7 @@ use crate::replies::{self, OK, mistake};
 use crate::request::{Kind, Origin, Request};
 use scatterback_client::routing::Stream;
 use scatterback_client::{Command, Error};
-use scatterback_commands::Command as Entry;
+use scatterback_commands::{Command as Entry, Role};
 use scatterback_resp::parser::{Parsed, Parser, REQUEST_BYTES_MAX};
 use scatterback_resp::shape::Split;
 use scatterback_resp::slot::Slot;
@@ -287,7 +287,7 @@ impl Session {
                         .await;
                 }
                 let command = Command::from_words(args);
-                let (bytes, kind) = (command.bytes(), Kind::of(entry.writes));
+                let (bytes, kind) = (command.bytes(), Kind::of(self.writes(entry)));
                 let run = async move {
                     Request::new(slot, kind, &command)
                         .run(&cluster, origin)
@@ -361,7 +361,6 @@ impl Session {
             "publish" | "spublish" => proxy.hub.publish(origin, family, args).await,
             "pubsub" => proxy.hub.pubsub(origin, args).await,
             "script" => proxy.scripts.script(cluster, origin, args).await,
-            "eval" => ask(Kind::WriteAnywhere).await,
             "info" => Ok(info::info(&proxy, origin, args).await),
             "dbsize" => whole::dbsize(cluster, origin).await,
             "keys" => whole::keys(cluster, &self.client, origin, args).await,
@@ -371,14 +370,18 @@ impl Session {
             "config" if subcommand.as_str() == "set" => {
                 whole::tell_all(cluster, origin, args).await
             }
-            "command" | "config" | "slowlog" | "memory" | "object" | "wait" => {
-                ask(Kind::Question).await
-            }
+            "command" | "config" | "slowlog" => ask(Kind::Question).await,
+            _ if entry.fits_transaction() && self.writes(entry) => ask(Kind::WriteAnywhere).await,
             _ if entry.fits_transaction() => ask(Kind::Question).await,
             // It might change the state of a link that other clients share.
             _ => Err(not_available(name)),
         };
         reply.map(Some)
+    }
+
+    /// A read-only user may run `EVAL` but not `ONCE`, and the node refuses the script's writes.
+    fn writes(&self, entry: &Entry) -> bool {
+        entry.writes && self.identity.role > Some(Role::ReadOnly)
     }
 
     async fn await_turn(&self) {
@@ -462,12 +465,18 @@ impl Session {
                 "ERR Command '{name}' not allowed inside a transaction"
             ))));
         }
+        if let ("script", [_, load, text]) = (name, args)
+            && load.eq_ignore_ascii_case(b"load")
+        {
+            self.proxy.scripts.remember(text);
+        }
+        let writes = self.writes(entry);
         if let Some(Transaction {
             plan: Some(plan),
             charge,
         }) = &mut self.transaction
         {
-            let added = plan.add(entry, args, entry.writes || name.ends_with("publish"));
+            let added = plan.add(entry, args, writes);
             charge.set(plan.bytes());
             let fits = plan.bytes() <= REQUEST_BYTES_MAX;
             let fits = fits

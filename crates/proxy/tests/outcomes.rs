@@ -162,6 +162,31 @@ fn a_watch_that_is_lost_is_not_renewed() {
     );
 }
 
+#[test]
+fn a_message_that_may_have_gone_out_is_never_published_again() {
+    let rig = Rig::in_turn(&["-TRYAGAIN", HANG_UP, ":5"]);
+    assert_eq!(rig.connect().ask("PUBLISH news hello", 1), ":0");
+    assert_eq!(rig.seen().len(), 2);
+}
+
+#[test]
+fn a_lost_pop_is_sent_again_under_the_same_name_with_the_time_that_is_left() {
+    // It is blocked for longer than the proxy's timeout.
+    let rig =
+        Rig::new(
+            |command, _| match command.split(' ').nth(2).unwrap().parse::<f64>().unwrap() {
+                8.0.. => {
+                    std::thread::sleep(Duration::from_secs(3));
+                    HANG_UP.into()
+                }
+                _ => "*2\r\n+list\r\n+item".into(),
+            },
+        );
+    assert_eq!(rig.connect().ask("BLPOP list 10", 1), "*2 +list +item");
+    let seen = rig.seen();
+    assert!(seen.len() == 2 && seen[0].name == seen[1].name && seen[0].name.is_some());
+}
+
 struct Rig {
     proxy: SocketAddr,
     seen: Arc<Mutex<Vec<Seen>>>,

@@ -133,7 +133,12 @@ fn chaos_finds_nothing_wrong_under_tls() {
 #[test]
 fn chaos_finds_nothing_wrong_behind_the_proxy() {
     let (report, _) = bench("chaos --seed 3 --seconds 15 --rate 200 --proxy");
-    for name in ["foreseen_replies", "shared_operations", "watched_commits"] {
+    for name in [
+        "foreseen_replies",
+        "shared_operations",
+        "watched_commits",
+        "pops",
+    ] {
         assert!(report["proxy"][name].as_u64() > Some(0), "{report}");
     }
     assert!(!report["faults"].as_object().unwrap().is_empty());

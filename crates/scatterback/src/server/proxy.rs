@@ -13,9 +13,10 @@ use std::rc::Rc;
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::time::Duration;
 use tokio::net::{TcpSocket, UnixListener};
+use tokio::runtime::{Builder, LocalOptions};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
-use tokio::task::{LocalSet, spawn_local};
+use tokio::task::spawn_local;
 
 const BACKLOG: u32 = 4096;
 
@@ -72,10 +73,10 @@ pub fn run(flags: Flags) -> Result<()> {
         node_tls: access.tls,
         client_tls: client_tls.map(Acceptor::into_config),
     };
-    let runtime = tokio::runtime::Builder::new_current_thread()
+    let runtime = Builder::new_current_thread()
         .enable_all()
-        .build()?;
-    LocalSet::new().block_on(&runtime, serve(&flags, config))
+        .build_local(LocalOptions::default())?;
+    runtime.block_on(serve(&flags, config))
 }
 
 async fn serve(flags: &Flags, config: Config) -> Result<()> {

@@ -2,7 +2,8 @@
 //! is applied twice, and any two commands of a slot that change places, fail the run.
 //!
 //! Each client has counters of its own, so it can foresee every reply of its pipelines. All of them
-//! share a few more, whose history is checked, and one that they change under `WATCH`.
+//! share a few more, whose history is checked, a few that they change under `WATCH`, and
+//! queues, from which each item must be popped exactly once.
 
 use crate::harness::{Plain, Sidecar};
 use anyhow::{Context, Result, bail, ensure};
@@ -19,6 +20,9 @@ const CLIENTS: u32 = 12;
 const OWN_KEYS: usize = 12;
 const SHARED_KEYS: usize = 16;
 const WATCHED_KEYS: usize = 4;
+const QUEUES: u32 = 4;
+const ADD_SCRIPT: &str = "return redis.call('INCRBY', KEYS[1], ARGV[1])";
+const ADD_SCRIPT_NAME: &str = "8cd00688c05c46bde4a2e60658ef20a2e5c0b248";
 const PIPELINE_MAX: usize = 24;
 const PAUSE: Duration = Duration::from_millis(5);
 
@@ -27,6 +31,7 @@ pub struct Totals {
     pub foreseen_replies: u64,
     pub shared_operations: usize,
     pub watched_commits: i64,
+    pub pops: usize,
     pub refusals: u64,
 }
 
@@ -38,6 +43,8 @@ struct Player {
     own: [i64; OWN_KEYS],
     shared: [Vec<Operation>; SHARED_KEYS],
     commits: [i64; WATCHED_KEYS],
+    pushed: Vec<i64>,
+    popped: Vec<i64>,
     foreseen_replies: u64,
     refusals: u64,
 }
@@ -47,6 +54,8 @@ struct Player {
 enum Step {
     Get(usize),
     Add(usize, i64),
+    /// `EVALSHA`
+    AddByScript(usize, i64),
     /// `MGET`, across slots.
     GetSome(Vec<usize>),
     /// `MSET`, across slots.
@@ -58,6 +67,9 @@ enum Step {
 /// Plays until `over`, and then checks what the clients share.
 pub fn run(sidecar: &Sidecar, over: &AtomicBool, mut rng: Rng) -> Result<Totals> {
     let began = Instant::now();
+    sidecar
+        .connect()?
+        .call(Command::keyless("SCRIPT").arg("LOAD").arg(ADD_SCRIPT))?;
     let new = |id| Player::new(id, sidecar.connect()?, rng.fork(), began);
     let mut players: Vec<_> = (0..CLIENTS).map(new).collect::<Result<_>>()?;
     std::thread::scope(|scope| {
@@ -92,6 +104,22 @@ pub fn run(sidecar: &Sidecar, over: &AtomicBool, mut rng: Rng) -> Result<Totals>
         );
         totals.watched_commits += commits;
     }
+    for queue in 0..QUEUES {
+        while players[0].pop(queue)? {}
+    }
+    let sorted = |items: fn(&Player) -> &[i64]| {
+        let mut all: Vec<_> = players.iter().flat_map(items).copied().collect();
+        all.sort_unstable();
+        all
+    };
+    let (pushed, popped) = (sorted(|it| &it.pushed), sorted(|it| &it.popped));
+    ensure!(
+        pushed == popped,
+        "the {} items popped are not the {} pushed",
+        popped.len(),
+        pushed.len()
+    );
+    totals.pops = popped.len();
     totals.foreseen_replies = players.iter().map(|it| it.foreseen_replies).sum();
     totals.refusals = players.iter().map(|it| it.refusals).sum();
     Ok(totals)
@@ -107,6 +135,8 @@ impl Player {
             own: [0; OWN_KEYS],
             shared: Default::default(),
             commits: [0; WATCHED_KEYS],
+            pushed: Vec::new(),
+            popped: Vec::new(),
             foreseen_replies: 0,
             refusals: 0,
         };
@@ -126,6 +156,11 @@ impl Player {
             );
             self.use_shared(key, action)?;
             self.add_under_watch()?;
+            // Pops outnumber pushes, so that most of them block.
+            match (self.rng.u32(..5), self.rng.u32(..QUEUES)) {
+                (0..2, queue) => self.push(queue)?,
+                (_, queue) => drop(self.pop(queue)?),
+            }
             std::thread::sleep(PAUSE);
         }
         self.take_steps(&[Step::GetSome((0..OWN_KEYS).collect())])
@@ -197,6 +232,33 @@ impl Player {
         Ok(())
     }
 
+    fn push(&mut self, queue: u32) -> Result<()> {
+        let item = self.pushed.len() as i64 * i64::from(CLIENTS) + i64::from(self.id);
+        let reply = self
+            .plain
+            .call(Command::write("RPUSH", format!("queue:{queue}")).number(item))?;
+        if !self.is_refusal(&reply) {
+            number(&reply)?;
+            self.pushed.push(item);
+        }
+        Ok(())
+    }
+
+    /// Whether there was an item.
+    fn pop(&mut self, queue: u32) -> Result<bool> {
+        let reply = self
+            .plain
+            .call(Command::write("BLPOP", format!("queue:{queue}")).arg("0.03"))?;
+        if frames::is_nil(&reply) || self.is_refusal(&reply) {
+            return Ok(false);
+        }
+        let item = frames::items(&reply)
+            .and_then(Iterator::last)
+            .unwrap_or(&reply);
+        self.popped.extend(number(item)?);
+        Ok(true)
+    }
+
     /// The two errors that say "no effect". The proxy's own timeout is not among them.
     fn is_refusal(&mut self, reply: &[u8]) -> bool {
         let is_refusal = frames::error(reply).is_some_and(|text| {
@@ -215,7 +277,8 @@ impl Step {
         let amount = rng.i64(1..1000);
         match rng.u32(..20) {
             0..6 => Step::Get(keys[0]),
-            6..16 => Step::Add(keys[0], amount),
+            6..15 => Step::Add(keys[0], amount),
+            15 => Step::AddByScript(keys[0], amount),
             16 => Step::GetSome(keys.into()),
             17 => Step::SetSome(keys.into(), amount),
             _ => Step::AddToBoth(keys[0], keys[1], amount),
@@ -228,6 +291,10 @@ impl Step {
         match self {
             Step::Get(key) => vec![Command::read("GET", name(key))],
             Step::Add(key, amount) => vec![add(key, amount)],
+            Step::AddByScript(key, amount) => {
+                let script = Command::keyless("EVALSHA").arg(ADD_SCRIPT_NAME);
+                vec![script.number(1).arg(name(key)).number(*amount)]
+            }
             Step::GetSome(keys) => vec![
                 keys.iter()
                     .map(name)
@@ -256,7 +323,7 @@ impl Step {
         };
         match *self {
             Step::Get(key) => vec![add(key, 0)],
-            Step::Add(key, amount) => vec![add(key, amount)],
+            Step::Add(key, amount) | Step::AddByScript(key, amount) => vec![add(key, amount)],
             Step::GetSome(ref keys) => keys.iter().map(|&key| add(key, 0)).collect(),
             Step::SetSome(ref keys, value) => {
                 keys.iter().for_each(|&key| counters[key] = value);
@@ -290,11 +357,12 @@ impl fmt::Display for Totals {
             foreseen_replies,
             shared_operations,
             watched_commits,
+            pops,
             refusals,
         } = self;
         writeln!(
             f,
-            "  proxy       {foreseen_replies} pipelined replies as foreseen, {shared_operations} shared operations linearizable, {watched_commits} watched commits exact, {refusals} refusals, no other error"
+            "  proxy       {foreseen_replies} pipelined replies as foreseen, {shared_operations} shared operations linearizable, {watched_commits} watched commits and {pops} pops exact, {refusals} refusals, no other error"
         )
     }
 }

@@ -64,7 +64,6 @@ struct Writes {
 
 struct Rig {
     crew: Crew,
-    master: SocketAddr,
     /// For each of the master's slots, the start of its keys' names.
     prefixes: Vec<String>,
     time: Duration,
@@ -100,7 +99,6 @@ impl Speed {
             .collect();
         let rig = Rig {
             crew,
-            master,
             prefixes,
             time: Duration::from_secs_f64(self.seconds),
         };

@@ -1,6 +1,7 @@
 //! The proxy, in front of real nodes. What it does with each kind of answer is tested in its own
 //! crate, and random faults by `scatterback-bench chaos --proxy`.
 
+mod games;
 mod rig;
 
 use crate::fixture::{Fixture, Home};
@@ -206,17 +207,17 @@ fn a_client_that_never_reads_harms_only_itself() {
     });
     let proxy = Proxy::start(&fixture, "--buffer-memory 8MiB --max-clients 8");
     let mut line = proxy.connect();
-    assert_eq!(line.ask("SETRANGE large 29999 x"), ":30000");
+    assert_eq!(line.ask("SETRANGE large 14999 x"), ":15000");
 
     // Its requests wait once it has its share unread, and it gets all replies when it reads on.
     let mut slow = proxy.connect();
     slow.send(&["GET large"; 2000].join(";"));
     assert_eq!(line.ask("INCR a"), ":1");
-    assert_eq!(slow.read(2000).len(), 2000 * 30_001 - 1);
+    assert_eq!(slow.read(2000).len(), 2000 * 15_001 - 1);
 
     // One request can ask for more than all the memory.
     let mut greedy = proxy.connect();
-    greedy.send(&format!("MGET{}", " large".repeat(400)));
+    greedy.send(&format!("MGET{}", " large".repeat(800)));
     assert!(greedy.await_close() < 8 << 20);
     let mut garbled = proxy.connect();
     assert!(garbled.ask("*1\r\n!").starts_with("-ERR Protocol error"));
@@ -239,11 +240,12 @@ fn a_full_cluster_says_so_and_can_be_emptied() {
     let proxy = Proxy::start(&fixture, "");
     let mut line = proxy.connect();
     let mut count = 0;
-    for size in [20_000, 1000, 1] {
-        while !line
-            .ask(&format!("SETRANGE {{a}}{count} {size} x"))
-            .starts_with("-OOM")
-        {
+    for size in [10_000, 1000, 1] {
+        loop {
+            match line.ask(&format!("SETRANGE {{a}}{count} {size} x")) {
+                reply if reply.starts_with("-OOM") => break,
+                reply => assert_eq!(reply, format!(":{}", size + 1)),
+            }
             count += 1;
         }
     }
@@ -295,7 +297,9 @@ fn nobody_gets_more_through_it_than_without_it() {
     roots
         .add(CertificateDer::from_pem_file(&authority).unwrap())
         .unwrap();
-    let config = rustls::ClientConfig::builder()
+    let config = rustls::ClientConfig::builder_with_provider(scatterback_runtime::tls::provider())
+        .with_safe_default_protocol_versions()
+        .unwrap()
         .with_root_certificates(roots)
         .with_no_client_auth();
     let connect = || {
@@ -328,6 +332,15 @@ fn nobody_gets_more_through_it_than_without_it() {
         auth("read-only")
     ));
     assert_eq!(codes(replies), "+OK :1 -NOPERM +OK -NOPERM -EXECABORT");
+    assert_eq!(
+        reader.ask("EVAL \"return redis.call('EXISTS', KEYS[1])\" 1 a"),
+        ":1"
+    );
+    assert!(
+        reader
+            .ask("EVAL \"return redis.call('DEL', KEYS[1])\" 1 a")
+            .starts_with('-')
+    );
     assert_eq!(codes(writer.ask("RESET;INCR a")), "+RESET -NOAUTH");
     assert_eq!(
         writer.ask(&format!("{};CONFIG SET disk-rate 0", auth("admin"))),

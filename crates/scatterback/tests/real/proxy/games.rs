@@ -1,0 +1,177 @@
+//! Blocking pops, scripts, messages and renames through the proxy, while masters die.
+
+use super::rig::Proxy;
+use crate::fixture::Fixture;
+use crate::harness::eventually;
+use scatterback::local::Settings;
+use std::time::Duration;
+
+#[test]
+fn blocked_clients_outlast_the_timeout_and_their_master() {
+    let mut fixture = Fixture::start_with_fixed_slots(Settings::default());
+    let mut proxy = Proxy::start(&fixture, "--timeout 4s");
+    let (mut line, (tag, _)) = (proxy.connect(), fixture.key_on("node-1"));
+    let (list, stream) = (format!("{{{tag}}}list"), format!("{{{tag}}}stream"));
+    assert_eq!(
+        line.ask(&format!("BLPOP {list} 0.01;XADD {stream} 1-1 n 1")),
+        "*-1 1-1"
+    );
+    assert!(line.ask(&format!("BLPOP {list} -1")).contains("negative"));
+
+    let [mut popper, mut reader, mut quitter] = [(); 3].map(|()| proxy.connect());
+    quitter.send(&format!("BLPOP {list} 0"));
+    popper.send(&format!("BLPOP {list} 0;PING"));
+    reader.send(&format!("XREAD BLOCK 0 STREAMS {stream} $"));
+    proxy.await_figure("blocked_clients", 3);
+    drop(quitter);
+    proxy.await_figure("blocked_clients", 2);
+    std::thread::sleep(Duration::from_secs(5));
+
+    fixture.cluster.kill(&["node-1"]).unwrap();
+    assert_eq!(
+        line.ask(&format!("XADD {stream} 2-1 n 2;RPUSH {list} a b")),
+        "2-1 :2"
+    );
+    assert_eq!(popper.read(2), format!("*2 {list} a +PONG"));
+    assert_eq!(reader.read(1), format!("*1 *2 {stream} *1 *2 2-1 *2 n 2"));
+    assert_eq!(line.ask(&format!("LRANGE {list} 0 -1")), "*1 b");
+
+    popper.send("BLPOP empty 0");
+    proxy.await_figure("blocked_clients", 1);
+    proxy.ask_to_stop();
+    assert_eq!(popper.await_close(), 0);
+    assert!(proxy.process.wait().unwrap().success());
+}
+
+#[test]
+fn a_recovery_causes_no_noscript() {
+    let mut fixture = Fixture::start_with_fixed_slots(Settings::default());
+    let first = Proxy::start(&fixture, "");
+    let second = Proxy::in_front_of(&fixture.cluster, fixture.home.ports.first + 10, "");
+    let (mut line, (tag, _)) = (first.connect(), fixture.key_on("node-1"));
+    let name = line.ask("SCRIPT LOAD \"return redis.call('INCR', KEYS[1])\"");
+    let (run, mut other) = (format!("EVALSHA {name} 1 {{{tag}}}count"), second.connect());
+    assert_eq!(
+        other.ask(&format!("SCRIPT EXISTS {name} ffff;{run}")),
+        "*2 :1 :0 :1"
+    );
+
+    fixture.cluster.kill(&["node-1"]).unwrap();
+    assert_eq!(
+        line.ask(&format!("MULTI;{run};EXEC;{run}")),
+        "+OK +QUEUED *1 :2 :3"
+    );
+    assert_eq!(other.ask(&run), ":4");
+    // A script need not declare its key.
+    let undeclared = format!("EVAL \"return redis.call('INCR', '{{{tag}}}count')\" 0");
+    assert_eq!(
+        line.ask(&format!("{undeclared};MULTI;{undeclared};EXEC")),
+        ":5 +OK +QUEUED *1 :6"
+    );
+    assert!(
+        line.ask(&format!("SCRIPT FLUSH;{run}"))
+            .starts_with("+OK -NOSCRIPT")
+    );
+}
+
+#[test]
+fn subscriptions_are_renewed_after_their_node_dies() {
+    let mut fixture = Fixture::start_with_fixed_slots(Settings::default());
+    let proxy = Proxy::start(&fixture, "");
+    let (mut line, (name, _)) = (proxy.connect(), fixture.key_on("node-1"));
+    let [mut plain, mut sharded, mut by_pattern] = [(); 3].map(|()| proxy.connect());
+    assert_eq!(
+        plain.ask(&format!("SUBSCRIBE {name};PING")),
+        format!("*3 subscribe {name} :1 *2 pong ")
+    );
+    assert!(plain.ask("GET a").starts_with("-ERR Can't execute 'get'"));
+    assert!(
+        sharded
+            .ask(&format!("HELLO 3;SSUBSCRIBE {name};GET a"))
+            .ends_with(&format!(">3 ssubscribe {name} :1 _"))
+    );
+    by_pattern.ask(&format!("PSUBSCRIBE {{{name}}}*"));
+    line.ask(&format!("SUBSCRIBE {name};RESET"));
+    assert_eq!(
+        line.ask(&format!("PUBSUB NUMSUB {name};PUBSUB CHANNELS")),
+        format!("*2 {name} :1 *1 {name}")
+    );
+
+    let mut publish_to_all = |text: &str| {
+        let replies = line.ask(&format!(
+            "PUBLISH {name} {text};SPUBLISH {name} {text};PUBLISH {{{name}}}2 {text}"
+        ));
+        assert_eq!(replies, ":1 :1 :1");
+        assert_eq!(plain.read(1), format!("*3 message {name} {text}"));
+        assert_eq!(sharded.read(1), format!(">3 smessage {name} {text}"));
+        assert_eq!(
+            by_pattern.read(1),
+            format!("*4 pmessage {{{name}}}* {{{name}}}2 {text}")
+        );
+    };
+    publish_to_all("before");
+    fixture.cluster.kill(&["node-1"]).unwrap();
+    let await_subscribers = |count| {
+        eventually("the nodes have so many subscriptions", || {
+            let counts = proxy.connect().ask(&format!(
+                "PUBSUB NUMSUB {name};PUBSUB SHARDNUMSUB {name};PUBSUB NUMPAT"
+            ));
+            let expected = format!("*2 {name} :{count} *2 {name} :{count} :{count}");
+            if counts == expected {
+                Ok(())
+            } else {
+                Err(counts)
+            }
+        })
+    };
+    await_subscribers(1);
+    publish_to_all("after");
+    assert_eq!(
+        plain.ask("UNSUBSCRIBE;PING"),
+        format!("*3 unsubscribe {name} :0 +PONG")
+    );
+    drop((sharded, by_pattern));
+    await_subscribers(0);
+}
+
+#[test]
+fn a_rename_across_slots_loses_no_write() {
+    let fixture = Fixture::start(Settings {
+        nodes: 4,
+        ..Settings::default()
+    });
+    let proxy = Proxy::start(&fixture, "--split-writes");
+    let mut line = proxy.connect();
+    line.ask("ZADD a 1 ada 2 bob;PEXPIREAT a 9000000000000;SET b taken");
+    assert_eq!(
+        line.ask("RENAMENX a b;RENAME a b;RENAME a b;RENAMENX b c"),
+        ":0 +OK -ERR no such key :1"
+    );
+    assert_eq!(
+        line.ask("ZRANGE c 0 -1;PEXPIRETIME c;EXISTS a b"),
+        "*2 ada bob :9000000000000 :0"
+    );
+
+    const PUSHES: usize = 300;
+    let mut taken = 0;
+    std::thread::scope(|scope| {
+        let pusher = scope.spawn(|| {
+            let mut line = proxy.connect();
+            (0..PUSHES).for_each(|_| assert!(line.ask("RPUSH inbox x").starts_with(':')));
+        });
+        loop {
+            let was_last = pusher.is_finished();
+            let replies = line.ask("RENAME inbox work;LLEN work;DEL work");
+            taken += replies
+                .rsplit(" :")
+                .nth(1)
+                .unwrap()
+                .parse::<usize>()
+                .unwrap();
+            if was_last {
+                break;
+            }
+        }
+    });
+    assert_eq!(taken, PUSHES);
+}
