@@ -421,7 +421,8 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
     pub fn remove_all(&mut self, keys: &mut View<'a, 'log>, names: &[&[u8]]) -> Outcome<u64> {
         let before = self.len();
         if self.is_cheaper_to_rebuild(keys, names.len() as u64, before) {
-            keys.charge(names.len() * BUILD_WORK)?;
+            // The names are sorted, and then searched for each item.
+            keys.charge(names.len() * 2 * BUILD_WORK)?;
             let (mut names, mut kept) = (names.to_vec(), self.all(keys)?);
             keys.charge(
                 kept.len() * BUILD_WORK + 16 * names.iter().map(|it| it.len()).sum::<usize>(),

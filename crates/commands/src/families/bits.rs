@@ -74,10 +74,14 @@ pub fn bitcount(call: &mut Call) -> Outcome {
         bounds.bits(bytes)
     };
     call.keys.charge(bits.len() / 4)?;
-    let ones: u32 = masked(bytes, bits)
-        .map(|(_, byte, mask)| (byte & mask).count_ones())
-        .sum();
-    call.reply.integer(ones);
+    let (before, words, after) = split_at_words(bytes, bits);
+    let in_words = words
+        .iter()
+        .map(|word| u64::from_ne_bytes(*word).count_ones());
+    let edges = masked(bytes, before).chain(masked(bytes, after));
+    let at_edges = edges.map(|(_, byte, mask)| (byte & mask).count_ones());
+    call.reply
+        .integer(in_words.sum::<u32>() + at_edges.sum::<u32>());
     Ok(())
 }
 
@@ -94,10 +98,15 @@ pub fn bitpos(call: &mut Call) -> Outcome {
     };
     let bits = bounds.bits(value.bytes);
     call.keys.charge(bits.len() / 4)?;
-    let found = masked(value.bytes, bits.clone()).find_map(|(at, byte, mask)| {
-        let wanted = (byte ^ flip) & mask;
-        (wanted != 0).then(|| 8 * at + wanted.leading_zeros() as usize)
-    });
+    let (before, words, _) = split_at_words(value.bytes, bits.clone());
+    let skipped = words.iter().take_while(|&&word| word == [flip; 8]).count();
+    let rest = masked(value.bytes, before.end + 64 * skipped..bits.end);
+    let found = masked(value.bytes, before)
+        .chain(rest)
+        .find_map(|(at, byte, mask)| {
+            let wanted = (byte ^ flip) & mask;
+            (wanted != 0).then(|| 8 * at + wanted.leading_zeros() as usize)
+        });
     // Without an end, the string is taken to go on with zeros.
     let beyond = (flip != 0 && bounds.last.is_none() && !bits.is_empty()).then_some(bits.end);
     call.reply
@@ -355,6 +364,16 @@ fn bit_offset(text: &[u8], unit_bits: i64) -> Outcome<usize> {
     Ok(offset
         .filter(|it| (0..OFFSET_END).contains(it))
         .ok_or(BAD_OFFSET)? as usize)
+}
+
+/// Splits these bits into the whole 64-bit words among them, and the few before and after those.
+fn split_at_words(bytes: &[u8], bits: Range<usize>) -> (Range<usize>, &[[u8; 8]], Range<usize>) {
+    if bits.is_empty() {
+        return (bits.end..bits.end, &[], bits.end..bits.end);
+    }
+    let start = bits.start.next_multiple_of(8).min(bits.end);
+    let (words, _) = bytes[start / 8..bits.end / 8].as_chunks();
+    (bits.start..start, words, start + 64 * words.len()..bits.end)
 }
 
 /// The bytes that have some of these bits, each after its position and before the mask of those.
