@@ -18,7 +18,12 @@ use std::collections::{BTreeMap, BTreeSet};
 const HEARTBEATS_OF_OUTAGE: u32 = 6;
 const ORPHANED_LOGS_PER_TURN_MAX: usize = 16;
 /// Each handing on adds one, so slots cannot go round for ever.
-const MIGRATION_SOURCES_MAX: usize = 6;
+const MIGRATION_SOURCES_MAX: usize = 12;
+/// After this many, slots go only to nodes that have [`AMPLE_ROOM_PARTS`] free. Several recoveries
+/// at once can use up all moves among nearly full nodes, before the dead ones have returned empty.
+const TIGHT_HANDOVERS_MAX: usize = 6;
+/// One part in this many of a node's capacity.
+const AMPLE_ROOM_PARTS: u64 = 8;
 /// Slots are handed on although only some of them fit, but not so often that the rest would have no
 /// move left for when there is room.
 const PARTIAL_HANDOVERS_MAX: usize = 2;
@@ -176,7 +181,15 @@ impl Active {
         let members = draft.map.up().filter(is_fit).map(|it| it.id).collect();
         let (assignment, is_move) = (assignment.clone(), dead.is_empty());
         let may_be_partial = migration_sources.len() < PARTIAL_HANDOVERS_MAX;
+        let needs_ample_room = migration_sources.len() >= TIGHT_HANDOVERS_MAX;
         let mut candidates = shuffled(members, &self.free_bytes(), turn);
+        if needs_ample_room {
+            candidates.retain(|it| {
+                let health = self.detector.health(it.node);
+                health
+                    .is_some_and(|health| it.free_bytes >= health.capacity_bytes / AMPLE_ROOM_PARTS)
+            });
+        }
         if is_move {
             // What a live source has is not known, but a move is small.
             let emptiest = candidates.into_iter().max_by_key(|it| it.free_bytes);

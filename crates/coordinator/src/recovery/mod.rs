@@ -148,8 +148,9 @@ impl Recovery {
             .map(|answer| answer.addr)
     }
 
+    /// Also true of a log that never had a writable head. It is proven empty, and needs no digest.
     pub fn has_digest(&self) -> bool {
-        self.digest.is_some()
+        self.digest.is_some() || self.locator.is_some()
     }
 
     pub fn size_of(&self, slot: Slot) -> Option<Size> {

@@ -7,6 +7,7 @@ mod drains;
 mod exits;
 mod fixtures;
 mod giving_way;
+mod handovers;
 mod limits;
 mod losses;
 mod messages;

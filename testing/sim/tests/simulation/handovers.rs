@@ -1,0 +1,73 @@
+//! Slots whose owner cannot replay them must reach a node that can, whatever they have been
+//! through. Here no takeover can end, and the owners' complaints are made up.
+
+use crate::stage::{FOREVER, SECOND, Stage, play};
+use scatterback_protocol::Slot;
+use scatterback_protocol::map::Assignment;
+use scatterback_protocol::message::{Message, ToCoordinator};
+use scatterback_sim::World;
+use scatterback_sim::world::network::{Fate, Packet};
+
+fn keep_sources(world: &mut World) {
+    world.obstruct(Fate::Lost, FOREVER, |packet| {
+        matches!(
+            packet.message,
+            Message::Coordinator(ToCoordinator::DropSources { .. })
+        )
+    });
+}
+
+fn assignment_of(world: &World, slot: Slot) -> Assignment {
+    world
+        .observer
+        .map
+        .assignment_of(slot)
+        .expect("every slot has one")
+        .clone()
+}
+
+fn demand_handover(world: &mut World, slot: Slot) {
+    let before = assignment_of(world, slot);
+    let from = world.observer.owner(slot).expect("it is alive");
+    let to = world.observer.coordinator().expect("one is active");
+    let packet = world.await_sent(|packet| (packet.from, packet.to) == (from, to));
+    let message = ToCoordinator::CannotReplay {
+        log: before.log,
+        assignment: before.id,
+    }
+    .into();
+    world.transmit(Box::new(Packet { message, ..packet }));
+    world.run_for(SECOND / 4);
+    assert_ne!(assignment_of(world, slot).log, before.log, "{before:?}");
+}
+
+#[test]
+fn slots_that_were_handed_on_six_times_still_reach_a_node_with_plenty_of_room() {
+    play(10, |world| {
+        let subject = world.subject();
+        let slot = world.workload.keys[subject.key].slot;
+        keep_sources(world);
+        world.kill(subject.master);
+        world.run_for(SECOND * 2);
+        (0..7).for_each(|_| demand_handover(world, slot));
+    });
+}
+
+/// A log that only ever had a read-only head is proven empty without a digest.
+#[test]
+fn slots_are_handed_on_although_one_of_their_sources_never_took_a_write() {
+    play(5, |world| {
+        let subject = world.subject();
+        let slot = world.workload.keys[subject.key].slot;
+        keep_sources(world);
+        let others = world.nodes().filter(|&node| node != subject.master);
+        let too_few: Vec<_> = others.take(2).chain([subject.master]).collect();
+        for returning in [too_few, world.nodes().collect()] {
+            world.nodes().for_each(|node| world.kill(node));
+            returning.into_iter().for_each(|node| world.start(node));
+            world.run_for(SECOND * 3);
+        }
+        assert!(assignment_of(world, slot).sources.len() >= 2);
+        demand_handover(world, slot);
+    });
+}
