@@ -15,6 +15,8 @@ Times are for one turn in a release build, on a busy machine.
 | 256 TLS connections with 4,000 one-byte records each, without a password | A turn counted plaintext, and the cost is for each record. | 4 backups given up | none |
 | `MGET`, or a transaction of `GET`s, with a reply of 32 MiB (found by the fuzzer) | Fresh memory has to be faulted in, at about 1 ns a byte, and replies were not charged to their request. | 51 ms | 20 ms, refused |
 | `APPEND` to a 1 MiB value, many times in a transaction (found by the fuzzer) | The same, for the request's copies. | 58 ms | under 20 ms, refused |
+| `BITCOUNT` of 1 MiB, 16 times in a transaction (found by the fuzzer) | It masked every byte, at ten times the cost that was charged. It now counts words. | 62 ms | 10 ms |
+| `SREM` of 130,000 members (found by the fuzzer) | Sorting and searching the names was charged too little. | 54 ms | under 25 ms |
 
 ## Decisions
 - **Long numbers are shortened rather than charged more.** A charge by the square of the digits would leave one number costing
@@ -33,6 +35,6 @@ compare or match, and runs it on every type of value in several shapes. It finds
 It keeps the slowest request and the slowest for its size, varies them, and repeats them in a transaction and in a pipeline.
 
 Its first version drew everything at random, and missed the slow float in 40 tries a command. It now begins with every slow value in every
-position, and on the old code it finds both known requests in its shortest run, of 12 s.
+position, and on the old code it finds both known requests within 12 s. The test suite runs only that beginning.
 
 It measures the client port alone. It does not see sockets, TLS, or the replication of what a request wrote, which is bounded by one segment.

@@ -89,6 +89,9 @@ without changing the first story, and the bugs are now mutants:
 | `KeepDeadPages` | the pages of deleted hashes are never freed | 35 |
 
 Before room for failures was counted in whole slots, 42 of 167 full clusters of 12 nodes left slots unavailable for good.
+After that about one in a hundred still did, for two reasons that now have scripts (`handovers.rs`). Slots used up their six
+handovers among nearly full nodes, before the dead ones returned empty. And slots were never handed on if one of their sources
+had only ever had a read-only head, because such a log is proven empty without the digest that the coordinator waited for.
 
 ## Where the simulator itself was wrong
 - It tore a failed write in mid-sector, which a disk does not do.
