@@ -82,7 +82,7 @@ pub fn run<'a>(
     slot: Option<Slot>,
     id: Option<RequestId>,
 ) -> Outcome {
-    let (now, wait) = (request.clock.now, request.session.wait.as_ref());
+    let (now, wait) = (request.clock.now, request.session.wait.as_deref());
     let attempt = Attempt {
         may_block: wait.is_none_or(|wait| now < wait.until),
         is_resumed: wait.is_some(),
@@ -98,11 +98,13 @@ pub fn run<'a>(
         Mark::ClientBlocked.hit();
         let slot = slot.unwrap_or_default();
         let timeout = blocked.timeout.filter(|&timeout| timeout < TIMEOUT_MAX);
-        let wait = request.session.wait.get_or_insert_with(|| Wait {
-            slot,
-            assignment: None,
-            until: timeout.map_or(Time::NEVER, |timeout| now + timeout),
-            blocked: blocked.clone(),
+        let wait = request.session.wait.get_or_insert_with(|| {
+            Box::new(Wait {
+                slot,
+                assignment: None,
+                until: timeout.map_or(Time::NEVER, |timeout| now + timeout),
+                blocked: blocked.clone(),
+            })
         });
         wait.assignment = request.host.log().assignment(slot);
     }

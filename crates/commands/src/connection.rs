@@ -82,7 +82,7 @@ pub struct Session {
     /// When the front request was first run, if that was in an earlier turn.
     pub began: Option<Time>,
     /// What the front request is blocked for.
-    pub wait: Option<Wait>,
+    pub wait: Option<Box<Wait>>,
     /// Nothing more is run, and the connection ends when its replies are sent.
     pub quitting: bool,
 }
