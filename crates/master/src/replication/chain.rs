@@ -313,7 +313,8 @@ impl Chain {
             && let Some(next) = self.unsent.front()
             && head.start().is_none_or(|(buffer, _)| buffer == next.buffer)
         {
-            let records = log.bytes(next.buffer, next.range.clone());
+            // The backups take the checksum that is computed here, so damage must be found first.
+            let records = log.checked_bytes(next.buffer, next.range.clone());
             let records = records.expect("unsaved records stay in place");
             if head.append((next, records), self.append_bytes, turn.now, turn.out) {
                 self.unsent.pop_front();

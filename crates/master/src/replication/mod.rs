@@ -29,7 +29,7 @@ use placement::Placement;
 use scatterback_log::{Log, RevisionId};
 use scatterback_protocol::admin::Figures;
 use scatterback_protocol::map::Member;
-use scatterback_protocol::message::{Purpose, ToMaster};
+use scatterback_protocol::message::{CopyOutcome, Purpose, ToMaster};
 use scatterback_protocol::{Addr, LogId, NodeId, Time, Timing};
 use segments::Segments;
 
@@ -151,6 +151,12 @@ impl Replication {
                 inventory::reconcile(inventory, &self.chain, segments, copying, turn);
             }
             ToMaster::Copy(report) if report.log == mine => {
+                // If the segment has gone bad in memory, every further attempt would fail too.
+                if matches!(report.outcome, CopyOutcome::CannotFetch)
+                    && let Some(segment) = self.segments.get(report.segment.id)
+                {
+                    segment.check_bytes(log);
+                }
                 self.copying
                     .reported(report, &mut self.segments, &mut self.placement, turn.now)
             }

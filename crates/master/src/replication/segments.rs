@@ -344,4 +344,10 @@ impl Segment {
         let end = self.start + self.info.length as usize;
         log.bytes(self.buffer, self.start..end)
     }
+
+    /// Stops the process if the segment is in memory, and one of its entries is damaged there.
+    pub fn check_bytes(&self, log: &Log) {
+        let end = self.start + self.info.length as usize;
+        log.checked_bytes(self.buffer, self.start..end);
+    }
 }
