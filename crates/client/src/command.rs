@@ -72,22 +72,22 @@ impl Command {
         self.arg(itoa::Buffer::new().format(number))
     }
 
-    /// Adds all the words of another command.
-    pub(crate) fn then(mut self, inner: &Command) -> Command {
-        self.words.extend_from_slice(&inner.words);
-        self.word_count += inner.word_count;
-        self
-    }
-
     /// Appends the command as it is sent.
     pub fn encode(&self, wire: &mut Vec<u8>) {
+        self.encode_after(&[], wire);
+    }
+
+    /// The same, as the last arguments of a command that begins with these words.
+    pub(crate) fn encode_after(&self, first: &[&[u8]], wire: &mut Vec<u8>) {
         wire.reserve(self.words.len() + HEADER_BYTES_MAX);
-        put_header(wire, b'*', self.word_count);
+        put_header(wire, b'*', first.len() + self.word_count);
+        first.iter().for_each(|word| put_word(wire, word));
         wire.extend_from_slice(&self.words);
     }
 }
 
-const HEADER_BYTES_MAX: usize = 24;
+/// What a word of less than a gigabyte takes besides its bytes.
+const HEADER_BYTES_MAX: usize = 14;
 
 fn put_word(wire: &mut Vec<u8>, word: &[u8]) {
     wire.reserve(word.len() + HEADER_BYTES_MAX);

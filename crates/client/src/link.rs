@@ -1,6 +1,7 @@
 //! One pipelined connection, and the task that runs it.
 
 use crate::access::{denied, is_denial};
+use crate::once::Ticket;
 use crate::reply::Parser;
 use crate::{Command, Options, Reply, connect};
 use bytes::BytesMut;
@@ -82,6 +83,16 @@ impl Frames {
             .map(|command| command.encode(&mut wire))
             .count();
         Frames { wire, count }
+    }
+
+    /// Adds a command, inside `ONCE` if it has a ticket.
+    pub fn then(mut self, command: &Command, ticket: Option<&Ticket>) -> Frames {
+        match ticket {
+            Some(ticket) => ticket.encode(command, &mut self.wire),
+            None => command.encode(&mut self.wire),
+        }
+        self.count += 1;
+        self
     }
 
     pub fn after(&self, first: &Command) -> Frames {

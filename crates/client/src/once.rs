@@ -6,7 +6,8 @@
 //! a window.
 
 use crate::{Command, Slot};
-use std::collections::HashMap;
+use foldhash::HashMap;
+use smallvec::SmallVec;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{SystemTime, UNIX_EPOCH};
 
@@ -30,7 +31,7 @@ pub struct Ticket {
 #[derive(Debug, Default)]
 struct SlotSenders {
     count: u32,
-    idle: Vec<u32>,
+    idle: SmallVec<[u32; 4]>,
     last_seq: i64,
 }
 
@@ -71,17 +72,20 @@ impl Senders {
 }
 
 impl Ticket {
-    /// `ONCE sender seq acked sent-ms command...`. Acknowledging all before it also
+    /// Appends `ONCE sender seq acked sent-ms command...`. Acknowledging all before it also
     /// keeps a write that this sender gave up from taking effect after this one.
-    pub fn wrap(&self, command: &Command) -> Command {
+    pub fn encode(&self, command: &Command, wire: &mut Vec<u8>) {
         let mut name = [0; 16];
         name[..12].copy_from_slice(&self.senders.identity);
         name[12..].copy_from_slice(&self.sender.to_le_bytes());
-        let once = Command::keyless("ONCE")
-            .arg(name)
-            .number(self.seq)
-            .number(self.seq - 1);
-        once.number(self.sent_ms as i64).then(command)
+        let [mut seq, mut acked, mut sent_ms] = [itoa::Buffer::new(); 3];
+        let numbers = [
+            seq.format(self.seq),
+            acked.format(self.seq - 1),
+            sent_ms.format(self.sent_ms),
+        ];
+        let [seq, acked, sent_ms] = numbers.map(str::as_bytes);
+        command.encode_after(&[b"ONCE", &name, seq, acked, sent_ms], wire);
     }
 }
 

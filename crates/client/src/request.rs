@@ -89,16 +89,7 @@ impl<'a> Request<'a> {
     }
 
     pub fn frames(&self) -> Frames {
-        let wrapped = self
-            .attempts
-            .ticket
-            .as_ref()
-            .map(|ticket| ticket.wrap(&self.command));
-        Frames::new(
-            self.before
-                .iter()
-                .chain([wrapped.as_ref().unwrap_or(&self.command)]),
-        )
+        Frames::new(self.before).then(&self.command, self.attempts.ticket.as_ref())
     }
 
     /// Gives up on a node that is silent and has been replaced.

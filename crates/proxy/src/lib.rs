@@ -9,11 +9,13 @@
 //! | `listener`, `clients` | accepting connections, and the memory that they hold |
 //! | `input`, `session` | one client's requests, and how each is run |
 //! | `pipeline`, `output` | the order of one client's effects, and of its replies |
+//! | `batch` | writes to one slot that go together |
 //! | `commands` | whatever cannot simply be passed on |
 //! | `request` | one request's attempts, by the Rust client's rules |
 //! | `cluster`, `link` | connections to nodes |
 //! | `map`, `informants` | who owns each slot, and how that is learned |
 
+mod batch;
 mod clients;
 mod cluster;
 mod commands;
@@ -45,6 +47,7 @@ use std::net::SocketAddr;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::rustls::ServerConfig;
 
@@ -78,6 +81,8 @@ pub struct Proxy {
     scripts: Scripts,
     sums: Sums,
     started_at: Instant,
+    /// A client has sent something.
+    has_input: Notify,
 }
 
 impl Proxy {
@@ -94,6 +99,7 @@ impl Proxy {
             scripts: Scripts::default(),
             sums: Sums::default(),
             started_at: Instant::now(),
+            has_input: Notify::new(),
             cluster,
             config,
         }))
@@ -128,6 +134,11 @@ impl Proxy {
             () = serve => Ok(()),
             why = self.informants.follow() => Err(io::Error::other(why)),
         }
+    }
+
+    /// Returns when a client has sent something since the last call returned.
+    pub async fn await_input(&self) {
+        self.has_input.notified().await
     }
 
     pub fn stats(&self) -> Stats {

@@ -9,27 +9,23 @@
 //!   pipeline to one key shares its waits for the backups, and its receipts.
 //! - **One job**, such as a transaction or a split command. It begins when it has all its slots.
 
+use crate::batch::Batch;
 use crate::clients::Client;
 use crate::cluster::{Cluster, Lane};
 use crate::link::{Link, Outcome, encode_all};
+use crate::map::Node;
 use crate::output::{Output, Place};
 use crate::replies;
-use crate::request::{Body, Kind, Origin, Request, refusal};
+use crate::request::{Kind, Origin, Request, refusal};
 use foldhash::HashMap;
 use futures_util::future::LocalBoxFuture;
-use scatterback_client::routing::is_lasting;
 use scatterback_client::{Command, Error};
-use scatterback_resp::frames;
 use scatterback_resp::slot::Slot;
 use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 use std::rc::Rc;
 use tokio::task::spawn_local;
-
-/// Of writes that go as one transaction.
-const BATCH_COMMANDS_MAX: usize = 256;
-const BATCH_BYTES_MAX: usize = 32 << 10;
 
 pub struct Pipeline {
     pub output: Output,
@@ -170,22 +166,18 @@ impl Pipeline {
                     pipeline.release(slot);
                 });
             }
-            (Work::Write(first), _) => {
-                let (origin, mut bytes) = (first.origin, first.command.bytes());
-                let (mut places, mut commands) = (vec![first.place], vec![first.command]);
-                while let Some(Work::Write(next)) = turns.waiting.pop_front_if(|work| {
-                    matches!(work, Work::Write(next) if places.len() < BATCH_COMMANDS_MAX
-                        && bytes + next.command.bytes() <= BATCH_BYTES_MAX)
-                }) {
-                    bytes += next.command.bytes();
-                    places.push(next.place);
-                    commands.push(next.command);
+            (Work::Write(first), owner) => {
+                let mut batch = Batch::new(slot, first.origin, self.cluster.ticket(slot));
+                batch.add(first.place, first.command);
+                while let Some(Work::Write(next)) = turns.waiting.pop_front_if(
+                    |work| matches!(work, Work::Write(next) if batch.has_room_for(&next.command)),
+                ) {
+                    batch.add(next.place, next.command);
                 }
-                let pipeline = self.clone();
-                spawn_local(async move {
-                    pipeline.write(slot, &places, &commands, origin).await;
-                    pipeline.release(slot);
-                });
+                match owner {
+                    Some(owner) => self.send_writes(batch, owner),
+                    None => self.retry_writes(batch, None),
+                }
             }
             (Work::Job(job), _) => {
                 let (Some(job), pipeline) = (Rc::into_inner(job), self.clone()) else {
@@ -237,51 +229,34 @@ impl Pipeline {
         self.release(slot);
     }
 
-    async fn write(&self, slot: Slot, places: &[Place], commands: &[Command], origin: Origin) {
-        if commands.len() > 1 {
-            match self.write_together(slot, commands, origin).await {
-                Ok(Some(reply)) => {
-                    let mut items = frames::items(&reply).into_iter().flatten();
-                    return places.iter().for_each(|&place| match items.next() {
-                        Some(item) => self.output.fill(place, item),
-                        None => self.answer(place, Err(replies::unexpected())),
-                    });
+    /// Like a read, a write that succeeds at once costs no task and no timer.
+    fn send_writes(self: &Rc<Pipeline>, batch: Batch, node: Node) {
+        let (link, pipeline) = (
+            self.cluster.link(node, batch.caller(), Lane::Writes),
+            self.clone(),
+        );
+        link.send(batch, Batch::encode, move |batch, outcome| {
+            match batch.try_finish(outcome, &pipeline.output) {
+                Ok(()) => {
+                    // Its sender must be free before the next write looks for one.
+                    let slot = batch.slot;
+                    drop(batch);
+                    pipeline.release(slot);
                 }
-                Ok(None) => {}
-                Err(error) => {
-                    return places
-                        .iter()
-                        .for_each(|&place| self.answer(place, Err(error.clone())));
-                }
+                Err(failure) => pipeline.retry_writes(batch, Some((node, failure))),
             }
-        }
-        for (&place, command) in places.iter().zip(commands) {
-            let request = Request::new(slot, Kind::Write, command);
-            self.answer(place, request.run(&self.cluster, origin).await);
-        }
+        });
     }
 
-    /// None if the transaction had no effect and never will. Its commands may then fare better one
-    /// by one: together they may be too much, and a deletion may pass where the rest gets `-OOM`.
-    async fn write_together(
-        &self,
-        slot: Slot,
-        commands: &[Command],
-        origin: Origin,
-    ) -> Result<Option<Vec<u8>>, Error> {
-        let request = Request {
-            slot,
-            kind: Kind::Write,
-            body: Body::Transaction(commands),
-        };
-        let mut attempts = request.attempts(&self.cluster, origin);
-        match attempts.run(&request).await {
-            Ok(reply) if frames::error(&reply).is_none() => Ok(Some(reply)),
-            Err(Error::NoEffect(why)) if is_lasting(&why, false) => Ok(None),
-            Err(error) => Err(error),
-            Ok(_) if attempts.retries.in_doubt => attempts.settle().await,
-            Ok(_) => Ok(None),
-        }
+    fn retry_writes(self: &Rc<Pipeline>, batch: Batch, first_attempt: Option<(Node, Error)>) {
+        let pipeline = self.clone();
+        spawn_local(async move {
+            let slot = batch.slot;
+            batch
+                .finish(first_attempt, &pipeline.cluster, &pipeline.output)
+                .await;
+            pipeline.release(slot);
+        });
     }
 
     fn answer(&self, place: Place, result: Result<Vec<u8>, Error>) {

@@ -81,14 +81,26 @@ impl<'a> Request<'a> {
         let replies = link.call(|wire| self.encode(ticket, wire)).await;
         let reply = replies.and_then(|replies| match self.body {
             Body::Command(_) => unless_refused(replies),
-            Body::Transaction(_) => unless_refused(reply_to_exec(&replies).to_vec()),
+            Body::Transaction(_) => unless_refused(self.reply_in(&replies).to_vec()),
         });
         reply.map_err(|error| self.kind.weigh(error))
     }
 
-    fn encode(&self, ticket: Option<&Ticket>, wire: &mut Vec<u8>) -> usize {
+    /// The reply that counts, among all that an attempt got. If a command could not be queued, its
+    /// error says more than the `EXECABORT` that follows.
+    pub fn reply_in<'r>(&self, replies: &'r [u8]) -> &'r [u8] {
+        match self.body {
+            Body::Command(_) => replies,
+            Body::Transaction(_) => frames::replies(replies)
+                .find(|reply| !reply.starts_with(b"+"))
+                .unwrap_or(b"-ERR the node did not run the transaction\r\n"),
+        }
+    }
+
+    /// Returns how many replies it will get.
+    pub fn encode(&self, ticket: Option<&Ticket>, wire: &mut Vec<u8>) -> usize {
         let wrap = |command: &Command, wire: &mut Vec<u8>| match ticket {
-            Some(ticket) => ticket.wrap(command).encode(wire),
+            Some(ticket) => ticket.encode(command, wire),
             None => command.encode(wire),
         };
         match self.body {
@@ -240,11 +252,4 @@ pub fn refusal(reply: &[u8]) -> Option<Error> {
 
 pub fn unless_refused(reply: Vec<u8>) -> Result<Vec<u8>, Error> {
     refusal(&reply).map_or(Ok(reply), Err)
-}
-
-/// If a command could not be queued, its error says more than the `EXECABORT` that follows.
-fn reply_to_exec(replies: &[u8]) -> &[u8] {
-    let is_acknowledgement = |reply: &&[u8]| reply.starts_with(b"+");
-    let reply = frames::replies(replies).find(|reply| !is_acknowledgement(reply));
-    reply.unwrap_or(b"-ERR the node did not run the transaction\r\n")
 }

@@ -97,6 +97,7 @@ impl Session {
         let (mut buffer, mut parser) = (Vec::new(), Parser::default());
         let mut charge = Charge::new(&self.client, 0);
         while self.read(&mut buffer).await {
+            self.proxy.has_input.notify_one();
             charge.set(buffer.capacity());
             let (arrived, mut start) = (Instant::now(), 0);
             loop {

@@ -19,6 +19,12 @@ pub struct Cores {
     pub loadavg: Option<File>,
 }
 
+impl Default for Cores {
+    fn default() -> Cores {
+        Cores::new()
+    }
+}
+
 impl Cores {
     pub fn new() -> Cores {
         let count = std::thread::available_parallelism().map_or(1, usize::from);

@@ -22,9 +22,11 @@ pub mod tls;
 pub mod watcher;
 mod worker;
 
+pub use cores::Cores;
 pub use disk::DataDir;
 pub use driver::Driver;
 pub use inspector::Inspector;
+pub use spin::Spin;
 pub use sys::{raise_file_limit, take_short_turns, yield_cpu};
 
 use scatterback_protocol::Addr;

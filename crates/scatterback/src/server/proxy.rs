@@ -7,6 +7,7 @@ use clap::Args;
 use scatterback_protocol::Addr;
 use scatterback_proxy::{Config, Listener, Proxy, Stats};
 use scatterback_runtime::tls::Acceptor;
+use scatterback_runtime::{Cores, Spin, clock};
 use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
@@ -16,7 +17,7 @@ use tokio::net::{TcpSocket, UnixListener};
 use tokio::runtime::{Builder, LocalOptions};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
-use tokio::task::spawn_local;
+use tokio::task::{spawn_local, yield_now};
 
 const BACKLOG: u32 = 4096;
 
@@ -43,6 +44,9 @@ pub struct Flags {
     /// For all clients' requests and replies. Beyond it, the client that holds most is disconnected
     #[arg(long, value_name = "SIZE", default_value = "512MiB", value_parser = flags::size)]
     buffer_memory: u64,
+    /// Never wait awake on a spare core, as it otherwise does while requests come thick and fast
+    #[arg(long)]
+    no_spin: bool,
     #[command(flatten)]
     access: ClientAccess,
     /// Speak TLS on --listen, with the client.pem and client.key in this folder
@@ -106,8 +110,31 @@ async fn serve(flags: &Flags, config: Config) -> Result<()> {
     }
     let proxy = Proxy::new(config)?;
     start_monitor(&flags.monitor, proxy.clone())?;
+    if !flags.no_spin {
+        spawn_local(stay_awake(proxy.clone()));
+    }
     let ended = proxy.run(listeners, stop).await;
     ended.context("cannot read the cluster's map: see --user, --password-file and --ca-file")
+}
+
+/// Keeps the thread polling its sockets in place of sleeping, by the same rule as a node's.
+async fn stay_awake(proxy: Rc<Proxy>) {
+    let mut spin = Spin::new(Cores::new());
+    loop {
+        let began = clock::now();
+        let until = spin.until(began);
+        let poll = async {
+            while clock::now() < until {
+                yield_now().await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = proxy.await_input() => {}
+            () = poll => proxy.await_input().await,
+        }
+        spin.waited(clock::now() - began);
+    }
 }
 
 fn listen_by_tcp(addr: Addr) -> Result<Listener> {
