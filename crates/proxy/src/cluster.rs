@@ -52,6 +52,8 @@ pub struct UserId(u32);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Lane {
     Reads,
+    /// Those of clients that have lately fetched large values.
+    BulkReads,
     /// Their replies wait until the log is saved.
     Writes,
     /// Scans, counts and questions about a node.

@@ -30,6 +30,7 @@ pub struct Informants {
     chosen: RefCell<[Option<SocketAddr>; INFORMANTS]>,
     /// When a node last had the map that we use.
     confirmed_at: Cell<Instant>,
+    has_warned: Cell<bool>,
 }
 
 impl Informants {
@@ -39,6 +40,7 @@ impl Informants {
             seeds,
             chosen: RefCell::default(),
             confirmed_at: Cell::new(Instant::now()),
+            has_warned: Cell::new(false),
         }
     }
 
@@ -55,6 +57,9 @@ impl Informants {
             match self.listen_to(node).await {
                 Ok(()) => continue,
                 Err(Error::Server(why)) if self.cluster.map().nodes().is_empty() => return why,
+                Err(why) if self.is_stale() && !self.has_warned.replace(true) => {
+                    tracing::warn!(%why, "no node shows the cluster's map: still trying")
+                }
                 Err(why) => tracing::debug!(node = %node.addr, %why, "no map from this node"),
             }
             let was_useful = began.elapsed() > PAUSE_MAX;
@@ -115,6 +120,7 @@ impl Informants {
             return;
         }
         self.confirmed_at.set(Instant::now());
+        self.has_warned.set(false);
     }
 
     pub fn is_stale(&self) -> bool {

@@ -83,6 +83,11 @@ impl Link {
         self.0.closed.is_set()
     }
 
+    /// All that it owes fails. It is for a callback, so no further reply is handed out.
+    pub fn close(&self) {
+        self.0.closed.set();
+    }
+
     pub async fn closed(&self) {
         self.0.closed.wait().await
     }
@@ -243,6 +248,9 @@ impl Shared {
                     (owed
                         .ok_or_else(|| io::Error::other("it spoke unasked"))?
                         .then)(Ok(replies));
+                }
+                if self.closed.is_set() {
+                    return Err(io::Error::other("we have closed the connection"));
                 }
             }
             buffer.drain(..buffer.len() - rest.len());

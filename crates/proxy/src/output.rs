@@ -16,6 +16,8 @@ const WINDOW_MAX: usize = 512;
 const WINDOW_BYTES: usize = 2 << 20;
 /// What a new client's replies are expected to take.
 const FIRST_REPLY_BYTES: usize = 32 << 10;
+/// A client with larger replies is kept apart from the others.
+const BULK_REPLY_BYTES: usize = 64 << 10;
 
 pub struct Output {
     client: Rc<Client>,
@@ -130,6 +132,17 @@ impl Output {
         count < WINDOW_MAX
             && state.request_bytes + count * state.reply_bytes < WINDOW_BYTES
             && unread_bytes < self.client.unread_bytes_max()
+    }
+
+    pub fn is_bulky(&self) -> bool {
+        self.state.borrow().reply_bytes > BULK_REPLY_BYTES
+    }
+
+    /// Whether its replies have turned out so large that far too many requests are under way.
+    pub fn is_overdrawn(&self) -> bool {
+        let state = self.state.borrow();
+        self.is_bulky()
+            && state.pending.len().saturating_sub(1) * state.reply_bytes > 4 * WINDOW_BYTES
     }
 
     pub fn is_all_answered(&self) -> bool {

@@ -44,6 +44,7 @@ struct Turns {
 
 struct Reads {
     link: Rc<Link>,
+    lane: Lane,
     unanswered: usize,
     /// The first that failed, and all that were sent after it.
     to_repeat: Vec<Single>,
@@ -144,8 +145,10 @@ impl Pipeline {
     fn begin(self: &Rc<Pipeline>, slot: Slot, turns: &mut Turns, work: Work) {
         match (work, self.cluster.owner(slot)) {
             (Work::Read(first), Some(owner)) => {
+                let lane = self.kind_of_reads().lane();
                 let reads = turns.reads.insert(Reads {
-                    link: self.cluster.link(owner, first.origin.caller, Lane::Reads),
+                    lane,
+                    link: self.cluster.link(owner, first.origin.caller, lane),
                     unanswered: 0,
                     to_repeat: Vec::new(),
                 });
@@ -158,7 +161,7 @@ impl Pipeline {
             (Work::Read(read) | Work::Reread(read), _) => {
                 let pipeline = self.clone();
                 spawn_local(async move {
-                    let request = Request::new(slot, Kind::Read, &read.command);
+                    let request = Request::new(slot, pipeline.kind_of_reads(), &read.command);
                     pipeline.answer(
                         read.place,
                         request.run(&pipeline.cluster, read.origin).await,
@@ -193,6 +196,14 @@ impl Pipeline {
         }
     }
 
+    fn kind_of_reads(&self) -> Kind {
+        if self.output.is_bulky() {
+            Kind::BulkRead
+        } else {
+            Kind::Read
+        }
+    }
+
     fn send_read(self: &Rc<Pipeline>, slot: Slot, reads: &mut Reads, read: Single) {
         reads.unanswered += 1;
         let pipeline = self.clone();
@@ -209,7 +220,12 @@ impl Pipeline {
         let reads = turns.reads.as_mut().expect("its reads are noted");
         match outcome {
             Ok(reply) if reads.to_repeat.is_empty() && refusal(reply).is_none() => {
-                self.output.fill(read.place, reply)
+                self.output.fill(read.place, reply);
+                // Other clients' reads are behind the rest of this one's. It is quicker to make them
+                // all again, this client's on a link for large replies.
+                if reads.lane == Lane::Reads && self.output.is_overdrawn() {
+                    reads.link.close();
+                }
             }
             _ => reads.to_repeat.push(read),
         }

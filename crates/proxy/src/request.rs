@@ -33,6 +33,8 @@ pub struct Request<'a> {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Kind {
     Read,
+    /// A read by a client that has lately fetched large values.
+    BulkRead,
     Write,
     /// A write that names no key, such as a script, and may turn out to be on any slot.
     WriteAnywhere,
@@ -128,14 +130,15 @@ impl Kind {
         attempts.retries.ticket = match self {
             Kind::Write => Some(cluster.ticket(slot)),
             Kind::WriteAnywhere => Some(cluster.ticket_for_any_slot()),
-            Kind::Read | Kind::Question | Kind::Unrepeatable => None,
+            Kind::Read | Kind::BulkRead | Kind::Question | Kind::Unrepeatable => None,
         };
         attempts
     }
 
-    fn lane(self) -> Lane {
+    pub fn lane(self) -> Lane {
         match self {
             Kind::Read => Lane::Reads,
+            Kind::BulkRead => Lane::BulkReads,
             Kind::Write | Kind::WriteAnywhere => Lane::Writes,
             Kind::Question | Kind::Unrepeatable => Lane::Other,
         }
@@ -144,7 +147,9 @@ impl Kind {
     /// A request that changes nothing is never in doubt.
     pub fn weigh(self, error: Error) -> Error {
         match (self, error) {
-            (Kind::Read | Kind::Question, Error::Unknown(why)) => Error::NoEffect(why),
+            (Kind::Read | Kind::BulkRead | Kind::Question, Error::Unknown(why)) => {
+                Error::NoEffect(why)
+            }
             (_, error) => error,
         }
     }

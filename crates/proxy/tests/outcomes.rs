@@ -10,6 +10,7 @@ use std::time::Duration;
 
 /// In a script: close the connection without an answer.
 const HANG_UP: &str = "";
+const TIMEOUT: Duration = Duration::from_secs(2);
 
 #[test]
 fn a_lost_write_is_sent_again_under_the_same_name() {
@@ -102,6 +103,25 @@ fn a_request_that_waits_holds_up_no_other_client_and_no_other_slot() {
     assert!(
         waiting.0.peek(&mut [0]).is_err(),
         "the cold key was given up first"
+    );
+}
+
+#[test]
+fn a_flood_of_large_reads_holds_up_no_other_client() {
+    let rig = Rig::new(|command, tries| match (command, tries) {
+        ("GET {a}large", 0) => format!("$1000000\r\n{}", "x".repeat(1_000_000)),
+        ("GET {a}large", _) => loop {
+            std::thread::park()
+        },
+        _ => ":1".into(),
+    });
+    let mut greedy = rig.connect();
+    greedy.ask(&["GET {a}large"; 50].join(";"), 1);
+    let began = std::time::Instant::now();
+    assert_eq!(rig.connect().ask("GET {a}small", 1), ":1");
+    assert!(
+        began.elapsed() < TIMEOUT,
+        "it waited for the link to fall silent"
     );
 }
 
@@ -273,7 +293,7 @@ fn run_proxy(listener: TcpListener, node: SocketAddr) {
     let config = Config {
         seeds: vec![node],
         splits_writes: true,
-        timeout: Duration::from_secs(2),
+        timeout: TIMEOUT,
         clients_max: 10,
         buffer_bytes_max: 16 << 20,
         login: None,

@@ -152,6 +152,10 @@ impl Plan {
             while let Some((part, mut result)) = runs.next().await {
                 charge.add(result.as_ref().map_or(0, Vec::len));
                 if client.killed.is_set() {
+                    // Nobody will see the replies, but writes that have begun are completed.
+                    if !self.parts.iter().any(|part| part.has_effect) {
+                        return Ok(Vec::new());
+                    }
                     result = result.map(|_| Vec::new());
                 }
                 results[part] = Some(result);
