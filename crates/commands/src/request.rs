@@ -60,6 +60,8 @@ pub struct Call<'a: 'log, 'log> {
     pub role: Role,
     /// Its reply will be kept as a receipt.
     pub is_once: bool,
+    /// A script is running this command.
+    pub is_scripted: bool,
     /// These go out if the request takes effect, once that is saved.
     pub publications: Vec<Publication>,
 }
@@ -180,6 +182,7 @@ impl<'a> Request<'a> {
             slot,
             role: self.session.role.unwrap_or(Role::ReadOnly),
             is_once: false,
+            is_scripted: false,
             publications: Vec::new(),
         }
     }

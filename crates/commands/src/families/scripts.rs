@@ -128,6 +128,7 @@ fn run(
         work_max: call.keys.work_left(),
     };
     let (mut sandbox, mut reply) = (call.shared.sandbox.take().unwrap_or_default(), Vec::new());
+    call.is_scripted = true;
     let mut gateway = Gateway {
         replied: call.reply.written().len(),
         may_write: may_write && !compiled.is_read_only,
@@ -142,7 +143,7 @@ fn run(
         stop,
         ..
     } = gateway;
-    call.shared.sandbox = Some(sandbox);
+    (call.shared.sandbox, call.is_scripted) = (Some(sandbox), false);
     call.reply.rewind(replied);
     call.reply.resp3 = invocation.resp3;
     let paid = call.keys.charge(work.saturating_sub(charged));

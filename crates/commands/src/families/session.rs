@@ -41,7 +41,7 @@ pub fn select(call: &mut Call) -> Outcome {
 /// many backups.
 pub fn wait(call: &mut Call) -> Outcome {
     check_waiting(&call.args[1..])?;
-    call.reply.integer(COPIES);
+    call.reply.integer(copies(call));
     Ok(())
 }
 
@@ -50,8 +50,13 @@ pub fn waitaof(call: &mut Call) -> Outcome {
     check_waiting(&call.args[1..])?;
     call.reply.array(2);
     call.reply.integer(0);
-    call.reply.integer(COPIES);
+    call.reply.integer(copies(call));
     Ok(())
+}
+
+/// A script reads the answer at once, when no backup has its writes yet.
+fn copies(call: &Call) -> usize {
+    if call.is_scripted { 0 } else { COPIES }
 }
 
 /// Checks some counts, and the timeout that follows them.

@@ -68,10 +68,11 @@ fn run_command(vm: &mut Vm, args: Args) -> Run<Value> {
     });
     let answer = answer.ok_or(Halt::ByServer)?;
     heap.meter.charge(answer.work)?;
-    let value = replies::read(heap, &mut { answer.reply })?;
-    match answer.reply {
-        [b'-', ..] => Err(Fault::Error(value)),
-        _ => Ok(value),
+    let mut reply = answer.reply;
+    match reply {
+        [b'-', ..] => Err(Fault::Error(replies::read(heap, &mut reply)?)),
+        _ if args.wanted == 0 => Ok(Value::Nil),
+        _ => Ok(replies::read(heap, &mut reply)?),
     }
 }
 
