@@ -5,7 +5,7 @@ use scatterback_lua::{Answer, CompileError, Halt, Invocation, Sandbox, Script, S
 /// As much as the client port gives one request.
 pub const WORK_MAX: usize = 64 << 20;
 
-pub struct Pong;
+struct Pong;
 
 impl Server for Pong {
     fn call(&mut self, _: &[&[u8]], _: bool, _: usize) -> Option<Answer<'_>> {
