@@ -4,16 +4,14 @@
 //! An announcement lapses unless it is renewed, and is never taken back. So it does not matter in
 //! which order announcements arrive, or how often.
 
-use super::Peers;
 use super::directory::Directory;
+use super::{NAMES_MAX, Peers};
 use scatterback_protocol::map::Member;
 use scatterback_protocol::pubsub::{PubSubMessage, Topic};
 use scatterback_protocol::{Addr, LogId, Retry, Time};
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-/// A new map makes a node look at all of its topics in one turn.
-const TOPICS_MAX: usize = 200_000;
 /// Each pattern is kept by every node, and matched against every message.
 const PATTERNS_MAX: usize = 4096;
 /// One turn announces so many topics, where a pattern counts once for each node.
@@ -66,8 +64,7 @@ impl Announcer {
     /// Returns whether the announcement has been confirmed, or None if there are too many.
     pub fn announce(&mut self, topic: Topic) -> Option<bool> {
         let is_pattern = matches!(topic, Topic::Pattern(_));
-        let is_full =
-            self.topics.len() >= TOPICS_MAX || is_pattern && self.patterns >= PATTERNS_MAX;
+        let is_full = self.topics.len() >= NAMES_MAX || is_pattern && self.patterns >= PATTERNS_MAX;
         let state = match self.topics.entry(topic) {
             Entry::Occupied(known) => known.into_mut(),
             Entry::Vacant(_) if is_full => return None,

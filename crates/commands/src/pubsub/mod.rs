@@ -47,6 +47,9 @@ use std::collections::{BTreeMap, VecDeque};
 /// other nodes is dropped.
 const QUEUED_BYTES_MAX: usize = 64 << 20;
 
+/// A new map makes a node look at all of its plain or sharded channels in one turn.
+const NAMES_MAX: usize = 200_000;
+
 #[derive(Default)]
 pub struct PubSub {
     subscriptions: Subscriptions,
@@ -89,9 +92,10 @@ impl PubSub {
     /// Has the cluster told of a subscription that is about to be made. Returns whether it knows
     /// already, or None if this node has too many.
     pub fn prepare(&mut self, scope: Scope, name: &[u8]) -> Option<bool> {
-        scope
-            .topic(name)
-            .map_or(Some(true), |it| self.announcer.announce(it))
+        match scope.topic(name) {
+            Some(topic) => self.announcer.announce(topic),
+            None => (self.subscriptions.names(scope).len() < NAMES_MAX).then_some(true),
+        }
     }
 
     pub fn subscribe(

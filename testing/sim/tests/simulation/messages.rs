@@ -65,16 +65,24 @@ fn a_script_that_is_never_saved_publishes_nothing() {
 }
 
 #[test]
-fn a_sharded_subscription_ends_when_its_slot_leaves() {
-    play_with(setup, |world| {
-        let [home, ..] = cast(world);
-        let listener = subscribe(world, home, "SSUBSCRIBE news");
-        world.isolate(&[home], FOREVER);
-        world.run_for(SECOND * 2);
-        let bulk = |text: &str| Reply::Bulk(text.into());
-        let ended = Reply::Array(vec![bulk("sunsubscribe"), bulk("news"), Reply::Integer(0)]);
-        assert_eq!(world.heard(listener)[1..], [ended]);
-    });
+fn a_sharded_subscription_ends_when_its_slot_is_moved_or_recovered() {
+    for lose_slot in [World::stop, |world: &mut World, home| {
+        world.isolate(&[home], FOREVER)
+    }] {
+        play_with(
+            |seed| Setup::plain(seed, 6),
+            |world| {
+                let [home, ..] = cast(world);
+                let listener = subscribe(world, home, "SSUBSCRIBE news");
+                lose_slot(world, home);
+                world.run_for(SECOND * 5);
+                let bulk = |text: &str| Reply::Bulk(text.into());
+                let ended =
+                    Reply::Array(vec![bulk("sunsubscribe"), bulk("news"), Reply::Integer(0)]);
+                assert_eq!(world.heard(listener)[1..], [ended]);
+            },
+        );
+    }
 }
 
 /// The new home is slow to hear of the subscriber.
