@@ -50,6 +50,8 @@ Entries from before the renaming of terms keep the words of their time:
 
 ## Clients
 - [client-port.md](client-port.md): how some eighty commands keep the rules without knowing them
+- [scripts.md](scripts.md): why scripts run in an interpreter of our own
+- [publishing.md](publishing.md): how a message finds its subscribers without going to every node
 - [exactly-once.md](exactly-once.md): how a server may forget saved replies
 - [rust-client.md](rust-client.md): where a request waits during a recovery, and `WATCH`
 - [stock-clients.md](stock-clients.md): what four stock clients need to ride out a failure
