@@ -71,6 +71,18 @@ Appends go to the leader, which saves a round trip between machines. On loopback
 through a follower. We also tried counting a new coordinator's first ping towards the verdict on a master that fell silent with the old one. It
 should save 50 ms of about 550, but the runs could not show it, and it was not kept.
 
+## The freeze
+These runs had 24 nodes and 15,000 requests a second. Other work held up even the load generator by 50 to 100 ms, so they are upper bounds.
+
+| killed at once | until every key was back, in ms |
+|---|---|
+| two members, the active coordinator and two masters | 181, 334, 877 |
+| the active coordinator and a master | 259, 335, 365 |
+| a member, while a master is cut off | 598, 664, 820 |
+| a master alone | 113, 176, 181 |
+
+A master that was cut off alone took 457 and 493 ms, under less traffic.
+
 ## Limits
 - A member that has joined anew votes within about a second, but in one join of four it served no client for another 5 s. etcd seems to lose its first attempt
   to publish the member's address, and repeats it only then.

@@ -6,7 +6,7 @@ use crate::canvass::Canvass;
 use crate::ledger::Ledger;
 use crate::state::{Change, State};
 use crate::{Ticks, Turn};
-use scatterback_probes::Mark;
+use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::admin::{AdminReply, StoreBehind};
 use scatterback_protocol::map::{Leader, MapChange, Member};
 use scatterback_protocol::message::{ToCoordinator, ToNode};
@@ -127,6 +127,7 @@ impl Standby {
         let may_trust = |state: &State| {
             let nodes = state.map.up().map(|member| member.profile.peer_addr);
             !state.map.is_formed()
+                || Mutant::TrustStoreUnasked.is_on()
                 || turn.now < self.trusts_store_until
                 || self.canvass.is_over(nodes, turn.ticks, turn.config)
         };

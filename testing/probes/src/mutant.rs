@@ -119,6 +119,8 @@ listed_enum! {
         ActBeforeRecording,
         /// Rule 11: a coordinator works from a store that is behind what nodes have seen.
         IgnoreOldStore,
+        /// Rule 11: a coordinator that has just started takes over as soon as one node answers.
+        TrustStoreUnasked,
         /// Rule 12: replay takes entries of any assignment.
         ReplayOtherAssignments,
         /// A new owner does not number its writes above its sources'.

@@ -283,23 +283,25 @@ fn coordinators_wait_while_the_store_has_gone_back() {
 }
 
 /// The first node to answer has lost its disk, and so has nothing to say against the store.
+pub fn store_goes_back_and_an_empty_node_answers_first(world: &mut World) {
+    let old = world.store.clone();
+    let forgetful = world.subject().master;
+    world.kill(forgetful);
+    world.start(forgetful);
+    world.demand_recovery(false);
+    world.run_for(SECOND * 10);
+    world.nodes().for_each(|id| world.kill(id));
+    world.wipe(forgetful);
+    world.demand_refusal_while(old, |world| {
+        for id in world.nodes().filter(|&id| id != forgetful) {
+            world.kill(id);
+            world.start_after(id, SECOND);
+        }
+    });
+    world.demand_recovery(false);
+}
+
 #[test]
 fn one_nodes_word_does_not_vouch_for_the_store() {
-    play(6, |world| {
-        let old = world.store.clone();
-        let forgetful = world.subject().master;
-        world.kill(forgetful);
-        world.start(forgetful);
-        world.demand_recovery(false);
-        world.run_for(SECOND * 10);
-        world.nodes().for_each(|id| world.kill(id));
-        world.wipe(forgetful);
-        world.demand_refusal_while(old, |world| {
-            for id in world.nodes().filter(|&id| id != forgetful) {
-                world.kill(id);
-                world.start_after(id, SECOND);
-            }
-        });
-        world.demand_recovery(false);
-    });
+    play(6, store_goes_back_and_an_empty_node_answers_first);
 }

@@ -76,6 +76,7 @@ fn script(mutant: Mutant) -> Option<Script> {
         }
         LateWatermark => losses::all_three_disks_of_a_head_are_cut_short,
         IgnoreOldStore => losses::store_goes_back,
+        TrustStoreUnasked => losses::store_goes_back_and_an_empty_node_answers_first,
         TrustHeadAfterReboot => return Some((setup_in_memory, races::power_is_lost_everywhere)),
         _ => return None,
     };
