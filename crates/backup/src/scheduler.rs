@@ -33,7 +33,7 @@ const RUN_BYTES_MAX: u64 = 4 << 20;
 /// Without a limit, classes still share a lane by their bytes, as if the disk had this rate.
 const NOMINAL_RATE: u64 = 1_000_000_000;
 /// Look-ups come in bursts. One of this length goes ahead of a replay before they share equally.
-const LOOKUP_BURST: Duration = Duration::from_millis(20);
+const LOOKUP_BURST: Duration = Duration::from_millis(100);
 
 /// Copies do not rest while a batch of the heads takes no longer than this.
 const HEAD_TIME_AIM: Duration = Duration::from_millis(12);

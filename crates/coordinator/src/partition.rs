@@ -9,13 +9,13 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-/// A master takes in this much in 30 to 50 ms. More partitions than that only mean more, smaller
-/// chunks.
-const PARTITION_BYTES: u64 = 48 << 20;
-/// On a slow machine that takes several times as long, so a small log is cut finer than that,
+/// A master replays this much in a fraction of a second, for which hardly anybody waits. But each
+/// recovery master has to ask every backup for its directories, and for that clients do wait.
+const PARTITION_BYTES: u64 = 160 << 20;
+/// On a slow machine the replay takes several times as long, so a small log is cut finer than that,
 /// within these counts. Even the smallest master's requests are worth spreading. See
-/// `journal/replay.md`.
-const SMALL_PARTITION_BYTES: u64 = 12 << 20;
+/// `journal/on-demand.md`.
+const SMALL_PARTITION_BYTES: u64 = 24 << 20;
 const SMALL_PARTITIONS_MIN: u128 = 4;
 const SMALL_PARTITIONS_MAX: u128 = 8;
 /// Indexing an entry takes about as long as receiving and copying this many bytes.
@@ -233,8 +233,8 @@ mod tests {
                 .count()
         };
         assert_eq!(
-            [20, 80, 150, 400, 1000].map(recovery_masters),
-            [4, 6, 8, 8, 19]
+            [20, 160, 300, 1000, 3000].map(recovery_masters),
+            [4, 6, 8, 8, 17]
         );
     }
 

@@ -23,8 +23,9 @@ use std::time::Duration;
 /// field or a new message leaves it as it is.
 pub const WIRE_VERSION: u16 = 4;
 
-/// A larger entry that is fetched on demand must not delay appends and renewals.
-const URGENT_ENTRY_BYTES: usize = 32 << 10;
+/// Entries and directories that clients wait for go back on the connection that asked for them,
+/// unless they are so large that they would delay appends and renewals.
+const URGENT_BYTES_MAX: usize = 32 << 10;
 
 /// The largest message is a whole segment.
 pub const MESSAGE_BYTES_MAX: usize = SEGMENT_BYTES_MAX + (1 << 20);
@@ -593,12 +594,11 @@ impl Fetch {
 impl Message {
     pub fn lane(&self) -> Lane {
         match self {
-            Message::Master(ToMaster::Found { entry, .. }) if entry.len() > URGENT_ENTRY_BYTES => {
-                Lane::Bulk
-            }
             Message::Master(
-                ToMaster::Directory(_) | ToMaster::Chunk(_) | ToMaster::MigrationChunk(_),
-            )
+                ToMaster::Found { entry: bytes, .. }
+                | ToMaster::Directory(DirectoryRuns { runs: bytes, .. }),
+            ) if bytes.len() > URGENT_BYTES_MAX => Lane::Bulk,
+            Message::Master(ToMaster::Chunk(_) | ToMaster::MigrationChunk(_))
             | Message::PubSub(PubSubMessage::Deliver { .. })
             | Message::Backup(ToBackup::Fetched { .. }) => Lane::Bulk,
             _ => Lane::Urgent,

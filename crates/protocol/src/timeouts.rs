@@ -89,6 +89,9 @@ impl Timing {
         chunk_hedge = 1;
         /// After the last directory that came, the replay begins without the rest.
         directories_stalled = 2;
+        /// Once any key can be answered, the replay pauses for this long. The requests that have
+        /// piled up are then fetched with the disks and the processor to themselves.
+        replay_pause = 3;
         /// Nothing says when a client has stopped waiting, so a look-up is given up after this.
         lookup_kept = 200;
         /// How long a backup keeps a segment or a directory for new owners that have yet to ask.

@@ -1,14 +1,13 @@
 //! What was lately read of dead logs, so that one read of the disk serves every new owner.
 
-use super::Name;
 use scatterback_protocol::Time;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// Drops the least recently used item when it is over its size, and any that has lain unused.
-pub struct Cache<T> {
-    items: BTreeMap<Name, Item<T>>,
-    by_use: BTreeSet<(Time, Name)>,
+pub struct Cache<K, T> {
+    items: BTreeMap<K, Item<T>>,
+    by_use: BTreeSet<(Time, K)>,
     bytes: usize,
     bytes_max: usize,
     unused_max: Duration,
@@ -20,8 +19,8 @@ struct Item<T> {
     used: Time,
 }
 
-impl<T> Cache<T> {
-    pub fn new(bytes_max: usize, unused_max: Duration) -> Cache<T> {
+impl<K: Copy + Ord, T> Cache<K, T> {
+    pub fn new(bytes_max: usize, unused_max: Duration) -> Self {
         Cache {
             items: BTreeMap::new(),
             by_use: BTreeSet::new(),
@@ -31,7 +30,7 @@ impl<T> Cache<T> {
         }
     }
 
-    pub fn insert(&mut self, name: Name, value: T, bytes: usize, now: Time) {
+    pub fn insert(&mut self, name: K, value: T, bytes: usize, now: Time) {
         self.remove(name);
         while self.bytes + bytes > self.bytes_max
             && let Some(&(_, oldest)) = self.by_use.first()
@@ -44,7 +43,7 @@ impl<T> Cache<T> {
         self.bytes += bytes;
     }
 
-    pub fn get(&mut self, name: Name, now: Time) -> Option<&mut T> {
+    pub fn get(&mut self, name: K, now: Time) -> Option<&mut T> {
         let item = self.items.get_mut(&name)?;
         self.by_use.remove(&(item.used, name));
         self.by_use.insert((now, name));
@@ -52,7 +51,7 @@ impl<T> Cache<T> {
         Some(&mut item.value)
     }
 
-    pub fn remove(&mut self, name: Name) {
+    pub fn remove(&mut self, name: K) {
         if let Some(item) = self.items.remove(&name) {
             self.by_use.remove(&(item.used, name));
             self.bytes -= item.bytes;

@@ -24,6 +24,7 @@ pub struct Task<G> {
     /// All that has been read. It stays short if the file is, or if the disk fails.
     pub bytes: Vec<u8>,
     unread: Range<usize>,
+    is_hurried: bool,
 }
 
 impl<G> ReadLane<G> {
@@ -46,7 +47,27 @@ impl<G> ReadLane<G> {
             goal,
             bytes: Vec::new(),
             unread,
+            is_hurried: false,
         });
+    }
+
+    /// Puts a read ahead of all that are neither begun nor hurried.
+    pub fn hurry(&mut self, is_it: impl Fn(&Task<G>) -> bool) {
+        let place = self.waiting.iter().position(&is_it);
+        if let Some(mut task) = place.and_then(|place| self.waiting.remove(place)) {
+            let is_ahead = |other: &&Task<G>| other.is_hurried || !other.bytes.is_empty();
+            task.is_hurried = true;
+            self.waiting
+                .insert(self.waiting.iter().take_while(is_ahead).count(), task);
+        }
+        for task in self.running.iter_mut().filter(|task| is_it(task)) {
+            task.is_hurried = true;
+        }
+    }
+
+    pub fn is_hurried(&self, is_it: impl Fn(&Task<G>) -> bool) -> bool {
+        let mut tasks = self.running.iter().chain(&self.waiting);
+        tasks.any(|task| task.is_hurried && is_it(task))
     }
 
     pub fn retain(&mut self, keep: impl Fn(&Task<G>) -> bool) {

@@ -28,10 +28,13 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
-/// The most that the three caches take together.
-const CACHE_BYTES_MAX: usize = 128 << 20;
+/// The most that the caches take together.
+const CACHE_BYTES_MAX: usize = 160 << 20;
 /// So much of segments is cut up in one turn.
 const TURN_BYTES: usize = 512 << 10;
+/// A segment is read whole if its waiting blocks would cost the disk one part in this many of that.
+/// The replay will want it anyway, and the newest segments hold most of the keys in use.
+const POPULAR_SHARE: usize = 2;
 /// Beyond this many waiting blocks, a request is dropped. Its master will ask another holder.
 const BLOCKS_WAITING_MAX: usize = 8192;
 
@@ -48,15 +51,20 @@ pub struct DeadLogs {
     /// Directories and blocks.
     lookups: ReadLane<Lookup>,
     replay: ReadLane<(Name, Scan)>,
-    /// The requests that wait for a directory or a segment that is being read.
+    /// The requests that wait for something that is being read.
     for_directory: BTreeMap<Name, Vec<Request>>,
+    for_block: BTreeMap<(Name, u16), Vec<Request>>,
     for_segment: BTreeMap<Name, Vec<Request>>,
     /// The requests whose segment has been read.
     to_cut: VecDeque<(Request, Arc<Segment>)>,
-    runs: Cache<Runs>,
-    block_tables: Cache<BlockTable>,
+    runs: Cache<Name, Runs>,
+    block_tables: Cache<Name, BlockTable>,
+    /// Keys that were written together are often wanted together.
+    blocks: Cache<(Name, u16), Bytes>,
+    /// What one seek costs the disk, in bytes.
+    seek_bytes: usize,
     /// Each with the bytes of it that no owner has had yet.
-    segments: Cache<(Arc<Segment>, usize)>,
+    segments: Cache<Name, (Arc<Segment>, usize)>,
     /// The files that have failed a check.
     suspects: Vec<Key>,
 }
@@ -72,24 +80,27 @@ struct Request {
 
 enum Lookup {
     Directory(Name),
-    Block(Box<Request>, BlockSpan),
+    Block((Name, u16), BlockSpan),
 }
 
 impl DeadLogs {
     pub fn new(memory_bytes: usize, segment_bytes: usize, timing: Timing) -> DeadLogs {
-        let eighth = (memory_bytes / 4)
-            .max(segment_bytes * 8)
+        let tenth = (memory_bytes / 4)
+            .max(segment_bytes * 10)
             .min(CACHE_BYTES_MAX)
-            / 8;
+            / 10;
         DeadLogs {
             lookups: ReadLane::new(DiskLane::Lookup, DiskClass::Lookup),
             replay: ReadLane::new(DiskLane::Replay, DiskClass::Replay),
             for_directory: BTreeMap::new(),
+            for_block: BTreeMap::new(),
             for_segment: BTreeMap::new(),
             to_cut: VecDeque::new(),
-            runs: Cache::new(eighth, timing.read_kept()),
-            block_tables: Cache::new(eighth * 2, timing.block_table_kept()),
-            segments: Cache::new(eighth * 5, timing.read_kept()),
+            runs: Cache::new(tenth, timing.read_kept()),
+            block_tables: Cache::new(tenth * 2, timing.block_table_kept()),
+            blocks: Cache::new(tenth, timing.read_kept()),
+            segments: Cache::new(tenth * 6, timing.read_kept()),
+            seek_bytes: 0,
             suspects: Vec::new(),
         }
     }
@@ -113,9 +124,9 @@ impl DeadLogs {
         let (name, place) = (request.name(), request.place.clone());
         if let Some(directory) = in_memory() {
             self.answer_all(name, Some(directory), vec![*request], now, out);
-        } else if place.directory.is_empty() || self.for_segment.contains_key(&name) {
+        } else if place.directory.is_empty() {
             self.await_segment(*request, now, out);
-        } else if enlist(&mut self.for_directory, *request) {
+        } else if enlist(self.for_directory.entry(name).or_default(), *request) {
             let goal = Lookup::Directory(name);
             self.lookups.add(place.file, place.directory, goal);
         }
@@ -126,6 +137,7 @@ impl DeadLogs {
         self.lookups.retain(|task| task.file.log != log);
         self.replay.retain(|task| task.file.log != log);
         self.for_directory.retain(|name, _| name.0 != log);
+        self.for_block.retain(|(name, _), _| name.0 != log);
         self.for_segment.retain(|name, _| name.0 != log);
     }
 
@@ -136,12 +148,14 @@ impl DeadLogs {
 
     /// Returns when to be called again.
     pub fn poll(&mut self, scheduler: &mut Scheduler, now: Time, out: &mut Outbox) -> Time {
+        self.seek_bytes = scheduler.seek_bytes();
         let deadlines = [
             self.lookups.poll(scheduler, now, out),
             self.replay.poll(scheduler, now, out),
             self.cut_segments(now, out),
             self.runs.expire(now),
             self.block_tables.expire(now),
+            self.blocks.expire(now),
             self.segments.expire(now),
         ];
         deadlines.into_iter().fold(Time::NEVER, Time::min)
@@ -158,7 +172,7 @@ impl DeadLogs {
         for Task { goal, bytes, .. } in self.lookups.done(done.results, |_| {}) {
             match goal {
                 Lookup::Directory(name) => self.directory_read(name, bytes.into(), now, out),
-                Lookup::Block(request, span) => self.block_read(*request, span, &bytes, out),
+                Lookup::Block(block, span) => self.block_read(block, span, bytes.into(), now, out),
             }
         }
     }
@@ -179,20 +193,54 @@ impl DeadLogs {
             && let Some(table) = self.block_tables.get(name, now)
         {
             match table.span(block) {
-                _ if self.lookups.backlog() >= BLOCKS_WAITING_MAX => {}
-                Some(span) => {
-                    let (start, range) = (request.place.records_start, span.range());
-                    let (file, range) =
-                        (request.place.file, start + range.start..start + range.end);
-                    let goal = Lookup::Block(Box::new(request), span);
-                    self.lookups.add(file, range, goal);
-                }
+                Some(span) => self.find_key(request, block, span, now, out),
                 None => request.refuse(out),
             }
         } else {
             return Err(Box::new(request));
         }
         Ok(())
+    }
+
+    fn find_key(
+        &mut self,
+        request: Request,
+        block: u16,
+        span: BlockSpan,
+        now: Time,
+        out: &mut Outbox,
+    ) {
+        let (name, place, range) = (request.name(), request.place.clone(), span.range());
+        if let Some((segment, _)) = self.segments.get(name, now) {
+            request.answer(segment.bytes().get(range).unwrap_or_default(), out);
+        } else if let Some(bytes) = self.blocks.get((name, block), now) {
+            request.answer(bytes, out);
+        } else if self.replay.is_hurried(|task| task.goal.0 == name) {
+            self.await_segment(request, now, out);
+        } else if self.lookups.backlog() < BLOCKS_WAITING_MAX
+            && enlist(self.for_block.entry((name, block)).or_default(), request)
+        {
+            let range = place.records_start + range.start..place.records_start + range.end;
+            self.lookups
+                .add(place.file, range, Lookup::Block((name, block), span));
+            self.read_whole_if_popular(name, now, out);
+        }
+    }
+
+    /// On a disk with seeks, a few blocks cost as much as their whole segment.
+    fn read_whole_if_popular(&mut self, name: Name, now: Time, out: &mut Outbox) {
+        let blocks = (name, 0)..=(name, u16::MAX);
+        let enough = (name.2 as usize / POPULAR_SHARE).checked_div(self.seek_bytes);
+        if enough.is_none_or(|enough| self.for_block.range(blocks.clone()).nth(enough).is_none()) {
+            return;
+        }
+        let waiting: Vec<_> = self.for_block.extract_if(blocks, |_, _| true).collect();
+        for request in waiting.into_iter().flat_map(|(_, requests)| requests) {
+            self.await_segment(request, now, out);
+        }
+        self.lookups
+            .retain(|task| !matches!(task.goal, Lookup::Block((of, _), _) if of == name));
+        self.replay.hurry(|task| task.goal.0 == name);
     }
 
     /// Keeps a directory, and answers the requests that waited for it.
@@ -228,25 +276,34 @@ impl DeadLogs {
         }
     }
 
-    fn block_read(&mut self, request: Request, span: BlockSpan, block: &[u8], out: &mut Outbox) {
-        let entry = (span.matches(block) || Mutant::UncheckedBlock.is_on())
-            .then(|| last_entry(block, &request.read.part));
-        let Some(entry) = entry else {
-            self.suspects.push(request.place.file);
-            return request.refuse(out);
-        };
-        let (ticket, entry) = (request.read.ticket, Bytes::copy_from_slice(entry));
-        out.send(request.owner, ToMaster::Found { ticket, entry });
+    fn block_read(
+        &mut self,
+        block: (Name, u16),
+        span: BlockSpan,
+        bytes: Bytes,
+        now: Time,
+        out: &mut Outbox,
+    ) {
+        let requests = self.for_block.remove(&block).unwrap_or_default();
+        if span.matches(&bytes) || Mutant::UncheckedBlock.is_on() {
+            requests.into_iter().for_each(|it| it.answer(&bytes, out));
+            self.blocks.insert(block, bytes.clone(), bytes.len(), now);
+        } else {
+            self.suspects
+                .extend(requests.first().map(|it| it.place.file));
+            requests.into_iter().for_each(|it| it.refuse(out));
+        }
     }
 
-    /// The request needs the whole segment: for its entries, or to rebuild its directory.
+    /// The request needs the whole segment: for its entries, to rebuild its directory, or because
+    /// many of its blocks are wanted.
     fn await_segment(&mut self, request: Request, now: Time, out: &mut Outbox) {
         let (name, place) = (request.name(), request.place.clone());
         let range = place.records_start..place.records_start + name.2 as usize;
         if let Some((segment, _)) = self.segments.get(name, now) {
             let segment = segment.clone();
             self.answer_from_segment(name, segment, vec![request], now, out);
-        } else if enlist(&mut self.for_segment, request) {
+        } else if enlist(self.for_segment.entry(name).or_default(), request) {
             self.replay.add(place.file, range, (name, Scan::default()));
         }
     }
@@ -275,18 +332,20 @@ impl DeadLogs {
         now: Time,
         out: &mut Outbox,
     ) {
-        let (for_entries, others): (Vec<_>, Vec<_>) = requests
-            .into_iter()
-            .partition(|request| matches!(request.read.part, ReadPart::Entries(_)));
+        let mut others = Vec::new();
+        for request in requests {
+            if matches!(request.read.part, ReadPart::Entries(_)) {
+                self.to_cut.push_back((request, segment.clone()));
+            } else if let Err(request) = self.answer_from_directory(request, now, out) {
+                others.push(*request);
+            }
+        }
         if let Some(Request { read, .. }) = others.first() {
             Mark::DirectoryRebuilt.hit();
             let mut builder = Builder::new(read.source);
             builder.add(segment.bytes());
             self.answer_all(name, builder.finish(read.segment), others, now, out);
         }
-        let with_segment = |request| (request, segment.clone());
-        self.to_cut
-            .extend(for_entries.into_iter().map(with_segment));
     }
 
     /// An empty chunk is sent too: its owner has to know that the segment holds nothing for it.
@@ -332,6 +391,13 @@ impl Request {
         (self.read.source, id, length, checksum)
     }
 
+    /// Answers a question about a key from a block that has been checked.
+    fn answer(self, block: &[u8], out: &mut Outbox) {
+        let entry = Bytes::copy_from_slice(last_entry(block, &self.read.part));
+        let ticket = self.read.ticket;
+        out.send(self.owner, ToMaster::Found { ticket, entry });
+    }
+
     fn refuse(self, out: &mut Outbox) {
         Mark::BadReplicaPassedOver.hit();
         out.send(self.owner, ToMaster::Unreadable(self.read));
@@ -340,8 +406,7 @@ impl Request {
 
 /// Adds a request to those that wait for one read, unless it is a repeat. Returns whether it is
 /// the first, so that the read has to be started.
-fn enlist(waiting: &mut BTreeMap<Name, Vec<Request>>, request: Request) -> bool {
-    let requests = waiting.entry(request.name()).or_default();
+fn enlist(requests: &mut Vec<Request>, request: Request) -> bool {
     let is_first = requests.is_empty();
     if requests.iter().all(|other| other.read != request.read) {
         requests.push(request);

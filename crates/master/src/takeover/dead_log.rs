@@ -5,6 +5,7 @@
 
 use super::Budget;
 use super::lookups::{Place, Search};
+use super::pace::Pace;
 use super::schedule::{Ask, Schedule};
 use bytes::Buf;
 use scatterback_format::directory::{KeyHash, Runs};
@@ -20,6 +21,7 @@ use scatterback_protocol::{Addr, AssignmentId, LogId, SegmentId, Seq, Slot, Slot
 use scatterback_protocol::{Time, Timing};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 /// Directories are small, so a backup is asked for many at once.
 const DIRECTORIES_PER_BACKUP: usize = 16;
@@ -30,7 +32,6 @@ const CHUNKS_PER_BACKUP: usize = 2;
 pub struct DeadLog {
     log: LogId,
     ticket: Ticket,
-    timing: Timing,
     /// The slots, in order, each with the slot epoch that it had in this log.
     slots: Vec<(SlotRange, AssignmentId)>,
     manifest_checksum: u32,
@@ -47,8 +48,7 @@ pub struct DeadLog {
     waiting: VecDeque<(usize, Chunk)>,
     tally: Tally,
     loss: String,
-    /// The replay begins then at the latest, although directories are missing.
-    replay_at: Time,
+    pace: Pace,
 }
 
 struct Segment {
@@ -117,7 +117,6 @@ impl DeadLog {
         DeadLog {
             log,
             ticket,
-            timing,
             slots,
             manifest_checksum: 0,
             segments: infos.iter().map(segment).collect(),
@@ -140,7 +139,7 @@ impl DeadLog {
                 "log {log} of a dead master is incomplete: some of its segments cannot be found; \
                  see `scatterback status`"
             ),
-            replay_at: now + timing.failure_timeout,
+            pace: Pace::new(now, timing),
         }
     }
 
@@ -214,6 +213,16 @@ impl DeadLog {
         self.tell_schedules();
     }
 
+    /// The dead master answers for nothing after this.
+    pub fn fence_at(&mut self, at: Time) {
+        self.pace.fence_at(at);
+    }
+
+    /// How long a directory has usually taken, which is a first guess at how long a block will.
+    pub fn usual_time(&self) -> Duration {
+        self.directories.usual_time()
+    }
+
     pub fn follow_map(&mut self, map: &ClusterMap) {
         if self.backups.follow_map(map) {
             self.tell_schedules();
@@ -245,9 +254,7 @@ impl DeadLog {
         self.chunks.set_bytes(position, answer.entry_bytes as usize);
         self.segments[position].responsive = Some(backup);
         self.set_stage(position, Stage::Listed(runs));
-        if now < self.replay_at {
-            self.replay_at = now + self.timing.directories_stalled();
-        }
+        self.pace.directory_came(now);
     }
 
     /// Without `has_room` the chunk is dropped, and asked for again later.
@@ -368,16 +375,15 @@ impl DeadLog {
         let mut room = if has_memory { usize::MAX } else { 0 };
         let (asks, deadline) = self.directories.poll(now, &mut room);
         self.send(asks, ReadPart::Directory, out);
-        // Clients wait for the directories, from which the replay would take disks and links.
-        if self.directories.is_idle() {
-            self.replay_at = self.replay_at.min(now);
-        }
-        if now < self.replay_at {
-            return deadline.min(self.replay_at);
-        }
-        let (asks, chunks_due) = self.chunks.poll(now, window);
+        let pause_ends = self.pace.pause_ends(self.directories.is_idle(), now);
+        let (asks, chunks_due) = match pause_ends {
+            Some(_) => self.chunks.poll(now, &mut 0),
+            None => self.chunks.poll(now, window),
+        };
         self.send(asks, ReadPart::Entries, out);
-        deadline.min(chunks_due)
+        deadline
+            .min(chunks_due)
+            .min(pause_ends.unwrap_or(Time::NEVER))
     }
 
     /// The log may have had the slot under another slot epoch, whose deletions are elsewhere

@@ -12,7 +12,9 @@ use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::message::Message;
 use scatterback_protocol::takeover::Ticket;
-use scatterback_protocol::{Addr, AssignmentId, Average, COPIES, LogId, Seq, Slot, Time, Timing};
+use scatterback_protocol::{
+    Addr, AssignmentId, Average, Backoff, COPIES, LogId, Seq, Slot, Time, Timing,
+};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
@@ -40,6 +42,8 @@ pub struct Question {
     pub message: Message,
     /// The slot epoch that an entry from there must have.
     pub epoch: AssignmentId,
+    /// A guess at the time to an answer, for as long as there has been none.
+    pub likely_time: Duration,
 }
 
 /// How far a look-up has come.
@@ -289,7 +293,7 @@ impl Lookups {
             lookup,
             epoch: question.epoch,
             first_sent: now,
-            repeat_at: now + self.timeout(0),
+            repeat_at: now + self.timeout(question.likely_time, 0),
             attempts: 1,
         };
         self.asking.insert(ticket.number, asking);
@@ -303,7 +307,7 @@ impl Lookups {
             match sources.question(key, *cursor, asking.attempts, self.ticket(number)) {
                 Some(question) if now < asking.lookup.expires => {
                     out.send(question.to, question.message);
-                    asking.repeat_at = now + self.timeout(asking.attempts);
+                    asking.repeat_at = now + self.timeout(question.likely_time, asking.attempts);
                     asking.attempts += 1;
                     self.asking.insert(number, asking);
                 }
@@ -313,9 +317,10 @@ impl Lookups {
     }
 
     /// It grows with the usual time, so that overloaded disks are not given more to do.
-    fn timeout(&self, attempts: usize) -> Duration {
-        let first = (self.usual.or_zero() * 3).max(self.timing.lookup_hedge());
-        (first * (1 << attempts.min(6))).min(self.timing.failure_timeout)
+    fn timeout(&self, likely_time: Duration, attempts: usize) -> Duration {
+        let first = (self.usual.get().unwrap_or(likely_time) * 3).max(self.timing.lookup_hedge());
+        let longest = first.clamp(self.timing.failure_timeout, self.timing.heartbeat());
+        Backoff { first, longest }.pause(attempts as u32)
     }
 
     fn note_unavailable(&mut self, key: Key) {

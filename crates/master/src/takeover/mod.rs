@@ -9,6 +9,7 @@
 //! |---|---|
 //! | `assignment` | the stages of one assignment |
 //! | `dead_log`, `schedule` | a source that is read from its backups, and which of them to ask |
+//! | `pace` | when the replay gives way to clients |
 //! | `migration` | a source whose master is alive |
 //! | `lookups` | the keys that clients are waiting for |
 
@@ -16,6 +17,7 @@ mod assignment;
 mod dead_log;
 mod lookups;
 mod migration;
+mod pace;
 mod schedule;
 
 use crate::Turn;
@@ -251,6 +253,7 @@ impl Takeovers {
             self.dead_logs.insert(ticket, dead_log);
         }
         for dead_log in self.dead_logs.values_mut().filter(|it| it.log() == source) {
+            dead_log.fence_at(fence_at);
             dead_log.follow_manifest(&manifest, checksum(encoded), turn.map);
         }
         self.lookups.forget_unavailable();
@@ -535,7 +538,14 @@ impl lookups::Sources for AllSources<'_> {
             }
             SourceState::Unknown | SourceState::Replayed => return None,
         };
-        Some(Question { to, message, epoch })
+        let dead_log = source.dead_log(self.dead_logs);
+        let likely_time = dead_log.map(DeadLog::usual_time).unwrap_or_default();
+        Some(Question {
+            to,
+            message,
+            epoch,
+            likely_time,
+        })
     }
 }
 

@@ -97,6 +97,10 @@ impl Schedule {
         self.items[segment].bytes = bytes;
     }
 
+    pub fn usual_time(&self) -> Duration {
+        self.usual.or_zero()
+    }
+
     pub fn is_done(&self, segment: usize) -> bool {
         self.items[segment].is_done
     }

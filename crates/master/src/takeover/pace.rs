@@ -1,0 +1,67 @@
+//! When the replay of a dead log gives way to clients.
+//!
+//! Hardly anybody waits for the replay, and it would take disks, links and processors from those
+//! who wait for single keys. So it begins only after the directories have come, and it pauses once
+//! more when the dead master's lease has ended, which is when the requests that have piled up can
+//! be answered.
+
+use scatterback_protocol::{Time, Timing};
+
+pub struct Pace {
+    timing: Timing,
+    /// The directories count as loaded from then on, although some may be missing.
+    directories_until: Time,
+    /// Until then, the dead master may be answering.
+    fence: Time,
+}
+
+impl Pace {
+    pub fn new(now: Time, timing: Timing) -> Pace {
+        Pace {
+            timing,
+            directories_until: now + timing.failure_timeout,
+            fence: Time::NEVER,
+        }
+    }
+
+    pub fn fence_at(&mut self, at: Time) {
+        self.fence = self.fence.min(at);
+    }
+
+    pub fn directory_came(&mut self, now: Time) {
+        if now < self.directories_until {
+            self.directories_until = now + self.timing.directories_stalled();
+        }
+    }
+
+    /// None if the replay may go on now.
+    pub fn pause_ends(&mut self, has_directories: bool, now: Time) -> Option<Time> {
+        if has_directories {
+            self.directories_until = self.directories_until.min(now);
+        }
+        if now < self.directories_until {
+            return Some(self.directories_until);
+        }
+        let answers_from = self.directories_until.max(self.fence);
+        let pause = answers_from..answers_from + self.timing.replay_pause();
+        pause.contains(&now).then_some(pause.end)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::time::Duration;
+
+    #[test]
+    fn the_replay_uses_the_wait_for_the_lease_and_pauses_after_it() {
+        let at = |ms| Time(0) + Duration::from_millis(ms);
+        let mut pace = Pace::new(at(0), Timing::default());
+        pace.fence_at(at(250));
+        pace.directory_came(at(10));
+        assert_eq!(pace.pause_ends(false, at(10)), Some(at(110)));
+        assert_eq!(pace.pause_ends(true, at(20)), None);
+        assert_eq!(pace.pause_ends(true, at(250)), Some(at(400)));
+        assert_eq!(pace.pause_ends(true, at(400)), None);
+    }
+}
