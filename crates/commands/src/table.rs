@@ -257,7 +257,7 @@ static FAMILIES: &[(&str, &[Command])] = &[
         control(1, Keys::None, transactions::discard, "DISCARD"),
         control(1, Keys::None, transactions::exec, "EXEC"),
         control(1, Keys::None, transactions::multi, "MULTI"),
-        control(-6, Keys::Wrapped, once::once, "ONCE client seq acked sent-ms[@assignment] command [argument ...]").writing(),
+        control(-6, Keys::Wrapped, once::once, "ONCE client seq acked sent-ms command [argument ...]").writing(),
         control(1, Keys::None, transactions::unwatch, "UNWATCH"),
         control(-2, All, transactions::watch, "WATCH key [key ...]"),
     ]),
