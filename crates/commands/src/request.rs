@@ -14,7 +14,7 @@ use crate::users::Role;
 use crate::view::{Effects, FRESH_BYTE_WORK, REQUEST_WORK_MAX, STEP_WORK, View};
 use bumpalo::Bump;
 use scatterback_log::{AppendError, Kind, Write};
-use scatterback_probes::Mark;
+use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::{Clock, Seq, Slot, SlotRange};
 
 /// One request, and all that it may touch. Commands about the node or the connection are given
@@ -206,7 +206,7 @@ impl<'a> Request<'a> {
     /// For scans and counts, which read the log without a view: all of the slot must be here, and
     /// the reply waits for every write so far.
     pub fn admit_whole_slot(&mut self, slot: Slot) -> Outcome {
-        if self.admit(slot)?.is_some() {
+        if self.admit(slot)?.is_some() && !Mutant::ScanDuringReplay.is_on() {
             return Err(self.unless_blocked(Stop::Held(slot, Cause::NotReady)));
         }
         self.tally.work += STEP_WORK / 4;

@@ -138,7 +138,10 @@ impl Builder {
 
     /// The directory of the first `segment.length` bytes. There is none unless those are all whole,
     /// undamaged entries, since a damaged entry could be any key's.
-    pub fn finish(&self, segment: SegmentInfo) -> Option<Directory> {
+    pub fn finish(&self, mut segment: SegmentInfo) -> Option<Directory> {
+        if Mutant::LookUpPastTheEnd.is_on() {
+            (segment.length, segment.checksum) = (self.end.offset, self.end.checksum);
+        }
         let count = self.offsets.partition_point(|&at| at < segment.length);
         let ends_with_entry = match self.offsets.get(count) {
             Some(&next) => next == segment.length,
@@ -246,7 +249,9 @@ impl Directory {
 impl BlockTable {
     pub fn span(&self, block: u16) -> Option<BlockSpan> {
         let &[start, end] = self.boundaries.get(block.into()..)?.first_chunk()?;
-        (start.offset <= end.offset).then_some(BlockSpan { start, end })
+        let segment_end = self.boundaries.last()?.offset;
+        (start.offset <= end.offset && end.offset <= segment_end)
+            .then_some(BlockSpan { start, end })
     }
 
     pub fn memory_bytes(&self) -> usize {

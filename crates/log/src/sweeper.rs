@@ -237,7 +237,9 @@ impl Log {
         if self.find_live(lookup).is_none() {
             return true;
         }
-        if !may_append || self.index.state(lookup.hash.slot) == Some(SlotState::Replaying) {
+        // A newer entry may still be to come, which the tombstone would hide.
+        let is_replaying = self.index.state(lookup.hash.slot) == Some(SlotState::Replaying);
+        if !may_append || is_replaying && !Mutant::ExpireDuringReplay.is_on() {
             return false;
         }
         turn.spend(300);

@@ -6,7 +6,7 @@ use scatterback_backup::Backup;
 use scatterback_commands::{Access, Host, Writes};
 use scatterback_log::Log;
 use scatterback_master::{Master, Service};
-use scatterback_probes::Stopwatch;
+use scatterback_probes::{Mutant, Stopwatch};
 use scatterback_protocol::map::{ClusterMap, Member};
 use scatterback_protocol::{Slot, Time};
 
@@ -55,6 +55,10 @@ impl Host for NodeHost<'_> {
             return self.send_elsewhere(slot);
         };
         let is_just_late = || self.now < master.lease_until() + self.config.timing.stall();
+        let has_lease = |service: Service| {
+            let is_restoring = matches!(service, Service::Restoring { .. });
+            master.has_lease(self.now) || is_restoring && Mutant::RestoreWithoutLease.is_on()
+        };
         match master.service(slot, self.now) {
             None => match self
                 .map
@@ -66,7 +70,7 @@ impl Host for NodeHost<'_> {
                 None if is_just_late() => Access::Wait,
                 None => self.send_elsewhere(slot),
             },
-            Some(service) if master.has_lease(self.now) => match service {
+            Some(service) if has_lease(service) => match service {
                 Service::Open => Access::Open,
                 Service::Restoring {
                     final_above,

@@ -166,6 +166,14 @@ listed_enum! {
         UnreadableIsAbsent,
         /// A key counts as settled although the log had no room for its entry.
         SettleWithoutEntry,
+        /// A head's directory lists all that its backup holds, and not only the recorded end.
+        LookUpPastTheEnd,
+        /// A new owner answers for settled keys although its own lease has run out.
+        RestoreWithoutLease,
+        /// The sweep expires a replayed entry, although a newer one may still be to come.
+        ExpireDuringReplay,
+        /// Keys are listed and counted while some of them are not in memory yet.
+        ScanDuringReplay,
         /// The scrubber leaves a missing or wrong directory as it is.
         NoDirectoryScrubbing,
         /// Under `Durability::Disk`, a backup confirms a write before syncing it.

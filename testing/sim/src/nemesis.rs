@@ -138,6 +138,12 @@ impl Nemesis {
         if self.budget.unlimited {
             self.repertoire.extend([Fault::Wipe; 8]);
         }
+        // A replay of a few kilobytes would otherwise end before any client had asked for a key.
+        if self.rng.bool() {
+            let late = Fate::Delayed(self.rng.spread(world.timeout() / 4..world.timeout() * 8));
+            let fate = self.rng.pick(&[Fate::Lost, late, late]);
+            world.hinder_replays(self.rng.pick(&[1, 1, 2]), fate);
+        }
         let end = world.now + duration;
         while world.now < end {
             self.lie_in_wait(world);

@@ -23,6 +23,8 @@ pub struct Workload {
     history: History<(usize, u8)>,
     /// The accounts and totals that have been published, and when each was first heard.
     published: BTreeMap<(usize, i64), Time>,
+    /// What each [`Command::Text`] stands for.
+    texts: Vec<String>,
     value_bytes_max: usize,
     expiry_ms_max: u64,
 }
@@ -96,6 +98,8 @@ pub enum Command {
         command: CollectionCommand,
         id: [u64; 4],
     },
+    /// Any commands, for a script that judges the reply itself. They stay out of the history.
+    Text(usize),
 }
 
 /// How many requests ended in each way.
@@ -157,6 +161,7 @@ impl Workload {
             lifetimes: Lifetimes::default(),
             history: History::default(),
             published: BTreeMap::new(),
+            texts: Vec::new(),
             value_bytes_max: setup.value_bytes_max,
             expiry_ms_max: setup.timing.failure_timeout.as_millis() as u64 * 4,
         }
@@ -170,6 +175,16 @@ impl Workload {
             KeyKind::Queue => Command::Collection(CollectionCommand::ReadQueue),
             _ => Command::Get,
         };
+        Request { key, command }
+    }
+
+    /// Commands that are separated by "; ", of which the last one's reply counts. In them, `@`
+    /// stands for the hash tag of `key`.
+    pub fn text(&mut self, key: usize, commands: &str) -> Request {
+        let tag = self.keys[key].name.split_inclusive('}').next();
+        let tag = tag.expect("every key has a hash tag");
+        self.texts.push(commands.replace('@', tag));
+        let command = Command::Text(self.texts.len() - 1);
         Request { key, command }
     }
 
@@ -302,6 +317,13 @@ impl Workload {
                     out,
                 );
             }
+            Command::Text(index) => {
+                let commands = self.texts[index].split("; ");
+                for command in commands.clone() {
+                    encode(&Vec::from_iter(command.split(' ').map(str::as_bytes)), out);
+                }
+                return commands.count();
+            }
             Command::GetBalances => encode(&[b"MGET", key, format!("{name}-").as_bytes()], out),
             Command::TransferByScript => {
                 let (script, channel) = (TRANSFER_SCRIPT.as_bytes(), TOTALS_CHANNEL.as_bytes());
@@ -374,7 +396,8 @@ impl Workload {
             Command::Get | Command::GetBalances | Command::WatchAndGet => (0..1, Action::Get),
             Command::SetOnce {
                 is_repeat: true, ..
-            } => return,
+            }
+            | Command::Text(_) => return,
             Command::Set(value) | Command::SetOnce { value, .. } => (0..1, Action::Set(value)),
             Command::SetIfAbsent(value) => (0..1, Action::SetIfAbsent(value)),
             Command::SetExpiring(value, _) => (0..1, Action::SetExpiring(value)),
@@ -452,8 +475,9 @@ impl Workload {
         let Key {
             kind, forfeited, ..
         } = self.keys[request.key];
-        let tells =
-            matches!(kind, KeyKind::Counter | KeyKind::Account | KeyKind::Guarded) && !forfeited;
+        let tells = matches!(kind, KeyKind::Counter | KeyKind::Account | KeyKind::Guarded)
+            && !forfeited
+            && !matches!(request.command, Command::Text(_));
         let Outcome::Value(total) = tells.then(|| self.outcomes(request, reply))?[0] else {
             return None;
         };

@@ -5,7 +5,7 @@ use crate::dice::Dice;
 use scatterback_protocol::machine::Input;
 use scatterback_protocol::message::ToBackup;
 use scatterback_protocol::message::{Lane, Message};
-use scatterback_protocol::takeover::Read;
+use scatterback_protocol::takeover::{Read, ReadPart};
 use scatterback_protocol::{Addr, ClusterId, Time};
 use std::net::IpAddr;
 use std::time::Duration;
@@ -97,11 +97,21 @@ impl World {
     /// Until the network is healed, new owners get no answer to these requests for a dead log, not
     /// even from their own backups.
     pub fn lose_reads(&mut self, catches: impl Fn(&Read) -> bool + 'static) {
+        self.obstruct_reads(1, Fate::Lost, catches);
+    }
+
+    /// Until the network is healed, one in `odds` of the requests for a segment's entries meets
+    /// this fate. Directories and blocks come as usual, so keys are answered on demand for long.
+    pub fn hinder_replays(&mut self, odds: u32, fate: Fate) {
+        self.obstruct_reads(odds, fate, |read| matches!(read.part, ReadPart::Entries(_)));
+    }
+
+    fn obstruct_reads(&mut self, odds: u32, fate: Fate, catches: impl Fn(&Read) -> bool + 'static) {
         let catches = move |packet: &Packet| matches!(&packet.message, Message::Backup(ToBackup::Read(read)) if catches(read));
         self.network.obstacles.push(Obstacle {
             catches: Box::new(catches),
-            odds: 1,
-            fate: Fate::Lost,
+            odds,
+            fate,
             until: Time::NEVER,
             is_also_local: true,
         });

@@ -12,6 +12,7 @@ mod limits;
 mod losses;
 mod messages;
 mod mutants;
+mod on_demand;
 mod once;
 mod overload;
 mod races;

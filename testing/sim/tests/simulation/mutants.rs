@@ -2,7 +2,7 @@
 
 use crate::races::{self, setup, setup_in_memory};
 use crate::stage::{threads, try_play};
-use crate::{exits, limits, losses, messages, stranded};
+use crate::{exits, limits, losses, messages, on_demand, stranded};
 use scatterback_probes::Mutant;
 use scatterback_sim::{Failure, Promise, Setup, Sweep, World, run_seed};
 
@@ -45,6 +45,26 @@ fn script(mutant: Mutant) -> Option<Script> {
             ));
         }
         SavedReadTrustsReplay => races::key_is_read_behind_an_unsaved_write_during_replay,
+        SegmentsInOrderOfId | FirstHitWins => on_demand::log_that_was_replayed_out_of_order_is_read,
+        HitOfAnyEpoch => {
+            return Some((
+                races::setup_nearly_empty,
+                on_demand::slot_has_been_in_the_log_before,
+            ));
+        }
+        BelieveAnyDirectory => on_demand::every_directory_is_rotten,
+        NoDirectoryScrubbing => on_demand::wrong_directories_with_good_checksums_lie_for_long,
+        UncheckedBlock | UnreadableIsAbsent => on_demand::two_replicas_of_each_block_are_rotten,
+        LookUpPastTheEnd => on_demand::one_backup_has_a_write_beyond_the_end,
+        RestoreWithoutLease => on_demand::recovery_master_is_deposed_while_it_answers_on_demand,
+        ExpireDuringReplay => on_demand::expired_version_is_replayed_long_before_its_successor,
+        ScanDuringReplay => on_demand::keys_are_counted_before_the_replay,
+        SettleWithoutEntry => {
+            return Some((
+                stranded::crowdable,
+                stranded::full_recovery_master_is_asked_for_every_key,
+            ));
+        }
         MessageBeforeSaved => messages::script_publishes_and_its_master_dies,
         NewHomeKnowsAll => messages::home_dies_while_messages_flow,
         MigrateBeforeSaved => races::slot_is_migrated_with_an_unsaved_write_and_both_sides_die,
@@ -114,10 +134,17 @@ fn every_mutant_is_caught() {
         // A panic may be the script's own, and shows no harm to a client.
         caught.is_none_or(|(_, failure)| failure.broken == Promise::NoPanic)
     };
+    // For example, MUTANTS=FirstHitWins,UncheckedBlock hunts only those.
+    let chosen = std::env::var("MUTANTS").ok();
+    let is_chosen = |mutant: &Mutant| {
+        let name = format!("{mutant:?}");
+        (chosen.as_ref()).is_none_or(|names| names.split(',').any(|it| it == name))
+    };
     assert_eq!(
         Mutant::ALL
             .iter()
             .copied()
+            .filter(is_chosen)
             .filter(escapes)
             .collect::<Vec<_>>(),
         []

@@ -83,7 +83,7 @@ fn a_slot_that_returns_revives_no_deleted_keys() {
     play_with(setup_nearly_empty, slot_moves_away_loses_keys_and_returns);
 }
 
-fn is_data(packet: &Packet) -> bool {
+pub fn is_data(packet: &Packet) -> bool {
     matches!(&packet.message, Backup(ToBackup::Append(append)) if !append.records.is_empty())
 }
 
@@ -104,7 +104,7 @@ fn keep_sources(world: &mut World) {
     });
 }
 
-fn have_wrongly_declared_dead(world: &mut World, subject: Subject) {
+pub fn have_wrongly_declared_dead(world: &mut World, subject: Subject) {
     world.hint(world.active_coordinator(), subject.master, true);
     world.await_death(subject.log);
 }

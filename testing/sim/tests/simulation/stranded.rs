@@ -331,6 +331,30 @@ pub fn first_recovery_master_is_slow_to_migrate(world: &mut World) {
     delete_cold_keys(world);
 }
 
+#[test]
+fn a_recovery_master_whose_share_does_not_fit_goes_on_answering() {
+    play_with(crowdable, full_recovery_master_is_asked_for_every_key);
+}
+
+/// The coordinator never hears that the share does not fit, so nobody else can answer.
+pub fn full_recovery_master_is_asked_for_every_key(world: &mut World) {
+    let (recovery_master, thawed) = strand_a_recovery_master(world);
+    let cannot_replay = |packet: &Packet| {
+        matches!(
+            packet.message,
+            Message::Coordinator(ToCoordinator::CannotReplay { .. })
+        )
+    };
+    world.obstruct(Fate::Lost, FOREVER, cannot_replay);
+    world.await_sent(|packet| packet.from == recovery_master && cannot_replay(packet));
+    world.read_keys(|_| true);
+    let slot = world.workload.keys[thawed[0]].slot;
+    assert_eq!(world.observer.owner(slot), Some(recovery_master));
+    world.await_sent(|packet| packet.from == recovery_master && cannot_replay(packet));
+    world.heal_network();
+    delete_cold_keys(world);
+}
+
 /// Kills a master, and fills one of its recovery masters before the first chunk comes. Returns that
 /// recovery master, and the inherited keys that it has overwritten meanwhile.
 fn strand_a_recovery_master(world: &mut World) -> (Id, Vec<usize>) {
