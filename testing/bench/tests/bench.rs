@@ -31,12 +31,13 @@ fn recovery_reports_a_freeze_and_draws_it() {
             figure("/recent_back_ms") <= figure("/all_back_ms"),
             "{report}"
         );
+        let phases = ["declared", "answering", "replayed"];
+        let [declared, answering, replayed] = phases.map(|it| figure(&format!("/phases/{it}_ms")));
+        assert!(declared < answering && answering <= replayed, "{report}");
         assert_eq!(report["requests_unanswered"], 0);
-        assert!(
-            std::fs::read_to_string(folder.path().join("recovery.svg"))
-                .unwrap()
-                .starts_with("<svg")
-        );
+        let picture = std::fs::read_to_string(folder.path().join("recovery.svg")).unwrap();
+        assert!(picture.starts_with("<svg"));
+        assert!(picture.contains("any key answers") && picture.contains("all in memory"));
     }
 }
 

@@ -39,8 +39,8 @@ impl Snapshot for Option<Status> {
         page.counter("recoveries", status.recoveries_ended, "Recoveries that it has ended since it became active");
         let running = status.recoveries.iter().filter(|report| report.copied.is_none()).count();
         page.gauge("recoveries_running", running, "Recoveries that have not ended");
-        if let Some(last) = status.recoveries.iter().rev().find_map(|it| Some(it.replayed?.max(it.fenced?))) {
-            page.gauge("last_recovery_seconds", last, "From the declaration of a death until the keys were back");
+        if let Some(last) = status.recoveries.iter().rev().find_map(|it| it.answering) {
+            page.gauge("last_recovery_seconds", last, "From the declaration of a death until any key could be answered");
         }
         if let Some(forecast) = summary.next_recovery {
             let time = Duration::from_secs_f64(forecast.seconds);

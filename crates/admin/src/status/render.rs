@@ -100,7 +100,8 @@ pub fn render(status: &Status, all: bool) -> String {
         ));
     }
     if !status.recoveries.is_empty() {
-        let header = "RECOVERY OF,LOG,DECLARED,SIZE,BACKUPS,MASTERS,PROVEN,FENCED,REPLAYED,COPIED";
+        let header =
+            "RECOVERY OF,LOG,DECLARED,SIZE,BACKUPS,MASTERS,PROVEN,FENCED,ANSWERING,REPLAYED,COPIED";
         sections.push(table(
             header,
             status
@@ -351,7 +352,13 @@ fn recovery_row(report: &RecoveryReport) -> Vec<String> {
         report.backups_read.to_string(),
         report.recovery_masters.to_string(),
     ];
-    let phases = [report.proven, report.fenced, report.replayed, report.copied];
+    let phases = [
+        report.proven,
+        report.fenced,
+        report.answering,
+        report.replayed,
+        report.copied,
+    ];
     row.extend(
         phases.map(|phase| phase.map_or("-".into(), |time| format!("{} ms", time.as_millis()))),
     );

@@ -18,6 +18,9 @@ const PHASES_Y: f64 = 380.0;
 const FLOOR_Y: f64 = 412.0;
 const AXIS_Y: f64 = 450.0;
 
+/// The room that a mark's label needs.
+const LABEL_WIDTH: f64 = 120.0;
+
 /// Columns in each chart.
 const COLUMNS: usize = 80;
 
@@ -44,8 +47,7 @@ struct Canvas {
 }
 
 pub fn draw(report: &Report, fault: Instant, requests: &[Request]) -> String {
-    let last_ms = report
-        .all_back_ms
+    let last_ms = (report.all_back_ms.max(report.phases.replayed_ms))
         .max(report.phases.declared_ms + report.floor_ms);
     let mut canvas = Canvas {
         svg: String::new(),
@@ -72,18 +74,26 @@ pub fn draw(report: &Report, fault: Instant, requests: &[Request]) -> String {
     canvas.chart("All other keys", OTHERS_Y, 72.0, BLUE, &served_ms(false));
     canvas.phases(report);
     canvas.mark(0.0, RED, "end", "crash", "0 ms");
-    let (recent, all) = (report.recent_back_ms, report.all_back_ms);
-    // The middle label goes to the side that has more room, unless the last mark is in the way.
-    let crowded =
-        canvas.x(recent) - canvas.x(0.0) < 150.0 && canvas.x(all) - canvas.x(recent) > 150.0;
-    canvas.mark(
-        recent,
-        GREEN,
-        if crowded { "start" } else { "end" },
-        "recent writes back",
-        &format!("{recent:.0} ms"),
-    );
-    canvas.mark(all, INK, "start", "every key back", &format!("{all:.0} ms"));
+    let (answering, replayed) = (report.phases.answering_ms, report.phases.replayed_ms);
+    let when = |ms: f64| format!("{ms:.0} ms");
+    // The middle label goes to the right, unless the last mark is in the way and the left has room.
+    let is_crowded = canvas.x(replayed) - canvas.x(answering) < LABEL_WIDTH;
+    if !is_crowded {
+        canvas.mark(
+            answering,
+            GREEN,
+            "start",
+            "any key answers",
+            &when(answering),
+        );
+    } else if canvas.x(answering) - canvas.x(0.0) > LABEL_WIDTH {
+        canvas.mark(answering, GREEN, "end", "any key answers", &when(answering));
+    }
+    let what = match is_crowded && canvas.x(answering) - canvas.x(0.0) <= LABEL_WIDTH {
+        true => format!("all in memory; any key answers from {}", when(answering)),
+        false => "all in memory".into(),
+    };
+    canvas.mark(replayed, INK, "start", &what, &when(replayed));
     format!(
         "<svg xmlns='http://www.w3.org/2000/svg' width='{WIDTH}' height='{HEIGHT}' viewBox='0 0 {WIDTH} {HEIGHT}' \
          font-family='-apple-system, Segoe UI, Helvetica, Arial, sans-serif'>\n\
@@ -98,11 +108,12 @@ impl Canvas {
     fn heading(&mut self, report: &Report) {
         self.text(32.0, 42.0, 21, INK, "font-weight='600'", &report.headline());
         let summary = format!(
-            "Every value checked, none lost. Other keys waited {:.0} ms at worst. Three copies of everything again after {:.1} s.",
+            "Thousands of cold keys were read by {:.0} ms, and no value was lost. Other keys waited {:.0} ms at worst. Three copies again after {:.1} s.",
+            report.all_back_ms,
             report.others_worst_wait_ms,
             report.three_copies_ms / 1e3
         );
-        self.text(32.0, 66.0, 14, FAINT, "", &summary);
+        self.text(32.0, 66.0, 13, FAINT, "", &summary);
         self.rect((RIGHT - 150.0, 32.0), (10.0, 10.0), ORANGE, "opacity='.3'");
         self.text(
             RIGHT - 134.0,
@@ -212,13 +223,15 @@ impl Canvas {
                 "detect",
             );
         }
+        let (declared, answering) = (phases.declared_ms, phases.answering_ms);
+        self.bar(PHASES_Y, declared, answering, "#bbf7d0", INK, "directories");
         self.bar(
             PHASES_Y,
-            phases.declared_ms,
+            answering,
             phases.replayed_ms,
             "#334155",
             "#fff",
-            "replay",
+            "replay, and answer on demand",
         );
         self.bar(
             PHASES_Y,

@@ -52,6 +52,7 @@ pub struct Phases {
     pub declared_ms: f64,
     pub proven_ms: f64,
     pub fenced_ms: f64,
+    pub answering_ms: f64,
     pub replayed_ms: f64,
     pub copied_ms: f64,
 }
@@ -98,6 +99,7 @@ impl Report {
                 declared_ms: ms(declared),
                 proven_ms: ended(phases.proven),
                 fenced_ms: ended(phases.fenced),
+                answering_ms: ended(phases.answering),
                 replayed_ms: ended(phases.replayed),
                 copied_ms: ended(phases.copied),
             },
@@ -194,8 +196,10 @@ impl fmt::Display for Report {
             self.phases.fenced_ms,
             format_args!(""),
         )?;
+        let answering_ms = self.phases.answering_ms;
+        row(f, "any key answers", answering_ms, format_args!(""))?;
         let note = format_args!("from {backups_read} backups, by {recovery_masters} new owners");
-        row(f, "all replayed", self.phases.replayed_ms, note)?;
+        row(f, "all in memory", self.phases.replayed_ms, note)?;
         row(
             f,
             "three copies of everything",
