@@ -3,10 +3,12 @@
 
 use bytes::Bytes;
 use scatterback_backup::{Backup, Config};
+use scatterback_format::directory::{Builder, Directory};
 use scatterback_format::replica::{BLOCKS_BYTES, Block, Closing, Header, IDENTITY_FILE, Watermark};
 use scatterback_log::{Kind, Log, SlotState, Write};
 use scatterback_protocol::checksum::checksum;
 use scatterback_protocol::disk::{DiskDone, DiskOp, DiskResult, DiskValue, Durability, FileName};
+use scatterback_protocol::level::FeatureLevel;
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::ClusterMap;
 use scatterback_protocol::message::{Append, CopyOrder, CopyOutcome, Fetch, Message, Open, Origin};
@@ -38,6 +40,7 @@ fn sound_files_are_believed() {
     for (name, bytes) in &TRUTH.files {
         let seen = start_on(name, bytes);
         assert!(seen.is_held && seen.chunk.is_some(), "{name}");
+        assert!(seen.runs.is_some() && seen.found.is_some(), "{name}");
         assert_eq!(seen.digest.is_some(), !name.ends_with(".copy"));
         assert_eq!(
             seen.scrubbed.map(|replica| replica.segment),
@@ -54,6 +57,27 @@ fn no_flipped_bit_and_no_cut_is_believed() {
             flipped[place] ^= 1 << (place % 8);
             check_damaged(name, sound, &flipped);
             check_damaged(name, sound, &sound[..place]);
+        }
+    }
+}
+
+#[test]
+fn a_damaged_directory_costs_no_answer_and_the_scrubber_writes_it_again() {
+    let directory = TRUTH.directory();
+    // The first file is an open head, which has none.
+    for (name, sound) in &TRUTH.files[1..] {
+        assert!(sound.ends_with(directory.bytes()), "{name}");
+        for place in sound.len() - directory.bytes().len()..sound.len() {
+            let mut flipped = sound.clone();
+            flipped[place] ^= 1 << (place % 8);
+            for damaged in [&flipped[..], &sound[..place]] {
+                let seen = start_on(name, damaged);
+                assert_eq!(seen.runs.as_ref(), Some(directory.runs().bytes()));
+                assert_eq!(seen.found, Some(TRUTH.last_entry()));
+                let mut rig = Rig::start([(name.clone(), damaged.to_vec())].into());
+                rig.wait(Duration::from_secs(3));
+                assert!(rig.files[name] == *sound, "{name} at {place}");
+            }
         }
     }
 }
@@ -129,6 +153,7 @@ fn fuzz_arbitrary_files() {
                     .is_some_and(|replica| replica.state == ReplicaState::Damaged)
             );
             assert!(!seen.is_held && seen.chunk.is_none() && seen.digest.is_none());
+            assert!(seen.runs.is_none() && seen.found.is_none());
             start_on(&IDENTITY_FILE.into(), &bytes);
         });
 }
@@ -146,6 +171,12 @@ fn check_damaged(name: &FileName, sound: &[u8], damaged: &[u8]) {
 
     assert!(!seen.exits, "damage was taken for another version");
     assert!(seen.chunk.is_none_or(|chunk| chunk == TRUTH.records));
+    assert!(
+        seen.runs
+            .is_none_or(|runs| runs == TRUTH.directory().runs().bytes())
+    );
+    // In particular, "the block has no such key" is never the answer.
+    assert!(seen.found.is_none_or(|entry| entry == TRUTH.last_entry()));
     assert!(seen.digest.is_none_or(|digest| digest == DIGEST));
     assert!(!seen.is_held || holds(TRUTH.whole().length));
     if let Some(Replica {
@@ -214,6 +245,9 @@ fn mutate(sound: &[u8], mutations: &[Mutation]) -> Vec<u8> {
 struct Seen {
     loaded: Option<Replica>,
     chunk: Option<Bytes>,
+    runs: Option<Bytes>,
+    /// The answer to a look-up of the last entry's key.
+    found: Option<Bytes>,
     digest: Option<Bytes>,
     is_held: bool,
     scrubbed: Option<Replica>,
@@ -239,7 +273,15 @@ fn start_on(name: &FileName, bytes: &[u8]) -> Seen {
             length: segment.length,
             purpose: Purpose::Repair,
         };
+        let last_key = ReadPart::Key {
+            block: 0,
+            slot: Slot::at(2),
+            epoch: ASSIGNMENT,
+            key: "b".into(),
+        };
         let questions = [
+            read(segment, ReadPart::Directory(vec![SlotRange::ALL])),
+            read(segment, last_key),
             read(segment, ReadPart::Entries(vec![SlotRange::ALL])),
             ToBackup::ReadDigest {
                 log,
@@ -253,6 +295,8 @@ fn start_on(name: &FileName, bytes: &[u8]) -> Seen {
             for answer in (0..3).flat_map(|_| rig.ask(question.clone())) {
                 match answer {
                     Message::Master(ToMaster::Chunk(chunk)) => seen.chunk = Some(chunk.entries),
+                    Message::Master(ToMaster::Directory(answer)) => seen.runs = Some(answer.runs),
+                    Message::Master(ToMaster::Found { entry, .. }) => seen.found = Some(entry),
                     Message::Master(ToMaster::Copy(report)) => {
                         seen.is_held |= report.outcome == CopyOutcome::Held
                     }
@@ -329,6 +373,18 @@ static TRUTH: LazyLock<Truth> = LazyLock::new(|| {
 impl Truth {
     fn whole(&self) -> SegmentInfo {
         self.prefixes[self.prefixes.len() - 1]
+    }
+
+    fn directory(&self) -> Directory {
+        let mut builder = Builder::new(LOG);
+        builder.add(&self.records);
+        builder.finish(self.whole()).expect("the records are sound")
+    }
+
+    /// All entries are as long as the first.
+    fn last_entry(&self) -> Bytes {
+        let entry_bytes = self.prefixes[1].length as usize;
+        self.records.slice(self.records.len() - entry_bytes..)
     }
 
     /// Of an open head, a closed one, a copy, and a copy of a log's end.
@@ -488,8 +544,9 @@ impl Rig {
 
     /// Returns whether the disk had anything to do.
     fn turn(&mut self) -> bool {
-        self.backup
-            .poll(self.now, &ClusterMap::default(), &mut self.out);
+        let mut map = ClusterMap::default();
+        map.feature_level = FeatureLevel::KEY_DIRECTORIES;
+        self.backup.poll(self.now, &map, &mut self.out);
         let jobs = std::mem::take(&mut self.out.disk);
         for job in &jobs {
             let results = job.ops.iter().map(|op| self.perform(op)).collect();

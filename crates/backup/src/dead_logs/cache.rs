@@ -69,3 +69,59 @@ impl<K: Copy + Ord, T> Cache<K, T> {
         Time::NEVER
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use scatterback_protocol::{LogId, SegmentId};
+
+    const KEPT: Duration = Duration::from_secs(2);
+
+    fn name(segment: u64) -> (LogId, SegmentId, u32, u32) {
+        (LogId(1), SegmentId(segment), 0, 0)
+    }
+
+    #[test]
+    fn the_least_recently_used_items_make_room() {
+        let mut cache = Cache::new(100, KEPT);
+        for segment in 0..3 {
+            cache.insert(name(segment), segment, 30, Time(segment));
+        }
+        cache.get(name(0), Time(3));
+        cache.insert(name(3), 3, 30, Time(4));
+        let kept = [0, 1, 2, 3].map(|segment| cache.get(name(segment), Time(5)).copied());
+        assert_eq!(kept, [Some(0), None, Some(2), Some(3)]);
+    }
+
+    /// Its readers are waiting, and could not be answered otherwise.
+    #[test]
+    fn an_item_that_is_larger_than_the_cache_is_kept_alone() {
+        let mut cache = Cache::new(100, KEPT);
+        cache.insert(name(0), (), 30, Time(0));
+        cache.insert(name(1), (), 500, Time(0));
+        assert!(cache.get(name(0), Time(0)).is_none() && cache.get(name(1), Time(0)).is_some());
+    }
+
+    #[test]
+    fn an_item_that_is_replaced_or_removed_no_longer_counts() {
+        let mut cache = Cache::new(100, KEPT);
+        cache.insert(name(0), 'a', 40, Time(0));
+        cache.insert(name(1), 'b', 60, Time(1));
+        cache.insert(name(1), 'c', 60, Time(2));
+        assert_eq!(cache.get(name(1), Time(3)).copied(), Some('c'));
+        cache.remove(name(1));
+        cache.insert(name(2), 'd', 60, Time(4));
+        assert_eq!(cache.get(name(0), Time(5)).copied(), Some('a'));
+    }
+
+    #[test]
+    fn an_item_expires_only_after_lying_unused() {
+        let mut cache = Cache::new(100, KEPT);
+        cache.insert(name(0), (), 1, Time(0));
+        cache.insert(name(1), (), 1, Time(0));
+        cache.get(name(1), Time(7));
+        assert_eq!(cache.expire(Time(0) + KEPT), Time(7) + KEPT);
+        assert!(cache.get(name(0), Time(0) + KEPT).is_none());
+        assert_eq!(cache.expire(Time(7) + KEPT), Time::NEVER);
+    }
+}

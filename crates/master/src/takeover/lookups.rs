@@ -376,3 +376,227 @@ impl KeySet {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use scatterback_format::entry::{Kind, Write};
+    use scatterback_log::{Config, SlotState, Unsettled};
+    use scatterback_protocol::SlotRange;
+    use scatterback_protocol::message::ToMaster;
+
+    const OWNER: LogId = LogId(9);
+    const EPOCH: AssignmentId = AssignmentId(1);
+    const KEY: &[u8] = b"key";
+
+    /// One dead log. For each segment, newest first, it has the highest sequence number and what a
+    /// search finds there. The port of a holder's address is the number of attempts before.
+    struct Segments(Vec<(u64, Search)>);
+
+    impl Sources for Segments {
+        fn search(&self, _: (Slot, &[u8]), best: Seq, at: &mut Cursor, _: &mut Budget) -> Search {
+            while let Some(&(highest, search)) = self.0.get(at.place.segment)
+                && Seq(highest) > best
+            {
+                match search {
+                    Search::Block(block) if block < at.place.before_block => {
+                        at.block = Some(block);
+                        return search;
+                    }
+                    Search::Block(_) | Search::Done => {
+                        at.place = Place::end_of(at.place.segment + 1)
+                    }
+                    _ => return search,
+                }
+            }
+            Search::Done
+        }
+
+        fn question(
+            &self,
+            _: &Key,
+            _: Cursor,
+            attempts: usize,
+            ticket: Ticket,
+        ) -> Option<Question> {
+            let entry = Bytes::new();
+            Some(Question {
+                to: ([127, 0, 0, 1], attempts as u16).into(),
+                message: ToMaster::Found { ticket, entry }.into(),
+                epoch: EPOCH,
+                likely_time: Duration::ZERO,
+            })
+        }
+    }
+
+    struct Rig {
+        lookups: Lookups,
+        segments: Segments,
+        log: Log,
+        now: Time,
+    }
+
+    impl Rig {
+        /// The look-up of `KEY` has been started.
+        fn new(segments: &[(u64, Search)]) -> Rig {
+            let mut rig = Rig {
+                lookups: Lookups::new(OWNER, Timing::default()),
+                segments: Segments(segments.to_vec()),
+                log: Log::new(Config {
+                    memory_bytes: 1 << 20,
+                    segment_bytes: 1 << 14,
+                    hash_seed: [1, 2],
+                }),
+                now: Time(0),
+            };
+            rig.log
+                .adopt(SlotRange::ALL, AssignmentId(2), SlotState::Replaying);
+            assert!(rig.lookups.start(Slot::at(0), KEY, rig.now));
+            rig
+        }
+
+        /// Returns each question's ticket and holder.
+        fn poll(&mut self) -> Vec<(Ticket, u16)> {
+            let (mut out, budget) = (Outbox::default(), &mut Budget::new());
+            (self.lookups).poll(&self.segments, &mut self.log, budget, self.now, &mut out);
+            let question = |(to, message): (Addr, Message)| match message {
+                Message::Master(ToMaster::Found { ticket, .. }) => (ticket, to.port()),
+                _ => unreachable!(),
+            };
+            out.messages.into_iter().map(question).collect()
+        }
+
+        fn answer_next(&mut self, entry: Bytes) {
+            let [(ticket, _)] = self.poll()[..] else {
+                panic!("one question is asked at a time")
+            };
+            self.lookups.found(ticket, entry, self.now);
+        }
+
+        /// The sequence number of the key's entry, as a client would get it.
+        fn verdict(&self) -> Result<Option<u64>, Unsettled> {
+            let (slot, log) = (Slot::at(0), &self.log);
+            let entry = log.settled((slot, KEY), log.get(slot, KEY), Seq(u64::MAX))?;
+            Ok(entry.map(|entry| entry.seq.0))
+        }
+    }
+
+    fn entry_with(slot: usize, epoch: AssignmentId, key: &[u8], seq: u64) -> Bytes {
+        let write = Write {
+            kind: Kind::String,
+            expires_at_ms: None,
+            key,
+            value: b"value",
+        };
+        let mut bytes = vec![0; write.encoded_bytes()];
+        write.encode(Slot::at(slot), epoch, Seq(seq), true, &mut bytes);
+        bytes.into()
+    }
+
+    fn entry(seq: u64) -> Bytes {
+        entry_with(0, EPOCH, KEY, seq)
+    }
+
+    #[test]
+    fn a_look_up_goes_on_past_collisions_and_hits_until_nothing_newer_is_left() {
+        let mut rig = Rig::new(&[90, 80, 70, 60, 50].map(|seq| (seq, Search::Block(3))));
+        for answer in [Bytes::new(), entry(5), entry(55), entry(6)] {
+            rig.answer_next(answer);
+            assert_eq!(rig.verdict(), Err(Unsettled));
+        }
+        assert_eq!((rig.poll(), rig.verdict()), (vec![], Ok(Some(55))));
+    }
+
+    #[test]
+    fn a_key_is_absent_only_when_every_directory_has_come() {
+        let mut rig = Rig::new(&[(90, Search::Done), (80, Search::Wait)]);
+        assert_eq!((rig.poll(), rig.verdict()), (vec![], Err(Unsettled)));
+        assert!(!rig.lookups.start(Slot::at(0), KEY, rig.now));
+        rig.segments.0[1].1 = Search::Done;
+        rig.lookups.wake();
+        assert_eq!((rig.poll(), rig.verdict()), (vec![], Ok(None)));
+    }
+
+    #[test]
+    fn a_wrong_or_damaged_entry_is_not_believed_and_the_next_holder_is_asked() {
+        let mut damaged = entry(7).to_vec();
+        *damaged.last_mut().unwrap() ^= 1;
+        for wrong in [
+            entry_with(0, EPOCH, b"other", 7),
+            entry_with(1, EPOCH, KEY, 7),
+            entry_with(0, AssignmentId(0), KEY, 7),
+            damaged.into(),
+        ] {
+            let mut rig = Rig::new(&[(90, Search::Block(0))]);
+            rig.answer_next(wrong);
+            assert!(matches!(rig.poll()[..], [(_, 1)]));
+            assert_eq!(rig.verdict(), Err(Unsettled));
+        }
+    }
+
+    #[test]
+    fn an_unreadable_or_late_block_is_asked_of_each_holder_under_one_ticket() {
+        let mut rig = Rig::new(&[(90, Search::Block(0))]);
+        let (ticket, _) = rig.poll()[0];
+        rig.lookups.unreadable(ticket, rig.now);
+        assert_eq!((rig.poll(), rig.poll()), (vec![(ticket, 1)], vec![]));
+        rig.now = rig.now + Timing::default().renewal();
+        assert_eq!(
+            (rig.poll(), rig.verdict()),
+            (vec![(ticket, 2)], Err(Unsettled))
+        );
+        rig.lookups.found(ticket, entry(7), rig.now);
+        assert_eq!((rig.poll(), rig.verdict()), (vec![], Ok(Some(7))));
+    }
+
+    #[test]
+    fn an_answer_for_another_owner_or_from_before_the_sources_changed_is_ignored() {
+        let mut rig = Rig::new(&[(90, Search::Block(0))]);
+        let (old, _) = rig.poll()[0];
+        rig.lookups.clear();
+        rig.lookups.start(Slot::at(0), KEY, rig.now);
+        let (new, _) = rig.poll()[0];
+        for ticket in [
+            old,
+            Ticket {
+                owner: LogId(8),
+                ..new
+            },
+        ] {
+            assert!(rig.lookups.found(ticket, Bytes::new(), rig.now).is_none());
+        }
+        assert_eq!((rig.poll(), rig.verdict()), (vec![], Err(Unsettled)));
+    }
+
+    #[test]
+    fn a_lost_segment_makes_a_key_unavailable_unless_a_newer_entry_is_found() {
+        for (seq, verdict) in [(85, Ok(Some(85))), (75, Err(Unsettled))] {
+            let mut rig = Rig::new(&[(90, Search::Block(0)), (80, Search::Lost)]);
+            rig.answer_next(entry(seq));
+            assert_eq!((rig.poll(), rig.verdict()), (vec![], verdict));
+            assert_eq!(
+                rig.lookups.is_unavailable(Slot::at(0), KEY),
+                verdict.is_err()
+            );
+            rig.lookups.forget_unavailable();
+            assert!(!rig.lookups.is_unavailable(Slot::at(0), KEY));
+        }
+    }
+
+    #[test]
+    fn keys_and_questions_are_bounded_and_a_look_up_that_gets_no_answer_is_given_up() {
+        let mut rig = Rig::new(&[(90, Search::Block(0))]);
+        let start = |key: &u32| rig.lookups.start(Slot::at(0), &key.to_le_bytes(), Time(0));
+        assert!((0..100_000).filter(start).count() <= KEY_BYTES_MAX / OVERHEAD_BYTES);
+        assert_eq!(
+            (0..100).map(|_| rig.poll().len()).sum::<usize>(),
+            QUESTIONS_MAX
+        );
+        rig.now = rig.now + Timing::default().lookup_kept();
+        assert!((0..100).all(|_| rig.poll().is_empty()));
+        assert_eq!(
+            (rig.lookups.pending.bytes, rig.verdict()),
+            (0, Err(Unsettled))
+        );
+    }
+}

@@ -318,3 +318,113 @@ impl Request {
         self.last_sent + interval * (1 << self.repeats.min(REPEAT_DOUBLINGS_MAX))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LATE: Duration = Duration::from_millis(10);
+
+    fn at(ms: u64) -> Time {
+        Time(0) + Duration::from_millis(ms)
+    }
+
+    /// Each segment has 100 bytes.
+    fn schedule_of(depth: usize, holders: &[&[usize]]) -> Schedule {
+        let mut schedule = Schedule::new(holders.len(), depth, LATE, Timing::default());
+        for (segment, holders) in holders.iter().enumerate() {
+            schedule.set_bytes(segment, 100);
+            schedule.set_holders(segment, holders);
+        }
+        schedule
+    }
+
+    /// The segments that are asked for now, each with its backup.
+    fn asks_within(schedule: &mut Schedule, ms: u64, mut room: usize) -> Vec<(usize, usize)> {
+        let (asks, _) = schedule.poll(at(ms), &mut room);
+        asks.iter().map(|ask| (ask.segment, ask.backup)).collect()
+    }
+
+    fn asks(schedule: &mut Schedule, ms: u64) -> Vec<(usize, usize)> {
+        asks_within(schedule, ms, usize::MAX)
+    }
+
+    #[test]
+    fn first_holders_are_asked_in_turn_and_no_further_than_depth_and_room_allow() {
+        let mut schedule = schedule_of(2, &[&[0, 1], &[0, 1], &[0, 1], &[1, 0]]);
+        assert_eq!(asks_within(&mut schedule, 0, 150), [(0, 0), (3, 1)]);
+        assert_eq!(schedule.bytes_expected(), 200);
+        assert_eq!(asks(&mut schedule, 0), [(1, 0)]);
+        schedule.answered(0, 0, at(1));
+        assert_eq!(asks(&mut schedule, 1), [(2, 0)]);
+    }
+
+    #[test]
+    fn an_idle_holder_takes_over_from_a_late_one() {
+        let mut schedule = schedule_of(1, &[&[0, 1], &[1, 0], &[0, 1]]);
+        assert_eq!(asks(&mut schedule, 0), [(0, 0), (1, 1)]);
+        schedule.answered(1, 1, at(2));
+        assert_eq!(schedule.poll(at(2), &mut 1000), (vec![], at(10)));
+        assert_eq!(asks(&mut schedule, 10), [(0, 1)]);
+        schedule.answered(0, 1, at(12));
+        // The backup that was overtaken may be asked for the last, but it is not waited for.
+        let last = [asks(&mut schedule, 12), asks(&mut schedule, 22)].concat();
+        assert!(last.contains(&(2, 1)), "{last:?}");
+        schedule.answered(2, 1, at(24));
+        assert!(schedule.is_idle());
+    }
+
+    #[test]
+    fn nothing_is_asked_twice_when_every_disk_is_equally_slow() {
+        let holders = [[0, 1], [1, 0]].repeat(10);
+        let mut schedule = schedule_of(1, &Vec::from_iter(holders.iter().map(|it| &it[..])));
+        let (mut asked, mut under_way) = (0, Vec::new());
+        for ms in 0..=3000 {
+            if ms % 300 == 0 {
+                (under_way.drain(..))
+                    .for_each(|(it, backup)| schedule.answered(it, backup, at(ms)));
+            }
+            let new = asks(&mut schedule, ms);
+            asked += new.len();
+            under_way.extend(new);
+        }
+        assert_eq!((asked, schedule.is_idle()), (20, true));
+    }
+
+    #[test]
+    fn a_refused_segment_goes_to_each_holder_and_is_tried_again_after_a_rest() {
+        let mut schedule = schedule_of(1, &[&[0, 1]]);
+        for backup in [0, 1] {
+            assert_eq!(asks(&mut schedule, 0), [(0, backup)]);
+            schedule.refused(0, backup, at(0));
+        }
+        let rested = at(0) + Timing::default().retry();
+        assert_eq!(schedule.poll(at(0), &mut 1000), (vec![], rested));
+        assert!(schedule.is_idle() && !schedule.is_done(0));
+        assert_eq!(schedule.poll(rested, &mut 1000).0.len(), 1);
+    }
+
+    #[test]
+    fn a_lost_request_is_repeated_and_then_takes_no_room() {
+        let mut schedule = schedule_of(1, &[&[0]]);
+        assert_eq!(asks(&mut schedule, 0), [(0, 0)]);
+        assert_eq!(asks(&mut schedule, 349), []);
+        assert_eq!(asks_within(&mut schedule, 350, 0), [(0, 0)]);
+        assert_eq!(schedule.bytes_expected(), 0);
+    }
+
+    #[test]
+    fn a_segment_follows_its_holders_and_can_be_wanted_again() {
+        let mut schedule = schedule_of(1, &[&[0, 1]]);
+        assert_eq!(asks(&mut schedule, 0), [(0, 0)]);
+        schedule.set_holders(0, &[]);
+        assert_eq!(asks(&mut schedule, 1000), []);
+        schedule.set_holders(0, &[5]);
+        assert_eq!(asks(&mut schedule, 1000), [(0, 5)]);
+        // An answer is as good from a backup that is no longer waited for.
+        schedule.answered(0, 0, at(1001));
+        assert!(schedule.is_done(0) && schedule.is_idle());
+        schedule.reopen(0, &[5]);
+        assert_eq!(asks(&mut schedule, 1002), [(0, 5)]);
+    }
+}
