@@ -112,6 +112,13 @@ impl Detector {
                 .is_none_or(|contact| contact.is_overdue || contact.is_between_lives)
     }
 
+    /// It has ignored pings for as long as any verdict waits, so only witnesses can be lacking.
+    pub fn is_long_silent(&self, node: NodeId, turn: &Turn) -> bool {
+        let doubt = turn.config.ticks_in(Timing::heartbeat) * HEARTBEATS_OF_DOUBT;
+        let asked = self.contacts.get(&node).and_then(|contact| contact.asked);
+        asked.is_some_and(|asked| turn.ticks - asked >= doubt)
+    }
+
     pub fn hears_anyone(&self, turn: &Turn) -> bool {
         turn.ticks - self.last_heard <= turn.config.ticks_in(Timing::heartbeat) * 2
     }

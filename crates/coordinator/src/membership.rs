@@ -37,7 +37,13 @@ impl Active {
             Some(member) if member.nonce == nonce || Some(member.log) != replaces => {
                 return turn.out.send(from, self.whole_map());
             }
-            Some(member) if member.up && member.profile.peer_addr != profile.peer_addr => {
+            // If all nodes come back at new addresses, no witness is left to have the old ones
+            // declared dead. This request then shows that the coordinator is not cut off.
+            Some(member)
+                if member.up
+                    && member.profile.peer_addr != profile.peer_addr
+                    && !self.detector.is_long_silent(member.id, turn) =>
+            {
                 let why = format!(
                     "a node named {} is running at {}",
                     profile.name, member.profile.peer_addr

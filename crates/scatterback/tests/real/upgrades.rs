@@ -35,9 +35,10 @@ fn a_build_with_a_lower_feature_level_rolls_to_this_one_and_back() {
 fn the_files_and_the_store_of_every_release_give_the_same_answers() {
     let scratch = TempDir::new().unwrap();
     let own = std::env::var_os("KEEP_FIXTURES_IN").map_or(scratch.path().into(), PathBuf::from);
-    for level in LEVELS.lowest.0..=LEVELS.highest.0 {
-        record_cluster(level, &own.join(format!("cluster-at-level-{level}.tar.xz")));
-    }
+    let record =
+        |level| record_cluster(level, &own.join(format!("cluster-at-level-{level}.tar.xz")));
+    // While their ports are held, these clusters have to come back with every node at a new address.
+    let _homes: Vec<Home> = (LEVELS.lowest.0..=LEVELS.highest.0).map(record).collect();
     let fixtures = Path::new(ROOT).join("testing/fixtures");
     let releases = release_script("list")
         .into_iter()
@@ -266,7 +267,7 @@ fn samples() -> Vec<(String, String)> {
 
 /// Archives what is left on the disks when a whole cluster crashes. A recovery comes first, so that
 /// there are copies and side segments as well as heads.
-fn record_cluster(level: u16, archive: &Path) {
+fn record_cluster(level: u16, archive: &Path) -> Home {
     let mut fixture = Fixture::start(Settings {
         feature_level_max: Some(level),
         ..archived_settings()
@@ -304,6 +305,7 @@ fn record_cluster(level: u16, archive: &Path) {
     let mut tar = Command::new("tar");
     tar.arg("-cJf").arg(archive).arg("-C").arg(dir);
     output_of(tar.arg(REPLIES).args(nodes).args(store));
+    fixture.home
 }
 
 fn check_cluster(archive: &Path) {
