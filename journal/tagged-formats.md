@@ -49,3 +49,24 @@ entries and the layouts of values, and needs no change when the code that reads 
 
 The new sizes of messages and journal records changed the course of the simulator's seeds, and the mutant
 `SavedReadTrustsReplay` then escaped all 10,000. It had been caught only by seed 8431. A script catches it now (fffb925).
+
+The test of old files found that a cluster could not come back with every node at a new address. No witness was left to
+have the old addresses declared dead, so each node was refused as a second one of its name. The coordinator now admits it
+once the old address has been silent for three heartbeats.
+
+## Measurements
+
+Pipelined `SET`s of 100 bytes to one master among six nodes, with `--durability memory` and 48 connections of depth 16. Ten
+alternating runs on a quiet machine, in thousands a second:
+
+| | median | mean | range | encoding an append and decoding its answer | their bytes |
+|---|---|---|---|---|---|
+| `postcard`, 0630e08 | 555 | 554 | 496 to 618 | 76 ns | 27 and 19 |
+| `minicbor`, 384319d | 565 | 553 | 470 to 609 | 119 ns | 37 and 25 |
+
+The runs show no cost, but their noise is about as large as the 3% that we allow. The direct timing is the better evidence:
+43 ns for each of three backups is under 0.5% of even one client's batch of 16 writes.
+
+For a trial, 0284046 was cut as a release, and a later build added a field to `Append` and one to `Health`. The test rolled
+between the two. Eight nodes and three coordinators were also upgraded under 15,000 requests a second, in 16 s. No request
+failed, the longest wait meanwhile was 23 ms, and none of 1.6 million answers was wrong.
