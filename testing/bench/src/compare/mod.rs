@@ -4,6 +4,7 @@
 //! Each loads one master of a fresh cluster. journal/comparison.md says what is unfair to whom.
 
 mod faults;
+mod leaderboard;
 mod memory;
 mod speed;
 mod subject;
@@ -48,6 +49,13 @@ enum Row {
         #[arg(long, default_value_t = 8_000_000, value_parser = clap::value_parser!(u32).range(1..))]
         keys: u32,
     },
+    /// Load one sorted set, see how much memory it takes, and run redis-benchmark against it
+    Leaderboard {
+        #[arg(long, default_value_t = 1_000_000, value_parser = clap::value_parser!(u32).range(1000..=20_000_000))]
+        members: u32,
+        #[arg(long, value_name = "PATH", default_value = "redis-benchmark")]
+        redis_benchmark: PathBuf,
+    },
     /// Run redis-benchmark against one master, with values of 100 bytes
     Speed {
         #[arg(long, default_value_t = 1_000_000, value_parser = clap::value_parser!(u32).range(1000..=100_000_000))]
@@ -72,6 +80,7 @@ impl Compare {
                 u64::from(keys) * KEY_AND_VALUE_BYTES,
                 Durability::Disk,
             ),
+            Row::Leaderboard { .. } => (MASTERS, 0, Durability::Memory),
             Row::Speed { keys, .. } => (
                 MASTERS,
                 u64::from(keys) * KEY_AND_VALUE_BYTES,
@@ -84,6 +93,10 @@ impl Compare {
                 Row::Freeze { size, .. } => faults::freeze(subject, size),
                 Row::Loss { fault, rate } => faults::loss(subject, fault, rate),
                 Row::Memory { keys } => memory::run(subject, keys),
+                Row::Leaderboard {
+                    members,
+                    redis_benchmark,
+                } => leaderboard::run(subject, members, &redis_benchmark),
                 Row::Speed {
                     keys,
                     redis_benchmark,

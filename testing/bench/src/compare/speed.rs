@@ -4,6 +4,7 @@
 use super::subject::Subject;
 use crate::harness::Keys;
 use anyhow::{Context, Result, ensure};
+use std::net::SocketAddr;
 use std::path::Path;
 use std::process::Command;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -21,24 +22,13 @@ pub fn run(subject: &Subject, count: u32, redis_benchmark: &Path) -> Result<()> 
     crew.sweep("loading", count, async |client, id| {
         Ok(client.set(name(id), first_value(id)).await?)
     })?;
-    let measure = |arguments: String, column: &str| {
-        let arguments = format!(
-            "-h {} -p {} --csv -r {count} {arguments}",
-            master.ip(),
-            master.port()
-        );
-        eprintln!("{} {arguments}", redis_benchmark.display());
-        let output = Command::new(redis_benchmark)
-            .args(arguments.split(' '))
-            .output();
-        let output = output.with_context(|| format!("cannot run {}", redis_benchmark.display()))?;
-        ensure!(
-            output.status.success(),
-            "{}",
-            String::from_utf8_lossy(&output.stderr).trim()
-        );
-        cell(&String::from_utf8_lossy(&output.stdout), column)
-            .context("redis-benchmark gave no figure")
+    let measure = |arguments: String, column| {
+        benchmark(
+            redis_benchmark,
+            master,
+            &format!("-r {count} {arguments}"),
+            column,
+        )
     };
     let (key, pipelined) = (
         format!("{prefix}__rand_int__"),
@@ -70,6 +60,20 @@ pub fn run(subject: &Subject, count: u32, redis_benchmark: &Path) -> Result<()> 
         "too few of the writes took effect"
     );
     Ok(())
+}
+
+/// Runs `redis-benchmark`, and returns one column of its result.
+pub fn benchmark(program: &Path, server: SocketAddr, arguments: &str, column: &str) -> Result<f64> {
+    let arguments = format!("-h {} -p {} --csv {arguments}", server.ip(), server.port());
+    eprintln!("{} {arguments}", program.display());
+    let output = Command::new(program).args(arguments.split(' ')).output();
+    let output = output.with_context(|| format!("cannot run {}", program.display()))?;
+    ensure!(
+        output.status.success(),
+        "{}",
+        String::from_utf8_lossy(&output.stderr).trim()
+    );
+    cell(&String::from_utf8_lossy(&output.stdout), column).context("redis-benchmark gave no figure")
 }
 
 /// From a table with a heading and one row.
