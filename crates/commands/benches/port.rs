@@ -1,4 +1,5 @@
-//! What requests cost without a network or backups: `cargo bench -p scatterback-commands`.
+//! What requests cost without a network or backups: `cargo bench -p scatterback-commands`. An argument
+//! picks one group: `strings`, `hashes`, `board` or `queue`.
 
 #[expect(dead_code, reason = "the tests use more of it")]
 #[path = "../tests/port/rig.rs"]
@@ -13,8 +14,22 @@ const KEYS: usize = 1_000_000;
 const REQUESTS: usize = 200_000;
 
 fn main() {
-    let (mut random, value) = (Rng::with_seed(1), "v".repeat(100));
     println!("{:<44} {:>10} {:>14}", "", "ns each", "bytes appended");
+    let only = std::env::args().skip(1).find(|it| !it.starts_with('-'));
+    for (name, measure) in [
+        ("strings", strings as fn()),
+        ("hashes", hashes),
+        ("board", board),
+        ("queue", queue),
+    ] {
+        if only.as_ref().is_none_or(|only| only == name) {
+            measure();
+        }
+    }
+}
+
+fn strings() {
+    let (mut random, value) = (Rng::with_seed(1), "v".repeat(100));
     let mut rig = Rig::new();
     run(
         &mut rig,
@@ -61,9 +76,12 @@ fn main() {
         16,
         once,
     );
+}
 
-    for fields in [16, 100, 1000, 10_000] {
-        let (mut rig, value) = (Rig::new(), &value[..40]);
+fn hashes() {
+    let mut random = Rng::with_seed(1);
+    for fields in [16, 100, 1000, 10_000, 1_000_000] {
+        let (mut rig, value) = (Rig::new(), "v".repeat(40));
         let title = |what: &str| format!("{what}, hash of {fields} fields");
         run(
             &mut rig,
@@ -83,8 +101,65 @@ fn main() {
         run(&mut rig, &title("HGET"), 5000, 1, |_| {
             format!("HGET h item:{}", random.usize(..fields))
         });
-        run(&mut rig, &title("HGETALL"), 500, 1, |_| "HGETALL h".into());
+        if fields <= 10_000 {
+            run(&mut rig, &title("HGETALL"), 500, 1, |_| "HGETALL h".into());
+        }
     }
+}
+
+fn board() {
+    let (mut rig, mut random) = (Rig::new(), Rng::with_seed(1));
+    let mut any = || random.usize(..KEYS);
+    run(
+        &mut rig,
+        "ZADD of a new member, 16 at a time",
+        KEYS,
+        16,
+        |member| format!("ZADD z {} player:{member}", any()),
+    );
+    for (title, request) in [
+        ("ZADD of a new score", "ZADD z POINTS MEMBER"),
+        ("ZSCORE", "ZSCORE z MEMBER"),
+        ("ZREVRANK", "ZREVRANK z MEMBER"),
+        ("top ten", "ZREVRANGE z 0 9 WITHSCORES"),
+    ] {
+        run(
+            &mut rig,
+            &format!("{title}, 16 at a time"),
+            KEYS,
+            16,
+            |_| {
+                let request = request.replace("POINTS", &any().to_string());
+                request.replace("MEMBER", &format!("player:{}", any()))
+            },
+        );
+    }
+    println!(
+        "{:<44} {:>25}",
+        "memory for each member",
+        rig.host.log.usage().live_bytes as usize / KEYS
+    );
+}
+
+fn queue() {
+    let (mut rig, job) = (Rig::new(), "j".repeat(40));
+    run(
+        &mut rig,
+        "RPUSH up to a million, 16 at a time",
+        KEYS,
+        16,
+        |_| format!("RPUSH q {job}"),
+    );
+    run(&mut rig, "LPOP of them all, 16 at a time", KEYS, 16, |_| {
+        "LPOP q".into()
+    });
+    run(
+        &mut rig,
+        "XADD up to a million, 16 at a time",
+        KEYS,
+        16,
+        |_| format!("XADD x * job {job}"),
+    );
 }
 
 #[expect(
@@ -103,24 +178,28 @@ fn run(
         .map(|line| encode(&line.split(' ').collect::<Vec<_>>()))
         .collect();
     let (mut spent, mut appended) = (Duration::ZERO, 0);
-    for batch in requests.chunks(depth).map(<[_]>::concat) {
-        rig.clients.receive(ClientId(0), &batch);
+    for batch in requests.chunks(depth) {
+        let done = rig.clients.stats().requests + batch.len() as u64;
+        rig.clients.receive(ClientId(0), &batch.concat());
         // A write may have to wait for the cleaner.
-        while rig.clients.output(ClientId(0)).is_empty() {
+        while rig.clients.stats().requests < done {
             rig.clock.now = rig.clock.now + Duration::from_millis(1);
+            rig.clock.wall_ms += 1;
             let began = Instant::now();
             rig.serve();
             spent += began.elapsed();
             appended += rig.save();
-            while rig.host.log.maintain(START_MS, true) {}
+            while rig.host.log.maintain(rig.clock.wall_ms, true) {}
             while let Some(revision) = rig.host.log.take_revision() {
                 rig.host.log.revision_done(revision.id);
             }
         }
-        assert!(!matches!(
-            rig.clients.output(ClientId(0)),
-            [b'-', ..] | [b'$', b'-', ..]
-        ));
+        let output = rig.clients.output(ClientId(0));
+        assert!(
+            !matches!(output, [b'-', ..] | [b'$', b'-', ..]),
+            "{}",
+            output.escape_ascii()
+        );
         rig.discard_output(0);
         rig.saved.clear();
     }
