@@ -19,6 +19,7 @@ use crate::table::Command;
 use crate::users::Role;
 use crate::watches::Watched;
 use bumpalo::Bump;
+use scatterback_keyspace::read_ahead::read_ahead;
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::machine::ClientId;
 use scatterback_protocol::{Addr, Clock, Slot, Time};
@@ -302,10 +303,15 @@ impl Connection {
 
     fn run(&mut self, context: &mut Context) -> (Outcome, Tally) {
         context.arena.reset();
-        context.host.log().prefetch(
-            self.input
-                .upcoming_keys(&mut context.shared.scout, context.arena),
-        );
+        if let Some(upcoming) = self
+            .input
+            .upcoming(&mut context.shared.scout, context.arena)
+        {
+            context.host.log().prefetch(upcoming.keys);
+            if upcoming.items.len() > 1 {
+                read_ahead(context.host.log(), upcoming.items);
+            }
+        }
         let is_first_in_line =
             self.output.first_gate().is_none() || Mutant::SavedReadPassesOwnWrite.is_on();
         let mut request = Request {

@@ -1,10 +1,13 @@
 //! What a client has sent and has not been run, and since when it waits.
 
 use crate::arguments::Args;
+use crate::arguments::Keyword;
 use crate::families::once::PREFIX_ARGS;
 use crate::parser::{Malformed, Parsed, Parser};
+use crate::score::parse_double;
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
+use scatterback_keyspace::read_ahead::Wanted;
 use scatterback_protocol::Time;
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -27,7 +30,7 @@ pub struct Input {
     /// Where in the whole stream it starts.
     offset: usize,
     parser: Parser,
-    /// The keys of the requests before this offset have been given out by `upcoming_keys`.
+    /// The keys of the requests before this offset have been given out by `upcoming`.
     previewed: usize,
     /// The requests before this offset have been given out by `next_to_rehearse`.
     rehearsed: usize,
@@ -39,6 +42,12 @@ pub struct Input {
 pub struct Waiting {
     pub front: Time,
     pub next: Option<Time>,
+}
+
+pub struct Upcoming<'a> {
+    pub keys: Args<'a>,
+    /// Those within collections.
+    pub items: &'a [Wanted<'a>],
 }
 
 impl Input {
@@ -76,26 +85,32 @@ impl Input {
         self.parser.is_oversized() || self.parser.extent() > bytes
     }
 
-    /// What are probably the keys of the next few requests, if there are several and they were not
+    /// What the next few requests will probably look up, if there are several and they were not
     /// given out before. The front request must have been parsed.
-    pub fn upcoming_keys<'a>(&'a mut self, scout: &mut Parser, arena: &'a Bump) -> Args<'a> {
+    pub fn upcoming<'a>(&'a mut self, scout: &mut Parser, arena: &'a Bump) -> Option<Upcoming<'a>> {
         if self.offset < self.previewed || self.parser.extent() == self.len() {
-            return &[];
+            return None;
         }
         let mut keys = ArenaVec::with_capacity_in(PREVIEW_REQUESTS, arena);
+        let mut items = ArenaVec::new_in(arena);
         let window = self.len().min(AHEAD_BYTES_MAX);
         let mut rest = &mut self.bytes[self.start..][..window];
         for _ in 0..PREVIEW_REQUESTS {
-            let Some((length, key)) = scout_request(rest, scout) else {
+            let Some((length, words)) = scout_request(rest, scout) else {
                 break;
             };
             let request;
             (request, rest) = rest.split_at_mut(length);
             let request = &*request;
-            keys.extend(key.map(|key| &request[key]));
+            let words = words.map(|word| word.map(|word| &request[word]));
+            keys.extend(words[1]);
+            items.extend(wanted_item(words));
         }
         self.previewed = self.offset + window - rest.len();
-        keys.into_bump_slice()
+        Some(Upcoming {
+            keys: keys.into_bump_slice(),
+            items: items.into_bump_slice(),
+        })
     }
 
     /// Makes `next_to_rehearse` begin with the front request again.
@@ -134,7 +149,8 @@ impl Input {
     pub fn lone_key(&mut self, scout: &mut Parser) -> Option<&[u8]> {
         let bytes =
             Some(&mut self.bytes[self.start..]).filter(|bytes| bytes.len() <= LONE_BYTES_MAX)?;
-        let (_, key) = scout_request(bytes, scout).filter(|(length, _)| *length == bytes.len())?;
+        let (_, [_, key, ..]) =
+            scout_request(bytes, scout).filter(|(length, _)| *length == bytes.len())?;
         Some(&bytes[key?])
     }
 
@@ -196,17 +212,40 @@ impl Input {
     }
 }
 
-/// The length of the first request, if it is whole, and where its key probably is.
-fn scout_request(bytes: &mut [u8], scout: &mut Parser) -> Option<(usize, Option<Range<usize>>)> {
+/// A request's name, its key, the argument after that, and its last argument.
+type Words<T> = [Option<T>; 4];
+
+/// The length of the first request, if it is whole, and where some of its words probably are.
+fn scout_request(bytes: &mut [u8], scout: &mut Parser) -> Option<(usize, Words<Range<usize>>)> {
     // Parsing a typed line would change it.
     let is_whole = bytes.starts_with(b"*") && matches!(scout.parse(bytes), Ok(Parsed::Request));
     let arguments = scout.arguments();
     let is_wrapped = arguments
         .first()
         .is_some_and(|name| bytes[name.clone()].eq_ignore_ascii_case(b"once"));
-    let key = arguments
-        .get(if is_wrapped { PREFIX_ARGS + 1 } else { 1 })
-        .cloned();
+    let name = if is_wrapped { PREFIX_ARGS } else { 0 };
+    let last = arguments.len().saturating_sub(1);
+    let words = [name, name + 1, name + 2, last].map(|it| arguments.get(it).cloned());
     let length = scout.finish();
-    is_whole.then_some((length, key))
+    is_whole.then_some((length, words))
+}
+
+/// The item that one of the commonest commands on hashes, sets and sorted sets names.
+fn wanted_item(words: Words<&[u8]>) -> Option<Wanted<'_>> {
+    let [Some(command), Some(key), Some(second), Some(last)] = words else {
+        return None;
+    };
+    let (name, needs_rank, new_score) = match Keyword::new(command).as_str() {
+        "hget" | "hset" | "hincrby" | "sismember" | "sadd" | "zscore" => (second, false, None),
+        "zrank" | "zrevrank" | "zrem" => (second, true, None),
+        "zincrby" => (last, true, None),
+        "zadd" => (last, true, parse_double(second)),
+        _ => return None,
+    };
+    Some(Wanted {
+        key,
+        name,
+        needs_rank,
+        new_score,
+    })
 }

@@ -18,7 +18,7 @@ use crate::pages::Pages;
 use crate::stream;
 use crate::tree::{self, Edit, Leaf, Path, Target, Tree};
 use crate::view::{Value, View};
-use scatterback_log::Kind;
+use scatterback_log::{Entry, Kind};
 use scatterback_probes::{Mark, Mutant};
 use std::ops::Range;
 
@@ -255,10 +255,11 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
         match self.shape {
             _ if ranks.is_empty() => {}
             Shape::Whole(items) => tree::range_of_leaf(keys, items, ranks, &mut found)?,
-            Shape::Paged(paged) => self
-                .of
-                .ranked()
-                .range(keys, paged.pages, ranks, &mut found)?,
+            Shape::Paged(paged) => {
+                self.of
+                    .ranked()
+                    .range(keys, paged.pages, ranks, paged.items, &mut found)?
+            }
         }
         Ok(found)
     }
@@ -310,6 +311,22 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
                 Some(next) if found.len() < count => cursor = next,
                 next => return Ok((found, next)),
             }
+        }
+    }
+
+    /// If this is the key of a paged collection with named items: its pages, and the root of the tree
+    /// that finds them.
+    pub(crate) fn pages_by_name(entry: Entry) -> Option<(Pages, u64)> {
+        let of = Type::of(entry.kind, entry.value)?;
+        let value = Value {
+            kind: entry.kind,
+            expires_at_ms: None,
+            bytes: entry.value,
+        };
+        let tree = of.trees().last().filter(|it| it.order == Order::Hash)?;
+        match Collection::decode(entry.key, of, value)?.shape {
+            Shape::Whole(_) => None,
+            Shape::Paged(paged) => Some((paged.pages, tree.root)),
         }
     }
 

@@ -65,16 +65,21 @@ impl<'v> Item<'v> {
 
 impl Varint {
     #[inline]
-    pub fn new(mut number: u64) -> Varint {
-        let (mut bytes, mut last) = ([0; 10], 0);
+    pub fn new(number: u64) -> Varint {
+        let mut bytes = [0; 10];
+        let length = Varint::write(number, &mut bytes);
+        Varint { bytes, length }
+    }
+
+    /// Returns how many bytes it took.
+    #[inline]
+    pub fn write(mut number: u64, out: &mut [u8]) -> usize {
+        let mut last = 0;
         while number >= 0x80 {
-            (bytes[last], last, number) = (number as u8 | 0x80, last + 1, number >> 7);
+            (out[last], last, number) = (number as u8 | 0x80, last + 1, number >> 7);
         }
-        bytes[last] = number as u8;
-        Varint {
-            bytes,
-            length: last + 1,
-        }
+        out[last] = number as u8;
+        last + 1
     }
 
     /// Takes one number from the front of `bytes`.

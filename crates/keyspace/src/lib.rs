@@ -13,6 +13,7 @@
 //! | `tree` | a counted B+ tree of pages |
 //! | `pages` | the names of pages, and freeing those of dead collections |
 //! | `sorted_set`, `stream` | the types whose items have more meaning than bytes |
+//! | `read_ahead` | overlapping the cache misses of pipelined requests |
 //! | `contents` | reading and writing a whole value of any type |
 
 pub mod collection;
@@ -21,6 +22,7 @@ mod item;
 mod order;
 pub mod outcome;
 mod pages;
+pub mod read_ahead;
 pub mod sorted_set;
 pub mod stream;
 mod tree;

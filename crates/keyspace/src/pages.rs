@@ -14,11 +14,15 @@ use crate::item::Varint;
 use crate::outcome::{Outcome, Stop};
 use crate::tree::Branch;
 use crate::view::View;
-use scatterback_log::Kind;
+use scatterback_log::{Kind, hidden_tag};
 use scatterback_probes::Mark;
+use scatterback_protocol::Slot;
 
 /// A collection has at most this many trees, and page `n` is the root of tree `n`.
 pub const TREES_MAX: u64 = 2;
+const PAGE: u8 = b'p';
+const TALLY: u8 = b't';
+const ANCHOR: u8 = b'a';
 const PAGES_PER_SWEEP_MAX: usize = 256;
 
 #[derive(Clone, Copy)]
@@ -32,6 +36,36 @@ pub struct Pages {
 pub enum Page<'v> {
     Leaf(&'v [u8]),
     Branch(Branch<'v>),
+}
+
+#[derive(Clone, Copy)]
+pub struct PageKey {
+    bytes: [u8; 24],
+    length: u8,
+}
+
+impl PageKey {
+    #[inline]
+    fn new(slot: Slot, purpose: u8, numbers: [u64; 2]) -> PageKey {
+        let (mut bytes, mut length) = ([0; 24], 4);
+        bytes[..3].copy_from_slice(&hidden_tag(slot));
+        bytes[3] = purpose;
+        for number in numbers {
+            length += Varint::write(number, &mut bytes[length..]);
+        }
+        PageKey {
+            bytes,
+            length: length as u8,
+        }
+    }
+}
+
+impl std::ops::Deref for PageKey {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.bytes[..self.length.into()]
+    }
 }
 
 impl Pages {
@@ -48,6 +82,14 @@ impl Pages {
     /// Records which key refers to these pages.
     pub fn anchor_to(self, keys: &mut View, key: &[u8]) {
         self.put_anchor(keys, key, &[]);
+    }
+
+    pub fn page_key(self, slot: Slot, number: u64) -> PageKey {
+        PageKey::new(slot, PAGE, [self.id, number])
+    }
+
+    pub fn tally_key(self, slot: Slot, number: u64) -> PageKey {
+        PageKey::new(slot, TALLY, [self.id, number])
     }
 
     pub fn allocate(&mut self) -> u64 {
@@ -68,36 +110,36 @@ impl Pages {
         number: u64,
         needs_counts: bool,
     ) -> Outcome<Page<'log>> {
-        match self.get(keys, b'p', number) {
+        match self.get(keys, PAGE, number) {
             Ok([]) => Ok(Page::Leaf(&[])),
             Ok([0, items @ ..]) => Ok(Page::Leaf(items)),
             Ok(branch) if needs_counts => {
-                Branch::decode(branch, self.get(keys, b't', number)?).map(Page::Branch)
+                Branch::decode(branch, self.get(keys, TALLY, number)?).map(Page::Branch)
             }
             Ok(branch) => Branch::decode(branch, &[]).map(Page::Branch),
             Err(held @ Stop::Held(..)) if needs_counts => {
-                self.get(keys, b't', number).and(Err(held))
+                self.get(keys, TALLY, number).and(Err(held))
             }
             Err(stop) => Err(stop),
         }
     }
 
     pub fn put_leaf(self, keys: &mut View, number: u64, items: &[u8]) {
-        self.put(keys, b'p', number, &[&[0], items]);
+        self.put(keys, PAGE, number, &[&[0], items]);
     }
 
     /// The branch's counts are up to date, so its tally starts afresh.
     pub fn put_branch(self, keys: &mut View, number: u64, encoded: &[u8]) {
-        self.put(keys, b'p', number, &[encoded]);
+        self.put(keys, PAGE, number, &[encoded]);
         self.put_tally(keys, number, &[]);
     }
 
     pub fn put_tally(self, keys: &mut View, number: u64, parts: &[&[u8]]) {
-        self.put(keys, b't', number, parts);
+        self.put(keys, TALLY, number, parts);
     }
 
     pub fn delete(self, keys: &mut View, number: u64, level: u8) {
-        let key = self.key(keys, b'p', number);
+        let key = self.key(keys, PAGE, number);
         keys.delete(key);
         if level > 0 {
             self.delete_tally(keys, number);
@@ -105,7 +147,7 @@ impl Pages {
     }
 
     pub fn delete_tally(self, keys: &mut View, number: u64) {
-        let key = self.key(keys, b't', number);
+        let key = self.key(keys, TALLY, number);
         keys.delete(key);
     }
 
@@ -122,12 +164,11 @@ impl Pages {
 
     #[inline]
     fn key<'a>(self, keys: &mut View<'a, '_>, purpose: u8, number: u64) -> &'a [u8] {
-        let prefix = keys.hidden_prefix(purpose);
-        keys.join(&[&prefix, &Varint::new(self.id), &Varint::new(number)])
+        keys.keep(&PageKey::new(keys.slot(), purpose, [self.id, number]))
     }
 
     fn anchor_key<'a>(self, keys: &mut View<'a, '_>) -> &'a [u8] {
-        keys.join(&[&keys.hidden_prefix(b'a'), &self.id.to_le_bytes()])
+        keys.join(&[&keys.hidden_prefix(ANCHOR), &self.id.to_le_bytes()])
     }
 
     fn put_anchor(self, keys: &mut View, key: &[u8], unfreed: &[Unfreed]) {
@@ -171,7 +212,7 @@ pub fn sweep(keys: &mut View, id: u64) -> Outcome<bool> {
             let bytes = if is_leaf {
                 &[0]
             } else {
-                pages.get(keys, b'p', number)?
+                pages.get(keys, PAGE, number)?
             };
             if let Some(&level) = bytes.first() {
                 pages.delete(keys, number, level);

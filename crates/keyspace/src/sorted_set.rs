@@ -41,6 +41,13 @@ impl Score {
         Item { name, value }
     }
 
+    pub(crate) fn sort_key(score: f64, member: &[u8]) -> SortKey<'_> {
+        SortKey {
+            head: Score::sort_head(score),
+            rest: member,
+        }
+    }
+
     fn decode(value: &[u8]) -> f64 {
         match leading_number(value) {
             head @ SIGN.. => f64::from_bits(head - SIGN),
@@ -100,8 +107,7 @@ impl<'a: 'log, 'log> SortedSet<'a, 'log> {
 
     /// The rank that a member with this score has, or would have.
     pub fn rank(&self, keys: &mut View<'a, 'log>, member: &[u8], score: f64) -> Outcome<u64> {
-        let head = Score::sort_head(score);
-        self.items.rank(keys, SortKey { head, rest: member })
+        self.items.rank(keys, Score::sort_key(score, member))
     }
 
     /// How many members come before the cut.

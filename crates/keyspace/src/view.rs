@@ -255,8 +255,10 @@ impl<'a, 'log> View<'a, 'log> {
     }
 
     /// Copies bytes to where they last until the request is appended.
+    #[inline]
     pub fn keep(&mut self, bytes: &[u8]) -> &'a [u8] {
-        self.join(&[bytes])
+        self.count_copy(bytes.len());
+        self.arena.alloc_slice_copy(bytes)
     }
 
     /// The same for the arguments of a command.
@@ -271,9 +273,7 @@ impl<'a, 'log> View<'a, 'log> {
         let mut joined =
             ArenaVec::with_capacity_in(parts.iter().map(|part| part.len()).sum(), self.arena);
         joined.extend_from_slices_copy(parts);
-        // The steps that come with each small copy are charged enough to cover its faults too.
-        let large_part = joined.len().saturating_sub(SMALL_COPY_BYTES);
-        self.effects.work += joined.len() + large_part * (FRESH_BYTE_WORK - 1);
+        self.count_copy(joined.len());
         joined.into_bump_slice()
     }
 
@@ -346,6 +346,10 @@ impl<'a, 'log> View<'a, 'log> {
         self.log.record_bytes_max()
     }
 
+    pub fn slot(&self) -> Slot {
+        self.slot
+    }
+
     pub fn assignment(&self) -> Option<AssignmentId> {
         self.log.assignment(self.slot)
     }
@@ -386,7 +390,9 @@ impl<'a, 'log> View<'a, 'log> {
         };
         self.effects.work += entry.as_ref().map_or(0, check_work);
         let seq = entry.as_ref().map_or(Seq(0), |entry| entry.seq);
+        // A page is reached only through its collection's key, which is written with every change.
         if !self.log.is_saved(seq)
+            && entry.is_some_and(|entry| entry.kind != Kind::Page)
             && self.log.is_unsaved(self.slot, key)
             && !Mutant::ReadShowsUnsaved.is_on()
         {
@@ -397,6 +403,12 @@ impl<'a, 'log> View<'a, 'log> {
             expires_at_ms: entry.expires_at_ms,
             bytes: entry.value,
         }))
+    }
+
+    fn count_copy(&mut self, bytes: usize) {
+        // The steps that come with each small copy are charged enough to cover its faults too.
+        let large_part = bytes.saturating_sub(SMALL_COPY_BYTES);
+        self.effects.work += bytes + large_part * (FRESH_BYTE_WORK - 1);
     }
 
     fn position(&self, key: &[u8]) -> Option<usize> {

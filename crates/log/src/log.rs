@@ -141,6 +141,35 @@ impl Log {
         }
     }
 
+    /// As [`Self::prefetch`], and then visits what is probably each key's entry, with the key's
+    /// position. Neither its key nor its checksum is compared, so it is good only for guessing what
+    /// to prefetch next.
+    pub fn peek<'a, 'k>(
+        &'a self,
+        keys: impl Iterator<Item = (Slot, &'k [u8])>,
+        mut visit: impl FnMut(usize, Entry<'a>),
+    ) {
+        let hashes: Vec<_> = keys.map(|(slot, key)| self.index.hash(slot, key)).collect();
+        hashes.iter().for_each(|&hash| self.index.prefetch(hash));
+        let locate =
+            |(position, &hash)| Some((position, self.index.find(hash, |_| true)?.location));
+        let mut found = Vec::with_capacity(hashes.len());
+        found.extend(hashes.iter().enumerate().filter_map(locate));
+        let lines = |bytes: &'a [u8]| bytes.iter().step_by(64);
+        for &(_, location) in &found {
+            lines(self.buffers.bytes_at(location))
+                .take(4)
+                .for_each(prefetch);
+        }
+        for &(_, location) in &found {
+            let bytes = self.buffers.entry(location).bytes();
+            lines(bytes).take(12).skip(4).for_each(prefetch);
+        }
+        for (position, location) in found {
+            visit(position, self.buffers.entry(location).decode());
+        }
+    }
+
     /// Visits about `count` of the entries that [`Self::get`] would return, and says where to go
     /// on. A scan starts at 0. It meets each key that is there all along exactly once, whatever
     /// else changes.

@@ -12,7 +12,7 @@ use scatterback_keyspace::stream::{Stream, StreamEntry, StreamId};
 const INVALID_ID: Stop = error("ERR Invalid stream ID specified as stream command argument");
 const ID_TOO_SMALL: Stop =
     error("ERR The ID specified in XADD is equal or smaller than the target stream top item");
-/// Trimming with `~` removes entries in multiples of this, as Valkey mostly does.
+/// Trimming with `~` stops only after every so many entries that were added, as Valkey mostly does.
 const TRIM_STEP: u64 = 100;
 const TRIM_LIMIT_DEFAULT: u64 = 100 * TRIM_STEP;
 
@@ -368,7 +368,8 @@ impl Options {
                 excess.min(limit)
             };
             if excess < len {
-                excess -= excess % TRIM_STEP;
+                let gone = stream.history().entries_added.saturating_sub(len);
+                excess = excess.saturating_sub((gone + excess) % TRIM_STEP);
             }
         }
         stream.items.remove_range(&mut call.keys, 0..excess)?;

@@ -24,6 +24,8 @@ use std::ops::Range;
 /// The parents of leaves are written whenever a leaf is split or merged, so they are kept smaller.
 const LOWEST_BRANCH_BYTES_MAX: usize = 512;
 const BRANCH_BYTES_MAX: usize = 1024;
+/// Up to so many items at either end are read without a look at the counts.
+const EDGE_ITEMS_MAX: u64 = 128;
 /// What decoding one item of a range and sending it costs, in bytes copied.
 const ITEM_WORK: usize = 128;
 
@@ -126,15 +128,36 @@ impl Tree {
         Ok(Path { leaf, steps })
     }
 
-    /// Adds the items with these ranks to `found`. A recovery is asked for all the pages of one
+    /// Puts the items with these ranks, of `len` in all, in `found`. A recovery is asked for all the pages of one
     /// level at once.
     pub fn range<'log>(
         self,
         keys: &mut View<'_, 'log>,
         pages: Pages,
         ranks: Range<u64>,
+        len: u64,
         found: &mut Vec<Item<'log>>,
     ) -> Outcome {
+        let count = ranks.end.min(len).saturating_sub(ranks.start);
+        if count <= EDGE_ITEMS_MAX
+            && (ranks.start == 0 || ranks.end >= len)
+            && !keys.is_recovering()
+        {
+            let is_back = ranks.start > 0;
+            edge_below(
+                keys,
+                pages,
+                self.root,
+                u8::MAX,
+                is_back,
+                count as usize,
+                found,
+            )?;
+            if is_back {
+                found.reverse();
+            }
+            return Ok(());
+        }
         range_below(keys, pages, self.root, u8::MAX, ranks, found)
     }
 
@@ -459,6 +482,53 @@ fn range_below<'log>(
             range_below(keys, pages, branch.page(child), branch.level, ranks, found)
         },
     )
+}
+
+/// Adds items from one end inwards, until `found` has `count`.
+fn edge_below<'log>(
+    keys: &mut View<'_, 'log>,
+    pages: Pages,
+    page: u64,
+    level_above: u8,
+    is_back: bool,
+    count: usize,
+    found: &mut Vec<Item<'log>>,
+) -> Outcome {
+    let branch = match pages.read(keys, page, false)? {
+        Page::Leaf(items) => {
+            let before = found.len();
+            let wanted = if is_back { usize::MAX } else { count - before };
+            found.extend(Item::decode_all(items).take(wanted));
+            if is_back {
+                found[before..].reverse();
+                found.truncate(count);
+            }
+            keys.count_items(items);
+            return keys.charge((found.len() - before) * ITEM_WORK);
+        }
+        Page::Branch(branch) if branch.level < level_above => branch,
+        Page::Branch(_) => return Err(CORRUPT),
+    };
+    for step in 0..branch.len() {
+        if found.len() == count {
+            break;
+        }
+        let child = if is_back {
+            branch.len() - 1 - step
+        } else {
+            step
+        };
+        edge_below(
+            keys,
+            pages,
+            branch.page(child),
+            branch.level,
+            is_back,
+            count,
+            found,
+        )?;
+    }
+    Ok(())
 }
 
 pub fn range_of_leaf<'v>(

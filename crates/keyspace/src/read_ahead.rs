@@ -1,0 +1,120 @@
+//! Brings the pages that the next few requests will need into the processor's cache.
+//!
+//! A descent is a chain of cache misses, each of which depends on the one before. The descents of
+//! several requests do not depend on each other, so they are taken here level by level, and their
+//! misses overlap. Nothing that is read here is checked or shown: it is only a guess.
+
+use crate::collection::Collection;
+use crate::item::Item;
+use crate::order::{Order, SortKey};
+use crate::pages::{PageKey, Pages};
+use crate::sorted_set::Score;
+use crate::tree::Branch;
+use scatterback_log::Log;
+use scatterback_protocol::Slot;
+
+/// No tree is deeper, unless its boundaries are huge.
+const ROUNDS_MAX: usize = 16;
+
+/// The item that a request names.
+#[derive(Clone, Copy)]
+pub struct Wanted<'v> {
+    pub key: &'v [u8],
+    pub name: &'v [u8],
+    /// In a sorted set, the request needs the member's rank or moves it.
+    pub needs_rank: bool,
+    pub new_score: Option<f64>,
+}
+
+#[derive(Clone, Copy)]
+struct Descent<'v> {
+    slot: Slot,
+    pages: Pages,
+    page: PageKey,
+    /// None if the page is all that is wanted.
+    towards: Option<SortKey<'v>>,
+    /// The name to find in the leaf, in order to go on with its score in the tree of ranks.
+    then_rank: Option<&'v [u8]>,
+    needs_counts: bool,
+}
+
+pub fn read_ahead(log: &Log, wanted: &[Wanted]) {
+    let keys: Vec<_> = wanted.iter().map(|it| (Slot::of(it.key), it.key)).collect();
+    let (mut descents, mut next) = (Vec::new(), Vec::new());
+    log.peek(keys.iter().copied(), |index, entry| {
+        let Some((pages, by_name)) = Collection::pages_by_name(entry) else {
+            return;
+        };
+        let (wanted, is_sorted_set) = (wanted[index], by_name > 0);
+        let start = |root, towards| Descent::start(entry.slot, pages, root, towards);
+        descents.push(Descent {
+            then_rank: (wanted.needs_rank && is_sorted_set).then_some(wanted.name),
+            ..start(by_name, Order::Hash.key(Item::named(wanted.name)))
+        });
+        if let Some(score) = wanted.new_score.filter(|_| is_sorted_set) {
+            descents.push(start(0, Score::sort_key(score, wanted.name)).counting());
+        }
+    });
+    for _ in 0..ROUNDS_MAX {
+        if descents.is_empty() {
+            return;
+        }
+        next.reserve(2 * descents.len());
+        let pages = descents.iter().map(|it| (it.slot, &*it.page));
+        log.peek(pages, |index, entry| {
+            descents[index].go_on(entry.value, &mut next)
+        });
+        std::mem::swap(&mut descents, &mut next);
+        next.clear();
+    }
+}
+
+impl<'v> Descent<'v> {
+    fn start(slot: Slot, pages: Pages, root: u64, towards: SortKey<'v>) -> Self {
+        Descent {
+            slot,
+            pages,
+            page: pages.page_key(slot, root),
+            towards: Some(towards),
+            then_rank: None,
+            needs_counts: false,
+        }
+    }
+
+    fn counting(self) -> Self {
+        Descent {
+            needs_counts: true,
+            ..self
+        }
+    }
+
+    /// Adds the steps that follow from this one's page.
+    fn go_on(&self, page: &'v [u8], next: &mut Vec<Self>) {
+        match (page, self.towards, self.then_rank) {
+            (_, None, _) | ([0, ..], _, None) => {}
+            ([0, items @ ..], _, Some(name)) => {
+                let found = Item::decode_all(items).find(|item| item.name == name);
+                let start = |item| Descent::start(self.slot, self.pages, 0, Order::Value.key(item));
+                next.extend(found.map(|item| start(item).counting()));
+            }
+            (branch, Some(key), _) => {
+                let Ok(branch) = Branch::decode(branch, &[]) else {
+                    return;
+                };
+                let child = branch.page(branch.child_with_key(key));
+                next.push(Descent {
+                    page: self.pages.page_key(self.slot, child),
+                    ..*self
+                });
+                // The tallies higher up are few, and so in the cache anyway.
+                if self.needs_counts && branch.level == 2 {
+                    next.push(Descent {
+                        page: self.pages.tally_key(self.slot, child),
+                        towards: None,
+                        ..*self
+                    });
+                }
+            }
+        }
+    }
+}
