@@ -29,6 +29,8 @@ const BUILD_WORK: usize = 192;
 const EDIT_IN_BYTES_BUILT: u64 = 256;
 /// Fewer changes than this are always made one by one.
 const BATCH_MIN: u64 = 16;
+/// What any command on a collection costs, however little it finds there.
+const OPEN_WORK: usize = 1024;
 /// What an edit costs besides its pages, and what hashing a byte costs, in bytes copied.
 const EDIT_WORK: usize = 512;
 const HASH_BYTE_WORK: usize = 2;
@@ -149,6 +151,7 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
     /// A missing key is an empty collection.
     #[inline]
     pub fn open(keys: &mut View<'a, 'log>, key: &'a [u8], of: Type) -> Outcome<Self> {
+        keys.count_work(OPEN_WORK);
         let Some(value) = keys.get(key)? else {
             return Ok(Collection::blank(key, of, None));
         };

@@ -6,10 +6,11 @@
 use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, WRONG_TYPE};
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
+use hashbrown::HashTable;
 use scatterback_log::{Entry, Kind, Log, Superseded, Write, hidden_tag};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::{AssignmentId, Seq, Slot};
-use std::collections::BTreeMap;
+use siphasher::sip::SipHasher13;
 
 /// Work is counted in bytes copied. Finding an entry that is in no cache is like copying this many.
 pub const LOOKUP_WORK: usize = 2048;
@@ -49,8 +50,8 @@ pub struct View<'a: 'log, 'log> {
     pub is_of_saved: bool,
     arena: &'a Bump,
     effects: Effects<'a>,
-    /// Where each key is in `effects.writes`, beyond the first [`UNINDEXED_WRITES`].
-    positions: BTreeMap<&'a [u8], usize>,
+    /// Where each key is in `effects.writes`, once they are more than [`UNINDEXED_WRITES`].
+    positions: HashTable<usize>,
 }
 
 /// What a request has done, none of it to the log yet.
@@ -108,7 +109,7 @@ impl<'a, 'log> View<'a, 'log> {
             is_of_saved: false,
             arena,
             effects,
-            positions: BTreeMap::new(),
+            positions: HashTable::new(),
         }
     }
 
@@ -238,10 +239,15 @@ impl<'a, 'log> View<'a, 'log> {
         } else {
             LOOKUP_WORK
         };
-        if self.effects.writes.len() >= UNINDEXED_WRITES {
-            self.positions.insert(key, self.effects.writes.len());
-        }
         self.effects.writes.push(write);
+        let (writes, hasher) = (&self.effects.writes, self.hasher());
+        if writes.len() > UNINDEXED_WRITES {
+            let hash = |&position: &usize| hasher.hash(writes[position].key);
+            for position in self.positions.len()..writes.len() {
+                self.positions
+                    .insert_unique(hash(&position), position, hash);
+            }
+        }
     }
 
     /// Writes a value that was read, perhaps under another key or with another expiry.
@@ -411,13 +417,22 @@ impl<'a, 'log> View<'a, 'log> {
         self.effects.work += bytes + large_part * (FRESH_BYTE_WORK - 1);
     }
 
+    #[inline]
     fn position(&self, key: &[u8]) -> Option<usize> {
-        let unindexed = self
-            .effects
-            .writes
-            .iter()
-            .take(UNINDEXED_WRITES)
-            .position(|write| write.key == key);
-        unindexed.or_else(|| self.positions.get(key).copied())
+        // The keys of pages differ mostly at their ends, and comparing those first saves a call.
+        let is_its = |write: &Write| write.key.last() == key.last() && write.key == key;
+        let writes = &self.effects.writes;
+        if writes.len() <= UNINDEXED_WRITES {
+            return writes.iter().position(is_its);
+        }
+        let hash = self.hasher().hash(key);
+        self.positions
+            .find(hash, |&it| is_its(&writes[it]))
+            .copied()
+    }
+
+    /// Clients do not know the seed, so they cannot choose keys that collide.
+    fn hasher(&self) -> SipHasher13 {
+        SipHasher13::new_with_keys(self.seed, 0)
     }
 }
