@@ -6,10 +6,10 @@
 //! receipt on each run, and a slot that has moved gets it `-MOVED`.
 
 use crate::arguments::{Args, parse_integer};
+use crate::connection::Session;
 use crate::host::{Access, Host};
 use crate::outcome::{Blocked, Outcome, Stop, error};
 use crate::receipts::{self, RequestId};
-use crate::reply::Reply;
 use crate::request::{Call, Request};
 use crate::score::parse_double;
 use crate::view::LOOKUP_WORK;
@@ -32,6 +32,7 @@ const TIMEOUT_MAX: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
 #[derive(Clone, Copy, Default)]
 pub struct Attempt<'a> {
     may_block: bool,
+    ends_with_error: bool,
     /// It has blocked before.
     pub is_resumed: bool,
     /// What it noted when it first blocked.
@@ -43,6 +44,7 @@ pub struct Wait {
     slot: Slot,
     assignment: Option<AssignmentId>,
     until: Time,
+    ends_with_error: bool,
     blocked: Box<Blocked>,
 }
 
@@ -85,6 +87,7 @@ pub fn run<'a>(
     let (now, wait) = (request.clock.now, request.session.wait.as_deref());
     let attempt = Attempt {
         may_block: wait.is_none_or(|wait| now < wait.until),
+        ends_with_error: wait.is_some_and(|wait| wait.ends_with_error),
         is_resumed: wait.is_some(),
         last_ids: wait.map_or(&[], |wait| {
             request.arena.alloc_slice_copy(&wait.blocked.last_ids)
@@ -103,12 +106,20 @@ pub fn run<'a>(
                 slot,
                 assignment: None,
                 until: timeout.map_or(Time::NEVER, |timeout| now + timeout),
+                ends_with_error: false,
                 blocked: blocked.clone(),
             })
         });
         wait.assignment = request.host.log().assignment(slot);
     }
     outcome
+}
+
+/// Makes the next run of the connection's blocked request its last.
+pub fn interrupt(session: &mut Session, with_error: bool) {
+    if let Some(wait) = &mut session.wait {
+        (wait.until, wait.ends_with_error) = (Time(0), with_error);
+    }
 }
 
 /// For a command that has found nothing in its keys. It blocks if it may, and otherwise answers nil.
@@ -118,8 +129,11 @@ pub fn block(
     timeout: Option<Duration>,
     last_ids: Vec<StreamId>,
 ) -> Outcome {
+    if call.attempt.ends_with_error {
+        return Err(error("UNBLOCKED client unblocked via CLIENT UNBLOCK"));
+    }
     if !call.attempt.may_block {
-        Reply::null_array(call.reply);
+        call.reply.null_array();
         return Ok(());
     }
     call.keys

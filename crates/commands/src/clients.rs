@@ -1,6 +1,6 @@
 //! All of a node's client connections, and whose turn it is.
 
-use crate::blocking::Waiters;
+use crate::blocking::{self, Waiters};
 use crate::connection::{Connection, Context, Hold, Origin, Session, Step};
 use crate::families::client::{self, Action, Inquiry};
 use crate::families::cluster::MapReplies;
@@ -345,7 +345,7 @@ impl Clients {
         }
     }
 
-    /// Answers `CLIENT LIST`, `INFO` or `KILL`, and returns the work done.
+    /// Answers `CLIENT LIST`, `INFO`, `KILL` or `UNBLOCK`, and returns the work done.
     fn answer_inquiry(&mut self, asker: ClientId, inquiry: &Inquiry, host: &dyn Host) -> usize {
         let connections = self.seats.iter().flatten().map(|seat| &seat.connection);
         let connections =
@@ -368,9 +368,15 @@ impl Clients {
             inquiry.answer(selected.len(), &lines, &mut it.output.reply)
         });
         for &client in selected.iter().filter(|_| inquiry.action != Action::List) {
-            match client == asker {
-                true => drop(self.update(client, |it| it.session.quitting = true)),
-                false => self.abort(client),
+            match inquiry.action {
+                Action::Unblock { with_error } => {
+                    self.update(client, |it| {
+                        blocking::interrupt(&mut it.session, with_error)
+                    });
+                    self.schedule(client);
+                }
+                _ if client == asker => drop(self.update(client, |it| it.session.quitting = true)),
+                _ => self.abort(client),
             }
         }
         self.seats.len() * 64 + lines.len() * 8

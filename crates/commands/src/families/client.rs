@@ -1,7 +1,7 @@
 //! `CLIENT`.
 
 use super::session::checked_name;
-use crate::arguments::{Args, Keyword, excerpt, parse_integer, unknown_subcommand};
+use crate::arguments::{Args, Keyword, excerpt, integer, parse_integer, unknown_subcommand};
 use crate::connection::{Connection, Session};
 use crate::outcome::{Outcome, SYNTAX, error, error_from, refused};
 use crate::pubsub::Scope;
@@ -36,6 +36,10 @@ pub enum Action {
     Kill,
     /// The old form of `CLIENT KILL`, which answers `OK` in place of a number.
     KillOne,
+    /// Ends a blocked command as if its time were up, or with an error.
+    Unblock {
+        with_error: bool,
+    },
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -76,6 +80,26 @@ pub fn client(request: &mut Request) -> Outcome {
         ("list", filters) => inquire(session, Action::List, filters)?,
         ("kill", [addr]) => inquire(session, Action::KillOne, &[b"addr", addr])?,
         ("kill", filters @ [_, ..]) => inquire(session, Action::Kill, filters)?,
+        ("unblock", [id, how @ ..]) if how.len() < 2 => {
+            let with_error = match how
+                .first()
+                .map(|it| Keyword::new(it))
+                .as_ref()
+                .map(Keyword::as_str)
+            {
+                None | Some("timeout") => false,
+                Some("error") => true,
+                _ => {
+                    return Err(error(
+                        "ERR CLIENT UNBLOCK reason should be TIMEOUT or ERROR",
+                    ));
+                }
+            };
+            match integer(id)? {
+                ..=0 => reply.integer(0),
+                _ => inquire(session, Action::Unblock { with_error }, &[b"id", id])?,
+            }
+        }
         _ => return Err(unknown_subcommand(request.args)),
     }
     Ok(())
@@ -177,13 +201,14 @@ impl Inquiry {
             && self.kind.is_none_or(|wanted| wanted == kind)
             && (now - session.origin.opened_at).as_secs() >= self.age_s_min
             && self.skipped_id != Some(session.id)
+            && (session.wait.is_some() || !matches!(self.action, Action::Unblock { .. }))
     }
 
     /// `lines` describes the connections, if they were to be listed.
     pub fn answer(&self, selected: usize, lines: &str, reply: &mut Reply) {
         match self.action {
             Action::List => reply.text(lines),
-            Action::Kill => reply.integer(selected),
+            Action::Kill | Action::Unblock { .. } => reply.integer(selected),
             Action::KillOne if selected > 0 => reply.ok(),
             Action::KillOne => reply.error("ERR No such client"),
         }

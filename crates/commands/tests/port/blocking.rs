@@ -104,3 +104,15 @@ fn every_reader_of_a_stream_gets_what_came_after_it_began_to_wait() {
     let entry = "*1 *2 $1 s *1 *2 $3 2-0 *2 $1 f $3 new";
     assert_eq!([1, 2, 3].map(|client| rig.read(client)), ["", entry, entry]);
 }
+
+#[test]
+fn another_client_can_end_the_wait() {
+    let mut rig = Rig::new();
+    [1, 2]
+        .into_iter()
+        .for_each(|client| rig.send(client, "BLPOP q 0"));
+    // Ids count from 1.
+    let unblocked = rig.ask("CLIENT UNBLOCK 2; CLIENT UNBLOCK 3 ERROR; CLIENT UNBLOCK 4");
+    assert_eq!([unblocked, rig.read(1)], [":1 :1 :0", "*-1"]);
+    assert!(rig.read(2).starts_with("-UNBLOCKED"));
+}
