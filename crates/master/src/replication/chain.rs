@@ -156,10 +156,12 @@ impl Chain {
     }
 
     pub fn follow_map(&mut self, map: &ClusterMap) {
-        if let Some(head) = &mut self.head
-            && head.backups().any(|backup| !backup.is_alive(map))
-        {
-            head.mark_broken();
+        if let Some(head) = &mut self.head {
+            for backup in head.backups_by_progress() {
+                if !backup.is_alive(map) {
+                    head.lose_backup(backup);
+                }
+            }
         }
         // A new coordinator knows only the durable mark that was last recorded.
         if self.coordinator != map.coordinator {
@@ -207,7 +209,7 @@ impl Chain {
         if let Some(head) = self.head.as_mut().filter(|head| head.id() == id)
             && let Some(backup) = head.backup_at(from)
         {
-            head.mark_broken();
+            head.lose_backup(backup);
             placement.penalize(backup, now);
         } else {
             self.fence.refused(from, id);
@@ -278,6 +280,14 @@ impl Chain {
         let closes = self.close_ended_heads(parts.segments, turn);
         if !self.head().is_some_and(Head::takes_writes) {
             parts.placement.probe_penalized(turn);
+        }
+        if let Some(backup) = self
+            .head
+            .as_mut()
+            .and_then(|head| head.drop_straggler(&self.patience, turn.now))
+        {
+            parts.placement.penalize(backup, turn.now);
+            parts.placement.note_slow(backup, turn);
         }
         if let Some(trouble) = self.reason_to_leave(parts.placement, turn) {
             self.leave_head(trouble, parts, turn);
@@ -397,7 +407,9 @@ impl Chain {
             return parts.placement.for_head(&[], one_will_do, turn).len() > head.backups().count();
         }
         let is_eligible = |backup| parts.placement.is_still_eligible(backup, turn.map);
-        parts.segments.has_ready_revision(parts.log) || !head.backups().all(is_eligible)
+        parts.segments.has_ready_revision(parts.log)
+            || !head.backups().all(is_eligible)
+            || head.is_degraded()
     }
 
     /// Backups that have just been `prompt` are kept: they are known to work, and are connected.
@@ -434,7 +446,7 @@ impl Chain {
         }
         self.changes += 1;
         let id = parts.segments.new_id();
-        if backups.len() == COPIES {
+        if backups.len() >= COPIES {
             parts.segments.publish_revisions(id, parts.log);
         }
         let digest = encode(&parts.segments.digest(parts.log.slot_sizes()));
@@ -464,7 +476,10 @@ impl Chain {
                 parts.log.mark_saved(head.saved().highest_seq);
             }
             let segments = &mut *parts.segments;
-            segments.add_ended_head(head.saved(), start, head.backups(), turn.map);
+            let mut holders = head.backups_by_progress();
+            let surplus = holders.split_off(COPIES.min(holders.len()));
+            segments.add_ended_head(head.saved(), start, holders.into_iter(), turn.map);
+            segments.retire(head.id(), surplus, head.id().next());
         }
         self.fence.add_ended(head, self.stage == Stage::Counts);
     }
