@@ -15,7 +15,7 @@ use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::ClusterMap;
 use scatterback_protocol::message::{Append, Open, ToCoordinator, ToMaster};
 use scatterback_protocol::segment::{Custody, OpenHead, ReplicaState, SegmentInfo};
-use scatterback_protocol::{Addr, HEAD_BACKUPS, LogId, NodeId, Retry, SegmentId, Time, checksum};
+use scatterback_protocol::{Addr, COPIES, LogId, NodeId, Retry, SegmentId, Time, checksum};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
@@ -120,7 +120,7 @@ impl Backup {
             || is_drained
             || self.sealed.contains(&key.log)
             || self.catalog.get(key).is_some()
-            || open.backups.len() > HEAD_BACKUPS
+            || open.backups.len() > COPIES
         {
             return self.refuse(master, key, out);
         }

@@ -37,8 +37,6 @@ pub use timeouts::Timing;
 
 /// How many backups hold each write, on as many machines.
 pub const COPIES: usize = 3;
-/// How many backups a head has, if there are enough machines. Any three of them will do.
-pub const HEAD_BACKUPS: usize = COPIES + 1;
 
 /// The address on which a node or coordinator listens for its peers.
 pub type Addr = std::net::SocketAddr;

@@ -157,15 +157,11 @@ fn by_unbroken_replica(
     let any_will_do = terms.backups.len() < COPIES || Mutant::TrustRestartedReplica.is_on();
     let is_unbroken = |custody| custody == Custody::Unbroken || any_will_do;
     let unbroken = || open_replicas(replica_map, id).filter(|(.., custody)| is_unbroken(*custody));
-    // Of four backups, one may lack a saved write or not have granted the lease.
-    let may_lack = terms.backups.len().saturating_sub(COPIES);
-    let mut heads: Vec<SegmentInfo> = unbroken().map(|(_, segment, _)| segment).collect();
-    heads.sort_by_key(|segment| segment.length);
-    let head = *heads.get(may_lack)?;
+    let head = unbroken()
+        .map(|(_, segment, _)| segment)
+        .min_by_key(|segment| segment.length)?;
     // A lease needs all three backups, so it ends with the earliest of their last grants (rule 7).
-    let mut fences: Vec<Time> = unbroken().map(|(answer, ..)| answer.lease_until).collect();
-    fences.sort_unstable();
-    let fence = *fences.get(may_lack)?;
+    let fence = unbroken().map(|(answer, ..)| answer.lease_until).min()?;
     Some(Proven {
         head: Some(head),
         backups: terms.backups.clone(),
@@ -200,7 +196,7 @@ fn by_all_backups(
             ReplicaState::Open(_) => replica.segment.id > id && replica.segment.length > 0,
             ReplicaState::Copy | ReplicaState::Damaged => false,
         });
-    if went_on || believed().count() < terms.backups.len().max(COPIES) - 1 {
+    if went_on || believed().count() < 2 {
         return None;
     }
     let head = longest(believed().map(|(_, segment, _)| segment).collect())?;

@@ -156,12 +156,10 @@ impl Chain {
     }
 
     pub fn follow_map(&mut self, map: &ClusterMap) {
-        if let Some(head) = &mut self.head {
-            for backup in head.backups_by_progress() {
-                if !backup.is_alive(map) {
-                    head.lose_backup(backup);
-                }
-            }
+        if let Some(head) = &mut self.head
+            && head.backups().any(|backup| !backup.is_alive(map))
+        {
+            head.mark_broken();
         }
         // A new coordinator knows only the durable mark that was last recorded.
         if self.coordinator != map.coordinator {
@@ -209,7 +207,7 @@ impl Chain {
         if let Some(head) = self.head.as_mut().filter(|head| head.id() == id)
             && let Some(backup) = head.backup_at(from)
         {
-            head.lose_backup(backup);
+            head.mark_broken();
             placement.penalize(backup, now);
         } else {
             self.fence.refused(from, id);
@@ -280,14 +278,6 @@ impl Chain {
         let closes = self.close_ended_heads(parts.segments, turn);
         if !self.head().is_some_and(Head::takes_writes) {
             parts.placement.probe_penalized(turn);
-        }
-        if let Some(backup) = self
-            .head
-            .as_mut()
-            .and_then(|head| head.drop_straggler(&self.patience, turn.now))
-        {
-            parts.placement.penalize(backup, turn.now);
-            parts.placement.note_slow(backup, turn);
         }
         if let Some(trouble) = self.reason_to_leave(parts.placement, turn) {
             self.leave_head(trouble, parts, turn);
@@ -407,9 +397,7 @@ impl Chain {
             return parts.placement.for_head(&[], one_will_do, turn).len() > head.backups().count();
         }
         let is_eligible = |backup| parts.placement.is_still_eligible(backup, turn.map);
-        parts.segments.has_ready_revision(parts.log)
-            || !head.backups().all(is_eligible)
-            || head.is_degraded()
+        parts.segments.has_ready_revision(parts.log) || !head.backups().all(is_eligible)
     }
 
     /// Backups that have just been `prompt` are kept: they are known to work, and are connected.
@@ -446,7 +434,7 @@ impl Chain {
         }
         self.changes += 1;
         let id = parts.segments.new_id();
-        if backups.len() >= COPIES {
+        if backups.len() == COPIES {
             parts.segments.publish_revisions(id, parts.log);
         }
         let digest = encode(&parts.segments.digest(parts.log.slot_sizes()));
@@ -476,10 +464,7 @@ impl Chain {
                 parts.log.mark_saved(head.saved().highest_seq);
             }
             let segments = &mut *parts.segments;
-            let mut holders = head.backups_by_progress();
-            let surplus = holders.split_off(COPIES.min(holders.len()));
-            segments.add_ended_head(head.saved(), start, holders.into_iter(), turn.map);
-            segments.retire(head.id(), surplus, head.id().next());
+            segments.add_ended_head(head.saved(), start, head.backups(), turn.map);
         }
         self.fence.add_ended(head, self.stage == Stage::Counts);
     }

@@ -11,7 +11,7 @@ use scatterback_protocol::copies::BackupId;
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::message::{Append, Open, ToBackup};
 use scatterback_protocol::segment::SegmentInfo;
-use scatterback_protocol::{Addr, COPIES, HEAD_BACKUPS, LogId, SegmentId, Time, Timing, checksum};
+use scatterback_protocol::{Addr, COPIES, LogId, SegmentId, Time, Timing, checksum};
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -49,12 +49,8 @@ struct Link {
     held: Option<u32>,
     /// How long after the quickest backup it confirms.
     lag: Peak,
-    /// When it last held all that three backups held.
-    caught_up: Time,
     is_disk_low: bool,
     is_closed: bool,
-    /// It has failed or fallen far behind, and is sent nothing more.
-    is_dropped: bool,
 }
 
 struct Unconfirmed {
@@ -93,17 +89,15 @@ impl Head {
         timing: Timing,
         now: Time,
     ) -> Head {
-        assert!((1..=HEAD_BACKUPS).contains(&backups.len()));
+        assert!((1..=COPIES).contains(&backups.len()));
         let link = |&backup| Link {
             backup,
             granted: Time(0),
             silent_since: None,
             held: None,
             lag: Peak::default(),
-            caught_up: now,
             is_disk_low: false,
             is_closed: false,
-            is_dropped: false,
         };
         let empty = SegmentInfo {
             id,
@@ -139,11 +133,11 @@ impl Head {
 
     /// All its backups hold its digest.
     pub fn is_open(&self) -> bool {
-        self.quorum(|link| link.held).is_some()
+        self.links.iter().all(|link| link.held.is_some())
     }
 
     pub fn takes_writes(&self) -> bool {
-        self.links.len() >= COPIES || Mutant::WriteWithFewBackups.is_on()
+        self.links.len() == COPIES || Mutant::WriteWithFewBackups.is_on()
     }
 
     pub fn is_disk_low(&self) -> bool {
@@ -169,20 +163,15 @@ impl Head {
 
     /// The bytes that have been sent, and that some backup does not hold yet.
     pub fn unconfirmed_bytes(&self) -> usize {
-        let held = self.quorum(|link| link.held);
+        let held = self.links.iter().map(|link| link.held).min().flatten();
         (self.sent.length - held.unwrap_or(0)) as usize
     }
 
     /// When the newest request was sent that all its backups have answered, apart from those that
     /// have closed it.
     pub fn granted(&self) -> Time {
-        self.quorum(|link| {
-            if link.is_closed {
-                Time::NEVER
-            } else {
-                link.granted
-            }
-        })
+        let open = self.links.iter().filter(|link| !link.is_closed);
+        open.map(|link| link.granted).fold(Time::NEVER, Time::min)
     }
 
     /// Sends the next part of these records, at most so many bytes. Returns whether that was the
@@ -216,14 +205,13 @@ impl Head {
             records: Bytes::copy_from_slice(part),
             is_partial,
         };
-        for link in self.links.iter().filter(|link| !link.is_dropped) {
+        for link in &self.links {
             out.send(link.backup.addr, ToBackup::Append(append.clone()));
         }
         !is_partial
     }
 
     pub fn acked(&mut self, from: Addr, answer: Answer, now: Time) {
-        let before = self.quorum(|link| link.held);
         let Some(link) = self.links.iter_mut().find(|link| link.backup.addr == from) else {
             return;
         };
@@ -244,12 +232,7 @@ impl Head {
         }
         link.lag.add(now - first_confirmed, now, self.timing);
         (link.held, self.progressed) = (answer.held, now);
-        let all_hold = self.quorum(|link| link.held);
-        for link in &mut self.links {
-            if link.held >= before.max(Some(0)) {
-                link.caught_up = now;
-            }
-        }
+        let all_hold = self.links.iter().map(|link| link.held).min().flatten();
         let done = self.unconfirmed.partition_point(|it| it.held <= all_hold);
         self.unconfirmed.drain(..done);
     }
@@ -259,9 +242,7 @@ impl Head {
         let all_hold = |length: u32| {
             let lacks = |link: &&Link| link.held < Some(length);
             let lacking = self.links.iter().filter(lacks).count();
-            lacking
-                <= self.links.len().saturating_sub(COPIES)
-                    + usize::from(Mutant::OkAfterTwoBackups.is_on())
+            lacking == 0 || (lacking == 1 && Mutant::OkAfterTwoBackups.is_on())
         };
         let before = self.saved;
         while let Some((_, segment)) = self.in_flight.pop_front_if(|(_, it)| all_hold(it.length)) {
@@ -272,56 +253,8 @@ impl Head {
     }
 
     /// One of its backups is gone or has refused.
-    pub fn lose_backup(&mut self, backup: BackupId) {
-        self.links
-            .iter_mut()
-            .for_each(|link| link.is_dropped |= link.backup == backup);
-        let left = self.links.iter().filter(|link| !link.is_dropped).count();
-        self.is_broken = left < self.links.len().min(COPIES);
-    }
-
-    /// Drops a backup that is silent or far behind, if the others can do without it.
-    pub fn drop_straggler(&mut self, patience: &Patience, now: Time) -> Option<BackupId> {
-        let (held, mut working) = (
-            self.quorum(|link| link.held),
-            self.links.iter().filter(|link| !link.is_dropped),
-        );
-        if working.clone().count() <= COPIES {
-            return None;
-        }
-        let straggler = working
-            .find(|link| {
-                let is_silent = link
-                    .silent_since
-                    .is_some_and(|since| now >= since + patience.with_silence());
-                is_silent || link.held < held && now >= link.caught_up + patience.with_two_late(now)
-            })?
-            .backup;
-        self.lose_backup(straggler);
-        Some(straggler)
-    }
-
-    pub fn is_degraded(&self) -> bool {
-        self.links.iter().any(|link| link.is_dropped)
-    }
-
-    /// Those that hold all that is saved come first.
-    pub fn backups_by_progress(&self) -> Vec<BackupId> {
-        let mut links: Vec<&Link> = self.links.iter().collect();
-        links.sort_by_key(|link| (link.held < Some(self.saved.length), link.is_dropped));
-        links.into_iter().map(|link| link.backup).collect()
-    }
-
-    /// The most that three backups have reached, or all if there are fewer.
-    fn quorum<T: Ord + Copy + Default>(&self, of: impl Fn(&Link) -> T) -> T {
-        let mut values = [T::default(); HEAD_BACKUPS];
-        let values = &mut values[..self.links.len()];
-        values
-            .iter_mut()
-            .zip(&self.links)
-            .for_each(|(value, link)| *value = of(link));
-        values.sort_unstable();
-        values[values.len().saturating_sub(COPIES)]
+    pub fn mark_broken(&mut self) {
+        self.is_broken = true;
     }
 
     /// What is wrong with it, or else when to look again.
@@ -330,10 +263,7 @@ impl Head {
             return Ok(Trouble::Broken);
         }
         let stalls_at = |link: &Link| {
-            let since = link
-                .silent_since
-                .filter(|_| !link.is_dropped)
-                .unwrap_or(Time::NEVER);
+            let since = link.silent_since.unwrap_or(Time::NEVER);
             since + patience.with_silence()
         };
         let silent_at = self
@@ -348,7 +278,12 @@ impl Head {
             return Err(silent_at);
         };
         let late_at = match oldest.confirmed_at {
-            [Some(first), _] | [_, Some(first)] => first + patience.with_two_late(now),
+            [_, Some(second)] => {
+                let others = self.links.iter().filter(|link| link.held >= oldest.held);
+                let their_lag = others.map(|link| link.lag.get(now, self.timing)).max();
+                second + patience.with_one_late(their_lag.unwrap_or_default(), now)
+            }
+            [Some(first), None] => first + patience.with_two_late(now),
             [None, None] => oldest.sent_at.max(self.progressed) + patience.with_all_late(now),
         };
         if now >= late_at {
@@ -375,11 +310,7 @@ impl Head {
 
     pub fn send_renewal(&mut self, now: Time, out: &mut Outbox) {
         self.renewed = now;
-        for link in self
-            .links
-            .iter()
-            .filter(|link| !link.is_closed && !link.is_dropped)
-        {
+        for link in self.links.iter().filter(|link| !link.is_closed) {
             // A backup that has yet to answer may have missed the open, for not having joined yet.
             let message = if link.held.is_none() && link.granted == Time(0) {
                 ToBackup::Open(Open {
@@ -440,8 +371,7 @@ impl Head {
     }
 
     pub fn closes_awaited(&self) -> usize {
-        let open = self.links.iter().filter(|link| !link.is_closed).count();
-        open.saturating_sub(self.links.len().saturating_sub(COPIES))
+        self.links.iter().filter(|link| !link.is_closed).count()
     }
 
     fn those(&self, chosen: impl Fn(&Link) -> bool) -> Vec<BackupId> {
@@ -515,5 +445,19 @@ pub(super) mod tests {
         assert!(!head.confirm() && head.unconfirmed_bytes() == 50);
         head.acked(backup(2).addr, answer(at(3), 150), at(5));
         assert!(head.confirm() && head.is_drained());
+    }
+
+    #[test]
+    fn a_backup_is_late_only_by_comparison_with_the_others() {
+        let (mut head, patience) = (open_head(1), Patience::new(Timing::default()));
+        append(&mut head, 10, 10, at(3));
+        assert!(head.trouble(&patience, at(500)).is_err());
+        for number in [0, 1] {
+            head.acked(backup(number).addr, answer(at(3), 10), at(500));
+        }
+        assert_eq!(head.trouble(&patience, at(504)), Err(at(505)));
+        let late = Trouble::Late(vec![backup(2)]);
+        assert_eq!(head.trouble(&patience, at(505)), Ok(late));
+        assert_eq!((head.end().len(), head.saved().length), (1, 0));
     }
 }

@@ -6,7 +6,7 @@ use scatterback_probes::Mutant;
 use scatterback_protocol::copies::BackupId;
 use scatterback_protocol::map::{ClusterMap, Duty, Member};
 use scatterback_protocol::probes::Probes;
-use scatterback_protocol::{COPIES, HEAD_BACKUPS, LogId, NodeId, Penalties, Retry, Time, Timing};
+use scatterback_protocol::{COPIES, LogId, NodeId, Penalties, Retry, Time, Timing};
 use std::collections::{BTreeMap, BTreeSet};
 
 pub struct Placement {
@@ -220,7 +220,7 @@ impl Placement {
         strikes_max: u32,
         turn: &Turn,
     ) -> Vec<BackupId> {
-        while chosen.len() < HEAD_BACKUPS
+        while chosen.len() < COPIES
             && let Some((backup, _)) = self.choose(&chosen, strikes_max, turn)
         {
             chosen.push(backup);
