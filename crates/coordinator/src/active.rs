@@ -14,6 +14,7 @@ use scatterback_protocol::admin::RecoveryReport;
 use scatterback_protocol::map::MapChange;
 use scatterback_protocol::message::{ToBackup, ToCoordinator, ToMaster, ToNode, encode};
 use scatterback_protocol::segment::Inventory;
+use scatterback_protocol::takeover::Progress;
 use scatterback_protocol::{Addr, AssignmentId, LogId, Time, Timing};
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -147,6 +148,12 @@ impl Active {
                 turn.out.send(from, reply);
             }
             message => {
+                let replayed = match &message {
+                    ToCoordinator::Takeover(report) if report.progress == Progress::Replayed => {
+                        Some(report.assignment)
+                    }
+                    _ => None,
+                };
                 if let Some(recovery) =
                     Recovery::subject(&message).and_then(|log| self.recoveries.get_mut(&log))
                 {
@@ -159,6 +166,9 @@ impl Active {
                         },
                         turn,
                     );
+                }
+                if let Some(assignment) = replayed {
+                    self.postpone_copying(assignment, turn);
                 }
             }
         }

@@ -347,6 +347,7 @@ impl Active {
             .filter(|_| !Mutant::ForgetEarlierSources.is_on());
         inherited
             .chain(has_entries.then_some(Source {
+                is_complete: false,
                 log: old.log,
                 epoch: old.epoch,
             }))

@@ -122,6 +122,9 @@ impl Active {
         else {
             return;
         };
+        if self.send_home_uncopied(log, loads, reached, turn) {
+            return;
+        }
         // The donor's figures are those of before these moves, so only a leaver can go round again.
         while let Some(survey) = self.survey(turn, |target| reached.contains(&target))
             && let Some(donor) = survey.shares.iter().find(|share| share.node == node)
@@ -293,6 +296,7 @@ impl Active {
                 );
                 tracing::debug!(%slots, %from, to = %log, "moving");
                 let sources = vec![Source {
+                    is_complete: false,
                     log: from,
                     epoch: old.epoch,
                 }];
@@ -311,7 +315,7 @@ impl Active {
     }
 
     /// None while no move could be finished.
-    fn survey(&self, turn: &Turn, is_reached: impl Fn(LogId) -> bool) -> Option<Survey> {
+    pub fn survey(&self, turn: &Turn, is_reached: impl Fn(LogId) -> bool) -> Option<Survey> {
         let map = &self.ledger.draft.map;
         if !turn.config.rebalance && map.up().all(|member| member.duty == Duty::Full) {
             return None;

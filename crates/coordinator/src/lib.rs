@@ -32,6 +32,7 @@ mod exits;
 mod expiry_watermark;
 mod feature_level;
 mod growth;
+mod homecoming;
 mod homes;
 mod ledger;
 mod membership;

@@ -55,6 +55,9 @@ impl Log {
                 self.kill_dropped(table);
                 return true;
             }
+            if std::mem::take(&mut self.replayed.finishes_once_dropped) {
+                self.finish_replay();
+            }
             let write_waits = std::mem::take(&mut self.cleaner.write_waits);
             let compacted = self.compaction_turn(wall_ms, write_waits);
             let merged = self.merge_turn(wall_ms, write_waits && !compacted);

@@ -55,6 +55,8 @@ pub(crate) struct Replayed {
     pub buffers: Vec<Handle>,
     /// Whether there has been a replay since the last [`Log::finish_replay`].
     unfinished: bool,
+    /// It is to be finished when the entries of dropped slots are gone.
+    pub finishes_once_dropped: bool,
     /// Whether there has been one since the cleaner's last turn.
     pub is_busy: bool,
     /// Those that have offered replayed buffers, and may not be done yet.
@@ -70,6 +72,7 @@ impl Replayed {
             is_contradicted: false,
             buffers: Vec::new(),
             unfinished: false,
+            finishes_once_dropped: false,
             is_busy: false,
             revisions: Vec::new(),
         }
@@ -197,8 +200,22 @@ impl Log {
         self.replayed.revisions.clone()
     }
 
+    /// As [`Self::finish_replay`], but later, so that buffers which held only dropped slots are never
+    /// copied.
+    pub fn finish_replay_once_dropped(&mut self) {
+        self.replayed.finishes_once_dropped = self.replayed.unfinished;
+    }
+
     pub(crate) fn offer_replayed(&mut self) {
-        let buffers = std::mem::take(&mut self.replayed.buffers);
+        let mut buffers = std::mem::take(&mut self.replayed.buffers);
+        let is_dead = |handle: &mut Handle| {
+            self.buffers[*handle].live_entries == 0 && self.sweeper.visiting() != Some(*handle)
+        };
+        for handle in buffers.extract_if(.., is_dead).collect::<Vec<_>>() {
+            self.revisions.planned_disk_bytes -= self.buffers[handle].disk_bytes;
+            self.buffers.shrink(handle, 0..0);
+            self.buffers.remove(handle);
+        }
         // Even with nothing to add, a revision must wait for the writes to which replayed entries
         // lost.
         for added in buffers

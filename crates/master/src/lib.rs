@@ -31,6 +31,8 @@ use scatterback_protocol::{Addr, Clock, LogId, NodeId, Slot, Time, Timing};
 pub struct Config {
     pub segment_bytes: usize,
     pub timing: Timing,
+    /// How long a segment that has two copies left waits for its third backup to return.
+    pub repair_delay: std::time::Duration,
     pub seed: u64,
 }
 
@@ -221,6 +223,9 @@ impl Master {
                 &mut self.log,
                 turn,
             ),
+            ToMaster::Postpone { assignment, time } => {
+                self.takeovers.postpone_copying(assignment, turn.now + time)
+            }
             ToMaster::Incomplete { source, why } => self.takeovers.note_incomplete(source, &why),
             ToMaster::Directory(runs) => self
                 .takeovers

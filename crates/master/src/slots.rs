@@ -70,7 +70,7 @@ impl Slots {
                 if !old.migrating_out.contains_key(&assignment.id) {
                     // Nothing may change in them any more, not even by expiry.
                     log.adopt(slots, source.epoch, SlotState::Replaying);
-                    if assignment.sources.len() > 1 {
+                    if assignment.sources.len() > 1 && !source.is_complete {
                         // A replay may have been cut short, and only finishing it lets its buffers
                         // be cleaned.
                         log.finish_replay();
@@ -92,6 +92,10 @@ impl Slots {
                 first: slot,
                 last: slot,
             });
+        }
+        if old.kept.without(&self.kept).next().is_some() && !takeovers.will_finish_replay() {
+            // Slots that have gone home uncopied leave their replayed buffers behind.
+            log.finish_replay_once_dropped();
         }
     }
 }

@@ -52,6 +52,8 @@ pub struct Config {
     pub timing: Timing,
     /// The time to aim for in which every replica is read and checked once.
     pub scrub_interval: Duration,
+    /// How long a segment that has two copies left waits for its third backup to return.
+    pub repair_delay: Duration,
     /// Changes when the machine reboots.
     pub boot_id: u64,
     /// Must be new for each process.

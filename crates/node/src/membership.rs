@@ -226,6 +226,7 @@ impl Node {
         let config = scatterback_master::Config {
             segment_bytes: self.config.segment_bytes,
             timing: self.config.timing,
+            repair_delay: self.config.repair_delay,
             seed: self.rng.u64(..),
         };
         self.master = Some(Master::new(config, me, now));

@@ -191,6 +191,9 @@ pub struct Figures {
     /// Segments of its log that lack a copy.
     #[n(8)]
     pub segments_short: u64,
+    /// Those of them that have two copies, and are waiting for their third backup to return.
+    #[n(20)]
+    pub segments_delayed: u64,
     /// New side segments, which join its log once they have their copies. Nothing depends on them
     /// yet.
     #[n(9)]
@@ -270,6 +273,9 @@ pub struct RecoveryReport {
     /// The new owners have replayed everything.
     #[n(5)]
     pub replayed: Option<Duration>,
+    /// Copying is put off in case the node returns, until this long after its death at most.
+    #[n(12)]
+    pub postponed: Option<Duration>,
     /// They have three copies of it, and the log is retired.
     #[n(6)]
     pub copied: Option<Duration>,

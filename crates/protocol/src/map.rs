@@ -114,6 +114,9 @@ pub struct Source {
     /// That assignment's slot epoch, which its entries carry.
     #[n(1)]
     pub epoch: AssignmentId,
+    /// Its master has replayed all the earlier sources. While it lives, they need not be read.
+    #[n(2)]
+    pub is_complete: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -256,6 +259,7 @@ mod tests {
             last: Slot::at(slots[1]),
         };
         let sources = Vec::from_iter(has_source.then_some(Source {
+            is_complete: false,
             log: LogId(9),
             epoch: AssignmentId(1),
         }));

@@ -195,6 +195,14 @@ pub enum ToMaster {
         #[n(1)]
         why: String,
     },
+    /// The assignment's slots may soon go home, so copying them can wait for so much longer.
+    #[n(16)]
+    Postpone {
+        #[n(0)]
+        assignment: AssignmentId,
+        #[n(1)]
+        time: Duration,
+    },
     #[n(10)]
     Directory(#[n(0)] DirectoryRuns),
     #[n(11)]

@@ -144,8 +144,21 @@ impl Timing {
         copy_unanswered = 16;
         /// Before another try, when there was no backup to copy to or from.
         copy_pause = 1;
-        /// How long a segment that has two copies left waits for its third backup to return.
-        repair_delay = 0;
+
+        /// How long after a master's death its slots stay uncopied, in case it returns.
+        copy_delay = 300;
+        /// The same once it has returned, and its slots are going home.
+        copy_delay_once_back = 1200;
+        /// How long a new owner waits on one word from the coordinator that copying can wait.
+        postponement = 40;
+        /// How long after a death the dead log's segments with two copies are left unrepaired.
+        source_repair_delay = 64;
+        /// Between the searches for such segments.
+        source_repair = 4;
+        /// After so long, a copy of the end of a dead log gets a rival.
+        end_copy_hedge = 4;
+        /// How long the coordinator gives no copy to a backup that has failed at one.
+        avoid_failed_copier = 2;
     }
 
     // Requests in general.

@@ -32,6 +32,7 @@ listed_enum! {
         JournalReplayed,
         SlotsMoved,
         SlotsWentHome,
+        SlotsWentHomeUncopied,
         MapShared,
         KeyMigratedOutOfTurn,
         MigrationSourceDied,

@@ -129,6 +129,8 @@ listed_enum! {
         ForgetEarlierSources,
         /// Sources are dropped before the owner's log has copies of their entries.
         DropSourcesEarly,
+        /// Earlier sources stay unread although the master that had them in memory has died.
+        SkipSourcesForGood,
         /// Rule 14: a backup frees a log because its map shows no master for it.
         FreeWhenMapLacksLog,
         /// Rule 14: a log is retired while it is still a source.

@@ -25,6 +25,8 @@ pub struct Setup {
     pub timing: Timing,
     /// How many failure timeouts a pass of the scrubber takes.
     pub scrub_timeouts: u32,
+    /// And how many a lost replica waits for its backup to return.
+    pub repair_timeouts: u32,
     /// The usual most that a message, a disk job, a request to the store and a process's turn take.
     pub network_latency: Duration,
     pub disk_latency: Duration,
@@ -132,6 +134,7 @@ impl Setup {
             },
             timing: Timing { failure_timeout },
             scrub_timeouts: rng.pick(&[2, 8, 16]),
+            repair_timeouts: [0, 4, 43][(seed / 7 % 3) as usize],
             network_latency: rng.spread(failure_timeout / 4000..failure_timeout / 60),
             disk_latency: rng.spread(failure_timeout / 4000..failure_timeout / 60),
             store_latency: rng.spread(failure_timeout / 1000..failure_timeout / 16),
@@ -165,6 +168,7 @@ impl Setup {
             durability: Durability::Disk,
             timing: Timing::default(),
             scrub_timeouts: 16,
+            repair_timeouts: 0,
             network_latency: Duration::from_micros(200),
             disk_latency: Duration::from_micros(500),
             store_latency: Duration::from_millis(2),

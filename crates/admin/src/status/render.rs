@@ -122,6 +122,10 @@ pub fn render(status: &Status, all: bool) -> String {
 fn headlines(status: &Status, summary: &Summary) -> Vec<String> {
     let copies = match summary.segments_short {
         0 => format!("none of {} segments lacks one", summary.segments),
+        short if summary.segments_delayed > 0 => format!(
+            "{short} of {} segments lack one; {} of those wait a little for their backup to return",
+            summary.segments, summary.segments_delayed
+        ),
         short => format!("{short} of {} segments lack one", summary.segments),
     };
     let (live, capacity) = (
@@ -362,6 +366,9 @@ fn recovery_row(report: &RecoveryReport) -> Vec<String> {
     row.extend(
         phases.map(|phase| phase.map_or("-".into(), |time| format!("{} ms", time.as_millis()))),
     );
+    if let (Some(until), None, Some(copied)) = (report.postponed, report.copied, row.last_mut()) {
+        *copied = format!("put off, to {} s at most", until.as_secs());
+    }
     row
 }
 

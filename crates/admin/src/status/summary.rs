@@ -27,6 +27,7 @@ pub struct Summary<'a> {
     pub slots_recovering: usize,
     pub segments: u64,
     pub segments_short: u64,
+    pub segments_delayed: u64,
     pub live_bytes: u64,
     pub capacity_bytes: u64,
     /// How many nodes may fail at once with room on the others for each of their slots.
@@ -99,6 +100,7 @@ impl Summary<'_> {
             slots_recovering: unserved - slots_unavailable,
             segments: sum(|it| it.segments),
             segments_short: sum(|it| it.segments_short),
+            segments_delayed: sum(|it| it.segments_delayed),
             live_bytes: sum(|it| it.live_bytes),
             capacity_bytes: sum(|it| it.capacity_bytes),
             failures_absorbed: failures_absorbed(&heard),

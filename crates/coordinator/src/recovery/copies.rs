@@ -6,33 +6,23 @@ use super::replica_map::{Answer, ReplicaMap};
 use crate::Turn;
 use bytes::Bytes;
 use scatterback_probes::Mark;
+use scatterback_protocol::copies::{BackupId, Transfers};
 use scatterback_protocol::map::Duty;
-use scatterback_protocol::message::{
-    CopyOrder, CopyOutcome, CopyReport, Origin, Purpose, ToBackup,
-};
+use scatterback_protocol::message::{CopyOrder, CopyOutcome, CopyReport, Origin, Purpose};
 use scatterback_protocol::segment::{Replica, ReplicaState, SegmentInfo};
-use scatterback_protocol::{COPIES, LogId, NodeId, Time};
-use std::collections::{BTreeMap, BTreeSet};
+use scatterback_protocol::{COPIES, LogId, NodeId, Penalties, Retry, Time};
+use std::collections::BTreeSet;
 
 const REPAIRS_MAX: usize = 16;
 
 pub struct Copies {
     log: LogId,
-    transfers: Vec<Transfer>,
-    /// Backups that have failed at a copy, and until when they get no other.
-    resting: BTreeMap<NodeId, Time>,
+    transfers: Transfers,
+    /// Backups that have just failed at a copy.
+    failed: Penalties<NodeId>,
     /// Those whose own disk was at fault.
     cannot_store: BTreeSet<NodeId>,
-    repair_at: Time,
-}
-
-struct Transfer {
-    order: CopyOrder,
-    node: NodeId,
-    incarnation: LogId,
-    started: Time,
-    repeat_at: Time,
-    heard: Time,
+    next_repairs: Retry,
 }
 
 /// One segment that should have three copies. The end counts only with its digest.
@@ -46,10 +36,10 @@ impl Copies {
     pub fn new(log: LogId) -> Copies {
         Copies {
             log,
-            transfers: Vec::new(),
-            resting: BTreeMap::new(),
+            transfers: Transfers::default(),
+            failed: Penalties::default(),
             cannot_store: BTreeSet::new(),
-            repair_at: Time(0),
+            next_repairs: Retry::default(),
         }
     }
 
@@ -69,7 +59,7 @@ impl Copies {
             purpose: Purpose::End,
         };
         self.transfers
-            .retain(|transfer| transfer.order.segment == head);
+            .cancel(|transfer| transfer.order.segment != head);
         let held_on = wanted.machines(replica_map, view);
         let others = || {
             view.state
@@ -101,15 +91,17 @@ impl Copies {
         view: View,
         turn: &mut Turn,
     ) {
-        if turn.now < self.repair_at && self.transfers.is_empty() {
+        let is_due = self
+            .next_repairs
+            .fire(turn.now, turn.config.timing.source_repair());
+        if !is_due && self.transfers.count() == 0 {
             return;
         }
-        self.repair_at = turn.now + turn.config.timing.silence();
         for (segment, digest) in end
             .into_iter()
             .chain(segments.map(|segment| (segment, Bytes::new())))
         {
-            if self.transfers.len() < REPAIRS_MAX
+            if self.transfers.count() < REPAIRS_MAX
                 && self.start(
                     &Wanted {
                         segment,
@@ -134,43 +126,30 @@ impl Copies {
         replica_map: &mut ReplicaMap,
         turn: &Turn,
     ) -> bool {
-        let is_it = |transfer: &Transfer| {
-            (transfer.incarnation, transfer.order.segment) == (report.incarnation, report.segment)
-        };
-        let Some(place) = self.transfers.iter().position(is_it) else {
+        let Some(transfer) = self.transfers.reported(&report, turn.now) else {
             return false;
         };
-        let has_digest = !self.transfers[place].order.digest.is_empty();
-        match report.outcome {
-            CopyOutcome::Working => self.transfers[place].heard = turn.now,
-            CopyOutcome::Held
-                if replica_map
-                    .answer(report.backup)
-                    .is_some_and(|answer| answer.incarnation == report.incarnation) =>
-            {
-                replica_map.add(
-                    report.backup,
-                    report.stamp,
-                    Replica {
-                        segment: report.segment,
-                        state: ReplicaState::Copy,
-                        has_digest,
-                    },
-                );
-            }
-            _ => drop(
-                self.resting
-                    .insert(report.backup, turn.now + turn.config.timing.retry()),
-            ),
+        let answer = replica_map.answer(report.backup);
+        if report.outcome == CopyOutcome::Held
+            && answer.is_some_and(|it| it.incarnation == report.incarnation)
+        {
+            let replica = Replica {
+                segment: report.segment,
+                state: ReplicaState::Copy,
+                has_digest: !transfer.order.digest.is_empty(),
+            };
+            replica_map.add(report.backup, report.stamp, replica);
+        } else {
+            self.failed.penalize(
+                report.backup,
+                turn.now,
+                turn.config.timing.avoid_failed_copier(),
+            );
         }
         if report.outcome == CopyOutcome::CannotStore {
             self.cannot_store.insert(report.backup);
         }
-        let has_ended = report.outcome != CopyOutcome::Working;
-        if has_ended {
-            self.transfers.remove(place);
-        }
-        has_ended
+        true
     }
 
     /// Returns whether it started a transfer.
@@ -185,23 +164,19 @@ impl Copies {
         let mut lacking = COPIES.saturating_sub(taken.len());
         for transfer in self
             .transfers
-            .iter()
+            .of(wanted.segment.id)
             .filter(|transfer| transfer.order.segment == wanted.segment)
         {
-            taken.insert(machine(transfer.node, view));
+            taken.insert(machine(transfer.target.node, view));
             // A whole recovery waits for its end, so a slow copy of that gets a rival.
             let is_slow = wanted.purpose == Purpose::End
-                && turn.now >= transfer.started + turn.config.timing.silence();
+                && turn.now >= transfer.started + turn.config.timing.end_copy_hedge();
             lacking = lacking.saturating_sub(usize::from(!is_slow || taken.len() > COPIES + 1));
         }
-        let before = self.transfers.len();
+        let before = self.transfers.count();
         for _ in 0..lacking {
             let is_fit = |answer: &&Answer| {
-                let is_rested = self
-                    .resting
-                    .get(&answer.node)
-                    .is_none_or(|&until| turn.now >= until);
-                is_rested
+                !self.failed.is_avoided(&answer.node, turn.now)
                     && !view.detector.is_in_doubt(answer.node)
                     && !taken.contains(machine(answer.node, view))
             };
@@ -230,34 +205,33 @@ impl Copies {
                 purpose,
                 digest: wanted.digest.clone(),
             };
-            self.transfers.push(Transfer {
+            let Answer {
+                node,
+                incarnation,
+                addr,
+                ..
+            } = *target;
+            self.transfers.start(
                 order,
-                node: target.node,
-                incarnation: target.incarnation,
-                started: turn.now,
-                repeat_at: turn.now,
-                heard: turn.now,
-            });
+                BackupId {
+                    node,
+                    incarnation,
+                    addr,
+                },
+                turn.now,
+            );
         }
-        self.transfers.len() > before
+        self.transfers.count() > before
     }
 
     fn send_orders(&mut self, replica_map: &ReplicaMap, turn: &mut Turn) {
-        let timing = turn.config.timing;
-        self.transfers.retain_mut(|transfer| {
-            let Some(target) = replica_map
-                .answer(transfer.node)
-                .filter(|answer| answer.incarnation == transfer.incarnation)
-            else {
-                return false;
-            };
-            if turn.now >= transfer.repeat_at {
-                transfer.repeat_at = turn.now + timing.retry();
-                turn.out
-                    .send(target.addr, ToBackup::Copy(transfer.order.clone()));
-            }
-            turn.now < transfer.heard + timing.heartbeat()
+        let (now, timing) = (turn.now, turn.config.timing);
+        self.transfers.cancel(|transfer| {
+            let answer = replica_map.answer(transfer.target.node);
+            answer.is_none_or(|it| it.incarnation != transfer.target.incarnation)
+                || transfer.is_unanswered(now, timing)
         });
+        self.transfers.send_orders(now, timing, turn.out);
     }
 }
 

@@ -38,6 +38,8 @@ pub struct Located {
     pub missing: Vec<SegmentInfo>,
     /// Those that are on too few machines.
     pub short: Vec<SegmentInfo>,
+    /// How many of those are on only one. They come first.
+    pub lone: usize,
     /// How many backups are the first holder of some segment.
     pub readers: usize,
 }
@@ -52,6 +54,7 @@ struct Walk {
     backups: Vec<Backup>,
     missing: Vec<SegmentInfo>,
     short: Vec<SegmentInfo>,
+    lone: Vec<SegmentInfo>,
 }
 
 struct Backup {
@@ -152,7 +155,11 @@ impl Walk {
             None => self.missing.push(segment),
             Some(&first) => {
                 self.backups[first as usize].bytes_to_read += u64::from(segment.length);
-                self.short.extend((machines < COPIES).then_some(segment));
+                match machines {
+                    1 => self.lone.push(segment),
+                    COPIES.. => {}
+                    _ => self.short.push(segment),
+                }
             }
         }
         let info = segment;
@@ -168,7 +175,8 @@ impl Walk {
             checksum: checksum(&manifest),
             manifest,
             missing: self.missing,
-            short: self.short,
+            lone: self.lone.len(),
+            short: [self.lone, self.short].concat(),
             readers: readers.count(),
         }
     }

@@ -29,12 +29,9 @@ use scatterback_protocol::map::Assignment;
 use scatterback_protocol::message::{ToBackup, ToCoordinator, ToMaster, decode};
 use scatterback_protocol::segment::{Digest, SegmentInfo, Size};
 use scatterback_protocol::takeover::{Progress, TakeoverReport};
-use scatterback_protocol::{Addr, LogId, SegmentId, Slot, Time};
+use scatterback_protocol::{Addr, AssignmentId, LogId, SegmentId, Slot, Time};
 use std::time::Duration;
 
-/// A source is usually dropped within seconds, and repairing it meanwhile would only slow that
-/// down.
-const HEARTBEATS_BEFORE_REPAIR: u32 = 4;
 /// So many of the segments that lack a copy are considered for repair, until the next walk.
 const SHORT_SEGMENTS_PER_TURN: usize = 256;
 
@@ -146,6 +143,25 @@ impl Recovery {
             .answers()
             .filter(|answer| answer.holds_any())
             .map(|answer| answer.addr)
+    }
+
+    pub fn has_replayed(&self, assignment: AssignmentId) -> bool {
+        self.recovery_masters.has_replayed(assignment)
+    }
+
+    /// Says how much longer a new owner may put off copying, if that differs from its own plan. It is
+    /// wanted for at most so long after the death, and never once a segment is down to one copy.
+    pub fn postpone_copying(&mut self, wanted: Option<Duration>, turn: &Turn) -> Option<Duration> {
+        let located = self.locator.as_ref().and_then(Locator::located);
+        let is_sound = located.is_some_and(|it| {
+            it.missing.is_empty() && (it.lone == 0 || self.seals_awaited(turn) > 0)
+        });
+        let Some(delay) = wanted.filter(|&delay| is_sound && turn.now < self.declared + delay)
+        else {
+            return self.report.postponed.map(|_| Duration::ZERO);
+        };
+        self.report.postponed = Some(delay);
+        Some((self.declared + delay - turn.now).min(turn.config.timing.postponement()))
     }
 
     /// Also true of a log that never had a writable head. It is proven empty, and needs no digest.
@@ -401,14 +417,24 @@ impl Recovery {
                 }));
             }
         }
-        if turn.now >= self.declared + turn.config.timing.heartbeat() * HEARTBEATS_BEFORE_REPAIR
-            && !Mutant::NoSourceRepair.is_on()
-        {
+        // A source is usually dropped within seconds, and repairing it meanwhile would only slow that
+        // down. But a segment with one copy cannot wait, once the backups have had time to answer.
+        let all_are_due = turn.now >= self.declared + turn.config.timing.source_repair_delay();
+        let lone_are_due = located.lone > 0 && self.seals_awaited(turn) == 0;
+        if (all_are_due || lone_are_due) && !Mutant::NoSourceRepair.is_on() {
             let head = end
                 .head
                 .zip(self.digest.as_ref())
                 .map(|(head, digest)| (head, digest.bytes.clone()));
-            let short = located.short.iter().copied().take(SHORT_SEGMENTS_PER_TURN);
+            let due = if all_are_due {
+                located.short.len()
+            } else {
+                located.lone
+            };
+            let short = located.short[..due]
+                .iter()
+                .copied()
+                .take(SHORT_SEGMENTS_PER_TURN);
             self.copies
                 .repair(head, short, &self.replica_map, view, turn);
         }

@@ -46,6 +46,12 @@ impl RecoveryMasters {
         self.assignments.values().map(|heard| heard.progress).min()
     }
 
+    pub fn has_replayed(&self, assignment: AssignmentId) -> bool {
+        self.assignments
+            .get(&assignment)
+            .is_some_and(|it| it.progress == Progress::Replayed)
+    }
+
     pub fn damaged(&self) -> impl Iterator<Item = SegmentId> {
         self.damaged.iter().copied()
     }
@@ -79,7 +85,11 @@ impl RecoveryMasters {
         let Some(heard) = self.assignments.get_mut(&report.assignment) else {
             return false;
         };
-        heard.progress = heard.progress.max(report.progress);
+        // An owner that was skipping this log goes back to waiting when it has to read it after all.
+        heard.progress = match report.progress {
+            Progress::Waiting => Progress::Waiting,
+            progress => heard.progress.max(progress),
+        };
         self.damaged.extend(report.damaged);
         let is_needy = heard.progress != Progress::Replayed;
         if is_needy && report.manifest != manifest {

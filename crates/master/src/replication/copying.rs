@@ -3,11 +3,11 @@
 //! The master only gives orders, and only a few at a time. Each backup fetches the bytes from the
 //! master's memory if the segment is still there unchanged, and otherwise from another backup. A
 //! backup that returns with its disk gets the same orders, and finds that it need only check what
-//! it has.
+//! it has. So a segment that still has two copies waits a little for a dead backup to return.
 
 use super::placement::Placement;
 use super::segments::{News, Segment, Segments};
-use crate::Turn;
+use crate::{Config, Turn};
 use bytes::Bytes;
 use scatterback_log::Log;
 use scatterback_probes::Mark;
@@ -16,6 +16,7 @@ use scatterback_protocol::map::Member;
 use scatterback_protocol::message::{CopyOrder, CopyOutcome, CopyReport, Origin, Purpose};
 use scatterback_protocol::{Addr, Average, COPIES, LogId, SegmentId, Time, Timing};
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 /// Segments being copied at once, for each purpose, so that repairs, moves and the cleaner cannot
 /// hold each other up.
@@ -28,11 +29,13 @@ pub struct Copying {
     log: LogId,
     master: Addr,
     timing: Timing,
+    repair_delay: Duration,
     queues: BTreeMap<Purpose, Queue>,
     transfers: Transfers,
     /// Backups that have shown a replica which the segment could use.
     offers: BTreeMap<SegmentId, Vec<BackupId>>,
     copy_time: Average<8>,
+    polled: Time,
 }
 
 /// The segments of one purpose that lack a copy.
@@ -48,21 +51,30 @@ struct Queue {
 }
 
 impl Copying {
-    pub fn new(me: &Member, timing: Timing) -> Copying {
+    pub fn new(me: &Member, config: Config) -> Copying {
         Copying {
             log: me.log,
             master: me.profile.peer_addr,
-            timing,
+            timing: config.timing,
+            repair_delay: config.repair_delay,
             queues: BTreeMap::new(),
             transfers: Transfers::default(),
             offers: BTreeMap::new(),
             copy_time: Average::default(),
+            polled: Time(0),
         }
     }
 
     pub fn count(&self, purpose: Purpose) -> u64 {
         let queue = self.queues.get(&purpose);
         queue.map_or(0, |queue| queue.waiting.len() + queue.running.len()) as u64
+    }
+
+    /// How many segments are waiting for a dead backup to return.
+    pub fn delayed(&self) -> u64 {
+        let queue = self.queues.get(&Purpose::Repair);
+        let later = (self.polled + Duration::from_nanos(1), SegmentId(0))..;
+        queue.map_or(0, |queue| queue.in_order.range(later).count() as u64)
     }
 
     /// The oldest and the newest side segment that has yet to get its copies.
@@ -120,6 +132,7 @@ impl Copying {
         log: &mut Log,
         turn: &mut Turn,
     ) -> Time {
+        self.polled = turn.now;
         self.take_news(segments, turn.now);
         self.drop_bad_transfers(segments, placement, turn);
         for purpose in [Purpose::Repair, Purpose::Replayed, Purpose::Merged] {
@@ -156,7 +169,7 @@ impl Copying {
             let start_at = match news {
                 _ if purpose != Purpose::Repair => now,
                 _ if segment.holders().len() < COPIES - 1 => Time(0),
-                News::BackupDied => now + self.timing.repair_delay(),
+                News::BackupDied => now + self.repair_delay,
                 News::LacksCopies | News::LeftTheLog => now,
             };
             // It may have been published since it was last copied.

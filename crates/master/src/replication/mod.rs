@@ -49,7 +49,7 @@ impl Replication {
             timing: config.timing,
             chain: Chain::new(me.log, config, now),
             segments: Segments::new(me.log),
-            copying: Copying::new(me, config.timing),
+            copying: Copying::new(me, config),
             placement: Placement::new(me, config.timing, rng),
         }
     }
@@ -89,6 +89,7 @@ impl Replication {
             segments: (self.segments.count() + self.chain.head().iter().len()) as u64,
             heads_abandoned: self.chain.heads_abandoned(),
             segments_short: self.copying.count(Purpose::Repair),
+            segments_delayed: self.copying.delayed(),
             segments_staged: self.copying.count(Purpose::Replayed)
                 + self.copying.count(Purpose::Merged),
             staged: self.copying.staged(),

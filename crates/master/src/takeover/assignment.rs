@@ -10,7 +10,7 @@ use super::{DeadLogs, Service};
 use crate::Turn;
 use scatterback_log::{Log, RevisionId, SlotState};
 use scatterback_probes::{Mark, Mutant};
-use scatterback_protocol::map::Assignment;
+use scatterback_protocol::map::{self, Assignment};
 use scatterback_protocol::message::ToCoordinator;
 use scatterback_protocol::takeover::{Progress, TakeoverReport, Ticket};
 use scatterback_protocol::{AssignmentId, LogId, Retry, Seq, SlotRange, Time, Timing};
@@ -22,6 +22,8 @@ pub struct Takeover {
     slots: SlotRange,
     /// Oldest first.
     sources: Vec<Source>,
+    /// So many of them are not being read, because the next one has all of them in memory.
+    skipped: usize,
     stage: Stage,
     /// All is replayed and every fence has passed.
     is_open: bool,
@@ -54,7 +56,7 @@ pub enum SourceState {
 enum Stage {
     Replaying,
     /// Other masters are still replaying, and clients catching up. Copying would only slow them
-    /// down.
+    /// down. The coordinator prolongs this while the slots may yet go home.
     Resting {
         until: Time,
     },
@@ -83,10 +85,25 @@ impl Takeover {
                 blocked: None,
             }
         });
+        let mut sources: Vec<Source> = sources.collect();
+        let is_shortcut = |(source, state): (&map::Source, &Source)| {
+            source.is_complete && matches!(state.state, SourceState::Live(_))
+        };
+        let complete = assignment
+            .sources
+            .iter()
+            .zip(&sources)
+            .position(is_shortcut);
+        for skipped in &mut sources[..complete.unwrap_or(0)] {
+            assert!(matches!(skipped.state, SourceState::Unknown), "it is dead");
+            // The complete source has waited out its fence.
+            (skipped.state, skipped.fence) = (SourceState::Replayed, turn.now);
+        }
         Takeover {
             id,
             slots,
-            sources: sources.collect(),
+            sources,
+            skipped: complete.unwrap_or(0),
             stage: Stage::Replaying,
             is_open: false,
             distrusts_lookups: false,
@@ -119,8 +136,33 @@ impl Takeover {
         self.is_open
     }
 
+    pub fn will_finish_replay(&self) -> bool {
+        matches!(self.stage, Stage::Replaying | Stage::Resting { .. })
+    }
+
     pub fn is_replaying(&self) -> bool {
         matches!(self.stage, Stage::Replaying)
+    }
+
+    /// This log's master has died. If it stood in for earlier sources and has not handed over
+    /// everything, those have to be read after all.
+    pub fn lose_shortcut(&mut self, dead: LogId) {
+        let standing_in = &self.sources[self.skipped];
+        if standing_in.log == dead
+            && matches!(standing_in.state, SourceState::Live(_))
+            && !Mutant::SkipSourcesForGood.is_on()
+        {
+            for source in &mut self.sources[..std::mem::take(&mut self.skipped)] {
+                source.state = SourceState::Unknown;
+                (self.reported, self.report) = (Progress::Waiting, Retry::default());
+            }
+        }
+    }
+
+    pub fn postpone_copying(&mut self, time: Time) {
+        if let Stage::Resting { until } = &mut self.stage {
+            *until = time;
+        }
     }
 
     pub fn distrust_lookups(&mut self) {

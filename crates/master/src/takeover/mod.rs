@@ -34,7 +34,7 @@ use scatterback_protocol::segment::Size;
 use scatterback_protocol::takeover::{Chunk, DirectoryRuns, Manifest, MigrationChunk};
 use scatterback_protocol::takeover::{MigrationPart, Read, ReadPart, Ticket};
 use scatterback_protocol::time::drift;
-use scatterback_protocol::{Addr, LogId, Seq, Slot, SlotRange, Time, Timing};
+use scatterback_protocol::{Addr, AssignmentId, LogId, Seq, Slot, SlotRange, Time, Timing};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -225,6 +225,7 @@ impl Takeovers {
         let ticket = Ticket { owner, number };
         let (mut slots, mut was_live) = (Vec::new(), false);
         for takeover in self.assignments.values_mut() {
+            takeover.lose_shortcut(source);
             let range = takeover.slots();
             for it in takeover
                 .sources_mut()
@@ -258,6 +259,18 @@ impl Takeovers {
         }
         self.lookups.forget_unavailable();
         self.progress += 1;
+    }
+
+    pub fn postpone_copying(&mut self, assignment: AssignmentId, until: Time) {
+        let mut takeovers = self.assignments.values_mut();
+        if let Some(takeover) = takeovers.find(|it| it.id() == assignment) {
+            takeover.postpone_copying(until);
+        }
+    }
+
+    /// Whether some takeover is going to finish the log's replay.
+    pub fn will_finish_replay(&self) -> bool {
+        self.assignments.values().any(Takeover::will_finish_replay)
     }
 
     pub fn note_incomplete(&mut self, source: LogId, why: &str) {

@@ -53,6 +53,9 @@ pub struct Flags {
     /// How long one pass over all its replicas, looking for damage, should take
     #[arg(long, value_name = "TIME", default_value = "10m", value_parser = humantime::parse_duration)]
     scrub_interval: Duration,
+    /// How long a segment that has two copies left waits for its third backup to return
+    #[arg(long, value_name = "TIME", default_value = "15s", value_parser = humantime::parse_duration)]
+    repair_delay: Duration,
     /// Take no slots until some master dies, or the last that started with slots leaves
     #[arg(long)]
     start_empty: bool,
@@ -138,6 +141,7 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
             Durability::Memory => disk::Durability::Memory,
         },
         scrub_interval: flags.scrub_interval,
+        repair_delay: flags.repair_delay,
         timing: common.timing(),
         boot_id: boot_id().unwrap_or_else(random_seed),
         seed: random_seed(),

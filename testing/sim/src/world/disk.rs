@@ -17,6 +17,7 @@ pub struct Disk {
     pub trouble: Option<(DiskTrouble, Time)>,
     pub capacity_bytes: Option<u64>,
     pub bytes_moved: u64,
+    pub bytes_written: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -99,6 +100,7 @@ impl Disk {
                 bytes,
             } => {
                 self.bytes_moved += bytes.len() as u64;
+                self.bytes_written += bytes.len() as u64;
                 let file = self.file(file)?;
                 let range = file.write(*offset as usize, bytes);
                 witness(Reached::Cache, &file.cached, range);

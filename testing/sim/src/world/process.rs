@@ -169,6 +169,7 @@ impl World {
                 predecessor: place.exit_secret,
             },
             scrub_interval: timing.failure_timeout * setup.scrub_timeouts,
+            repair_delay: timing.failure_timeout * setup.repair_timeouts,
             clients: scatterback_commands::Config {
                 receipts_kept,
                 ..Default::default()

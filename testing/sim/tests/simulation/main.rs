@@ -8,6 +8,7 @@ mod exits;
 mod fixtures;
 mod giving_way;
 mod handovers;
+mod homecoming;
 mod limits;
 mod losses;
 mod messages;

@@ -87,6 +87,12 @@ fn script(mutant: Mutant) -> Option<Script> {
                 stranded::first_recovery_master_is_slow_to_migrate,
             ));
         }
+        SkipSourcesForGood => {
+            return Some((
+                crate::homecoming::setup,
+                crate::homecoming::recovery_master_dies_while_sending_slots_home,
+            ));
+        }
         IgnoreDurableMark => losses::all_three_disks_of_a_head_go_back,
         SkipConfirmation => {
             return Some((

@@ -55,6 +55,8 @@ fn write_is_repeated_after_its_migration_source_died(world: &mut World) {
         )
     });
     world.kill(0);
+    // Its slots are copied meanwhile, so their move home has a live master as its only source.
+    world.run_for(world.setup.timing.copy_delay() + SECOND * 2);
     world.start(0);
     let cold = world.keys(|key| key.kind == KeyKind::Cold);
     let migrating_in = |world: &World| {

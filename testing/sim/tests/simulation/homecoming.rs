@@ -1,0 +1,98 @@
+//! A node that returns within seconds costs the cluster one new set of copies of its data.
+
+use crate::stage::{FOREVER, SECOND, Stage, play_with};
+use scatterback_protocol::message::{Message, Purpose, ToBackup, ToMaster};
+use scatterback_sim::world::network::{Fate, Packet};
+use scatterback_sim::{Setup, World};
+
+pub fn setup(seed: u64) -> Setup {
+    Setup {
+        cold_keys: 4000,
+        slots_used: 600,
+        segment_bytes: 16 << 10,
+        memory_bytes: 2 << 20,
+        rebalance: true,
+        repair_timeouts: 43,
+        ..Setup::plain(seed, 7)
+    }
+}
+
+fn bytes_written(world: &World) -> u64 {
+    world
+        .nodes()
+        .map(|node| world.processes[node].disk.bytes_written)
+        .sum()
+}
+
+fn is_repair(packet: &Packet) -> bool {
+    matches!(&packet.message, Message::Backup(ToBackup::Copy(order)) if order.purpose == Purpose::Repair)
+}
+
+#[test]
+fn a_node_that_returns_soon_makes_the_cluster_write_at_most_four_times_its_data() {
+    play_with(setup, |world| {
+        world.run_for(SECOND * 20);
+        let victim = world.subject();
+        let digest = world.observer.digest(victim.log).expect("it has a head");
+        let data: u64 = digest.slots.iter().map(|(_, size)| size.bytes).sum();
+        world.kill(victim.master);
+        // Each start writes a blank journal, whose size does not depend on the data.
+        let before = bytes_written(world) + 2 * world.setup.segment_bytes as u64;
+        world.start_after(victim.master, SECOND * 3);
+        world.run_for(SECOND * 30);
+        assert_eq!(world.subject_of(victim.key).master, victim.master);
+        let written = bytes_written(world) - before;
+        assert!(written <= 4 * data, "{written} for {data}");
+    });
+}
+
+#[test]
+fn delays_are_shown_and_end_although_the_node_stays_away() {
+    play_with(setup, |world| {
+        let victim = world.subject();
+        world.kill(victim.master);
+        assert!(world.run_until_sent(SECOND * 10, is_repair).is_none());
+        let status = world.status().expect("a coordinator answers");
+        let mut figures = status.nodes.iter().filter_map(|node| node.health.as_ref());
+        assert!(figures.any(|it| it.segments_delayed > 0));
+        assert!(
+            status
+                .recoveries
+                .iter()
+                .any(|it| it.postponed.is_some() && it.copied.is_none())
+        );
+        world.run_for(SECOND * 10);
+        let status = world.status().expect("a coordinator answers");
+        let mut figures = status.nodes.iter().filter_map(|node| node.health.as_ref());
+        assert!(figures.all(|it| it.segments_short == 0));
+        assert!(status.recoveries.iter().all(|it| it.copied.is_some()));
+    });
+}
+
+#[test]
+fn a_segment_that_is_down_to_one_copy_is_repaired_at_once() {
+    play_with(setup, |world| {
+        let subject = world.subject();
+        world.kill(subject.backups[0]);
+        world.kill(subject.backups[1]);
+        assert!(world.run_until_sent(SECOND, is_repair).is_some());
+    });
+}
+
+#[test]
+fn the_dead_log_is_read_again_if_a_recovery_master_dies_while_sending_slots_home() {
+    play_with(setup, recovery_master_dies_while_sending_slots_home);
+}
+
+pub fn recovery_master_dies_while_sending_slots_home(world: &mut World) {
+    let is_chunk =
+        |packet: &Packet| matches!(packet.message, Message::Master(ToMaster::MigrationChunk(_)));
+    world.run_for(SECOND * 20);
+    let victim = world.subject().master;
+    world.kill(victim);
+    world.start_after(victim, SECOND);
+    world.obstruct(Fate::Lost, FOREVER, is_chunk);
+    let recovery_master = world.await_sent(is_chunk).from;
+    world.kill(recovery_master);
+    world.heal_network();
+}
