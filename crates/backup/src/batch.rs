@@ -2,6 +2,8 @@
 //! together.
 
 use crate::journal::{self, Journal};
+use crate::spares;
+use bytes::Bytes;
 use scatterback_format::replica::{Block, Key, Watermark};
 use scatterback_protocol::disk::DiskOp;
 use scatterback_protocol::segment::SegmentInfo;
@@ -93,22 +95,24 @@ impl Batch {
 }
 
 impl Share {
-    /// None if it is large, or makes its file.
+    /// None if it is large, or creates its file.
     fn for_journal(&self, ops: &[DiskOp]) -> Option<Vec<journal::Write>> {
         let Key { log, segment, .. } = self.key;
+        let write = |offset: u64, bytes: &Bytes, spare| journal::Write {
+            log,
+            segment,
+            offset: offset as u32,
+            bytes: bytes.clone(),
+            spare,
+        };
         let writes = ops[self.writes.clone()].iter().map(|op| match op {
-            DiskOp::Write { offset, bytes, .. } => Some(journal::Write {
-                log,
-                segment,
-                offset: *offset as u32,
-                bytes: bytes.clone(),
-            }),
+            DiskOp::Write { offset, bytes, .. } => Some(write(*offset, bytes, None)),
+            DiskOp::Rename { from, .. } => Some(write(0, &Bytes::new(), spares::number_of(from))),
             _ => None,
         });
         let writes: Vec<journal::Write> = writes.collect::<Option<_>>()?;
-        (!self.is_large
-            && writes.iter().map(|write| write.bytes.len()).sum::<usize>()
-                <= journal::WRITE_BYTES_MAX)
-            .then_some(writes)
+        let bytes: usize = writes.iter().map(|write| write.bytes.len()).sum();
+        // A digest is worth writing twice, since its file would need the folder synced too.
+        (!self.is_large && (bytes <= journal::WRITE_BYTES_MAX || self.is_new)).then_some(writes)
     }
 }

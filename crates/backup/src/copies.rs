@@ -15,7 +15,7 @@ use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::message::{CopyOrder, CopyOutcome, CopyReport, Fetch, Origin, Purpose};
 use scatterback_protocol::message::{ToBackup, ToCoordinator, ToMaster};
 use scatterback_protocol::segment::ReplicaState;
-use scatterback_protocol::{Addr, LogId, Time, checksum};
+use scatterback_protocol::{Addr, LogId, Retry, Time, checksum};
 use std::collections::BTreeMap;
 
 /// Enough to keep the disk busy while a fetch is on its way.
@@ -48,10 +48,7 @@ struct Job {
 
 enum Stage {
     Queued,
-    Fetching {
-        again_at: Time,
-        tries: u32,
-    },
+    Fetching(Retry),
     Fetched(Bytes),
     /// All of it is synced, and only its closing block is missing.
     Complete,
@@ -101,7 +98,7 @@ impl Backup {
             Key::copy(order.log, order.segment, !order.digest.is_empty()),
             self.inventories.stamp,
         );
-        let expires = now + self.config.timing.heartbeat() * 2;
+        let expires = now + self.config.timing.copy_order_kept();
         let existing = self
             .catalog
             .of_segment(order.log, order.segment.id)
@@ -181,9 +178,9 @@ impl Backup {
         self.start_copies(now);
         let (mut deadline, mut failed) = (Time::NEVER, Vec::new());
         for (&key, job) in &mut self.copies.jobs {
-            if let Stage::Fetching { again_at, tries } = &mut job.stage {
-                if *tries == 0 && job.order.purpose != Purpose::End {
-                    let trickle_at = self.copies.last_fetch + self.config.timing.retry();
+            if let Stage::Fetching(retry) = &mut job.stage {
+                if retry.tries() == 0 && job.order.purpose != Purpose::End {
+                    let trickle_at = self.copies.last_fetch + self.config.timing.fetch_trickle();
                     let later = self.copies.replay_until.min(trickle_at);
                     if now < later {
                         Mark::CopyGaveWayToReplay.hit();
@@ -192,8 +189,7 @@ impl Backup {
                     }
                     self.copies.last_fetch = now;
                 }
-                if now >= *again_at {
-                    (*again_at, *tries) = (now + self.config.timing.silence(), *tries + 1);
+                if retry.fire(now, self.config.timing.fetch()) {
                     let CopyOrder {
                         log,
                         segment,
@@ -210,12 +206,12 @@ impl Backup {
                         purpose,
                     };
                     match job.order.from {
-                        _ if *tries > TRIES_MAX => failed.push(key),
+                        _ if retry.tries() > TRIES_MAX => failed.push(key),
                         Origin::Master(master) => out.send(master, ToMaster::Fetch(fetch)),
                         Origin::Backup(backup) => out.send(backup, ToBackup::Fetch(fetch)),
                     }
                 }
-                deadline = deadline.min(*again_at);
+                deadline = deadline.min(retry.due());
             } else if matches!(job.stage, Stage::Queued) && now >= job.expires {
                 failed.push(key);
             }
@@ -238,7 +234,7 @@ impl Backup {
     ) {
         let keys = [false, true].map(|has_digest| Key::copy(fetch.log, fetch.segment, has_digest));
         let awaits_it =
-            |job: &Job| matches!(job.stage, Stage::Fetching { .. }) && job.received == fetch.offset;
+            |job: &Job| matches!(job.stage, Stage::Fetching(_)) && job.received == fetch.offset;
         let Some((&key, job)) = self
             .copies
             .jobs
@@ -275,7 +271,7 @@ impl Backup {
         if self.copies.jobs.is_empty() || self.copies.is_writing() || self.upkeep.is_busy() {
             return Time::NEVER;
         }
-        let rest_until = self.scheduler.copies_rest_until();
+        let rest_until = self.scheduler.pace().copies_rest_until();
         let is_ready = |job: &Job| matches!(job.stage, Stage::Fetched(_) | Stage::Complete);
         let classes = self
             .copies
@@ -308,7 +304,7 @@ impl Backup {
         Time::NEVER
     }
 
-    pub(crate) fn copy_written(&mut self, results: &[DiskResult], out: &mut Outbox) {
+    pub(crate) fn copy_written(&mut self, now: Time, results: &[DiskResult], out: &mut Outbox) {
         let Some(key) = self
             .copies
             .writing
@@ -325,15 +321,13 @@ impl Backup {
             .jobs
             .get_mut(&key)
             .expect("it would have been forgotten");
+        self.scheduler.pace().copied(now, job.order.purpose);
         if !matches!(job.stage, Stage::Writing { closes: true }) {
             let is_complete = job.received == job.order.segment.length;
             job.stage = if is_complete {
                 Stage::Complete
             } else {
-                Stage::Fetching {
-                    again_at: Time(0),
-                    tries: 0,
-                }
+                Stage::Fetching(Retry::default())
             };
             return;
         }
@@ -405,10 +399,7 @@ impl Backup {
             let header = Header::new(self.identity.cluster, key, &job.order.digest, None);
             self.catalog
                 .insert(key, Stored::being_written(header, self.inventories.stamp));
-            job.stage = Stage::Fetching {
-                again_at: now,
-                tries: 0,
-            };
+            job.stage = Stage::Fetching(Retry::default());
         }
     }
 

@@ -72,7 +72,7 @@ impl Backup {
     ) {
         let Some(files) = files else {
             tracing::warn!("cannot list the data folder; trying again");
-            return self.examiner.list_at(now + self.config.timing.heartbeat());
+            return self.examiner.list_at(now + self.config.timing.disk_retry());
         };
         if !self.journal.is_started() {
             self.examiner.list_at(Time::NEVER);
@@ -90,6 +90,7 @@ impl Backup {
         }
         for (name, length) in files {
             let Some(key) = Key::from_file_name(&name) else {
+                self.spares.found(&name);
                 continue;
             };
             let file_bytes =
@@ -270,7 +271,7 @@ impl Backup {
         Mark::ReadFailed.hit();
         self.examiner
             .unreadable
-            .push_back((now + self.config.timing.heartbeat(), key));
+            .push_back((now + self.config.timing.disk_retry(), key));
     }
 
     /// Worked out each time: the pace of an empty catalog is far too slow for a full one.
@@ -286,7 +287,7 @@ impl Backup {
     }
 
     fn scrub_one(&mut self, now: Time) {
-        let mut pause = self.config.timing.renewal();
+        let mut pause = self.config.timing.scrub_pause();
         if let Some(key) = self
             .catalog
             .after(self.examiner.last_scrubbed)

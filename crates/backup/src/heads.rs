@@ -6,7 +6,7 @@
 
 use crate::batch::{Achievement, Batch, Share};
 use crate::catalog::Stored;
-use crate::{Backup, Membership};
+use crate::{Backup, Membership, spares};
 use bytes::Bytes;
 use scatterback_format::replica::{BLOCKS_BYTES, Closing, HeadHeader, Header, Key};
 use scatterback_probes::{Mark, Mutant};
@@ -132,11 +132,15 @@ impl Backup {
         };
         let header = Header::new(self.identity.cluster, key, &open.digest, Some(head_header));
         let mut head = Head::new(master, key, &header, open.backups, open.lease);
-        head.unwritten.extend(
-            header
-                .create(&head.file)
-                .map(|op| Step { op, achieves: None }),
-        );
+        let mut ops = header.create(&head.file);
+        if let Some(spare) = self.spares.take() {
+            ops[0] = DiskOp::Rename {
+                from: spares::file_name(spare),
+                to: head.file.clone(),
+            };
+        }
+        head.unwritten
+            .extend(ops.map(|op| Step { op, achieves: None }));
         head.queue(BLOCKS_BYTES as u64, open.digest);
         self.catalog
             .insert(key, Stored::being_written(header, self.inventories.stamp));
@@ -293,7 +297,7 @@ impl Backup {
             let (first, was_split) = (ops.len(), head.is_split);
             let achieves = head.take_steps(&mut room, &mut ops);
             let (is_new, is_large) = (
-                matches!(ops[first], DiskOp::Create(_)),
+                matches!(ops[first], DiskOp::Create(_) | DiskOp::Rename { .. }),
                 was_split || head.is_split,
             );
             batch.shares.push(Share {
@@ -339,8 +343,8 @@ impl Backup {
         } in batch.shares
         {
             let is_journalled = batch.journal_record.as_ref() == Some(&syncs);
-            self.upkeep.has_new_files |= is_new && self.config.durability == Durability::Memory;
             if is_journalled || self.config.durability == Durability::Memory {
+                self.upkeep.has_new_files |= is_new;
                 self.upkeep.checkpoint(key);
             }
             if has_failed(syncs.clone()) && !is_journalled {

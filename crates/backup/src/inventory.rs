@@ -10,7 +10,7 @@ use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::ClusterMap;
 use scatterback_protocol::message::{ToCoordinator, ToMaster};
 use scatterback_protocol::segment::Inventory;
-use scatterback_protocol::{Addr, LogId, SegmentId, Time};
+use scatterback_protocol::{Addr, LogId, Retry, SegmentId, Time};
 use std::collections::BTreeSet;
 
 const INVENTORIES_PER_TURN: usize = 16;
@@ -22,7 +22,7 @@ pub struct Inventories {
     due: BTreeSet<(Time, LogId)>,
     /// One log a heartbeat is sent unasked, which mends whatever a lost message left undone.
     last_in_round: LogId,
-    round_at: Time,
+    round: Retry,
 }
 
 impl Inventories {
@@ -110,9 +110,8 @@ impl Backup {
         let Some(me) = self.membership else {
             return Time::NEVER;
         };
-        let heartbeat = self.config.timing.heartbeat();
-        if now >= self.inventories.round_at {
-            self.inventories.round_at = now + heartbeat;
+        let pause = self.config.timing.inventory();
+        if self.inventories.round.fire(now, pause) {
             if me.is_draining {
                 self.announce_everything(now);
             } else if let Some(log) = self.catalog.log_after(self.inventories.last_in_round) {
@@ -138,14 +137,14 @@ impl Backup {
                 .of_log(log)
                 .any(|(_, stored)| stored.is_damaged())
             {
-                self.inventories.announce(log, now + heartbeat);
+                self.inventories.announce(log, now + pause);
             }
         }
         self.inventories
             .due
             .first()
             .map_or(Time::NEVER, |(at, _)| *at)
-            .min(self.inventories.round_at)
+            .min(self.inventories.round.due())
     }
 
     fn inventory(&mut self, now: Time, log: LogId, me: Membership) -> Inventory {

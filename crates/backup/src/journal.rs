@@ -14,8 +14,8 @@
 //! however old it is. Each *pass* over a half has a random number, which keeps what is left of the
 //! last one, clients' values included, from being taken for a record.
 
-use crate::Backup;
 use crate::reads::{Goal, ReadFailed};
+use crate::{Backup, spares};
 use bytes::{Buf, BufMut, Bytes};
 use minicbor::{Decode, Encode};
 use scatterback_format::replica::Key;
@@ -55,8 +55,8 @@ pub struct Journal {
 /// The journal is dealt with before any other file is looked at.
 enum Stage {
     Unread,
-    /// These heads have files.
-    Reading(BTreeSet<Key>),
+    /// These files exist.
+    Reading(BTreeSet<FileName>),
     Restoring,
     Creating,
     InUse,
@@ -73,6 +73,9 @@ pub struct Write {
     pub offset: u32,
     #[cbor(n(3), with = "blob")]
     pub bytes: Bytes,
+    /// This spare file has just been given the head's name.
+    #[n(4)]
+    pub spare: Option<u64>,
 }
 
 impl Journal {
@@ -150,12 +153,8 @@ impl Backup {
     pub(crate) fn start_journal(&mut self, now: Time, files: &[(FileName, u64)], out: &mut Outbox) {
         match files.iter().find(|(name, _)| **name == *FILE) {
             Some(&(_, length)) => {
-                self.journal.stage = Stage::Reading(
-                    files
-                        .iter()
-                        .filter_map(|(name, _)| Key::from_file_name(name))
-                        .collect(),
-                );
+                self.journal.stage =
+                    Stage::Reading(files.iter().map(|(name, _)| name.clone()).collect());
                 let length = length.min(JOURNAL_BYTES_MAX as u64) as usize;
                 self.reads.add(
                     self.journal.file.clone(),
@@ -179,15 +178,31 @@ impl Backup {
         };
         let (first, second) = bytes.split_at(bytes.len() / 2);
         let (mut ops, mut touched) = (Vec::new(), BTreeSet::new());
+        let writes: Vec<Write> = records(first).chain(records(second)).flatten().collect();
+        for write in &writes {
+            let key = Key::head(write.log, write.segment);
+            if let Some(from) = write.spare.map(spares::file_name)
+                && present.contains(&from)
+                && !present.contains(&key.file_name())
+                && !Mutant::ForgetRenaming.is_on()
+            {
+                ops.push(DiskOp::Rename {
+                    from,
+                    to: key.file_name(),
+                });
+                touched.insert(key);
+            }
+        }
         for Write {
             log,
             segment,
             offset,
             bytes,
-        } in records(first).chain(records(second)).flatten()
+            ..
+        } in writes
         {
             let key = Key::head(log, segment);
-            if present.contains(&key) {
+            if touched.contains(&key) || present.contains(&key.file_name()) {
                 ops.push(DiskOp::Write {
                     file: key.file_name(),
                     offset: offset.into(),
@@ -201,6 +216,7 @@ impl Backup {
         }
         Mark::JournalReplayed.hit();
         ops.extend(touched.iter().map(|key| DiskOp::Sync(key.file_name())));
+        ops.push(DiskOp::SyncFolder);
         self.journal.stage = Stage::Restoring;
         self.scheduler
             .start(now, DiskClass::Head, DiskLane::Head, ops, out);
@@ -226,7 +242,7 @@ impl Backup {
     fn retry_journal(&mut self, now: Time) {
         tracing::warn!("cannot restore the journal's writes; trying again");
         self.journal.stage = Stage::Unread;
-        self.examiner.list_at(now + self.config.timing.heartbeat());
+        self.examiner.list_at(now + self.config.timing.disk_retry());
     }
 
     fn create_journal(&mut self, now: Time, out: &mut Outbox) {
@@ -288,6 +304,7 @@ mod tests {
             segment: SegmentId(1),
             offset: number,
             bytes: bytes.to_vec().into(),
+            spare: None,
         };
         let Some([DiskOp::Write { offset, bytes, .. }, _]) = journal.append(&[write]) else {
             return false;

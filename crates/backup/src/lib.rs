@@ -6,6 +6,7 @@
 //! | `catalog` | which replicas there are |
 //! | `heads` | replicas that a master is still writing |
 //! | `batch`, `journal` | one sync for the small writes to all heads |
+//! | `spares` | empty files for the next heads |
 //! | `copies` | replicas that are fetched whole |
 //! | `directories` | building each replica's key directory |
 //! | `dead_logs` | answering the new owners of a dead log's slots |
@@ -14,7 +15,7 @@
 //! | `inventory` | telling others what is here, and freeing it |
 //! | `upkeep` | deletions and late syncs |
 //! | `syncs`, `space` | how slow the disk is, and how full |
-//! | `scheduler` | the disk limit, and who goes first |
+//! | `scheduler`, `pace` | the disk limit, and who goes first |
 
 mod batch;
 mod catalog;
@@ -27,9 +28,11 @@ mod heads;
 mod inventory;
 mod journal;
 
+mod pace;
 mod reads;
 mod scheduler;
 mod space;
+mod spares;
 mod syncs;
 
 mod upkeep;
@@ -98,6 +101,7 @@ pub struct Backup {
     inventories: inventory::Inventories,
     upkeep: upkeep::Upkeep,
     space: space::Space,
+    spares: spares::Spares,
     scheduler: scheduler::Scheduler,
 }
 
@@ -116,6 +120,7 @@ impl Backup {
             scheduler: scheduler::Scheduler::new(config.disk_rate, config.disk_seek),
             journal: journal::Journal::new(config.journal_bytes, config.seed),
             space: space::Space::new(config.segment_bytes),
+            spares: spares::Spares::new(config.seed),
             dead_logs: dead_logs::DeadLogs::new(
                 config.memory_bytes,
                 config.segment_bytes,
@@ -183,9 +188,7 @@ impl Backup {
     }
 
     pub fn disk_done(&mut self, now: Time, done: DiskDone, out: &mut Outbox) {
-        if done.lane == DiskLane::Head {
-            self.scheduler.heads_written(now);
-        }
+        self.scheduler.finished(now, done.lane);
         match done.lane {
             DiskLane::Head if !self.journal.is_started() => {
                 self.journal_started(now, &done.results, out)
@@ -201,10 +204,7 @@ impl Backup {
             DiskLane::Background if self.upkeep.is_busy() => {
                 self.upkeep_done(now, &done.results, out)
             }
-            DiskLane::Background => {
-                self.scheduler.copied(now);
-                self.copy_written(&done.results, out);
-            }
+            DiskLane::Background => self.copy_written(now, &done.results, out),
         }
     }
 

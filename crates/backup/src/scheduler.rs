@@ -12,13 +12,14 @@
 //! - The other classes share what is left by weight (start-time fair queueing), so none starves.
 //!
 //! A real disk can also fill up below its limit, when others use it or it takes long over a
-//! deletion. So copies and deletions rest in proportion to how long the heads' batches are taking.
+//! deletion. So the scheduler also keeps the [`Pace`] of copies and deletions.
 
 use crate::Syncs;
+use crate::pace::Pace;
 use scatterback_probes::Mutant;
+use scatterback_protocol::Time;
 use scatterback_protocol::disk::{DiskClass, DiskJob, DiskLane, DiskOp, FileName};
 use scatterback_protocol::machine::Outbox;
-use scatterback_protocol::{Average, Time};
 use std::time::Duration;
 
 /// A disk that has been idle is credited with this much, which forgives a thread that wakes late.
@@ -34,13 +35,6 @@ const RUN_BYTES_MAX: u64 = 4 << 20;
 const NOMINAL_RATE: u64 = 1_000_000_000;
 /// Look-ups come in bursts. One of this length goes ahead of a replay before they share equally.
 const LOOKUP_BURST: Duration = Duration::from_millis(100);
-
-/// Copies do not rest while a batch of the heads takes no longer than this.
-const HEAD_TIME_AIM: Duration = Duration::from_millis(12);
-/// A rest lasts at most this many times as long as the work before it, and never longer than
-/// `REST_MAX`.
-const REST_FACTOR_MAX: f64 = 8.0;
-const REST_MAX: Duration = Duration::from_millis(250);
 
 /// What has been charged to the disk since the process started.
 #[derive(Clone, Copy, Debug, Default)]
@@ -66,10 +60,7 @@ pub struct Scheduler {
     /// The seconds of the disk's time that the heads owe to the classes that wait.
     heads_owe: f64,
     syncs: Syncs,
-    head_time: Average<4>,
-    background_started: Time,
-    copies_rest_until: Time,
-    deletions_rest_until: Time,
+    pace: Pace,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -93,10 +84,7 @@ impl Scheduler {
             virtual_time: Duration::ZERO,
             heads_owe: 0.0,
             syncs: Syncs::default(),
-            head_time: Average::default(),
-            background_started: Time(0),
-            copies_rest_until: Time(0),
-            deletions_rest_until: Time(0),
+            pace: Pace::default(),
         }
     }
 
@@ -202,7 +190,7 @@ impl Scheduler {
         self.share_out(class, transfer, seeking);
         match lane {
             DiskLane::Head => self.syncs.begin(now),
-            DiskLane::Background => self.background_started = now,
+            DiskLane::Background => self.pace.background_starts(now),
             _ => {}
         }
         out.disk.push(DiskJob { lane, ops });
@@ -224,36 +212,15 @@ impl Scheduler {
         }
     }
 
-    pub fn heads_written(&mut self, now: Time) {
-        self.head_time.add(self.syncs.end(now));
+    /// A job on this lane has ended.
+    pub fn finished(&mut self, now: Time, lane: DiskLane) {
+        if lane == DiskLane::Head {
+            self.pace.heads_written(now, self.syncs.end(now));
+        }
     }
 
-    pub fn copied(&mut self, now: Time) {
-        let lateness = if now < self.syncs.ended() + REST_MAX {
-            self.head_time.or_zero().div_duration_f64(HEAD_TIME_AIM) - 1.0
-        } else {
-            0.0
-        };
-        self.copies_rest_until = self.after_rest(now, lateness * 4.0);
-    }
-
-    pub fn deleted(&mut self, now: Time) {
-        self.deletions_rest_until = self.after_rest(now, REST_FACTOR_MAX);
-    }
-
-    pub fn copies_rest_until(&self) -> Time {
-        self.copies_rest_until
-    }
-
-    pub fn deletions_rest_until(&self) -> Time {
-        self.deletions_rest_until
-    }
-
-    fn after_rest(&self, now: Time, factor: f64) -> Time {
-        let took = now - self.background_started;
-        now + took
-            .mul_f64(factor.clamp(0.0, REST_FACTOR_MAX))
-            .min(REST_MAX)
+    pub fn pace(&mut self) -> &mut Pace {
+        &mut self.pace
     }
 
     fn waiting(&self) -> impl Iterator<Item = DiskClass> {

@@ -30,10 +30,6 @@ impl Syncs {
         self.began = Some(now);
     }
 
-    pub(crate) fn ended(&self) -> Time {
-        self.ended
-    }
-
     /// Returns how long the batch took.
     pub(crate) fn end(&mut self, now: Time) -> Duration {
         let took = now - self.began.take().unwrap_or(now);

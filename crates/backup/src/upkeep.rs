@@ -21,11 +21,6 @@ const DELETION_BYTES: usize = 1 << 20;
 const FILE_BYTES_MIN: usize = DELETION_BYTES / 16;
 /// Files must not pile up, so a job does that once more for each so many that are waiting.
 const BACKLOG_PER_DELETION: usize = 128;
-/// Under `Durability::Memory`, this bounds how long a saved write stays unsynced.
-const HEARTBEATS_PER_CHECKPOINTING: u32 = 3;
-/// The counter moves all the time, and a slightly old one still exposes a store that was rolled
-/// back.
-const HEARTBEATS_PER_IDENTITY: u32 = 8;
 
 #[derive(Default)]
 pub struct Upkeep {
@@ -36,6 +31,7 @@ pub struct Upkeep {
     /// What the identity file holds, if it exists.
     pub saved_identity: Option<Identity>,
     identity_at: Time,
+    spares_at: Time,
     hurried: bool,
     /// Some file's name may not be on the disk yet.
     pub has_new_files: bool,
@@ -48,11 +44,12 @@ pub struct Upkeep {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Chore {
     Checkpoint(Key),
-    /// Done, however the others went: a head that could not be synced is given up.
+    /// Done once new heads' names are on the disk. A head that could not be synced is given up.
     ReleaseJournal {
         records: u64,
     },
     SaveIdentity,
+    MakeSpares,
     Delete(Key),
     MeasureSpace,
     /// Done, however it went: a directory that is not on the disk is rebuilt when it is needed.
@@ -120,12 +117,12 @@ impl Backup {
         if self.upkeep.is_busy() || self.copies.is_writing() {
             return Time::NEVER;
         }
-        let heartbeat = self.config.timing.heartbeat();
+        let timing = self.config.timing;
         let (mut ops, mut chores) = (Vec::new(), Vec::new());
         let urgent =
             self.upkeep.hurried || self.membership.is_none() || self.journal.wants_checkpointing();
         if !self.upkeep.dirty.is_empty() && (urgent || now >= self.upkeep.checkpoint_at) {
-            self.upkeep.checkpoint_at = now + heartbeat * HEARTBEATS_PER_CHECKPOINTING;
+            self.upkeep.checkpoint_at = now + timing.checkpoint();
             for key in std::mem::take(&mut self.upkeep.dirty) {
                 let first = ops.len();
                 self.checkpoint(key, &mut ops);
@@ -134,34 +131,38 @@ impl Backup {
                 let syncs = (first..ops.len()).filter(|&op| matches!(ops[op], DiskOp::Sync(_)));
                 chores.extend(syncs.map(|op| (Chore::Checkpoint(key), op..op + 1)));
             }
-            chores.push((
-                Chore::ReleaseJournal {
-                    records: self.journal.records,
-                },
-                0..0,
-            ));
+            let (first, records) = (ops.len(), self.journal.records);
             ops.extend(
                 std::mem::take(&mut self.upkeep.has_new_files).then_some(DiskOp::SyncFolder),
             );
+            chores.push((Chore::ReleaseJournal { records }, first..ops.len()));
         }
         let identity_is_due = now >= self.upkeep.identity_at;
         if identity_is_due
             && self.is_loaded()
             && self.upkeep.saved_identity.unwrap_or_default() != self.identity
         {
-            self.upkeep.identity_at = now + heartbeat * HEARTBEATS_PER_IDENTITY;
+            self.upkeep.identity_at = now + timing.identity();
             let first = ops.len();
             self.save_identity(&mut ops);
             chores.push((Chore::SaveIdentity, first..ops.len()));
+        }
+        let takes_heads = self.membership.is_some() && self.config.durability == Durability::Disk;
+        if takes_heads && self.spares.are_running_low() && now >= self.upkeep.spares_at {
+            let first = ops.len();
+            ops.extend(self.spares.make());
+            chores.push((Chore::MakeSpares, first..ops.len()));
         }
         for key in self.take_deletions(now) {
             chores.push((Chore::Delete(key), ops.len()..ops.len() + 1));
             ops.push(DiskOp::Delete(key.file_name()));
         }
         if self.membership.is_some()
-            && self
-                .space
-                .start_measuring(now, self.scheduler.charged().bytes_written, heartbeat)
+            && self.space.start_measuring(
+                now,
+                self.scheduler.charged().bytes_written,
+                timing.free_space(),
+            )
         {
             chores.push((Chore::MeasureSpace, ops.len()..ops.len() + 1));
             ops.push(DiskOp::FreeSpace);
@@ -183,10 +184,10 @@ impl Backup {
             } else {
                 self.upkeep.checkpoint_at.min(directories_at)
             };
-            return if now < self.scheduler.deletions_rest_until()
+            return if now < self.scheduler.pace().deletions_rest_until()
                 && !self.upkeep.deletions.is_empty()
             {
-                checkpoint_at.min(self.scheduler.deletions_rest_until())
+                checkpoint_at.min(self.scheduler.pace().deletions_rest_until())
             } else {
                 checkpoint_at
             };
@@ -199,11 +200,21 @@ impl Backup {
 
     pub(crate) fn upkeep_done(&mut self, now: Time, results: &[DiskResult], out: &mut Outbox) {
         for (chore, ops) in self.upkeep.running.take().expect("upkeep had a job") {
+            let succeeded = results[ops.clone()].iter().all(Result::is_ok);
             if matches!(chore, Chore::Delete(_)) {
-                self.scheduler.deleted(now);
+                self.scheduler.pace().deleted(now);
             }
             match chore {
-                Chore::ReleaseJournal { records } => self.journal.checkpointed = records,
+                Chore::ReleaseJournal { records } if succeeded => {
+                    self.journal.checkpointed = records
+                }
+                Chore::ReleaseJournal { .. } => self.upkeep.has_new_files = true,
+                Chore::MakeSpares => {
+                    self.spares.made(succeeded);
+                    if !succeeded {
+                        self.upkeep.spares_at = now + self.config.timing.disk_retry();
+                    }
+                }
                 Chore::WriteDirectories => {
                     for (key, file_bytes) in self.directories.written() {
                         if let Some(stored) = self.catalog.get_mut(key) {
@@ -216,13 +227,13 @@ impl Backup {
                         self.space.found(bytes);
                     }
                 }
-                _ if results[ops].iter().all(Result::is_ok) => {}
+                _ if succeeded => {}
                 Chore::Checkpoint(key) => self.condemn(key, out),
                 Chore::SaveIdentity => self.upkeep.saved_identity = None,
                 Chore::Delete(key) => self
                     .upkeep
                     .undeleted
-                    .push_back((now + self.config.timing.heartbeat(), key)),
+                    .push_back((now + self.config.timing.disk_retry(), key)),
             }
         }
     }
@@ -247,7 +258,7 @@ impl Backup {
         // Lanes do not wait for each other, so a deletion could overtake its file's creation.
         let mut due = deletions.extract_if(.., |&key, _| !self.heads.is_in_batch(key));
         let mut taken = Vec::new();
-        while now >= self.scheduler.deletions_rest_until()
+        while now >= self.scheduler.pace().deletions_rest_until()
             && room >= FILE_BYTES_MIN
             && let Some((key, bytes)) = due.next()
         {

@@ -604,6 +604,13 @@ impl Rig {
             }
             DiskOp::FreeSpace => return Ok(DiskValue::FreeSpace(u64::MAX)),
             DiskOp::Create(file) => drop(self.files.insert(file.clone(), Vec::new())),
+            DiskOp::Rename { from, to } => {
+                let file = self
+                    .files
+                    .remove(from)
+                    .ok_or(std::io::ErrorKind::NotFound)?;
+                self.files.insert(to.clone(), file);
+            }
             DiskOp::Delete(file) => drop(self.files.remove(file)),
             DiskOp::Sync(_) | DiskOp::SyncFolder | DiskOp::StopOnFailure => {}
         }

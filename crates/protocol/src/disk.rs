@@ -63,6 +63,11 @@ pub enum DiskOp {
     FreeSpace,
     /// Makes an empty file, in place of any other of that name.
     Create(FileName),
+    /// Gives a file a name that no other has. After a loss of power it has one name or the other.
+    Rename {
+        from: FileName,
+        to: FileName,
+    },
     /// The file must exist. A gap before `offset` reads as zeros. A loss of power may tear a write,
     /// but not within a 512-byte sector.
     Write {
@@ -78,7 +83,7 @@ pub enum DiskOp {
     },
     /// Makes the file's contents and length survive a loss of power.
     Sync(FileName),
-    /// Makes creations and deletions survive a loss of power.
+    /// Makes creations, renamings and deletions survive a loss of power.
     SyncFolder,
     /// Succeeds too if there is no such file.
     Delete(FileName),

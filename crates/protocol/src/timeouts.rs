@@ -161,6 +161,30 @@ impl Timing {
         avoid_failed_copier = 2;
     }
 
+    // A backup's own work.
+    timeouts! {
+        /// Before a chunk of a copy is asked for again.
+        fetch = 4;
+        /// Between such requests while the node has a part in a replay.
+        fetch_trickle = 2;
+        /// How long an order to copy stands without being repeated.
+        copy_order_kept = 32;
+        /// Between the syncs of all heads' files. Without the journal, this bounds how long a saved
+        /// write stays unsynced.
+        checkpoint = 48;
+        /// Between writes of the identity file. A slightly old counter in it still exposes a store
+        /// that was rolled back.
+        identity = 128;
+        /// Between the inventories that a backup sends unasked.
+        inventory = 16;
+        /// Between measurements of the free space, while that is low.
+        free_space = 16;
+        /// Before an operation that the disk has failed is tried again.
+        disk_retry = 16;
+        /// The least time between the replicas that are scrubbed.
+        scrub_pause = 1;
+    }
+
     // Requests in general.
     timeouts! {
         /// Before an unanswered request is sent again.

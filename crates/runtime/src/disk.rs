@@ -195,6 +195,7 @@ impl DataDir {
                 return read(&*self.open(file)?, *offset, *length).map(DiskValue::Bytes);
             }
             DiskOp::Create(name) => drop(self.open_anew(name, true)?),
+            DiskOp::Rename { from, to } => self.rename(from, to)?,
             DiskOp::Write {
                 file,
                 offset,
@@ -235,6 +236,17 @@ impl DataDir {
             }
         }
         Ok(files)
+    }
+
+    fn rename(&self, from: &FileName, to: &FileName) -> io::Result<()> {
+        fs::rename(self.path.join(&**from), self.path.join(&**to))?;
+        let mut cache = self.cache();
+        let replaced = cache.take(to);
+        if let Some(file) = cache.take(from) {
+            cache.files.push_front((to.clone(), file));
+        }
+        drop((cache, replaced));
+        Ok(())
     }
 
     fn delete(&self, name: &FileName) -> io::Result<()> {

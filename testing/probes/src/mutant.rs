@@ -54,6 +54,8 @@ listed_enum! {
         ReadWithoutLease,
         /// Half of the journal is overwritten before the files that it names are synced.
         ReuseDirtyJournal,
+        /// A head keeps the name of its spare file after a loss of power.
+        ForgetRenaming,
         /// A master goes on serving slots that it has migrated.
         ServeWhileMigrating,
         /// A master migrates slots before its last writes to them are saved.

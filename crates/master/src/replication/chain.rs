@@ -102,7 +102,7 @@ impl Chain {
             },
             fence: Fence::default(),
             lease: Lease::new(timing, now),
-            patience: Patience::new(timing),
+            patience: Patience::new(timing, now),
             unsent: VecDeque::new(),
             last_appended: Seq(0),
             last_writable: None,
@@ -300,7 +300,8 @@ impl Chain {
             head.send_renewal(turn.now, turn.out);
             self.fence.send_renewals(turn.now, turn.out);
         }
-        let trouble_at = head.trouble(&self.patience, turn.now).err();
+        let writes_wait = !(self.unsent.is_empty() && head.is_drained());
+        let trouble_at = head.trouble(&self.patience, writes_wait, turn.now).err();
         head.renewal_due().min(trouble_at.unwrap_or(Time::NEVER))
     }
 
@@ -326,7 +327,8 @@ impl Chain {
     /// new head can help.
     fn reason_to_leave(&self, placement: &mut Placement, turn: &Turn) -> Option<Trouble> {
         let head = self.head()?;
-        let trouble = head.trouble(&self.patience, turn.now).ok()?;
+        let writes_wait = !(self.unsent.is_empty() && head.is_drained());
+        let trouble = head.trouble(&self.patience, writes_wait, turn.now).ok()?;
         let must_rest = self.changes >= QUICK_CHANGES_MAX
             && turn.now < self.changed + self.timing.head_change().first;
         let would_help = match &trouble {

@@ -197,16 +197,20 @@ impl Copying {
         };
         let too_long = usual * SLOW_COPY_FACTOR + timing.failure_timeout;
         // Each is looked at only when its order is due again, which is often enough.
-        self.transfers.cancel(|transfer| {
+        let slow = self.transfers.cancel(|transfer| {
             if !transfer.is_due(now) || now < transfer.started + too_long {
                 return false;
             }
-            placement.note_slow(transfer.target, turn);
             let holders = segments
                 .get(transfer.order.segment.id)
                 .map(Segment::holders);
-            placement.has_spare(holders.into_iter().flatten(), turn)
+            placement.has_spare(holders.into_iter().flatten().chain([transfer.target]), turn)
         });
+        // Each counts as a copy that took so long, so that when all copies slow down few are given up.
+        for transfer in slow {
+            placement.note_slow(transfer.target, turn);
+            self.copy_time.add(now - transfer.started);
+        }
     }
 
     fn start_transfers(

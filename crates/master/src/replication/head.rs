@@ -257,8 +257,13 @@ impl Head {
         self.is_broken = true;
     }
 
-    /// What is wrong with it, or else when to look again.
-    pub fn trouble(&self, patience: &Patience, now: Time) -> Result<Trouble, Time> {
+    /// What is wrong with it, or else when to look again. There is no hurry unless `writes_wait`.
+    pub fn trouble(
+        &self,
+        patience: &Patience,
+        writes_wait: bool,
+        now: Time,
+    ) -> Result<Trouble, Time> {
         if self.is_broken {
             return Ok(Trouble::Broken);
         }
@@ -278,13 +283,13 @@ impl Head {
             return Err(silent_at);
         };
         let late_at = match oldest.confirmed_at {
-            [_, Some(second)] => {
+            [_, Some(second)] if writes_wait => {
                 let others = self.links.iter().filter(|link| link.held >= oldest.held);
                 let their_lag = others.map(|link| link.lag.get(now, self.timing)).max();
                 second + patience.with_one_late(their_lag.unwrap_or_default(), now)
             }
-            [Some(first), None] => first + patience.with_two_late(now),
-            [None, None] => oldest.sent_at.max(self.progressed) + patience.with_all_late(now),
+            [Some(first), _] => first + patience.with_two_late(now),
+            [None, _] => oldest.sent_at.max(self.progressed) + patience.with_all_late(now),
         };
         if now >= late_at {
             return Ok(Trouble::Late(self.those(|link| link.held < oldest.held)));
@@ -449,15 +454,15 @@ pub(super) mod tests {
 
     #[test]
     fn a_backup_is_late_only_by_comparison_with_the_others() {
-        let (mut head, patience) = (open_head(1), Patience::new(Timing::default()));
+        let (mut head, patience) = (open_head(1), Patience::new(Timing::default(), at(0)));
         append(&mut head, 10, 10, at(3));
-        assert!(head.trouble(&patience, at(500)).is_err());
+        assert!(head.trouble(&patience, true, at(500)).is_err());
         for number in [0, 1] {
-            head.acked(backup(number).addr, answer(at(3), 10), at(500));
+            head.acked(backup(number).addr, answer(at(3), 10), at(50_000));
         }
-        assert_eq!(head.trouble(&patience, at(504)), Err(at(505)));
+        assert_eq!(head.trouble(&patience, true, at(50_004)), Err(at(50_005)));
         let late = Trouble::Late(vec![backup(2)]);
-        assert_eq!(head.trouble(&patience, at(505)), Ok(late));
+        assert_eq!(head.trouble(&patience, true, at(50_005)), Ok(late));
         assert_eq!((head.end().len(), head.saved().length), (1, 0));
     }
 }

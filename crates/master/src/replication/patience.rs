@@ -46,10 +46,14 @@ impl Peak {
 }
 
 impl Patience {
-    pub fn new(timing: Timing) -> Patience {
+    /// At first nothing is known of the disks, and no connection has been made.
+    pub fn new(timing: Timing, now: Time) -> Patience {
         Patience {
             timing,
-            lag: Peak::default(),
+            lag: Peak {
+                height: timing.hedge() * 3 / 2,
+                at: now,
+            },
             change_time: Average::default(),
         }
     }
@@ -117,14 +121,14 @@ mod tests {
 
     #[test]
     fn a_lone_straggler_is_left_within_milliseconds() {
-        let mut patience = Patience::new(Timing::default());
+        let mut patience = Patience::new(Timing::default(), Time(0));
         patience.note_change(MS * 3);
-        assert_eq!(patience.with_one_late(MS, Time(0)), MS * 5);
+        assert_eq!(patience.with_one_late(MS, Time(0) + MS * 8000), MS * 5);
     }
 
     #[test]
     fn among_erratic_or_slow_disks_it_waits_longer() {
-        let mut patience = Patience::new(Timing::default());
+        let mut patience = Patience::new(Timing::default(), Time(0));
         assert_eq!(patience.with_one_late(MS * 30, Time(0)), MS * 60);
         (0..20).for_each(|_| patience.note_change(MS * 500));
         assert!(patience.with_one_late(MS, Time(0)) > MS * 450);
@@ -132,7 +136,8 @@ mod tests {
 
     #[test]
     fn changes_that_do_not_help_become_rare_and_are_forgotten_later() {
-        let (mut patience, mut now, mut changes) = (Patience::new(Timing::default()), Time(0), 0);
+        let (mut patience, mut now, mut changes) =
+            (Patience::new(Timing::default(), Time(0)), Time(0), 0);
         while now < Time(0) + MS * 60_000 {
             now = now + patience.with_one_late(Duration::ZERO, now);
             patience.note_hedge(1, now);

@@ -40,6 +40,8 @@ struct File {
     durable: Vec<u8>,
     dirty: Vec<Range<usize>>,
     name_is_durable: bool,
+    /// The durable name to which a loss of power may put it back.
+    former_name: Option<FileName>,
     /// The bits that are not as they were written, by offset and place in the byte.
     flipped: Vec<(usize, u8)>,
 }
@@ -90,6 +92,14 @@ impl Disk {
                     &rest[..rest.len().min(*length)],
                 )));
             }
+            DiskOp::Rename { from, to } => {
+                let mut file = self.files.remove(from).ok_or(ErrorKind::NotFound)?;
+                if std::mem::take(&mut file.name_is_durable) {
+                    file.former_name = Some(from.clone());
+                }
+                self.remove(to);
+                self.files.insert(to.clone(), file);
+            }
             DiskOp::Create(name) => {
                 self.remove(name);
                 self.files.insert(name.clone(), File::default());
@@ -108,7 +118,7 @@ impl Disk {
             DiskOp::Sync(name) => {
                 let file = self.file(name)?;
                 for range in file.sync() {
-                    if file.name_is_durable {
+                    if file.name_is_durable || file.former_name.is_some() {
                         witness(Reached::Medium, &file.durable, range);
                     }
                 }
@@ -116,7 +126,7 @@ impl Disk {
             DiskOp::SyncFolder => {
                 self.removed.clear();
                 for file in self.files.values_mut().filter(|file| !file.name_is_durable) {
-                    file.name_is_durable = true;
+                    (file.name_is_durable, file.former_name) = (true, None);
                     witness(Reached::Medium, &file.durable, 0..file.durable.len());
                 }
             }
@@ -138,8 +148,13 @@ impl Disk {
     }
 
     pub fn lose_unsynced(&mut self, percent_kept: u32, rng: &mut Rng) {
-        self.files
-            .retain(|_, file| file.name_is_durable || rng.u32(..100) < percent_kept);
+        let is_lost =
+            |_: &FileName, file: &mut File| !file.name_is_durable && rng.u32(..100) >= percent_kept;
+        for (_, file) in self.files.extract_if(.., is_lost).collect::<Vec<_>>() {
+            if let Some(name) = file.former_name.clone() {
+                self.files.insert(name, file);
+            }
+        }
         for (name, file) in std::mem::take(&mut self.removed) {
             if rng.u32(..100) >= percent_kept {
                 self.files.entry(name).or_insert(file);
@@ -156,6 +171,7 @@ impl Disk {
         for file in files.values_mut() {
             (file.durable, file.dirty, file.name_is_durable) =
                 (file.cached.clone(), Vec::new(), true);
+            file.former_name = None;
         }
         Disk {
             files,
@@ -233,7 +249,10 @@ impl Disk {
             return Some(ErrorKind::StorageFull);
         }
         match (self.trouble_at(now)?, op) {
-            (DiskTrouble::FailingWrites(odds), Create(_) | Write { .. } | Delete(_))
+            (
+                DiskTrouble::FailingWrites(odds),
+                Create(_) | Rename { .. } | Write { .. } | Delete(_),
+            )
             | (DiskTrouble::FailingReads(odds), List | Read { .. })
             | (DiskTrouble::FailingSyncs(odds), Sync(_) | SyncFolder) => {
                 rng.one_in(odds).then_some(ErrorKind::Other)
@@ -315,5 +334,6 @@ impl File {
             }
         }
         (self.cached, self.dirty, self.name_is_durable) = (self.durable.clone(), Vec::new(), true);
+        self.former_name = None;
     }
 }

@@ -68,7 +68,7 @@ fn script(mutant: Mutant) -> Option<Script> {
         MessageBeforeSaved => messages::script_publishes_and_its_master_dies,
         NewHomeKnowsAll => messages::home_dies_while_messages_flow,
         MigrateBeforeSaved => races::slot_is_migrated_with_an_unsaved_write_and_both_sides_die,
-        ReuseDirtyJournal => races::power_is_lost_while_only_the_journal_is_synced,
+        ReuseDirtyJournal | ForgetRenaming => races::power_is_lost_while_only_the_journal_is_synced,
         NoSourceRepair => races::source_loses_one_disk_after_another,
         IgnoreDiskLimit => return Some((limits::slow_disks, limits::recovery_on_slow_disks)),
         NoDiskCleaning => limits::one_key_is_overwritten_for_long,

@@ -1,0 +1,124 @@
+//! Pacing copies and deletions by the latency that they cause.
+//!
+//! The disk limit decides who goes first only while it is what holds work back. A real device does
+//! a client's sync behind whatever it has already been given. So after each chunk a copy rests for
+//! some multiple of the time that the chunk took. That multiple doubles whenever a batch of the
+//! heads was slow, and shrinks a little whenever one was not. It settles where about one batch in a
+//! hundred is slow. No rest is long, so nothing starves.
+
+use scatterback_protocol::message::Purpose;
+use scatterback_protocol::{Average, Time};
+use std::time::Duration;
+
+/// A batch is slow if it takes this many times as long as batches do without copies.
+const SLOW_FACTOR: u32 = 3;
+/// But it is never slow below the first of these, and always above the second.
+const SLOW_MIN: Duration = Duration::from_millis(3);
+const SLOW_MAX: Duration = Duration::from_millis(24);
+/// What is left of the multiple after a batch that was not slow.
+const SHRINKING: f64 = 0.99;
+/// The multiple is also halved in this time, since a disk with few heads gives few signals.
+const HALF_LIFE: Duration = Duration::from_millis(400);
+const MULTIPLE_MAX: f64 = 48.0;
+/// For repair, and for the cleaner, which writes come to wait for if it falls behind.
+const NEEDED_MULTIPLE_MAX: f64 = 12.0;
+const DELETION_MULTIPLE: f64 = 8.0;
+const REST_MAX: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub struct Pace {
+    /// Of the batches that had no copy near them.
+    undisturbed: Average<64>,
+    multiple: f64,
+    multiple_at: Time,
+    background_started: Time,
+    last_copy: Option<Time>,
+    copies_rest_until: Time,
+    deletions_rest_until: Time,
+}
+
+impl Pace {
+    pub fn copies_rest_until(&self) -> Time {
+        self.copies_rest_until
+    }
+
+    pub fn deletions_rest_until(&self) -> Time {
+        self.deletions_rest_until
+    }
+
+    pub fn background_starts(&mut self, now: Time) {
+        self.background_started = now;
+    }
+
+    pub fn heads_written(&mut self, now: Time, took: Duration) {
+        let slow = (self.undisturbed.or_zero() * SLOW_FACTOR).clamp(SLOW_MIN, SLOW_MAX);
+        if self.last_copy.is_none_or(|at| now > at + REST_MAX * 2) {
+            self.undisturbed.add(took.min(slow));
+        }
+        let multiple = self.multiple(now);
+        self.multiple = match took > slow {
+            true => (multiple * 2.0 + 0.5).min(MULTIPLE_MAX),
+            false => multiple * SHRINKING,
+        };
+        self.multiple_at = now;
+    }
+
+    pub fn copied(&mut self, now: Time, purpose: Purpose) {
+        let most = match purpose {
+            Purpose::End => 0.0,
+            Purpose::Repair | Purpose::Merged => NEEDED_MULTIPLE_MAX,
+            Purpose::Replayed => MULTIPLE_MAX,
+        };
+        self.last_copy = Some(now);
+        self.copies_rest_until = self.after_rest(now, self.multiple(now).min(most));
+    }
+
+    pub fn deleted(&mut self, now: Time) {
+        self.deletions_rest_until = self.after_rest(now, DELETION_MULTIPLE);
+    }
+
+    fn multiple(&self, now: Time) -> f64 {
+        self.multiple * 0.5f64.powf((now - self.multiple_at).div_duration_f64(HALF_LIFE))
+    }
+
+    fn after_rest(&self, now: Time, multiple: f64) -> Time {
+        now + (now - self.background_started)
+            .mul_f64(multiple)
+            .min(REST_MAX)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+
+    /// The rest after a chunk of 2 ms, when 50 batches have taken so long during a copy.
+    fn rest(pace: &mut Pace, now: &mut Time, batch: Duration) -> Duration {
+        for _ in 0..50 {
+            pace.background_starts(*now);
+            *now = *now + MS * 2;
+            pace.heads_written(*now, batch);
+            pace.copied(*now, Purpose::Replayed);
+        }
+        pace.copies_rest_until() - *now
+    }
+
+    #[test]
+    fn copies_rest_only_while_they_slow_the_heads() {
+        let (mut pace, mut now) = (Pace::default(), Time(0));
+        assert_eq!(rest(&mut pace, &mut now, MS), Duration::ZERO);
+        assert!(rest(&mut pace, &mut now, MS * 10) > MS * 80);
+        now = now + MS * 3000;
+        assert!(rest(&mut pace, &mut now, MS) < MS);
+    }
+
+    #[test]
+    fn a_disk_that_is_always_somewhat_slow_is_judged_by_its_own_standard() {
+        let (mut pace, mut now) = (Pace::default(), Time(0));
+        (0..500).for_each(|_| pace.heads_written(now, MS * 8));
+        now = now + MS * 3000;
+        assert!(rest(&mut pace, &mut now, MS * 10) < MS);
+    }
+}

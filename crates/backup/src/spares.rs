@@ -1,0 +1,93 @@
+//! Empty files that are made ahead, so that opening a head costs no sync of its own.
+//!
+//! A new file takes several trips to the disk before it is sure to last, and writes wait for a new
+//! head. So a head takes a spare file, renames it, and records that in the journal along with its
+//! first bytes. If a loss of power undoes the renaming, the journal does it again. The journal
+//! cannot bring back a head that was deleted, because that head's spare is gone.
+
+use scatterback_protocol::disk::{DiskOp, FileName};
+
+const PREFIX: &str = "spare-";
+const SPARES: usize = 3;
+
+/// Each is known by a random number, so that no name is used twice.
+pub struct Spares {
+    rng: fastrand::Rng,
+    ready: Vec<u64>,
+    being_made: Vec<u64>,
+    /// Those of an earlier process, or that were not made properly. They may not be empty.
+    stale: Vec<u64>,
+}
+
+impl Spares {
+    pub fn new(seed: u64) -> Spares {
+        Spares {
+            rng: fastrand::Rng::with_seed(!seed),
+            ready: Vec::new(),
+            being_made: Vec::new(),
+            stale: Vec::new(),
+        }
+    }
+
+    pub fn take(&mut self) -> Option<u64> {
+        self.ready.pop()
+    }
+
+    /// Notes a file that was found at start-up, after the journal was restored.
+    pub fn found(&mut self, name: &str) {
+        self.stale.extend(number_of(name));
+    }
+
+    pub fn are_running_low(&self) -> bool {
+        self.ready.len() <= SPARES / 2
+    }
+
+    /// The operations that make more. [`made`](Self::made) must follow.
+    pub fn make(&mut self) -> Vec<DiskOp> {
+        self.being_made = (self.ready.len()..SPARES)
+            .map(|_| self.rng.u64(..))
+            .collect();
+        let names = || self.being_made.iter().map(|&number| file_name(number));
+        let deletions = self
+            .stale
+            .drain(..)
+            .map(|number| DiskOp::Delete(file_name(number)));
+        let creations = names().map(DiskOp::Create).chain(names().map(DiskOp::Sync));
+        deletions
+            .chain(creations)
+            .chain([DiskOp::SyncFolder])
+            .collect()
+    }
+
+    pub fn made(&mut self, succeeded: bool) {
+        match succeeded {
+            true => self.ready.append(&mut self.being_made),
+            false => self.stale.append(&mut self.being_made),
+        }
+    }
+}
+
+pub fn file_name(number: u64) -> FileName {
+    format!("{PREFIX}{number}").into()
+}
+
+pub fn number_of(name: &str) -> Option<u64> {
+    name.strip_prefix(PREFIX)?.parse().ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_spare_that_this_process_made_properly_is_used() {
+        let mut spares = Spares::new(1);
+        spares.found("spare-7");
+        assert!(matches!(&spares.make()[0], DiskOp::Delete(name) if &**name == "spare-7"));
+        spares.made(false);
+        assert_eq!(spares.take(), None);
+        spares.make();
+        spares.made(true);
+        assert!(!spares.are_running_low() && spares.take().is_some());
+    }
+}
