@@ -14,8 +14,6 @@ use scatterback_protocol::slot::SLOT_COUNT;
 use scatterback_protocol::{AssignmentId, LogId, NodeId, Slot, SlotRange, Time};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// In an outage, how long after the last node returned the others are still waited for.
-const HEARTBEATS_OF_OUTAGE: u32 = 6;
 const ORPHANED_LOGS_PER_TURN_MAX: usize = 16;
 /// Each handing on adds one, so slots cannot go round for ever.
 const MIGRATION_SOURCES_MAX: usize = 12;
@@ -84,7 +82,7 @@ impl Assigner {
         self.last_join = turn.now;
         // If watchers reported the outage, it may have lasted long before the first node returns.
         if let Some(until) = &mut self.outage_until {
-            *until = turn.now + turn.config.timing.heartbeat() * HEARTBEATS_OF_OUTAGE;
+            *until = turn.now + turn.config.timing.outage();
         }
     }
 }
@@ -227,8 +225,7 @@ impl Active {
             .sum();
         if self.assigner.outage_until.is_none() && balance < bereft.len() as isize {
             Mark::Outage.hit();
-            self.assigner.outage_until =
-                Some(turn.now + turn.config.timing.heartbeat() * HEARTBEATS_OF_OUTAGE);
+            self.assigner.outage_until = Some(turn.now + turn.config.timing.outage());
         }
         self.assigner
             .outage_until

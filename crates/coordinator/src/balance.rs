@@ -15,7 +15,7 @@ use crate::state::Change;
 use scatterback_probes::Mark;
 use scatterback_protocol::map::{Assignment, Duty, MapChange, Source};
 use scatterback_protocol::message::{SlotLoad, ToNode};
-use scatterback_protocol::{COPIES, LogId, NodeId, SlotRange, Time};
+use scatterback_protocol::{COPIES, LogId, NodeId, Penalties, SlotRange, Time};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Balancing starts no move while this many are under way.
@@ -27,8 +27,8 @@ pub struct Balancer {
     /// A node's figures count only once it has seen this version of the map, in which its last move
     /// ended.
     stale_before: BTreeMap<NodeId, u64>,
-    /// A donor that was asked, or had nothing to give, is left alone until then.
-    resting: BTreeMap<NodeId, Time>,
+    /// A donor that was asked, or had nothing to give, is left alone for a while.
+    resting: Penalties<NodeId>,
     /// Request rates need a while to show the effect of a move.
     requests_stale_until: BTreeMap<NodeId, Time>,
 }
@@ -67,12 +67,7 @@ impl Active {
         let Some(survey) = self.survey(turn, |_| true) else {
             return;
         };
-        let is_rested = |share: &&Share| {
-            self.balancer
-                .resting
-                .get(&share.node)
-                .is_none_or(|&until| turn.now >= until)
-        };
+        let is_rested = |share: &&Share| !self.balancer.resting.is_avoided(&share.node, turn.now);
         let mut donors: Vec<&Share> = survey
             .shares
             .iter()
@@ -92,7 +87,7 @@ impl Active {
         for donor in donors {
             self.balancer
                 .resting
-                .insert(donor.node, turn.now + turn.config.timing.heartbeat());
+                .penalize(donor.node, turn.now, turn.config.timing.donor_rest());
             let members = &self.ledger.draft.map.members;
             let targets = survey.likely_targets(donor, count).into_iter();
             let targets = targets
@@ -162,11 +157,11 @@ impl Active {
             if ranges.is_empty() {
                 return;
             }
-            self.balancer.resting.remove(&node);
+            self.balancer.resting.forgive(&node);
             self.start_move(log, &ranges, target.node);
         }
         // Another donor may have been quicker, which says nothing against this one.
-        self.balancer.resting.remove(&node);
+        self.balancer.resting.forgive(&node);
     }
 
     /// Busy slots go too: they were spread well enough before.
@@ -191,7 +186,7 @@ impl Active {
                 .for_each(|slots| self.balancer.homes.forget(slots, home.node));
         }
         Mark::SlotsWentHome.hit();
-        self.balancer.resting.remove(&donor);
+        self.balancer.resting.forgive(&donor);
         self.balancer.requests_shift([donor, home.node], turn);
         self.start_move(log, &ranges, home.node);
     }

@@ -8,9 +8,6 @@ use crate::{Config, Ticks};
 use scatterback_protocol::{Addr, Timing};
 use std::collections::BTreeSet;
 
-/// How long a coordinator waits for a majority of the nodes. Those may be gone for good.
-const HEARTBEATS_FOR_MAJORITY: Ticks = 4;
-
 /// The nodes that have answered a standby.
 #[derive(Default)]
 pub struct Canvass {
@@ -44,7 +41,7 @@ impl Canvass {
         } else if heard.len() > silent.len() {
             waited > config.ticks_in(Timing::probe)
         } else {
-            waited > config.ticks_in(Timing::heartbeat) * HEARTBEATS_FOR_MAJORITY
+            waited > config.ticks_in(Timing::canvass)
         }
     }
 }

@@ -10,9 +10,6 @@ use crate::{Ticks, Turn};
 use scatterback_protocol::{LogId, NodeId, Timing};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// Long enough to try many heads, and to give penalized backups another chance.
-const HEARTBEATS_CUT_OFF: Ticks = 3;
-
 #[derive(Default)]
 pub struct CutOff {
     since: BTreeMap<LogId, Ticks>,
@@ -51,7 +48,7 @@ impl Active {
         for (node, log) in stranded {
             let since = earlier.get(&log).copied().unwrap_or(turn.ticks);
             self.cut_off.since.insert(log, since);
-            if turn.ticks - since >= turn.config.ticks_in(Timing::heartbeat) * HEARTBEATS_CUT_OFF {
+            if turn.ticks - since >= turn.config.ticks_in(Timing::cut_off) {
                 tracing::warn!(%log, "its master answers, but reaches too few backups");
                 self.cut_off.declared.insert(node);
                 self.declare_dead(log);

@@ -25,8 +25,6 @@ const SECOND_OPINIONS: usize = 2;
 /// When more machines than this fall silent together, and more than an eighth of all nodes,
 /// overload or the network is the likelier cause.
 const WAVE_MACHINES: usize = 4;
-/// How long a verdict then waits, and how long one waits that few witnesses support.
-const HEARTBEATS_OF_DOUBT: Ticks = 3;
 /// When this many nodes have lately been slow to answer, the suspect may be just the slowest of
 /// them. It then gets so many times as long as they took.
 const SLOW_NODES: usize = 3;
@@ -253,7 +251,7 @@ impl Detector {
             .map(|(node, _)| state.map.members[node].profile.machine.as_str())
             .collect();
         let is_wave = machines.len() > WAVE_MACHINES.max(self.contacts.len() / 8);
-        let doubt = turn.config.ticks_in(Timing::heartbeat) * HEARTBEATS_OF_DOUBT;
+        let doubt = turn.config.ticks_in(Timing::doubt);
         let timeout = self.timeout(turn);
         let (mut dead, mut unsupported) = (Vec::new(), Vec::new());
         for (&node, probe) in &self.probes {

@@ -14,8 +14,6 @@ use scatterback_protocol::store::{StoreReply, StoreRequest};
 use scatterback_protocol::{Addr, AssignmentId, ClusterId, LogId, Time, Timing};
 
 const NODES_CANVASSED: usize = 8;
-/// A store cannot stop, lose writes and start again in so short a time.
-const HEARTBEATS_OF_TRUST: u32 = 2;
 
 pub struct Standby {
     step: Step,
@@ -91,8 +89,7 @@ impl Standby {
                 if self.leader == Some(from) =>
             {
                 self.step = Step::Watching { heard: turn.ticks };
-                self.trusts_store_until =
-                    turn.now + turn.config.timing.heartbeat() * HEARTBEATS_OF_TRUST;
+                self.trusts_store_until = turn.now + turn.config.timing.store_trust();
                 self.canvass = Canvass::default();
             }
             (

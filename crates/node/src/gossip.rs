@@ -8,16 +8,13 @@ use crate::Node;
 use scatterback_probes::Mark;
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::message::{ToNode, encode};
-use scatterback_protocol::{Addr, Time};
-
-/// How long pings must have been missing.
-const HEARTBEATS_OF_SILENCE: u32 = 2;
+use scatterback_protocol::{Addr, Retry, Time};
 
 impl Node {
     pub(crate) fn heard_of_map(&mut self, now: Time, version: u64, can_record: bool) {
         if version >= self.map.version {
-            self.ask_around_at = now + self.config.timing.heartbeat() * HEARTBEATS_OF_SILENCE;
-            let until = if can_record { self.ask_around_at } else { now };
+            self.gossip = Retry::at(now + self.config.timing.coordinator_silence());
+            let until = if can_record { self.gossip.due() } else { now };
             self.master
                 .iter_mut()
                 .for_each(|master| master.set_supervised_until(until));
@@ -29,8 +26,7 @@ impl Node {
         if self.master.is_none() {
             return Time::NEVER;
         }
-        if now >= self.ask_around_at {
-            self.ask_around_at = now + self.config.timing.heartbeat();
+        if self.gossip.fire(now, self.config.timing.gossip()) {
             for member in self.rng.choose_multiple(self.map.up(), 1) {
                 out.send(
                     member.profile.peer_addr,
@@ -40,7 +36,7 @@ impl Node {
                 );
             }
         }
-        self.ask_around_at
+        self.gossip.due()
     }
 
     pub(crate) fn share_map(&self, asker: Addr, have: u64, out: &mut Outbox) {

@@ -2,15 +2,12 @@
 
 use crate::Node;
 use scatterback_probes::Mutant;
-use scatterback_protocol::Time;
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::Duty;
 use scatterback_protocol::message::ToCoordinator;
+use scatterback_protocol::{Retry, Time};
 use std::time::Duration;
 
-/// How long to wait for the next slots to be asked for, and for migrated ones to be copied.
-const HEARTBEATS_IDLE: u32 = 3;
-const HEARTBEATS_MIGRATING: u32 = 40;
 /// A disk that takes longer than this to sync is not waited for.
 const SYNC_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -20,7 +17,7 @@ pub enum Leaving {
     HandingOver {
         slots_kept: usize,
         progressed: Time,
-        ask_at: Time,
+        ask: Retry,
     },
     /// It has stopped serving, and its backup is syncing what it has confirmed.
     Syncing {
@@ -40,7 +37,7 @@ impl Node {
                 self.leaving = Leaving::HandingOver {
                     slots_kept: master.slots_kept(),
                     progressed: now,
-                    ask_at: now,
+                    ask: Retry::default(),
                 };
             }
             (Leaving::Syncing { .. }, _) => {}
@@ -56,7 +53,7 @@ impl Node {
                 Leaving::HandingOver {
                     slots_kept,
                     progressed,
-                    ask_at,
+                    ask,
                 },
                 Some(master),
             ) => {
@@ -73,12 +70,11 @@ impl Node {
                     // Clients and heads need a moment to move on.
                     0 => timing.silence(),
                     _ => {
-                        timing.heartbeat()
-                            * if master.is_migrating_out() {
-                                HEARTBEATS_MIGRATING
-                            } else {
-                                HEARTBEATS_IDLE
-                            }
+                        if master.is_migrating_out() {
+                            timing.leaving_busy()
+                        } else {
+                            timing.leaving_idle()
+                        }
                     }
                 };
                 if now >= *progressed + timeout {
@@ -89,9 +85,8 @@ impl Node {
                     .map
                     .coordinator
                     .as_ref()
-                    .filter(|_| !is_heard && now >= *ask_at)
+                    .filter(|_| !is_heard && ask.fire(now, timing.retry()))
                 {
-                    *ask_at = now + timing.retry();
                     out.send(
                         coordinator.addr,
                         ToCoordinator::Leave {

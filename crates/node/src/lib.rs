@@ -34,7 +34,7 @@ use scatterback_protocol::exit::Watch;
 use scatterback_protocol::machine::{Input, Machine, Outbox};
 use scatterback_protocol::map::{ClusterMap, Profile};
 use scatterback_protocol::message::{Message, ToMaster, ToNode};
-use scatterback_protocol::{Addr, Clock, ClusterId, Time, Timing};
+use scatterback_protocol::{Addr, Clock, ClusterId, Retry, Time, Timing};
 use std::time::Duration;
 
 #[derive(Clone, Debug)]
@@ -66,7 +66,7 @@ pub struct Node {
     config: Config,
     rng: fastrand::Rng,
     map: ClusterMap,
-    ask_around_at: Time,
+    gossip: Retry,
     /// The wall clock at the last poll.
     wall_ms: u64,
     /// The last expiry that could neither be written nor be left to the expiry watermark.
@@ -98,7 +98,7 @@ impl Node {
         let memory_bytes = config.profile.memory_bytes as usize;
         Node {
             map: ClusterMap::default(),
-            ask_around_at: Time::NEVER,
+            gossip: Retry::NEVER,
             wall_ms: 0,
             expiry_watermark_wanted_ms: 0,
             joining: membership::Joining::new(&mut rng),
@@ -174,10 +174,13 @@ impl Node {
                     );
                 }
             }
-            Message::Node(ToNode::Check { log, addr }) => {
-                self.checks
-                    .start(log, addr, from, now + self.config.timing.silence(), out)
-            }
+            Message::Node(ToNode::Check { log, addr }) => self.checks.start(
+                log,
+                addr,
+                from,
+                now + self.config.timing.reachability(),
+                out,
+            ),
             Message::Node(ToNode::ProbeAnswered { log }) => {
                 self.checks.answered(log);
                 self.master
@@ -190,7 +193,7 @@ impl Node {
                 self.offer = Some(offer::Offer::start(
                     from,
                     &targets,
-                    now + self.config.timing.silence(),
+                    now + self.config.timing.reachability(),
                     out,
                 ))
             }
@@ -316,7 +319,7 @@ impl Machine for Node {
                     }
                 }
                 if refused {
-                    self.checks.refused(peer, now);
+                    self.checks.refused(peer);
                 }
             }
             Input::Disk(done) => self.backup.disk_done(now, done, out),

@@ -7,11 +7,9 @@ use scatterback_probes::Mark;
 use scatterback_protocol::machine::{Machine, Outbox};
 use scatterback_protocol::map::{ClusterMap, MapChange, Member};
 use scatterback_protocol::message::{ToCoordinator, decode, encode};
-use scatterback_protocol::{Addr, ClusterId, NodeId, Time};
+use scatterback_protocol::{Addr, ClusterId, NodeId, Retry, Time};
 use std::ops::Range;
 
-/// A refusal may be about an earlier process that is not yet known to be dead.
-const HEARTBEATS_OF_REFUSAL: u32 = 8;
 /// The log says that a node has not joined after so many requests, and again each time that their
 /// number doubles.
 const REQUESTS_BEFORE_COMPLAINT: u32 = 16;
@@ -21,7 +19,7 @@ pub struct Joining {
     nonce: u64,
     /// Whose map this node has, which matters only until it has joined for the first time.
     map_of: ClusterId,
-    ask_at: Time,
+    ask: Retry,
     requests: u32,
     refused_since: Option<Time>,
 }
@@ -31,7 +29,7 @@ impl Joining {
         Joining {
             nonce: rng.u64(..),
             map_of: ClusterId::UNKNOWN,
-            ask_at: Time(0),
+            ask: Retry::default(),
             requests: 0,
             refused_since: None,
         }
@@ -45,18 +43,19 @@ impl Node {
         let timing = self.config.timing;
         let due = match &self.master {
             None if !self.backup.is_loaded() => return Time::NEVER,
-            None => self.joining.ask_at,
+            None => self.joining.ask.due(),
             // Without a lease it may have been declared dead, or have missed a change of
             // coordinator.
             Some(master) => self
                 .joining
-                .ask_at
+                .ask
+                .due()
                 .max(master.lease_until() + timing.renewal()),
         };
         if now < due {
             return due;
         }
-        self.joining.ask_at = now + timing.silence();
+        self.joining.ask.fire(now, timing.joining());
         if self.master.is_none() {
             self.complain_of_a_long_wait();
         }
@@ -76,11 +75,11 @@ impl Node {
             .coordinators
             .iter()
             .for_each(|&coordinator| out.send(coordinator, request.clone()));
-        self.joining.ask_at
+        self.joining.ask.due()
     }
 
     pub(crate) fn join_refused(&mut self, now: Time, why: String, out: &mut Outbox) {
-        let timeout = self.config.timing.heartbeat() * HEARTBEATS_OF_REFUSAL;
+        let timeout = self.config.timing.join_refusal();
         if self.master.is_none() && now > *self.joining.refused_since.get_or_insert(now) + timeout {
             out.exit = Some(Err(format!("cannot join: {why}")));
         }
@@ -142,7 +141,7 @@ impl Node {
                     self.begin_incarnation(now, cluster, member)
                 }
                 // Now it knows which earlier incarnation its request must name.
-                Some(member) if Some(member.log) != replaced => self.joining.ask_at = now,
+                Some(member) if Some(member.log) != replaced => self.joining.ask = Retry::default(),
                 _ => {}
             }
         }

@@ -1,19 +1,19 @@
 //! Telling the coordinator what this node could give away, and to whom.
 //!
 //! A move stops its slots until the target has heard from the giver. Both may answer the
-//! coordinator and yet not reach each other, so the giver first probes on those that might take.
+//! coordinator and yet not reach each other, so the giver first probes those that might take.
 
 use crate::Node;
 use scatterback_protocol::machine::Outbox;
-use scatterback_protocol::message::{SlotLoad, ToCoordinator, ToNode};
+use scatterback_protocol::message::{SlotLoad, ToCoordinator};
+use scatterback_protocol::probes::Probes;
 use scatterback_protocol::{Addr, LogId, Time};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 pub struct Offer {
     coordinator: Addr,
-    silent: BTreeSet<LogId>,
+    probes: Probes,
     reached: Vec<LogId>,
-    deadline: Time,
 }
 
 impl Offer {
@@ -23,27 +23,27 @@ impl Offer {
         deadline: Time,
         out: &mut Outbox,
     ) -> Offer {
-        targets
-            .iter()
-            .for_each(|&(_, addr)| out.send(addr, ToNode::Probe));
-        let silent = targets.iter().map(|&(log, _)| log).collect();
+        let mut probes = Probes::default();
+        for &(log, addr) in targets {
+            probes.send(log, addr, deadline, out);
+        }
         Offer {
             coordinator,
-            silent,
+            probes,
             reached: Vec::new(),
-            deadline,
         }
     }
 
     pub fn answered(&mut self, log: LogId) {
-        self.reached.extend(self.silent.take(&log));
+        self.reached
+            .extend(self.probes.answered(log).then_some(log));
     }
 }
 
 impl Node {
     /// Sends it once all have answered, or have had their time.
     pub(crate) fn finish_offer(&mut self, now: Time, out: &mut Outbox) -> Time {
-        let is_due = |offer: &mut Offer| offer.silent.is_empty() || now >= offer.deadline;
+        let is_due = |offer: &mut Offer| offer.probes.due().is_none_or(|due| now >= due);
         if let Some(Offer {
             coordinator,
             mut reached,
@@ -76,6 +76,7 @@ impl Node {
         }
         self.offer
             .as_ref()
-            .map_or(Time::NEVER, |offer| offer.deadline)
+            .and_then(|offer| offer.probes.due())
+            .unwrap_or(Time::NEVER)
     }
 }

@@ -1,17 +1,15 @@
-//! Probing on a peer that the coordinator cannot reach. The fault may be the coordinator's own.
+//! Probing a peer that the coordinator cannot reach. The fault may be the coordinator's own.
 
 use scatterback_protocol::machine::Outbox;
-use scatterback_protocol::message::{ToCoordinator, ToNode};
+use scatterback_protocol::message::ToCoordinator;
+use scatterback_protocol::probes::Probes;
 use scatterback_protocol::{Addr, LogId, Time};
-use std::collections::BTreeMap;
 
 #[derive(Default)]
-pub struct Checks(BTreeMap<LogId, Check>);
-
-struct Check {
-    peer: Addr,
-    coordinator: Addr,
-    deadline: Time,
+pub struct Checks {
+    probes: Probes,
+    /// The one that asked last.
+    coordinator: Option<Addr>,
 }
 
 impl Checks {
@@ -23,32 +21,24 @@ impl Checks {
         deadline: Time,
         out: &mut Outbox,
     ) {
-        self.0.entry(log).or_insert(Check {
-            peer,
-            coordinator,
-            deadline,
-        });
-        out.send(peer, ToNode::Probe);
+        self.coordinator = Some(coordinator);
+        self.probes.send(log, peer, deadline, out);
     }
 
     pub fn answered(&mut self, log: LogId) {
-        self.0.remove(&log);
+        self.probes.answered(log);
     }
 
-    pub fn refused(&mut self, peer: Addr, now: Time) {
-        self.0
-            .values_mut()
-            .filter(|check| check.peer == peer)
-            .for_each(|check| check.deadline = now);
+    pub fn refused(&mut self, peer: Addr) {
+        self.probes.refused(peer);
     }
 
     pub fn poll(&mut self, now: Time, out: &mut Outbox) -> Time {
-        for (log, check) in self.0.extract_if(.., |_, check| now >= check.deadline) {
-            out.send(check.coordinator, ToCoordinator::Suspect { log });
+        if let Some(coordinator) = self.coordinator {
+            for log in self.probes.take_overdue(now) {
+                out.send(coordinator, ToCoordinator::Suspect { log });
+            }
         }
-        self.0
-            .values()
-            .map(|check| check.deadline)
-            .fold(Time::NEVER, Time::min)
+        self.probes.due().unwrap_or(Time::NEVER)
     }
 }

@@ -185,6 +185,36 @@ impl Timing {
         scrub_pause = 1;
     }
 
+    // Membership and balance.
+    timeouts! {
+        /// In an outage, how long after the last node returned the others are still waited for.
+        outage = 96;
+        /// How long a new coordinator waits for a majority of the nodes, which may be gone for good.
+        canvass = 64;
+        /// How long a master may reach too few backups: long enough to try many heads.
+        cut_off = 48;
+        /// How long a verdict waits when many nodes are silent, or few witnesses support it.
+        doubt = 48;
+        /// How long a standby trusts the store, which cannot stop, lose writes and start again so soon.
+        store_trust = 32;
+        /// How long one chunk is asked of a live master. This outlasts the verdict on a dead one.
+        migration_unanswered = 80;
+        /// How long pings must have been missing before a node does without a coordinator.
+        coordinator_silence = 32;
+        /// How long a refusal to join is borne. It may be about an earlier process, not yet known dead.
+        join_refusal = 128;
+        /// Between a node's requests to join, or for the map.
+        joining = 4;
+        /// Between its requests to other nodes for the map, while it hears no coordinator.
+        gossip = 16;
+        /// How long a node that is stopping waits for its next slots to be asked for.
+        leaving_idle = 48;
+        /// And for those that have been asked for to be copied.
+        leaving_busy = 640;
+        /// How long the balancer leaves a node alone that it has asked for slots.
+        donor_rest = 16;
+    }
+
     // Requests in general.
     timeouts! {
         /// Before an unanswered request is sent again.

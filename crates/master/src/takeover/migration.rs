@@ -16,8 +16,6 @@ use std::time::Duration;
 
 /// The next chunk is asked for only while fewer than this are waiting to be replayed.
 const CHUNKS_WAITING_MAX: usize = 2;
-/// How long one chunk is asked for. This outlasts the verdict on a master that is dead or cut off.
-const HEARTBEATS_UNANSWERED_MAX: u32 = 5;
 
 pub struct Migration {
     source: LogId,
@@ -69,7 +67,7 @@ impl Migration {
 
     /// The source's master is alive, but the link to it seems to be broken.
     pub fn is_stuck(&self, timing: Timing) -> bool {
-        self.is_alive() && self.unanswered > timing.heartbeat() * HEARTBEATS_UNANSWERED_MAX
+        self.is_alive() && self.unanswered > timing.migration_unanswered()
     }
 
     /// Chunks of a dead log are arriving, and this source's may only be queued behind more of them.
