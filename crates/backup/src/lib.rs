@@ -6,7 +6,7 @@
 //! | `catalog` | which replicas there are |
 //! | `heads` | replicas that a master is still writing |
 //! | `batch`, `journal` | one sync for the small writes to all heads |
-//! | `spares` | empty files for the next heads |
+//! | `spares` | blank files for the next heads |
 //! | `copies` | replicas that are fetched whole |
 //! | `directories` | building each replica's key directory |
 //! | `dead_logs` | answering the new owners of a dead log's slots |

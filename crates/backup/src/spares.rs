@@ -1,10 +1,12 @@
-//! Empty files that are made ahead, so that opening a head costs no sync of its own.
+//! Blank files that are made ahead, so that opening a head costs no sync of its own.
 //!
 //! A new file takes several trips to the disk before it is sure to last, and writes wait for a new
 //! head. So a head takes a spare file, renames it, and records that in the journal along with its
 //! first bytes. If a loss of power undoes the renaming, the journal does it again. The journal
 //! cannot bring back a head that was deleted, because that head's spare is gone.
 
+use bytes::Bytes;
+use scatterback_format::replica::BLOCKS_BYTES;
 use scatterback_protocol::disk::{DiskOp, FileName};
 
 const PREFIX: &str = "spare-";
@@ -15,7 +17,7 @@ pub struct Spares {
     rng: fastrand::Rng,
     ready: Vec<u64>,
     being_made: Vec<u64>,
-    /// Those of an earlier process, or that were not made properly. They may not be empty.
+    /// Those of an earlier process, or that were not made properly. They may not be blank.
     stale: Vec<u64>,
 }
 
@@ -52,11 +54,28 @@ impl Spares {
             .stale
             .drain(..)
             .map(|number| DiskOp::Delete(file_name(number)));
-        let creations = names().map(DiskOp::Create).chain(names().map(DiskOp::Sync));
+        let creations = names().flat_map(|file| {
+            let bytes = Bytes::from_static(&[0; BLOCKS_BYTES]);
+            [
+                DiskOp::Create(file.clone()),
+                DiskOp::Write {
+                    file,
+                    offset: 0,
+                    bytes,
+                },
+            ]
+        });
+        let creations = creations.chain(names().map(DiskOp::Sync));
         deletions
             .chain(creations)
             .chain([DiskOp::SyncFolder])
             .collect()
+    }
+
+    /// The operations that delete them all.
+    pub fn discard(&mut self) -> impl Iterator<Item = DiskOp> {
+        let numbers = self.ready.drain(..).chain(self.stale.drain(..));
+        numbers.map(|number| DiskOp::Delete(file_name(number)))
     }
 
     pub fn made(&mut self, succeeded: bool) {

@@ -148,7 +148,9 @@ impl Backup {
             chores.push((Chore::SaveIdentity, first..ops.len()));
         }
         let takes_heads = self.membership.is_some() && self.config.durability == Durability::Disk;
-        if takes_heads && self.spares.are_running_low() && now >= self.upkeep.spares_at {
+        if self.is_draining() {
+            ops.extend(self.spares.discard());
+        } else if takes_heads && self.spares.are_running_low() && now >= self.upkeep.spares_at {
             let first = ops.len();
             ops.extend(self.spares.make());
             chores.push((Chore::MakeSpares, first..ops.len()));

@@ -297,8 +297,9 @@ impl Chain {
             return Time::NEVER;
         };
         if turn.now >= head.renewal_due() {
-            head.send_renewal(turn.now, turn.out);
+            // Oldest first, since a backup opens no head below one that it has opened.
             self.fence.send_renewals(turn.now, turn.out);
+            head.send_renewal(turn.now, turn.out);
         }
         let writes_wait = !(self.unsent.is_empty() && head.is_drained());
         let trouble_at = head.trouble(&self.patience, writes_wait, turn.now).err();
@@ -346,7 +347,11 @@ impl Chain {
 
     /// No coordinator is expected to help, but the present backups can still do without one.
     fn needs_closes(&self, now: Time) -> bool {
-        now >= self.supervised_until
+        // A master that fails with head after head may itself be cut off. It gives up its last way of
+        // doing without a coordinator only when it has heard one since.
+        let heard_since_change =
+            self.supervised_until > self.changed + self.timing.coordinator_silence();
+        (now >= self.supervised_until || self.fence.is_full() && !heard_since_change)
             && self.head().is_some_and(Head::takes_writes)
             && (self.stage == Stage::Counts || self.fence.closes_may_do())
     }

@@ -55,6 +55,11 @@ impl Fence {
         self.is_complete && !self.is_refused
     }
 
+    /// Whether one more ended head would be too many to keep track of.
+    pub fn is_full(&self) -> bool {
+        self.ended.len() == ENDED_MAX
+    }
+
     pub fn is_closing(&self, id: SegmentId) -> bool {
         self.ended.iter().any(|head| head.id() == id)
     }
@@ -116,16 +121,18 @@ impl Fence {
             return Time::NEVER;
         }
         if self.resend.fire(now, timing.head_change().first) {
-            self.ended.iter().for_each(|head| head.send_close(out));
+            self.ended
+                .iter()
+                .for_each(|head| head.send_close(false, out));
         }
         self.resend.due()
     }
 
     /// A later head counts. Returns the ended heads, each of which has been told to close.
     pub fn finish(&mut self, out: &mut Outbox) -> VecDeque<Head> {
-        if self.resend.tries() == 0 {
-            self.ended.iter().for_each(|head| head.send_close(out));
-        }
+        self.ended
+            .iter()
+            .for_each(|head| head.send_close(true, out));
         self.is_complete = false;
         std::mem::take(&mut self.ended)
     }

@@ -355,10 +355,12 @@ impl Head {
         self.in_flight.drain(..).map(|(it, _)| it).collect()
     }
 
-    /// Tells the backups that have not closed it yet to do so.
-    pub fn send_close(&self, out: &mut Outbox) {
+    /// Tells the backups that have not closed it yet to do so. One that has never answered may have
+    /// missed the open, which renewals repeat, and is left out unless this `is_last`.
+    pub fn send_close(&self, is_last: bool, out: &mut Outbox) {
         assert!(self.is_drained(), "it has ended");
-        for link in self.links.iter().filter(|link| !link.is_closed) {
+        let is_due = |link: &&Link| !link.is_closed && (is_last || link.granted > Time(0));
+        for link in self.links.iter().filter(is_due) {
             let (log, segment) = (self.log, self.saved);
             out.send(link.backup.addr, ToBackup::Close { log, segment });
         }

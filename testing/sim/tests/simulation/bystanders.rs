@@ -81,6 +81,17 @@ fn without_the_store_or_coordinators_a_hiccup_costs_no_more_than_the_hiccup() {
 }
 
 #[test]
+fn without_the_store_a_master_that_was_cut_off_goes_on() {
+    play_with(setup, |world| {
+        world.trouble_store(1, FOREVER);
+        let Subject { key, master, .. } = world.subject();
+        world.isolate(&[master], SECOND * 3);
+        let longest = longest_write(world, key, SECOND * 4);
+        assert!(longest <= SECOND * 3 + MS * 120, "{longest:?}");
+    });
+}
+
+#[test]
 fn a_record_that_takes_long_to_cross_the_link_is_saved_in_its_first_head() {
     let large = |seed| Setup {
         segment_bytes: 4 << 20,
