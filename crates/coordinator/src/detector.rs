@@ -112,7 +112,7 @@ impl Detector {
 
     /// It has ignored pings for as long as any verdict waits, so only witnesses can be lacking.
     pub fn is_long_silent(&self, node: NodeId, turn: &Turn) -> bool {
-        let doubt = turn.config.ticks_in(Timing::heartbeat) * HEARTBEATS_OF_DOUBT;
+        let doubt = turn.config.ticks_in(Timing::doubt);
         let asked = self.contacts.get(&node).and_then(|contact| contact.asked);
         asked.is_some_and(|asked| turn.ticks - asked >= doubt)
     }

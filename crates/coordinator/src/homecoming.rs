@@ -128,8 +128,9 @@ impl Active {
             .map
             .assignments()
             .filter(|it| it.log == home.log);
-        let donors: BTreeSet<LogId> = owned
-            .filter_map(|it| Some(it.sources.last()?.log))
+        let sources = owned.filter_map(|it| Some(it.sources.last()?.log));
+        let donors: BTreeSet<LogId> = sources
+            .filter(|&log| self.ledger.draft.live_log(log).is_some())
             .collect();
         let takes_writes = self
             .detector

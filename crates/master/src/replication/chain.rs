@@ -360,7 +360,7 @@ impl Chain {
         let head = self.head().expect("it is in trouble");
         tracing::info!(log = %self.log, head = %head.id(), ?trouble, "leaving the head");
         Mark::HeadAbandoned.hit();
-        let mut prompt = Vec::new();
+        let (mut prompt, waited) = (Vec::new(), head.waited(turn.now));
         if let Trouble::Silent(culprits) | Trouble::Late(culprits) = &trouble {
             prompt.extend(head.backups().filter(|it| !culprits.contains(it)));
             for &backup in culprits {
@@ -370,7 +370,7 @@ impl Chain {
             self.heads_abandoned += 1;
         }
         if let Trouble::Late(late) = &trouble {
-            self.patience.note_hedge(late.len(), turn.now);
+            self.patience.note_hedge(late.len(), waited, turn.now);
         }
         let backups = self.next_backups(&prompt, parts.placement, turn);
         self.change_head(&backups, true, parts, turn);

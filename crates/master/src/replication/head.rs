@@ -297,6 +297,13 @@ impl Head {
         Err(late_at.min(silent_at))
     }
 
+    /// For how long the oldest thing that some backup lacks has been on its way.
+    pub fn waited(&self, now: Time) -> Duration {
+        self.unconfirmed
+            .front()
+            .map_or(Duration::ZERO, |it| now - it.sent_at)
+    }
+
     /// The lag of its second worst backup, which one straggler does not distort.
     pub fn usual_lag(&self, now: Time) -> Duration {
         let lags = self.links.iter().map(|link| link.lag.get(now, self.timing));

@@ -97,13 +97,14 @@ impl Patience {
         self.lag.add(lag, now, self.timing);
     }
 
-    /// A head has been left because some of its backups were late.
-    pub fn note_hedge(&mut self, late_backups: usize, now: Time) {
-        let waited = match late_backups {
-            1 => self.with_one_late(Duration::ZERO, now),
-            _ => self.with_two_late(now) / WEAKER_EVIDENCE,
+    /// A head has been left because some of its backups had not confirmed a write in so long.
+    pub fn note_hedge(&mut self, late_backups: usize, waited: Duration, now: Time) {
+        let share = if late_backups == 1 {
+            1
+        } else {
+            WEAKER_EVIDENCE
         };
-        self.note_lag(waited, now);
+        self.note_lag(waited / share, now);
     }
 
     /// One outage of the coordinator must not make the master patient for long afterwards.
@@ -139,8 +140,9 @@ mod tests {
         let (mut patience, mut now, mut changes) =
             (Patience::new(Timing::default(), Time(0)), Time(0), 0);
         while now < Time(0) + MS * 60_000 {
-            now = now + patience.with_one_late(Duration::ZERO, now);
-            patience.note_hedge(1, now);
+            let waited = patience.with_one_late(Duration::ZERO, now);
+            now = now + waited;
+            patience.note_hedge(1, waited, now);
             changes += 1;
         }
         assert!(changes < 35, "{changes}");
