@@ -55,6 +55,7 @@ use scatterback_keyspace::{outcome, view};
 use scatterback_resp::{parser, reply};
 
 pub use clients::{ClientStats, Clients, Config};
+pub use families::dump::to_rdb;
 pub use families::server::REDIS_VERSION;
 pub use host::{Access, Host, Writes};
 pub use pubsub::Peers;

@@ -2,9 +2,9 @@
 
 use crate::arguments::{Args, Keyword, excerpt};
 use crate::families::{
-    algebra, auth, bits, channels, client, cluster, dump, expiry, hashes, info, keys, lcs, lists,
-    once, ranges, scans, scripts, server, session, sets, slowlog, sort, sorted_sets, streams,
-    strings, transactions,
+    algebra, auth, bits, capture, channels, client, cluster, dump, expiry, hashes, info, keys, lcs,
+    lists, once, ranges, scans, scripts, server, session, sets, slowlog, sort, sorted_sets,
+    streams, strings, transactions,
 };
 use crate::outcome::{CROSS_SLOT, Outcome, Stop, error_from, wrong_arity};
 use crate::request::{Call, Request};
@@ -281,6 +281,7 @@ static FAMILIES: &[(&str, &[Command])] = &[
         server(-1, channels::unsubscribe, "UNSUBSCRIBE [channel ...]").flagged(PUBSUB),
     ]),
     ("All keys of one node", &[
+        server(3, capture::capture, "CAPTURE key cursor").routed_by(First),
         server(1, scans::dbsize, "DBSIZE"),
         server(-1, scans::flushall, "FLUSHALL [ASYNC | SYNC]").writing().for_admins(&[]),
         server(-1, scans::flushall, "FLUSHDB [ASYNC | SYNC]").writing().for_admins(&[]),

@@ -369,7 +369,15 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
     }
 
     #[inline]
-    fn decode(key: &'a [u8], of: Type, value: Value<'log>) -> Option<Self> {
+    /// Its items if they are in its key's entry, and otherwise the id of its pages.
+    pub(crate) fn items_or_id(&self) -> Result<&'log [u8], u64> {
+        match self.shape {
+            Shape::Whole(items) => Ok(items),
+            Shape::Paged(paged) => Err(paged.pages.id),
+        }
+    }
+
+    pub(crate) fn decode(key: &'a [u8], of: Type, value: Value<'log>) -> Option<Self> {
         let (id, mut rest) = match value.kind {
             Kind::Root => value
                 .bytes

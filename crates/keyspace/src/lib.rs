@@ -15,7 +15,9 @@
 //! | `sorted_set`, `stream` | the types whose items have more meaning than bytes |
 //! | `read_ahead` | overlapping the cache misses of pipelined requests |
 //! | `contents` | reading and writing a whole value of any type |
+//! | `captured` | the same from a copy of a slot's entries, away from the log |
 
+pub mod captured;
 pub mod collection;
 pub mod contents;
 mod item;

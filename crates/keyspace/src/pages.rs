@@ -181,6 +181,12 @@ impl Pages {
     }
 }
 
+/// The collection's id and the page's number, if this is the key of a leaf or a branch.
+pub fn parse_key(key: &[u8]) -> Option<(u64, u64)> {
+    let mut rest = key.get(3..)?.strip_prefix(b"p")?;
+    Some((Varint::read(&mut rest)?, Varint::read(&mut rest)?))
+}
+
 /// A page of a dead collection that is still there, with all that is below it.
 #[derive(Clone, Copy)]
 struct Unfreed {

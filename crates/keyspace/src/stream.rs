@@ -65,8 +65,18 @@ impl StreamId {
         self.number().to_be_bytes()
     }
 
-    fn decode(bytes: &[u8]) -> StreamId {
+    pub(crate) fn decode(bytes: &[u8]) -> StreamId {
         StreamId::of_number(bytes.first_chunk().map_or(0, |&it| u128::from_be_bytes(it)))
+    }
+}
+
+impl History {
+    pub(crate) fn decode(note: &[u8]) -> History {
+        History {
+            last_id: StreamId::decode(note),
+            max_deleted_id: StreamId::decode(&note[16..]),
+            entries_added: note.last_chunk().map_or(0, |&it| u64::from_be_bytes(it)),
+        }
     }
 }
 
@@ -82,12 +92,7 @@ impl<'a: 'log, 'log> Stream<'a, 'log> {
     }
 
     pub fn history(&self) -> History {
-        let note = self.items.note();
-        History {
-            last_id: StreamId::decode(note),
-            max_deleted_id: StreamId::decode(&note[16..]),
-            entries_added: note.last_chunk().map_or(0, |&it| u64::from_be_bytes(it)),
-        }
+        History::decode(self.items.note())
     }
 
     /// This creates the stream if it does not exist.

@@ -51,6 +51,7 @@ impl Log {
     pub fn maintain(&mut self, wall_ms: u64, may_append: bool) -> bool {
         Stopwatch::CleanerTurn.time(|| {
             self.cleaner.clock_max = None;
+            self.captures.forget_idle(wall_ms);
             if let Some(table) = self.cleaner.dropped.pop() {
                 self.kill_dropped(table);
                 return true;

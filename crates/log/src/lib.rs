@@ -19,6 +19,7 @@
 //! | `index`, `table` | finding a key's newest entry |
 //! | `append`, `unsaved` | writes, and their way to the backups |
 //! | `saved` | reading a key as it was before its unsaved writes |
+//! | `capture` | reading a whole slot as it was at one instant |
 //! | `replay`, `export` | entries that come from another master, or go to one |
 //! | `settled` | keys that were looked up ahead of a replay |
 //! | `page_pool` | memory that another thread makes ready |
@@ -33,6 +34,7 @@
 
 mod append;
 mod buffer;
+mod capture;
 mod cleaner;
 mod compaction;
 mod damage;
@@ -58,6 +60,7 @@ mod victims;
 
 pub use append::AppendError;
 pub use buffer::BufferId;
+pub use capture::CaptureStep;
 pub use index::{SlotState, hidden_tag};
 pub use log::{Config, Log};
 pub use memory::Usage;

@@ -2,6 +2,7 @@
 
 use crate::Kind;
 use crate::buffer::{BufferId, Buffers, Handle, Location};
+use crate::capture::Captures;
 use crate::cleaner::Cleaner;
 use crate::damage::Verify;
 use crate::index::{Found, Index, KeyHash, SlotState, Tally};
@@ -41,6 +42,7 @@ pub struct Log {
     pub(crate) revisions: Revisions,
     pub(crate) roster: BTreeSet<RosterPlace>,
     suspects: Suspects,
+    pub(crate) captures: Captures,
     pub(crate) cleaner: Cleaner,
     pub(crate) sweeper: Sweeper,
     pub(crate) growth_limit: Option<u64>,
@@ -62,6 +64,7 @@ impl Log {
             revisions: Revisions::default(),
             roster: BTreeSet::new(),
             suspects: Suspects::default(),
+            captures: Captures::default(),
             cleaner: Cleaner::default(),
             sweeper: Sweeper::default(),
             growth_limit: None,
@@ -277,6 +280,8 @@ impl Log {
         let Some(old) = old else {
             return self.index.insert(hash, location, new);
         };
+        self.captures
+            .preserve(hash, self.buffers.entry(old.location));
         self.buffers.kill(old.location, Some(hash.fingerprint()));
         self.index.replace(
             hash,
@@ -289,6 +294,7 @@ impl Log {
 
     fn drop_slot(&mut self, slot: Slot) {
         self.suspects.forget_slot(slot);
+        self.captures.forget_slot(slot);
         self.cleaner.dropped.extend(self.index.unassign(slot));
     }
 }

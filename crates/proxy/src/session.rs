@@ -260,7 +260,7 @@ impl Session {
             ("cluster", _) => {
                 return Err(mistake("ERR This instance has cluster support disabled"));
             }
-            ("once" | "inslots", _) => return Err(not_available(name)),
+            ("once" | "inslots" | "capture", _) => return Err(not_available(name)),
             ("watch" | "spublish" | "ssubscribe" | "sunsubscribe", _) => {
                 return self.run_alone(entry, name, args, origin).await;
             }

@@ -10,6 +10,7 @@
 //! type (1 byte) | value | RDB version (2 bytes, little-endian) | CRC-64 of all that (8 bytes)
 //! ```
 
+pub mod file;
 mod packed;
 mod reader;
 mod stream;

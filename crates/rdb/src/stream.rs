@@ -62,7 +62,7 @@ pub fn read<'v>(reader: &mut Reader<'v, '_>, tag: u8) -> Result<Stream<'v>, Erro
         let _first_id = id(reader)?;
         (max_deleted_id, entries_added) = (id(reader)?, reader.length()?);
     }
-    if reader.length()? > 0 {
+    if !reader.counted(|it| skip_group(it, tag))?.is_empty() {
         return Err(Error::Unsupported("consumer groups"));
     }
     let is_sound = entries.len() as u64 == length
@@ -77,6 +77,21 @@ pub fn read<'v>(reader: &mut Reader<'v, '_>, tag: u8) -> Result<Stream<'v>, Erro
         entries_added,
     };
     is_sound.then_some(stream).ok_or(Error::Malformed)
+}
+
+/// Reads past a consumer group, so that the rest of a file can be read.
+fn skip_group(reader: &mut Reader, tag: u8) -> Result<(), Error> {
+    let _name_and_last_id = (reader.string()?, reader.length()?, reader.length()?);
+    if tag != tag::STREAM_1 {
+        let _entries_read = reader.length()?;
+    }
+    let _pending = reader.counted(|it| it.element(16 + 8).and_then(|_| it.length().map(drop)))?;
+    let _consumers = reader.counted(|it| {
+        let times = if tag == tag::STREAM_3 { 2 } else { 1 };
+        let _name_and_times = (it.string()?, it.bytes(8 * times)?);
+        it.counted(|it| it.element(16).map(drop)).map(drop)
+    })?;
+    Ok(())
 }
 
 fn read_node<'v>(reader: &mut Reader<'v, '_>) -> Result<Vec<StreamEntry<'v>>, Error> {

@@ -1,8 +1,8 @@
 //! The command line.
 
 use crate::{
-    accept_loss, certs, config, confirm_disks, drain, local, raise_level, server, status,
-    store_member, users,
+    accept_loss, certs, config, confirm_disks, drain, local, raise_level, server, snapshots,
+    status, store_member, users,
 };
 use clap::error::ErrorKind;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand, ValueEnum};
@@ -59,6 +59,10 @@ enum Command {
     Status(status::Flags),
     /// Move all slots and replicas off a node
     Drain(drain::Flags),
+    /// Write the data of a running cluster to a folder, in Redis's RDB format
+    Snapshot(snapshots::take::Flags),
+    /// Load a snapshot, or RDB files from Redis or Valkey, into a running cluster
+    Restore(snapshots::restore::Flags),
     /// Bring back the keys of a log that cannot be completed, without what is missing
     AcceptLoss(accept_loss::Flags),
     /// Let all the logs be recovered that wait because of the coordinators' --confirm-disks
@@ -135,6 +139,8 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Proxy(flags) => server::proxy::run(flags)?,
         Command::Status(flags) => return status::run(&flags),
         Command::Drain(flags) => drain::run(&flags)?,
+        Command::Snapshot(flags) => snapshots::take::run(&flags)?,
+        Command::Restore(flags) => snapshots::restore::run(&flags)?,
         Command::ConfirmDisks(flags) => confirm_disks::run(&flags)?,
         Command::AcceptLoss(flags) => accept_loss::run(&flags)?,
         Command::RaiseFeatureLevel(flags) => raise_level::run(&flags)?,

@@ -13,6 +13,7 @@ pub mod local;
 mod private;
 mod raise_level;
 mod server;
+mod snapshots;
 mod status;
 mod store_member;
 mod users;

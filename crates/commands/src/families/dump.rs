@@ -121,7 +121,8 @@ impl RestoreOptions {
     }
 }
 
-fn to_rdb(contents: Contents) -> Value {
+/// The same value, as the RDB format sees it.
+pub fn to_rdb(contents: Contents) -> Value {
     fn blobs(elements: Vec<&[u8]>) -> Vec<Blob<'_>> {
         elements.into_iter().map(Blob::from).collect()
     }

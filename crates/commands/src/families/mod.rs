@@ -3,6 +3,7 @@
 pub mod algebra;
 pub mod auth;
 pub mod bits;
+pub mod capture;
 pub mod channels;
 pub mod client;
 pub mod cluster;

@@ -35,6 +35,10 @@ pub fn config(request: &mut Request) -> Outcome {
                     "slowlog-log-slower-than",
                     request.shared.slowlog.threshold_us.to_string(),
                 ),
+                (
+                    "value-bytes-max",
+                    request.host.log().value_bytes_max().to_string(),
+                ),
                 // Tools ask for these two before they start.
                 ("appendonly", "no".to_owned()),
                 ("save", String::new()),

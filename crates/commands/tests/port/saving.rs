@@ -184,3 +184,15 @@ fn a_flush_that_has_begun_is_never_said_to_have_had_no_effect() {
             .contains("--allow-flush")
     );
 }
+
+#[test]
+fn a_capture_is_shown_only_once_its_instant_is_saved() {
+    catching(&[Mutant::ReplyBeforeSaved], |mut rig| {
+        rig.send(0, "SET k precious");
+        rig.send(1, "CAPTURE k 0");
+        assert_eq!(rig.read(1), "");
+        rig.save();
+        assert!(rig.read(1).contains("kprecious"));
+        assert!(rig.ask("CAPTURE k 7").starts_with("-NOCAPTURE"));
+    });
+}

@@ -15,6 +15,7 @@ mod proxy;
 mod rust_client;
 mod secure;
 mod settings;
+mod snapshots;
 mod stores;
 mod traffic;
 mod upgrades;

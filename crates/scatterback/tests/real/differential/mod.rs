@@ -20,8 +20,8 @@ const EPISODES: usize = 10_000;
 
 /// These speak of the server itself, so the two are meant to differ.
 const NOT_COMPARED: &[&str] = &[
-    "auth", "client", "cluster", "command", "config", "hello", "info", "inslots", "quit", "reset",
-    "slowlog", "time", "wait", "waitaof", "memory",
+    "auth", "capture", "client", "cluster", "command", "config", "hello", "info", "inslots",
+    "quit", "reset", "slowlog", "time", "wait", "waitaof", "memory",
 ];
 
 #[test]

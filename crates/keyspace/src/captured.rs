@@ -1,0 +1,81 @@
+//! Turning the entries of a captured slot back into values, away from the log.
+
+use crate::collection::{Collection, Type};
+use crate::contents::Contents;
+use crate::item::Item;
+use crate::outcome::{CORRUPT, Outcome};
+use crate::pages::parse_key;
+use crate::sorted_set::Score;
+use crate::stream::{History, StreamEntry, StreamId};
+use crate::tree::Branch;
+use crate::view::Value;
+use scatterback_log::{Entry, Kind};
+use std::collections::BTreeMap;
+
+/// The pages of one slot, by their collection's id and their number.
+#[derive(Default)]
+pub struct CapturedPages(BTreeMap<(u64, u64), Box<[u8]>>);
+
+impl CapturedPages {
+    /// Keeps an entry of [`Kind::Page`]. A tally is not needed to list items, and is left out.
+    pub fn add(&mut self, page: Entry) {
+        self.0
+            .extend(parse_key(page.key).map(|name| (name, page.value.into())));
+    }
+
+    /// The value of a key. For one of [`Kind::Root`], all pages must have been added. Only an
+    /// accepted loss can leave a collection without items, and its key then counts as absent.
+    pub fn contents<'v>(&'v self, entry: Entry<'v>) -> Outcome<Option<Contents<'v>>> {
+        if entry.kind == Kind::String {
+            return Ok(Some(Contents::String(entry.value)));
+        }
+        let of = Type::of(entry.kind, entry.value).ok_or(CORRUPT)?;
+        let value = Value {
+            kind: entry.kind,
+            expires_at_ms: entry.expires_at_ms,
+            bytes: entry.value,
+        };
+        let collection = Collection::decode(entry.key, of, value).ok_or(CORRUPT)?;
+        let leaves = match collection.items_or_id() {
+            Ok(items) => vec![items],
+            Err(id) => self.leaves(id)?,
+        };
+        let mut items = leaves.into_iter().flat_map(Item::decode_all).peekable();
+        Ok(Some(match of {
+            Type::Stream => {
+                let entries = items.map(|item| StreamEntry {
+                    id: StreamId::decode(item.name),
+                    fields: Item::decode_all(item.value).collect(),
+                });
+                Contents::Stream(entries.collect(), History::decode(collection.note()))
+            }
+            _ if items.peek().is_none() => return Ok(None),
+            Type::Hash => Contents::Hash(items.collect()),
+            Type::Set => Contents::Set(items.map(|item| item.name).collect()),
+            Type::List => Contents::List(items.map(|item| item.name).collect()),
+            Type::SortedSet => {
+                Contents::SortedSet(items.map(|item| (item.name, Score::of(item))).collect())
+            }
+        }))
+    }
+
+    /// The leaves of a collection's first tree, in order. A page that is absent counts as empty, as
+    /// it does for a request.
+    fn leaves(&self, id: u64) -> Outcome<Vec<&[u8]>> {
+        let (mut leaves, mut unvisited) = (Vec::new(), vec![0]);
+        // No page is visited twice in a tree, so this bounds the walk of one that is corrupt.
+        let mut pages_left = self.0.len();
+        while let Some(number) = unvisited.pop() {
+            match self.0.get(&(id, number)).map(|page| &**page) {
+                None | Some([]) => continue,
+                Some([0, items @ ..]) => leaves.push(items),
+                Some(branch) => {
+                    let branch = Branch::decode(branch, &[])?;
+                    unvisited.extend((0..branch.len()).rev().map(|child| branch.page(child)));
+                }
+            }
+            pages_left = pages_left.checked_sub(1).ok_or(CORRUPT)?;
+        }
+        Ok(leaves)
+    }
+}

@@ -1,0 +1,260 @@
+//! Whole RDB files.
+//!
+//! ```text
+//! "REDIS" and 4 digits, or "VALKEY" and 3 | keys and opcodes | 0xff | CRC-64 (8 bytes)
+//! ```
+
+use crate::{Blob, Error, Reader, Value, Writer, checksum, is_known_version, tag};
+use crc_fast::{CrcAlgorithm, Digest};
+use std::io::{self, Write};
+
+const HEADER_BYTES: usize = 9;
+/// The most memory that one value may take once it is unpacked.
+const VALUE_BUDGET: usize = 64 << 30;
+
+mod opcode {
+    pub const SLOT_INFO: u8 = 0xf4;
+    pub const FUNCTION: u8 = 0xf5;
+    pub const MODULE_DATA: u8 = 0xf7;
+    pub const IDLE_TIME: u8 = 0xf8;
+    pub const FREQUENCY: u8 = 0xf9;
+    pub const NOTE: u8 = 0xfa;
+    pub const SIZE_HINT: u8 = 0xfb;
+    pub const EXPIRY_MS: u8 = 0xfc;
+    pub const EXPIRY_SECONDS: u8 = 0xfd;
+    pub const DATABASE: u8 = 0xfe;
+    pub const END: u8 = 0xff;
+}
+
+#[derive(Debug, PartialEq)]
+pub enum Record<'v> {
+    Key(KeyRecord<'v>),
+    /// A library of Redis functions.
+    Functions,
+}
+
+#[derive(Debug, PartialEq)]
+pub struct KeyRecord<'v> {
+    pub database: u64,
+    pub key: Blob<'v>,
+    pub expires_at_ms: Option<u64>,
+    /// The error names what the value has that [`Value`] cannot express.
+    pub value: Result<Value<'v>, &'static str>,
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum FileError {
+    #[error("it is not an RDB file")]
+    NotRdb,
+    #[error("its RDB version, {0}, is unknown")]
+    UnknownVersion(u16),
+    #[error("it is cut short or damaged: its checksum is wrong")]
+    BadChecksum,
+    #[error("it cannot be read after byte {offset}: {why}")]
+    Unreadable { offset: usize, why: Error },
+    #[error("it cannot be read past the key \"{key}\": {why}")]
+    UnreadableKey { key: String, why: Error },
+}
+
+/// Reads the records of a file in order.
+pub struct FileReader<'v> {
+    /// The file without its checksum.
+    body: &'v [u8],
+    offset: usize,
+    database: u64,
+    checksum: Option<u64>,
+}
+
+/// Writes a file that Redis 7 and Valkey can load. It takes the output of [`write_key`].
+pub struct FileWriter<W> {
+    out: W,
+    digest: Digest,
+}
+
+impl<'v> FileReader<'v> {
+    /// Looks only at the two ends of the file. See [`Self::verify`].
+    pub fn new(file: &'v [u8]) -> Result<FileReader<'v>, FileError> {
+        let header = file.get(..HEADER_BYTES).ok_or(FileError::NotRdb)?;
+        let digits = header
+            .strip_prefix(b"REDIS")
+            .or(header.strip_prefix(b"VALKEY"));
+        let version = digits.and_then(|it| str::from_utf8(it).ok()?.parse().ok());
+        let version = version.ok_or(FileError::NotRdb)?;
+        if !is_known_version(version) {
+            return Err(FileError::UnknownVersion(version));
+        }
+        let (body, sum) = match file.split_last_chunk() {
+            Some((body, &sum)) if version >= 5 => (body, u64::from_le_bytes(sum)),
+            _ => (file, 0),
+        };
+        if body.len() <= HEADER_BYTES || body.last() != Some(&opcode::END) {
+            return Err(FileError::BadChecksum);
+        }
+        Ok(FileReader {
+            body,
+            offset: HEADER_BYTES,
+            database: 0,
+            checksum: Some(sum).filter(|&sum| sum != 0),
+        })
+    }
+
+    /// Checks the file's checksum and returns it. Redis can be told to write none.
+    pub fn verify(&self) -> Result<Option<u64>, FileError> {
+        match self.checksum {
+            Some(sum) if sum != checksum(self.body) => Err(FileError::BadChecksum),
+            sum => Ok(sum),
+        }
+    }
+
+    /// How many bytes have been read.
+    pub fn offset(&self) -> usize {
+        self.offset
+    }
+
+    /// Returns None at the end.
+    pub fn next_record(&mut self) -> Result<Option<Record<'v>>, FileError> {
+        let (mut budget, mut key) = (VALUE_BUDGET, None);
+        let mut reader = Reader::new(&self.body[self.offset..], &mut budget);
+        let record = self.read(&mut reader, &mut key).map_err(|why| match key {
+            Some(key) => FileError::UnreadableKey {
+                key: key.escape_ascii().to_string(),
+                why,
+            },
+            None => FileError::Unreadable {
+                offset: self.offset,
+                why,
+            },
+        })?;
+        if record.is_some() {
+            self.offset = self.body.len() - reader.rest().len();
+        }
+        Ok(record)
+    }
+
+    /// If a value cannot be read, its key is left in `failed_key`.
+    fn read(
+        &mut self,
+        reader: &mut Reader<'v, '_>,
+        failed_key: &mut Option<Blob<'v>>,
+    ) -> Result<Option<Record<'v>>, Error> {
+        let mut expires_at_ms = None;
+        let tag = loop {
+            match reader.byte()? {
+                opcode::END if reader.rest().is_empty() => return Ok(None),
+                opcode::END => return Err(Error::Malformed),
+                opcode::DATABASE => self.database = reader.length()?,
+                opcode::EXPIRY_MS => expires_at_ms = Some(i64::from_le_bytes(reader.array()?)),
+                opcode::EXPIRY_SECONDS => {
+                    expires_at_ms = Some(i64::from(u32::from_le_bytes(reader.array()?)) * 1000)
+                }
+                opcode::SLOT_INFO => _ = (reader.length()?, reader.length()?, reader.length()?),
+                opcode::SIZE_HINT => _ = (reader.length()?, reader.length()?),
+                opcode::NOTE => _ = (reader.string()?, reader.string()?),
+                opcode::IDLE_TIME => _ = reader.length()?,
+                opcode::FREQUENCY => _ = reader.byte()?,
+                opcode::FUNCTION => return reader.string().map(|_| Some(Record::Functions)),
+                opcode::MODULE_DATA => return Err(Error::Unsupported("the data of modules")),
+                tag => break tag,
+            }
+        };
+        let key = reader.string()?;
+        let value = match reader.value(tag) {
+            Ok(value) => Ok(value),
+            // Only a stream is read to its end before it is refused.
+            Err(Error::Unsupported(what))
+                if matches!(tag, tag::STREAM_1 | tag::STREAM_2 | tag::STREAM_3) =>
+            {
+                Err(what)
+            }
+            Err(why) => {
+                *failed_key = Some(key);
+                return Err(why);
+            }
+        };
+        Ok(Some(Record::Key(KeyRecord {
+            database: self.database,
+            key,
+            expires_at_ms: expires_at_ms.map(|ms| ms.max(0) as u64),
+            value,
+        })))
+    }
+}
+
+/// Appends a key as a file has it.
+pub fn write_key(out: &mut Vec<u8>, key: &[u8], expires_at_ms: Option<u64>, value: &Value) {
+    if let Some(ms) = expires_at_ms {
+        out.push(opcode::EXPIRY_MS);
+        out.extend(ms.to_le_bytes());
+    }
+    out.push(value.tag());
+    let mut writer = Writer(out);
+    writer.string(key);
+    writer.value(value);
+}
+
+impl<W: Write> FileWriter<W> {
+    pub fn new(out: W) -> io::Result<FileWriter<W>> {
+        let digest = Digest::new(CrcAlgorithm::Crc64Redis);
+        let mut writer = FileWriter { out, digest };
+        writer.write_all(b"REDIS0010")?;
+        writer.write_all(&[opcode::DATABASE, 0])?;
+        Ok(writer)
+    }
+
+    /// Ends the file, and returns its checksum too.
+    pub fn finish(mut self) -> io::Result<(W, u64)> {
+        self.write_all(&[opcode::END])?;
+        let sum = self.digest.finalize();
+        self.out.write_all(&sum.to_le_bytes())?;
+        self.out.flush()?;
+        Ok((self.out, sum))
+    }
+}
+
+impl<W: Write> Write for FileWriter<W> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let written = self.out.write(bytes)?;
+        self.digest.update(&bytes[..written]);
+        Ok(written)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.out.flush()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn read_all(file: &[u8]) -> Result<Vec<Record<'_>>, FileError> {
+        let mut reader = FileReader::new(file)?;
+        reader.verify()?;
+        std::iter::from_fn(|| reader.next_record().transpose()).collect()
+    }
+
+    #[test]
+    fn a_file_is_read_back_unless_it_is_cut_or_has_a_flipped_bit() {
+        // A cut after this value leaves what looks like the end of a file that has no checksum.
+        let value = Value::String(b"\xff\0\0\0\0\0\0\0\0"[..].into());
+        let (mut keys, mut writer) = (Vec::new(), FileWriter::new(Vec::new()).unwrap());
+        write_key(&mut keys, b"key", Some(77), &value);
+        writer.write_all(&keys).unwrap();
+        let (file, _) = writer.finish().unwrap();
+        let expected = KeyRecord {
+            database: 0,
+            key: b"key"[..].into(),
+            expires_at_ms: Some(77),
+            value: Ok(value),
+        };
+        assert_eq!(read_all(&file).unwrap(), [Record::Key(expected)]);
+        for length in 0..file.len() {
+            assert!(read_all(&file[..length]).is_err(), "cut at {length}");
+        }
+        for bit in 0..file.len() * 8 {
+            let mut damaged = file.clone();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            assert!(read_all(&damaged).is_err(), "bit {bit}");
+        }
+    }
+}

@@ -1,0 +1,153 @@
+//! A snapshot is a folder of *parts*, one for each range of slots that was taken by one command.
+//!
+//! A part is `slots-FIRST-LAST.rdb` and its manifest, `slots-FIRST-LAST.json`. The manifest is
+//! written last, and a snapshot is whole only if its manifests name every slot exactly once.
+
+use anyhow::{Context, bail, ensure};
+use scatterback_protocol::{Slot, SlotRange};
+use serde::{Deserialize, Serialize};
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+const PREFIX: &str = "slots-";
+
+#[derive(Serialize, Deserialize)]
+pub struct Manifest {
+    pub first_slot: u16,
+    pub last_slot: u16,
+    pub keys: u64,
+    pub bytes: u64,
+    /// The checksum with which the RDB file ends, in hexadecimal.
+    pub crc64: String,
+    /// Each slot shows an instant between these two times.
+    pub began: String,
+    pub ended: String,
+}
+
+/// An RDB file, with its manifest if it is a part of a snapshot.
+pub struct Source {
+    pub path: PathBuf,
+    pub manifest: Option<Manifest>,
+}
+
+/// Where a part's file with this extension is.
+pub fn part_path(folder: &Path, slots: SlotRange, extension: &str) -> PathBuf {
+    let (first, last) = (slots.first.index(), slots.last.index());
+    folder.join(format!("{PREFIX}{first:05}-{last:05}.{extension}"))
+}
+
+pub fn format_checksum(crc64: u64) -> String {
+    format!("{crc64:016x}")
+}
+
+impl Manifest {
+    pub fn slots(&self) -> anyhow::Result<SlotRange> {
+        let (first, last) = (self.first_slot.try_into(), self.last_slot.try_into());
+        match (first, last) {
+            (Ok(first), Ok(last)) if first <= last => Ok(SlotRange { first, last }),
+            _ => bail!("a manifest names slots that do not exist"),
+        }
+    }
+
+    /// Makes the part count. Its RDB file must have been synced.
+    pub fn write(&self, folder: &Path) -> anyhow::Result<()> {
+        let unfinished = part_path(folder, self.slots()?, "unfinished");
+        let mut file = File::create(&unfinished)?;
+        writeln!(file, "{}", serde_json::to_string_pretty(self)?)?;
+        file.sync_all()?;
+        fs::rename(unfinished, part_path(folder, self.slots()?, "json"))?;
+        Ok(File::open(folder)?.sync_all()?)
+    }
+
+    /// The manifests in a folder, in the order of their slots.
+    pub fn all_in(folder: &Path) -> anyhow::Result<Vec<Manifest>> {
+        let read = |path: &PathBuf| -> anyhow::Result<Manifest> {
+            Ok(serde_json::from_slice(&fs::read(path)?)?)
+        };
+        let paths = files_in(folder)?;
+        paths
+            .iter()
+            .filter(|path| is_of_snapshot(path) && has_extension(path, "json"))
+            .map(|path| read(path).with_context(|| format!("{} is damaged", path.display())))
+            .collect()
+    }
+}
+
+impl Source {
+    /// The files that a path stands for: itself, a whole snapshot, or a folder's other RDB files.
+    pub fn all_at(path: &Path) -> anyhow::Result<Vec<Source>> {
+        let lone = |path| Source {
+            path,
+            manifest: None,
+        };
+        if !path.is_dir() {
+            return Ok(vec![lone(path.into())]);
+        }
+        let files = files_in(path)?;
+        if files.iter().any(|file| is_of_snapshot(file)) {
+            return Source::of_snapshot(path)
+                .with_context(|| format!("{} is not a whole snapshot", path.display()));
+        }
+        let rdb_files = files.into_iter().filter(|file| has_extension(file, "rdb"));
+        let sources: Vec<_> = rdb_files.map(lone).collect();
+        ensure!(
+            !sources.is_empty(),
+            "{} has no snapshot and no RDB file",
+            path.display()
+        );
+        Ok(sources)
+    }
+
+    fn of_snapshot(folder: &Path) -> anyhow::Result<Vec<Source>> {
+        let (mut sources, mut next) = (Vec::new(), 0);
+        let missing = |first: usize, end: usize| {
+            let slots = SlotRange {
+                first: Slot::at(first),
+                last: Slot::at(end - 1),
+            };
+            format!("no manifest names slots {slots}, so they were never finished")
+        };
+        for manifest in Manifest::all_in(folder)? {
+            let slots = manifest.slots()?;
+            ensure!(
+                slots.first.index() >= next,
+                "two parts have slot {}",
+                slots.first
+            );
+            ensure!(
+                slots.first.index() == next,
+                missing(next, slots.first.index())
+            );
+            next = slots.last.index() + 1;
+            sources.push(Source {
+                path: part_path(folder, slots, "rdb"),
+                manifest: Some(manifest),
+            });
+        }
+        ensure!(
+            next == SlotRange::ALL.count(),
+            missing(next, SlotRange::ALL.count())
+        );
+        Ok(sources)
+    }
+}
+
+fn files_in(folder: &Path) -> anyhow::Result<Vec<PathBuf>> {
+    let entries =
+        fs::read_dir(folder).with_context(|| format!("cannot read {}", folder.display()))?;
+    let mut paths = entries
+        .map(|it| Ok(it?.path()))
+        .collect::<anyhow::Result<Vec<_>>>()?;
+    paths.sort();
+    Ok(paths)
+}
+
+fn is_of_snapshot(path: &Path) -> bool {
+    path.file_name()
+        .is_some_and(|name| name.as_encoded_bytes().starts_with(PREFIX.as_bytes()))
+}
+
+fn has_extension(path: &Path, extension: &str) -> bool {
+    path.extension().is_some_and(|it| it == extension)
+}

@@ -1,0 +1,75 @@
+//! The way out of a cluster and the way in: `scatterback snapshot` and `scatterback restore`. Both
+//! are ordinary clients. `journal/snapshots.md` gives the reasons for their design.
+//!
+//! | file | concept |
+//! |---|---|
+//! | `take` | `snapshot`: dividing the slots among threads, and writing the file |
+//! | `slot_reader` | reading one slot as it was at one instant |
+//! | `manifest` | what marks a snapshot as whole |
+//! | `restore` | `restore`: checking the files, and then going through them again |
+//! | `loader` | writing one key, in several steps if it is large |
+
+mod loader;
+mod manifest;
+pub mod restore;
+mod slot_reader;
+pub mod take;
+
+use crate::flags::{self, ClientAccess};
+use anyhow::Context;
+use clap::Args;
+use indicatif::{ProgressBar, ProgressStyle};
+use scatterback_client::{Client, Options};
+use scatterback_protocol::Addr;
+use std::time::Duration;
+use tokio::runtime::{Builder, Runtime};
+
+/// How long a request is tried. It outlasts a recovery, including the replay of a whole slot.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+#[derive(Args)]
+struct ClusterFlags {
+    /// The client addresses of some of the cluster's nodes
+    #[arg(
+        long,
+        required = true,
+        value_delimiter = ',',
+        value_name = "HOST:PORT,..."
+    )]
+    #[arg(value_parser = flags::address)]
+    cluster: Vec<Addr>,
+    #[command(flatten)]
+    access: ClientAccess,
+}
+
+impl ClusterFlags {
+    /// The client works only while its runtime is being run.
+    fn connect(&self) -> anyhow::Result<(Runtime, Client)> {
+        const FIRST_CONTACT: Duration = Duration::from_secs(10);
+        let runtime = Builder::new_current_thread().enable_all().build()?;
+        let options = Options {
+            timeout: PATIENCE,
+            ..self.access.options()?
+        };
+        let connect = Client::connect(&self.cluster, options);
+        let client = runtime.block_on(async { tokio::time::timeout(FIRST_CONTACT, connect).await });
+        let client = client
+            .ok()
+            .with_context(|| format!("no cluster is serving at {}", self.cluster[0]))??;
+        Ok((runtime, client))
+    }
+}
+
+/// It is drawn only on a terminal.
+fn progress_bar(length: u64, template: &str) -> anyhow::Result<ProgressBar> {
+    Ok(ProgressBar::new(length).with_style(ProgressStyle::with_template(template)?))
+}
+
+/// A key for a message: printable, and not too long.
+fn quoted(key: &[u8]) -> String {
+    const SHOWN_BYTES_MAX: usize = 80;
+    match key.split_at_checked(SHOWN_BYTES_MAX) {
+        Some((start, [_, ..])) => format!("\"{}...\"", start.escape_ascii()),
+        _ => format!("\"{}\"", key.escape_ascii()),
+    }
+}

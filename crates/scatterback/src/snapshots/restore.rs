@@ -1,0 +1,268 @@
+//! `scatterback restore`. It reads its files twice: first to check all of them, and then to load.
+
+use super::loader::{Loaded, Loader, largest_element};
+use super::manifest::{Source, format_checksum};
+use super::{ClusterFlags, progress_bar, quoted};
+use anyhow::{Context, bail, ensure};
+use bytesize::ByteSize;
+use clap::Args;
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use indicatif::ProgressBar;
+use memmap2::Mmap;
+use scatterback_client::{Client, Command, Reply};
+use scatterback_commands::glob;
+use scatterback_format::entry::KEY_BYTES_MAX;
+use scatterback_rdb::file::{FileReader, KeyRecord, Record};
+use std::ffi::OsString;
+use std::fs::File;
+use std::path::PathBuf;
+
+/// So many keys are on their way at once, unless they take more than these bytes of their file.
+const KEYS_IN_FLIGHT_MAX: usize = 512;
+const BYTES_IN_FLIGHT_MAX: usize = 32 << 20;
+const MISFITS_SHOWN_MAX: u64 = 50;
+
+#[derive(Args)]
+pub struct Flags {
+    #[command(flatten)]
+    cluster: ClusterFlags,
+    /// The folder of a whole snapshot, RDB files, or folders of RDB files
+    #[arg(required = true, value_name = "FOLDER_OR_RDB_FILE")]
+    paths: Vec<PathBuf>,
+    /// Load only the keys that match, as in SCAN
+    #[arg(long = "match", value_name = "PATTERN")]
+    pattern: Option<OsString>,
+    /// Overwrite keys that exist. Otherwise they are left as they are
+    #[arg(long)]
+    replace: bool,
+    /// Load the rest even if the cluster cannot hold some keys
+    #[arg(long)]
+    skip_unsupported: bool,
+    /// Only check the files
+    #[arg(long)]
+    dry_run: bool,
+}
+
+/// Decides which records are loaded.
+struct Selector<'f> {
+    pattern: Option<&'f [u8]>,
+    value_bytes_max: usize,
+}
+
+enum Choice<'v> {
+    Load(KeyRecord<'v>),
+    Unwanted,
+    /// The cluster cannot hold it. The text names it, and says why.
+    Misfit(String),
+}
+
+#[derive(Default)]
+struct Counts {
+    wanted: u64,
+    misfits: u64,
+    written: u64,
+    existing: u64,
+    expired: u64,
+}
+
+pub fn run(flags: &Flags) -> anyhow::Result<()> {
+    const UNCHANGED: &str = "nothing was restored";
+    let files = open_all(&flags.paths).context(UNCHANGED)?;
+    let (runtime, client) = flags.cluster.connect()?;
+    let selector = Selector {
+        pattern: flags.pattern.as_ref().map(|it| it.as_encoded_bytes()),
+        value_bytes_max: runtime.block_on(value_bytes_max(&client))?,
+    };
+    let bytes = files.iter().map(|(_, file)| file.len() as u64).sum();
+    let template = "{msg} {wide_bar} {bytes}/{total_bytes}, {eta} left";
+    let mut counts = Counts::default();
+
+    let progress = progress_bar(bytes, template)?.with_message("checking");
+    for (source, file) in &files {
+        check(source, file, &selector, &mut counts, &progress)
+            .with_context(|| format!("{UNCHANGED}: {}", source.path.display()))?;
+    }
+    progress.finish_and_clear();
+    let Counts {
+        wanted, misfits, ..
+    } = counts;
+    ensure!(
+        misfits == 0 || flags.skip_unsupported,
+        "{UNCHANGED}: the cluster cannot hold {misfits} of the records. \
+        With --skip-unsupported, the others are loaded"
+    );
+    if flags.dry_run {
+        println!("The files are sound, and have {wanted} keys to load.");
+        return Ok(());
+    }
+
+    let progress = progress_bar(bytes, template)?.with_message("loading");
+    let loader = Loader::new(client, flags.replace);
+    for (_, file) in &files {
+        runtime
+            .block_on(load(file, &selector, &loader, &mut counts, &progress))
+            .context("the restore has stopped; run the same command to go on with it")?;
+    }
+    progress.finish_and_clear();
+    counts.print();
+    Ok(())
+}
+
+fn open_all(paths: &[PathBuf]) -> anyhow::Result<Vec<(Source, Mmap)>> {
+    let mut files = Vec::new();
+    for path in paths {
+        for source in Source::all_at(path)? {
+            // SAFETY: the file must not change while it is mapped. Redis and `snapshot` both write
+            // a new file and rename it, so only an operator's mistake could do that.
+            #[expect(unsafe_code, reason = "a file can be far larger than the memory")]
+            let mapped = File::open(&source.path).and_then(|file| unsafe { Mmap::map(&file) });
+            let mapped =
+                mapped.with_context(|| format!("cannot read {}", source.path.display()))?;
+            files.push((source, mapped));
+        }
+    }
+    Ok(files)
+}
+
+async fn value_bytes_max(client: &Client) -> anyhow::Result<usize> {
+    let mut failure = String::from("it has no nodes");
+    for node in client.nodes() {
+        let question = Command::keyless("CONFIG").arg("GET").arg("value-bytes-max");
+        match client.call_node(node, question).await {
+            Ok(Reply::Array(pair)) if let Some(bytes) = pair.get(1).and_then(Reply::as_integer) => {
+                return Ok(bytes as usize);
+            }
+            Ok(_) => bail!("{node} is not a node of Scatterback"),
+            Err(error) => failure = error.to_string(),
+        }
+    }
+    bail!("the cluster does not answer: {failure}")
+}
+
+fn check(
+    source: &Source,
+    file: &[u8],
+    selector: &Selector,
+    counts: &mut Counts,
+    progress: &ProgressBar,
+) -> anyhow::Result<()> {
+    if let Some(expected) = source.manifest.as_ref().map(|it| it.bytes) {
+        let found = file.len() as u64;
+        ensure!(
+            found == expected,
+            "it is cut short or damaged: it has {found} bytes, and its manifest says {expected}"
+        );
+    }
+    let mut reader = FileReader::new(file)?;
+    match (reader.verify()?.map(format_checksum), &source.manifest) {
+        (crc64, Some(manifest)) => ensure!(
+            crc64.as_ref() == Some(&manifest.crc64),
+            "it is damaged, or from another snapshot: its manifest has another checksum"
+        ),
+        (None, None) => tracing::warn!("{} has no checksum", source.path.display()),
+        (Some(_), None) => {}
+    }
+    let start = progress.position();
+    while let Some(record) = reader.next_record()? {
+        match selector.choose(record) {
+            Choice::Load(_) => counts.wanted += 1,
+            Choice::Unwanted => {}
+            Choice::Misfit(why) => {
+                counts.misfits += 1;
+                if counts.misfits <= MISFITS_SHOWN_MAX {
+                    progress.suspend(|| eprintln!("cannot hold {why}"));
+                }
+            }
+        }
+        progress.set_position(start + reader.offset() as u64);
+    }
+    Ok(())
+}
+
+/// Returns only when all of this file is saved, so a key that two files have is never raced for.
+async fn load(
+    file: &[u8],
+    selector: &Selector<'_>,
+    loader: &Loader,
+    counts: &mut Counts,
+    progress: &ProgressBar,
+) -> anyhow::Result<()> {
+    let (mut reader, mut is_read) = (FileReader::new(file)?, false);
+    let (mut in_flight, mut bytes_in_flight) = (FuturesUnordered::new(), 0);
+    loop {
+        while !is_read
+            && in_flight.len() < KEYS_IN_FLIGHT_MAX
+            && bytes_in_flight < BYTES_IN_FLIGHT_MAX
+        {
+            let start = reader.offset();
+            let choice = reader.next_record()?.map(|record| selector.choose(record));
+            let bytes = reader.offset() - start;
+            match choice {
+                Some(Choice::Load(record)) => {
+                    bytes_in_flight += bytes;
+                    in_flight.push(async move { (loader.load(record).await, bytes) });
+                }
+                Some(_) => progress.inc(bytes as u64),
+                None => is_read = true,
+            }
+        }
+        let Some((loaded, bytes)) = in_flight.next().await else {
+            return Ok(());
+        };
+        match loaded? {
+            Loaded::Written => counts.written += 1,
+            Loaded::Existing => counts.existing += 1,
+            Loaded::Expired => counts.expired += 1,
+        }
+        bytes_in_flight -= bytes;
+        progress.inc(bytes as u64);
+    }
+}
+
+impl Selector<'_> {
+    fn choose<'v>(&self, record: Record<'v>) -> Choice<'v> {
+        let record = match record {
+            Record::Key(record) => record,
+            Record::Functions if self.pattern.is_some() => return Choice::Unwanted,
+            Record::Functions => return Choice::Misfit("a library of functions".into()),
+        };
+        if self
+            .pattern
+            .is_some_and(|it| !glob::matches(it, &record.key))
+        {
+            return Choice::Unwanted;
+        }
+        let why = match record.value.as_ref().map(largest_element) {
+            Err(what) => format!("{what} are not supported"),
+            Ok(_) if record.database != 0 => format!("it is in database {}", record.database),
+            Ok(_) if record.key.len() > KEY_BYTES_MAX => "the key is too long".into(),
+            Ok(bytes) if bytes > self.value_bytes_max => {
+                let most = ByteSize(self.value_bytes_max as u64);
+                format!("it has a string or an element of {bytes} bytes, and the limit is {most}")
+            }
+            Ok(_) => return Choice::Load(record),
+        };
+        Choice::Misfit(format!("{}: {why}", quoted(&record.key)))
+    }
+}
+
+impl Counts {
+    fn print(&self) {
+        println!("Restored {} keys.", self.written);
+        for (count, what) in [
+            (
+                self.existing,
+                "keys existed already, and were kept. --replace overwrites them",
+            ),
+            (self.expired, "keys had expired"),
+            (
+                self.misfits,
+                "records were skipped, since the cluster cannot hold them",
+            ),
+        ] {
+            if count > 0 {
+                println!("{count} {what}.");
+            }
+        }
+    }
+}

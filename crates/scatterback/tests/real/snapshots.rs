@@ -1,0 +1,506 @@
+//! `scatterback snapshot` and `scatterback restore`, with Valkey on the other side.
+
+use crate::fixture::Fixture;
+use crate::harness::{PROGRAM, Ports, eventually, valkey_server};
+use crate::traffic::connect;
+use redis::{ConnectionLike, Value, cmd};
+use scatterback::local::Settings;
+use scatterback_client::{Client, Command as Request, Options};
+use scatterback_protocol::Slot;
+use std::collections::BTreeMap;
+use std::fs;
+use std::net::SocketAddr;
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+const PART: &str = "slots-00000-16383.rdb";
+const FAR_FUTURE_MS: u64 = 4_000_000_000_000;
+const ACCOUNTS: u64 = 3000;
+
+/// Each key's type, expiry and contents, as ordinary commands show them.
+type Data = BTreeMap<Vec<u8>, (String, i64, Vec<String>)>;
+
+#[test]
+fn a_snapshot_under_load_and_across_a_crash_loads_into_valkey_and_into_a_smaller_cluster() {
+    let mut source = Fixture::start_with_fixed_slots(Settings::default());
+    write_every_type(&mut source.stock_client());
+    let before = read_cluster(&source);
+    let (addrs, folder) = (source.cluster.client_addrs(), tempfile::tempdir().unwrap());
+    let (transfers, is_over) = (AtomicU64::new(0), AtomicBool::new(false));
+    let victim = source.owner("node-0", "{bank}");
+    let bank = Slot::of(b"bank").index();
+    let mut saved_before = 0;
+    std::thread::scope(|scope| {
+        let _stop = OnDrop(|| is_over.store(true, Relaxed));
+        scope.spawn(|| run_bank(&addrs, &transfers, &is_over));
+        eventually("the bank is open", || {
+            (transfers.load(Relaxed) > 0).then_some(()).ok_or("")
+        });
+        saved_before = transfers.load(Relaxed);
+        // The bank's slot is read slowly, so that it changes meanwhile and its master dies.
+        let take = |slots: String, rate| {
+            let mut command = tool(
+                "snapshot",
+                &addrs,
+                &["--slots", &slots, "--rate", rate, "--to"],
+            );
+            command.arg(folder.path()).spawn().unwrap()
+        };
+        let mut slow = take(format!("{bank}"), "50kB");
+        eventually("the bank's slot is being read", || {
+            let stats: String = source
+                .ask(&victim, cmd("INFO").arg("commandstats"))
+                .unwrap();
+            stats.contains("cmdstat_capture").then_some(()).ok_or("")
+        });
+        let others = [format!("0-{}", bank - 1), format!("{}-16383", bank + 1)];
+        let others = others.map(|slots| take(slots, "50MB"));
+        assert!(slow.try_wait().unwrap().is_none());
+        source.cluster.kill(&[&victim]).unwrap();
+        for mut part in others.into_iter().chain([slow]) {
+            assert!(part.wait().unwrap().success());
+        }
+    });
+
+    let mut in_valkey = Data::new();
+    for path in fs::read_dir(folder.path())
+        .unwrap()
+        .map(|it| it.unwrap().path())
+    {
+        if path.extension().unwrap() == "rdb" {
+            in_valkey.extend(Valkey::start(Some(&path)).read());
+        }
+    }
+    let (in_bank, at_rest): (Data, Data) = in_valkey
+        .clone()
+        .into_iter()
+        .partition(|(key, _)| key.starts_with(b"{bank}"));
+    assert_same(&at_rest, &before);
+    assert!(audit_bank(&in_bank) >= saved_before);
+
+    let target = empty_cluster(4);
+    let (code, said) = run(restore(&target, &[]).arg(folder.path()));
+    assert_eq!(
+        (code, said),
+        (0, format!("Restored {} keys.\n", in_valkey.len()))
+    );
+    assert_same(&read_cluster(&target), &in_valkey);
+}
+
+#[test]
+fn a_file_from_valkey_is_restored_without_overwriting_and_only_if_all_of_it_can_be_held() {
+    let mut valkey = Valkey::start(None);
+    write_every_type(&mut valkey.connection);
+    let (expected, target) = (valkey.read(), empty_cluster(5));
+    for misfit in [
+        "XADD grouped 1-1 a b",
+        "XGROUP CREATE grouped group 0",
+        "XREADGROUP GROUP group reader STREAMS grouped >",
+        "SETRANGE long 2000000 x",
+        "SELECT 3",
+        "SET elsewhere 1",
+        "SAVE",
+    ] {
+        say(&mut valkey.connection, misfit);
+    }
+    let file = valkey.dir.path().join("dump.rdb");
+    let (code, said) = run(restore(&target, &[]).arg(&file));
+    for named in [
+        "\"grouped\": consumer groups",
+        "\"long\"",
+        "\"elsewhere\": it is in database 3",
+    ] {
+        assert!(code == 1 && said.contains(named), "{said}");
+    }
+    assert!(read_cluster(&target).is_empty());
+
+    succeed(restore(&target, &["--match", "hash:*"]).arg(&file));
+    let mut hashes = expected.clone();
+    hashes.retain(|key, _| key.starts_with(b"hash:"));
+    assert_same(&read_cluster(&target), &hashes);
+
+    // A restore that is killed halfway through a large key is finished by running it again.
+    let mut interrupted = restore(&target, &["--skip-unsupported"])
+        .arg(&file)
+        .spawn()
+        .unwrap();
+    while keys_of(&target).len() <= hashes.len() && interrupted.try_wait().unwrap().is_none() {}
+    interrupted
+        .kill()
+        .and_then(|()| interrupted.wait())
+        .unwrap();
+    let mut client = target.stock_client();
+    say(&mut client, "SET hash:20000 mine");
+    say(&mut client, "SET string:7 mine");
+    succeed(restore(&target, &["--skip-unsupported"]).arg(&file));
+    let mut kept = expected.clone();
+    for key in ["hash:20000", "string:7"] {
+        kept.insert(key.into(), ("string".into(), -1, vec!["mine".into()]));
+    }
+    assert_same(&read_cluster(&target), &kept);
+
+    succeed(restore(&target, &["--skip-unsupported", "--replace"]).arg(&file));
+    assert_same(&read_cluster(&target), &expected);
+    // A stream's last entry was deleted, and its id must stay used up.
+    let reused = cmd("XADD")
+        .arg(&["stream:20000", "20001-1", "a", "b"])
+        .exec(&mut client);
+    assert!(reused.unwrap_err().to_string().contains("equal or smaller"));
+}
+
+#[test]
+fn a_partial_cut_or_damaged_snapshot_is_refused_before_anything_is_changed() {
+    let (source, folder) = (
+        Fixture::start(Settings::default()),
+        tempfile::tempdir().unwrap(),
+    );
+    let take = |to: &str, slots| {
+        let words = ["--rate", "0", "--slots", slots, "--to"];
+        run(tool("snapshot", &source.cluster.client_addrs(), &words).arg(folder.path().join(to)))
+    };
+    assert_eq!(
+        (take("whole", "0-16383").0, take("partial", "0-99").0),
+        (0, 0)
+    );
+    assert!(take("whole", "5").1.contains("already"));
+    let (whole, partial) = (folder.path().join("whole"), folder.path().join("partial"));
+    let (part, target) = (whole.join(PART), empty_cluster(4));
+    let refuses = |path: &Path, complaint| {
+        let (code, said) = run(restore(&target, &[]).arg(path));
+        assert!(code == 1 && said.contains(complaint), "{said}");
+        assert!(said.contains("nothing was restored") && keys_of(&target).is_empty());
+    };
+    refuses(&partial, "100-16383");
+    let sound = fs::read(&part).unwrap();
+    let mut flipped = sound.clone();
+    flipped[sound.len() - 20] ^= 1;
+    for damaged in [
+        &sound[..sound.len() - 1],
+        &sound[..sound.len() / 2],
+        &flipped,
+    ] {
+        fs::write(&part, damaged).unwrap();
+        refuses(&whole, "cut short or damaged");
+        refuses(&part, "cut short or damaged");
+    }
+    fs::write(&part, sound).unwrap();
+    succeed(restore(&target, &[]).arg(&whole));
+    target.check_data();
+}
+
+#[test]
+fn a_snapshot_of_an_unavailable_slot_fails_and_leaves_nothing() {
+    let mut source = Fixture::start_with_fixed_slots(Settings {
+        nodes: 8,
+        ..Settings::default()
+    });
+    let mut victims = source.head_backups("node-0");
+    victims.push("node-0".into());
+    victims
+        .iter()
+        .for_each(|name| source.cluster.pause(name).unwrap());
+    source.cluster.kill(&victims).unwrap();
+    let folder = tempfile::tempdir().unwrap();
+    let mut snapshot = tool("snapshot", &source.cluster.client_addrs(), &["--to"]);
+    let (code, said) = run(snapshot.arg(folder.path()));
+    assert!(code == 1 && said.contains("UNAVAILABLE"), "{said}");
+    assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 0);
+}
+
+/// Of each type, in sizes that get each of Valkey's encodings and of ours.
+fn write_every_type(client: &mut impl ConnectionLike) {
+    let mut send = |command: &redis::Cmd| eventually("a write is saved", || command.exec(client));
+    for size in [1u64, 7, 100, 600, 20_000] {
+        let key = |name: &str| format!("{name}:{size}");
+        for batch in (1..=size).collect::<Vec<_>>().chunks(20) {
+            let each =
+                |of: fn(u64) -> Vec<String>| batch.iter().flat_map(|&n| of(n)).collect::<Vec<_>>();
+            send(
+                cmd("HSET")
+                    .arg(key("hash"))
+                    .arg(each(|n| vec![format!("f{n}"), (n * n).to_string()])),
+            );
+            send(
+                cmd("SADD")
+                    .arg(key("set"))
+                    .arg(each(|n| vec![format!("m{n}")])),
+            );
+            send(cmd("SADD").arg(key("numbers")).arg(batch));
+            send(
+                cmd("LPUSH")
+                    .arg(key("list"))
+                    .arg(each(|n| vec!["ab".repeat(n as usize % 20)])),
+            );
+            let scored = each(|n| vec![(1e3 / n as f64 - 1.0).to_string(), format!("m{n}")]);
+            send(cmd("ZADD").arg(key("zset")).arg(scored));
+        }
+        send(
+            cmd("ZADD")
+                .arg(key("zset"))
+                .arg(&["-inf", "low", "inf", "high", "5e-324", "tiny"]),
+        );
+        for n in (1..=size.min(1500)).chain([size + 1]) {
+            let fields = [format!("{n}-1"), format!("f{}", n % 3), n.to_string()];
+            send(cmd("XADD").arg(key("stream")).arg(&fields));
+        }
+        send(
+            cmd("XDEL")
+                .arg(key("stream"))
+                .arg(format!("{}-1", size + 1)),
+        );
+        send(
+            cmd("SET")
+                .arg(key("string"))
+                .arg(&b"\0\xff\r\n".repeat(size.min(4000) as usize)[..]),
+        );
+        send(cmd("SET").arg(key("number")).arg(-(size as i64)));
+        for name in ["hash", "numbers", "stream", "number"] {
+            send(cmd("PEXPIREAT").arg(key(name)).arg(FAR_FUTURE_MS + size));
+        }
+    }
+    send(cmd("SET").arg(b"\xff\0binary").arg(""));
+    send(cmd("XADD").arg(&["stream:empty", "MAXLEN", "0", "5-5", "a", "b"]));
+}
+
+/// Each transaction moves a coin from a string to a large hash, and counts itself, all in one slot.
+fn run_bank(addrs: &[SocketAddr], transfers: &AtomicU64, is_over: &AtomicBool) {
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build();
+    runtime.unwrap().block_on(async {
+        let options = Options {
+            timeout: Duration::from_secs(60),
+            ..Options::default()
+        };
+        let client = Client::connect(addrs, options).await.unwrap();
+        let transfer = async |from: u64, to: u64| {
+            let commands = [
+                Request::write("DECR", format!("{{bank}}account:{from}")),
+                Request::write("HINCRBY", "{bank}vault")
+                    .arg(to.to_string())
+                    .number(1),
+                Request::write("INCR", "{bank}transfers"),
+            ];
+            client.transaction(&commands).await.unwrap();
+        };
+        futures_util::future::join_all((0..ACCOUNTS).map(|it| transfer(it, it))).await;
+        let (mut random, mut count) = (fastrand::Rng::with_seed(1), ACCOUNTS);
+        while !is_over.load(Relaxed) {
+            transfer(random.u64(..ACCOUNTS), random.u64(..ACCOUNTS)).await;
+            count += 1;
+            transfers.store(count, Relaxed);
+        }
+    });
+}
+
+/// The books balance only if all of the slot is of one instant. Returns the number of transfers.
+fn audit_bank(bank: &Data) -> u64 {
+    let sum = |prefix: &str| -> i64 {
+        let values = bank
+            .iter()
+            .filter(|(key, _)| key.starts_with(prefix.as_bytes()));
+        let elements = values.flat_map(|(_, (_, _, elements))| elements);
+        elements
+            .map(|it| it.rsplit(' ').next().unwrap().parse::<i64>().unwrap())
+            .sum()
+    };
+    let transfers = sum("{bank}transfers");
+    assert_eq!(bank.len() as u64, ACCOUNTS + 2);
+    assert_eq!(
+        (-sum("{bank}account"), sum("{bank}vault")),
+        (transfers, transfers)
+    );
+    transfers as u64
+}
+
+fn empty_cluster(nodes: usize) -> Fixture {
+    let settings = Settings {
+        nodes,
+        allow_flush: true,
+        ..Settings::default()
+    };
+    let fixture = Fixture::start_with_fixed_slots(settings);
+    for node in fixture.cluster.nodes() {
+        eventually("a node is emptied", || {
+            fixture.ask::<()>(&node.name, &cmd("FLUSHALL"))
+        });
+    }
+    fixture
+}
+
+fn keys_of(fixture: &Fixture) -> Vec<Vec<u8>> {
+    let keys_at = |name| {
+        eventually("a node lists its keys", || {
+            fixture.ask::<Vec<Vec<u8>>>(name, cmd("KEYS").arg("*"))
+        })
+    };
+    fixture
+        .cluster
+        .nodes()
+        .iter()
+        .flat_map(|node| keys_at(&node.name))
+        .collect()
+}
+
+fn read_cluster(fixture: &Fixture) -> Data {
+    read(&mut fixture.stock_client(), keys_of(fixture))
+}
+
+fn read(client: &mut impl ConnectionLike, keys: Vec<Vec<u8>>) -> Data {
+    let mut read_key = |key: &[u8]| -> redis::RedisResult<_> {
+        let kind: String = cmd("TYPE").arg(key).query(client)?;
+        let (name, rest, words_each): (_, &[&str], _) = match kind.as_str() {
+            "string" => ("GET", &[], 1),
+            "hash" => ("HGETALL", &[], 2),
+            "set" => ("SMEMBERS", &[], 1),
+            "list" => ("LRANGE", &["0", "-1"], 1),
+            "zset" => ("ZRANGE", &["0", "-1", "WITHSCORES"], 2),
+            _ => ("XRANGE", &["-", "+"], 1),
+        };
+        let mut words = words_of(cmd(name).arg(key).arg(rest).query(client)?);
+        // Valkey sometimes prints a score with a digit more than it needs.
+        for score in words
+            .iter_mut()
+            .skip(1)
+            .step_by(2)
+            .filter(|_| kind == "zset")
+        {
+            *score = format!("{:e}", score.parse::<f64>().unwrap());
+        }
+        let mut elements: Vec<_> = words.chunks(words_each).map(|it| it.join(" ")).collect();
+        if kind == "hash" || kind == "set" {
+            elements.sort();
+        }
+        Ok((kind, cmd("PEXPIRETIME").arg(key).query(client)?, elements))
+    };
+    keys.into_iter()
+        .map(|key| (key.clone(), eventually("a key is read", || read_key(&key))))
+        .collect()
+}
+
+fn words_of(reply: Value) -> Vec<String> {
+    match reply {
+        Value::BulkString(bytes) => vec![bytes.escape_ascii().to_string()],
+        Value::Array(items) => items.into_iter().flat_map(words_of).collect(),
+        other => panic!("unexpected reply: {other:?}"),
+    }
+}
+
+/// Shows only the first difference, since the values are long.
+#[track_caller]
+fn assert_same(found: &Data, expected: &Data) {
+    assert!(
+        found.keys().eq(expected.keys()) && !expected.is_empty(),
+        "the keys differ"
+    );
+    for ((key, found), expected) in found.iter().zip(expected.values()) {
+        let key = key.escape_ascii();
+        let outline = |(kind, expiry, elements): &(String, i64, Vec<_>)| {
+            (kind.clone(), *expiry, elements.len())
+        };
+        assert_eq!(outline(found), outline(expected), "{key}");
+        assert_eq!(
+            found.2.iter().zip(&expected.2).find(|(a, b)| a != b),
+            None,
+            "{key}"
+        );
+    }
+}
+
+#[track_caller]
+fn succeed(command: &mut Command) {
+    let (code, said) = run(command);
+    assert_eq!(code, 0, "{said}");
+}
+
+fn say(client: &mut impl ConnectionLike, line: &str) {
+    let (name, args) = line.split_once(' ').unwrap_or((line, ""));
+    let args: Vec<_> = args.split_whitespace().collect();
+    eventually(line, || cmd(name).arg(&args).exec(client));
+}
+
+fn tool(name: &str, addrs: &[SocketAddr], words: &[&str]) -> Command {
+    let addrs: Vec<_> = addrs.iter().map(SocketAddr::to_string).collect();
+    let mut command = Command::new(PROGRAM);
+    command
+        .args([name, "--cluster", &addrs.join(",")])
+        .args(words)
+        .stdout(Stdio::piped());
+    command
+}
+
+fn restore(target: &Fixture, words: &[&str]) -> Command {
+    tool("restore", &target.cluster.client_addrs(), words)
+}
+
+/// Returns its exit code and all that it printed.
+fn run(command: &mut Command) -> (i32, String) {
+    let output = command.output().unwrap();
+    let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    (output.status.code().unwrap(), said)
+}
+
+struct OnDrop<F: Fn()>(F);
+
+impl<F: Fn()> Drop for OnDrop<F> {
+    fn drop(&mut self) {
+        self.0()
+    }
+}
+
+/// A plain server, outside any cluster.
+struct Valkey {
+    process: Child,
+    connection: redis::Connection,
+    dir: tempfile::TempDir,
+    _ports: Ports,
+}
+
+impl Valkey {
+    fn start(rdb_file: Option<&Path>) -> Valkey {
+        let (ports, dir) = (Ports::claim(), tempfile::tempdir().unwrap());
+        if let Some(file) = rdb_file {
+            fs::copy(file, dir.path().join("dump.rdb")).unwrap();
+        }
+        let process = Command::new(valkey_server())
+            .args([
+                "--bind",
+                "127.0.0.1",
+                "--port",
+                &ports.first.to_string(),
+                "--save",
+                "",
+            ])
+            .args(["--sanitize-dump-payload", "yes"])
+            .current_dir(&dir)
+            .stdout(Stdio::null())
+            .spawn()
+            .expect("scripts/install installs Valkey, or VALKEY_SERVER names it");
+        let connection = eventually("Valkey has loaded its file", || {
+            let mut connection = connect(
+                ([127, 0, 0, 1], ports.first).into(),
+                Duration::from_secs(30),
+            )?;
+            cmd("DBSIZE").exec(&mut connection).map(|()| connection)
+        });
+        Valkey {
+            process,
+            connection,
+            dir,
+            _ports: ports,
+        }
+    }
+
+    fn read(&mut self) -> Data {
+        let keys = cmd("KEYS").arg("*").query(&mut self.connection).unwrap();
+        read(&mut self.connection, keys)
+    }
+}
+
+impl Drop for Valkey {
+    fn drop(&mut self) {
+        drop(self.process.kill().and_then(|()| self.process.wait()));
+    }
+}
