@@ -193,6 +193,7 @@ fn a_capture_is_shown_only_once_its_instant_is_saved() {
         assert_eq!(rig.read(1), "");
         rig.save();
         assert!(rig.read(1).contains("kprecious"));
+        assert_eq!(rig.read(0), "+OK");
         assert!(rig.ask("CAPTURE k 7").starts_with("-NOCAPTURE"));
     });
 }
