@@ -54,6 +54,7 @@ Entries from before the renaming of terms keep the words of their time:
 - [publishing.md](publishing.md): how a message finds its subscribers without going to every node
 - [exactly-once.md](exactly-once.md): how a server may forget saved replies
 - [rust-client.md](rust-client.md): where a request waits during a recovery, and `WATCH`
+- [proxy.md](proxy.md): keeping a pipeline's order through retries, pushing the map, and what the proxy costs
 - [stock-clients.md](stock-clients.md): what four stock clients need to ride out a failure
 - [horizon.md](horizon.md): how a key expires while writes are refused
 - [expensive-requests.md](expensive-requests.md): searching for requests that hold the serving thread, by CPU time
