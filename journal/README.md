@@ -43,7 +43,8 @@ Entries from before the renaming of terms keep the words of their time:
 - [cleaning.md](cleaning.md): cleaning a log that is 90% full
 - [tombstones.md](tombstones.md): when a tombstone may go
 - [index.md](index.md): the index of keys, and the pages under the log
-- [large-hashes.md](large-hashes.md): whole values or pieces
+- [collections.md](collections.md): one tree of pages under every type, and two ways to store a sorted set
+- [large-hashes.md](large-hashes.md): whole values or pieces, before that tree
 - [head-journal.md](head-journal.md): one sync for all of a backup's heads
 - [full-disks.md](full-disks.md): a full disk should cost writes, and never reads
 - [saturated-disks.md](saturated-disks.md): why the balancer did not come to rest on a slow disk

@@ -1,5 +1,7 @@
 # Large hashes: whole values or pieces
 
+The limit of 2 kB still holds. The trie of pieces has since made way for [a tree that all types share](collections.md).
+
 A log never updates in place. With a hash as one value, changing one field of an inventory appends all of
 it, to memory and to three disks. The aim was at most 4 kB for a field of a 10,000-field hash, with a small
 hash as lean as a string.

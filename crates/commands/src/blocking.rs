@@ -122,7 +122,8 @@ pub fn interrupt(session: &mut Session, with_error: bool) {
     }
 }
 
-/// For a command that has found nothing in its keys. It blocks if it may, and otherwise answers nil.
+/// For a command that has found nothing in its keys. It blocks if it may, and otherwise answers
+/// nil.
 pub fn block(
     call: &mut Call,
     keys: &[&[u8]],

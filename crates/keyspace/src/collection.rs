@@ -15,17 +15,19 @@ use crate::item::{Item, Varint};
 use crate::order::{Order, SortKey};
 use crate::outcome::{CORRUPT, Outcome, WRONG_TYPE};
 use crate::pages::Pages;
-use crate::stream;
 use crate::tree::{self, Edit, Leaf, Path, Target, Tree};
 use crate::view::{Value, View};
 use scatterback_log::{Entry, Kind};
 use scatterback_probes::{Mark, Mutant};
 use std::ops::Range;
 
+pub use crate::types::Type;
+
 const WHOLE_BYTES_MAX: usize = 2048;
 /// What sorting an item and building a tree around it costs, in bytes copied.
 const BUILD_WORK: usize = 192;
-/// A change to one item costs about as much as building a collection anew costs for this many bytes.
+/// A change to one item costs about as much as building a collection anew costs for this many
+/// bytes.
 const EDIT_IN_BYTES_BUILT: u64 = 256;
 /// Fewer changes than this are always made one by one.
 const BATCH_MIN: u64 = 16;
@@ -34,16 +36,6 @@ const OPEN_WORK: usize = 1024;
 /// What an edit costs besides its pages, and what hashing a byte costs, in bytes copied.
 const EDIT_WORK: usize = 512;
 const HASH_BYTE_WORK: usize = 2;
-
-/// The numbers are stored.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Type {
-    Hash = 0,
-    Set = 1,
-    List = 2,
-    SortedSet = 3,
-    Stream = 4,
-}
 
 /// The collection at one key, for the length of one command. Two that are open on the same key do
 /// not see each other's changes, so only one of them may be used once either has changed.
@@ -70,83 +62,7 @@ struct Paged {
     item_bytes: u64,
 }
 
-impl Type {
-    const ALL: [Type; 5] = [
-        Type::Hash,
-        Type::Set,
-        Type::List,
-        Type::SortedSet,
-        Type::Stream,
-    ];
-
-    /// None for a string, and for what is no key.
-    pub fn of(kind: Kind, bytes: &[u8]) -> Option<Type> {
-        let at = match kind {
-            Kind::Collection => 0,
-            Kind::Root => size_of::<u64>(),
-            _ => return None,
-        };
-        Type::ALL.get(usize::from(*bytes.get(at)?)).copied()
-    }
-
-    /// What `TYPE` says of an entry.
-    pub fn name_of(kind: Kind, bytes: &[u8]) -> &'static str {
-        match Type::of(kind, bytes) {
-            None => "string",
-            Some(Type::Hash) => "hash",
-            Some(Type::Set) => "set",
-            Some(Type::List) => "list",
-            Some(Type::SortedSet) => "zset",
-            Some(Type::Stream) => "stream",
-        }
-    }
-
-    /// The first tree gives the ranks. The last finds an item by its name, if it is sorted by hash.
-    ///
-    /// A change appends a whole leaf, and each leaf takes about 45 bytes of memory besides its
-    /// items. A new score changes three leaves, so a sorted set's are the smallest.
-    fn trees(self) -> &'static [Tree] {
-        const fn tree(root: u64, order: Order, leaf_bytes_max: usize) -> Tree {
-            Tree {
-                root,
-                order,
-                leaf_bytes_max,
-            }
-        }
-        match self {
-            Type::Hash | Type::Set => const { &[tree(0, Order::Hash, 640)] },
-            Type::List => const { &[tree(0, Order::Position, 1024)] },
-            Type::SortedSet => const { &[tree(0, Order::Value, 176), tree(1, Order::Hash, 176)] },
-            Type::Stream => const { &[tree(0, Order::Name, 1024)] },
-        }
-    }
-
-    fn ranked(self) -> Tree {
-        self.trees()[0]
-    }
-
-    fn by_name(self) -> Tree {
-        let tree = self.trees()[self.trees().len() - 1];
-        assert_eq!(tree.order, Order::Hash, "{self:?} has no named items");
-        tree
-    }
-
-    /// Whether putting an item that is there already counts as a change, as it does in Valkey.
-    fn is_touched_by_any_put(self) -> bool {
-        self == Type::Hash
-    }
-
-    /// The note of a new collection. Every note of the type is as long. A collection with a note
-    /// lives on when it has no items.
-    fn blank_note(self) -> &'static [u8] {
-        match self {
-            Type::Stream => &[0; stream::NOTE_BYTES],
-            _ => &[],
-        }
-    }
-}
-
-/// Reading.
+// Reading.
 impl<'a: 'log, 'log> Collection<'a, 'log> {
     /// A missing key is an empty collection.
     #[inline]
@@ -317,8 +233,8 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
         }
     }
 
-    /// If this is the key of a paged collection with named items: its pages, and the root of the tree
-    /// that finds them.
+    /// If this is the key of a paged collection with named items: its pages, and the root of the
+    /// tree that finds them.
     pub(crate) fn pages_by_name(entry: Entry) -> Option<(Pages, u64)> {
         let of = Type::of(entry.kind, entry.value)?;
         let value = Value {
@@ -408,7 +324,7 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
     }
 }
 
-/// Changing.
+// Changing.
 impl<'a: 'log, 'log> Collection<'a, 'log> {
     /// Adds a named item, or replaces the one of that name. Returns whether the name is new.
     pub fn put(&mut self, keys: &mut View<'a, 'log>, item: Item) -> Outcome<bool> {
@@ -777,8 +693,8 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
         keys.put(self.key, kind, self.expires_at_ms, value);
     }
 
-    /// Whether to build the collection anew from `kept` neighbouring items, in place of removing the
-    /// others. With one tree an edit removes a whole leaf's items, and with two only one item.
+    /// Whether to build the collection anew from `kept` neighbouring items, in place of removing
+    /// the others. With one tree an edit removes a whole leaf's items, and with two only one item.
     fn is_cheaper_to_keep(&self, keys: &View, kept: u64) -> bool {
         let (len, removed) = (self.len().max(1), self.len().saturating_sub(kept));
         let edits = match self.of.trees() {

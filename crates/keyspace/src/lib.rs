@@ -9,6 +9,7 @@
 //! |---|---|
 //! | `view`, `outcome` | one request's reads and writes, and how it can end |
 //! | `collection` | the container under every type: start here |
+//! | `types` | how each type uses it |
 //! | `item`, `order` | what a collection holds, and how it is sorted |
 //! | `tree` | a counted B+ tree of pages |
 //! | `pages` | the names of pages, and freeing those of dead collections |
@@ -28,6 +29,7 @@ pub mod read_ahead;
 pub mod sorted_set;
 pub mod stream;
 mod tree;
+mod types;
 pub mod view;
 
 pub use item::Item;

@@ -288,7 +288,8 @@ fn move_element(
     from.pop(call, &mut source, 1).map(drop)
 }
 
-/// The ranks of up to `wanted` elements that equal `element`, among the `compared` nearest to an end.
+/// The ranks of up to `wanted` elements that equal `element`, among the `compared` nearest to an
+/// end.
 fn search<'a, 'log>(
     call: &mut Call<'a, 'log>,
     list: &Collection<'a, 'log>,

@@ -165,7 +165,8 @@ impl<'a> Query<'a> {
                 self.from
                     .select(0..set.items.len(), ranks.start, ranks.end - ranks.start)
             }
-            // As unsigned numbers, a negative offset passes over all, and a negative count takes all.
+            // As unsigned numbers, a negative offset passes over all, and a negative count takes
+            // all.
             _ => self
                 .from
                 .select(ranks, self.offset as u64, self.count as u64),

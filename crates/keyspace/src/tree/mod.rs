@@ -128,8 +128,8 @@ impl Tree {
         Ok(Path { leaf, steps })
     }
 
-    /// Puts the items with these ranks, of `len` in all, in `found`. A recovery is asked for all the pages of one
-    /// level at once.
+    /// Puts the items with these ranks, of `len` in all, in `found`. A recovery is asked for all
+    /// the pages of one level at once.
     pub fn range<'log>(
         self,
         keys: &mut View<'_, 'log>,

@@ -1,12 +1,13 @@
 //! Requests on sorted sets, sets, lists and streams, and what their answers must be.
 //!
-//! A *board* is four keys that one transaction changes together: a sorted set, a set and a list with
-//! the same members, and a stream of the latest changes. Each member's score is checked as a
+//! A *board* is four keys that one transaction changes together: a sorted set, a set and a list
+//! with the same members, and a stream of the latest changes. Each member's score is checked as a
 //! register, and a read of the whole board checks the four against each other. Pages are tiny here,
 //! so a few members make trees of several levels.
 //!
-//! A *queue* is a list that clients push to, and pop from with a `BLPOP` in `ONCE` which they repeat
-//! until it is answered. Its length is checked as a counter, so a pop that happens twice shows.
+//! A *queue* is a list that clients push to, and pop from with a `BLPOP` in `ONCE` which they
+//! repeat until it is answered. Its length is checked as a counter, so a pop that happens twice
+//! shows.
 
 use super::resp::{Reply, encode};
 use crate::dice::Dice;
