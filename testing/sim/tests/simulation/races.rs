@@ -69,6 +69,7 @@ tests!(
     key_is_read_behind_an_unsaved_write_during_replay,
     source_loses_one_disk_after_another,
     power_is_lost_while_only_the_journal_is_synced,
+    power_is_lost_while_only_the_journal_names_the_head,
     slot_is_migrated_with_an_unsaved_write_and_both_sides_die,
     segment_becomes_unreadable_after_serving_began
 );
@@ -583,6 +584,18 @@ pub fn power_is_lost_while_only_the_journal_is_synced(world: &mut World) {
         world.trouble_disk(node, DiskTrouble::Stuck(DiskLane::Background), SECOND * 5);
     }
     (0..4).for_each(|_| world.write_keys(|key| key.kind == KeyKind::Cold));
+    world.cut_all_power();
+}
+
+pub fn power_is_lost_while_only_the_journal_names_the_head(world: &mut World) {
+    let subject = world.subject();
+    world.run_for(SECOND * 3);
+    for node in world.nodes() {
+        world.trouble_disk(node, DiskTrouble::Stuck(DiskLane::Background), SECOND * 5);
+    }
+    world.hint(subject.master, subject.backups[0], false);
+    world.run_for(SECOND / 20);
+    world.set(subject.key);
     world.cut_all_power();
 }
 
