@@ -22,7 +22,7 @@ that is in [freeze.md](freeze.md).
 
 It is simple because a head's bytes never change: records can be done again in any order, so there are no
 sequence numbers and no checkpoint record. Opening a head stays outside it, so it never brings back a deleted file.
-(Later, [spare files](overload.md) let the opening go through it too.)
+(Later, [spare files](../crates/backup/src/spares.rs) let the opening go through it too.)
 
 **Cost.** Small writes are written twice. At one server's share of a large game's traffic a backup writes
 19.1 MB/s instead of 14.5. Writes over 32 KiB skip the journal. At first the parts of a large write did not, since
