@@ -366,6 +366,7 @@ impl Active {
                 } else {
                     (health.live_bytes + slots as u64 * SLOT_WEIGHT) as f64
                 },
+                slots,
                 fair: if wants_slots {
                     health.capacity_bytes as f64
                 } else {
@@ -386,6 +387,7 @@ impl Active {
                 takes_writes: health.takes_writes,
             });
         }
+        let is_nearly_empty = shares::is_nearly_empty(&shares);
         shares::spare_keepers(&mut shares, live_bytes);
         let sum = |of: fn(&Share) -> f64| shares.iter().map(of).sum::<f64>();
         let (weight_per_capacity, masters) = (
@@ -405,6 +407,7 @@ impl Active {
             shares,
             mean_requests,
             is_calm,
+            is_nearly_empty,
             hosts,
         })
     }

@@ -6,6 +6,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// Memory is left alone while every node is this near its fair share.
 const MEMORY_TOLERANCE: f64 = 0.04;
+/// While no node is fuller than this, uneven data is no reason to move slots. A few large keys
+/// would otherwise set them moving under a tool that has just begun to load the cluster.
+const NEARLY_EMPTY: f64 = 0.05;
 /// A node gets its own slots back until it is this far above its share. The margin spares the map
 /// slivers.
 const HOME_TOLERANCE: f64 = 2.0 * MEMORY_TOLERANCE;
@@ -24,6 +27,7 @@ pub struct Share {
     pub node: NodeId,
     /// Its data, plus a little for each slot.
     pub weight: f64,
+    pub slots: usize,
     /// What it would weigh if all that want slots were equally full.
     pub fair: f64,
     pub requests: f64,
@@ -47,6 +51,8 @@ pub struct Survey {
     pub mean_requests: f64,
     /// Balancing is on, and nothing more urgent or uncertain is going on.
     pub is_calm: bool,
+    /// See [`is_nearly_empty`].
+    pub is_nearly_empty: bool,
     /// Nodes that have returned, and who has slots of theirs.
     pub hosts: BTreeMap<NodeId, BTreeSet<NodeId>>,
 }
@@ -84,6 +90,18 @@ pub fn spare_keepers(shares: &mut [Share], live_bytes: f64) {
     }
 }
 
+/// Whether every node has its share of the slots, and too little data for its share of that to
+/// matter. Each `fair` is still its node's capacity.
+pub fn is_nearly_empty(shares: &[Share]) -> bool {
+    let slots: usize = shares.iter().map(|share| share.slots).sum();
+    let capacity: f64 = shares.iter().map(|share| share.fair).sum();
+    shares.iter().all(|share| {
+        let fair_slots = slots as f64 * share.fair / capacity;
+        (share.slots as f64 - fair_slots).abs() <= (fair_slots * MEMORY_TOLERANCE).max(1.0)
+            && share.weight <= share.fair * NEARLY_EMPTY
+    })
+}
+
 impl Survey {
     pub fn reason(&self, donor: &Share) -> Option<Reason> {
         if donor.is_leaving {
@@ -102,7 +120,11 @@ impl Survey {
         };
         // Slots that are going home will even memory out, and any other move would only have to be
         // undone.
-        if self.hosts.is_empty() && donor.excess() > 0.0 && self.shares.iter().any(is_wanting) {
+        if self.hosts.is_empty()
+            && !self.is_nearly_empty
+            && donor.excess() > 0.0
+            && self.shares.iter().any(is_wanting)
+        {
             Some(Reason::Memory)
         } else {
             self.is_too_busy(donor).then_some(Reason::Requests)
