@@ -117,7 +117,7 @@ impl Active {
                 read_only,
             } => self.raise_min_open_segment(from, log, min_open_segment, read_only, turn),
             ToCoordinator::Reached { log, durable_mark } => {
-                self.durable_marks.heard(log, durable_mark)
+                self.durable_marks.heard(log, durable_mark, turn.wall_ms)
             }
             ToCoordinator::DropSources { log, assignment } => {
                 self.sources_to_drop.insert((log, assignment));

@@ -7,23 +7,35 @@
 
 use crate::ledger::Ledger;
 use crate::state::Change;
+use crate::timeline::Timeline;
 use scatterback_protocol::LogId;
 use scatterback_protocol::segment::DurableMark;
 use std::collections::BTreeMap;
 
-/// Those that have been heard since they were last recorded.
 #[derive(Default)]
-pub struct DurableMarks(BTreeMap<LogId, DurableMark>);
+pub struct DurableMarks {
+    /// Those that have been heard since they were last recorded.
+    unrecorded: BTreeMap<LogId, DurableMark>,
+    timelines: BTreeMap<LogId, Timeline>,
+}
 
 impl DurableMarks {
     /// Even a dead master's word counts: what it once saved is in every true end of its log.
-    pub fn heard(&mut self, log: LogId, durable_mark: DurableMark) {
-        let known = self.0.entry(log).or_default();
+    pub fn heard(&mut self, log: LogId, durable_mark: DurableMark, wall_ms: u64) {
+        self.timelines
+            .entry(log)
+            .or_default()
+            .note(durable_mark.head, wall_ms);
+        let known = self.unrecorded.entry(log).or_default();
         *known = durable_mark.max(*known);
     }
 
+    pub fn timeline(&self, log: LogId) -> Option<&Timeline> {
+        self.timelines.get(&log)
+    }
+
     pub fn record(&mut self, log: LogId, ledger: &mut Ledger) {
-        if let Some(durable_mark) = self.0.remove(&log)
+        if let Some(durable_mark) = self.unrecorded.remove(&log)
             && ledger
                 .draft
                 .logs
@@ -35,7 +47,9 @@ impl DurableMarks {
     }
 
     pub fn record_all(&mut self, ledger: &mut Ledger) {
-        while let Some((&log, _)) = self.0.first_key_value() {
+        self.timelines
+            .retain(|log, _| ledger.draft.logs.contains_key(log));
+        while let Some((&log, _)) = self.unrecorded.first_key_value() {
             self.record(log, ledger);
         }
     }

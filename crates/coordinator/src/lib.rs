@@ -9,7 +9,7 @@
 //! | `canvass` | asking the nodes whether the store has lost writes |
 //! | `active` | the active coordinator |
 //! | `membership` | joining, dying, min open segments |
-//! | `durable_marks` | how far each log has been saved |
+//! | `durable_marks`, `timeline` | how far each log has been saved, and when |
 //! | `detector`, `cut_off` | finding out who is dead, or as good as dead |
 //! | `exits` | deaths that a watcher has proven |
 //! | `assignment`, `partition` | new owners for a dead master's slots |
@@ -43,6 +43,7 @@ mod shares;
 mod standby;
 mod state;
 mod status;
+mod timeline;
 
 pub use state::Record;
 

@@ -4,7 +4,9 @@ use crate::active::Active;
 use crate::recovery::View;
 use crate::{Turn, feature_level};
 use scatterback_protocol::NodeId;
-use scatterback_protocol::admin::{AdminReply, AdminRequest, NodeStatus, Status, StoreStatus};
+use scatterback_protocol::admin::{
+    AdminReply, AdminRequest, IncompleteLog, NodeStatus, Status, StoreStatus,
+};
 use scatterback_protocol::health::Health;
 use scatterback_protocol::map::Source;
 use std::collections::BTreeMap;
@@ -104,7 +106,11 @@ impl Active {
             incomplete: self
                 .recoveries
                 .values()
-                .filter_map(|recovery| recovery.incomplete(view, turn))
+                .filter_map(|recovery| {
+                    let log = recovery.incomplete(view, turn)?;
+                    let loss = recovery.estimate_loss(&log, self.durable_marks.timeline(log.log));
+                    Some(IncompleteLog { loss, ..log })
+                })
                 .collect(),
             recoveries: self
                 .reports

@@ -248,6 +248,24 @@ pub struct IncompleteLog {
     /// Restarted backups agree on its end, and are believed once an operator confirms their disks.
     #[n(7)]
     pub awaits_confirmation: bool,
+    #[cbor(n(8), default)]
+    pub loss: LossEstimate,
+}
+
+/// What accepting the loss of an incomplete log would give up. Each part is None if it is unknown.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode, Serialize)]
+pub struct LossEstimate {
+    /// How many keys, and pages of large collections, the log had at its newest known digest.
+    #[n(0)]
+    pub entries: Option<u64>,
+    /// About how many of those the missing segments can hold.
+    #[n(1)]
+    pub missing_entries: Option<u64>,
+    /// The missing parts were stored between these times, by the coordinator's wall clock.
+    #[n(2)]
+    pub stored_after_ms: Option<u64>,
+    #[n(3)]
+    pub stored_before_ms: u64,
 }
 
 /// The phases of one dead log's recovery. Each is timed from the declaration, and None until it

@@ -423,6 +423,7 @@ mod tests {
         status.slots_served -= 16;
         status.incomplete.push(IncompleteLog {
             awaits_confirmation: false,
+            loss: Default::default(),
             log: LogId(18),
             node: "node-17".into(),
             slots: vec![SlotRange {

@@ -18,13 +18,14 @@ mod replica_map;
 use crate::Turn;
 use crate::detector::Detector;
 use crate::state::{End, LogRecord, Process, State};
+use crate::timeline::Timeline;
 use copies::Copies;
 use locator::Locator;
 use proof::Restarted;
 use recovery_masters::RecoveryMasters;
 use replica_map::ReplicaMap;
 use scatterback_probes::{Mark, Mutant};
-use scatterback_protocol::admin::{IncompleteLog, RecoveryReport};
+use scatterback_protocol::admin::{IncompleteLog, LossEstimate, RecoveryReport};
 use scatterback_protocol::map::Assignment;
 use scatterback_protocol::message::{ToBackup, ToCoordinator, ToMaster, decode};
 use scatterback_protocol::segment::{Digest, SegmentInfo, Size};
@@ -303,7 +304,35 @@ impl Recovery {
                 .map(|segment| u64::from(segment.length))
                 .sum(),
             silent_backups: silent.map(|member| member.profile.name.clone()).collect(),
+            loss: LossEstimate::default(),
         })
+    }
+
+    /// What doing without the missing parts would cost, as far as the newest digest tells.
+    pub fn estimate_loss(&self, log: &IncompleteLog, timeline: Option<&Timeline>) -> LossEstimate {
+        let sizes = || self.digest.iter().flat_map(|it| &it.digest.slots);
+        let entries: u64 = sizes().map(|(_, size)| size.entries).sum();
+        let bytes: u64 = sizes().map(|(_, size)| size.bytes).sum();
+        let missing = u128::from(log.missing_bytes.min(bytes)) * u128::from(entries)
+            / u128::from(bytes.max(1));
+        let (mut first, mut last) = (
+            log.missing_segments.iter().min().copied(),
+            log.missing_segments.iter().max().copied(),
+        );
+        if !log.end_proven {
+            // The loss may begin in the newest head that is known, and goes on to the death.
+            let head = self.digest.as_ref().map(|it| it.head);
+            (first, last) = (head.map(|head| first.unwrap_or(head).min(head)), None);
+        }
+        let died_ms = self.report.declared_wall_ms;
+        LossEstimate {
+            entries: self.digest.is_some().then_some(entries),
+            missing_entries: self.digest.is_some().then_some(missing as u64),
+            stored_after_ms: first.and_then(|first| timeline?.last_before(first)),
+            stored_before_ms: last
+                .and_then(|last| timeline?.first_after(last))
+                .unwrap_or(died_ms),
+        }
     }
 
     pub fn report(&self) -> RecoveryReport {

@@ -139,6 +139,13 @@ fn a_loss_is_accepted_only_when_an_operator_confirms_it() {
     assert_eq!(fixture.home.run("accept-loss 999999 --yes", "").0, 1);
     let (code, warning) = fixture.home.run(&format!("accept-loss {log}"), "y\n");
     assert!(code == 1 && warning.contains("node-0"), "{warning}");
+    for estimate in [
+        "Slots              0-",
+        "those that were written last",
+        "Written ",
+    ] {
+        assert!(warning.contains(estimate), "{warning}");
+    }
     assert!(
         fixture
             .cluster
