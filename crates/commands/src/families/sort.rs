@@ -128,8 +128,7 @@ impl<'a> Options<'a> {
                 _ if self.is_alphabetic => (None, weight, element.name),
                 None => (Some(Score::new(0.0)), None, element.name),
                 Some(text) => {
-                    let number = parse_double(text);
-                    let number = number.ok_or(error(
+                    let number = parse_weight(text).ok_or(error(
                         "ERR One or more scores can't be converted into double",
                     ))?;
                     (Some(Score::new(number)), None, element.name)
@@ -143,6 +142,14 @@ impl<'a> Options<'a> {
         }
         elements.extend(weighted.into_iter().map(|(_, _, name)| Item::named(name)));
         Ok(())
+    }
+}
+
+/// Valkey reads a weight as a C string, so it ends at a zero byte, and an empty one counts as 0.
+fn parse_weight(text: &[u8]) -> Option<f64> {
+    match text.split(|&byte| byte == 0).next().unwrap_or_default() {
+        [] => Some(0.0),
+        text => parse_double(text.trim_ascii_start()),
     }
 }
 
