@@ -224,6 +224,7 @@ static FAMILIES: &[(&str, &[Command])] = &[
         read(-4, Keys::Streams, streams::xread,
             "XREAD [COUNT count] [BLOCK ms] STREAMS key [key ...] id [id ...]").blocking(Timeout::BlockOptionMs),
         read(-4, First, streams::xrevrange, "XREVRANGE key end start [COUNT count]"),
+        write(-3, First, streams::xsetid, "XSETID key id [ENTRIESADDED count] [MAXDELETEDID id]"),
         write(-4, First, streams::xtrim, "XTRIM key <MAXLEN | MINID> [= | ~] threshold [LIMIT count]"),
     ]),
     ("Keys", &[

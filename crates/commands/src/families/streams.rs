@@ -3,11 +3,11 @@
 use super::collections::{self, End};
 use crate::arguments::{Args, Keyword, integer, parse_integer};
 use crate::blocking;
-use crate::outcome::{Outcome, SYNTAX, Stop, error};
+use crate::outcome::{Outcome, SYNTAX, Stop, error, error_from};
 use crate::request::Call;
 use scatterback_keyspace::Item;
 use scatterback_keyspace::collection::Type;
-use scatterback_keyspace::stream::{Stream, StreamEntry, StreamId};
+use scatterback_keyspace::stream::{History, Stream, StreamEntry, StreamId};
 
 const INVALID_ID: Stop = error("ERR Invalid stream ID specified as stream command argument");
 const ID_TOO_SMALL: Stop =
@@ -94,6 +94,54 @@ pub fn xdel(call: &mut Call) -> Outcome {
         }
     }
     call.reply.integer(deleted);
+    Ok(())
+}
+
+/// Tools that copy a stream end with this, so that the ids of deleted entries stay used up.
+pub fn xsetid(call: &mut Call) -> Outcome {
+    let too_small = |than: &str| {
+        error_from(format!(
+            "ERR The ID specified in XSETID is smaller than {than}"
+        ))
+    };
+    let (last_id, mut args) = (parse_id(call.args[2], 0)?, &call.args[3..]);
+    let (mut entries_added, mut max_deleted_id) = (None, None);
+    while let Some(option) = args.split_off_first() {
+        match (Keyword::new(option).as_str(), args.split_off_first()) {
+            ("entriesadded", Some(count)) => match integer(count)? {
+                ..0 => return Err(error("ERR entries_added must be positive")),
+                count => entries_added = Some(count as u64),
+            },
+            ("maxdeletedid", Some(id)) => match parse_id(id, 0)? {
+                id if id > last_id => return Err(too_small("the provided max_deleted_entry_id")),
+                id => max_deleted_id = Some(id).filter(|&id| id != StreamId::MIN),
+            },
+            _ => return Err(SYNTAX),
+        }
+    }
+    let mut stream = open(call)?;
+    let (old, length) = (stream.history(), stream.items.len());
+    if !stream.items.exists() {
+        return Err(error("ERR no such key"));
+    }
+    if last_id < old.max_deleted_id {
+        return Err(too_small("current max_deleted_entry_id"));
+    }
+    if stream.ranks(&mut call.keys, StreamId::MIN..=last_id)?.end < length {
+        return Err(too_small("the target stream top item"));
+    }
+    if entries_added.is_some_and(|count| count < length) {
+        return Err(error(
+            "ERR The entries_added specified in XSETID is smaller than the target stream length",
+        ));
+    }
+    let history = History {
+        last_id,
+        max_deleted_id: max_deleted_id.unwrap_or(old.max_deleted_id),
+        entries_added: entries_added.unwrap_or(old.entries_added),
+    };
+    stream.set_history(&mut call.keys, history);
+    call.reply.ok();
     Ok(())
 }
 

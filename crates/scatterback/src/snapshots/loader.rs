@@ -136,13 +136,14 @@ impl Loader {
                 Err(error) => return Err(error.into()),
             }
         }
-        if let Value::Stream(stream) = value
-            && has_deleted_end(stream)
-        {
-            let id = format_id(stream.last_id);
-            let add = Command::write("XADD", staging).arg(&id).arg("").arg("");
-            let commands = [add, Command::write("XDEL", staging).arg(&id)];
-            ensure_no_error(&self.client.transaction(&commands).await?)?;
+        if let Value::Stream(stream) = value {
+            let set_history = Command::write("XSETID", staging)
+                .arg(format_id(stream.last_id))
+                .arg("ENTRIESADDED")
+                .arg(stream.entries_added.to_string())
+                .arg("MAXDELETEDID")
+                .arg(format_id(stream.max_deleted_id));
+            self.client.call(set_history).await?;
         }
         let found = self
             .client
@@ -209,7 +210,7 @@ fn batch_from(value: &Value, start: usize, elements_max: usize) -> Range<usize> 
     start..end
 }
 
-/// The value with only its first element. A stream's history is what adding the rest will complete.
+/// The value with only its first element.
 fn beginning<'v>(value: &Value<'v>) -> Value<'v> {
     match value {
         Value::String(bytes) => Value::String(bytes.clone()),
@@ -217,15 +218,12 @@ fn beginning<'v>(value: &Value<'v>) -> Value<'v> {
         Value::Set(members) => Value::Set(members[..1].into()),
         Value::SortedSet(members) => Value::SortedSet(members[..1].into()),
         Value::Hash(fields) => Value::Hash(fields[..1].into()),
-        Value::Stream(stream) => {
-            let added_later = stream.entries.len() as u64 - 1 + u64::from(has_deleted_end(stream));
-            Value::Stream(Stream {
-                entries: stream.entries[..1].into(),
-                last_id: stream.entries[0].id,
-                max_deleted_id: stream.max_deleted_id,
-                entries_added: stream.entries_added.saturating_sub(added_later),
-            })
-        }
+        Value::Stream(stream) => Value::Stream(Stream {
+            entries: stream.entries[..1].into(),
+            last_id: stream.entries[0].id,
+            max_deleted_id: (0, 0),
+            entries_added: 1,
+        }),
     }
 }
 
@@ -255,14 +253,6 @@ fn additions(key: &str, value: &Value, batch: Range<usize>) -> Vec<Command> {
             stream.entries[batch].iter().map(add).collect()
         }
     }
-}
-
-/// Such a stream must not give out the ids of its deleted entries again.
-fn has_deleted_end(stream: &Stream) -> bool {
-    stream
-        .entries
-        .last()
-        .is_some_and(|last| last.id < stream.last_id)
 }
 
 fn format_id((ms, seq): StreamId) -> String {

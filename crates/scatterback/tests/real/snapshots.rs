@@ -209,6 +209,34 @@ fn a_snapshot_of_an_unavailable_slot_fails_and_leaves_nothing() {
     assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 0);
 }
 
+#[test]
+fn the_first_keys_of_an_import_move_no_slots_but_a_new_node_still_gets_its_share() {
+    let mut fixture = Fixture::start(Settings {
+        nodes: 4,
+        ..Settings::default()
+    });
+    let mut client = fixture.stock_client();
+    for index in 0..60 {
+        say(&mut client, &format!("SETRANGE {{uneven}}{index} 16000 x"));
+    }
+    let slots = |fixture: &mut Fixture| -> Vec<usize> {
+        let nodes = fixture.cluster.status().unwrap().nodes;
+        nodes.iter().map(|node| node.slots_served).collect()
+    };
+    // The balancer looks at every heartbeat, which is several times in this while.
+    std::thread::sleep(Duration::from_secs(4));
+    assert_eq!(slots(&mut fixture), [4096; 4]);
+    fixture.cluster.add_nodes(PROGRAM.as_ref(), 1).unwrap();
+    eventually("the new node has slots", || {
+        let slots = slots(&mut fixture);
+        slots
+            .get(4)
+            .filter(|&&count| count > 1000)
+            .map(drop)
+            .ok_or(slots)
+    });
+}
+
 /// Of each type, in sizes that get each of Valkey's encodings and of ours.
 fn write_every_type(client: &mut impl ConnectionLike) {
     let mut send = |command: &redis::Cmd| eventually("a write is saved", || command.exec(client));

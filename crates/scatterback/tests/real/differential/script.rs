@@ -86,6 +86,7 @@ pub const ON_COLLECTIONS: &[&str] = &[
     "ZRANGE {t}names name name BYLEX [REV] [LIMIT+offset+int]",
     "XADD stream next field long [field+value]", "XADD stream [NOMKSTREAM] [[MAXLEN+index|MINID+=+id]] id|next field value",
     "XADD stream MAXLEN ~ 100000|-1 [LIMIT+int] next field long", "XLEN stream", "XDEL stream id [id]",
+    "XSETID stream id [ENTRIESADDED+int] [MAXDELETEDID+id]",
     "XTRIM stream MAXLEN+index|MAXLEN+=+200|MINID+id|x [[LIMIT+1|MINID+1]]", "XRANGE stream edge edge [COUNT+int]",
     "XREVRANGE stream edge edge [COUNT+int]", "XREAD [COUNT+int] [BLOCK+1|BLOCK+-1|BLOCK+x] STREAMS stream edge|$",
     "XREAD [COUNT+int] STREAMS stream stream id id",
