@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 use tokio::time::Instant;
 
-/// A refused request pauses for an eighth of the time that it has waited so far, within these
+/// A refused request pauses for an eighth of the time that it has waited at that node, within these
 /// bounds.
 const PAUSE_MIN: Duration = Duration::from_millis(2);
 const PAUSE_MAX: Duration = Duration::from_millis(25);
@@ -36,7 +36,8 @@ pub struct Retries {
     pub outwait_unavailable: bool,
     /// No attempt begins after this.
     pub deadline: Instant,
-    began: Instant,
+    /// The node at which it last failed other than by a redirection, and since when it fails there.
+    failing_at: (Option<SocketAddr>, Instant),
     may_hurry: bool,
 }
 
@@ -64,7 +65,7 @@ impl Retries {
             in_doubt: false,
             outwait_unavailable: false,
             deadline: began + timeout,
-            began,
+            failing_at: (None, began),
             may_hurry: true,
         }
     }
@@ -99,7 +100,13 @@ impl Retries {
             });
         }
         let redirection = node.and_then(|node| redirection(&why, node));
-        let mut at = self.deadline.min(now + pause(now - self.began, waiters));
+        // A new owner needs only milliseconds to fetch a key, however long the old one was silent.
+        if redirection.is_none() && node != self.failing_at.0 {
+            self.failing_at = (node, now);
+        }
+        let mut at = self
+            .deadline
+            .min(now + pause(now - self.failing_at.1, waiters));
         // Two nodes whose maps differ point at each other, so only every other redirection is
         // prompt.
         if redirection.is_some() {
@@ -156,4 +163,21 @@ fn redirection(error: &str, author: SocketAddr) -> Option<Redirection> {
         to: address(host, port.parse().ok()?, author)?,
         is_ask: code(error) == "ASK",
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn pauses_start_short_again_at_a_new_owner() {
+        let mut retries = Retries::new(Instant::now(), Duration::from_secs(30));
+        let mut pause_at = |port| {
+            let (refusal, node) = (Error::NoEffect("TRYAGAIN".into()), ([127, 0, 0, 1], port));
+            retries.after(refusal, Some(node.into()), 0).unwrap().at - Instant::now()
+        };
+        pause_at(1);
+        tokio::time::advance(Duration::from_millis(400)).await;
+        assert_eq!([pause_at(1), pause_at(2)], [PAUSE_MAX, PAUSE_MIN]);
+    }
 }
