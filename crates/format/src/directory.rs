@@ -26,6 +26,7 @@ use scatterback_probes::Mutant;
 use scatterback_protocol::checksum;
 use scatterback_protocol::segment::{SEGMENT_BYTES_MAX, SegmentInfo};
 use scatterback_protocol::{LogId, Slot, SlotRange};
+use std::hint::black_box;
 use std::ops::Range;
 
 pub const PAGE_BYTES: usize = 4096;
@@ -33,6 +34,8 @@ const BLOCK_BITS: u32 = 12;
 const BLOCK_MASK: u32 = (1 << BLOCK_BITS) - 1;
 const BUCKET_BITS: u32 = 18;
 const CELLS_PER_BUCKET: usize = 16;
+/// So many runs are searched side by side.
+const BATCH_RUNS: usize = 32;
 const HEADER_BYTES: usize = 8;
 const BOUNDARY_BYTES: usize = 8;
 const ROW_BYTES: usize = 6;
@@ -315,17 +318,44 @@ impl Runs {
     /// segment, the later is the newer.
     #[inline]
     pub fn last_candidate(&self, key: KeyHash, before: u16) -> Option<u16> {
-        let (rows, words) = self.sections();
-        let row = rows.binary_search_by_key(&key.slot.into(), row_slot).ok()?;
-        let (ends, cells) = split_run(&words[run_start(rows, row)..row_end(&rows[row])]);
-        let bucket = key.bucket_among(ends.len() + 1);
-        let end_of = |bucket| ends.get(bucket).map_or(cells.len(), |&end| to_usize(end));
-        cells[bucket.checked_sub(1).map_or(0, end_of)..end_of(bucket)]
+        bucket_of(self.run_of(key.slot), key)
             .iter()
             .map(|&cell| u32::from_le_bytes(cell) ^ key.fingerprint)
             .filter(|&block| block <= BLOCK_MASK && block < before.into())
             .max()
             .map(|block| block as u16)
+    }
+
+    /// How many of the first of these runs have no candidate for the key. It looks at no more than
+    /// a batch of them, and None stands for runs that are empty.
+    ///
+    /// A search of one misses the cache three times, and each read depends on the one before. Here
+    /// each step is taken for the whole batch, so that the misses overlap.
+    pub fn count_without<'a>(key: KeyHash, all: impl Iterator<Item = Option<&'a Runs>>) -> usize {
+        let (mut batch, mut count) = ([None; BATCH_RUNS], 0);
+        for (place, runs) in batch.iter_mut().zip(all) {
+            (*place, count) = (runs, count + 1);
+            black_box(runs.and_then(|runs| runs.0.first()).copied());
+        }
+        let mut parts = [&[][..]; BATCH_RUNS];
+        for (part, runs) in parts.iter_mut().zip(&batch[..count]) {
+            *part = runs.map_or(&[], |runs| runs.run_of(key.slot));
+        }
+        for part in &mut parts[..count] {
+            *part = bucket_of(part, key);
+            black_box((part.first().copied(), part.last().copied()));
+        }
+        let matches = |&cell: &Word| u32::from_le_bytes(cell) & !BLOCK_MASK == key.fingerprint;
+        let has_none = |cells: &&&[Word]| !cells.iter().fold(false, |any, it| any | matches(it));
+        parts[..count].iter().take_while(has_none).count()
+    }
+
+    /// Empty if the slot has no entries.
+    #[inline]
+    fn run_of(&self, slot: Slot) -> &[Word] {
+        let (rows, words) = self.sections();
+        let row = rows.binary_search_by_key(&slot.into(), row_slot);
+        row.map_or(&[], |row| &words[run_start(rows, row)..row_end(&rows[row])])
     }
 
     fn sections(&self) -> (&[Row], &[Word]) {
@@ -395,6 +425,15 @@ fn sections(runs: &[u8]) -> Option<(&[Row], &[Word])> {
 /// The ends of a run's buckets, and its cells. Each bucket but the first adds one word to the run.
 fn split_run(run: &[Word]) -> (&[Word], &[Word]) {
     run.split_at(run.len() / (CELLS_PER_BUCKET + 1))
+}
+
+/// The cells of the run's bucket in which the key would be.
+#[inline]
+fn bucket_of(run: &[Word], key: KeyHash) -> &[Word] {
+    let (ends, cells) = split_run(run);
+    let bucket = key.bucket_among(ends.len() + 1);
+    let end_of = |bucket| ends.get(bucket).map_or(cells.len(), |&end| to_usize(end));
+    &cells[bucket.checked_sub(1).map_or(0, end_of)..end_of(bucket)]
 }
 
 fn bucket_among(bucket_bits: u32, buckets: usize) -> usize {

@@ -201,7 +201,9 @@ fn fuzz_arbitrary_runs() {
 fn use_runs(runs: &Runs) {
     for key in 0..100u16 {
         let hash = KeyHash::new(LOG, Slot::at(usize::from(key) % 4), &key.to_le_bytes());
-        runs.last_candidate(hash, u16::MAX);
+        let has_none = runs.last_candidate(hash, u16::MAX).is_none();
+        let passed = Runs::count_without(hash, [Some(runs)].into_iter());
+        assert_eq!(passed, usize::from(has_none));
     }
     assert!(Runs::parse(runs.select(&[SlotRange::ALL]).bytes().clone()).is_some());
 }
@@ -210,6 +212,10 @@ fn check_every_entry_is_found(records: &[u8], directory: &Directory) {
     let (runs, table) = (directory.runs(), directory.block_table());
     for (offset, entry) in entries(records) {
         let hash = KeyHash::new(LOG, entry.slot(), entry.key());
+        assert_eq!(
+            Runs::count_without(hash, [None, Some(&runs), None].into_iter()),
+            1
+        );
         let next = |&before: &u16| runs.last_candidate(hash, before);
         let candidates = std::iter::successors(next(&u16::MAX), next);
         let mut spans = candidates.map(|block| table.span(block).unwrap());

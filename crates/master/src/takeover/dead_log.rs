@@ -24,9 +24,11 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 /// Directories are small, so a backup is asked for many at once.
-const DIRECTORIES_PER_BACKUP: usize = 16;
+const DIRECTORIES_PER_BACKUP: usize = 32;
 /// A backup reads one segment while the one before is on its way.
 const CHUNKS_PER_BACKUP: usize = 2;
+/// Busy backups are passed over only if they are at most one in this many.
+const BUSY_SHARE_MAX: usize = 6;
 
 /// One dead log, as far as some of this master's slots need it.
 pub struct DeadLog {
@@ -76,6 +78,9 @@ struct Backups {
     indexes: BTreeMap<Addr, usize>,
     /// Those that the map does not have as up.
     down: BTreeSet<usize>,
+    /// Those that were recovery masters too when the first manifest came, if they were few. They
+    /// are busy with their own directories, and are asked for one only when its other holders fail.
+    busy: Option<BTreeSet<usize>>,
 }
 
 #[derive(Default)]
@@ -210,6 +215,7 @@ impl DeadLog {
         self.tally.waiting_bytes = self.waiting.iter().map(|(_, it)| it.entries.len()).sum();
         self.tally.lost = self.segments.iter().filter(|it| it.is_lost()).count();
         self.backups.follow_map(map);
+        self.backups.note_busy(map);
         self.tell_schedules();
     }
 
@@ -303,7 +309,15 @@ impl DeadLog {
         while let Some(segment) = self.segments.get(place.segment)
             && segment.info.highest_seq > best
         {
-            budget.probes = budget.probes.saturating_sub(1);
+            let known = self.segments[place.segment..]
+                .iter()
+                .map_while(Segment::runs);
+            let passed = Runs::count_without(hash, known);
+            budget.probes = budget.probes.saturating_sub(passed.max(1));
+            if passed > 0 {
+                *place = Place::end_of(place.segment + passed);
+                continue;
+            }
             let block = match &segment.stage {
                 Stage::Replayed => None,
                 Stage::Listed(runs) => runs.last_candidate(hash, place.before_block),
@@ -439,9 +453,10 @@ impl DeadLog {
 
     fn tell_schedules(&mut self) {
         for (position, segment) in self.segments.iter().enumerate() {
-            let holders = self.backups.up(&segment.holders);
-            self.directories.set_holders(position, &holders);
+            let mut holders = self.backups.up(&segment.holders);
             self.chunks.set_holders(position, &holders);
+            holders.sort_by_key(|holder| self.backups.is_busy(*holder));
+            self.directories.set_holders(position, &holders);
         }
     }
 
@@ -452,6 +467,16 @@ impl DeadLog {
 }
 
 impl Segment {
+    /// None if any key may be in it. Otherwise its runs, of which it needs none once it is
+    /// replayed.
+    fn runs(&self) -> Option<Option<&Runs>> {
+        match &self.stage {
+            Stage::Listed(runs) => Some(Some(runs)),
+            Stage::Replayed => Some(None),
+            Stage::Unknown | Stage::Damaged => None,
+        }
+    }
+
     fn is_lost(&self) -> bool {
         match self.stage {
             Stage::Unknown | Stage::Listed(_) => self.holders.is_empty(),
@@ -475,6 +500,23 @@ impl Backups {
         let down = (0..self.addrs.len()).filter(|&index| !up.contains(&self.addrs[index]));
         let down = down.collect();
         std::mem::replace(&mut self.down, down) != self.down
+    }
+
+    fn note_busy(&mut self, map: &ClusterMap) {
+        self.busy.get_or_insert_with(|| {
+            let inherited = map.assignments().filter(|it| !it.sources.is_empty());
+            let owners = inherited.filter_map(|assignment| map.owner(assignment));
+            let indexes = owners.filter_map(|it| self.indexes.get(&it.profile.peer_addr));
+            let busy: BTreeSet<usize> = indexes.copied().collect();
+            let are_few = busy.len() * BUSY_SHARE_MAX <= self.addrs.len();
+            if are_few { busy } else { BTreeSet::new() }
+        });
+    }
+
+    fn is_busy(&self, backup: usize) -> bool {
+        self.busy
+            .as_ref()
+            .is_some_and(|busy| busy.contains(&backup))
     }
 
     fn up(&self, holders: &[usize]) -> Vec<usize> {
