@@ -5,13 +5,15 @@
 //! set the time, and when every disk is slow, nothing is read twice.
 
 use scatterback_probes::Mark;
-use scatterback_protocol::{Average, Time, Timing};
+use scatterback_protocol::{Time, Timing};
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 /// So many of a late backup's queued segments are offered to others in one turn.
 const OFFERED_MAX: usize = 32;
 const REPEAT_DOUBLINGS_MAX: u32 = 2;
+const FIRST_ANSWER_LATENESS_MAX: u32 = 16;
+const SAMPLES_REMEMBERED: u32 = 128;
 
 /// Segments and backups go by their indexes. Lower segments are asked for first.
 pub struct Schedule {
@@ -24,8 +26,16 @@ pub struct Schedule {
     backups: Vec<Backup>,
     /// Segments that every holder has refused, and when to try each again.
     resting: VecDeque<(Time, usize)>,
-    /// The moving average of the time to an answer.
-    usual: Average<8>,
+    usual: UsualTime,
+    last_answer: Time,
+}
+
+/// The mean time to an answer. Its memory is long, because towards the end only slow backups
+/// answer, and a short one would let their own answers excuse them.
+#[derive(Default)]
+struct UsualTime {
+    mean: Duration,
+    samples: u32,
 }
 
 #[derive(Clone, Default)]
@@ -69,7 +79,8 @@ impl Schedule {
             items: vec![Item::default(); segments],
             backups: Vec::new(),
             resting: VecDeque::new(),
-            usual: Average::default(),
+            usual: UsualTime::default(),
+            last_answer: Time(0),
         }
     }
 
@@ -98,7 +109,7 @@ impl Schedule {
     }
 
     pub fn usual_time(&self) -> Duration {
-        self.usual.or_zero()
+        self.usual.mean
     }
 
     pub fn is_done(&self, segment: usize) -> bool {
@@ -120,6 +131,7 @@ impl Schedule {
     }
 
     pub fn answered(&mut self, segment: usize, backup: usize, now: Time) {
+        self.last_answer = now;
         if let Some(request) = self.request(segment, backup) {
             let sent = request.first_sent;
             // Timed from the first sending, an outage would pass for slowness, and make the next
@@ -179,12 +191,14 @@ impl Schedule {
         (asks, self.deadline(now))
     }
 
-    /// The message may have been lost. A backup that is merely slow ignores the repeat.
+    /// The message may have been lost. A backup that is merely slow ignores the repeat, but one
+    /// whose answer is on a slow link would send it again. So nothing is repeated while answers
+    /// come.
     fn repeat_unanswered(&mut self, now: Time, asks: &mut Vec<Ask>) {
         let interval = self.repeat_interval();
         for (backup, Backup { requests, .. }) in self.backups.iter_mut().enumerate() {
             for request in requests {
-                if now >= request.repeat_at(interval) {
+                if now >= request.repeat_at(self.last_answer, interval) {
                     (request.last_sent, request.repeats) = (now, request.repeats + 1);
                     let segment = request.item;
                     self.items[segment].refused_by.clear();
@@ -291,31 +305,48 @@ impl Schedule {
     }
 
     fn late_at(&self, request: &Request) -> Time {
-        let twice_usual = self
-            .usual
-            .get()
-            .map_or(self.timing.retry(), |usual| usual * 2);
+        let twice_usual = match self.usual.samples {
+            0 => self.timing.retry(),
+            _ => self.usual.mean * 2,
+        };
         request.first_sent + twice_usual.max(self.late_min)
     }
 
     fn repeat_interval(&self) -> Duration {
-        (self.usual.or_zero() * 4).max(self.timing.failure_timeout)
+        // The first answers share the link, so large ones may take long although nothing is lost.
+        let likely_max = match self.usual.samples {
+            0 => self.late_min * FIRST_ANSWER_LATENESS_MAX,
+            _ => self.usual.mean * 4,
+        };
+        likely_max.max(self.timing.failure_timeout)
     }
 
     fn deadline(&self, now: Time) -> Time {
         let interval = self.repeat_interval();
         let requests = self.backups.iter().flat_map(|backup| &backup.requests);
         requests
-            .flat_map(|request| [self.late_at(request), request.repeat_at(interval)])
+            .flat_map(|request| {
+                [
+                    self.late_at(request),
+                    request.repeat_at(self.last_answer, interval),
+                ]
+            })
             .chain(self.resting.front().map(|&(at, _)| at))
             .filter(|&at| at > now)
             .fold(Time::NEVER, Time::min)
     }
 }
 
+impl UsualTime {
+    fn add(&mut self, sample: Duration) {
+        self.samples = (self.samples + 1).min(SAMPLES_REMEMBERED);
+        self.mean = (self.mean * (self.samples - 1) + sample) / self.samples;
+    }
+}
+
 impl Request {
-    fn repeat_at(&self, interval: Duration) -> Time {
-        self.last_sent + interval * (1 << self.repeats.min(REPEAT_DOUBLINGS_MAX))
+    fn repeat_at(&self, last_answer: Time, interval: Duration) -> Time {
+        self.last_sent.max(last_answer) + interval * (1 << self.repeats.min(REPEAT_DOUBLINGS_MAX))
     }
 }
 
@@ -372,6 +403,18 @@ mod tests {
         assert!(last.contains(&(2, 1)), "{last:?}");
         schedule.answered(2, 1, at(24));
         assert!(schedule.is_idle());
+    }
+
+    #[test]
+    fn a_slow_backup_is_not_excused_by_its_own_answers() {
+        let holders = [[[0, 1]; 30], [[1, 2]; 30], [[2, 1]; 30]].concat();
+        let mut schedule = schedule_of(30, &Vec::from_iter(holders.iter().map(|it| &it[..])));
+        assert_eq!(asks(&mut schedule, 0).len(), 90);
+        (30..90).for_each(|segment| schedule.answered(segment, segment / 30, at(4)));
+        for (segment, ms) in (0..10).zip(5..) {
+            schedule.answered(segment, 0, at(ms));
+        }
+        assert_eq!(asks(&mut schedule, 14).len(), 20);
     }
 
     #[test]
