@@ -8,12 +8,12 @@ use crate::durable_marks::DurableMarks;
 use crate::ledger::Ledger;
 use crate::recovery::{Decision, Recovery, View};
 use crate::state::{Change, LogRecord};
+use crate::unfiled::Unfiled;
 use crate::{Ticks, Turn};
 use scatterback_probes::Mutant;
 use scatterback_protocol::admin::RecoveryReport;
 use scatterback_protocol::map::MapChange;
 use scatterback_protocol::message::{ToBackup, ToCoordinator, ToMaster, ToNode, encode};
-use scatterback_protocol::segment::Inventory;
 use scatterback_protocol::takeover::Progress;
 use scatterback_protocol::{Addr, AssignmentId, LogId, Time, Timing};
 use std::cell::OnceCell;
@@ -23,7 +23,7 @@ const REPORTS_KEPT: usize = 32;
 /// A recovery asks every backup. When a whole cluster restarts, that is a million questions, which
 /// are put this many at a time so that the coordinator stays responsive.
 const SEALS_AWAITED_MAX: usize = 16_384;
-/// A turn files so many replicas, or locates so many segments, which takes a few milliseconds.
+/// A turn files so many replicas, and locates so many segments. Each takes a few milliseconds.
 const SEGMENTS_PER_TURN: usize = 8192;
 
 pub struct Active {
@@ -39,8 +39,7 @@ pub struct Active {
     pub recoveries: BTreeMap<LogId, Recovery>,
     /// Such logs whose recoveries have not begun.
     queued: VecDeque<LogId>,
-    /// The backups' answers to seals, with their senders, that wait to be filed.
-    inventories: VecDeque<(Addr, Inventory)>,
+    inventories: Unfiled,
     pub reports: VecDeque<RecoveryReport>,
     pub recoveries_ended: u64,
     /// Dead logs whose processes are proven to have exited, and since when that awaits recording.
@@ -64,7 +63,7 @@ impl Active {
             durable_marks: DurableMarks::default(),
             recoveries: BTreeMap::new(),
             queued: VecDeque::new(),
-            inventories: VecDeque::new(),
+            inventories: Unfiled::default(),
             reports: VecDeque::new(),
             recoveries_ended: 0,
             late_exits: BTreeMap::new(),
@@ -126,12 +125,9 @@ impl Active {
                 turn.out
                     .send(from, ToBackup::Retired { log: inventory.log });
             }
-            // Beyond that it is dropped, and the backup will be asked again.
-            ToCoordinator::Inventory(inventory) => {
-                if self.inventories.len() < 2 * SEALS_AWAITED_MAX {
-                    self.inventories.push_back((from, inventory));
-                }
-            }
+            ToCoordinator::Inventory(inventory) => self.inventories.add(from, inventory),
+            // The log would seem incomplete, although its backups have answered.
+            ToCoordinator::Takeover(report) if self.inventories.has_any_of(report.source) => {}
             // One that no node can reach had better let a standby try.
             ToCoordinator::Watching
                 if self.detector.hears_anyone(turn) || !state.map.is_formed() =>
@@ -206,8 +202,8 @@ impl Active {
         for log in self.detector.verdicts(&self.ledger.committed, turn) {
             self.declare_dead(log);
         }
+        self.file_inventories(turn);
         let mut work_left = SEGMENTS_PER_TURN;
-        self.file_inventories(&mut work_left, turn);
         self.poll_recoveries(is_tick, &mut work_left, turn);
         self.record_late_exits(turn);
         self.assign_orphans(is_tick, turn);
@@ -217,7 +213,7 @@ impl Active {
         self.detector.can_record =
             turn.now < self.store_idle_at + turn.config.timing.failure_timeout;
         self.ledger.write(turn.out);
-        if work_left == 0 {
+        if work_left == 0 || !self.inventories.is_empty() {
             turn.now
         } else {
             Time::NEVER
@@ -294,13 +290,16 @@ impl Active {
         self.whole_map.get_or_init(encode_all).clone()
     }
 
-    fn file_inventories(&mut self, work_left: &mut usize, turn: &mut Turn) {
+    fn file_inventories(&mut self, turn: &mut Turn) {
         let view = View {
             state: &self.ledger.committed,
             detector: &self.detector,
         };
-        while let Some((from, inventory)) = self.inventories.pop_front_if(|_| *work_left > 0) {
-            *work_left = work_left.saturating_sub(1 + inventory.replicas.len());
+        let mut work_left = SEGMENTS_PER_TURN;
+        while work_left > 0
+            && let Some((from, inventory)) = self.inventories.take_next()
+        {
+            work_left = work_left.saturating_sub(1 + inventory.replicas.len());
             if let Some(recovery) = self.recoveries.get_mut(&inventory.log) {
                 recovery.handle(from, ToCoordinator::Inventory(inventory), view, turn);
             }
@@ -319,6 +318,8 @@ impl Active {
                 .logs
                 .get(&log)
                 .filter(|draft| Some(*draft) == view.state.logs.get(&log));
+            // A tick would ask again for answers that have come.
+            let is_tick = is_tick && !self.inventories.has_any_of(log);
             if let Some(decision) =
                 recovery.poll(is_tick, unchanged.is_some(), work_left, view, turn)
                 && let Some(record) = unchanged
@@ -416,7 +417,8 @@ impl Active {
         };
         let backups = view.state.map.members.len();
         let is_many = self.queued.len() * backups > SEALS_AWAITED_MAX;
-        if self.queued.is_empty() || is_many && self.assigner.nodes_are_returning(turn) {
+        let must_wait = is_many && self.assigner.nodes_are_returning(turn);
+        if self.queued.is_empty() || must_wait || self.inventories.len() >= SEALS_AWAITED_MAX / 4 {
             return;
         }
         let mut awaited: usize = self

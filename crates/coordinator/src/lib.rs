@@ -44,6 +44,7 @@ mod standby;
 mod state;
 mod status;
 mod timeline;
+mod unfiled;
 
 pub use state::Record;
 
