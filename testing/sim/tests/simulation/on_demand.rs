@@ -11,7 +11,7 @@ use scatterback_protocol::disk::FileName;
 use scatterback_protocol::message::Message::{Backup, Coordinator, Master};
 use scatterback_protocol::message::{ToBackup, ToCoordinator, ToMaster};
 use scatterback_protocol::takeover::{Cursor, MigrationPart, Pull, ReadPart};
-use scatterback_protocol::{FeatureLevel, LogId, SegmentId};
+use scatterback_protocol::{COPIES, FeatureLevel, LogId, SegmentId};
 use scatterback_sim::clients::{Command, KeyKind, Reply, Request};
 use scatterback_sim::world::Id;
 use scatterback_sim::world::disk::Disk;
@@ -140,7 +140,9 @@ fn every_byte_of_a_directory_and_of_a_block_is_charged_to_the_disk_limit() {
         world.read_keys(|_| true);
         let (after_look_ups, moved_for_blocks) = account(world);
         assert!(moved_before < moved_for_directories);
-        assert!(moved_for_blocks - moved_for_directories > 200 * 1000);
+        // Every closed segment has some key's only entry, so most of their blocks have been read.
+        let closed_bytes: usize = replicas.iter().map(|it| it.records.len() / COPIES).sum();
+        assert!(moved_for_blocks - moved_for_directories > closed_bytes as u64 / 2);
         assert_eq!(
             [&after_writing, &after_loading, &after_look_ups],
             [&at_first; 3]
