@@ -15,7 +15,7 @@ mod slot_set;
 mod slots;
 mod takeover;
 
-pub use takeover::Service;
+pub use takeover::{Service, Takeovers};
 
 use scatterback_log::Log;
 use scatterback_probes::Mutant;

@@ -4,7 +4,7 @@
 //! simulated on one thread, from one seed, so that any failure can be replayed.
 //!
 //! [`run_seed`] draws a cluster and its faults at random. [`run_script`] gives a [`World`] to a
-//! test.
+//! test. [`full_size`] times one recovery among hundreds of nodes, which are partly models.
 
 #![cfg(feature = "probes")]
 
@@ -12,6 +12,7 @@ mod audit;
 pub mod clients;
 mod dice;
 mod failure;
+pub mod full_size;
 mod memory;
 mod nemesis;
 pub mod observer;

@@ -6,6 +6,7 @@ mod calm;
 mod drains;
 mod exits;
 mod fixtures;
+mod full_size;
 mod giving_way;
 mod handovers;
 mod homecoming;

@@ -1,6 +1,8 @@
 //! `cargo simulate --seeds 100000` sweeps; `cargo simulate --seed 7 --trace` shows one seed.
 
-use clap::Parser;
+mod full_size;
+
+use clap::{Parser, Subcommand};
 use scatterback_probes::Mutant;
 use scatterback_sim::{Findings, Summary, Sweep, run_seed, traced};
 use std::process::ExitCode;
@@ -8,7 +10,10 @@ use std::process::ExitCode;
 /// Runs Scatterback clusters in a simulated, hostile world. A seed and a commit replay a run
 /// exactly.
 #[derive(Parser)]
+#[command(args_conflicts_with_subcommands = true)]
 struct Options {
+    #[command(subcommand)]
+    command: Option<Command>,
     /// Run only this seed.
     #[arg(long, conflicts_with_all = ["seeds", "first"])]
     seed: Option<u64>,
@@ -31,11 +36,18 @@ struct Options {
     mutant: Option<Mutant>,
 }
 
+#[derive(Subcommand)]
+enum Command {
+    /// Time the recovery of masters of 60 GB among 400 or 1,000, with modelled disks and links.
+    FullSize(full_size::Options),
+}
+
 fn main() -> ExitCode {
     let options = Options::parse();
-    let passed = match options.seed {
-        Some(seed) => one_seed(seed, &options),
-        None => sweep(&options),
+    let passed = match (&options.command, options.seed) {
+        (Some(Command::FullSize(options)), _) => full_size::run(options),
+        (None, Some(seed)) => one_seed(seed, &options),
+        (None, None) => sweep(&options),
     };
     if passed {
         ExitCode::SUCCESS

@@ -1,0 +1,151 @@
+//! `cargo simulate full-size` prints the tables of `journal/full-size.md`.
+
+use rustix::time::{ClockId, clock_gettime};
+use scatterback_sim::full_size::figures::{self, MB};
+use scatterback_sim::full_size::{Fault, Outcome, Scenario};
+use std::time::Duration;
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// Runs of each case, side by side. One takes up to 3 GB of memory, and a restart 6 GB.
+    #[arg(long, default_value_t = 3)]
+    seeds: u64,
+    #[arg(long, value_delimiter = ',', default_value = "400,1000")]
+    nodes: Vec<usize>,
+    #[arg(long, value_delimiter = ',', default_value = "590,150")]
+    entry_bytes: Vec<u32>,
+    /// Each case is one or more of these, joined by `+`.
+    #[arg(long, value_delimiter = ',', default_value = "crash,dark,tls,seeks", long_help = CASES_HELP)]
+    cases: Vec<String>,
+    /// Instead, compare the model with measured runs of small clusters.
+    #[arg(long)]
+    measured: bool,
+}
+
+const CASES_HELP: &str = "Each case is one or more of these words, joined by `+`: crash, dark, \
+    restart, tls, connected (all nodes have connections to each other), seeks (of 8 ms), garbage \
+    (1.3 times the live data on disk), slow (two disks in a hundred do 10 MB/s)";
+
+/// Returns whether every recovery ended.
+pub fn run(options: &Options) -> bool {
+    println!("Everything is simulated. Times are in ms, one for each seed or else the worst.\n");
+    if options.measured {
+        return compare_with_measured(options).is_some();
+    }
+    println!(
+        "| nodes | entry | case | declared | manifest | directories | every key | later wait | in memory \
+         | floor | read | masters | coordinator | its longest turn | a node's |\n{}|",
+        "|---".repeat(15)
+    );
+    let mut all_ended = true;
+    for &nodes in &options.nodes {
+        for &entry_bytes in &options.entry_bytes {
+            for case in &options.cases {
+                let Some(scenario) = scenario(figures::customer(nodes, entry_bytes), case) else {
+                    eprintln!("{CASES_HELP}");
+                    return false;
+                };
+                let row = run_seeds(&scenario, options).map(|outcomes| row(&scenario, &outcomes));
+                all_ended &= row.is_some();
+                let row = row.as_deref().unwrap_or("never ended");
+                println!("| {nodes} | {entry_bytes} | {case} | {row} |");
+            }
+        }
+    }
+    all_ended
+}
+
+fn scenario(mut scenario: Scenario, case: &str) -> Option<Scenario> {
+    for word in case.split('+') {
+        match word {
+            "crash" => scenario.fault = Fault::Crash,
+            "dark" => scenario.fault = Fault::Dark,
+            "restart" => scenario.fault = Fault::Restart,
+            "tls" => scenario.has_tls = true,
+            "connected" => scenario.all_are_connected = true,
+            // Heads seek too.
+            "seeks" => {
+                (scenario.disk.seek, scenario.disk.head_share) = (Duration::from_millis(8), 0.5)
+            }
+            "garbage" => scenario.log_bytes = scenario.live_bytes / 10 * 13,
+            "slow" => scenario.slow_disks = (scenario.nodes / 50, 10.0 * MB),
+            _ => return None,
+        }
+    }
+    if scenario.fault == Fault::Restart {
+        scenario.disk.head_share = 0.0;
+    }
+    Some(scenario)
+}
+
+fn compare_with_measured(options: &Options) -> Option<()> {
+    println!(
+        "| workload | directories, measured | simulated | in memory, measured | simulated |\n{}|",
+        "|---".repeat(5)
+    );
+    for measured in figures::measured() {
+        let outcomes = run_seeds(&measured.scenario, options)?;
+        println!(
+            "| {} | {} | {} | {} | {} |",
+            measured.name,
+            measured.answering.as_millis(),
+            list(&outcomes, |outcome| outcome.answering - outcome.declared),
+            measured.replayed.as_millis(),
+            list(&outcomes, |outcome| outcome.replayed - outcome.declared),
+        );
+    }
+    Some(())
+}
+
+fn run_seeds(scenario: &Scenario, options: &Options) -> Option<Vec<Outcome>> {
+    let clock: fn() -> Duration = || {
+        let time = clock_gettime(ClockId::ThreadCPUTime);
+        time.try_into().unwrap_or_default()
+    };
+    let scenario = &Scenario {
+        cpu_clock: Some(clock),
+        ..scenario.clone()
+    };
+    std::thread::scope(|scope| {
+        let runs: Vec<_> = (0..options.seeds)
+            .map(|seed| scope.spawn(move || scenario.run(seed)))
+            .collect();
+        runs.into_iter().map(|run| run.join().ok()?).collect()
+    })
+}
+
+fn row(scenario: &Scenario, outcomes: &[Outcome]) -> String {
+    let worst = |figure: fn(&Outcome) -> Duration| {
+        let worst = outcomes.iter().map(figure).max();
+        worst.unwrap_or_default().as_millis().to_string()
+    };
+    let read = outcomes.iter().map(|it| it.segment_bytes_read).max();
+    // A restart is not followed that far.
+    let unless_restart = |text: String| match scenario.fault {
+        Fault::Restart => "-".into(),
+        Fault::Crash | Fault::Dark => text,
+    };
+    let columns = [
+        worst(|it| it.declared),
+        worst(|it| it.manifest_came),
+        worst(|it| it.answering),
+        list(outcomes, |it| it.every_key),
+        unless_restart(worst(|it| it.later_wait)),
+        unless_restart(worst(|it| it.replayed)),
+        scenario.floor().as_millis().to_string(),
+        unless_restart(format!(
+            "{:.2}",
+            read.unwrap_or(0) as f64 / scenario.log_bytes as f64
+        )),
+        outcomes[0].recovery_masters.to_string(),
+        worst(|it| it.coordinator_busy),
+        worst(|it| it.coordinator_longest_turn),
+        worst(|it| it.node_longest_turn),
+    ];
+    columns.join(" | ")
+}
+
+fn list(outcomes: &[Outcome], figure: fn(&Outcome) -> Duration) -> String {
+    let times = outcomes.iter().map(|it| figure(it).as_millis().to_string());
+    times.collect::<Vec<_>>().join(", ")
+}

@@ -1,0 +1,302 @@
+//! A backup that holds only the sizes of its replicas, and its disk.
+//!
+//! As in the real one, a read serves everyone who asks for it meanwhile or soon after, and look-ups
+//! go first until they have had more than half of the disk's time.
+
+use super::dead_log::{DeadLog, Key};
+use super::figures::SPLIT_RATE;
+use super::network::{Event, Network, Place, addr_of};
+use super::thread::{Thread, Work};
+use super::{Disk, time_for};
+use bytes::Bytes;
+use scatterback_format::directory::PAGE_BYTES;
+use scatterback_protocol::checksum::checksum;
+use scatterback_protocol::machine::Outbox;
+use scatterback_protocol::message::{ToBackup, ToCoordinator, ToMaster};
+use scatterback_protocol::segment::{Inventory, Replica, SEGMENT_BYTES_MAX};
+use scatterback_protocol::takeover::{Chunk, DirectoryRuns, Read, ReadPart};
+use scatterback_protocol::{Addr, LogId, NodeId, SegmentId, Time};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+// These follow the backup's scheduler and its caches.
+const CHUNK_TIME: Duration = Duration::from_micros(2500);
+const SEEKS_PER_RUN: u32 = 5;
+const LOOKUP_BURST_SECONDS: f64 = 0.02;
+const SEGMENT_CACHE_BYTES: u64 = 96 << 20;
+
+/// Stands for the entries of any chunk.
+static FILLER: [u8; SEGMENT_BYTES_MAX] = [0; SEGMENT_BYTES_MAX];
+
+/// What all backups know.
+#[derive(Default)]
+pub struct DeadLogs {
+    pub logs: BTreeMap<LogId, DeadLog>,
+    /// If nobody looks up a key, these runs and their checksum stand for all. That saves making
+    /// millions.
+    pub stand_in: Option<(Bytes, u32)>,
+}
+
+pub struct Backup {
+    place: Place,
+    pub disk: Disk,
+    pub replicas: BTreeMap<LogId, Vec<Replica>>,
+    stamp: u64,
+    lookups: VecDeque<Task>,
+    segments: VecDeque<Task>,
+    running: Vec<Task>,
+    /// The requests that wait for each read.
+    waiting: BTreeMap<Goal, Vec<(Addr, Read)>>,
+    directories_read: BTreeSet<Goal>,
+    /// Oldest first, each with its size.
+    segments_kept: VecDeque<(Goal, u64)>,
+    /// The seconds for which look-ups may go on before the replay gets a turn.
+    lookup_credit: f64,
+    /// The disk's time is used up to here.
+    spent_until: Time,
+    pub directory_bytes_read: u64,
+    pub segment_bytes_read: u64,
+}
+
+struct Task {
+    goal: Goal,
+    unread: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Goal {
+    Digest(LogId, SegmentId),
+    Directory(LogId, SegmentId),
+    /// For the key with this name.
+    Block([u8; 8]),
+    Segment(LogId, SegmentId),
+}
+
+impl Backup {
+    pub fn new(place: Place, disk: Disk) -> Backup {
+        Backup {
+            place,
+            disk,
+            replicas: BTreeMap::new(),
+            stamp: 0,
+            lookups: VecDeque::new(),
+            segments: VecDeque::new(),
+            running: Vec::new(),
+            waiting: BTreeMap::new(),
+            directories_read: BTreeSet::new(),
+            segments_kept: VecDeque::new(),
+            lookup_credit: LOOKUP_BURST_SECONDS,
+            spent_until: Time(0),
+            directory_bytes_read: 0,
+            segment_bytes_read: 0,
+        }
+    }
+
+    /// A process reads the start of each file, one after another, before it joins.
+    pub fn start_up_time(&self) -> Duration {
+        let files: usize = self.replicas.values().map(Vec::len).sum();
+        self.disk.latency.max(self.disk.seek) * files as u32
+    }
+
+    pub fn handle(
+        &mut self,
+        (from, message): (Addr, ToBackup),
+        (backup, incarnation): (NodeId, LogId),
+        dead: &DeadLogs,
+        now: Time,
+        out: &mut Outbox,
+    ) {
+        match message {
+            ToBackup::Seal { log } => {
+                self.stamp += 1;
+                let inventory = Inventory {
+                    log,
+                    backup,
+                    incarnation,
+                    stamp: self.stamp,
+                    sealed: Some(dead.logs[&log].lease_until - now),
+                    replicas: self.replicas.get(&log).cloned().unwrap_or_default(),
+                };
+                out.send(from, ToCoordinator::Inventory(inventory));
+            }
+            ToBackup::ReadDigest { log, segment } => {
+                let goal = Goal::Digest(log, segment);
+                self.read(goal, dead.logs[&log].digest.len() as u64);
+            }
+            ToBackup::Read(read) => self.serve(from, read, dead, out),
+            _ => {}
+        }
+    }
+
+    pub fn disk_done(&mut self, dead: &DeadLogs, coordinator: Place, out: &mut Outbox) {
+        for task in std::mem::take(&mut self.running) {
+            match task.goal {
+                Goal::Segment(..) if task.unread > 0 => self.segments.push_front(task),
+                _ if task.unread > 0 => self.lookups.push_front(task),
+                Goal::Digest(log, segment) => {
+                    let digest = Some(dead.logs[&log].digest.clone());
+                    self.waiting.remove(&task.goal);
+                    out.send(
+                        addr_of(coordinator),
+                        ToCoordinator::Digest {
+                            log,
+                            segment,
+                            digest,
+                        },
+                    );
+                }
+                goal => self.finish(goal, dead, out),
+            }
+        }
+    }
+
+    /// Gives the disk its next job, if it is idle.
+    pub fn poll(&mut self, thread: &mut Thread, network: &mut Network) {
+        let is_lookup =
+            !self.lookups.is_empty() && (self.lookup_credit > 0.0 || self.segments.is_empty());
+        let queue = if is_lookup {
+            &mut self.lookups
+        } else {
+            &mut self.segments
+        };
+        if !self.running.is_empty() || queue.is_empty() {
+            return;
+        }
+        let Disk { rate, seek, .. } = self.disk;
+        let (limit, mut time) = (CHUNK_TIME.max(seek * SEEKS_PER_RUN), Duration::ZERO);
+        while let Some(mut task) = queue.pop_front_if(|_| time < limit) {
+            let bytes = task.unread.min((limit.as_secs_f64() * rate).ceil() as u64);
+            task.unread -= bytes;
+            time += seek + time_for(bytes, rate);
+            match task.goal {
+                Goal::Directory(..) => self.directory_bytes_read += bytes,
+                Goal::Segment(..) => {
+                    self.segment_bytes_read += bytes;
+                    thread.spend(time_for(bytes, SPLIT_RATE));
+                }
+                Goal::Digest(..) | Goal::Block(_) => {}
+            }
+            self.running.push(task);
+        }
+        let earned = time.as_secs_f64() * if is_lookup { -1.0 } else { 1.0 };
+        let floor = -limit.as_secs_f64();
+        self.lookup_credit = (self.lookup_credit + earned).clamp(floor, LOOKUP_BURST_SECONDS);
+        let idle_since = Time(
+            network
+                .now
+                .0
+                .saturating_sub(self.disk.burst.as_nanos() as u64),
+        );
+        self.spent_until =
+            self.spent_until.max(idle_since) + time.div_f64(1.0 - self.disk.head_share);
+        let soonest = network.now + self.disk.latency * self.running.len() as u32;
+        network.schedule(
+            self.spent_until.max(soonest),
+            Event::Work(self.place, Work::DiskDone),
+        );
+    }
+
+    fn serve(&mut self, owner: Addr, read: Read, dead: &DeadLogs, out: &mut Outbox) {
+        let (log, id) = (&dead.logs[&read.source], read.segment.id);
+        let (directory, segment) = (
+            Goal::Directory(read.source, id),
+            Goal::Segment(read.source, id),
+        );
+        let has_directory = self.directories_read.contains(&directory);
+        let has_segment = self.segments_kept.iter().any(|&(kept, _)| kept == segment);
+        let (goal, bytes) = match &read.part {
+            ReadPart::Entries(_) if !has_segment => (segment, read.segment.length.into()),
+            // A block is found through the directory's table.
+            ReadPart::Directory(_) | ReadPart::Key { .. } if !has_directory => {
+                (directory, log.directory_bytes(read.segment))
+            }
+            ReadPart::Key { key, .. } if !has_segment => {
+                (Goal::Block(name_of(key)), PAGE_BYTES as u64)
+            }
+            _ => return out.send(owner, answer(&read, dead)),
+        };
+        let requests = self.read(goal, bytes);
+        if requests.iter().all(|(_, other)| *other != read) {
+            requests.push((owner, read));
+        }
+    }
+
+    /// Returns the requests that wait for that read.
+    fn read(&mut self, goal: Goal, unread: u64) -> &mut Vec<(Addr, Read)> {
+        self.waiting.entry(goal).or_insert_with(|| {
+            match goal {
+                Goal::Segment(..) => self.segments.push_back(Task { goal, unread }),
+                _ => self.lookups.push_back(Task { goal, unread }),
+            }
+            Vec::new()
+        })
+    }
+
+    fn finish(&mut self, goal: Goal, dead: &DeadLogs, out: &mut Outbox) {
+        let requests = self.waiting.remove(&goal).unwrap_or_default();
+        if let Goal::Segment(..) = goal {
+            self.segments_kept
+                .push_back((goal, requests[0].1.segment.length.into()));
+            while self
+                .segments_kept
+                .iter()
+                .map(|(_, bytes)| bytes)
+                .sum::<u64>()
+                > SEGMENT_CACHE_BYTES
+            {
+                self.segments_kept.pop_front();
+            }
+        }
+        for (owner, read) in requests {
+            if let Goal::Directory(..) = goal {
+                self.directories_read.insert(goal);
+                self.serve(owner, read, dead, out);
+            } else {
+                out.send(owner, answer(&read, dead));
+            }
+        }
+    }
+}
+
+fn answer(read: &Read, dead: &DeadLogs) -> ToMaster {
+    let &Read {
+        ticket,
+        source,
+        segment,
+        ..
+    } = read;
+    let log = &dead.logs[&source];
+    match &read.part {
+        ReadPart::Directory(slots) => {
+            let (runs, checksum) = dead.stand_in.clone().unwrap_or_else(|| {
+                let runs = log.runs(segment, slots);
+                (runs.clone(), checksum(&runs))
+            });
+            ToMaster::Directory(DirectoryRuns {
+                ticket,
+                segment: segment.id,
+                entry_bytes: log.share(segment, slots) as u32,
+                checksum,
+                runs,
+            })
+        }
+        ReadPart::Entries(slots) => ToMaster::Chunk(Chunk {
+            ticket,
+            source,
+            segment: segment.id,
+            is_partial: false,
+            entries: Bytes::from_static(&FILLER[..log.share(segment, slots)]),
+        }),
+        ReadPart::Key {
+            slot, epoch, key, ..
+        } => {
+            let (slot, name) = (*slot, name_of(key));
+            let entry = log.entry(segment.id, Key { slot, name }, *epoch);
+            ToMaster::Found { ticket, entry }
+        }
+    }
+}
+
+fn name_of(key: &[u8]) -> [u8; 8] {
+    key.try_into().expect("all keys are made up here")
+}

@@ -1,0 +1,534 @@
+//! The real coordinator among the nodes: they join, the fault strikes, and the clock runs until the
+//! recovery has ended.
+
+use super::backup::{Backup, DeadLogs};
+use super::dead_log::{DeadLog, Key};
+use super::figures::{ONE_WAY, SERVING_SHARE, STORE_WRITE};
+use super::network::{Event, Network, Packet, Place, addr_of, place_of};
+use super::recovery_master::RecoveryMaster;
+use super::thread::{Thread, Work};
+use super::{Fault, Outcome, Scenario};
+use crate::world::store::Store;
+use scatterback_coordinator::{Config, Coordinator};
+use scatterback_master::Turn;
+use scatterback_protocol::checksum::checksum;
+use scatterback_protocol::exit::{ExitSecret, Watch};
+use scatterback_protocol::health::Health;
+use scatterback_protocol::machine::{Input, Machine, Outbox};
+use scatterback_protocol::map::{ClusterMap, MapChange, Profile};
+use scatterback_protocol::message::{Message, ToCoordinator, ToMaster, ToNode, decode};
+use scatterback_protocol::segment::{Custody, OpenHead, Replica, ReplicaState};
+use scatterback_protocol::{COPIES, Clock, FeatureLevels, LogId, NodeId, SegmentId, Time, Timing};
+use std::time::Duration;
+
+const TIMEOUT: Duration = Duration::from_secs(600);
+/// Clients go on asking for this long after any key answers.
+const LATER_REQUESTS: Duration = Duration::from_millis(500);
+
+pub struct Cluster<'a> {
+    scenario: &'a Scenario,
+    rng: fastrand::Rng,
+    network: Network,
+    coordinator: (Coordinator, Thread<'a>),
+    store: Store,
+    /// The newest that any node has been sent. No message is lost here, so they all share it.
+    map: ClusterMap,
+    nodes: Vec<Node<'a>>,
+    dead: DeadLogs,
+    fault_at: Time,
+    /// The slots of dead logs that do not answer yet, and those that are not wholly in memory.
+    slots_left: (usize, usize),
+    requests: Requests,
+    outcome: Outcome,
+}
+
+struct Node<'a> {
+    /// Counts its processes.
+    nonce: u64,
+    /// None until this process has joined, and once it has ended.
+    incarnation: Option<(NodeId, LogId)>,
+    thread: Thread<'a>,
+    backup: Backup,
+    master: Option<RecoveryMaster>,
+    /// What its master last had of those two kinds of slots.
+    slots_done: (usize, usize),
+}
+
+/// Clients learn of a slot's new owner as soon as that owner does.
+#[derive(Default)]
+struct Requests {
+    without_owner: Vec<(Key, Time)>,
+    unanswered: usize,
+    /// When each was made, and when it was answered.
+    answered: Vec<(Time, Time)>,
+}
+
+impl<'a> Cluster<'a> {
+    pub fn new(scenario: &'a Scenario, seed: u64) -> Cluster<'a> {
+        let node = |place| Node {
+            nonce: 1,
+            incarnation: None,
+            thread: Thread::new(scenario, place, 1.0 - SERVING_SHARE),
+            backup: Backup::new(place, scenario.disk),
+            master: None,
+            slots_done: (0, 0),
+        };
+        Cluster {
+            scenario,
+            rng: fastrand::Rng::with_seed(!seed),
+            network: Network::new(scenario),
+            coordinator: (
+                coordinator(scenario, seed),
+                Thread::new(scenario, scenario.nodes, 1.0),
+            ),
+            store: Store::default(),
+            map: ClusterMap::default(),
+            nodes: (0..scenario.nodes).map(node).collect(),
+            dead: DeadLogs::default(),
+            fault_at: Time::NEVER,
+            slots_left: (0, 0),
+            requests: Requests::default(),
+            outcome: Outcome::default(),
+        }
+    }
+
+    pub fn recover(mut self) -> Option<Outcome> {
+        self.form();
+        self.strike();
+        while match self.scenario.fault {
+            Fault::Restart => self.slots_left.0 > 0,
+            Fault::Crash | Fault::Dark => self.slots_left.1 + self.requests.unanswered > 0,
+        } {
+            if self.network.now > self.fault_at + TIMEOUT {
+                return None;
+            }
+            self.step();
+        }
+        let mut outcome = self.outcome;
+        outcome.every_key = outcome.answering;
+        for (made, answered) in self.requests.answered {
+            if made <= self.fault_at + outcome.answering {
+                outcome.every_key = outcome.every_key.max(answered - self.fault_at);
+            } else {
+                outcome.later_wait = outcome.later_wait.max(answered - made);
+            }
+        }
+        for node in self.nodes {
+            outcome.recovery_masters += usize::from(node.master.is_some());
+            outcome.directory_bytes_read += node.backup.directory_bytes_read;
+            outcome.segment_bytes_read += node.backup.segment_bytes_read;
+        }
+        Some(outcome)
+    }
+
+    fn form(&mut self) {
+        let heartbeat = Timing::default().heartbeat();
+        self.coordinator.1.plan_turn(Time(0), &mut self.network);
+        for place in 0..self.nodes.len() {
+            self.network
+                .schedule(Time(0) + heartbeat, Event::Join(place));
+        }
+        let fault_at = Time(0) + heartbeat.mul_f64(4.0 + self.rng.f64());
+        while self.network.now < fault_at {
+            self.step();
+        }
+    }
+
+    fn strike(&mut self) {
+        (self.fault_at, self.outcome) = (self.network.now, Outcome::default());
+        let mut places: Vec<Place> = (0..self.nodes.len()).collect();
+        self.rng.shuffle(&mut places);
+        let (slow, slow_rate) = self.scenario.slow_disks;
+        for &place in &places[1..=slow] {
+            self.nodes[place].backup.disk.rate = slow_rate;
+        }
+        match self.scenario.fault {
+            Fault::Restart => self.restart_all(),
+            Fault::Crash | Fault::Dark => self.fail(places[0]),
+        }
+        let slots = self.dead.logs.values().map(|log| log.slots.count()).sum();
+        self.slots_left = (slots, slots);
+    }
+
+    fn fail(&mut self, victim: Place) {
+        let (log, head_backups) = self.scatter_log(victim, Custody::Unbroken);
+        self.nodes[victim].incarnation = None;
+        let mut noticed = self.fault_at + Timing::default().silence();
+        if self.scenario.fault == Fault::Crash {
+            noticed = self.fault_at + ONE_WAY;
+            let secret = secret_of(victim, self.nodes[victim].nonce);
+            self.tell_at(noticed, victim, ToCoordinator::Exited { secret });
+        }
+        for backup in head_backups {
+            self.tell_at(noticed, backup, ToCoordinator::Suspect { log });
+        }
+        self.network.schedule(self.fault_at, Event::Request);
+    }
+
+    fn restart_all(&mut self) {
+        for place in 0..self.nodes.len() {
+            self.scatter_log(place, Custody::Restarted);
+        }
+        for (place, node) in self.nodes.iter_mut().enumerate() {
+            (node.nonce, node.incarnation) = (node.nonce + 1, None);
+            let loaded_at = self.fault_at + node.backup.start_up_time();
+            self.network.schedule(loaded_at, Event::Join(place));
+        }
+        self.coordinator.0 = coordinator(self.scenario, self.rng.u64(..));
+        let log = self
+            .dead
+            .logs
+            .values()
+            .next()
+            .expect("every node had a log");
+        let runs = log.runs(log.segments[0], &[log.slots]);
+        self.dead.stand_in = Some((runs.clone(), checksum(&runs)));
+    }
+
+    /// Puts the master's log on the disks as if it had been written. Returns it, and its head's
+    /// backups.
+    fn scatter_log(&mut self, master: Place, custody: Custody) -> (LogId, Vec<Place>) {
+        let id_of = |node: &Node| node.incarnation.expect("all nodes have joined");
+        let (log, lease) = (id_of(&self.nodes[master]).1, Timing::default().lease());
+        let assignment = self.map.assignments().find(|it| it.log == log);
+        let slots = assignment.expect("every node has slots").slots;
+        let dead_log = DeadLog::new(log, slots, self.fault_at + lease, self.scenario);
+        let mut places = Vec::new();
+        for (index, &segment) in dead_log.segments.iter().enumerate() {
+            places.clear();
+            while places.len() < COPIES {
+                let place = self.rng.usize(..self.nodes.len());
+                places.extend((place != master && !places.contains(&place)).then_some(place));
+            }
+            let is_slow =
+                |&place: &Place| self.nodes[place].backup.disk.rate < self.scenario.disk.rate;
+            self.outcome.segments_only_on_slow_disks += usize::from(places.iter().all(is_slow));
+            let mut state = ReplicaState::Closed;
+            if index + 1 == dead_log.segments.len() {
+                let backups = places.iter().map(|&it| id_of(&self.nodes[it]).0).collect();
+                state = ReplicaState::Open(OpenHead {
+                    backups,
+                    lease,
+                    custody,
+                });
+            }
+            for &place in &places {
+                let (state, has_digest) = (state.clone(), true);
+                let replicas = self.nodes[place].backup.replicas.entry(log).or_default();
+                replicas.push(Replica {
+                    segment,
+                    state,
+                    has_digest,
+                });
+            }
+        }
+        self.dead.logs.insert(log, dead_log);
+        (log, places)
+    }
+
+    fn step(&mut self) {
+        let coordinator = self.network.coordinator;
+        match self.network.next() {
+            Event::Switched(packet) => self.network.switched(packet),
+            Event::Work(to, work) if to == coordinator => {
+                self.coordinator.1.give(work, &mut self.network)
+            }
+            Event::Work(to, work) => self.nodes[to].thread.give(work, &mut self.network),
+            Event::Turn(place) if place == coordinator => self.coordinator_turn(),
+            Event::Turn(place) => self.node_turn(place),
+            Event::Join(place) if self.nodes[place].incarnation.is_none() => self.join(place),
+            Event::Join(_) => {}
+            Event::Request => self.make_request(),
+        }
+    }
+
+    fn join(&mut self, place: Place) {
+        let (name, addr, nonce) = (
+            format!("node-{place}"),
+            addr_of(place),
+            self.nodes[place].nonce,
+        );
+        let earlier = self.map.members.values().find(|it| it.profile.name == name);
+        let join = ToCoordinator::Join {
+            profile: Profile {
+                feature_levels: FeatureLevels::OF_THIS_BUILD,
+                machine: name.clone(),
+                name,
+                peer_addr: addr,
+                client_addr: addr,
+                memory_bytes: self.scenario.live_bytes + self.scenario.free_bytes,
+                starts_empty: false,
+            },
+            nonce,
+            replaces: earlier.map(|member| member.log),
+            counter: 0,
+            watch: Box::new(Watch {
+                hash: Some(secret_of(place, nonce).hash()),
+                predecessor: None,
+            }),
+        };
+        let now = self.network.now;
+        self.tell_at(now, place, join);
+        (self.network).schedule(now + Timing::default().silence(), Event::Join(place));
+    }
+
+    fn make_request(&mut self) {
+        let (now, answering_at) = (self.network.now, self.fault_at + self.outcome.answering);
+        if self.slots_left.0 > 0 || now < answering_at + LATER_REQUESTS {
+            let log = self.dead.logs.values().next().expect("one log is dead");
+            let key = log.random_key(&mut self.rng);
+            self.requests.unanswered += 1;
+            self.route(key, now);
+            let pause = Duration::from_secs(1) / self.scenario.keys_per_second;
+            self.network.schedule(now + pause, Event::Request);
+        }
+    }
+
+    fn route(&mut self, key: Key, since: Time) {
+        let owner = self
+            .map
+            .assignment_of(key.slot)
+            .and_then(|it| self.map.owner(it));
+        let node = owner.map(|owner| &mut self.nodes[place_of(owner.profile.peer_addr)]);
+        match node.filter(|node| node.master.is_some()) {
+            Some(node) => node
+                .thread
+                .give(Work::Request(key, since), &mut self.network),
+            None => self.requests.without_owner.push((key, since)),
+        }
+    }
+
+    fn node_turn(&mut self, place: Place) {
+        let (now, mut out) = (self.network.now, Outbox::default());
+        let Some(works) = self.nodes[place].thread.begin_turn(now) else {
+            return;
+        };
+        for work in works {
+            let node = &mut self.nodes[place];
+            match work {
+                Work::Packet(packet) => self.node_receives(*packet, &mut out),
+                Work::DiskDone => {
+                    node.backup
+                        .disk_done(&self.dead, self.network.coordinator, &mut out)
+                }
+                Work::Request(key, since) => {
+                    node.master.iter_mut().for_each(|it| it.hold(key, since))
+                }
+                Work::Input(_) => unreachable!("those are the coordinator's"),
+            }
+        }
+        let Node {
+            thread,
+            backup,
+            master,
+            slots_done,
+            ..
+        } = &mut self.nodes[place];
+        backup.poll(thread, &mut self.network);
+        let turn = &mut Turn {
+            now,
+            map: &self.map,
+            out: &mut out,
+        };
+        let polled = master.as_mut().map(|master| master.poll(thread, turn));
+        let (answered, deadline) = polled.unwrap_or((Vec::new(), Time::NEVER));
+        let took = thread.end_turn(out.messages, deadline, &mut self.network);
+
+        let (outcome, ended) = (&mut self.outcome, now + took);
+        outcome.node_longest_turn = outcome.node_longest_turn.max(took);
+        self.requests.unanswered -= answered.len();
+        (self.requests.answered).extend(answered.into_iter().map(|made| (made, ended)));
+        let (answering, replayed) = master.as_ref().map_or((0, 0), |it| it.slots(now));
+        if answering > slots_done.0 {
+            self.slots_left.0 -= answering - std::mem::replace(&mut slots_done.0, answering);
+            outcome.answering = outcome.answering.max(ended - self.fault_at);
+        }
+        if replayed > slots_done.1 {
+            self.slots_left.1 -= replayed - std::mem::replace(&mut slots_done.1, replayed);
+            outcome.replayed = ended - self.fault_at;
+        }
+    }
+
+    fn node_receives(
+        &mut self,
+        Packet {
+            from, to, message, ..
+        }: Packet,
+        out: &mut Outbox,
+    ) {
+        let (now, from, node) = (self.network.now, addr_of(from), &mut self.nodes[to]);
+        match (message, node.incarnation) {
+            (
+                Message::Node(ToNode::Map {
+                    version, changes, ..
+                }),
+                _,
+            ) => {
+                if version > self.map.version {
+                    let changes: Vec<MapChange> = decode(&changes).expect("the coordinator's own");
+                    changes.into_iter().for_each(|change| self.apply(change));
+                    self.map.version = version;
+                }
+                self.follow_map(to, out);
+            }
+            // A process that has yet to join answers too.
+            (
+                Message::Node(ToNode::Ping {
+                    node: id, counter, ..
+                }),
+                me,
+            ) if me.is_some() || node.nonce > 1 => {
+                let Scenario {
+                    free_bytes,
+                    live_bytes,
+                    ..
+                } = *self.scenario;
+                let health = Health {
+                    takes_writes: true,
+                    capacity_bytes: free_bytes + live_bytes,
+                    live_bytes: if node.nonce == 1 { live_bytes } else { 0 },
+                    map_version: self.map.version,
+                    ..Health::default()
+                };
+                let incarnation = me.map(|(_, log)| Box::new((log, health)));
+                let (node, figures) = (id, Default::default());
+                out.send(
+                    from,
+                    ToCoordinator::Pong {
+                        node,
+                        counter,
+                        incarnation,
+                        figures,
+                    },
+                );
+            }
+            (_, None) => {}
+            (Message::Backup(message), Some(me)) => {
+                node.backup
+                    .handle((from, message), me, &self.dead, now, out)
+            }
+            (Message::Master(message), _) => {
+                let Some(master) = &mut node.master else {
+                    return;
+                };
+                if matches!(message, ToMaster::Manifest { .. }) && node.slots_done.0 == 0 {
+                    self.outcome.manifest_came = now - self.fault_at;
+                }
+                let turn = &Turn {
+                    now,
+                    map: &self.map,
+                    out,
+                };
+                node.thread.time(|| master.handle(from, message, turn));
+            }
+            _ => {}
+        }
+    }
+
+    fn apply(&mut self, change: MapChange) {
+        if let MapChange::Member(member) = &change {
+            let place = place_of(member.profile.peer_addr);
+            let (node, is_dead) = (
+                &mut self.nodes[place],
+                self.dead.logs.contains_key(&member.log),
+            );
+            assert!(member.up || is_dead, "a healthy node was declared dead");
+            if member.up && !is_dead && node.incarnation.is_none() {
+                node.incarnation = Some((member.id, member.log));
+                let opened = ToCoordinator::RaiseMinOpenSegment {
+                    log: member.log,
+                    min_open_segment: SegmentId(1),
+                    read_only: None,
+                };
+                self.tell_at(self.network.now, place, opened);
+                self.outcome.declared = self.network.now - self.fault_at;
+            } else if !member.up && self.map.alive(member.id, member.log).is_some() {
+                self.outcome.declared = self.network.now - self.fault_at;
+            }
+        }
+        self.map.apply(change);
+    }
+
+    fn follow_map(&mut self, place: Place, out: &mut Outbox) {
+        let (node, map) = (&mut self.nodes[place], &self.map);
+        let Some((_, log)) = node.incarnation else {
+            return;
+        };
+        if map
+            .assignments()
+            .any(|it| it.log == log && !it.sources.is_empty())
+        {
+            let master =
+                (node.master).get_or_insert_with(|| RecoveryMaster::new(log, self.scenario));
+            let now = self.network.now;
+            node.thread
+                .time(|| master.follow_map(&Turn { now, map, out }));
+            for (key, since) in std::mem::take(&mut self.requests.without_owner) {
+                self.route(key, since);
+            }
+        }
+    }
+
+    fn tell_at(&mut self, at: Time, from: Place, message: ToCoordinator) {
+        let (to, message) = (self.network.coordinator, Message::from(message));
+        let is_first = self.network.connect(from, to, message.lane());
+        self.network.send(
+            at,
+            Packet {
+                from,
+                to,
+                message,
+                is_first,
+            },
+        );
+    }
+
+    fn coordinator_turn(&mut self) {
+        let ((coordinator, thread), now) = (&mut self.coordinator, self.network.now);
+        let Some(works) = thread.begin_turn(now) else {
+            return;
+        };
+        let mut out = Outbox::default();
+        let deadline = thread.time(|| {
+            for work in works {
+                let input = match work {
+                    Work::Packet(packet) => Input::Message {
+                        from: addr_of(packet.from),
+                        cluster: coordinator.cluster(),
+                        message: packet.message,
+                    },
+                    Work::Input(input) => *input,
+                    Work::DiskDone | Work::Request(..) => unreachable!("those are a node's"),
+                };
+                coordinator.handle(now, input, &mut out);
+            }
+            coordinator.poll(Clock { now, wall_ms: 0 }, &mut out)
+        });
+        let took = thread.end_turn(out.messages, deadline, &mut self.network);
+        for request in out.store {
+            let reply = Work::Input(Box::new(Input::Store(self.store.execute(request))));
+            let event = Event::Work(self.network.coordinator, reply);
+            self.network.schedule(now + took + STORE_WRITE, event);
+        }
+        self.outcome.coordinator_busy += took;
+        self.outcome.coordinator_longest_turn = self.outcome.coordinator_longest_turn.max(took);
+    }
+}
+
+fn coordinator(scenario: &Scenario, seed: u64) -> Coordinator {
+    Coordinator::new(Config {
+        feature_levels: FeatureLevels::OF_THIS_BUILD,
+        name: "coordinator".into(),
+        addr: addr_of(scenario.nodes),
+        initial_nodes: scenario.nodes,
+        absorb: 2,
+        rebalance: false,
+        confirm_disks: false,
+        timing: Timing::default(),
+        seed,
+    })
+}
+
+fn secret_of(place: Place, nonce: u64) -> ExitSecret {
+    ExitSecret(((place as u128) << 64 | u128::from(nonce)).to_le_bytes())
+}

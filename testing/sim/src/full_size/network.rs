@@ -1,0 +1,131 @@
+//! The links, and the queue of all that is yet to happen.
+//!
+//! A large message takes its turn on its sender's link and then on its receiver's. The switch
+//! between them loses nothing and is never the limit. Each lane has the link's whole rate, so
+//! urgent messages pass the chunks.
+
+use super::figures::ONE_WAY;
+use super::thread::Work;
+use super::{Scenario, time_for};
+use scatterback_protocol::message::{Lane, Message, ToCoordinator, ToMaster, ToNode};
+use scatterback_protocol::{Addr, Time};
+use std::collections::BTreeMap;
+
+/// A machine's place in the cluster. The coordinator's is after the nodes'.
+pub type Place = usize;
+
+/// A smaller message takes no time on a link.
+const PACKET_BYTES: u64 = 1500;
+const REPLICA_BYTES: usize = 24;
+
+pub struct Packet {
+    pub from: Place,
+    pub to: Place,
+    pub message: Message,
+    /// A connection had to be made for it.
+    pub is_first: bool,
+}
+
+pub enum Event {
+    /// A packet has left its sender, and joins the queue for its receiver's link.
+    Switched(Box<Packet>),
+    Work(Place, Work),
+    Turn(Place),
+    /// The node asks to join, unless it has.
+    Join(Place),
+    Request,
+}
+
+pub struct Network {
+    pub now: Time,
+    pub coordinator: Place,
+    rate: f64,
+    /// When each machine's link is free, for each lane, outwards and inwards.
+    links: Vec<[[Time; 2]; 2]>,
+    /// For each pair of machines, and each lane.
+    connected: Vec<[bool; 2]>,
+    events: BTreeMap<(Time, u64), Event>,
+    scheduled: u64,
+}
+
+pub fn addr_of(place: Place) -> Addr {
+    Addr::from(([10, 0, 0, 1], place as u16))
+}
+
+pub fn place_of(addr: Addr) -> Place {
+    addr.port().into()
+}
+
+/// About how large the message is.
+pub fn bytes_of(message: &Message) -> u64 {
+    let payload = match message {
+        Message::Master(ToMaster::Chunk(chunk)) => chunk.entries.len(),
+        Message::Master(ToMaster::Directory(answer)) => answer.runs.len(),
+        Message::Master(ToMaster::Found { entry, .. }) => entry.len(),
+        Message::Master(ToMaster::Manifest { manifest, .. }) => manifest.len(),
+        Message::Node(ToNode::Map { changes, .. }) => changes.len(),
+        Message::Coordinator(ToCoordinator::Inventory(it)) => it.replicas.len() * REPLICA_BYTES,
+        Message::Coordinator(ToCoordinator::Digest {
+            digest: Some(digest),
+            ..
+        }) => digest.len(),
+        _ => 0,
+    };
+    payload as u64 + 64
+}
+
+impl Network {
+    pub fn new(scenario: &Scenario) -> Network {
+        let places = scenario.nodes + 1;
+        Network {
+            now: Time(0),
+            coordinator: scenario.nodes,
+            rate: scenario.link_rate,
+            links: vec![Default::default(); places],
+            connected: vec![[scenario.all_are_connected; 2]; places * places],
+            events: BTreeMap::new(),
+            scheduled: 0,
+        }
+    }
+
+    pub fn schedule(&mut self, at: Time, event: Event) {
+        self.scheduled += 1;
+        self.events
+            .insert((at.max(self.now), self.scheduled), event);
+    }
+
+    /// Returns whether the connection is new.
+    pub fn connect(&mut self, from: Place, to: Place, lane: Lane) -> bool {
+        let pair = from.min(to) * self.links.len() + from.max(to);
+        !std::mem::replace(&mut self.connected[pair][lane as usize], true) && from != to
+    }
+
+    pub fn send(&mut self, at: Time, packet: Packet) {
+        let packet = Box::new(packet);
+        match self.occupy(packet.from, 0, at, &packet.message) {
+            Some(left) => self.schedule(left, Event::Switched(packet)),
+            None => self.schedule(at + ONE_WAY, Event::Work(packet.to, Work::Packet(packet))),
+        }
+    }
+
+    pub fn switched(&mut self, packet: Box<Packet>) {
+        let arrived = self.occupy(packet.to, 1, self.now, &packet.message);
+        let at = arrived.unwrap_or(self.now) + ONE_WAY;
+        self.schedule(at, Event::Work(packet.to, Work::Packet(packet)));
+    }
+
+    pub fn next(&mut self) -> Event {
+        let next = self.events.pop_first();
+        let ((at, _), event) = next.expect("the coordinator always has a next turn");
+        self.now = at;
+        event
+    }
+
+    /// When a large message will have crossed a link.
+    fn occupy(&mut self, place: Place, way: usize, at: Time, message: &Message) -> Option<Time> {
+        let bytes = Some(bytes_of(message)).filter(|&bytes| bytes > PACKET_BYTES)?;
+        let free_at = &mut self.links[place][message.lane() as usize][way];
+        *free_at = at.max(*free_at) + time_for(bytes, self.rate);
+        Some(*free_at)
+    }
+}

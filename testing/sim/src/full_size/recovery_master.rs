@@ -1,0 +1,146 @@
+//! A master's real takeovers, with the clients that wait for them.
+//!
+//! Only the replay of entries is a model. A chunk is charged its time here, and is then handed on
+//! empty.
+
+use super::dead_log::Key;
+use super::thread::Thread;
+use super::{Scenario, time_for};
+use scatterback_log::{Config, Log, SlotState};
+use scatterback_master::{Service, Takeovers, Turn};
+use scatterback_protocol::message::ToMaster;
+use scatterback_protocol::takeover::Chunk;
+use scatterback_protocol::{Addr, LogId, Time, Timing};
+use std::collections::VecDeque;
+
+/// As in the real replay, which does an eighth of this in a turn that settles keys.
+const REPLAYED_PER_TURN: usize = 512 << 10;
+
+pub struct RecoveryMaster {
+    owner: LogId,
+    takeovers: Takeovers,
+    log: Log,
+    replay_rate: f64,
+    chunks: VecDeque<(Addr, Chunk)>,
+    /// The requests that are held, with when each was made and the progress that it last saw.
+    held: Vec<(Key, Time, Option<u64>)>,
+}
+
+impl RecoveryMaster {
+    pub fn new(owner: LogId, scenario: &Scenario) -> RecoveryMaster {
+        let memory_bytes = (scenario.free_bytes + scenario.live_bytes) as usize;
+        let segment_bytes = scenario.segment_bytes as usize;
+        RecoveryMaster {
+            owner,
+            takeovers: Takeovers::new(owner, memory_bytes, segment_bytes, Timing::default()),
+            log: Log::new(Config {
+                memory_bytes,
+                segment_bytes,
+                hash_seed: [1, 2],
+            }),
+            replay_rate: scenario.replay_rate,
+            chunks: VecDeque::new(),
+            held: Vec::new(),
+        }
+    }
+
+    /// How many of its slots answer for any key, and how many of those are wholly in memory.
+    pub fn slots(&self, now: Time) -> (usize, usize) {
+        let open: usize = self.takeovers.open_slots().map(|it| it.count()).sum();
+        (open + self.takeovers.slots_answering(now), open)
+    }
+
+    pub fn follow_map(&mut self, turn: &Turn) {
+        let assignments = turn.map.assignments().filter(|it| it.log == self.owner);
+        let inherited: Vec<_> = assignments.filter(|it| !it.sources.is_empty()).collect();
+        for assignment in &inherited {
+            if self.log.assignment(assignment.slots.first).is_none() {
+                (self.log).adopt(assignment.slots, assignment.epoch, SlotState::Replaying);
+            }
+        }
+        self.takeovers.follow_map(&inherited, &mut self.log, turn);
+    }
+
+    pub fn handle(&mut self, from: Addr, message: ToMaster, turn: &Turn) {
+        let (takeovers, log) = (&mut self.takeovers, &mut self.log);
+        match message {
+            ToMaster::Manifest {
+                source,
+                manifest,
+                fence,
+                sizes,
+            } => takeovers.take_manifest((source, &manifest), fence, &sizes, log, turn),
+            ToMaster::Directory(runs) => takeovers.take_directory(from, runs, log, turn.now),
+            ToMaster::Found { ticket, entry } => {
+                takeovers.take_found(from, ticket, entry, turn.now)
+            }
+            ToMaster::Chunk(chunk) => self.chunks.push_back((from, chunk)),
+            _ => {}
+        }
+    }
+
+    pub fn hold(&mut self, key: Key, since: Time) {
+        self.held.push((key, since, None));
+    }
+
+    /// Returns when each request that is now answered was made, and when to be called again.
+    pub fn poll(&mut self, thread: &mut Thread, turn: &mut Turn) -> (Vec<Time>, Time) {
+        let (answered, deadline) = thread.time(|| {
+            let deadline = self.takeovers.replay(&mut self.log, turn, |_| {});
+            let answered = self.run_held(turn.now);
+            (
+                answered,
+                deadline.min(self.takeovers.ask(&mut self.log, turn)),
+            )
+        });
+        if self.chunks.is_empty() {
+            return (answered, deadline);
+        }
+        let mut budget = REPLAYED_PER_TURN / if answered.is_empty() { 1 } else { 8 };
+        while let Some((from, mut chunk)) = self.chunks.pop_front_if(|_| budget > 0) {
+            let bytes = chunk
+                .entries
+                .split_to(chunk.entries.len().min(budget))
+                .len();
+            thread.spend(time_for(bytes as u64, self.replay_rate));
+            budget -= bytes;
+            match chunk.entries.is_empty() {
+                true => self.takeovers.take_chunk(from, chunk, turn.now),
+                false => self.chunks.push_front((from, chunk)),
+            }
+        }
+        (answered, turn.now)
+    }
+
+    fn run_held(&mut self, now: Time) -> Vec<Time> {
+        let RecoveryMaster {
+            takeovers,
+            log,
+            held,
+            ..
+        } = self;
+        let is_answered = |(key, _, seen): &mut (Key, Time, Option<u64>)| {
+            let Some(Service::Restoring {
+                final_above,
+                progress,
+                ..
+            }) = takeovers.service(key.slot, now)
+            else {
+                return false;
+            };
+            if seen.replace(progress) == Some(progress) {
+                return false;
+            }
+            let (slot, name) = (key.slot, &key.name[..]);
+            let is_settled = log
+                .settled((slot, name), log.get(slot, name), final_above)
+                .is_ok();
+            if !is_settled {
+                (takeovers.fetch(slot, name, now)).expect("no segment is lost");
+            }
+            is_settled
+        };
+        let answered = held.extract_if(.., is_answered);
+        answered.map(|(_, since, _)| since).collect()
+    }
+}

@@ -1,0 +1,102 @@
+//! The model of a large recovery, at sizes that take a moment. All times here are simulated ones,
+//! and in them the real code takes no time.
+
+use scatterback_protocol::Timing;
+use scatterback_sim::full_size::figures::{self, MB};
+use scatterback_sim::full_size::{Fault, Outcome, Scenario};
+use std::time::Duration;
+
+/// A master of 6 GB among 41, so each disk has as much to read as at full size. Its entries are
+/// large, since making up their directories is most of the model's work.
+fn small() -> Scenario {
+    Scenario {
+        live_bytes: 6_000_000_000,
+        log_bytes: 6_000_000_000,
+        entry_bytes: 2000,
+        keys_per_second: 2000,
+        ..figures::customer(41, 590)
+    }
+}
+
+fn recover(scenario: &Scenario) -> Outcome {
+    scenario.run(1).expect("the recovery ends")
+}
+
+fn assert_segments_are_read_once(scenario: &Scenario, outcome: &Outcome) {
+    let bytes_max = scenario.log_bytes / 20 * 21;
+    assert!(outcome.segment_bytes_read < bytes_max, "{outcome:?}");
+}
+
+/// The model has a core for each process, and the measured clusters did not. That costs them some
+/// tens of milliseconds, which show only in the time for the directories.
+#[test]
+fn the_model_is_close_to_the_measured_runs() {
+    for measured in figures::measured() {
+        let outcome = recover(&measured.scenario);
+        let error = |simulated: Duration, real| (simulated - outcome.declared).abs_diff(real);
+        assert!(
+            error(outcome.replayed, measured.replayed) <= measured.replayed / 5
+                && error(outcome.answering, measured.answering) <= measured.answering * 4 / 5,
+            "{}: {outcome:?}",
+            measured.name
+        );
+    }
+}
+
+#[test]
+fn every_key_answers_long_before_the_replay_ends_for_which_all_disks_read() {
+    let dark = Scenario {
+        fault: Fault::Dark,
+        ..small()
+    };
+    let slow_disks = Scenario {
+        slow_disks: (2, 10.0 * MB),
+        ..small()
+    };
+    for scenario in [small(), dark, slow_disks] {
+        let (outcome, floor) = (recover(&scenario), scenario.floor());
+        let reading = outcome.replayed - outcome.answering - Timing::default().replay_pause();
+        assert!(
+            (floor..floor.mul_f64(1.5)).contains(&reading),
+            "{outcome:?}"
+        );
+        let wait = outcome.later_wait.max(outcome.every_key - outcome.declared);
+        assert!(wait < floor / 10, "{outcome:?}");
+        assert_eq!(outcome, recover(&scenario));
+    }
+}
+
+#[test]
+fn nothing_is_read_again_for_masters_that_are_only_behind() {
+    let scenario = Scenario {
+        replay_rate: 20.0 * MB,
+        ..small()
+    };
+    let outcome = recover(&scenario);
+    assert!(outcome.replayed > scenario.floor() * 4);
+    assert_segments_are_read_once(&scenario, &outcome);
+}
+
+#[test]
+fn nothing_is_read_again_for_links_that_are_only_slow() {
+    let scenario = Scenario {
+        live_bytes: 300_000_000,
+        log_bytes: 300_000_000,
+        link_rate: 10.0 * MB,
+        ..figures::customer(7, 590)
+    };
+    let outcome = recover(&scenario);
+    assert!(outcome.replayed > scenario.floor() * 3);
+    assert_segments_are_read_once(&scenario, &outcome);
+}
+
+#[test]
+fn after_a_restart_of_all_nodes_any_key_answers_long_before_the_disks_could_be_read() {
+    let scenario = Scenario {
+        fault: Fault::Restart,
+        ..small()
+    };
+    let outcome = recover(&scenario);
+    assert_eq!(outcome.recovery_masters, scenario.nodes);
+    assert!(outcome.answering < scenario.floor() / 10, "{outcome:?}");
+}
