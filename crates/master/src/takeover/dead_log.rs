@@ -81,6 +81,8 @@ struct Backups {
     /// Those that were recovery masters too when the first manifest came, if they were few. They
     /// are busy with their own directories, and are asked for one only when its other holders fail.
     busy: Option<BTreeSet<usize>>,
+    /// Those that have lost a race for a block, and have not won one since.
+    slow: BTreeSet<usize>,
 }
 
 #[derive(Default)]
@@ -288,9 +290,13 @@ impl DeadLog {
         }
     }
 
+    /// This backup was the first to answer about a block.
     pub fn note_responsive(&mut self, place: Place, backup: Addr) {
-        if let Some(segment) = self.segments.get_mut(place.segment) {
-            segment.responsive = self.backups.indexes.get(&backup).copied();
+        if let Some(&backup) = self.backups.indexes.get(&backup)
+            && let Some(segment) = self.segments.get_mut(place.segment)
+        {
+            self.backups.slow.extend(segment.responsive.replace(backup));
+            self.backups.slow.remove(&backup);
         }
     }
 
@@ -338,11 +344,13 @@ impl DeadLog {
     /// Whom to ask about a block of this segment, after so many attempts that brought nothing.
     pub fn holder_of(&self, place: Place, attempts: usize) -> Option<(Addr, SegmentInfo)> {
         let segment = &self.segments[place.segment];
-        let holders = self.backups.up(&segment.holders);
-        let first = holders
-            .iter()
-            .position(|&it| Some(it) == segment.responsive);
-        let turn = (first.unwrap_or(0) + attempts).checked_rem(holders.len())?;
+        let mut holders = self.backups.up(&segment.holders);
+        holders.sort_by_key(|&holder| {
+            let is_slow =
+                self.backups.slow.contains(&holder) || self.directories.was_overtaken(holder);
+            (is_slow, Some(holder) != segment.responsive)
+        });
+        let turn = attempts.checked_rem(holders.len())?;
         Some((self.backups.addrs[holders[turn]], segment.info))
     }
 

@@ -112,6 +112,10 @@ impl Schedule {
         self.usual.mean
     }
 
+    pub fn was_overtaken(&self, backup: usize) -> bool {
+        self.backups.get(backup).is_some_and(|it| it.was_overtaken)
+    }
+
     pub fn is_done(&self, segment: usize) -> bool {
         self.items[segment].is_done
     }
