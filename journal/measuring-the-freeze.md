@@ -23,6 +23,14 @@ a 100 MB master seemed back 167 ms after the replay ended. With a thread each (7
 
 The load itself runs with the disk limit lifted: a head's three disks would take 10 s a gigabyte.
 
+## Since recovery is on demand
+The probes above assumed that a key's age decides when it returns. Now any key answers once the directories are loaded, so
+"recently written" is gone, and an absent key no longer shows that a slot has been replayed. The benchmark times three things:
+- *Any key answers:* in 32 slots, the first key loaded is read and then written, and a key that never existed is read.
+- *Thousands have answered:* the same in every other slot, and 1,000 keys from along the log. This follows the sample, on the same
+  connections, so that it does not slow the sample.
+- *All in memory:* `recovery` takes it from the coordinator's report, and `compare freeze` from `slots_restoring` in `INFO`.
+
 ## Latency
 `bench traffic` counts from when a request was due, and its senders spin: a timer wakes a millisecond late.
 Against Redis 7.0 at 20,000 requests a second, requests began 1.3 µs late at the median and 73 µs at p99, and

@@ -17,18 +17,18 @@ fn recovery_reports_a_freeze_and_draws_it() {
         let flags = format!(
             "recovery --nodes 6 --size 10MB --segment-size 256KiB --rate 2000 --fault {fault}"
         );
-        let (report, folder) = bench(&format!("{flags} --overwrite --recent-seconds 1"));
+        let (report, folder) = bench(&format!("{flags} --overwrite --warm-up-seconds 1"));
         let figure = |name: &str| report.pointer(name).and_then(Value::as_f64).unwrap();
         assert!(
-            figure("/recent_keys") > 0.0 && figure("/log_bytes") > figure("/dead_bytes"),
+            figure("/sample_keys") > 0.0 && figure("/log_bytes") > figure("/dead_bytes"),
             "{report}"
         );
         assert!(
-            figure("/phases/declared_ms") < figure("/recent_back_ms"),
+            figure("/phases/declared_ms") < figure("/sample_back_ms"),
             "{report}"
         );
         assert!(
-            figure("/recent_back_ms") <= figure("/all_back_ms"),
+            figure("/sample_back_ms") <= figure("/all_back_ms"),
             "{report}"
         );
         let phases = ["declared", "answering", "replayed"];
@@ -75,6 +75,14 @@ fn compare_finds_no_write_lost_with_a_master() {
         output.contains("writes lost: 0\n") && !output.contains("answered OK: 0\n"),
         "{output}"
     );
+}
+
+#[test]
+fn compare_times_a_freeze_and_the_replay_behind_it() {
+    let (output, _) = run_bench("compare freeze --masters 5 --size 10MB".split(' '));
+    let seconds = |line: &str| line.split_once(", s: ")?.1.parse::<f64>().ok();
+    let times: Vec<_> = output.lines().filter_map(seconds).collect();
+    assert!(times.len() == 3 && times.is_sorted(), "{output}");
 }
 
 #[test]

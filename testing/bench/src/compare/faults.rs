@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 
 const DISK_RATE: u64 = 100_000_000;
 const REQUESTS_PER_SECOND: u32 = 15_000;
-const RECENT: Duration = Duration::from_secs(5);
+const WARM_UP: Duration = Duration::from_secs(10);
 
 /// Of writing before a fault, after the master has been replaced, and after it is back.
 const MARGIN: Duration = Duration::from_secs(1);
@@ -40,16 +40,17 @@ pub fn freeze(subject: &Subject, bytes: u64) -> Result<()> {
     }
     let players = Players::new(&data, REQUESTS_PER_SECOND, false);
     let strike = || subject.signal_master(Signal::KILL);
-    let (freeze, _) = players.during(crew, || {
-        sleep(RECENT);
+    let (times, _) = players.during(crew, || {
+        sleep(WARM_UP);
         data.check_owner(crew, subject.master())?;
-        Freeze::time(crew, &data, &players, RECENT, strike)
+        let freeze = Freeze::time(crew, &data, strike)?;
+        let in_memory = freeze.time_all_in_memory(crew, subject.master())?;
+        Ok([freeze.answered.sample, freeze.answered.burst, in_memory])
     })?;
-    println!(
-        "recent keys back, s: {:.2}",
-        freeze.recent.back.as_secs_f64()
-    );
-    println!("every key back, s: {:.2}", freeze.all_back.as_secs_f64());
+    let [sample, burst, in_memory] = times.map(|time| time.as_secs_f64());
+    println!("any key answers (a sample of cold and absent ones), s: {sample:.3}");
+    println!("thousands of them have answered, in every slot, s: {burst:.3}");
+    println!("all are in memory, s: {in_memory:.3}");
     crew.check(&data.doomed)?;
     crew.check(&data.others)?;
     println!(

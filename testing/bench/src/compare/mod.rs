@@ -28,7 +28,7 @@ pub struct Compare {
 
 #[derive(clap::Subcommand)]
 enum Row {
-    /// Kill a master under load, time how soon its keys are back, and check them all
+    /// Kill a master under load, time how soon its keys answer and are in memory, and check them
     Freeze {
         #[arg(long, default_value_t = 21, value_parser = clap::value_parser!(u8).range(5..))]
         masters: u8,

@@ -6,7 +6,7 @@
 //! history, as `scatterback-bench chaos` keeps.
 
 use super::{Sizes, check_value, make_value};
-use scatterback_client::{Client, Command, Error, Reply, Slot};
+use scatterback_client::{Client, Error, Slot};
 use scatterback_protocol::slot::SLOT_COUNT;
 use std::collections::BTreeSet;
 use std::sync::{LazyLock, Mutex, MutexGuard};
@@ -119,7 +119,20 @@ impl Keys {
     }
 
     pub async fn read(&self, client: &Client, id: u32) -> Result<(), Failure> {
-        self.read_by(|command| client.call(command), id).await
+        let (name, oldest) = (self.name(id), self.ledger(id).versions(id).oldest);
+        let version = match client.get(&name).await? {
+            None => 0,
+            Some(value) => check_value(&name, &value, self.sizes).ok_or_else(|| {
+                Failure::Wrong(format!("{name} has a value that was never written to it"))
+            })?,
+        };
+        let newest = self.ledger(id).versions(id).newest;
+        if (oldest..=newest).contains(&version) {
+            return Ok(());
+        }
+        Err(Failure::Wrong(format!(
+            "{name} has version {version} (0 is none), not one of {oldest} to {newest}"
+        )))
     }
 
     /// Reads or writes, and says whether an answer came. Only a wrong answer is an error.
@@ -133,11 +146,6 @@ impl Keys {
         }
     }
 
-    /// Like `read`, but a refusal is not retried.
-    pub async fn try_read(&self, client: &Client, id: u32) -> Result<(), Failure> {
-        self.read_by(|command| client.try_call(command), id).await
-    }
-
     /// Reads a key that was never written. If keys are placed in given slots, it shares that of key
     /// `id`.
     pub async fn read_absent(&self, client: &Client, id: u32) -> Result<(), Failure> {
@@ -148,26 +156,6 @@ impl Keys {
                 "{name} has a value, and was never written"
             ))),
         }
-    }
-
-    async fn read_by<F>(&self, send: impl FnOnce(Command) -> F, id: u32) -> Result<(), Failure>
-    where
-        F: Future<Output = Result<Reply, Error>>,
-    {
-        let (name, oldest) = (self.name(id), self.ledger(id).versions(id).oldest);
-        let version = match send(Command::read("GET", &name)).await?.into_bytes() {
-            None => 0,
-            Some(value) => check_value(&name, &value, self.sizes).ok_or_else(|| {
-                Failure::Wrong(format!("{name} has a value that was never written to it"))
-            })?,
-        };
-        let newest = self.ledger(id).versions(id).newest;
-        if (oldest..=newest).contains(&version) {
-            return Ok(());
-        }
-        Err(Failure::Wrong(format!(
-            "{name} has version {version} (0 is none), not one of {oldest} to {newest}"
-        )))
     }
 
     fn ledger(&self, id: u32) -> MutexGuard<'_, Ledger> {

@@ -1,16 +1,17 @@
 //! The data of a master that is to fail, and the timing of its freeze. Any server of the Redis
 //! Cluster protocol will do.
 
-use super::players::Players;
-use super::probe::{Probes, Recent, warm_client};
+use super::probe::{Answered, Probes, warm_client};
 use crate::harness::{Crew, Keys, Sizes, block_on};
 use anyhow::{Result, ensure};
+use scatterback_client::Command;
 use std::net::SocketAddr;
-use std::sync::OnceLock;
 use std::time::{Duration, Instant, SystemTime};
 
 /// A signal takes a moment to arrive, and an answer from the dying master would stop the clock.
 const SIGNAL_DELAY: Duration = Duration::from_millis(10);
+const RESTORING_TIMEOUT: Duration = Duration::from_secs(300);
+const RESTORING_POLL: Duration = Duration::from_millis(10);
 
 /// The keys of the master that dies, and those of all the others.
 pub struct Data {
@@ -23,8 +24,7 @@ pub struct Data {
 pub struct Freeze<'a> {
     pub at: Instant,
     pub wall: SystemTime,
-    pub recent: Recent,
-    pub all_back: Duration,
+    pub answered: Answered,
     pub probes: Probes<'a>,
 }
 
@@ -53,59 +53,64 @@ impl Data {
 }
 
 impl<'a> Freeze<'a> {
-    /// Calls `strike` when the players have played for `window`. What they wrote in it counts as
-    /// recent.
+    /// Calls `strike`, and times the probes from then.
     pub fn time(
         crew: &Crew,
         data: &'a Data,
-        players: &Players,
-        window: Duration,
         strike: impl FnOnce() -> Result<()>,
     ) -> Result<Freeze<'a>> {
+        let probes = Probes::new(data);
         let (warming, warm) = std::sync::mpsc::channel::<()>();
-        let go = OnceLock::new();
-        // Each kind of probe has a thread and a client of its own, so that neither waits for the
-        // other.
-        let await_fault = async |warming| {
+        let (go, fault) = std::sync::mpsc::channel();
+        // The probes have a thread of their own, since `strike` may wait for the process's end.
+        let probe = async {
+            let (warming, fault) = (warming, fault);
             let client = warm_client(crew, data).await;
             drop(warming);
-            let (at, probes): &(Instant, Probes) = go.wait();
+            let at = fault.recv()?;
             tokio::time::sleep(SIGNAL_DELAY).await;
-            anyhow::Ok((client?, *at, probes))
+            probes.time(&client?, at).await
         };
-        let recent = async |warming| {
-            let (client, at, probes) = await_fault(warming).await?;
-            probes
-                .time_recent(&client, at, &players.written_since(at - window))
-                .await
-        };
-        let cold = async |warming| {
-            let (client, at, probes) = await_fault(warming).await?;
-            Ok(probes.time_cold(&client).await? - at)
-        };
-        let (wall, recent, cold_back) = std::thread::scope(|scope| {
-            let also_warming = warming.clone();
-            let recent = scope.spawn(|| block_on(recent(warming)));
-            let cold = scope.spawn(|| block_on(cold(also_warming)));
-            let _all_dropped = warm.recv();
-            std::thread::sleep(players.began + window - Instant::now());
-            let probes = Probes::new(data, &players.written_since(Instant::now() - window));
+        let (at, wall, answered) = std::thread::scope(|scope| {
+            let answered = scope.spawn(|| block_on(probe));
+            let _dropped = warm.recv();
             let (at, wall) = (Instant::now(), SystemTime::now());
-            go.get_or_init(|| (at, probes));
+            go.send(at)?;
             strike()?;
-            anyhow::Ok((
-                wall,
-                recent.join().expect("a thread panicked")?,
-                cold.join().expect("a thread panicked")?,
-            ))
+            anyhow::Ok((at, wall, answered.join().expect("a thread panicked")?))
         })?;
-        let (at, probes) = go.into_inner().expect("it was set before the strike");
         Ok(Freeze {
             at,
             wall,
-            all_back: cold_back.max(recent.back),
-            recent,
+            answered,
             probes,
+        })
+    }
+
+    /// Waits until no survivor's `INFO` shows slots that are being restored. A server that answers
+    /// only from memory has no such line, and so is done when the probes are.
+    pub fn time_all_in_memory(&self, crew: &Crew, victim: SocketAddr) -> Result<Duration> {
+        block_on(async {
+            let client = crew.connect().await?;
+            let mut last_restoring = self.answered.burst;
+            for &node in crew.seeds.iter().filter(|&&node| node != victim) {
+                loop {
+                    let info = client.call_node(node, Command::keyless("INFO")).await?;
+                    let info = String::from_utf8(info.into_bytes().unwrap_or_default())?;
+                    let mut lines = info.lines();
+                    let restoring = lines.find_map(|it| it.strip_prefix("slots_restoring:"));
+                    if restoring.is_none_or(|count| count == "0") {
+                        break;
+                    }
+                    tokio::time::sleep(RESTORING_POLL).await;
+                    last_restoring = self.at.elapsed();
+                    ensure!(
+                        last_restoring < RESTORING_TIMEOUT,
+                        "{node} does not finish its replay"
+                    );
+                }
+            }
+            Ok(last_restoring)
         })
     }
 }

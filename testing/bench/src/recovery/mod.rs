@@ -12,7 +12,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use freeze::{Data, Freeze};
 use players::Players;
-use probe::{Recent, warm_client};
+use probe::{Answered, warm_client};
 use report::Report;
 use scatterback::flags;
 use scatterback::local::{Cluster, Settings};
@@ -21,7 +21,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::{Duration, Instant, SystemTime};
 
-/// Start a cluster, kill a master under load, and time how soon its keys are back
+/// Start a cluster, kill a master under load, and time how soon its keys answer
 #[derive(clap::Args)]
 pub struct Recovery {
     /// Nodes in the cluster, each with a disk of its own speed
@@ -45,9 +45,9 @@ pub struct Recovery {
     /// Requests a second: a quarter for the doomed master, a fifth of all writes
     #[arg(long, default_value_t = 20_000, value_parser = clap::value_parser!(u32).range(100..))]
     rate: u32,
-    /// Seconds of traffic before the fault; keys written in them count as recently written
+    /// Seconds of traffic before the fault
     #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u64).range(1..))]
-    recent_seconds: u64,
+    warm_up_seconds: u64,
     /// Send writes without ONCE; some then end with an unknown outcome
     #[arg(long)]
     plain_writes: bool,
@@ -75,10 +75,10 @@ enum Fault {
 struct Crash {
     at: Instant,
     wall: SystemTime,
-    recent: Recent,
-    all_back: Duration,
-    /// What the recent probes and the cold ones take when nothing is wrong.
-    probe_cost: [Duration; 2],
+    answered: Answered,
+    probe_counts: [usize; 2],
+    /// What the probes take when nothing is wrong.
+    probe_cost: Answered,
     phases: RecoveryReport,
     /// When the masters that had kept replicas on the dead node were last seen to lack some.
     last_short: Duration,
@@ -122,11 +122,11 @@ impl Recovery {
         let players = Players::new(&data, self.rate, self.overwrite);
         eprintln!(
             "{} s of traffic, and then one master with {} fails",
-            self.recent_seconds,
+            self.warm_up_seconds,
             ByteSize(self.size).display().si()
         );
         let (crash, requests) = players.during(&senders, || {
-            self.crash(cluster, &victim.name, &senders, &data, &players)
+            self.crash(cluster, &victim.name, &senders, &data)
         })?;
         crew.check(&data.doomed)?;
         crew.check(&data.others)?;
@@ -157,9 +157,8 @@ impl Recovery {
         victim: &str,
         crew: &Crew,
         data: &Data,
-        players: &Players,
     ) -> Result<Crash> {
-        let window = Duration::from_secs(self.recent_seconds);
+        std::thread::sleep(Duration::from_secs(self.warm_up_seconds));
         let strike = || match self.fault {
             Fault::Kill => cluster.kill(&[victim]),
             Fault::Freeze => cluster.pause(victim),
@@ -167,17 +166,19 @@ impl Recovery {
         let Freeze {
             at,
             wall,
-            recent,
-            all_back,
+            answered,
             probes,
-        } = Freeze::time(crew, data, players, window, strike)?;
+        } = Freeze::time(crew, data, strike)?;
         let (phases, last_short) = await_copies(cluster, victim, at)?;
-        let probe_cost = block_on(async { probes.cost(&warm_client(crew, data).await?).await })?;
+        let probe_cost = block_on(async {
+            let client = warm_client(crew, data).await?;
+            probes.time(&client, Instant::now()).await
+        })?;
         Ok(Crash {
             at,
             wall,
-            all_back,
-            recent,
+            answered,
+            probe_counts: probes.counts(),
             probe_cost,
             phases,
             last_short,

@@ -73,27 +73,29 @@ pub fn draw(report: &Report, fault: Instant, requests: &[Request]) -> String {
     canvas.chart("Its keys", DOOMED_Y, 116.0, ORANGE, &served_ms(true));
     canvas.chart("All other keys", OTHERS_Y, 72.0, BLUE, &served_ms(false));
     canvas.phases(report);
-    canvas.mark(0.0, RED, "end", "crash", "0 ms");
-    let (answering, replayed) = (report.phases.answering_ms, report.phases.replayed_ms);
+    canvas.mark(0.0, 0.0, RED, "end", "crash", "0 ms");
+    // The first is what a client saw. Only the servers can tell the second.
+    let answering = report.sample_back_ms;
+    let replayed = report.phases.replayed_ms.max(answering);
     let when = |ms: f64| format!("{ms:.0} ms");
-    // The middle label goes to the right, unless the last mark is in the way and the left has room.
-    let is_crowded = canvas.x(replayed) - canvas.x(answering) < LABEL_WIDTH;
-    if !is_crowded {
-        canvas.mark(
-            answering,
-            GREEN,
-            "start",
-            "any key answers",
-            &when(answering),
-        );
-    } else if canvas.x(answering) - canvas.x(0.0) > LABEL_WIDTH {
-        canvas.mark(answering, GREEN, "end", "any key answers", &when(answering));
-    }
-    let what = match is_crowded && canvas.x(answering) - canvas.x(0.0) <= LABEL_WIDTH {
-        true => format!("all in memory; any key answers from {}", when(answering)),
-        false => "all in memory".into(),
-    };
-    canvas.mark(replayed, INK, "start", &what, &when(replayed));
+    canvas.mark(
+        answering,
+        0.0,
+        GREEN,
+        "start",
+        "any key answers",
+        &when(answering),
+    );
+    // The last label makes way for the one before it.
+    let shift = (canvas.x(answering) + LABEL_WIDTH - canvas.x(replayed)).max(0.0);
+    canvas.mark(
+        replayed,
+        shift,
+        INK,
+        "start",
+        "all in memory",
+        &when(replayed),
+    );
     format!(
         "<svg xmlns='http://www.w3.org/2000/svg' width='{WIDTH}' height='{HEIGHT}' viewBox='0 0 {WIDTH} {HEIGHT}' \
          font-family='-apple-system, Segoe UI, Helvetica, Arial, sans-serif'>\n\
@@ -108,10 +110,8 @@ impl Canvas {
     fn heading(&mut self, report: &Report) {
         self.text(32.0, 42.0, 21, INK, "font-weight='600'", &report.headline());
         let summary = format!(
-            "Thousands of cold keys were read by {:.0} ms, and no value was lost. Other keys waited {:.0} ms at worst. Three copies again after {:.1} s.",
-            report.all_back_ms,
-            report.others_worst_wait_ms,
-            report.three_copies_ms / 1e3
+            "Thousands of cold and absent keys had answered by {:.0} ms. Nothing was lost, and other keys waited {:.0} ms at worst.",
+            report.all_back_ms, report.others_worst_wait_ms
         );
         self.text(32.0, 66.0, 13, FAINT, "", &summary);
         self.rect((RIGHT - 150.0, 32.0), (10.0, 10.0), ORANGE, "opacity='.3'");
@@ -288,15 +288,17 @@ impl Canvas {
         fits
     }
 
-    /// A moment, labelled to its left (`end`) or right (`start`).
-    fn mark(&mut self, at_ms: f64, colour: &str, anchor: &str, what: &str, when: &str) {
+    /// A moment, labelled to its left (`end`) or right (`start`). A label that is shifted further
+    /// right is joined to its line from below.
+    fn mark(&mut self, at_ms: f64, shift: f64, colour: &str, anchor: &str, what: &str, when: &str) {
         let x = self.x(at_ms);
-        self.line(
-            (x, MARKS_Y),
-            (x, PHASES_Y - 6.0),
-            colour,
-            "stroke-width='1.5' stroke-dasharray='4 3'",
+        let (knee, bottom) = (MARKS_Y + 42.0, PHASES_Y - 6.0);
+        self.svg += &format!(
+            "<path d='M{:.1} {MARKS_Y}V{knee}H{x:.1}V{bottom}' fill='none' stroke='{colour}' \
+             stroke-width='1.5' stroke-dasharray='4 3'/>\n",
+            x + shift
         );
+        let x = x + shift;
         let (x, anchor) = (
             if anchor == "end" { x - 8.0 } else { x + 8.0 },
             format!("text-anchor='{anchor}'"),

@@ -5,8 +5,6 @@ use crate::harness::{Crew, Pace, Waiting, Zipf};
 use anyhow::Result;
 use fastrand::Rng;
 use scatterback_client::Client;
-use std::collections::HashSet;
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Instant;
 
@@ -17,14 +15,11 @@ const WRITE_SHARE: f64 = 0.2;
 const OVERWRITES_PER_SECOND: f64 = 3750.0;
 
 pub struct Players<'a> {
-    pub began: Instant,
     data: &'a Data,
     per_second: f64,
     overwrite: bool,
     doomed_ranks: Zipf,
     other_ranks: Zipf,
-    /// When each write to the doomed master was saved, in order.
-    written: Mutex<Vec<(Instant, u32)>>,
     over: AtomicBool,
 }
 
@@ -42,11 +37,9 @@ impl<'a> Players<'a> {
         Players {
             doomed_ranks: Zipf::new(data.doomed.count(), 0.99),
             other_ranks: Zipf::new(data.others.count(), 0.99),
-            began: Instant::now(),
             data,
             per_second: per_second.into(),
             overwrite,
-            written: Mutex::default(),
             over: AtomicBool::new(false),
         }
     }
@@ -75,24 +68,6 @@ impl<'a> Players<'a> {
             let requests = traffic.join().expect("a thread panicked")?;
             Ok((result?, requests.into_iter().flatten().collect()))
         })
-    }
-
-    /// The doomed master's keys that have been written since then, the one whose last write is
-    /// oldest first.
-    pub fn written_since(&self, since: Instant) -> Vec<u32> {
-        let written = self
-            .written
-            .lock()
-            .expect("nothing panics under this lock")
-            .clone();
-        let mut seen = HashSet::new();
-        let newest_first = written.iter().rev().take_while(|(at, _)| *at >= since);
-        let mut ids: Vec<u32> = newest_first
-            .map(|&(_, id)| id)
-            .filter(|&id| seen.insert(id))
-            .collect();
-        ids.reverse();
-        ids
     }
 
     async fn play(&self, client: &Client, share: f64) -> Result<Vec<Request>> {
@@ -142,12 +117,6 @@ impl<'a> Players<'a> {
         };
         let began = Instant::now();
         let answered = keys.request(client, id, writes).await?;
-        if answered && doomed && writes {
-            self.written
-                .lock()
-                .expect("nothing panics under this lock")
-                .push((Instant::now(), id));
-        }
         Ok(Request {
             doomed,
             due,

@@ -1,42 +1,37 @@
-//! Finds out when the dead master's keys are back.
+//! Finds out when the dead master's keys answer again.
 //!
-//! Reading all of them would take longer than the recovery. So the clock stops on a few thousand
-//! probes, chosen to be the last to return:
-//! - For *recently written*: in each slot, the key whose last write is the oldest of them. Every
-//!   other recently written key is read straight afterwards, and if one is refused, the clock runs
-//!   on until it is answered.
-//! - For *every key*: in each slot, the first key that was loaded and a key that never existed,
-//!   which cannot be denied until the whole slot is back; and a sample from all along the log.
-//!
-//! Each slot must also save a write. Retries must not load the servers, so the recent probes go
-//! out, all at once, only when the newest key has answered, and the others go a few at a time.
+//! Reading all of them would take longer than the recovery. So the clock stops on probes that no
+//! cache or recent write can answer: the key that was loaded first in a slot, which is cold, and a
+//! key that never existed. The slot must also save a write.
+//! - The *sample* does that in a few dozen slots, spread evenly, all at once. It is light enough to
+//!   show when any key answers.
+//! - The *burst* follows. It does the same in every other slot, and reads a thousand keys from all
+//!   along the log.
 
 use super::Data;
-use crate::harness::{Crew, Failure, Keys};
+use crate::harness::{Crew, Keys};
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use scatterback_client::{Client, Error};
+use scatterback_client::Client;
 use scatterback_protocol::slot::SLOT_COUNT;
-use std::cell::Cell;
-use std::collections::HashSet;
 use std::time::{Duration, Instant};
 
-const COLD_UNDER_WAY: usize = 256;
-const RECENT_UNDER_WAY: usize = 4096;
-const SAMPLE: u32 = 1000;
+/// The limit keeps retries from loading a server that refuses requests during its recovery.
+const UNDER_WAY: usize = 1024;
+const SLOTS_SAMPLED: u32 = 32;
+const KEYS_ALONG_LOG: u32 = 1000;
 
 pub struct Probes<'a> {
     keys: &'a Keys,
-    recent: Vec<Probe>,
-    cold: Vec<Probe>,
+    sample: Vec<Probe>,
+    burst: Vec<Probe>,
 }
 
-/// How the recently written keys fared. Times are from the fault.
-pub struct Recent {
-    pub keys: usize,
-    pub back: Duration,
-    /// When the last of them all had been read.
-    pub all_read: Duration,
+/// When the last probe of each kind was answered.
+#[derive(Clone, Copy)]
+pub struct Answered {
+    pub sample: Duration,
+    pub burst: Duration,
 }
 
 #[derive(Clone, Copy)]
@@ -59,62 +54,45 @@ pub async fn warm_client(crew: &Crew, data: &Data) -> Result<Client> {
     let in_every_fourth_slot = (0..data.others.count().min(SLOT_COUNT as u32)).step_by(4);
     stream::iter(in_every_fourth_slot)
         .map(Ok)
-        .try_for_each_concurrent(COLD_UNDER_WAY, touch)
+        .try_for_each_concurrent(UNDER_WAY, touch)
         .await?;
     Ok(client)
 }
 
 impl<'a> Probes<'a> {
-    /// `recent` has the recently written keys, oldest first.
-    pub fn new(data: &'a Data, recent: &[u32]) -> Probes<'a> {
-        let (count, mut slots_seen) = (data.doomed.count(), HashSet::new());
-        let recent = recent
-            .iter()
-            .filter(|&id| slots_seen.insert(id % data.doomed_slots));
+    pub fn new(data: &'a Data) -> Probes<'a> {
+        let count = data.doomed.count();
         let first_loaded = count.saturating_sub(data.doomed_slots)..count;
-        let cold = first_loaded.flat_map(|id| [Probe::AbsentBeside(id), Probe::Read(id)]);
-        let sample = (0..count)
-            .step_by(count.div_ceil(SAMPLE) as usize)
+        let stride = data.doomed_slots.div_ceil(SLOTS_SAMPLED);
+        let (sample, burst): (Vec<_>, Vec<_>) = first_loaded.partition(|id| id % stride == 0);
+        let in_slot = |id| [Probe::AbsentBeside(id), Probe::ReadThenWrite(id)];
+        let along_log = (0..count)
+            .step_by(count.div_ceil(KEYS_ALONG_LOG) as usize)
             .map(Probe::Read);
         Probes {
             keys: &data.doomed,
-            recent: recent.map(|&id| Probe::ReadThenWrite(id)).collect(),
-            cold: sample.chain(cold).collect(),
+            sample: sample.into_iter().flat_map(in_slot).collect(),
+            burst: along_log
+                .chain(burst.into_iter().flat_map(in_slot))
+                .collect(),
         }
     }
 
-    /// `recent` lists all the recently written keys, up to the fault.
-    pub async fn time_recent(
-        &self,
-        client: &Client,
-        fault: Instant,
-        recent: &[u32],
-    ) -> Result<Recent> {
-        if let Some(&newest) = recent.last() {
-            self.keys.read(client, newest).await?;
-        }
-        let probed = self.send(client, &self.recent, RECENT_UNDER_WAY).await?;
-        let last_refused = self.read_all(client, recent).await?;
-        Ok(Recent {
-            keys: recent.len(),
-            back: last_refused.unwrap_or(probed) - fault,
-            all_read: fault.elapsed(),
+    /// How many keys the sample reads, and how many the burst does.
+    pub fn counts(&self) -> [usize; 2] {
+        [self.sample.len(), self.burst.len()]
+    }
+
+    /// The times count from `since`.
+    pub async fn time(&self, client: &Client, since: Instant) -> Result<Answered> {
+        Ok(Answered {
+            sample: self.send(client, &self.sample).await? - since,
+            burst: self.send(client, &self.burst).await? - since,
         })
     }
 
     /// Returns when the last was answered.
-    pub async fn time_cold(&self, client: &Client) -> Result<Instant> {
-        self.send(client, &self.cold, COLD_UNDER_WAY).await
-    }
-
-    pub async fn cost(&self, client: &Client) -> Result<[Duration; 2]> {
-        let began = Instant::now();
-        let recent = self.send(client, &self.recent, RECENT_UNDER_WAY).await?;
-        Ok([recent - began, self.time_cold(client).await? - recent])
-    }
-
-    /// Returns when the last was answered.
-    async fn send(&self, client: &Client, probes: &[Probe], under_way: usize) -> Result<Instant> {
+    async fn send(&self, client: &Client, probes: &[Probe]) -> Result<Instant> {
         let send = async |probe: &Probe| match *probe {
             Probe::Read(id) => self.keys.read(client, id).await,
             Probe::AbsentBeside(id) => self.keys.read_absent(client, id).await,
@@ -125,26 +103,8 @@ impl<'a> Probes<'a> {
         };
         stream::iter(probes)
             .map(Ok)
-            .try_for_each_concurrent(under_way, send)
+            .try_for_each_concurrent(UNDER_WAY, send)
             .await?;
         Ok(Instant::now())
-    }
-
-    /// Returns when the last key that was refused at first was answered.
-    async fn read_all(&self, client: &Client, ids: &[u32]) -> Result<Option<Instant>> {
-        let last_refused = Cell::new(None);
-        let read = async |id: &u32| match self.keys.try_read(client, *id).await {
-            Err(Failure::Unanswered(Error::NoEffect(_))) => self
-                .keys
-                .read(client, *id)
-                .await
-                .inspect(|()| last_refused.set(Some(Instant::now()))),
-            result => result,
-        };
-        stream::iter(ids)
-            .map(Ok)
-            .try_for_each_concurrent(RECENT_UNDER_WAY, read)
-            .await?;
-        Ok(last_refused.get())
     }
 }

@@ -17,12 +17,12 @@ pub struct Report {
     pub dead_keys: u32,
     pub dead_bytes: u64,
     pub disk_rate: u64,
-    pub recent_seconds: u64,
-    pub recent_keys: usize,
-    pub recent_back_ms: f64,
-    /// When every one of them had been read: a bound that rests on no choice of probes.
-    pub recent_all_read_ms: f64,
+    /// When a light sample of cold and absent keys had answered, and how many it has.
+    pub sample_back_ms: f64,
+    pub sample_keys: usize,
+    /// The same for the burst that follows, which has such keys in every slot.
     pub all_back_ms: f64,
+    pub burst_keys: usize,
     /// Of requests that were due from the fault on, to the end of the copying.
     pub others_worst_wait_ms: f64,
     /// How late any of them began, which is part of its wait. It shows a machine that is short of
@@ -33,7 +33,7 @@ pub struct Report {
     pub floor_ms: f64,
     /// The same for its log, with headers and garbage.
     pub log_floor_ms: f64,
-    pub recent_probe_cost_ms: f64,
+    pub sample_probe_cost_ms: f64,
     pub all_probe_cost_ms: f64,
     pub phases: Phases,
     pub log_bytes: u64,
@@ -65,7 +65,7 @@ impl Report {
         requests: &[Request],
         status: &Status,
     ) -> Report {
-        let Crash { recent, phases, .. } = crash;
+        let phases = &crash.phases;
         let declared = UNIX_EPOCH + Duration::from_millis(phases.declared_wall_ms);
         let declared = declared.duration_since(crash.wall).unwrap_or_default();
         let ended = |phase: Option<Duration>| ms(declared + phase.unwrap_or_default());
@@ -83,18 +83,17 @@ impl Report {
             dead_keys: data.doomed.count(),
             dead_bytes: data.doomed.bytes(),
             disk_rate: flags.disk_rate,
-            recent_seconds: flags.recent_seconds,
-            recent_keys: recent.keys,
-            recent_back_ms: ms(recent.back),
-            recent_all_read_ms: ms(recent.all_read),
-            all_back_ms: ms(crash.all_back),
+            sample_back_ms: ms(crash.answered.sample),
+            sample_keys: crash.probe_counts[0],
+            all_back_ms: ms(crash.answered.burst),
+            burst_keys: crash.probe_counts[1],
             others_worst_wait_ms: worst(|request| request.ended - request.due),
             sender_worst_lag_ms: worst(|request| request.began - request.due),
             three_copies_ms: ended(phases.copied).max(ms(crash.last_short)),
             floor_ms: floor(data.doomed.bytes()),
             log_floor_ms: floor(phases.log_bytes),
-            recent_probe_cost_ms: ms(crash.probe_cost[0]),
-            all_probe_cost_ms: ms(crash.probe_cost[1]),
+            sample_probe_cost_ms: ms(crash.probe_cost.sample),
+            all_probe_cost_ms: ms(crash.probe_cost.burst),
             phases: Phases {
                 declared_ms: ms(declared),
                 proven_ms: ended(phases.proven),
@@ -143,9 +142,8 @@ impl fmt::Display for Report {
             )
         };
         let Report {
-            recent_keys,
-            recent_seconds,
-            recent_all_read_ms,
+            sample_keys,
+            burst_keys,
             backups_read,
             recovery_masters,
             ..
@@ -156,16 +154,10 @@ impl fmt::Display for Report {
             self.headline(),
             self.dead_keys
         )?;
-        let note = format_args!(
-            "{recent_keys} keys of the last {recent_seconds} s; all read by {recent_all_read_ms:.0} ms"
-        );
-        row(f, "recently written keys back", self.recent_back_ms, note)?;
-        let note = format_args!(
-            "disk floor {:.0} ms, at {}/s a disk",
-            self.floor_ms,
-            size(self.disk_rate)
-        );
-        row(f, "every key back", self.all_back_ms, note)?;
+        let note = format_args!("a sample of {sample_keys} cold and absent keys, with writes");
+        row(f, "any key answers", self.sample_back_ms, note)?;
+        let note = format_args!("a burst of {burst_keys} more, in every slot");
+        row(f, "thousands have answered", self.all_back_ms, note)?;
         let note = format_args!(
             "the sender itself was up to {:.0} ms late",
             self.sender_worst_lag_ms
@@ -197,8 +189,12 @@ impl fmt::Display for Report {
             format_args!(""),
         )?;
         let answering_ms = self.phases.answering_ms;
-        row(f, "any key answers", answering_ms, format_args!(""))?;
-        let note = format_args!("from {backups_read} backups, by {recovery_masters} new owners");
+        row(f, "directories loaded", answering_ms, format_args!(""))?;
+        let note = format_args!(
+            "from {backups_read} backups, by {recovery_masters} new owners; disk floor {:.0} ms at {}/s",
+            self.floor_ms,
+            size(self.disk_rate)
+        );
         row(f, "all in memory", self.phases.replayed_ms, note)?;
         row(
             f,
@@ -214,7 +210,7 @@ impl fmt::Display for Report {
         writeln!(
             f,
             "The first two times include their probes, which take {:.0} and {:.0} ms on a healthy cluster.",
-            self.recent_probe_cost_ms, self.all_probe_cost_ms
+            self.sample_probe_cost_ms, self.all_probe_cost_ms
         )?;
         if self.wrongly_declared_dead > 0 {
             writeln!(
