@@ -24,8 +24,9 @@ impl Active {
         turn: &mut Turn,
     ) {
         let draft = &self.ledger.draft;
-        if let Err(why) = profile.feature_levels.admit(draft.map.feature_level) {
-            return turn.out.send(from, ToNode::JoinRefused(why));
+        let level = draft.map.feature_level;
+        if !profile.feature_levels.contains(level) {
+            return turn.out.send(from, ToNode::LevelRequired(level));
         }
         let known = draft
             .map

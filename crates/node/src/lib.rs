@@ -152,6 +152,7 @@ impl Node {
         }
         match message {
             Message::Node(ToNode::JoinRefused(why)) => self.join_refused(now, why, out),
+            Message::Node(ToNode::LevelRequired(level)) => self.require_level(level, out),
             Message::Node(ToNode::Map {
                 since,
                 version,

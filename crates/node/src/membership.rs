@@ -7,7 +7,7 @@ use scatterback_probes::Mark;
 use scatterback_protocol::machine::{Machine, Outbox};
 use scatterback_protocol::map::{ClusterMap, MapChange, Member};
 use scatterback_protocol::message::{ToCoordinator, decode, encode};
-use scatterback_protocol::{Addr, ClusterId, NodeId, Retry, Time};
+use scatterback_protocol::{Addr, ClusterId, FeatureLevel, NodeId, Retry, Time};
 use std::ops::Range;
 
 /// The log says that a node has not joined after so many requests, and again each time that their
@@ -56,7 +56,7 @@ impl Node {
             return due;
         }
         self.joining.ask.fire(now, timing.joining());
-        if self.master.is_none() {
+        if self.master.is_none() && self.joining.refused_since.is_none() {
             self.complain_of_a_long_wait();
         }
         let request = match &self.master {
@@ -79,8 +79,24 @@ impl Node {
     }
 
     pub(crate) fn join_refused(&mut self, now: Time, why: String, out: &mut Outbox) {
+        if self.master.is_some() {
+            return;
+        }
         let timeout = self.config.timing.join_refusal();
-        if self.master.is_none() && now > *self.joining.refused_since.get_or_insert(now) + timeout {
+        let since = *self.joining.refused_since.get_or_insert_with(|| {
+            tracing::warn!("refused by the coordinator, and asking again for {timeout:?}: {why}");
+            now
+        });
+        if now > since + timeout {
+            out.exit = Some(Err(format!("cannot join: {why}")));
+        }
+    }
+
+    /// The node checks the level itself, since the message may be meant for an earlier process.
+    pub(crate) fn require_level(&self, level: FeatureLevel, out: &mut Outbox) {
+        if let Err(why) = self.config.profile.feature_levels.admit(level)
+            && self.master.is_none()
+        {
             out.exit = Some(Err(format!("cannot join: {why}")));
         }
     }

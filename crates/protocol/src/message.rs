@@ -14,7 +14,7 @@ use crate::map::Profile;
 use crate::pubsub::PubSubMessage;
 use crate::segment::{DurableMark, Inventory, ReadOnly, SEGMENT_BYTES_MAX, SegmentInfo, Size};
 use crate::takeover::{Chunk, DirectoryRuns, MigrationChunk, Pull, Read, TakeoverReport, Ticket};
-use crate::{Addr, AssignmentId, LogId, NodeId, SegmentId, Slot, blob};
+use crate::{Addr, AssignmentId, FeatureLevel, LogId, NodeId, SegmentId, Slot, blob};
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use std::time::Duration;
@@ -115,6 +115,9 @@ pub enum ToNode {
     /// A coordinator's answer to a node's watcher, which may now end.
     #[n(8)]
     ExitNoted,
+    /// Refuses a request to join, because the node's build lacks the cluster's level.
+    #[n(9)]
+    LevelRequired(#[n(0)] FeatureLevel),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

@@ -57,6 +57,7 @@ fn rare_messages() -> Vec<Message> {
         })
         .into(),
         ToNode::JoinRefused("why".into()).into(),
+        ToNode::LevelRequired(FeatureLevels::OF_THIS_BUILD.highest).into(),
         ToCoordinator::Admin(AdminRequest::AcceptLoss(log)).into(),
         ToCoordinator::Admin(AdminRequest::FeatureLevels).into(),
         AdminReply::FeatureLevels(FeatureLevels::OF_THIS_BUILD).into(),

@@ -67,7 +67,7 @@ fn old_builds_stop_with_a_reason_once_the_level_is_raised() {
             world.exits.clear();
             restart(world, id, Builds::Old);
             world.processes[id].process.as_mut().unwrap().may_exit = true;
-            assert!(world.run_until(SECOND * 20, |world| !world.is_running(id)));
+            assert!(world.run_until(SECOND, |world| !world.is_running(id)));
             let why = world.exits[0].1.clone().unwrap_err();
             assert!(why.contains(&format!("feature level {HIGHEST}")), "{why}");
             assert!(why.contains(&format!("only level {LOWEST}")), "{why}");
