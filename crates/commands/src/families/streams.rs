@@ -187,7 +187,7 @@ pub fn xread(call: &mut Call) -> Outcome {
         let stream = Stream { items };
         let after = match call.attempt.last_ids.get(position) {
             Some(&noted) => noted,
-            None => last_seen_id(call, &stream, id)?,
+            None => last_seen_id(&stream, id)?,
         };
         last_ids.push(after);
         let Some(first) = after.next() else { continue };
@@ -219,25 +219,12 @@ fn open<'a, 'log>(call: &mut Call<'a, 'log>) -> Outcome<Stream<'a, 'log>> {
     Stream::open(&mut call.keys, call.args[1])
 }
 
-/// The id after which `XREAD` begins: `$` is the last one given out, and `+` is just before the
-/// last entry.
-fn last_seen_id<'a, 'log>(
-    call: &mut Call<'a, 'log>,
-    stream: &Stream<'a, 'log>,
-    text: &[u8],
-) -> Outcome<StreamId> {
+/// The id after which `XREAD` begins: `$` is the last one given out, and `+` is just before that.
+/// So, as in Valkey, `+` finds nothing once that entry has been deleted.
+fn last_seen_id(stream: &Stream, text: &[u8]) -> Outcome<StreamId> {
     match text {
         b"$" => Ok(stream.history().last_id),
-        b"+" => {
-            let last = stream.entries(
-                &mut call.keys,
-                End::Back.select(0..stream.items.len(), 0, 1),
-            )?;
-            Ok(last
-                .first()
-                .and_then(|last| last.id.previous())
-                .unwrap_or_default())
-        }
+        b"+" => Ok(stream.history().last_id.previous().unwrap_or_default()),
         b">" => Err(error(
             "ERR The > ID can be specified only when calling XREADGROUP using the GROUP <group> <consumer> option.",
         )),
