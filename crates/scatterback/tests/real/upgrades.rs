@@ -300,11 +300,14 @@ fn record_cluster(level: u16, archive: &Path) -> Home {
     fixture.cluster.kill(&everyone).unwrap();
     let dir = fixture.home.dir.path();
     fs::write(dir.join(REPLIES), replies).unwrap();
-    let names = fs::read_dir(dir).unwrap().map(|it| it.unwrap().file_name());
-    let store = names.filter(|name| name.to_string_lossy().starts_with("store.db"));
+    // The coordinator's child outlives it for a moment, and merges SQLite's log into the file.
+    eventually("the store is closed", || {
+        let is_open = dir.join("store.db-wal").exists();
+        (!is_open).then_some(()).ok_or("it has a log")
+    });
     let mut tar = Command::new("tar");
     tar.arg("-cJf").arg(archive).arg("-C").arg(dir);
-    output_of(tar.arg(REPLIES).args(nodes).args(store));
+    output_of(tar.arg(REPLIES).args(nodes).arg("store.db"));
     fixture.home
 }
 
