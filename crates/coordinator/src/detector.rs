@@ -117,6 +117,11 @@ impl Detector {
         asked.is_some_and(|asked| turn.ticks - asked >= doubt)
     }
 
+    /// A node has been heard from an address at which it gets no pings.
+    pub fn heard_elsewhere(&mut self, turn: &Turn) {
+        self.last_heard = turn.ticks;
+    }
+
     pub fn hears_anyone(&self, turn: &Turn) -> bool {
         turn.ticks - self.last_heard <= turn.config.ticks_in(Timing::heartbeat) * 2
     }

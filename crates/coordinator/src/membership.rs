@@ -45,6 +45,8 @@ impl Active {
                     && member.profile.peer_addr != profile.peer_addr
                     && !self.detector.is_long_silent(member.id, turn) =>
             {
+                // Otherwise a standby would take over, and begin the wait again.
+                self.detector.heard_elsewhere(turn);
                 let why = format!(
                     "a node named {} is running at {}",
                     profile.name, member.profile.peer_addr

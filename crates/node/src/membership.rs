@@ -186,6 +186,12 @@ impl Node {
                 },
             );
         }
+        // This address may have been another node's. An answer in that node's name would keep it
+        // from joining at its new one.
+        let pinged = self.map.members.get(&node);
+        if pinged.is_some_and(|member| member.profile.name != self.config.profile.name) {
+            return;
+        }
         let counter = self.backup.identity().counter;
         let incarnation = self
             .master

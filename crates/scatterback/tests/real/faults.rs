@@ -4,7 +4,9 @@
 use crate::fixture::Fixture;
 use crate::harness::eventually;
 use redis::{Cmd, Value};
+use rustix::process::{Signal, kill_process};
 use scatterback::local::{Role, Settings, StoreKind};
+use scatterback_protocol::Addr;
 use scatterback_protocol::admin::IncompleteLog;
 use scatterback_protocol::slot::SLOT_COUNT;
 use std::collections::BTreeMap;
@@ -221,6 +223,43 @@ fn everything_killed_at_once_comes_back() {
         traffic.check();
         fixture.check_data();
     }
+}
+
+#[test]
+fn all_nodes_come_back_at_new_addresses() {
+    restart_nodes_at(|old| {
+        let moved = |(host, addr): (u8, &Addr)| ([127, 76, 0, host], addr.port()).into();
+        (1..).zip(old).map(moved).collect()
+    });
+}
+
+/// This happens where addresses are handed out from a pool.
+#[test]
+fn all_nodes_come_back_at_each_others_addresses() {
+    restart_nodes_at(|old| [&old[1..], &old[..1]].concat());
+}
+
+fn restart_nodes_at(new_addresses: impl Fn(&[Addr]) -> Vec<Addr>) {
+    let mut fixture = Fixture::start(Settings::default());
+    let nodes = fixture.cluster.nodes().to_vec();
+    // As in a power cut, no watcher reports the exits.
+    for node in &nodes {
+        let watcher = fixture.cluster.watcher_of(&node.name).unwrap();
+        kill_process(watcher, Signal::KILL).unwrap();
+    }
+    let coordinators = fixture.names(Role::Coordinator);
+    fixture.cluster.kill(&coordinators).unwrap();
+    fixture.cluster.kill(&fixture.names(Role::Node)).unwrap();
+    fixture.restart(&coordinators);
+    let old: Vec<Addr> = nodes.iter().map(|node| node.peer_addr).collect();
+    for (node, addr) in nodes.iter().zip(new_addresses(&old)) {
+        let mut argv = node.argv.clone();
+        let flag = argv.iter().position(|word| word == "--peer-addr").unwrap();
+        argv[flag + 1] = addr.to_string();
+        fixture.cluster.restart_with(&node.name, argv).unwrap();
+    }
+    fixture.check_data();
+    assert_eq!(fixture.cluster.unasked_death(), None);
 }
 
 #[test]
