@@ -9,3 +9,4 @@ raised. An older cluster passes through each release in turn. Nothing can be upg
 
 | commit | date | last change |
 |---|---|---|
+| `301c64db00edb6b47e501377ed42f120344995d7` | 2027-01-01 | Let all nodes come back at new addresses with three coordinators, or at each other's |
