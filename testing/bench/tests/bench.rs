@@ -54,6 +54,18 @@ fn traffic_reports_reads_and_writes() {
 }
 
 #[test]
+fn traffic_is_measured_again_during_snapshots() {
+    let (report, _) = bench("traffic --nodes 4 --keys 1000 --rate 1000 --seconds 1 --snapshots .");
+    let during = &report["with_snapshots"];
+    assert!(
+        during["reads"]["count"].as_u64() > Some(0)
+            && during["taken"]["bytes_per_second"].as_u64() > Some(0)
+            && during["failed"] == 0,
+        "{report}"
+    );
+}
+
+#[test]
 fn traffic_runs_against_a_valkey_cluster() {
     let flags =
         "traffic --mix ycsb-a --nodes 4 --keys 1000 --rate 1000 --seconds 1 --json --valkey";

@@ -4,6 +4,7 @@
 //! The threads that send spin, since a sleeping one wakes later than a read takes.
 
 mod report;
+mod snapshots;
 
 use super::compare::Subject;
 use super::harness::{
@@ -11,12 +12,12 @@ use super::harness::{
 };
 use anyhow::Result;
 use fastrand::Rng;
-use report::{Report, Tally};
+use report::{Report, Tally, WithSnapshots};
 use scatterback::flags::ClientAccess;
 use scatterback::local::{Cluster, Durability, Settings};
 use scatterback_client::{Client, Command, Reply};
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 /// Send steady, skewed traffic, check every answer, and print latencies and CPU a request
@@ -61,6 +62,9 @@ pub struct Traffic {
     /// Start it with TLS on every port, and a password
     #[arg(long)]
     tls: bool,
+    /// Then measure again while snapshots are written to this folder, one after another
+    #[arg(long, value_name = "FOLDER", conflicts_with_all = ["cluster", "valkey", "tls"])]
+    snapshots: Option<PathBuf>,
     /// Print the report as JSON
     #[arg(long)]
     json: bool,
@@ -146,14 +150,31 @@ impl Traffic {
             .map_or(self.rate.div_ceil(20_000) as usize, usize::from);
         senders.options.exactly_once = !self.plain_writes && block_on(has_once(&loaders))?;
         let (tally, server_cpu) = self.measure(&senders, keys, own.as_deref())?;
+        let with_snapshots = (self.snapshots.as_deref())
+            .map(|folder| self.measure_with_snapshots(&senders, keys, folder))
+            .transpose()?;
         loaders.check(keys)?;
         let deaths = own
             .map(Cluster::status)
             .transpose()?
             .map(|status| status.recoveries.len());
-        Ok(Report::new(
-            self, &senders, &tally, server_cpu, bare, deaths,
-        ))
+        let mut report = Report::new(self, &senders, &tally, server_cpu, bare, deaths);
+        report.with_snapshots = with_snapshots;
+        Ok(report)
+    }
+
+    fn measure_with_snapshots(
+        &self,
+        crew: &Crew,
+        keys: &Keys,
+        folder: &Path,
+    ) -> Result<WithSnapshots> {
+        std::thread::scope(|scope| {
+            let traffic = scope.spawn(|| self.measure(crew, keys, None));
+            let taken = snapshots::take_until(crew.seeds[0], folder, || traffic.is_finished());
+            let (tally, _) = traffic.join().expect("a thread panicked")?;
+            Ok(WithSnapshots::new(&tally, taken?))
+        })
     }
 
     /// Also returns the CPU time that the servers took meanwhile, if they tell.

@@ -1,5 +1,6 @@
 //! The figures of a run of traffic.
 
+use super::snapshots::Taken;
 use super::{Mix, Sample, Traffic};
 use crate::harness::{Crew, Latencies, Percentiles};
 use std::fmt;
@@ -32,6 +33,27 @@ pub struct Report {
     /// It includes whatever the servers spend on spinning and on idle upkeep.
     server_cpu_us_per_request: Option<f64>,
     declared_dead: Option<usize>,
+    pub with_snapshots: Option<WithSnapshots>,
+}
+
+/// The same traffic again, while snapshots were taken.
+#[derive(serde::Serialize)]
+pub struct WithSnapshots {
+    reads: Percentiles,
+    writes: Percentiles,
+    failed: u64,
+    taken: Taken,
+}
+
+impl WithSnapshots {
+    pub fn new(tally: &Tally, taken: Taken) -> WithSnapshots {
+        WithSnapshots {
+            reads: tally.reads.percentiles(),
+            writes: tally.writes.percentiles(),
+            failed: tally.failed,
+            taken,
+        }
+    }
 }
 
 impl Tally {
@@ -90,6 +112,7 @@ impl Report {
             bare_round_trip_spinning: bare[1],
             server_cpu_us_per_request: server_cpu.map(per_request),
             declared_dead,
+            with_snapshots: None,
         }
     }
 }
@@ -127,6 +150,16 @@ impl fmt::Display for Report {
             if percentiles.count > 0 {
                 writeln!(f, "  {what:<34}{percentiles}")?;
             }
+        }
+        if let Some(with) = &self.with_snapshots {
+            writeln!(f, "  {:<34}{}", "reads during snapshots", with.reads)?;
+            writeln!(f, "  {:<34}{}", "writes during snapshots", with.writes)?;
+            let (count, megabytes) = (with.taken.count, with.taken.bytes_per_second / 1_000_000);
+            let (factor, failed) = (with.reads.p99_us / self.reads.p99_us, with.failed);
+            writeln!(
+                f,
+                "\n{count} snapshots at {megabytes} MB/s multiplied the p99 of reads by {factor:.2}; {failed} failed."
+            )?;
         }
         if let Some(cpu) = self.server_cpu_us_per_request {
             writeln!(f, "\nThe servers took {cpu} microseconds of CPU a request.")?;
