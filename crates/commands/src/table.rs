@@ -126,16 +126,20 @@ static FAMILIES: &[(&str, &[Command])] = &[
     ]),
     ("Lists", &[
         write(6, FirstTwo, lists::blmove,
-            "BLMOVE source destination <LEFT | RIGHT> <LEFT | RIGHT> timeout").blocking(Timeout::LastSeconds),
+            "BLMOVE source destination <LEFT | RIGHT> <LEFT | RIGHT> timeout").blocking(Timeout::LastSeconds)
+            .split(Split::Move),
         write(-5, Keys::NumKeys(2), lists::blmpop,
             "BLMPOP timeout numkeys key [key ...] <LEFT | RIGHT> [COUNT count]").blocking(Timeout::FirstSeconds),
-        write(-3, Keys::AllButLast, lists::blpop, "BLPOP key [key ...] timeout").blocking(Timeout::LastSeconds),
-        write(-3, Keys::AllButLast, lists::brpop, "BRPOP key [key ...] timeout").blocking(Timeout::LastSeconds),
-        write(4, FirstTwo, lists::brpoplpush, "BRPOPLPUSH source destination timeout").blocking(Timeout::LastSeconds),
+        write(-3, Keys::AllButLast, lists::blpop, "BLPOP key [key ...] timeout").blocking(Timeout::LastSeconds)
+            .split(Split::PopFirst),
+        write(-3, Keys::AllButLast, lists::brpop, "BRPOP key [key ...] timeout").blocking(Timeout::LastSeconds)
+            .split(Split::PopFirst),
+        write(4, FirstTwo, lists::brpoplpush, "BRPOPLPUSH source destination timeout").blocking(Timeout::LastSeconds)
+            .split(Split::Move),
         read(3, First, lists::lindex, "LINDEX key index"),
         write(5, First, lists::linsert, "LINSERT key <BEFORE | AFTER> pivot element"),
         read(2, First, lists::llen, "LLEN key"),
-        write(5, FirstTwo, lists::lmove, "LMOVE source destination <LEFT | RIGHT> <LEFT | RIGHT>"),
+        write(5, FirstTwo, lists::lmove, "LMOVE source destination <LEFT | RIGHT> <LEFT | RIGHT>").split(Split::Move),
         write(-4, Keys::NumKeys(1), lists::lmpop, "LMPOP numkeys key [key ...] <LEFT | RIGHT> [COUNT count]"),
         write(-2, First, lists::lpop, "LPOP key [count]"),
         read(-3, First, lists::lpos, "LPOS key element [RANK rank] [COUNT count] [MAXLEN length]"),
@@ -146,7 +150,7 @@ static FAMILIES: &[(&str, &[Command])] = &[
         write(4, First, lists::lset, "LSET key index element"),
         write(4, First, lists::ltrim, "LTRIM key start stop"),
         write(-2, First, lists::rpop, "RPOP key [count]"),
-        write(3, FirstTwo, lists::rpoplpush, "RPOPLPUSH source destination"),
+        write(3, FirstTwo, lists::rpoplpush, "RPOPLPUSH source destination").split(Split::Move),
         write(-3, First, lists::rpush, "RPUSH key element [element ...]"),
         write(-3, First, lists::rpushx, "RPUSHX key element [element ...]"),
     ]),

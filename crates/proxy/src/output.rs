@@ -32,7 +32,17 @@ pub struct Output {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Place(u64);
 
+/// Which replies the client wants, as `CLIENT REPLY` says.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Wanted {
+    All,
+    None,
+    /// All but the next so many.
+    AfterSkipping(u8),
+}
+
 struct State {
+    wanted: Wanted,
     /// The requests from the oldest that is unanswered on.
     pending: VecDeque<Pending>,
     first: u64,
@@ -46,7 +56,7 @@ struct State {
 }
 
 enum Pending {
-    Request { bytes: usize },
+    Request { bytes: usize, is_wanted: bool },
     Reply(Vec<u8>),
 }
 
@@ -55,6 +65,7 @@ impl Output {
         Output {
             client: client.clone(),
             state: RefCell::new(State {
+                wanted: Wanted::All,
                 pending: VecDeque::new(),
                 first: 0,
                 request_bytes: 0,
@@ -72,22 +83,36 @@ impl Output {
     /// Keeps the next place for the reply to a request of this size.
     pub fn reserve(&self, bytes: usize) -> Place {
         let mut state = self.state.borrow_mut();
-        state.pending.push_back(Pending::Request { bytes });
+        let is_wanted = matches!(state.wanted, Wanted::All | Wanted::AfterSkipping(0));
+        if let Wanted::AfterSkipping(count) = &mut state.wanted {
+            *count = count.saturating_sub(1);
+        }
+        state
+            .pending
+            .push_back(Pending::Request { bytes, is_wanted });
         state.request_bytes += bytes;
         state.charge.add(bytes);
         Place(state.first + state.pending.len() as u64 - 1)
     }
 
+    /// Applies from the next place on. As in Redis, skipping does not turn replies back on.
+    pub fn want(&self, wanted: Wanted) {
+        let state = &mut *self.state.borrow_mut();
+        if state.wanted != Wanted::None || wanted == Wanted::All {
+            state.wanted = wanted;
+        }
+    }
+
     pub fn fill(&self, Place(place): Place, reply: &[u8]) {
-        let reply = if self.client.killed.is_set() {
-            &[]
-        } else {
-            reply
-        };
         let state = &mut *self.state.borrow_mut();
         let position = (place - state.first) as usize;
-        let Pending::Request { bytes } = state.pending[position] else {
+        let Pending::Request { bytes, is_wanted } = state.pending[position] else {
             panic!("a request was answered twice");
+        };
+        let reply = if is_wanted && !self.client.killed.is_set() {
+            reply
+        } else {
+            &[]
         };
         state.request_bytes -= bytes;
         state.reply_bytes = reply.len().max(state.reply_bytes - state.reply_bytes / 16);

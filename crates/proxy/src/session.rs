@@ -12,9 +12,9 @@ use crate::commands::plan::{self, CROSS_SLOT, Plan, Slots};
 use crate::commands::pubsub::{Family, Subscriptions};
 use crate::commands::rename::Rename;
 use crate::commands::watch::Watch;
-use crate::commands::{info, whole};
+use crate::commands::{info, queues, whole};
 use crate::input::Input;
-use crate::output::Output;
+use crate::output::{Output, Wanted};
 use crate::pipeline::Pipeline;
 use crate::replies::{self, OK, mistake};
 use crate::request::{Kind, Origin, Request};
@@ -256,6 +256,16 @@ impl Session {
             ("ping", []) => b"+PONG\r\n".to_vec(),
             ("ping" | "echo", [message]) => replies::build(false, |reply| reply.bulk(message)),
             ("select", [b"0"]) => OK.to_vec(),
+            ("client", [reply, mode]) if reply.eq_ignore_ascii_case(b"reply") => {
+                let wanted = match Keyword::new(mode).as_str() {
+                    "on" => Wanted::All,
+                    "off" => Wanted::None,
+                    "skip" => Wanted::AfterSkipping(2),
+                    _ => return Err(mistake("ERR syntax error")),
+                };
+                self.pipeline.output.want(wanted);
+                OK.to_vec()
+            }
             ("client", _) => self.identity.client(&self.proxy, args)?,
             ("cluster", _) => {
                 return Err(mistake("ERR This instance has cluster support disabled"));
@@ -307,6 +317,20 @@ impl Session {
                 };
                 self.pipeline
                     .submit_job(slots, bytes, rename.run(cluster, origin));
+            }
+            Slots::Several
+                if entry.split == Some(Split::PopFirst)
+                    && entry.keys_in(args).count() <= queues::LISTS_MAX =>
+            {
+                self.await_turn().await;
+                let cancelled = self.input.await_end(&self.client);
+                return queues::pop_first(entry, args, &cluster, origin, cancelled).await;
+            }
+            Slots::Several if entry.split == Some(Split::Move) => {
+                splits_writes.then_some(()).ok_or_else(plan::needs_flag)?;
+                self.await_turn().await;
+                let cancelled = self.input.await_end(&self.client);
+                return queues::move_element(entry, args, &cluster, origin, cancelled).await;
             }
             Slots::Several => {
                 let mut plan = Plan::new(false, splits_writes);
@@ -529,6 +553,7 @@ impl Session {
     async fn reset(&mut self) -> Vec<u8> {
         self.await_turn().await;
         self.unwatch();
+        self.pipeline.output.want(Wanted::All);
         self.transaction = None;
         self.subscriptions = Subscriptions::new(&self.client, &self.pipeline);
         self.identity = Identity::new(&self.proxy.cluster, &self.client);

@@ -58,6 +58,10 @@ pub enum Split {
     AllOk,
     /// By `DUMP`, `RESTORE` and `DEL`, and only with `--split-writes`.
     Rename,
+    /// By waiting for all the lists, and then popping from one: `BLPOP`.
+    PopFirst,
+    /// By a pop and a push, and only with `--split-writes`: `LMOVE`.
+    Move,
 }
 
 impl Keys {

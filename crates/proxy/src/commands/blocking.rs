@@ -26,6 +26,7 @@ const TIMEOUT_MS_MAX: f64 = 9e18;
 pub struct Blocking {
     entry: &'static Entry,
     slot: Slot,
+    kind: Kind,
     words: Vec<Vec<u8>>,
     /// The position of the timeout among the words.
     position: usize,
@@ -37,9 +38,18 @@ impl Blocking {
         Some(Blocking {
             entry,
             slot,
+            kind: Kind::of(entry.writes),
             position: entry.timeout?.position_in(args)?,
             words: args.iter().map(|word| word.to_vec()).collect(),
         })
+    }
+
+    /// For a write that changes nothing, and so needs no `ONCE`.
+    pub fn harmless(self) -> Blocking {
+        Blocking {
+            kind: Kind::Read,
+            ..self
+        }
     }
 
     /// None if `cancelled` came first, and nothing was popped or ever will be.
@@ -75,7 +85,7 @@ impl Blocking {
         end: Instant,
         mut cancelled: Pin<&mut impl Future<Output = ()>>,
     ) -> Result<Option<Vec<u8>>, Error> {
-        let kind = Kind::of(self.entry.writes);
+        let kind = self.kind;
         let mut attempts = kind.attempts(cluster, self.slot, origin);
         loop {
             let node = attempts.next_node().await?;
@@ -109,7 +119,7 @@ impl Blocking {
     }
 
     /// None if the timeout is malformed. It is then sent as it is, and the node gives the error.
-    fn wait(&self) -> Option<Duration> {
+    pub fn wait(&self) -> Option<Duration> {
         let word = &self.words[self.position];
         let ms = match self.entry.timeout? {
             Timeout::BlockOptionMs => parse_integer(word)? as f64,

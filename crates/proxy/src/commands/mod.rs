@@ -8,6 +8,7 @@ pub mod connection;
 pub mod info;
 pub mod plan;
 pub mod pubsub;
+pub mod queues;
 pub mod rename;
 pub mod scripts;
 pub mod watch;

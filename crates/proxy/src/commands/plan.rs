@@ -101,7 +101,9 @@ impl Plan {
         let merge = match (Slots::of(entry, args), entry.split) {
             (Slots::None, _) => Merge::Whole(self.place(None, args, has_effect)),
             (Slots::One(slot), _) => Merge::Whole(self.place(Some(slot), args, has_effect)),
-            (Slots::Several, None | Some(Split::Rename)) => return Err(mistake(CROSS_SLOT)),
+            (Slots::Several, None | Some(Split::Rename | Split::PopFirst | Split::Move)) => {
+                return Err(mistake(CROSS_SLOT));
+            }
             (Slots::Several, Some(Split::AllOk)) if !self.splits_writes => return Err(needs_flag()),
             (Slots::Several, Some(split)) => self.split(entry, args, split)?,
         };
@@ -242,7 +244,7 @@ impl Plan {
         Ok(match split {
             Split::Values => Merge::Values(pieces, keys),
             Split::Sum => Merge::Sum(pieces),
-            Split::AllOk | Split::Rename => Merge::AllOk(pieces),
+            Split::AllOk | Split::Rename | Split::PopFirst | Split::Move => Merge::AllOk(pieces),
         })
     }
 

@@ -44,6 +44,104 @@ fn blocked_clients_outlast_the_timeout_and_their_master() {
 }
 
 #[test]
+fn a_pop_waits_for_lists_in_several_slots_and_takes_one_element() {
+    let mut fixture = Fixture::start_with_fixed_slots(Settings::default());
+    let proxy = Proxy::start(&fixture, "");
+    let [high, low] = ["node-1", "node-2"].map(|it| format!("{{{}}}jobs", fixture.key_on(it).0));
+    let (mut line, pop) = (proxy.connect(), format!("BRPOP {high} {low}"));
+    assert_eq!(line.ask(&format!("{pop} 0.01")), "*-1");
+    assert!(line.ask(&format!("{pop} -1")).contains("negative"));
+    assert!(
+        line.ask(&format!("LMOVE {high} {low} LEFT LEFT"))
+            .contains("--split-writes")
+    );
+    assert_eq!(
+        line.ask(&format!(
+            "RPUSH {low} a b;RPUSH {high} c;{pop} 1;{pop} 1;BLPOP {high} {low} 1"
+        )),
+        format!(":2 :1 *2 {high} c *2 {low} b *2 {low} a")
+    );
+    line.ask("SET text 1");
+    assert!(
+        line.ask(&format!("BLPOP {high} text 1"))
+            .starts_with("-WRONGTYPE")
+    );
+
+    let [mut worker, mut quitter] = [(); 2].map(|()| proxy.connect());
+    quitter.send(&format!("{pop} 0"));
+    worker.send(&format!("{pop} 0"));
+    proxy.await_figure("blocked_clients", 4);
+    drop(quitter);
+    proxy.await_figure("blocked_clients", 2);
+    fixture.cluster.kill(&["node-2"]).unwrap();
+    line.ask(&format!("RPUSH {low} d e f"));
+    assert_eq!(worker.read(1), format!("*2 {low} f"));
+    assert_eq!(line.ask(&format!("LRANGE {low} 0 -1")), "*2 d e");
+}
+
+#[test]
+fn each_element_is_moved_across_slots_once_while_masters_die() {
+    const JOBS: usize = 600;
+    let mut fixture = Fixture::start_with_fixed_slots(Settings::default());
+    let proxy = Proxy::start(&fixture, "--split-writes");
+    let [jobs, taken] = ["node-1", "node-2"].map(|it| format!("{{{}}}list", fixture.key_on(it).0));
+    let mut line = proxy.connect();
+    line.ask(&format!("RPUSH {jobs} a b c;SET text 1"));
+    assert!(
+        line.ask(&format!("RPOPLPUSH {jobs} text"))
+            .starts_with("-WRONGTYPE")
+    );
+    assert_eq!(
+        line.ask(&format!(
+            "RPOPLPUSH {jobs} {taken};LMOVE {jobs} {taken} LEFT RIGHT;BRPOPLPUSH {jobs} {taken} 1;\
+             RPOPLPUSH {jobs} {taken};LPOP {taken} 9"
+        )),
+        "c a b $-1 *3 b c a"
+    );
+
+    let work = || {
+        let (mut line, take) = (
+            proxy.connect(),
+            format!("BLMOVE {jobs} {taken} LEFT RIGHT 0"),
+        );
+        Vec::from_iter((0..JOBS / 3).map(|_| line.ask(&take)))
+    };
+    let mut received: Vec<_> = std::thread::scope(|scope| {
+        let workers = [(); 3].map(|()| scope.spawn(work));
+        for job in 0..JOBS {
+            line.ask(&format!("RPUSH {jobs} {job:03}"));
+            if job == JOBS / 3 || job == 2 * JOBS / 3 {
+                let victim = format!("node-{}", job / (JOBS / 3));
+                fixture.cluster.kill(&[victim]).unwrap();
+            }
+        }
+        workers
+            .into_iter()
+            .flat_map(|it| it.join().unwrap())
+            .collect()
+    });
+    received.sort();
+    assert_eq!(
+        received,
+        Vec::from_iter((0..JOBS).map(|job| format!("{job:03}")))
+    );
+    assert_eq!(
+        line.ask(&format!("SORT {taken};KEYS *-moving-*")),
+        format!("*{JOBS} {} *0", received.join(" "))
+    );
+}
+
+#[test]
+fn a_client_may_do_without_replies() {
+    let fixture = Fixture::start(Settings::default());
+    let proxy = Proxy::start(&fixture, "");
+    let mut line = proxy.connect();
+    line.send("CLIENT REPLY OFF;INCR a;NONSENSE;CLIENT REPLY SKIP;INCR b;INCR a;CLIENT REPLY ON");
+    line.send("CLIENT REPLY SKIP;INCR b;MGET a b");
+    assert_eq!(line.read(2), "+OK *2 2 2");
+}
+
+#[test]
 fn a_recovery_causes_no_noscript() {
     let mut fixture = Fixture::start_with_fixed_slots(Settings::default());
     let first = Proxy::start(&fixture, "");
