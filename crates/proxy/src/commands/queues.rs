@@ -73,7 +73,7 @@ async fn first_filled<'k>(
         // A key of another type counts, so that its pop gives the error.
         Ok::<_, Error>(frames::integer(&length) != Some(0))
     };
-    let filled = try_join_all(keys.iter().map(|key| has_elements(key))).await?;
+    let filled = try_join_all(keys.iter().map(has_elements)).await?;
     Ok(filled.iter().position(|&it| it).map(|at| keys[at]))
 }
 
