@@ -192,3 +192,29 @@ Read by one more who wrote none of them, with the records of their runs. What wa
 | Only an owner's clock may expire a key | **Stricter:** an excuse was removed, and none added. |
 | The test in place of `balance-empty` | **Right for what the flag's help now says**, but for its last clause, which has no test. `balance` keeps the bounds without the flag. The manual's "every node's memory" still names no exception. |
 | `no_slots_are_moved_off_a_master_that_has_just_lost_its_backups` | **Stricter.** It was changed because it passed without the fix. A move that is stuck shows in the map, and one that ended shows in the read. No mutant keeps it honest. |
+
+## Answers on demand, five members of etcd, and the first release
+
+Read by one who wrote none of it, up to the first [release](releases.md).
+
+| change | verdict |
+|---|---|
+| `ONCE` no longer quotes an assignment, and three tests and two mutants went with that (683b11c) | **Right**, and both scripts now demand an answer to the repeat. But no mutant was left to show that they reach a second run. `each_script_notices_a_write_that_runs_again` does that now. |
+| The scripts that stall a replay lose `Read`s in place of `Split`s (683b11c) | **As strict.** They now catch a node's requests to its own backup too. |
+| The segment that becomes unreadable is the newest, not the oldest (683b11c) | **Right.** A key that is newer than a lost segment is now served, and `on_demand.rs` has two scripts for the older segment. |
+| The receipt's script waits until its slots are copied (3a3f423) | **It lost a case:** slots that go home uncopied, which is now the usual way. Both run now. |
+| The witness's test kills the watcher too (4f954e1) | **Right.** It tests the tool, which needs an outage to name. |
+| Coordinators wait on an old store, and no longer stop (92519b6) | **Weaker:** they were watched for 16 heartbeats, a third of the 100 timeouts before. It is 100 again. That they write nothing is the stricter demand. |
+| The tests of etcd have five members (92519b6) | **As strict** for each number of failures. An old disk is harmless only if the others return in time, but it now takes three failures to lose a commit, and limit 8 says so. The intruders' test must stop three to end the quorum. |
+| A third excuse: a head's backup is gone for good, and the other two have restarted (e73781e) | **Right.** It is the last sentence of limit 4, and it needs a machine that is gone, so no older seed or script can use it. Two deaths alone do not meet it. |
+| A quarter of the seeds mix builds (bf812eb) | **Stricter:** they have two storms, of which the second is at the highest level. |
+| The model's lease may span heads (eada5cb) | **Right** for the new rule 7. Every old flaw still has its counterexample, and the new way to get it wrong has one. |
+| A look-up reads half the closed bytes, not 200 kB (9ae23d7) | **Right.** That line only shows that blocks were read. Each disk's charge must still be exact. |
+| The search for expensive requests makes no random tries in the suite (a01c321) | **Less, but right.** It is steered by measured time, so a failure could not be repeated. The obvious cases remain. |
+| The full-size model was rebuilt (683b11c, d65d92b) | **Looser** in one figure: the time until keys answer may be off by four fifths. The replay must still be within a fifth. It tests the model, not a fault. |
+| 384319d, fa96136, e763205, 7c8761e, a0b368d, a8b2524, d29118e, d898f54 | **As strict or stricter.** They move tests, follow formats, or add faults. |
+
+**A cluster could still not come back at new addresses** (e4210f9). That fix is safe, since a wrong verdict only costs a
+recovery, but its test had one coordinator. With three, the active one heard no answers to its pings, so a standby took over
+and began the wait again, until the nodes gave up. And where nodes got each other's addresses, each answered the pings for the
+other. Both are fixed (301c64d), and tested with real processes.

@@ -18,9 +18,6 @@ use std::time::Duration;
 const RECOVERY_TIMEOUTS: u32 = 100;
 const LOST_AFTER: u32 = 16;
 
-/// Well beyond the longest that a coordinator waits for silent nodes before it takes over.
-const HEARTBEATS_OF_REFUSAL: u32 = 16;
-
 impl World {
     /// The active coordinator's answer, if it gives one.
     pub fn ask(&mut self, request: &AdminRequest) -> Option<AdminReply> {
@@ -115,10 +112,7 @@ impl World {
         self.end_faults();
         faults(self);
         let was_written = |world: &World| world.store.counter != counter;
-        if self.run_until(
-            self.setup.timing.heartbeat() * HEARTBEATS_OF_REFUSAL,
-            was_written,
-        ) {
+        if self.run_until(self.recovery_timeout(), was_written) {
             Promise::Stability.fail("a coordinator accepts an old store".to_string());
         }
         self.store = present;

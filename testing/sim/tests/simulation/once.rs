@@ -1,15 +1,18 @@
 //! An exactly-once write runs only once, although its receipt has to be fetched on demand.
 
 use crate::races;
-use crate::stage::{FOREVER, SECOND, Stage, play_with};
+use crate::stage::{FOREVER, SECOND, Stage, play_with, try_play};
+use scatterback_probes::Mutant;
 use scatterback_protocol::LogId;
+use scatterback_protocol::map::Source;
 use scatterback_protocol::message::Message::Master;
 use scatterback_protocol::message::ToMaster;
 use scatterback_protocol::takeover::{Cursor, MigrationPart, Pull, ReadPart};
 use scatterback_sim::clients::{Command, KeyKind, Reply, Request};
 use scatterback_sim::world::Id;
 use scatterback_sim::world::network::{Fate, Packet};
-use scatterback_sim::{Setup, World};
+use scatterback_sim::{Promise, Setup, World};
+use std::time::Duration;
 
 #[test]
 fn a_repeated_write_finds_its_receipt_before_the_replay_does() {
@@ -18,10 +21,26 @@ fn a_repeated_write_finds_its_receipt_before_the_replay_does() {
 
 #[test]
 fn a_receipt_outlives_the_migration_source_of_its_slot() {
-    play_with(
-        rebalancing,
-        write_is_repeated_after_its_migration_source_died,
-    );
+    play_with(rebalancing, slots_go_home_from_a_live_master_alone);
+}
+
+#[test]
+fn a_receipt_outlives_a_migration_source_that_had_a_source_itself() {
+    play_with(rebalancing, slots_go_home_uncopied);
+}
+
+/// A script that did not lead to a second run of the write would pass whatever the nodes did.
+#[test]
+fn each_script_notices_a_write_that_runs_again() {
+    Mutant::activate(Some(Mutant::DuplicateRunsAgain));
+    let results = [
+        try_play(races::setup, write_is_repeated_to_the_next_owner),
+        try_play(rebalancing, slots_go_home_from_a_live_master_alone),
+        try_play(rebalancing, slots_go_home_uncopied),
+    ];
+    Mutant::activate(None);
+    let broken = results.map(|result| result.err().map(|(_, failure)| failure.broken));
+    assert_eq!(broken, [Some(Promise::RightAnswers); 3]);
 }
 
 fn rebalancing(seed: u64) -> Setup {
@@ -42,9 +61,18 @@ fn write_is_repeated_to_the_next_owner(world: &mut World) {
     overwrite_and_repeat(world, recovery_master, repeat);
 }
 
+fn slots_go_home_from_a_live_master_alone(world: &mut World) {
+    let until_copied = world.setup.timing.copy_delay() + SECOND * 2;
+    write_is_repeated_after_its_migration_source_died(world, until_copied);
+}
+
+fn slots_go_home_uncopied(world: &mut World) {
+    write_is_repeated_after_its_migration_source_died(world, Duration::ZERO);
+}
+
 /// The migration source's log goes on beyond the target's writes, so once it is replayed from disk
 /// they are not final.
-fn write_is_repeated_after_its_migration_source_died(world: &mut World) {
+fn write_is_repeated_after_its_migration_source_died(world: &mut World, absence: Duration) {
     world.obstruct(Fate::Lost, FOREVER, |packet| {
         matches!(
             packet.message,
@@ -55,8 +83,7 @@ fn write_is_repeated_after_its_migration_source_died(world: &mut World) {
         )
     });
     world.kill(0);
-    // Its slots are copied meanwhile, so their move home has a live master as its only source.
-    world.run_for(world.setup.timing.copy_delay() + SECOND * 2);
+    world.run_for(absence);
     world.start(0);
     let cold = world.keys(|key| key.kind == KeyKind::Cold);
     let migrating_in = |world: &World| {
@@ -65,11 +92,9 @@ fn write_is_repeated_after_its_migration_source_died(world: &mut World) {
                 .observer
                 .map
                 .assignment_of(world.workload.keys[key].slot)?;
-            world
-                .observer
-                .map
-                .master_of(assignment.sources.first()?.log)
-                .map(|_| (key, assignment.id))
+            let is_live = |source: &Source| world.observer.map.master_of(source.log).is_some();
+            let is_moving = assignment.sources.iter().any(is_live);
+            is_moving.then_some((key, assignment.id))
         })
     };
     assert!(world.run_until(SECOND * 20, |world| migrating_in(world).is_some()));
