@@ -42,6 +42,8 @@ pub struct Active {
     inventories: Unfiled,
     pub reports: VecDeque<RecoveryReport>,
     pub recoveries_ended: u64,
+    /// When each standby was last heard.
+    pub standbys: BTreeMap<Addr, Ticks>,
     /// Dead logs whose processes are proven to have exited, and since when that awaits recording.
     pub late_exits: BTreeMap<LogId, Ticks>,
     /// Each change of the map goes to every node, so those that can wait are gathered.
@@ -66,6 +68,7 @@ impl Active {
             inventories: Unfiled::default(),
             reports: VecDeque::new(),
             recoveries_ended: 0,
+            standbys: BTreeMap::new(),
             late_exits: BTreeMap::new(),
             sources_to_drop: BTreeSet::new(),
             whole_map: OnceCell::new(),
@@ -132,6 +135,7 @@ impl Active {
             ToCoordinator::Watching
                 if self.detector.hears_anyone(turn) || !state.map.is_formed() =>
             {
+                self.standbys.insert(from, turn.ticks);
                 turn.out.send(
                     from,
                     ToCoordinator::Leading {

@@ -124,7 +124,10 @@ impl Active {
         for (log, orphans) in orphans {
             let members = self.candidates(log, &orphans, is_outage);
             if !members.is_empty() {
-                let division = self.divide(orphans, shuffled(members, &free_bytes, turn));
+                let candidates = shuffled(members, &free_bytes, turn);
+                let division = self
+                    .divide_outside_its_rack(log, &orphans, &candidates)
+                    .unwrap_or_else(|| self.divide(orphans, candidates));
                 for (run, node) in &division.runs {
                     let taken = memory_bytes(division.sizes[run.clone()].iter().copied());
                     let free = free_bytes.entry(*node).or_default();
@@ -134,6 +137,27 @@ impl Active {
                 self.assigner.orphaned.remove(&log);
             }
         }
+    }
+
+    /// The rest of a dead node's rack may be just as dead, and not be missed yet. So it gets none of
+    /// the slots, provided that the other racks have room for them.
+    fn divide_outside_its_rack(
+        &self,
+        log: LogId,
+        orphans: &[Assignment],
+        candidates: &[Candidate],
+    ) -> Option<Division> {
+        let draft = &self.ledger.draft;
+        let dead = &draft.map.members[&draft.logs[&log].node];
+        let is_outside = |candidate: &&Candidate| {
+            let profile = &draft.map.members[&candidate.node].profile;
+            !profile.shares_rack_with(&dead.profile)
+        };
+        let outside: Vec<Candidate> = candidates.iter().filter(is_outside).copied().collect();
+        if dead.up || outside.is_empty() || outside.len() == candidates.len() {
+            return None;
+        }
+        Some(self.divide(orphans.to_vec(), outside)).filter(|division| division.fit == Fit::All)
     }
 
     /// An owner is out of memory, or cannot reach its migration source. Others take over, and it

@@ -7,14 +7,14 @@
 
 use crate::growth::Reserve;
 use crate::state::State;
-use crate::{Ticks, Turn};
+use crate::{Config, Ticks, Turn};
 use bytes::Bytes;
 use scatterback_probes::Mark;
 use scatterback_protocol::admin::Figures;
 use scatterback_protocol::health::Health;
-use scatterback_protocol::map::Member;
+use scatterback_protocol::map::{Member, Profile};
 use scatterback_protocol::message::{ToNode, decode};
-use scatterback_protocol::{Addr, LogId, NodeId, Timing};
+use scatterback_protocol::{Addr, LogId, NodeId, Timing, room};
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -23,7 +23,8 @@ const WITNESSES: usize = 5;
 /// Nodes that are asked to probe on one that only the coordinator misses.
 const SECOND_OPINIONS: usize = 2;
 /// When more machines than this fall silent together, and more than an eighth of all nodes,
-/// overload or the network is the likelier cause.
+/// overload or the network is the likelier cause. One rack's machines are not counted, since those
+/// do fail together.
 const WAVE_MACHINES: usize = 4;
 /// When this many nodes have lately been slow to answer, the suspect may be just the slowest of
 /// them. It then gets so many times as long as they took.
@@ -206,7 +207,7 @@ impl Detector {
             turn.config.ticks_in(Timing::retry),
         );
         if turn.ticks.is_multiple_of(retry) {
-            self.reserve = self.reserve_for(turn.config.absorb);
+            self.reserve = self.reserve_for(state, turn.config);
         }
         self.slow_answers
             .retain(|_, (_, at)| turn.ticks - *at <= heartbeat);
@@ -252,10 +253,8 @@ impl Detector {
             return Vec::new();
         }
         let silent = self.probes.iter().filter(|(_, probe)| !probe.was_refused);
-        let machines: BTreeSet<&str> = silent
-            .map(|(node, _)| state.map.members[node].profile.machine.as_str())
-            .collect();
-        let is_wave = machines.len() > WAVE_MACHINES.max(self.contacts.len() / 8);
+        let silent = silent.map(|(node, _)| &state.map.members[node].profile);
+        let is_wave = machines_beyond_one_rack(silent) > WAVE_MACHINES.max(self.contacts.len() / 8);
         let doubt = turn.config.ticks_in(Timing::doubt);
         let timeout = self.timeout(turn);
         let (mut dead, mut unsupported) = (Vec::new(), Vec::new());
@@ -311,7 +310,7 @@ impl Detector {
         }
     }
 
-    /// Some nodes that are not in doubt, on other machines than the suspect's if there are any.
+    /// Some nodes that are not in doubt, outside the suspect's machine and rack if there are any.
     fn sample(
         &self,
         suspect: &Member,
@@ -325,8 +324,10 @@ impl Detector {
                 .copied()
                 .filter(|&node| node != suspect.id && !self.is_in_doubt(node))
         };
-        let elsewhere = others()
-            .filter(|node| state.map.members[node].profile.machine != suspect.profile.machine);
+        let elsewhere = others().filter(|node| {
+            let other = &state.map.members[node].profile;
+            other.machine != suspect.profile.machine && !other.shares_rack_with(&suspect.profile)
+        });
         Some(turn.rng.choose_multiple(elsewhere, count))
             .filter(|found| !found.is_empty())
             .unwrap_or_else(|| turn.rng.choose_multiple(others(), count))
@@ -355,13 +356,30 @@ impl Detector {
             .send(state.map.members[&node].profile.peer_addr, ping);
     }
 
-    fn reserve_for(&self, absorb: usize) -> Option<Reserve> {
+    fn reserve_for(&self, state: &State, config: &Config) -> Option<Reserve> {
         let contacts = || self.contacts.values();
         let is_complete = contacts().all(|contact| contact.health.is_some() || contact.is_overdue);
         let heard = self.contacts.iter();
         let heard = heard.filter_map(|(&node, contact)| Some((node, contact.health?)));
-        is_complete.then(|| Reserve::new(heard.collect(), absorb))
+        let heard: Vec<(NodeId, Health)> = heard.collect();
+        let profiles = heard
+            .iter()
+            .map(|(node, _)| &state.map.members[node].profile);
+        let racks = match config.absorb_rack {
+            true => room::places_by_rack(profiles).into_values().collect(),
+            false => Vec::new(),
+        };
+        is_complete.then(|| Reserve::new(heard, config.absorb, &racks))
     }
+}
+
+/// How many machines these nodes are on, leaving out the rack that has the most of them.
+fn machines_beyond_one_rack<'a>(nodes: impl Iterator<Item = &'a Profile>) -> usize {
+    let machines: BTreeSet<_> = nodes.map(|node| (&node.rack, &node.machine)).collect();
+    let machines = Vec::from_iter(machines);
+    let racks = machines.chunk_by(|one, next| one.0 == next.0);
+    let named = racks.filter(|rack| rack[0].0.is_some());
+    machines.len() - named.map(<[_]>::len).max().unwrap_or(0)
 }
 
 /// They may live on under a deposed coordinator, each keeping the other in ignorance.

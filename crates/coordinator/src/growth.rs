@@ -11,7 +11,7 @@
 
 use scatterback_protocol::NodeId;
 use scatterback_protocol::health::Health;
-use scatterback_protocol::room::{self, SLOTS_REPORTED};
+use scatterback_protocol::room::{self, Failure, SLOTS_REPORTED};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
@@ -29,11 +29,16 @@ pub struct Reserve {
 }
 
 impl Reserve {
-    /// The reserve for any `absorb` of these nodes.
-    pub fn new(nodes: Vec<(NodeId, Health)>, absorb: usize) -> Reserve {
+    /// The reserve for any `absorb` of these nodes, or else for any one of these racks, each of
+    /// which lists places in `nodes`.
+    pub fn new(nodes: Vec<(NodeId, Health)>, absorb: usize, racks: &[Vec<usize>]) -> Reserve {
         let (ids, mut healths): (Vec<NodeId>, Vec<Health>) = nodes.into_iter().unzip();
         let (mut kept_bytes, mut live_bytes_max) = (BTreeMap::new(), BTreeMap::new());
-        for failure in room::worst_failures(&healths, absorb) {
+        // No limit could make room for the only rack.
+        let racks = || racks.iter().filter(|rack| rack.len() < ids.len());
+        let mut failures = room::worst_failures(&healths, absorb);
+        failures.extend(racks().map(|rack| Failure::of(&healths, rack.iter())));
+        for failure in failures {
             let mut placed = BTreeMap::<NodeId, u64>::new();
             for slot in failure.placements {
                 if let Some(to) = slot.to {
@@ -52,7 +57,11 @@ impl Reserve {
         let grains = healths
             .iter()
             .map(|it| it.largest_slots[SLOTS_REPORTED - 1]);
-        let grain_bytes = grains.max().filter(|_| absorb > 0).unwrap_or(0);
+        let capacity = |&place: &usize| healths[place].capacity_bytes as f64;
+        let racks = racks().map(|rack| rack.iter().map(capacity).sum::<f64>());
+        let for_a_rack = racks.fold(0.0, f64::max);
+        let is_any_absorbed = absorb > 0 || for_a_rack > 0.0;
+        let grain_bytes = grains.max().filter(|_| is_any_absorbed).unwrap_or(0);
         healths.sort_by_key(|health| Reverse(health.live_bytes));
         let fullest = healths.iter().take(absorb);
         let needed: f64 = fullest.map(|health| health.capacity_bytes as f64).sum();
@@ -60,7 +69,7 @@ impl Reserve {
         let usable: f64 = healths.iter().map(usable).sum();
         Reserve {
             grain_bytes,
-            share: (needed / usable.max(1.0)).min(1.0),
+            share: (needed.max(for_a_rack) / usable.max(1.0)).min(1.0),
             kept_bytes,
             live_bytes_max,
         }
@@ -88,10 +97,10 @@ mod tests {
     const CAPACITY: u64 = 100_000;
 
     /// Lets every node grow, in new slots of this size, until all are refused.
-    fn fill(mut nodes: Vec<Health>, slot_bytes: u64) -> Vec<Health> {
+    fn fill(mut nodes: Vec<Health>, slot_bytes: u64, racks: &[Vec<usize>]) -> Vec<Health> {
         loop {
             let named = || (0..).map(NodeId).zip(nodes.clone());
-            let reserve = Reserve::new(named().collect(), 2);
+            let reserve = Reserve::new(named().collect(), 2, racks);
             let grow = |(node, mut health): (NodeId, Health)| {
                 if health.live_bytes + slot_bytes <= reserve.growth_limit(node, health) {
                     health.live_bytes += slot_bytes;
@@ -125,17 +134,28 @@ mod tests {
     #[test]
     fn growth_stops_while_whole_slots_still_fit() {
         for (count, slot_bytes, percent_min) in [(8, 100, 74), (8, 9000, 60), (400, 2400, 94)] {
-            let nodes = fill(vec![with_one_slot(0); count], slot_bytes);
+            let nodes = fill(vec![with_one_slot(0); count], slot_bytes, &[]);
             assert!(room::failures_absorbed(&nodes) >= 2, "{nodes:?}");
             assert!(percent_full(&nodes) >= percent_min, "{nodes:?}");
         }
     }
 
     #[test]
+    fn growth_stops_while_the_largest_rack_still_fits() {
+        let racks = [0..20, 20..30, 30..40, 40..50, 50..60].map(Vec::from_iter);
+        let nodes = fill(vec![with_one_slot(0); 60], 100, &racks);
+        let fits = |rack: &Vec<usize>| Failure::of(&nodes, rack.iter()).fits();
+        assert!(racks.iter().all(fits), "{nodes:?}");
+        assert!(percent_full(&nodes) >= 65, "{nodes:?}");
+        let one_rack = [Vec::from_iter(0..8)];
+        assert!(percent_full(&fill(vec![with_one_slot(0); 8], 100, &one_rack)) >= 74);
+    }
+
+    #[test]
     fn only_a_few_nodes_keep_room_for_a_large_slot() {
         let mut nodes = vec![with_one_slot(0); 40];
         nodes[7] = with_one_slot(CAPACITY * 8 / 10);
-        let nodes = fill(nodes, 500);
+        let nodes = fill(nodes, 500, &[]);
         assert!(room::failures_absorbed(&nodes) >= 2, "{nodes:?}");
         assert!(percent_full(&nodes) >= 85, "{nodes:?}");
     }
@@ -148,7 +168,7 @@ mod tests {
         };
         let mut nodes = vec![half_full; 40];
         nodes[0] = with_one_slot(CAPACITY * 4 / 10);
-        let reserve = Reserve::new((0..).map(NodeId).zip(nodes.clone()).collect(), 2);
+        let reserve = Reserve::new((0..).map(NodeId).zip(nodes.clone()).collect(), 2, &[]);
         assert!(reserve.growth_limit(NodeId(0), nodes[0]) <= CAPACITY / 2);
     }
 }

@@ -166,6 +166,7 @@ mod tests {
                 client_addr: addr,
                 memory_bytes: 0,
                 starts_empty: false,
+                rack: None,
             };
             let (id, log) = (NodeId(node), LogId(node.into()));
             self.apply(MapChange::Member(Member {

@@ -57,6 +57,8 @@ use scatterback_protocol::message::{Message, ToCoordinator, ToNode};
 use scatterback_protocol::store::StoreReply;
 use scatterback_protocol::{Addr, Clock, ClusterId, FeatureLevels, Time, Timing};
 use standby::Standby;
+use std::collections::BTreeMap;
+use std::net::IpAddr;
 use std::time::Duration;
 
 #[derive(Clone, Debug)]
@@ -67,6 +69,10 @@ pub struct Config {
     pub initial_nodes: usize,
     /// Data may grow only while the other nodes have room for this many of the largest (rule 18).
     pub absorb: usize,
+    /// And only while the other racks have room for any one rack's.
+    pub absorb_rack: bool,
+    /// The racks of the hosts of coordinators and of the store's members. Only `status` uses them.
+    pub host_racks: BTreeMap<IpAddr, String>,
     /// Even out memory and requests. Otherwise slots move only off nodes that die or leave.
     pub rebalance: bool,
     /// A log whose head's backups have all restarted stays unavailable until an operator confirms

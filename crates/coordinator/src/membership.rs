@@ -10,14 +10,14 @@ use scatterback_protocol::map::{Assignment, Duty, MapChange, Member, Profile};
 use scatterback_protocol::message::{ToMaster, ToNode};
 use scatterback_protocol::segment::{DurableMark, ReadOnly};
 use scatterback_protocol::slot::SLOT_COUNT;
-use scatterback_protocol::{Addr, COPIES, LogId, NodeId, SegmentId, Slot, SlotRange};
+use scatterback_protocol::{Addr, COPIES, FeatureLevel, LogId, NodeId, SegmentId, Slot, SlotRange};
 use std::collections::BTreeSet;
 
 impl Active {
     pub fn join(
         &mut self,
         from: Addr,
-        profile: Profile,
+        mut profile: Profile,
         nonce: u64,
         replaces: Option<LogId>,
         watch: Watch,
@@ -65,6 +65,14 @@ impl Active {
             draft.last_log.next(),
         );
         tracing::info!(node = profile.name, %log, "joining");
+        // An older build would lose the rack when it passed the map on.
+        if draft.map.feature_level < FeatureLevel::RACKS && profile.rack.take().is_some() {
+            tracing::warn!(
+                node = profile.name,
+                "its rack is ignored until it restarts at feature level {}",
+                FeatureLevel::RACKS
+            );
+        }
         // Its earlier log dies with the entry that this one replaces.
         if let Some(earlier) = replaces {
             self.durable_marks.record(earlier, &mut self.ledger);

@@ -3,12 +3,12 @@
 use crate::active::Active;
 use crate::recovery::View;
 use crate::{Turn, feature_level};
-use scatterback_protocol::NodeId;
 use scatterback_protocol::admin::{
-    AdminReply, AdminRequest, IncompleteLog, NodeStatus, Status, StoreStatus,
+    AdminReply, AdminRequest, IncompleteLog, NodeStatus, RackStatus, Status, StoreStatus,
 };
 use scatterback_protocol::health::Health;
 use scatterback_protocol::map::Source;
+use scatterback_protocol::{Addr, NodeId, Timing};
 use std::collections::BTreeMap;
 
 impl Active {
@@ -123,7 +123,42 @@ impl Active {
                 behind: None,
             }),
             recoveries_ended: self.recoveries_ended,
+            racks: Box::new(self.rack_status(turn)),
             nodes,
+        }
+    }
+
+    fn rack_status(&self, turn: &Turn) -> RackStatus {
+        // A host that the settings do not list may also run a node, which names its rack.
+        let rack_at = |addr: Addr| {
+            let members = self.ledger.committed.map.members.values();
+            let mut profiles = members.map(|member| &member.profile);
+            let of_a_node = || {
+                profiles
+                    .find(|it| it.peer_addr.ip() == addr.ip())?
+                    .rack
+                    .clone()
+            };
+            turn.config
+                .host_racks
+                .get(&addr.ip())
+                .cloned()
+                .or_else(of_a_node)
+        };
+        let lately = turn.config.ticks_in(Timing::heartbeat);
+        let standbys = self.standbys.iter();
+        let standbys = standbys.filter(|(_, heard)| turn.ticks - **heard <= lately);
+        let coordinators = [turn.config.addr]
+            .into_iter()
+            .chain(standbys.map(|(addr, _)| *addr));
+        RackStatus {
+            is_absorbed: turn.config.absorb_rack,
+            coordinators: coordinators.map(rack_at).collect(),
+            store_members: turn
+                .store_members
+                .iter()
+                .map(|it| rack_at(it.addr))
+                .collect(),
         }
     }
 }

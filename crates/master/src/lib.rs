@@ -196,8 +196,8 @@ impl Master {
     }
 
     /// Those that only the master knows, and that are not part of its health.
-    pub fn figures(&self) -> Figures {
-        self.replication.figures()
+    pub fn figures(&self, map: &ClusterMap) -> Figures {
+        self.replication.figures(map)
     }
 
     /// Called first, and then whenever the map has changed.

@@ -134,6 +134,7 @@ impl Host for NodeHost<'_> {
         vec![
             ("name", self.config.profile.name.clone()),
             ("machine", self.config.profile.machine.clone()),
+            ("rack", self.config.profile.rack.clone().unwrap_or_default()),
             (
                 "coordinator",
                 self.map
@@ -157,7 +158,7 @@ impl Host for NodeHost<'_> {
             (
                 "segments_short",
                 master
-                    .map_or(0, |master| master.figures().segments_short)
+                    .map_or(0, |master| master.figures(self.map).segments_short)
                     .to_string(),
             ),
             ("replicas_held", disk.replicas.to_string()),

@@ -49,7 +49,7 @@ impl Node {
             is_draining: self.backup.is_draining(),
             disk_rate: disk.rate,
             sync_us: disk.syncs.recent(now).as_micros() as u64,
-            ..master.figures()
+            ..master.figures(&self.map)
         }
     }
 

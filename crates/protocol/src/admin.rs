@@ -87,6 +87,22 @@ pub struct Status {
     pub feature_level: FeatureLevel,
     #[n(12)]
     pub store: Box<StoreStatus>,
+    #[cbor(n(20), default)]
+    pub racks: Box<RackStatus>,
+}
+
+/// What the active coordinator knows about racks, beyond what the nodes say of themselves.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode, Serialize)]
+pub struct RackStatus {
+    /// Growth is limited so that the other racks have room for any one rack's data (rule 18).
+    #[n(0)]
+    pub is_absorbed: bool,
+    /// The rack of the active coordinator and of each standby that it hears, where that is known.
+    #[n(1)]
+    pub coordinators: Vec<Option<String>>,
+    /// The same for each of the store's members.
+    #[n(2)]
+    pub store_members: Vec<Option<String>>,
 }
 
 /// The store, as one coordinator saw it a moment ago.
@@ -194,6 +210,12 @@ pub struct Figures {
     /// Those of them that have two copies, and are waiting for their third backup to return.
     #[n(20)]
     pub segments_delayed: u64,
+    /// Segments of its log whose backups are all in one rack.
+    #[cbor(n(30), default)]
+    pub segments_exposed: u64,
+    /// Segments of its log that could be spread over more racks, and soon will be.
+    #[cbor(n(31), default)]
+    pub segments_crowded: u64,
     /// New side segments, which join its log once they have their copies. Nothing depends on them
     /// yet.
     #[n(9)]

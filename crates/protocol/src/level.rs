@@ -33,13 +33,15 @@ impl FeatureLevel {
     pub const BASE: FeatureLevel = FeatureLevel(1);
     /// Replica files may contain key directories.
     pub const KEY_DIRECTORIES: FeatureLevel = FeatureLevel(2);
+    /// The map says which rack each node is in.
+    pub const RACKS: FeatureLevel = FeatureLevel(3);
 }
 
 impl FeatureLevels {
     /// `lowest` rises when the code for sending some old message is removed.
     pub const OF_THIS_BUILD: FeatureLevels = FeatureLevels {
         lowest: FeatureLevel::BASE,
-        highest: FeatureLevel::KEY_DIRECTORIES,
+        highest: FeatureLevel::RACKS,
     };
 
     /// The levels of a process of this build that acts like an older one.

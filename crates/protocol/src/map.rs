@@ -48,6 +48,10 @@ pub struct Profile {
     pub starts_empty: bool,
     #[n(6)]
     pub feature_levels: FeatureLevels,
+    /// Machines that name the same rack may fail together too. A machine that names none is taken
+    /// to share its rack with no other.
+    #[n(7)]
+    pub rack: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, Serialize)]
@@ -135,6 +139,12 @@ pub enum MapChange {
     },
     #[n(4)]
     FeatureLevel(#[n(0)] FeatureLevel),
+}
+
+impl Profile {
+    pub fn shares_rack_with(&self, other: &Profile) -> bool {
+        self.rack.is_some() && self.rack == other.rack
+    }
 }
 
 impl ClusterMap {

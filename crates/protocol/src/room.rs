@@ -6,8 +6,9 @@
 //! one grain on each node.
 
 use crate::health::Health;
+use crate::map::Profile;
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeMap, BinaryHeap};
 
 /// How many of its largest slots a master reports. The last of them is its grain.
 pub const SLOTS_REPORTED: usize = 4;
@@ -59,8 +60,22 @@ pub fn failures_absorbed(nodes: &[Health]) -> usize {
     counts.partition_point(|&count| worst_failures(nodes, count).iter().all(Failure::fits))
 }
 
+/// The places in this list of each rack's nodes.
+pub fn places_by_rack<'a>(
+    nodes: impl Iterator<Item = &'a Profile>,
+) -> BTreeMap<&'a str, Vec<usize>> {
+    let mut racks = BTreeMap::<&str, Vec<usize>>::new();
+    for (place, node) in nodes.enumerate() {
+        if let Some(rack) = &node.rack {
+            racks.entry(rack).or_default().push(place);
+        }
+    }
+    racks
+}
+
 impl Failure {
-    fn of<'a>(nodes: &[Health], victims: impl Iterator<Item = &'a usize>) -> Failure {
+    /// The nodes at these places fail.
+    pub fn of<'a>(nodes: &[Health], victims: impl Iterator<Item = &'a usize>) -> Failure {
         let mut is_dead = vec![false; nodes.len()];
         let (mut large, mut rest_bytes, mut grain_bytes) = (Vec::new(), 0u64, 0);
         for &victim in victims {

@@ -41,6 +41,17 @@ fn recovery_reports_a_freeze_and_draws_it() {
     }
 }
 
+/// The benchmark fails unless every value is right afterwards, and has three copies again.
+#[test]
+fn a_whole_rack_fails_under_load_with_the_active_coordinator_and_nothing_is_lost() {
+    for fault in ["kill", "freeze"] {
+        let flags = "recovery --nodes 16 --racks 4 --size 5MB --segment-size 64KiB --rate 2000";
+        let (report, _) = bench(&format!("{flags} --warm-up-seconds 1 --fault {fault}"));
+        assert_eq!(report["dead_nodes"], 4);
+        assert_eq!(report["requests_unanswered"], 0);
+    }
+}
+
 #[test]
 fn traffic_reports_reads_and_writes() {
     let (report, _) = bench("traffic --mix ycsb-a --nodes 4 --keys 1000 --rate 1000 --seconds 1");

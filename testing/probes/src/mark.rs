@@ -51,6 +51,7 @@ listed_enum! {
         TailAppendedAgain,
         ReplicaFoundMissing,
         OldReplicaAdopted,
+        SegmentSpread,
         SegmentRewritten,
         ChainOfSources,
         RevisionPublished,

@@ -139,6 +139,8 @@ listed_enum! {
         RetireSources,
         /// Rule 1: two backups of a segment may be on one machine.
         BackupsShareMachine,
+        /// Invariant 1: a master chooses its backups without regard to racks.
+        IgnoreRacks,
         /// Rule 15: a master counts on replicas whose backup has died since.
         TrustDeadHolders,
         /// Rule 15: replicas are never read back until a recovery needs them.

@@ -43,6 +43,12 @@ impl World {
                         "segment {log}-{id} is on nodes {nodes:?}, intact on machines {machines:?}"
                     ));
                 }
+                machines.insert(self.processes[master].machine);
+                if !self.are_spread_over_racks(&machines) {
+                    return Err(format!(
+                        "segment {log}-{id} could be in more racks than machines {machines:?} are"
+                    ));
+                }
             }
         }
         match files.first_key_value() {
@@ -52,6 +58,21 @@ impl World {
             )),
             None => Ok(()),
         }
+    }
+
+    /// This assumes that two racks have two machines each.
+    fn are_spread_over_racks(&self, machines: &BTreeSet<usize>) -> bool {
+        let places = self.nodes().map(|node| &self.processes[node]);
+        let places = places.filter(|place| !place.is_gone);
+        let racks: BTreeSet<_> = places
+            .filter_map(|it| self.setup.rack_of(it.machine))
+            .collect();
+        let count = |&rack: &usize| {
+            let is_inside = |machine: &&usize| self.setup.rack_of(**machine) == Some(rack);
+            machines.iter().filter(is_inside).count()
+        };
+        let counts = || racks.iter().map(count);
+        counts().max().unwrap_or(0) <= counts().min().unwrap_or(0) + 1
     }
 
     fn replica_files(&self) -> BTreeMap<(LogId, SegmentId), Vec<ReplicaFile<'_>>> {

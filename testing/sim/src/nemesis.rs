@@ -66,6 +66,8 @@ enum Fault {
     TroubleDisk,
     TroubleStore,
     JumpClock,
+    /// A whole rack crashes, loses power or is cut off.
+    FailRack,
 }
 
 /// Each fault, and how often it comes in a seed that has it.
@@ -121,6 +123,9 @@ impl Nemesis {
             .flat_map(|&(fault, weight)| vec![fault; weight])
             .collect();
         repertoire.extend([rng.pick(&[Fault::Kill, Fault::Pause, Fault::Isolate]); 3]);
+        if world.setup.racks.is_some() {
+            repertoire.extend([Fault::FailRack; 8]);
+        }
         Nemesis {
             repertoire,
             gap_max: rng.spread(timeout / 2..timeout * 6),
@@ -264,6 +269,22 @@ impl Nemesis {
             Fault::JumpClock => {
                 let error_ms = self.rng.i64(-120_000..120_000) >> self.rng.u8(..10);
                 world.set_wall_clock(world.processes[victim].machine, error_ms);
+            }
+            Fault::FailRack => self.fail_rack(world, victim, duration),
+        }
+    }
+
+    fn fail_rack(&mut self, world: &mut World, victim: Id, duration: Duration) {
+        let rack = world.setup.rack_of(world.processes[victim].machine);
+        let rack = rack.expect("this fault comes only with racks");
+        let inside = world.in_rack(rack);
+        match self.rng.u8(..3) {
+            0 => inside.into_iter().for_each(|id| self.kill(world, id)),
+            1 => world.isolate(&inside, duration),
+            _ => {
+                for machine in world.machines_in(rack) {
+                    self.cut_power(world, machine);
+                }
             }
         }
     }

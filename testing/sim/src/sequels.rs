@@ -1,4 +1,4 @@
-//! Two more stories, which some seeds tell in a cluster of their own. In the first story every
+//! Three more stories, which some seeds tell in a cluster of their own. In the first story every
 //! victim is restarted before recovery is demanded, and at most one master is full. That would hide
 //! a recovery that waits for the dead, or one that needs more memory than a real cluster has.
 
@@ -30,6 +30,7 @@ pub fn of(seed: u64) -> Option<Sequel> {
             lasting_deaths,
         )),
         3 => Some(("in a full cluster", Setup::for_filling(seed), full_cluster)),
+        5 | 17 => Some(("in racks", Setup::with_racks(seed), lost_rack)),
         _ => None,
     }
 }
@@ -63,20 +64,49 @@ fn lasting_deaths(world: &mut World) {
         nemesis.storm(world, duration);
         world.end_faults();
     } else {
-        let reads: Vec<_> = world
-            .keys(|_| true)
-            .into_iter()
-            .map(|key| world.workload.read(key))
-            .collect();
-        let readers: Vec<_> = reads.chunks(4).map(|reads| world.begin(reads)).collect();
-        let deadline = world.now + world.timeout() * FAILOVER_TIMEOUTS;
-        readers
-            .into_iter()
-            .for_each(|reader| drop(world.finish(reader, deadline - world.now)));
+        demand_failover(world);
     }
     world.end_load();
     world.demand_recovery(false);
     world.demand_clean_memory();
+}
+
+/// After a storm in which whole racks fail too, one rack is gone for good.
+fn lost_rack(world: &mut World) {
+    world.await_service();
+    world.demand_recovery(false);
+    add_clients(world);
+    let (mut nemesis, duration) = (Nemesis::new(world), world.timeout() * world.rng.u32(..16));
+    nemesis.storm(world, duration);
+    world.end_faults();
+    world.end_load();
+    world.demand_recovery(false);
+
+    add_clients(world);
+    let before = world.rng.up_to(world.timeout() * 4);
+    world.run_for(before);
+    let rack = world.rng.usize(..world.setup.racks.expect("it has racks"));
+    for machine in world.machines_in(rack) {
+        world.destroy(machine);
+    }
+    demand_failover(world);
+    world.end_load();
+    world.demand_recovery(false);
+    world.demand_clean_memory();
+}
+
+/// Every key must be read soon.
+fn demand_failover(world: &mut World) {
+    let reads: Vec<_> = world
+        .keys(|_| true)
+        .into_iter()
+        .map(|key| world.workload.read(key))
+        .collect();
+    let readers: Vec<_> = reads.chunks(4).map(|reads| world.begin(reads)).collect();
+    let deadline = world.now + world.timeout() * FAILOVER_TIMEOUTS;
+    readers
+        .into_iter()
+        .for_each(|reader| drop(world.finish(reader, deadline - world.now)));
 }
 
 /// Every node is 85 to 90% full. Then comes a storm, or one node dies for good, for which rule 18

@@ -12,12 +12,15 @@ pub struct Setup {
     pub nodes: usize,
     /// Node `i` is on machine `i % machines`. Each coordinator has one more to itself.
     pub machines: usize,
+    /// Machine `j` is in rack `j % racks`, whether it has nodes or a coordinator.
+    pub racks: Option<usize>,
     /// The other nodes start without slots.
     pub masters: usize,
     pub coordinators: usize,
     pub segment_bytes: usize,
     pub memory_bytes: u64,
     pub absorb: usize,
+    pub absorb_rack: bool,
     pub rebalance: bool,
     pub confirm_disks: bool,
     pub disk_rate: u64,
@@ -100,6 +103,27 @@ impl Setup {
         }
     }
 
+    /// A random cluster in which a whole rack can be lost, and the rest still take writes.
+    pub fn with_racks(seed: u64) -> Setup {
+        let setup = Setup::drawn(seed ^ SEQUEL);
+        let shapes = [(2, 9), (3, 6), (3, 9), (4, 8), (4, 12), (5, 10), (6, 12)];
+        let (racks, nodes) = Rng::with_seed(seed).pick(&shapes);
+        Setup {
+            nodes,
+            machines: nodes,
+            masters: nodes,
+            racks: Some(racks),
+            coordinators: 3,
+            crowded: false,
+            mixed_builds: false,
+            ..setup
+        }
+    }
+
+    pub fn rack_of(&self, machine: usize) -> Option<usize> {
+        self.racks.map(|racks| machine % racks)
+    }
+
     fn drawn(seed: u64) -> Setup {
         let rng = &mut Rng::with_seed(!seed);
         let nodes = rng.pick(&[4, 5, 5, 6, 6, 6, 7, 7, 8, 9, 10]);
@@ -123,6 +147,8 @@ impl Setup {
             segment_bytes,
             memory_bytes: segment_bytes as u64 * rng.pick(&[32, 40, 64]),
             absorb: rng.usize(0..=2),
+            racks: None,
+            absorb_rack: false,
             rebalance: rng.bool(),
             confirm_disks: false,
             disk_rate: segments_a_timeout * segment_bytes as u64 * 1000
@@ -162,6 +188,8 @@ impl Setup {
             segment_bytes: 4 << 10,
             memory_bytes: 256 << 10,
             absorb: 2,
+            racks: None,
+            absorb_rack: false,
             rebalance: false,
             confirm_disks: false,
             disk_rate: 0,

@@ -32,6 +32,11 @@ impl Snapshot for Option<Status> {
         page.gauge("capacity_bytes", summary.capacity_bytes, "The most memory that may be live");
         page.gauge("failures_absorbed", summary.failures_absorbed, "Fullest nodes that the others have room for");
         page.gauge("failures_to_absorb", status.absorb, "The coordinator's --absorb");
+        if let Some(racks) = &summary.racks {
+            page.gauge("rack_loss_has_copies", racks.can_lose_by_copies, "Whether every segment has a backup outside any one rack");
+            page.gauge("rack_loss_has_memory", racks.can_lose_by_memory, "Whether the other racks have room for any one rack's data");
+            page.gauge("rack_warnings", racks.warnings.len(), "What else the loss of a rack would break: see status");
+        }
 
         let store_members_down = status.store.members.len() - status.store.members_in_quorum();
         page.gauge("store_members_down", store_members_down, "Members of etcd that are not part of its quorum");

@@ -157,11 +157,16 @@ fn headlines(status: &Status, summary: &Summary) -> Vec<String> {
     let traffic = format!(
         "{requests} requests/s; disks sync in {sync}; {abandoned} heads left for a stalled backup"
     );
+    let racks = summary.racks.as_ref().map(|racks| racks.describe(status));
     let lines = [
         ("Slots", Some(slots_line(status, summary))),
         ("Nodes", Some(nodes_line(status))),
         ("Copies", Some(copies)),
         ("Memory", Some(memory)),
+        (
+            "Racks",
+            racks.map(|lines| lines.join(&format!("\n{:13}", ""))),
+        ),
         ("Recovery", forecast),
         ("Traffic", Some(traffic)),
         ("Upgrade", upgrade_line(status)),
@@ -275,7 +280,10 @@ fn node_table(nodes: &[NodeStatus], summary: &Summary, rows_max: usize) -> Vec<S
         let figure = |show: fn(Figures) -> String| node.health.map_or("-".into(), show);
         vec![
             profile.name.clone(),
-            profile.machine.clone(),
+            match &profile.rack {
+                Some(rack) => format!("{rack}/{}", profile.machine),
+                None => profile.machine.clone(),
+            },
             profile.client_addr.to_string(),
             node.slots.to_string(),
             figure(|it| {

@@ -1,6 +1,7 @@
 //! What a status comes to: the answers that `status` prints, and that coordinators export as
 //! metrics.
 
+use super::Racks;
 use scatterback_protocol::Slot;
 use scatterback_protocol::admin::{Figures, NodeStatus, Status};
 use scatterback_protocol::health::Health;
@@ -32,6 +33,8 @@ pub struct Summary<'a> {
     pub capacity_bytes: u64,
     /// How many nodes may fail at once with room on the others for each of their slots.
     pub failures_absorbed: usize,
+    /// None if no node names a rack.
+    pub racks: Option<Racks<'a>>,
     pub next_recovery: Option<Forecast<'a>>,
     pub requests_per_second: u64,
     pub median_sync_us: u64,
@@ -64,7 +67,7 @@ pub struct HotSlot<'a> {
     pub requests_per_second: u64,
 }
 
-type Heard<'a> = (&'a NodeStatus, Figures);
+pub(super) type Heard<'a> = (&'a NodeStatus, Figures);
 
 impl Summary<'_> {
     pub fn of(status: &Status) -> Summary<'_> {
@@ -103,7 +106,8 @@ impl Summary<'_> {
             segments_delayed: sum(|it| it.segments_delayed),
             live_bytes: sum(|it| it.live_bytes),
             capacity_bytes: sum(|it| it.capacity_bytes),
-            failures_absorbed: failures_absorbed(&heard),
+            failures_absorbed: room::failures_absorbed(&Vec::from_iter(heard.iter().map(room_of))),
+            racks: Racks::of(status, &heard),
             next_recovery: forecast(&heard, status),
             requests_per_second,
             median_sync_us,
@@ -121,9 +125,9 @@ impl Summary<'_> {
     }
 }
 
-fn failures_absorbed(nodes: &[Heard]) -> usize {
-    // A node that is on its way out takes no slots.
-    let health = |&(node, figures): &Heard| Health {
+/// What a node holds, and has room for. One that is on its way out takes no slots.
+pub(super) fn room_of(&(node, figures): &Heard) -> Health {
+    Health {
         live_bytes: figures.live_bytes,
         largest_slots: figures.largest_slots,
         capacity_bytes: match node.member.duty {
@@ -131,8 +135,7 @@ fn failures_absorbed(nodes: &[Heard]) -> usize {
             Duty::Leaving | Duty::Draining => figures.live_bytes,
         },
         ..Health::default()
-    };
-    room::failures_absorbed(&nodes.iter().map(health).collect::<Vec<_>>())
+    }
 }
 
 /// Every other node reads its share of the segments, and replays its share of them meanwhile.
@@ -228,6 +231,7 @@ pub mod tests {
                 client_addr: addr,
                 memory_bytes: 10 * GB,
                 starts_empty: false,
+                rack: None,
             };
             let (id, log) = (NodeId(index + 1), LogId(u64::from(index) + 1));
             let member = Member {

@@ -217,6 +217,7 @@ pub fn member(node: u32) -> Member {
         client_addr,
         memory_bytes: 0,
         starts_empty: false,
+        rack: None,
     };
     Member {
         id: NodeId(node),

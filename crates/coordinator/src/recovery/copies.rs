@@ -186,10 +186,9 @@ impl Copies {
                 .pop();
             let stays =
                 |answer: &&Answer| view.state.map.members[&answer.node].duty != Duty::Draining;
-            let target = turn
-                .rng
-                .choose_multiple(replica_map.answers().filter(is_fit).filter(stays), 1)
-                .pop();
+            let staying = replica_map.answers().filter(is_fit).filter(stays);
+            let staying = in_emptiest_racks(staying.collect(), &taken, view);
+            let target = turn.rng.choose_multiple(staying, 1).pop();
             let target = target.or_else(|| replica_map.answers().find(is_fit));
             let Some(((origin, _), target)) = origin.zip(target) else {
                 break;
@@ -244,6 +243,25 @@ impl Wanted {
             .map(|(answer, _)| machine(answer.node, view))
             .collect()
     }
+}
+
+/// Those of these backups whose racks have the fewest of the `taken` machines.
+fn in_emptiest_racks<'a>(
+    mut backups: Vec<&'a Answer>,
+    taken: &BTreeSet<&str>,
+    view: View,
+) -> Vec<&'a Answer> {
+    let map = &view.state.map;
+    let profiles = map.up().map(|member| &member.profile);
+    let in_racks = profiles.filter(|it| it.rack.is_some() && taken.contains(it.machine.as_str()));
+    let holders: BTreeSet<_> = in_racks.map(|it| (&it.machine, &it.rack)).collect();
+    let crowding = |backup: &&Answer| {
+        let rack = &map.members[&backup.node].profile.rack;
+        holders.iter().filter(|holder| holder.1 == rack).count()
+    };
+    let least = backups.iter().map(crowding).min();
+    backups.retain(|backup| Some(crowding(backup)) == least);
+    backups
 }
 
 fn machine<'a>(node: NodeId, view: View<'a>) -> &'a str {

@@ -179,8 +179,11 @@ impl Chain {
         let Some(head) = self.head.as_mut().filter(|head| head.id() == id) else {
             return self.fence.acked(from, id, answer, turn.now);
         };
-        if let Some(backup) = head.backup_at(from).filter(|_| answer.is_disk_low) {
-            placement.note_disk_low(backup, turn);
+        if let Some(backup) = head.backup_at(from) {
+            placement.note_answer(backup, turn.map);
+            if answer.is_disk_low {
+                placement.note_disk_low(backup, turn);
+            }
         }
         head.acked(from, answer, turn.now);
         if head.is_open()
@@ -404,7 +407,19 @@ impl Chain {
             return parts.placement.for_head(&[], one_will_do, turn).len() > head.backups().count();
         }
         let is_eligible = |backup| parts.placement.is_still_eligible(backup, turn.map);
-        parts.segments.has_ready_revision(parts.log) || !head.backups().all(is_eligible)
+        parts.segments.has_ready_revision(parts.log)
+            || !head.backups().all(is_eligible)
+            || self.could_be_in_more_racks(head, parts.placement, turn)
+    }
+
+    fn could_be_in_more_racks(&self, head: &Head, placement: &mut Placement, turn: &Turn) -> bool {
+        let is_new = turn.now < self.changed + self.timing.crowded_head();
+        // Without a coordinator the next head would have the same backups.
+        if is_new || self.needs_closes(turn.now) {
+            return false;
+        }
+        let backups: Vec<BackupId> = head.backups().collect();
+        placement.misplaced(&backups, turn).is_some()
     }
 
     /// Backups that have just been `prompt` are kept: they are known to work, and are connected.

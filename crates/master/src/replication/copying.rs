@@ -264,13 +264,17 @@ impl Copying {
         &mut self,
         id: SegmentId,
         others: &[BackupId],
-        placement: &Placement,
+        placement: &mut Placement,
         turn: &Turn,
     ) -> Option<BackupId> {
         let offers = self.offers.get_mut(&id)?;
         let may_join = |backup: &BackupId| {
             let member = turn.map.alive(backup.node, backup.incarnation);
-            member.is_some_and(|member| placement.may_join(turn.map, member, others))
+            member.is_some_and(|member| {
+                // The only copy that is left is taken wherever it is.
+                placement.may_join(turn.map, member, others)
+                    && (others.is_empty() || !placement.can_do_better(member, others, turn))
+            })
         };
         let found = std::iter::from_fn(|| offers.pop()).find(may_join);
         found.inspect(|_| Mark::OldReplicaAdopted.hit())

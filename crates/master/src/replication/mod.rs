@@ -8,6 +8,7 @@
 //! | `fence` | making sure that recovery cannot take an earlier head for the end |
 //! | `lease` | until when the master may answer |
 //! | `placement` | choosing backups |
+//! | `racks`, `spreading` | keeping a segment's copies in different racks |
 //! | `segments` | the rest of the log on disk, and how it is revised |
 //! | `copying`, `inventory` | keeping three copies of each segment, and checking that they are there |
 
@@ -19,7 +20,9 @@ mod inventory;
 mod lease;
 mod patience;
 mod placement;
+mod racks;
 mod segments;
+mod spreading;
 
 use crate::{Config, Turn};
 use chain::{Chain, Parts};
@@ -28,10 +31,11 @@ use head::Head;
 use placement::Placement;
 use scatterback_log::{Log, RevisionId};
 use scatterback_protocol::admin::Figures;
-use scatterback_protocol::map::Member;
+use scatterback_protocol::map::{ClusterMap, Member};
 use scatterback_protocol::message::{CopyOutcome, Purpose, ToMaster};
 use scatterback_protocol::{Addr, LogId, NodeId, Time, Timing};
 use segments::Segments;
+use spreading::Spreading;
 
 pub struct Replication {
     log: LogId,
@@ -40,6 +44,7 @@ pub struct Replication {
     segments: Segments,
     copying: Copying,
     placement: Placement,
+    spreading: Spreading,
 }
 
 impl Replication {
@@ -51,6 +56,7 @@ impl Replication {
             segments: Segments::new(me.log),
             copying: Copying::new(me, config),
             placement: Placement::new(me, config.timing, rng),
+            spreading: Spreading::default(),
         }
     }
 
@@ -84,8 +90,20 @@ impl Replication {
         now >= self.chain.lease().answered_in_full() + self.timing.lease()
     }
 
-    pub fn figures(&self) -> Figures {
+    pub fn figures(&self, map: &ClusterMap) -> Figures {
+        let head: Vec<_> = self
+            .chain
+            .head()
+            .into_iter()
+            .flat_map(Head::backups)
+            .collect();
+        let head = self.placement.racks(&head, map);
+        let is_head_crowded = head.crowding() > self.placement.least_crowding();
+        let crowded = self.spreading.improvable(&self.placement);
+        let crowded: usize = crowded.map(|ids| ids.len()).sum();
         Figures {
+            segments_exposed: self.spreading.exposed() as u64 + u64::from(head.is_exposed()),
+            segments_crowded: crowded as u64 + u64::from(is_head_crowded),
             segments: (self.segments.count() + self.chain.head().iter().len()) as u64,
             heads_abandoned: self.chain.heads_abandoned(),
             segments_short: self.copying.count(Purpose::Repair),
@@ -184,12 +202,18 @@ impl Replication {
             segments,
             copying,
             placement,
+            spreading,
+            timing,
             ..
         } = self;
         placement.forget_disk_low(turn);
         chain.collect_appends(log);
         segments.stage_revisions(log, chain.last_appended());
         let copies = copying.poll(segments, placement, log, turn);
+        spreading.follow(segments, placement, turn);
+        if copying.count(Purpose::Repair) == 0 {
+            spreading.move_some(segments, placement, *timing, turn);
+        }
         segments.free_retired(chain.earliest_end(), turn);
         let parts = &mut Parts {
             log,

@@ -1,22 +1,25 @@
-//! Choosing backups: at random, on different machines, and avoiding those that have just let us
-//! down.
+//! Choosing backups: at random, on different machines and in as many racks as can be, and avoiding
+//! those that have just let us down.
 
+use super::racks::{self, Racks, Unreached};
 use crate::Turn;
 use scatterback_probes::Mutant;
 use scatterback_protocol::copies::BackupId;
-use scatterback_protocol::map::{ClusterMap, Duty, Member};
+use scatterback_protocol::map::{ClusterMap, Duty, Member, Profile};
 use scatterback_protocol::probes::Probes;
 use scatterback_protocol::{COPIES, LogId, NodeId, Penalties, Retry, Time, Timing};
 use std::collections::{BTreeMap, BTreeSet};
 
 pub struct Placement {
-    machine: String,
+    me: Profile,
     timing: Timing,
     rng: fastrand::Rng,
     /// The nodes that are up on other machines, and meet the standard.
     candidates: Vec<NodeId>,
     /// They are on more than one machine.
     has_choice: bool,
+    /// What the best three of them would give.
+    least_crowding: usize,
     standard: Standard,
     /// Backups that have told this master of a nearly full disk, and until when that is believed.
     /// The map says so too, but later, and not at all without a coordinator.
@@ -25,6 +28,7 @@ pub struct Placement {
     failed: Penalties<BackupId>,
     /// Machines that have lately been slow, and are chosen only if there is no other.
     slow: Penalties<String>,
+    unreached: Unreached,
     probes: Probes,
     next_probes: Retry,
 }
@@ -37,18 +41,28 @@ enum Standard {
     Any,
 }
 
+/// What speaks against a backup that could be chosen, the weightiest first.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Drawbacks {
+    is_rack_unreached: bool,
+    crowding: usize,
+    is_slow: bool,
+}
+
 impl Placement {
     pub fn new(me: &Member, timing: Timing, rng: fastrand::Rng) -> Placement {
         Placement {
-            machine: me.profile.machine.clone(),
+            me: me.profile.clone(),
             timing,
             rng,
             candidates: Vec::new(),
             has_choice: false,
+            least_crowding: 0,
             standard: Standard::Staying,
             disk_low: BTreeMap::new(),
             failed: Penalties::default(),
             slow: Penalties::default(),
+            unreached: Unreached::default(),
             probes: Probes::default(),
             next_probes: Retry::default(),
         }
@@ -57,7 +71,7 @@ impl Placement {
     pub fn follow_map(&mut self, map: &ClusterMap) {
         let others = || {
             map.up()
-                .filter(|member| member.profile.machine != self.machine)
+                .filter(|member| member.profile.machine != self.me.machine)
         };
         let leaves_enough = |standard: &Standard| {
             let mut machines = BTreeSet::new();
@@ -79,6 +93,39 @@ impl Placement {
         self.has_choice = machines
             .next()
             .is_some_and(|first| machines.any(|other| other != first));
+        let profiles = self.candidates.iter().map(|it| &map.members[it].profile);
+        self.least_crowding = racks::least_crowding(&self.me, profiles);
+    }
+
+    pub fn least_crowding(&self) -> usize {
+        self.least_crowding
+    }
+
+    pub fn racks<'a>(&'a self, backups: &[BackupId], map: &'a ClusterMap) -> Racks<'a> {
+        Racks::of(&self.me, backups, map)
+    }
+
+    /// One of these backups, if a sound one in a less crowded rack could take its place.
+    pub fn misplaced(&mut self, backups: &[BackupId], turn: &Turn) -> Option<BackupId> {
+        let racks = self.racks(backups, turn.map);
+        if racks.crowding() <= self.least_crowding {
+            return None;
+        }
+        let mut others = backups.to_vec();
+        let worst = others.swap_remove(racks.most_crowded()?);
+        let member = turn.map.members.get(&worst.node)?;
+        self.can_do_better(member, &others, turn).then_some(worst)
+    }
+
+    /// Whether a sound backup could join these others with less crowding than this one would add.
+    pub fn can_do_better(&mut self, member: &Member, others: &[BackupId], turn: &Turn) -> bool {
+        let racks = self.racks(others, turn.map);
+        let crowding = racks.added_by(member.profile.rack.as_deref());
+        let is_better = |it: Drawbacks| !it.is_rack_unreached && it.crowding < crowding;
+        crowding > 0
+            && self
+                .choose(others, 0, turn)
+                .is_some_and(|(_, it)| is_better(it))
     }
 
     pub fn note_disk_low(&mut self, backup: BackupId, turn: &Turn) {
@@ -119,6 +166,12 @@ impl Placement {
     pub fn penalize(&mut self, backup: BackupId, now: Time) {
         self.failed
             .penalize(backup, now, self.timing.avoid_failed());
+        self.unreached
+            .note_failure(backup.node, now, now + self.timing.avoid_slow());
+    }
+
+    pub fn note_answer(&mut self, backup: BackupId, map: &ClusterMap) {
+        self.unreached.note_answer(backup.node, map);
     }
 
     /// What holds up one node often holds up its whole machine.
@@ -179,7 +232,7 @@ impl Placement {
     /// Whether there is another machine than these, against which nothing is known.
     pub fn has_spare(&mut self, others: impl Iterator<Item = BackupId>, turn: &Turn) -> bool {
         let found = self.choose(&others.collect::<Vec<_>>(), 0, turn);
-        found.is_some_and(|(_, is_slow)| !is_slow)
+        found.is_some_and(|(_, drawbacks)| !drawbacks.is_slow)
     }
 
     pub fn any_of(&mut self, backups: &[BackupId]) -> Option<BackupId> {
@@ -202,7 +255,7 @@ impl Placement {
         } else {
             Duty::Leaving
         };
-        *machine != self.machine && member.duty <= duty_max && !others.iter().any(shares_machine)
+        *machine != self.me.machine && member.duty <= duty_max && !others.iter().any(shares_machine)
     }
 
     fn meets(&self, standard: Standard, member: &Member) -> bool {
@@ -228,29 +281,37 @@ impl Placement {
         chosen
     }
 
-    /// Also says whether it had to take a slow one.
+    /// A backup with the fewest drawbacks, drawn at random among those.
     fn choose(
         &mut self,
         others: &[BackupId],
         strikes_max: u32,
         turn: &Turn,
-    ) -> Option<(BackupId, bool)> {
-        let mut second_best = None;
-        // A shuffle that stops at the first that will do.
+    ) -> Option<(BackupId, Drawbacks)> {
+        let racks = Racks::of(&self.me, others, turn.map);
+        let unreached = self.unreached.racks(turn.map, turn.now);
+        let mut best: Option<(BackupId, Drawbacks)> = None;
+        // A shuffle that stops at the first that has no drawback.
         for dealt in 0..self.candidates.len() {
             let pick = self.rng.usize(dealt..self.candidates.len());
             self.candidates.swap(dealt, pick);
             let member = &turn.map.members[&self.candidates[dealt]];
-            let backup = BackupId::of(member);
-            if self.failed.strikes(&backup, turn.now) <= strikes_max
+            let (backup, rack) = (BackupId::of(member), member.profile.rack.as_deref());
+            let drawbacks = Drawbacks {
+                is_rack_unreached: rack.is_some_and(|rack| unreached.contains(&rack)),
+                crowding: racks.added_by(rack.filter(|_| !Mutant::IgnoreRacks.is_on())),
+                is_slow: self.slow.is_avoided(&member.profile.machine, turn.now),
+            };
+            if best.is_none_or(|(_, best)| drawbacks < best)
+                && self.failed.strikes(&backup, turn.now) <= strikes_max
                 && self.may_join(turn.map, member, others)
             {
-                if !self.slow.is_avoided(&member.profile.machine, turn.now) {
-                    return Some((backup, false));
+                best = Some((backup, drawbacks));
+                if drawbacks == Drawbacks::default() {
+                    break;
                 }
-                second_best.get_or_insert((backup, true));
             }
         }
-        second_best
+        best
     }
 }

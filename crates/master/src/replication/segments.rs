@@ -29,6 +29,8 @@ pub struct Segments {
     /// Nothing waits for this min open segment but the freeing of replicas.
     min_open_segment_wanted: SegmentId,
     news: Vec<(SegmentId, News)>,
+    /// Segments whose holders have changed, or that have joined or left the log.
+    moved: Vec<SegmentId>,
 }
 
 pub struct Segment {
@@ -94,6 +96,7 @@ impl Segments {
             retired: VecDeque::new(),
             min_open_segment_wanted: SegmentId(0),
             news: Vec::new(),
+            moved: Vec::new(),
         }
     }
 
@@ -111,8 +114,7 @@ impl Segments {
     }
 
     pub fn digest(&self, slots: Vec<(Slot, Size)>) -> Digest {
-        let is_in_log = |segment: &&Segment| !matches!(segment.kind, Kind::Staged(_));
-        let in_log = self.all.values().filter(is_in_log);
+        let in_log = self.all.values().filter(|segment| segment.is_in_log());
         Digest {
             segments: in_log.map(|segment| segment.info).collect(),
             slots,
@@ -121,6 +123,10 @@ impl Segments {
 
     pub fn take_news(&mut self) -> Vec<(SegmentId, News)> {
         std::mem::take(&mut self.news)
+    }
+
+    pub fn take_moved(&mut self) -> Vec<SegmentId> {
+        std::mem::take(&mut self.moved)
     }
 
     pub fn min_open_segment_wanted(&self) -> SegmentId {
@@ -179,7 +185,13 @@ impl Segments {
                 backup,
                 since_stamp,
             });
+            self.moved.push(id);
         }
+    }
+
+    /// Has another copy made instead of this backup's, which is freed only afterwards.
+    pub fn replace_holder(&mut self, id: SegmentId, backup: BackupId) {
+        self.lose_holders(id, News::LacksCopies, |holder| holder.backup == backup);
     }
 
     /// Forgets each replica that this backup's inventory should show as sound, and does not.
@@ -253,10 +265,12 @@ impl Segments {
             Mark::RevisionPublished.hit();
             for id in &staged.added {
                 self.all.get_mut(id).expect("staged segments stay").kind = Kind::Published;
+                self.moved.push(*id);
             }
             let is_removed = |_: &SegmentId, it: &mut Segment| staged.removed.contains(&it.buffer);
             for (id, segment) in self.all.extract_if(.., is_removed).collect::<Vec<_>>() {
                 self.news.push((id, News::LeftTheLog));
+                self.moved.push(id);
                 self.retire(id, segment.holders(), head);
             }
             self.published.push(staged.revision);
@@ -309,6 +323,7 @@ impl Segments {
         let segment = self.all.get_mut(&id).expect("it is in the log");
         let before = segment.holders.len();
         segment.holders.retain(|holder| !is_lost(holder));
+        self.moved.push(id);
         if segment.holders.len() < before.min(COPIES) {
             self.news.push((id, news));
             if segment.kind == Kind::EndedHead {
@@ -330,6 +345,10 @@ impl Staged {
 impl Segment {
     pub fn holders(&self) -> Vec<BackupId> {
         self.holders.iter().map(|holder| holder.backup).collect()
+    }
+
+    pub fn is_in_log(&self) -> bool {
+        !matches!(self.kind, Kind::Staged(_))
     }
 
     /// Why it would be copied.

@@ -49,6 +49,9 @@ pub struct Up {
     /// Put node i on machine "m<i mod MACHINES>" [default: a machine each]
     #[arg(long)]
     machines: Option<usize>,
+    /// Put machine j in rack "r<j mod RACKS>" [default: no racks]
+    #[arg(long)]
+    racks: Option<NonZeroUsize>,
     /// Give slots at first only to so many nodes [default: all]
     #[arg(long)]
     masters: Option<usize>,
@@ -87,6 +90,9 @@ pub struct Up {
     /// 2]
     #[arg(long, value_name = "MASTERS")]
     absorb: Option<usize>,
+    /// With on, also refuse growth once the other racks could not take over any one [default: off]
+    #[arg(long, value_parser = flags::on_or_off())]
+    absorb_rack: Option<bool>,
     /// How long a node may be silent before it is declared dead [default: 350ms]
     #[arg(long, value_name = "TIME", value_parser = flags::failure_timeout)]
     failure_timeout: Option<Duration>,
@@ -186,6 +192,7 @@ impl Up {
         Settings {
             nodes: self.nodes.unwrap_or(base.nodes),
             machines: self.machines.or(base.machines),
+            racks: self.racks.or(base.racks),
             masters: self.masters.or(base.masters),
             coordinators: self.coordinators.unwrap_or(base.coordinators),
             base_port: self.base_port.unwrap_or(base.base_port),
@@ -198,6 +205,7 @@ impl Up {
             rebalance: self.rebalance.unwrap_or(base.rebalance),
             confirm_disks: self.confirm_disks.unwrap_or(base.confirm_disks),
             absorb: self.absorb.unwrap_or(base.absorb),
+            absorb_rack: self.absorb_rack.unwrap_or(base.absorb_rack),
             feature_level_max: self.feature_level_max.map(|level| level.0),
             allow_flush: self.allow_flush,
             tls: self.tls || base.tls,

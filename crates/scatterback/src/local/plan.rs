@@ -64,6 +64,10 @@ impl Plan<'_> {
         node.client_addr = Some(client_addr);
         node.machine = format!("m{}", index % settings.machine_count());
         node.flag("machine", node.machine.clone());
+        node.rack = settings.rack_of(index % settings.machine_count());
+        if let Some(rack) = node.rack.clone() {
+            node.flag("rack", rack);
+        }
         node.flag("client-addr", client_addr);
         node.flag("coordinators", self.coordinators());
         node.flag("memory", settings.memory_bytes);
@@ -108,6 +112,19 @@ impl Plan<'_> {
         }
         coordinator.flag("initial-nodes", settings.nodes);
         coordinator.flag("absorb", settings.absorb);
+        if settings.absorb_rack {
+            coordinator.flag("absorb-rack", "on");
+        }
+        let coordinators = (0..settings.coordinators).map(|index| (COORDINATOR_NET, index));
+        let members = (0..STORE_MEMBERS).map(|index| (STORE_CLIENT_NET, index));
+        for (net, index) in coordinators.chain(members) {
+            if let Some(rack) = settings.rack_of(index) {
+                coordinator.flag(
+                    "host-racks",
+                    format!("{}={rack}", self.addr(net, index).ip()),
+                );
+            }
+        }
         if settings.confirm_disks {
             coordinator.flag("confirm-disks", "on");
         }
@@ -157,6 +174,7 @@ impl Plan<'_> {
             name,
             role,
             machine,
+            rack: self.settings.rack_of(index),
             pid: 0,
             client_addr: None,
             peer_addr,

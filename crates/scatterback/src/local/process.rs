@@ -27,6 +27,8 @@ pub struct Process {
     pub name: String,
     pub role: Role,
     pub machine: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub rack: Option<String>,
     pub pid: u32,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub client_addr: Option<Addr>,

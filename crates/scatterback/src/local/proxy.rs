@@ -36,6 +36,7 @@ pub fn start(cluster: &Cluster, settings: &Settings, is_port_given: bool) -> Res
         name: "proxy".into(),
         role: Role::Proxy,
         machine: String::new(),
+        rack: None,
         pid: 0,
         client_addr: Some(addr),
         peer_addr: addr,

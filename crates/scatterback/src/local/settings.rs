@@ -5,6 +5,7 @@ use anyhow::ensure;
 use clap::ValueEnum;
 use scatterback_protocol::{SlotRange, Timing};
 use serde::{Deserialize, Serialize};
+use std::num::NonZeroUsize;
 use std::time::Duration;
 
 const COORDINATORS_MAX: usize = 9;
@@ -15,6 +16,8 @@ pub struct Settings {
     pub nodes: usize,
     /// Node `i` is on machine `i % machines`. None is a machine each.
     pub machines: Option<usize>,
+    /// Machine `j` is in rack `j % racks`, and so are coordinator `j` and the store's member `j`.
+    pub racks: Option<NonZeroUsize>,
     /// Only the first so many nodes get slots at the start. None is all of them.
     pub masters: Option<usize>,
     pub coordinators: usize,
@@ -30,6 +33,7 @@ pub struct Settings {
     pub rebalance: bool,
     pub confirm_disks: bool,
     pub absorb: usize,
+    pub absorb_rack: bool,
     pub allow_flush: bool,
     /// On every port.
     pub tls: bool,
@@ -54,6 +58,7 @@ impl Default for Settings {
         Settings {
             nodes: 6,
             machines: None,
+            racks: None,
             masters: None,
             coordinators: 3,
             base_port: 7000,
@@ -66,6 +71,7 @@ impl Default for Settings {
             rebalance: true,
             confirm_disks: false,
             absorb: 2,
+            absorb_rack: false,
             allow_flush: false,
             tls: false,
             auth: false,
@@ -79,6 +85,10 @@ impl Settings {
     pub fn machine_count(&self) -> usize {
         self.machines
             .map_or(self.nodes, |machines| machines.min(self.nodes))
+    }
+
+    pub fn rack_of(&self, index: usize) -> Option<String> {
+        self.racks.map(|racks| format!("r{}", index % racks))
     }
 
     pub fn master_count(&self) -> usize {

@@ -9,6 +9,7 @@ use scatterback_metastore::{ChildStore, Etcd, Surveyor};
 use scatterback_protocol::Addr;
 use scatterback_protocol::store::Store;
 use scatterback_runtime::{DataDir, Driver, Inspector};
+use std::net::IpAddr;
 use std::num::NonZeroUsize;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
@@ -34,6 +35,12 @@ pub struct Flags {
     /// Refuse growth once the others could not take over so many of the largest masters
     #[arg(long, value_name = "MASTERS", default_value = "2")]
     absorb: usize,
+    /// With on, also refuse growth once the other racks could not take over any one rack
+    #[arg(long, default_value = "off", value_parser = flags::on_or_off(), action = clap::ArgAction::Set)]
+    absorb_rack: bool,
+    /// The racks of coordinators and store members whose hosts run no node, for `status`
+    #[arg(long, value_delimiter = ',', value_name = "HOST=RACK,...", value_parser = host_rack)]
+    host_racks: Vec<(IpAddr, String)>,
     /// With off, slots move only off nodes that die, stop or are drained
     #[arg(long, default_value = "on", value_parser = flags::on_or_off(), action = clap::ArgAction::Set)]
     rebalance: bool,
@@ -70,6 +77,8 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
         addr,
         initial_nodes: flags.initial_nodes.get(),
         absorb: flags.absorb,
+        absorb_rack: flags.absorb_rack,
+        host_racks: flags.host_racks.into_iter().collect(),
         feature_levels: common.feature_levels(),
         rebalance: flags.rebalance,
         confirm_disks: flags.confirm_disks,
@@ -89,6 +98,14 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
     }
     tracing::info!(name, peer_addr = %addr, "coordinator started");
     Ok(driver.run()?)
+}
+
+fn host_rack(text: &str) -> Result<(IpAddr, String), String> {
+    let (host, rack) = text.split_once('=').ok_or("expected HOST=RACK")?;
+    let ip = host
+        .parse()
+        .or_else(|_| flags::address(&format!("{host}:1")).map(|it| it.ip()))?;
+    Ok((ip, rack.into()))
 }
 
 /// Keeps the coordinator told how the store's members are.

@@ -23,6 +23,9 @@ pub struct Flags {
     /// hostname]
     #[arg(long, value_parser = NonEmptyStringValueParser::new())]
     machine: Option<String>,
+    /// Its machine's rack. A master and its three backups are in as many different racks as can be
+    #[arg(long, value_parser = NonEmptyStringValueParser::new())]
+    rack: Option<String>,
     /// Where to listen for clients
     #[arg(long, value_name = "HOST:PORT", value_parser = flags::address)]
     client_addr: Addr,
@@ -113,6 +116,7 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
         memory_bytes: flags.memory,
         feature_levels: common.feature_levels(),
         starts_empty: flags.start_empty,
+        rack: flags.rack,
     };
     if let Err(error) = scatterback_runtime::exit_helper::hire() {
         tracing::warn!(%error, "a crash of this node will be noticed later than it could be");

@@ -34,7 +34,7 @@ pub enum Fault {
 /// As `scatterback-bench recovery` does it, less what only our own servers can tell.
 pub fn freeze(subject: &Subject, bytes: u64) -> Result<()> {
     let crew = &subject.crew;
-    let data = Data::load(crew, subject.master(), bytes, Sizes(500, 2000))?;
+    let data = Data::load(crew, &[subject.master()], bytes, Sizes(500, 2000))?;
     if subject.has_disks {
         limit_disks(crew, DISK_RATE)?;
     }
@@ -42,7 +42,7 @@ pub fn freeze(subject: &Subject, bytes: u64) -> Result<()> {
     let strike = || subject.signal_master(Signal::KILL);
     let (times, _) = players.during(crew, || {
         sleep(WARM_UP);
-        data.check_owner(crew, subject.master())?;
+        data.check_owner(crew, &[subject.master()])?;
         let freeze = Freeze::time(crew, &data, strike)?;
         let in_memory = freeze.time_all_in_memory(crew, subject.master())?;
         Ok([freeze.answered.sample, freeze.answered.burst, in_memory])

@@ -44,6 +44,7 @@ pub fn start(
             client_addr: Some((ip, port).into()),
             peer_addr: (ip, port + 1).into(),
             machine: name.clone(),
+            rack: None,
             role: Role::Node,
             pid: 0,
             name,

@@ -64,11 +64,16 @@ impl Crew {
 
     /// The slots that this master owns, and all the others.
     pub fn split_slots(&self, master: SocketAddr) -> Result<(Vec<Slot>, Vec<Slot>)> {
+        self.split_slots_of(&[master])
+    }
+
+    /// The same for several masters together.
+    pub fn split_slots_of(&self, masters: &[SocketAddr]) -> Result<(Vec<Slot>, Vec<Slot>)> {
         block_on(async {
             let client = self.connect().await?;
             Ok(SlotRange::ALL
                 .iter()
-                .partition(|&slot| client.owner(slot) == master))
+                .partition(|&slot| masters.contains(&client.owner(slot))))
         })
     }
 

@@ -29,8 +29,8 @@ pub struct Freeze<'a> {
 }
 
 impl Data {
-    pub fn load(crew: &Crew, victim: SocketAddr, bytes: u64, sizes: Sizes) -> Result<Data> {
-        let (slots, other_slots) = crew.split_slots(victim)?;
+    pub fn load(crew: &Crew, victims: &[SocketAddr], bytes: u64, sizes: Sizes) -> Result<Data> {
+        let (slots, other_slots) = crew.split_slots_of(victims)?;
         let doomed_slots = slots.len() as u32;
         let doomed = Keys::weighing("match", bytes, sizes, slots);
         let others = Keys::new("other", doomed.count().min(200_000), sizes, other_slots);
@@ -43,9 +43,9 @@ impl Data {
         })
     }
 
-    pub fn check_owner(&self, crew: &Crew, victim: SocketAddr) -> Result<()> {
+    pub fn check_owner(&self, crew: &Crew, victims: &[SocketAddr]) -> Result<()> {
         ensure!(
-            crew.split_slots(victim)?.0 == self.doomed.slots(),
+            crew.split_slots_of(victims)?.0 == self.doomed.slots(),
             "the master has lost its slots before any fault"
         );
         Ok(())

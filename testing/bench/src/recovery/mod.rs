@@ -15,9 +15,10 @@ use players::Players;
 use probe::{Answered, warm_client};
 use report::Report;
 use scatterback::flags;
-use scatterback::local::{Cluster, Settings};
+use scatterback::local::{Cluster, Process, Role, Settings};
 use scatterback_protocol::admin::RecoveryReport;
 use std::net::SocketAddr;
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -27,7 +28,10 @@ pub struct Recovery {
     /// Nodes in the cluster, each with a disk of its own speed
     #[arg(long, default_value_t = 21, value_parser = clap::value_parser!(u16).range(5..))]
     nodes: u16,
-    /// Keys and values on the master that dies
+    /// Put the nodes in so many racks, and fail all of one: its nodes, and a coordinator
+    #[arg(long)]
+    racks: Option<NonZeroUsize>,
+    /// Keys and values on each master that dies
     #[arg(long, default_value = "1GB", value_parser = flags::size)]
     size: u64,
     /// How it dies
@@ -79,7 +83,8 @@ struct Crash {
     probe_counts: [usize; 2],
     /// What the probes take when nothing is wrong.
     probe_cost: Answered,
-    phases: RecoveryReport,
+    /// One for each master that died.
+    recoveries: Vec<RecoveryReport>,
     /// When the masters that had kept replicas on the dead node were last seen to lack some.
     last_short: Duration,
 }
@@ -96,6 +101,7 @@ impl Recovery {
         );
         let mut scratch = Scratch::start(Settings {
             nodes: self.nodes.into(),
+            racks: self.racks,
             memory_bytes: self.memory_bytes(),
             segment_bytes: self.segment_size,
             disk_rate: 0,
@@ -115,19 +121,24 @@ impl Recovery {
     /// Returns the report and its picture.
     fn measure(&self, cluster: &mut Cluster) -> Result<(Report, String)> {
         let crew = Crew::of(cluster)?;
-        let victim = cluster.nodes()[fastrand::usize(..crew.seeds.len())].clone();
-        let data = self.load(&crew, victim.client_addr.expect("it is a node"))?;
+        let victims = choose_victims(cluster)?;
+        let masters: Vec<_> = victims.iter().filter_map(|it| it.client_addr).collect();
+        let data = self.load(&crew, &masters)?;
         let mut senders = crew.clone();
         senders.options.exactly_once = !self.plain_writes;
         let players = Players::new(&data, self.rate, self.overwrite);
         eprintln!(
-            "{} s of traffic, and then one master with {} fails",
+            "{} s of traffic, and then {} with {} fails",
             self.warm_up_seconds,
-            ByteSize(self.size).display().si()
+            if self.racks.is_some() {
+                "a rack"
+            } else {
+                "one master"
+            },
+            ByteSize(data.doomed.bytes()).display().si()
         );
-        let (crash, requests) = players.during(&senders, || {
-            self.crash(cluster, &victim.name, &senders, &data)
-        })?;
+        let (crash, requests) =
+            players.during(&senders, || self.crash(cluster, &victims, &senders, &data))?;
         crew.check(&data.doomed)?;
         crew.check(&data.others)?;
         let report = Report::new(self, &data, &crash, &requests, &cluster.status()?);
@@ -141,12 +152,13 @@ impl Recovery {
         self.size * 7 / 4 + 32 * self.segment_size.max(1 << 20)
     }
 
-    fn load(&self, crew: &Crew, victim: SocketAddr) -> Result<Data> {
-        let data = Data::load(crew, victim, self.size, VALUE_SIZES)?;
+    fn load(&self, crew: &Crew, victims: &[SocketAddr]) -> Result<Data> {
+        let count = victims.len() as u64;
+        let data = Data::load(crew, victims, self.size * count, VALUE_SIZES)?;
         if self.overwrite {
-            crew.overwrite(&data.doomed, self.memory_bytes())?;
+            crew.overwrite(&data.doomed, self.memory_bytes() * count)?;
         }
-        data.check_owner(crew, victim)?;
+        data.check_owner(crew, victims)?;
         limit_disks(crew, self.disk_rate)?;
         Ok(data)
     }
@@ -154,14 +166,15 @@ impl Recovery {
     fn crash(
         &self,
         cluster: &mut Cluster,
-        victim: &str,
+        victims: &[Process],
         crew: &Crew,
         data: &Data,
     ) -> Result<Crash> {
         std::thread::sleep(Duration::from_secs(self.warm_up_seconds));
+        let names: Vec<&str> = victims.iter().map(|it| it.name.as_str()).collect();
         let strike = || match self.fault {
-            Fault::Kill => cluster.kill(&[victim]),
-            Fault::Freeze => cluster.pause(victim),
+            Fault::Kill => cluster.kill(&names),
+            Fault::Freeze => names.iter().try_for_each(|name| cluster.pause(name)),
         };
         let Freeze {
             at,
@@ -169,7 +182,9 @@ impl Recovery {
             answered,
             probes,
         } = Freeze::time(crew, data, strike)?;
-        let (phases, last_short) = await_copies(cluster, victim, at)?;
+        let masters = victims.iter().filter(|it| it.role == Role::Node);
+        let masters: Vec<&str> = masters.map(|it| it.name.as_str()).collect();
+        let (recoveries, last_short) = await_copies(cluster, &masters, at)?;
         let probe_cost = block_on(async {
             let client = warm_client(crew, data).await?;
             probes.time(&client, Instant::now()).await
@@ -180,18 +195,32 @@ impl Recovery {
             answered,
             probe_counts: probes.counts(),
             probe_cost,
-            phases,
+            recoveries,
             last_short,
         })
     }
 }
 
-/// Waits until the dead log is retired, and no other log lacks a replica.
+/// A random node, or else the whole rack of the active coordinator, which is the worst one to lose.
+fn choose_victims(cluster: &mut Cluster) -> Result<Vec<Process>> {
+    let active = cluster.status()?.coordinator;
+    let processes = cluster.processes();
+    let active = processes.iter().find(|it| it.name == active);
+    Ok(match active.and_then(|it| it.rack.as_ref()) {
+        Some(rack) => {
+            let inside = processes.iter().filter(|it| it.rack.as_ref() == Some(rack));
+            inside.cloned().collect()
+        }
+        None => Vec::from_iter(fastrand::choice(cluster.nodes()).cloned()),
+    })
+}
+
+/// Waits until the dead logs are retired, and no other log lacks a replica.
 fn await_copies(
     cluster: &mut Cluster,
-    victim: &str,
+    victims: &[&str],
     fault: Instant,
-) -> Result<(RecoveryReport, Duration)> {
+) -> Result<(Vec<RecoveryReport>, Duration)> {
     // Masters say what they lack only with a heartbeat, so an early "nothing" may be from before
     // the fault.
     let heard_from_all = Instant::now() + scatterback_protocol::Timing::default().heartbeat();
@@ -200,14 +229,14 @@ fn await_copies(
         let status = cluster.status()?;
         let mut living = status.nodes.iter().filter(|node| node.member.up);
         let short = living.any(|node| node.health.is_some_and(|health| health.segments_short > 0));
-        let phases = status
-            .recoveries
-            .into_iter()
-            .rfind(|report| report.node == victim);
-        match phases {
+        let ended = |victim: &&str| {
+            let last = status.recoveries.iter().rfind(|it| it.node == *victim);
+            last.filter(|it| it.copied.is_some()).cloned()
+        };
+        match victims.iter().map(ended).collect() {
             _ if short => last_short = fault.elapsed(),
-            Some(phases) if phases.copied.is_some() && Instant::now() > heard_from_all => {
-                return Ok((phases, last_short));
+            Some(recoveries) if Instant::now() > heard_from_all => {
+                return Ok((recoveries, last_short));
             }
             _ => {}
         }

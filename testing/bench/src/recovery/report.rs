@@ -4,7 +4,7 @@ use super::players::Request;
 use super::{Crash, Data, Fault, Recovery};
 use crate::harness::ms;
 use bytesize::ByteSize;
-use scatterback_protocol::admin::Status;
+use scatterback_protocol::admin::{RecoveryReport, Status};
 use std::fmt;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -12,6 +12,7 @@ use std::time::{Duration, UNIX_EPOCH};
 #[derive(serde::Serialize)]
 pub struct Report {
     pub nodes: u16,
+    pub dead_nodes: usize,
     pub fault: Fault,
     pub overwrite: bool,
     pub dead_keys: u32,
@@ -65,11 +66,22 @@ impl Report {
         requests: &[Request],
         status: &Status,
     ) -> Report {
-        let phases = &crash.phases;
-        let declared = UNIX_EPOCH + Duration::from_millis(phases.declared_wall_ms);
-        let declared = declared.duration_since(crash.wall).unwrap_or_default();
-        let ended = |phase: Option<Duration>| ms(declared + phase.unwrap_or_default());
-        let disks_rate = f64::from(flags.nodes - 1) * flags.disk_rate as f64;
+        let recoveries = &crash.recoveries;
+        // With several dead masters, a phase ends when it has ended for all of them.
+        let ended = |phase: fn(&RecoveryReport) -> Option<Duration>| {
+            let end = |report: &RecoveryReport| {
+                let declared = UNIX_EPOCH + Duration::from_millis(report.declared_wall_ms);
+                let declared = declared.duration_since(crash.wall).unwrap_or_default();
+                declared + phase(report).unwrap_or_default()
+            };
+            ms(recoveries.iter().map(end).max().unwrap_or_default())
+        };
+        let most = |figure: fn(&RecoveryReport) -> usize| {
+            recoveries.iter().map(figure).max().unwrap_or_default()
+        };
+        let log_bytes = recoveries.iter().map(|it| it.log_bytes).sum();
+        let survivors = usize::from(flags.nodes) - recoveries.len();
+        let disks_rate = survivors as f64 * flags.disk_rate as f64;
         let floor = |bytes: u64| ms(Duration::from_secs_f64(bytes as f64 / disks_rate));
         let others = requests
             .iter()
@@ -78,6 +90,7 @@ impl Report {
             |wait: fn(&Request) -> Duration| ms(others.clone().map(wait).max().unwrap_or_default());
         Report {
             nodes: flags.nodes,
+            dead_nodes: recoveries.len(),
             fault: flags.fault,
             overwrite: flags.overwrite,
             dead_keys: data.doomed.count(),
@@ -89,27 +102,27 @@ impl Report {
             burst_keys: crash.probe_counts[1],
             others_worst_wait_ms: worst(|request| request.ended - request.due),
             sender_worst_lag_ms: worst(|request| request.began - request.due),
-            three_copies_ms: ended(phases.copied).max(ms(crash.last_short)),
+            three_copies_ms: ended(|it| it.copied).max(ms(crash.last_short)),
             floor_ms: floor(data.doomed.bytes()),
-            log_floor_ms: floor(phases.log_bytes),
+            log_floor_ms: floor(log_bytes),
             sample_probe_cost_ms: ms(crash.probe_cost.sample),
             all_probe_cost_ms: ms(crash.probe_cost.burst),
             phases: Phases {
-                declared_ms: ms(declared),
-                proven_ms: ended(phases.proven),
-                fenced_ms: ended(phases.fenced),
-                answering_ms: ended(phases.answering),
-                replayed_ms: ended(phases.replayed),
-                copied_ms: ended(phases.copied),
+                declared_ms: ended(|_| None),
+                proven_ms: ended(|it| it.proven),
+                fenced_ms: ended(|it| it.fenced),
+                answering_ms: ended(|it| it.answering),
+                replayed_ms: ended(|it| it.replayed),
+                copied_ms: ended(|it| it.copied),
             },
-            log_bytes: phases.log_bytes,
-            segments: phases.segments,
-            backups_read: phases.backups_read,
-            recovery_masters: phases.recovery_masters,
+            log_bytes,
+            segments: recoveries.iter().map(|it| it.segments).sum(),
+            backups_read: most(|it| it.backups_read),
+            recovery_masters: most(|it| it.recovery_masters),
             wrongly_declared_dead: status
                 .recoveries
                 .iter()
-                .filter(|other| other.log != phases.log)
+                .filter(|other| recoveries.iter().all(|it| it.log != other.log))
                 .count(),
             values_checked: data.doomed.count() + data.others.count(),
             requests: requests.len(),
@@ -123,8 +136,12 @@ impl Report {
         } else {
             "frozen"
         };
+        let count = match self.dead_nodes {
+            1 => "One".into(),
+            count => format!("A rack with {count}"),
+        };
         format!(
-            "One of {} nodes {verb}, holding {}",
+            "{count} of {} nodes {verb}, holding {}",
             self.nodes,
             ByteSize(self.dead_bytes).display().si()
         )

@@ -188,6 +188,20 @@ impl World {
         0..self.processes.len()
     }
 
+    /// The machines in this rack, those of coordinators too.
+    pub fn machines_in(&self, rack: usize) -> Vec<usize> {
+        (0..self.setup.machines + self.setup.coordinators)
+            .filter(|&machine| self.setup.rack_of(machine) == Some(rack))
+            .collect()
+    }
+
+    pub fn in_rack(&self, rack: usize) -> Vec<Id> {
+        let machines = self.machines_in(rack).into_iter();
+        machines
+            .flat_map(|machine| self.on_machine(machine))
+            .collect()
+    }
+
     pub fn on_machine(&self, machine: usize) -> Vec<Id> {
         self.everyone()
             .filter(|&id| self.processes[id].machine == machine)

@@ -18,6 +18,7 @@ mod on_demand;
 mod once;
 mod overload;
 mod races;
+mod racks;
 mod ranges;
 mod room;
 mod saturated;

@@ -2,7 +2,7 @@
 
 use crate::races::{self, setup, setup_in_memory};
 use crate::stage::{threads, try_play};
-use crate::{exits, limits, losses, messages, on_demand, stranded};
+use crate::{exits, limits, losses, messages, on_demand, racks, stranded};
 use scatterback_probes::Mutant;
 use scatterback_sim::{Failure, Promise, Setup, Sweep, World, run_seed};
 
@@ -70,6 +70,7 @@ fn script(mutant: Mutant) -> Option<Script> {
         MigrateBeforeSaved => races::slot_is_migrated_with_an_unsaved_write_and_both_sides_die,
         ForgetRenaming => races::power_is_lost_while_only_the_journal_names_the_head,
         ReuseDirtyJournal => races::power_is_lost_while_only_the_journal_is_synced,
+        IgnoreRacks => return Some((racks::four_racks, racks::rack_is_destroyed)),
         NoSourceRepair => races::source_loses_one_disk_after_another,
         IgnoreDiskLimit => return Some((limits::slow_disks, limits::recovery_on_slow_disks)),
         NoDiskCleaning => limits::one_key_is_overwritten_for_long,

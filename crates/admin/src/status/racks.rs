@@ -1,0 +1,221 @@
+//! Whether the cluster could lose a whole rack, and what stands in the way.
+
+use super::summary::{Heard, room_of};
+use bytesize::ByteSize;
+use scatterback_protocol::COPIES;
+use scatterback_protocol::admin::{Figures, NodeStatus, Status};
+use scatterback_protocol::health::Health;
+use scatterback_protocol::room::{self, Failure};
+use serde::Serialize;
+use std::collections::BTreeSet;
+
+#[derive(Serialize)]
+pub struct Racks<'a> {
+    /// Every node that is up names its rack, and no segment has all its backups in one.
+    pub can_lose_by_copies: bool,
+    /// The other racks have room for each slot of any one rack.
+    pub can_lose_by_memory: bool,
+    /// Segments whose backups are all in one rack.
+    pub segments_exposed: u64,
+    /// Segments that could be spread over more racks, and soon will be.
+    pub segments_crowded: u64,
+    pub nodes_without_rack: usize,
+    /// What else the loss of a rack would break, as sentences.
+    pub warnings: Vec<String>,
+    pub all: Vec<Rack<'a>>,
+}
+
+#[derive(Serialize)]
+pub struct Rack<'a> {
+    pub name: &'a str,
+    /// Those that are up or are expected back.
+    pub nodes: usize,
+    pub nodes_up: usize,
+    pub live_bytes: u64,
+    pub capacity_bytes: u64,
+    pub fits_elsewhere: bool,
+    pub store_members: usize,
+    pub coordinators: usize,
+}
+
+impl<'a> Racks<'a> {
+    /// None if no node names a rack.
+    pub(super) fn of(status: &'a Status, heard: &[Heard<'a>]) -> Option<Racks<'a>> {
+        let expected = || {
+            status
+                .nodes
+                .iter()
+                .filter(|it| it.member.up || it.is_missing())
+        };
+        let places = room::places_by_rack(heard.iter().map(|(node, _)| &node.member.profile));
+        let healths: Vec<Health> = heard.iter().map(room_of).collect();
+        let rack = |name: &'a str| {
+            let nodes = || expected().filter(|node| rack_of(node) == Some(name));
+            let places = places.get(name).map_or(&[][..], Vec::as_slice);
+            let figures = || places.iter().map(|&place| heard[place].1);
+            Rack {
+                name,
+                nodes: nodes().count(),
+                nodes_up: nodes().filter(|node| node.member.up).count(),
+                live_bytes: figures().map(|it| it.live_bytes).sum(),
+                capacity_bytes: figures().map(|it| it.capacity_bytes).sum(),
+                fits_elsewhere: Failure::of(&healths, places.iter()).fits(),
+                store_members: count_in(&status.racks.store_members, name),
+                coordinators: count_in(&status.racks.coordinators, name),
+            }
+        };
+        let names: BTreeSet<&str> = expected().filter_map(rack_of).collect();
+        let mut all: Vec<Rack> = names.into_iter().map(rack).collect();
+        all.sort_by_key(|rack| rack.name.len());
+        let sum = |figure: fn(&Figures) -> u64| heard.iter().map(|(_, it)| figure(it)).sum();
+        let segments_exposed = sum(|it| it.segments_exposed);
+        let unplaced = expected().filter(|node| node.member.up && rack_of(node).is_none());
+        let nodes_without_rack = unplaced.count();
+        (!all.is_empty()).then(|| Racks {
+            can_lose_by_copies: segments_exposed == 0 && nodes_without_rack == 0,
+            can_lose_by_memory: all.iter().all(|rack| rack.fits_elsewhere),
+            segments_exposed,
+            segments_crowded: sum(|it| it.segments_crowded),
+            nodes_without_rack,
+            warnings: warnings(status, &all),
+            all,
+        })
+    }
+
+    /// The lines that `status` prints.
+    pub(super) fn describe(&self, status: &Status) -> Vec<String> {
+        let by_copies = match (self.nodes_without_rack, self.segments_exposed) {
+            (0, 0) => "yes".into(),
+            (0, count) => format!("NO, {count} segments have all their backups in one"),
+            (count, _) => format!("UNKNOWN, {count} nodes name no rack"),
+        };
+        let too_large = self.all.iter().filter(|rack| !rack.fits_elsewhere);
+        let by_memory = match too_large.max_by_key(|rack| rack.live_bytes) {
+            Some(Rack {
+                name, live_bytes, ..
+            }) => {
+                format!("NO, {name} holds {}", ByteSize(*live_bytes))
+            }
+            None if status.racks.is_absorbed => "yes, and growth is limited to keep it so".into(),
+            None => "yes".into(),
+        };
+        let count = self.all.len();
+        let mut lines = vec![format!(
+            "{count}. Can one be lost? By copies: {by_copies}. By memory: {by_memory}."
+        )];
+        let down = self.all.iter().filter(|rack| rack.nodes_up == 0);
+        lines.extend(down.map(|rack| format!("All of {} is DOWN.", rack.name)));
+        if self.segments_crowded > 0 {
+            let count = self.segments_crowded;
+            lines.push(format!(
+                "{count} segments are being spread over more racks."
+            ));
+        }
+        lines.extend(self.warnings.iter().map(|it| format!("WARNING: {it}")));
+        lines
+    }
+}
+
+fn warnings(status: &Status, racks: &[Rack]) -> Vec<String> {
+    let (members, coordinators) = (&status.racks.store_members, &status.racks.coordinators);
+    let mut warnings = Vec::new();
+    // These may be in racks that have no nodes.
+    let named: BTreeSet<&String> = members.iter().chain(coordinators).flatten().collect();
+    for name in named {
+        let (held, all) = (count_in(members, name), members.len());
+        if held > 0 && all - held <= all / 2 {
+            warnings.push(format!(
+                "Rack {name} holds {held} of the store's {all} members, so the rest are no quorum."
+            ));
+        }
+        if count_in(coordinators, name) == coordinators.len() {
+            warnings.push(format!("Rack {name} holds every coordinator that is up."));
+        }
+    }
+    let unknown = members.iter().chain(coordinators).filter(|it| it.is_none());
+    if let count @ 1.. = unknown.count() {
+        warnings.push(format!(
+            "The racks of {count} coordinators or store members are not known: see --host-racks."
+        ));
+    }
+    for Rack { name, .. } in racks.iter().filter(|rack| rack.nodes_up > 0) {
+        let others = status
+            .nodes
+            .iter()
+            .filter(|it| it.member.up && rack_of(it) != Some(name));
+        let machines: BTreeSet<_> = others.map(|it| &it.member.profile.machine).collect();
+        if machines.len() <= COPIES {
+            warnings.push(format!(
+                "Without rack {name}, {} machines are left, and a write needs {}.",
+                machines.len(),
+                COPIES + 1
+            ));
+        }
+    }
+    warnings
+}
+
+fn rack_of(node: &NodeStatus) -> Option<&str> {
+    node.member.profile.rack.as_deref()
+}
+
+fn count_in(racks: &[Option<String>], name: &str) -> usize {
+    racks.iter().flatten().filter(|rack| *rack == name).count()
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::status::render;
+    use crate::status::summary::tests::{health, made_up};
+    use scatterback_protocol::admin::Status;
+
+    /// Each letter names the rack of a store member, or of a coordinator.
+    fn in_racks(racks: usize, store_members: &str, coordinators: &str) -> Status {
+        let mut status = made_up(12);
+        for (index, node) in status.nodes.iter_mut().enumerate() {
+            node.member.profile.rack = Some(format!("r{}", index % racks));
+        }
+        let named = |racks: &str| racks.chars().map(|it| Some(format!("r{it}"))).collect();
+        status.racks.store_members = named(store_members);
+        status.racks.coordinators = named(coordinators);
+        status
+    }
+
+    fn assert_says(status: &Status, text: &str) {
+        let screen = render(status, false);
+        assert!(screen.contains(text), "{screen}");
+    }
+
+    #[test]
+    fn a_rack_can_be_lost_only_with_copies_and_room_elsewhere() {
+        let mut status = in_racks(4, "00112", "001");
+        assert_says(
+            &status,
+            "4. Can one be lost? By copies: yes. By memory: yes.",
+        );
+        assert!(!render(&status, false).contains("WARNING"));
+        health(&mut status, 3).segments_exposed = 2;
+        assert_says(&status, "By copies: NO, 2 segments");
+        status.nodes[0].member.profile.rack = None;
+        assert_says(&status, "By copies: UNKNOWN, 1 nodes");
+        // Each half has 36 GB live, and 24 free.
+        assert_says(&in_racks(2, "", "01"), "By memory: NO");
+        assert!(!render(&made_up(12), false).contains("Racks"));
+    }
+
+    #[test]
+    fn it_warns_of_a_rack_that_the_control_plane_cannot_do_without() {
+        assert_says(
+            &in_racks(4, "09919", "012"),
+            "Rack r9 holds 3 of the store's 5",
+        );
+        assert_says(
+            &in_racks(4, "01230", "222"),
+            "Rack r2 holds every coordinator",
+        );
+        assert_says(
+            &in_racks(1, "", "12"),
+            "Without rack r0, 0 machines are left",
+        );
+    }
+}

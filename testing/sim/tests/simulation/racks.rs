@@ -1,0 +1,113 @@
+//! Whole racks that fail, return or are cut off. Every healthy cluster is also audited for segments
+//! that could be in more racks.
+
+use crate::stage::{FOREVER, SECOND, Stage, play_with};
+use scatterback_protocol::Slot;
+use scatterback_protocol::admin::Figures;
+use scatterback_sim::world::network::{Fate, Packet};
+use scatterback_sim::{Setup, World};
+
+fn in_racks(seed: u64, nodes: usize, racks: usize) -> Setup {
+    Setup {
+        racks: Some(racks),
+        ..Setup::plain(seed, nodes)
+    }
+}
+
+pub fn four_racks(seed: u64) -> Setup {
+    in_racks(seed, 16, 4)
+}
+
+fn total(world: &mut World, figure: fn(Figures) -> u64) -> u64 {
+    let status = world.status().expect("a coordinator is up");
+    status
+        .nodes
+        .iter()
+        .filter_map(|it| it.health)
+        .map(figure)
+        .sum()
+}
+
+pub fn rack_is_destroyed(world: &mut World) {
+    world.add_traffic();
+    world.run_for(SECOND);
+    assert_eq!(total(world, |it| it.segments_exposed), 0);
+    for machine in world.machines_in(world.setup.seed as usize % 2) {
+        world.destroy(machine);
+    }
+    world.read_keys(|_| true);
+}
+
+#[test]
+fn a_whole_rack_is_lost_and_no_key_with_it() {
+    for (nodes, racks) in [(8, 2), (12, 3), (16, 4)] {
+        play_with(|seed| in_racks(seed, nodes, racks), rack_is_destroyed);
+    }
+}
+
+/// So many machines that fall silent together would otherwise be taken for a fault of the network.
+#[test]
+fn a_rack_that_loses_power_is_recovered_as_soon_as_one_machine() {
+    play_with(
+        |seed| in_racks(seed, 24, 4),
+        |world| {
+            // The coordinators are in the other three.
+            let (rack, began) = (3, world.now);
+            for machine in world.machines_in(rack) {
+                world.cut_power(machine);
+            }
+            let deaths = world.observer.deaths.len() + world.in_rack(rack).len();
+            assert!(world.run_until(SECOND * 20, |it| it.observer.deaths.len() == deaths));
+            assert!(world.now - began < world.timeout() * 2);
+            world.read_keys(|_| true);
+            let has_two_sources = |slot| {
+                let assignment = world.observer.map.assignment_of(Slot::at(slot));
+                assignment.is_some_and(|it| it.sources.len() > 1)
+            };
+            assert!(!(0..16_384).any(has_two_sources), "a dead node got slots");
+        },
+    );
+}
+
+#[test]
+fn what_was_written_while_a_rack_was_away_is_spread_when_it_returns() {
+    play_with(
+        |seed| in_racks(seed, 8, 2),
+        |world| {
+            let away = world.in_rack(1);
+            away.iter().for_each(|&id| world.wipe(id));
+            world.write_keys(|_| true);
+            world.run_for(SECOND * 2);
+            assert!(total(world, |it| it.segments_exposed) > 0);
+            away.iter().for_each(|&id| world.start(id));
+            world.demand_recovery(false);
+            world.run_for(SECOND);
+            assert_eq!(
+                total(world, |it| it.segments_exposed + it.segments_crowded),
+                0
+            );
+        },
+    );
+}
+
+/// The coordinator reaches everybody, so the map goes on listing that rack's nodes.
+#[test]
+fn a_master_that_cannot_reach_one_of_four_racks_goes_on_saving_writes() {
+    play_with(
+        |seed| in_racks(seed, 28, 4),
+        |world| {
+            let subject = world.subject();
+            let far = world.in_rack((subject.master + 1) % 4);
+            let far: Vec<_> = far
+                .into_iter()
+                .filter(|id| world.nodes().contains(id))
+                .collect();
+            world.obstruct(Fate::Lost, FOREVER, move |Packet { from, to, .. }| {
+                *from == subject.master && far.contains(to)
+            });
+            world.fill_heads(subject, 4);
+            assert!(total(world, |it| it.heads_abandoned) <= 4);
+            assert!(!world.observer.deaths.contains(&subject.log));
+        },
+    );
+}
