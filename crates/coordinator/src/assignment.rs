@@ -90,6 +90,15 @@ impl Assigner {
 impl Active {
     pub fn assign_orphans(&mut self, is_tick: bool, turn: &mut Turn) {
         if self.assigner.orphaned.is_empty() {
+            // An outage is over once every slot has an owner that answers. The next nodes to die
+            // must not be waited for.
+            let is_well = |member: &Member| self.detector.is_responsive(member.id);
+            if is_tick
+                && self.assigner.outage_until.is_some()
+                && self.ledger.draft.map.up().all(is_well)
+            {
+                self.assigner.outage_until = None;
+            }
             return;
         }
         // With many orphans this is too much work for every turn.
@@ -228,7 +237,8 @@ impl Active {
         }
     }
 
-    /// Whether the nodes that have lost their logs outnumber those that are known to be well.
+    /// Whether the nodes that have lost their logs outnumber those that are known to be well. The
+    /// failure of one rack is no outage, however large that rack is.
     fn is_outage(&mut self, turn: &Turn) -> bool {
         let draft = &self.ledger.draft;
         let bereft: BTreeSet<NodeId> = self
@@ -237,17 +247,21 @@ impl Active {
             .keys()
             .filter_map(|log| Some(draft.logs.get(log)?.node))
             .collect();
-        let others = draft.map.up().filter(|member| !bereft.contains(&member.id));
-        let balance: isize = others
-            .map(|member| {
-                if self.detector.is_in_doubt(member.id) {
-                    -1
-                } else {
-                    1
-                }
+        let others = || draft.map.up().filter(|member| !bereft.contains(&member.id));
+        let vote = |member: &Member| match self.detector.is_in_doubt(member.id) {
+            true => -1,
+            false => 1,
+        };
+        let is_one_rack = || {
+            let mut bereft = bereft.iter().map(|node| &draft.map.members[node].profile);
+            bereft.clone().next().is_some_and(|first| {
+                let outside = others().filter(|it| !it.profile.shares_rack_with(first));
+                bereft.all(|it| it.shares_rack_with(first)) && outside.map(vote).sum::<isize>() > 0
             })
-            .sum();
-        if self.assigner.outage_until.is_none() && balance < bereft.len() as isize {
+        };
+        let balance: isize = others().map(vote).sum();
+        if self.assigner.outage_until.is_none() && balance < bereft.len() as isize && !is_one_rack()
+        {
             Mark::Outage.hit();
             self.assigner.outage_until = Some(turn.now + turn.config.timing.outage());
         }
