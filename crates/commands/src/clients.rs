@@ -258,7 +258,7 @@ impl Clients {
             }
         }
         self.sweeper = Sweeper::default();
-        self.shared.pubsub.abandon_unsaved();
+        self.shared.pubsub.abandon_log();
     }
 
     fn release_saved(&mut self, host: &mut dyn Host) {

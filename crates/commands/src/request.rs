@@ -151,6 +151,10 @@ impl<'a> Request<'a> {
         if self.reply.overflowed() {
             return Err(TOO_MUCH);
         }
+        // The message would go out only once this node has joined, which may be much later.
+        if !publications.is_empty() && self.host.myself().is_none() {
+            return Err(refused("TRYAGAIN this node has not joined the cluster"));
+        }
         let needs_no_append = effects.writes.is_empty()
             || effects
                 .only_expiries

@@ -12,7 +12,8 @@
 //! So a `PUBLISH` costs two small messages, and one for each node that wants it. A node delivers
 //! its messages in the order of their publication, whatever their channels. If a home is silent, or
 //! too new to have heard from all subscribers, the message goes to every node. A crash therefore
-//! costs the surviving nodes' clients no messages.
+//! costs the surviving nodes' clients no messages. What a node sends after it was declared dead is
+//! dropped, since its clients may have published later messages elsewhere.
 //!
 //! A sharded channel is used only at its home, and needs none of this.
 //!
@@ -81,6 +82,12 @@ pub struct Peers<'a> {
 impl<'a> Peers<'a> {
     fn home(&self, slot: Slot) -> Option<&'a Member> {
         self.map.owner(self.map.assignment_of(slot)?)
+    }
+
+    /// An incarnation that is newer than the map is alive.
+    fn knows_dead(&self, node: NodeId, incarnation: LogId) -> bool {
+        let member = self.map.members.get(&node);
+        member.is_some_and(|it| incarnation < it.log || incarnation == it.log && !it.up)
     }
 }
 
@@ -161,8 +168,10 @@ impl PubSub {
         }
     }
 
-    /// The log is dead, so the writes that these messages tell of may never have happened.
-    pub fn abandon_unsaved(&mut self) {
+    /// This node has been declared dead. The writes that unsaved messages tell of may never have
+    /// happened, and the others could arrive after those that their publishers sent elsewhere since.
+    pub fn abandon_log(&mut self) {
+        self.forwarder = Forwarder::default();
         let abandoned = std::mem::take(&mut self.unsaved).into_values();
         self.queued_bytes -= abandoned.map(|it| it.footprint()).sum::<usize>();
     }
@@ -238,6 +247,9 @@ impl PubSub {
                 number,
                 mut messages,
             } => {
+                if peers.knows_dead(node, publisher) {
+                    return;
+                }
                 let last = self.received.entry(node).or_insert((LogId(0), 0));
                 if (publisher, number) <= *last && !Mutant::DeliverRepeats.is_on() {
                     return Mark::RepeatedMessageDropped.hit();

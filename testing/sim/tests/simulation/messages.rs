@@ -8,6 +8,7 @@ use scatterback_protocol::pubsub::PubSubMessage;
 use scatterback_sim::clients::{Command, KeyKind, Reply, Request};
 use scatterback_sim::world::Id;
 use scatterback_sim::world::network::{Fate, Packet};
+use scatterback_sim::world::process::Step;
 use scatterback_sim::{Promise, Setup, World};
 use std::collections::BTreeSet;
 
@@ -57,6 +58,34 @@ fn a_confirmed_subscription_misses_nothing_although_its_announcement_was_lost() 
 #[test]
 fn no_message_is_lost_with_the_home_of_its_channel() {
     play_with(setup, home_dies_while_messages_flow);
+}
+
+/// Its publisher has given it up by then, and has gone on at another node.
+#[test]
+fn a_message_from_a_node_that_was_declared_dead_does_not_come_after_later_ones() {
+    let pause: fn(&mut World, Id) = |world, node| world.pause(node, Step::Receive, SECOND * 3);
+    let cut_off: fn(&mut World, Id) = |world, node| {
+        let crosses = move |packet: &Packet| (packet.from == node) != (packet.to == node);
+        world.obstruct(Fate::Held, SECOND * 3, crosses);
+    };
+    for fault in [pause, cut_off] {
+        play_with(
+            |seed| Setup::plain(seed, 6),
+            |world| {
+                world.run_for(world.setup.timing.resubscription());
+                let [home, subscriber, other] = cast(world);
+                let listener = subscribe(world, subscriber, "SUBSCRIBE news");
+                let publisher = subscribe(world, home, "PING");
+                fault(world, home);
+                world.run_for(SECOND / 5);
+                world.say(publisher, "PUBLISH news 1");
+                world.run_for(SECOND * 2);
+                world.listen(other, "PUBLISH news 2");
+                world.run_for(SECOND * 3);
+                expect_messages(world, listener, [2]);
+            },
+        );
+    }
 }
 
 #[test]
