@@ -59,6 +59,7 @@ Entries from before the renaming of terms keep the words of their time:
 - [rust-client.md](rust-client.md): where a request waits during a recovery, and `WATCH`
 - [proxy.md](proxy.md): keeping a pipeline's order through retries, pushing the map, and what the proxy costs
 - [stock-clients.md](stock-clients.md): what four stock clients need to ride out a failure
+- [snapshots.md](snapshots.md): reading a slot at one instant while it is written, and moving in from Redis
 - [horizon.md](horizon.md): how a key expires while writes are refused
 - [expensive-requests.md](expensive-requests.md): searching for requests that hold the serving thread, by CPU time
 - [greedy-clients.md](greedy-clients.md): keeping a lone reader quick beside a flood

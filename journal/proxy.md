@@ -28,6 +28,15 @@ A transaction can be refused where its commands would not be: it may be too larg
 commands are then sent one by one, but only once it is certain that the transaction never ran. Reads need none of this. They go side by side,
 and if one is refused, the replies behind it are dropped and those reads are made again.
 
+## Lists in several slots
+
+Celery waits with one `BRPOP` on four lists, and RQ moves each job to a second list, without hash tags. Neither started at first.
+
+- A blocking pop at each slot could take two elements. So the proxy waits with `BLMOVE list list LEFT LEFT`, which changes nothing and can be
+  dropped at any time, and then pops from one list. The price is that one element wakes all waiting workers, and each wake is a small write.
+- For a move, a pop and a push would destroy the element if the proxy died between them. A push and then a pop would let two workers take the same
+  job. So the element is first moved to a list of its own in the source's slot, which is deleted last.
+
 ## The map
 
 The Rust client polls `CLUSTER SLOTS` every 10 ms while a request is in trouble. A thousand proxies would ask 100,000 times a second, just

@@ -82,6 +82,6 @@ BullMQ, Bull, Bottleneck, Redlock, redis-semaphore, Dramatiq and the rate limite
 
 - BullMQ's `drain()` of 20,000 jobs is one script, and takes too long. With 2,000 it works, and so does `obliterate()`,
   which goes in batches.
-- Libraries whose scripts span slots, such as Bee-Queue and Celery's, need a hash tag in their prefix, as on any cluster.
-  We tried that only with Dramatiq.
+- Libraries whose scripts span slots, such as Bee-Queue and Celery 5.7, need a hash tag in their prefix, as on any cluster.
+  [docs/proxy.md](../docs/proxy.md#libraries-that-were-written-for-a-lone-server) lists those that we tried.
 - `limits` resets its counters with a script that calls `KEYS`.
