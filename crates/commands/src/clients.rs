@@ -17,6 +17,7 @@ use crate::users::User;
 use crate::watches::Watches;
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
+use scatterback_keyspace::read_ahead::Hint;
 use scatterback_lua::Sandbox;
 use scatterback_probes::Mark;
 use scatterback_protocol::machine::{ClientId, ClientPort};
@@ -92,6 +93,8 @@ pub struct Shared {
     pub encoded_map: EncodedMap,
     /// Parses ahead in any connection, to find keys to prefetch.
     pub scout: Parser,
+    /// What was last found by reading ahead.
+    pub hints: Vec<Hint>,
     pub slowlog: Slowlog,
     pub pubsub: PubSub,
     pub scripts: ScriptCache,

@@ -308,9 +308,11 @@ impl Connection {
             .upcoming(&mut context.shared.scout, context.arena)
         {
             context.host.log().prefetch(upcoming.keys);
-            if upcoming.items.len() > 1 {
-                read_ahead(context.host.log(), upcoming.items);
-            }
+            read_ahead(
+                context.host.log(),
+                upcoming.items,
+                &mut context.shared.hints,
+            );
         }
         let is_first_in_line =
             self.output.first_gate().is_none() || Mutant::SavedReadPassesOwnWrite.is_on();

@@ -177,9 +177,13 @@ impl<'a> Request<'a> {
     fn call(&mut self, slot: Option<Slot>, final_above: Option<Seq>) -> Call<'a, '_> {
         let (seed, wall_ms) = (self.seed(), self.clock.wall_ms);
         let (log, in_slot) = (self.host.log(), slot.unwrap_or_default());
+        let mut keys = View::new(log, in_slot, final_above, wall_ms, seed, self.arena);
+        if !self.shared.hints.is_empty() {
+            keys.hints = self.arena.alloc_slice_copy(&self.shared.hints);
+        }
         Call {
             args: self.args,
-            keys: View::new(log, in_slot, final_above, wall_ms, seed, self.arena),
+            keys,
             reply: self.reply,
             attempt: Attempt::default(),
             shared: self.shared,

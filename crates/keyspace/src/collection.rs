@@ -14,7 +14,7 @@
 use crate::item::{Item, Varint};
 use crate::order::{Order, SortKey};
 use crate::outcome::{CORRUPT, Outcome, WRONG_TYPE};
-use crate::pages::Pages;
+use crate::pages::{Page, Pages};
 use crate::tree::{self, Edit, Leaf, Path, Target, Tree};
 use crate::view::{Value, View};
 use scatterback_log::{Entry, Kind};
@@ -142,6 +142,16 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
             Shape::Paged(paged) => {
                 keys.charge(HASH_BYTE_WORK * name.len())?;
                 let key = Order::Hash.key(Item::named(name));
+                // A page is deleted in the record that takes it out of its tree. So any leaf that
+                // has the name has its value, however that leaf was found.
+                if let Some(number) = keys.hinted_page(paged.pages.id, key.head)
+                    && let Page::Leaf(items) = paged.pages.read(keys, number, false)?
+                {
+                    keys.count_items(items);
+                    if let Some((_, item)) = find(items, name) {
+                        return Ok(Some(item.value));
+                    }
+                }
                 self.of.by_name().items_at(keys, paged.pages, key)?
             }
         };

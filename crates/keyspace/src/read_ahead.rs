@@ -3,6 +3,8 @@
 //! A descent is a chain of cache misses, each of which depends on the one before. The descents of
 //! several requests do not depend on each other, so they are taken here level by level, and their
 //! misses overlap. Nothing that is read here is checked or shown: it is only a guess.
+//!
+//! The guesses are kept as [`Hint`]s, which spare a request its own descent if they are right.
 
 use crate::collection::Collection;
 use crate::item::Item;
@@ -26,10 +28,19 @@ pub struct Wanted<'v> {
     pub new_score: Option<f64>,
 }
 
+/// The leaf in which a name probably is.
+#[derive(Clone, Copy)]
+pub struct Hint {
+    pub(crate) collection: u64,
+    pub(crate) name_hash: u64,
+    pub(crate) page: u64,
+}
+
 #[derive(Clone, Copy)]
 struct Descent<'v> {
     slot: Slot,
     pages: Pages,
+    number: u64,
     page: PageKey,
     /// None if the page is all that is wanted.
     towards: Option<SortKey<'v>>,
@@ -38,7 +49,12 @@ struct Descent<'v> {
     needs_counts: bool,
 }
 
-pub fn read_ahead(log: &Log, wanted: &[Wanted]) {
+/// Replaces the hints.
+pub fn read_ahead(log: &Log, wanted: &[Wanted], hints: &mut Vec<Hint>) {
+    hints.clear();
+    if wanted.len() < 2 {
+        return;
+    }
     let keys: Vec<_> = wanted.iter().map(|it| (Slot::of(it.key), it.key)).collect();
     let (mut descents, mut next) = (Vec::new(), Vec::new());
     log.peek(keys.iter().copied(), |index, entry| {
@@ -62,6 +78,7 @@ pub fn read_ahead(log: &Log, wanted: &[Wanted]) {
         next.reserve(2 * descents.len());
         let pages = descents.iter().map(|it| (it.slot, &*it.page));
         log.peek(pages, |index, entry| {
+            hints.extend(descents[index].hint(entry.value));
             descents[index].go_on(entry.value, &mut next)
         });
         std::mem::swap(&mut descents, &mut next);
@@ -74,6 +91,7 @@ impl<'v> Descent<'v> {
         Descent {
             slot,
             pages,
+            number: root,
             page: pages.page_key(slot, root),
             towards: Some(towards),
             then_rank: None,
@@ -86,6 +104,16 @@ impl<'v> Descent<'v> {
             needs_counts: true,
             ..self
         }
+    }
+
+    /// Only descents by name do without counts.
+    fn hint(&self, page: &[u8]) -> Option<Hint> {
+        let is_leaf_of_names = page.first() == Some(&0) && !self.needs_counts;
+        self.towards.filter(|_| is_leaf_of_names).map(|key| Hint {
+            collection: self.pages.id,
+            name_hash: key.head,
+            page: self.number,
+        })
     }
 
     /// Adds the steps that follow from this one's page.
@@ -103,6 +131,7 @@ impl<'v> Descent<'v> {
                 };
                 let child = branch.page(branch.child_with_key(key));
                 next.push(Descent {
+                    number: child,
                     page: self.pages.page_key(self.slot, child),
                     ..*self
                 });

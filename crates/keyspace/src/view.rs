@@ -4,6 +4,7 @@
 //! must wait for, and collects the writes, which become one record or are dropped together.
 
 use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, WRONG_TYPE};
+use crate::read_ahead::Hint;
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
 use hashbrown::HashTable;
@@ -48,6 +49,7 @@ pub struct View<'a: 'log, 'log> {
     final_above: Option<Seq>,
     /// It shows the keys as they were before all unsaved writes.
     pub is_of_saved: bool,
+    pub hints: &'a [Hint],
     arena: &'a Bump,
     effects: Effects<'a>,
     /// Where each key is in `effects.writes`, once they are more than [`UNINDEXED_WRITES`].
@@ -107,6 +109,7 @@ impl<'a, 'log> View<'a, 'log> {
             log,
             final_above,
             is_of_saved: false,
+            hints: &[],
             arena,
             effects,
             positions: HashTable::new(),
@@ -167,6 +170,15 @@ impl<'a, 'log> View<'a, 'log> {
             },
         };
         Ok((kind == Kind::Page).then_some(bytes))
+    }
+
+    /// The page in which a name probably is. A wrong guess must not hold the request, so there is
+    /// none while that could happen.
+    #[inline]
+    pub(crate) fn hinted_page(&self, collection: u64, name_hash: u64) -> Option<u64> {
+        let mut hints = self.hints.iter();
+        let hint = hints.find(|it| it.name_hash == name_hash && it.collection == collection)?;
+        (!self.is_recovering() && !self.is_of_saved).then_some(hint.page)
     }
 
     /// Whether a key may not be back yet, so that it pays to ask for many at once.

@@ -316,3 +316,32 @@ fn a_command_that_is_too_large_for_one_turn_has_no_effect() {
         ":299000 *1 $7 m299000"
     );
 }
+
+/// The leaves of a pipeline's members are guessed before any of it runs, and its writes then split,
+/// merge and delete those leaves.
+#[test]
+fn a_pipeline_gets_the_answers_that_its_commands_get_one_by_one() {
+    let [mut piped, mut single] = [(); 2].map(|()| rig_with(16 << 10, 256 << 20));
+    let mut rng = Rng::with_seed(1);
+    for round in 0..6000 {
+        let (members, adds) = ([(); 4].map(|()| rng.u16(..600)), round / 1000 % 2 == 0);
+        let command = |_| {
+            let (key, member) = (rng.u8(..2), members[rng.usize(..4)]);
+            let line = match rng.u8(..8) {
+                0 if rng.u16(..2000) == 0 => format!("RENAME {{z}}{key} {{z}}{}", 1 - key),
+                0..3 if adds => format!("ZADD {{z}}{key} {} m{member}", rng.u16(..)),
+                0 => format!("ZREMRANGEBYRANK {{z}}{key} 300 310"),
+                1 => format!("ZREM {{z}}{key} m{member}"),
+                3 => format!("ZRANK {{z}}{key} m{member}"),
+                _ => format!("ZSCORE {{z}}{key} m{member}"),
+            };
+            encode(&line.split(' ').collect::<Vec<_>>())
+        };
+        let commands: Vec<_> = (0..16).map(command).collect();
+        piped.send_bytes(0, &commands.concat());
+        commands.iter().for_each(|it| single.send_bytes(0, it));
+        assert_eq!(piped.save(), single.save());
+        assert_eq!(piped.read(0), single.read(0));
+        assert!(round != 999 || piped.count(Kind::Page) > 100);
+    }
+}
