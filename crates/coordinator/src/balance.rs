@@ -178,7 +178,8 @@ impl Active {
         let has_guests = !self
             .guests(map.members[&home.node].log, |_| true)
             .is_empty();
-        let ranges = Holdings::new(map, &guests, loads, home.node).front(home.welcome(has_guests));
+        let ranges = Holdings::new(map, &guests, loads, home.node)
+            .front(home.welcome(has_guests), home.room());
         if ranges.is_empty() {
             // They do not fit, and other moves must not wait for them.
             return guests

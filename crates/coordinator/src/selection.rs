@@ -121,9 +121,10 @@ impl Holdings {
         if taken >= least { ranges } else { Vec::new() }
     }
 
-    /// As many slots, in order, as weigh `most` and make one move.
-    pub fn front(&self, most: u64) -> Vec<SlotRange> {
-        let (mut taken, mut front) = (0, Vec::new());
+    /// As many slots, in order, as weigh `most`, have `room` bytes and make one move. Empty slots
+    /// need no room, or a full node would take them a few at a time, while other moves waited.
+    pub fn front(&self, most: u64, room: u64) -> Vec<SlotRange> {
+        let (mut taken, mut bytes, mut front) = (0, 0, Vec::new());
         for range in self.runs.iter().map(|run| run.slots) {
             let fits = |slot: &Slot| {
                 let most = if taken == 0 {
@@ -132,7 +133,8 @@ impl Holdings {
                     most.min(MOVE_BYTES_MAX)
                 };
                 taken += self.weight(*slot);
-                taken <= most
+                bytes += self.weight(*slot) - SLOT_WEIGHT;
+                taken <= most && bytes <= room
             };
             let last = range.iter().take_while(fits).last();
             front.extend(last.map(|last| SlotRange { last, ..range }));
@@ -252,9 +254,23 @@ mod tests {
 
     #[test]
     fn slots_go_home_in_order_for_as_long_as_they_fit() {
-        assert_eq!(text(holdings(2).front(u64::MAX)), ["0-99", "200-209"]);
-        assert_eq!(text(holdings(2).front(102_500)), ["0-99", "200-201"]);
-        assert!(holdings(2).front(900).is_empty());
+        assert_eq!(
+            text(holdings(2).front(u64::MAX, u64::MAX)),
+            ["0-99", "200-209"]
+        );
+        assert_eq!(
+            text(holdings(2).front(102_500, u64::MAX)),
+            ["0-99", "200-201"]
+        );
+        assert!(holdings(2).front(900, u64::MAX).is_empty());
+        assert!(holdings(2).front(u64::MAX, 900).is_empty());
+    }
+
+    #[test]
+    fn empty_slots_go_home_to_a_full_node_all_at_once() {
+        let mut holdings = holdings(2);
+        holdings.loads.retain(|slot, _| slot.index() >= 205);
+        assert_eq!(text(holdings.front(u64::MAX, 0)), ["0-99", "200-204"]);
     }
 
     #[test]

@@ -221,15 +221,10 @@ impl Share {
         self.free_bytes / 2
     }
 
-    /// The most that one move home may bring it. Its guests, if it has any, will make more room
-    /// later.
+    /// The most weight that may come home to it. Its guests, if it has any, will leave later.
     pub fn welcome(&self, has_guests: bool) -> u64 {
         let lacking = (self.fair * HOME_TOLERANCE - self.excess()) as u64;
-        if has_guests {
-            self.room()
-        } else {
-            self.room().min(lacking)
-        }
+        if has_guests { u64::MAX } else { lacking }
     }
 
     /// Also true of a node that wants no slots.
