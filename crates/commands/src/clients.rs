@@ -403,6 +403,25 @@ impl Clients {
         }
     }
 
+    /// Closes the connections of every user that is gone, or has another role or password now.
+    pub fn replace_users(&mut self, users: Vec<User>) {
+        assert!(
+            !users.is_empty() && !self.shared.config.users.is_empty(),
+            "only a restart turns authentication on or off"
+        );
+        let mut changed = std::mem::replace(&mut self.shared.config.users, users);
+        changed.retain(|user| !self.shared.config.users.contains(user));
+        for client in (0..self.seats.len()).map(ClientId) {
+            let Some(seat) = self.seat_mut(client) else {
+                continue;
+            };
+            let name = &seat.connection.session.user;
+            if changed.iter().any(|user| user.name.as_bytes() == name) {
+                self.abort(client);
+            }
+        }
+    }
+
     /// Closes the connections that had not authenticated at the last call either. Otherwise
     /// unauthenticated clients could take every seat, and keep it.
     fn close_unauthenticated(&mut self, now: Time) {

@@ -3,7 +3,7 @@
 use sha2::{Digest, Sha256};
 use subtle::ConstantTimeEq;
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct User {
     pub name: String,
     pub role: Role,
@@ -20,7 +20,7 @@ pub enum Role {
 
 /// SHA-256. A slow hash would let unauthenticated clients stall the serving thread, so passwords
 /// must be long and random.
-#[derive(Clone)]
+#[derive(Clone, PartialEq, Eq)]
 pub struct PasswordHash(pub [u8; 32]);
 
 impl Role {

@@ -5,6 +5,8 @@ use crate::tls::StoreTls;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use scatterback_protocol::Addr;
+use scatterback_runtime::Live;
+use scatterback_runtime::tls::Realm;
 use serde_json::Value;
 use std::time::Duration;
 use ureq::Agent;
@@ -14,20 +16,19 @@ const REPLY_BYTES_MAX: u64 = 1 << 30;
 /// Clones share their connections.
 #[derive(Clone)]
 pub struct Gateway {
-    agent: Agent,
+    agent: Live<Agent>,
     is_tls: bool,
 }
 
 impl Gateway {
     pub fn new(timeout: Duration, tls: Option<&StoreTls>) -> Gateway {
-        let config = Agent::config_builder()
-            .timeout_global(Some(timeout))
-            .http_status_as_error(false);
-        let config = config.tls_config(tls.map(|tls| tls.caller.clone()).unwrap_or_default());
-        // Over TLS, etcd logs a warning for each request that has an `Accept` header.
-        let config = config.accept("");
+        let following = tls.and_then(|StoreTls { dir, .. }| {
+            let (files, dir) = (Realm::Store.files(dir), dir.clone());
+            let load = move || StoreTls::load(&dir).map(|tls| agent(timeout, Some(&tls)));
+            Live::of_files("the certificates for the store", files, load).ok()
+        });
         Gateway {
-            agent: config.proxy(None).build().into(),
+            agent: following.unwrap_or_else(|| Live::fixed(agent(timeout, tls))),
             is_tls: tls.is_some(),
         }
     }
@@ -36,6 +37,7 @@ impl Gateway {
         read(
             member,
             self.agent
+                .get()
                 .post(url(member, self.is_tls) + path)
                 .send(body.to_string()),
         )
@@ -44,9 +46,19 @@ impl Gateway {
     pub fn get(&self, member: Addr, path: &str) -> Result<Value, String> {
         read(
             member,
-            self.agent.get(url(member, self.is_tls) + path).call(),
+            self.agent.get().get(url(member, self.is_tls) + path).call(),
         )
     }
+}
+
+fn agent(timeout: Duration, tls: Option<&StoreTls>) -> Agent {
+    let config = Agent::config_builder()
+        .timeout_global(Some(timeout))
+        .http_status_as_error(false);
+    let config = config.tls_config(tls.map(|tls| tls.caller.clone()).unwrap_or_default());
+    // Over TLS, etcd logs a warning for each request that has an `Accept` header.
+    let config = config.accept("");
+    config.proxy(None).build().into()
 }
 
 /// Calls several members side by side, so that the silent ones cost one timeout between them.

@@ -1,13 +1,14 @@
 //! The proxy's side toward the nodes: the map, and the links that all clients share.
 
-use crate::Config;
 use crate::link::{Dial, Link, SILENCE_MAX};
 use crate::map::{Map, Node};
 use crate::stats::Counters;
+use crate::{Access, Config};
 use foldhash::HashMap;
+use scatterback_client::Login;
 use scatterback_client::routing::{Senders, Ticket};
-use scatterback_client::{Login, Tls};
 use scatterback_resp::slot::Slot;
+use scatterback_runtime::Live;
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -24,8 +25,7 @@ pub struct Cluster {
     pub counters: Counters,
     /// Its owner answers the requests that any node could.
     pub home: Slot,
-    tls: Option<Tls>,
-    own_login: Option<Login>,
+    access: Live<Access>,
     /// Those that a node has accepted, so there are as few as the cluster has users.
     logins: RefCell<Vec<Login>>,
     senders: Arc<Senders>,
@@ -76,8 +76,7 @@ impl Cluster {
             timeout: config.timeout,
             counters: Counters::default(),
             home: Slot::of(&fastrand::u64(..).to_le_bytes()),
-            tls: config.node_tls.clone(),
-            own_login: config.login.clone(),
+            access: config.access.clone(),
             logins: RefCell::default(),
             senders: Arc::new(Senders::new()?),
             roaming_senders: Arc::new(Senders::new()?),
@@ -124,7 +123,7 @@ impl Cluster {
     }
 
     pub fn has_users(&self) -> bool {
-        self.own_login.is_some()
+        self.access.get().login.is_some()
     }
 
     /// `login` must have been accepted by a node.
@@ -172,7 +171,7 @@ impl Cluster {
     /// A new link under the proxy's own login. No client's request may go on it.
     pub fn open_own(&self, node: Node) -> Link {
         Link::open(Dial {
-            login: self.own_login.clone(),
+            login: self.access.get().login.clone(),
             ..self.dial(node, Caller::default())
         })
     }
@@ -182,7 +181,7 @@ impl Cluster {
         let login = |UserId(position)| self.logins.borrow()[position as usize].clone();
         Dial {
             node,
-            tls: self.tls.clone(),
+            tls: self.access.get().tls.clone(),
             login: caller.user.map(login),
             resp3: caller.resp3,
             maps: self.maps.subscribe(),

@@ -42,14 +42,14 @@ use commands::scripts::Scripts;
 use futures_util::future::join_all;
 use informants::Informants;
 use scatterback_client::{Login, Tls};
+use scatterback_runtime::Live;
+use scatterback_runtime::tls::Acceptor;
 use std::io;
 use std::net::SocketAddr;
 use std::rc::Rc;
-use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
-use tokio_rustls::rustls::ServerConfig;
 
 /// How often a proxy that is stopping looks whether its clients have gone.
 const DRAIN_POLL: Duration = Duration::from_millis(5);
@@ -65,11 +65,17 @@ pub struct Config {
     pub clients_max: usize,
     /// For all clients' requests and replies together.
     pub buffer_bytes_max: usize,
+    pub access: Live<Access>,
+    /// For the clients that connect by TCP.
+    pub client_tls: Option<Acceptor>,
+}
+
+/// What the proxy needs for each new connection to a node.
+#[derive(Default)]
+pub struct Access {
     /// For a cluster that has users. The proxy reads the map with it, and does nothing else.
     pub login: Option<Login>,
-    pub node_tls: Option<Tls>,
-    /// For the clients that connect by TCP.
-    pub client_tls: Option<Arc<ServerConfig>>,
+    pub tls: Option<Tls>,
 }
 
 pub struct Proxy {

@@ -36,7 +36,11 @@ impl Listener {
                 let (socket, addr) = listener.accept().await?;
                 // It fails if the client has already gone.
                 let _ = socket.set_nodelay(true);
-                let tls = proxy.config.client_tls.clone().map(TlsAcceptor::from);
+                let tls = proxy
+                    .config
+                    .client_tls
+                    .as_ref()
+                    .map(|tls| tls.config().into());
                 admit(proxy.clone(), socket, addr.to_string(), tls);
             }
             Listener::Unix(listener) => admit(

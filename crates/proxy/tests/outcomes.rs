@@ -296,8 +296,7 @@ fn run_proxy(listener: TcpListener, node: SocketAddr) {
         timeout: TIMEOUT,
         clients_max: 10,
         buffer_bytes_max: 16 << 20,
-        login: None,
-        node_tls: None,
+        access: scatterback_runtime::Live::fixed(Default::default()),
         client_tls: None,
     };
     listener.set_nonblocking(true).unwrap();

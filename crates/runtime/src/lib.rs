@@ -12,6 +12,7 @@ mod driver;
 pub mod exit_helper;
 mod inspector;
 mod listener;
+mod live;
 mod peers;
 mod readiness;
 mod send_thread;
@@ -26,6 +27,7 @@ pub use cores::Cores;
 pub use disk::DataDir;
 pub use driver::Driver;
 pub use inspector::Inspector;
+pub use live::Live;
 pub use spin::Spin;
 pub use sys::{raise_file_limit, take_short_turns, yield_cpu};
 

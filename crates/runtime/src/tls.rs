@@ -1,12 +1,14 @@
 //! A process's certificates, and the TLS settings made of them.
 //!
 //! A cluster has an authority for each [`Realm`], so a key for one kind of port opens no other.
+//! The settings follow the files, so each new connection uses the latest certificates.
 
-use crate::Error;
+use crate::{Error, Live};
 use rustls::client::{Resumption, verify_server_name};
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{
     ClientConfig, ClientConnection, Connection, RootCertStore, ServerConfig, ServerConnection,
@@ -37,14 +39,19 @@ pub enum Realm {
 
 /// Both ends of mutual TLS between peers.
 #[derive(Clone)]
-pub struct PeerTls {
-    acceptor: Acceptor,
+pub struct PeerTls(Live<PeerSettings>);
+
+/// What the files said at one time.
+pub(crate) struct PeerSettings {
+    acceptor: Arc<ServerConfig>,
     dialer: Arc<ClientConfig>,
+    authorities: Vec<CertificateDer<'static>>,
+    verifier: Arc<dyn ClientCertVerifier>,
 }
 
 /// The listening end.
 #[derive(Clone)]
-pub struct Acceptor(Arc<ServerConfig>);
+pub struct Acceptor(Live<Arc<ServerConfig>>);
 
 impl Realm {
     pub const ALL: [Realm; 3] = [Realm::Peer, Realm::Store, Realm::Client];
@@ -69,12 +76,37 @@ impl Realm {
     pub fn key(self, dir: &Path) -> PathBuf {
         dir.join(format!("{}.key", self.name()))
     }
+
+    pub fn files(self, dir: &Path) -> Vec<PathBuf> {
+        vec![self.authority(dir), self.certificate(dir), self.key(dir)]
+    }
 }
 
 impl PeerTls {
     pub fn load(dir: &Path) -> Result<PeerTls, Error> {
+        let (files, dir) = (Realm::Peer.files(dir), dir.to_owned());
+        let load = move || PeerSettings::load(&dir);
+        Live::of_files("the certificates for peers", files, load).map(PeerTls)
+    }
+
+    /// Sessions are resumed by name, so each peer is called by a name of its own.
+    pub fn dial(&self, to: Addr) -> io::Result<ClientConnection> {
+        self.settings().dial(to)
+    }
+
+    pub fn accept(&self) -> io::Result<ServerConnection> {
+        self.settings().accept()
+    }
+
+    pub(crate) fn settings(&self) -> Arc<PeerSettings> {
+        self.0.get()
+    }
+}
+
+impl PeerSettings {
+    fn load(dir: &Path) -> Result<PeerSettings, Error> {
         let realm = Realm::Peer;
-        let acceptor = Acceptor::mutual(dir, realm)?;
+        let verifier = verifier(dir, realm)?;
         let (roots, (chain, key)) = (read_roots(dir, realm)?, read_identity(dir, realm)?);
         let mut dialer = ClientConfig::builder_with_provider(provider())
             .with_safe_default_protocol_versions()
@@ -85,13 +117,14 @@ impl PeerTls {
             })
             .map_err(unusable(&realm.key(dir)))?;
         dialer.resumption = Resumption::in_memory_sessions(TICKETS_MAX);
-        Ok(PeerTls {
-            acceptor,
+        Ok(PeerSettings {
+            acceptor: server_config(dir, realm, verifier.clone())?,
             dialer: Arc::new(dialer),
+            authorities: read_certificates(&realm.authority(dir))?,
+            verifier,
         })
     }
 
-    /// Sessions are resumed by name, so each peer is called by a name of its own.
     pub fn dial(&self, to: Addr) -> io::Result<ClientConnection> {
         let label = to
             .to_string()
@@ -100,53 +133,82 @@ impl PeerTls {
     }
 
     pub fn accept(&self) -> io::Result<ServerConnection> {
-        self.acceptor.accept()
+        ServerConnection::new(self.acceptor.clone()).map_err(io::Error::other)
+    }
+
+    /// Whether a session that began under `earlier` settings may go on under these. It may not if
+    /// the other end's authority has been withdrawn.
+    pub fn still_trusts(&self, session: &Connection, earlier: &PeerSettings) -> bool {
+        let is_valid = |chain: &[CertificateDer]| {
+            let verify = |(own, others)| {
+                self.verifier
+                    .verify_client_cert(own, others, UnixTime::now())
+            };
+            chain
+                .split_first()
+                .is_some_and(|chain| verify(chain).is_ok())
+        };
+        earlier
+            .authorities
+            .iter()
+            .all(|it| self.authorities.contains(it))
+            || session.peer_certificates().is_some_and(is_valid)
     }
 }
 
 impl Acceptor {
     /// Clients show no certificate. They have passwords.
     pub fn for_clients(dir: &Path) -> Result<Acceptor, Error> {
-        Acceptor::new(dir, Realm::Client, WebPkiClientVerifier::no_client_auth())
+        let (files, dir) = (Realm::Client.files(dir), dir.to_owned());
+        let load =
+            move || server_config(&dir, Realm::Client, WebPkiClientVerifier::no_client_auth());
+        Live::of_files("the certificate for clients", files, load).map(Acceptor)
+    }
+
+    /// This one does not follow its files.
+    pub fn mutual(dir: &Path, realm: Realm) -> Result<Acceptor, Error> {
+        let config = server_config(dir, realm, verifier(dir, realm)?)?;
+        Ok(Acceptor(Live::fixed(config)))
     }
 
     pub fn accept(&self) -> io::Result<ServerConnection> {
-        ServerConnection::new(self.0.clone()).map_err(io::Error::other)
+        ServerConnection::new(self.config()).map_err(io::Error::other)
     }
 
-    pub fn into_config(self) -> Arc<ServerConfig> {
-        self.0
+    /// The settings for the next connection.
+    pub fn config(&self) -> Arc<ServerConfig> {
+        Arc::clone(&self.0.get())
     }
+}
 
-    pub fn mutual(dir: &Path, realm: Realm) -> Result<Acceptor, Error> {
-        let verifier =
-            WebPkiClientVerifier::builder_with_provider(read_roots(dir, realm)?.into(), provider());
-        let verifier = verifier.build().map_err(unusable(&realm.authority(dir)))?;
-        // Better one clear error now than a refusal from every peer.
-        let chain = read_certificates(&realm.certificate(dir))?;
-        let verdict = verifier.verify_client_cert(&chain[0], &chain[1..], UnixTime::now());
-        verdict.map_err(unusable(&realm.certificate(dir)))?;
-        Acceptor::new(dir, realm, verifier)
-    }
+fn verifier(dir: &Path, realm: Realm) -> Result<Arc<dyn ClientCertVerifier>, Error> {
+    let verifier =
+        WebPkiClientVerifier::builder_with_provider(read_roots(dir, realm)?.into(), provider());
+    let verifier = verifier.build().map_err(unusable(&realm.authority(dir)))?;
+    // Better one clear error now than a refusal from every peer.
+    let chain = read_certificates(&realm.certificate(dir))?;
+    let verdict = verifier.verify_client_cert(&chain[0], &chain[1..], UnixTime::now());
+    verdict.map_err(unusable(&realm.certificate(dir)))?;
+    Ok(verifier)
+}
 
-    fn new(
-        dir: &Path,
-        realm: Realm,
-        callers: Arc<dyn rustls::server::danger::ClientCertVerifier>,
-    ) -> Result<Acceptor, Error> {
-        let (chain, key) = read_identity(dir, realm)?;
-        let configure = || {
-            let builder = ServerConfig::builder_with_provider(provider())
-                .with_protocol_versions(&[&rustls::version::TLS13])?;
-            let mut config = builder
-                .with_client_cert_verifier(callers)
-                .with_single_cert(chain, key)?;
-            config.ticketer = aws_lc_rs::Ticketer::new()?;
-            config.ignore_client_order = true;
-            Ok::<_, rustls::Error>(Acceptor(Arc::new(config)))
-        };
-        configure().map_err(unusable(&realm.key(dir)))
-    }
+fn server_config(
+    dir: &Path,
+    realm: Realm,
+    callers: Arc<dyn ClientCertVerifier>,
+) -> Result<Arc<ServerConfig>, Error> {
+    let (chain, key) = read_identity(dir, realm)?;
+    let configure = || {
+        let builder = ServerConfig::builder_with_provider(provider())
+            .with_protocol_versions(&[&rustls::version::TLS13])?;
+        let mut config = builder
+            .with_client_cert_verifier(callers)
+            .with_single_cert(chain, key)?;
+        config.ticketer = aws_lc_rs::Ticketer::new()?;
+        config.ignore_client_order = true;
+        Ok::<_, rustls::Error>(Arc::new(config))
+    };
+    configure().map_err(unusable(&realm.key(dir)))
 }
 
 /// Reads a key or a password, unless everyone else on the machine could as well.

@@ -57,7 +57,7 @@ pub enum Holder {
 
 pub struct Authorities {
     dir: PathBuf,
-    incarnation: Duration,
+    lifetime: Duration,
 }
 
 pub fn run(flags: &Flags) -> Result<()> {
@@ -112,9 +112,11 @@ impl Holder {
 
     /// Its certificates, each with the names under which it may listen. One without names can only
     /// call.
-    fn needs(self, host: &str, also_named: &[String]) -> Result<Vec<(Realm, Vec<String>)>> {
+    fn needs(
+        self,
+        names: impl FnOnce() -> Result<Vec<String>>,
+    ) -> Result<Vec<(Realm, Vec<String>)>> {
         let member = (Realm::Peer, vec![format!("*.{MEMBER_DOMAIN}")]);
-        let names = || names_of(host).map(|names| [&names, also_named].concat());
         Ok(match self {
             Holder::Node => vec![member, (Realm::Client, names()?)],
             Holder::Coordinator => vec![member, (Realm::Store, Vec::new())],
@@ -133,7 +135,7 @@ impl Authorities {
     pub fn open(dir: &Path, days: u32) -> Result<Authorities> {
         let authorities = Authorities {
             dir: dir.into(),
-            incarnation: DAY * days,
+            lifetime: DAY * days,
         };
         let is_used = Realm::Client.authority(dir).exists();
         ensure!(
@@ -162,18 +164,36 @@ impl Authorities {
 
     /// Returns false if it has its folder already.
     pub fn issue(&self, holder: Holder, name: &str, also_named: &[String]) -> Result<bool> {
+        let is_new = !holder.folder(&self.dir, name).exists();
+        self.issue_for(holder, name, || Ok([&names_of(name)?, also_named].concat()))?;
+        Ok(is_new)
+    }
+
+    pub fn certificate(&self, realm: Realm) -> Result<String> {
+        read(&realm.authority(&self.home()))
+    }
+
+    /// Returns its folder. Unless that is there already, it is made for a host with these `names`.
+    pub fn issue_for(
+        &self,
+        holder: Holder,
+        name: &str,
+        names: impl FnOnce() -> Result<Vec<String>>,
+    ) -> Result<PathBuf> {
         let is_fit =
             |character: char| character.is_ascii_alphanumeric() || "-_.:@".contains(character);
         ensure!(
             !name.is_empty() && name.chars().all(is_fit),
             "'{name}' is not a host or a name"
         );
-        make_folder(&holder.folder(&self.dir, name), |draft| {
-            let needs = holder.needs(name, also_named)?;
+        let folder = holder.folder(&self.dir, name);
+        make_folder(&folder, |draft| {
+            let needs = holder.needs(names)?;
             needs
                 .into_iter()
                 .try_for_each(|(realm, names)| self.sign(realm, &holder.title(name), names, draft))
-        })
+        })?;
+        Ok(folder)
     }
 
     fn sign(&self, realm: Realm, title: &str, names: Vec<String>, folder: &Path) -> Result<()> {
@@ -184,7 +204,7 @@ impl Authorities {
             _ if names.is_empty() => vec![ClientAuth],
             _ => vec![ServerAuth, ClientAuth],
         };
-        let (mut params, key) = (describe(title, names, self.incarnation)?, new_key(realm)?);
+        let (mut params, key) = (describe(title, names, self.lifetime)?, new_key(realm)?);
         (params.key_usages, params.extended_key_usages) =
             (vec![KeyUsagePurpose::DigitalSignature], uses);
         params.use_authority_key_identifier_extension = true;
@@ -232,12 +252,12 @@ fn authority(realm: Realm, key: &KeyPair) -> Result<CertificateParams> {
     Ok(params)
 }
 
-fn describe(title: &str, names: Vec<String>, incarnation: Duration) -> Result<CertificateParams> {
+fn describe(title: &str, names: Vec<String>, lifetime: Duration) -> Result<CertificateParams> {
     let mut params = CertificateParams::new(names)?;
     params.distinguished_name.push(DnType::CommonName, title);
     let now = rcgen::date_time_ymd(1970, 1, 1) + SystemTime::now().duration_since(UNIX_EPOCH)?;
     // A machine's clock may be behind this one's.
-    (params.not_before, params.not_after) = (now - DAY, now + incarnation);
+    (params.not_before, params.not_after) = (now - DAY, now + lifetime);
     Ok(params)
 }
 
@@ -255,16 +275,16 @@ fn names_of(host: &str) -> Result<Vec<String>> {
         .collect())
 }
 
-/// It appears whole or not at all. Returns false if it was there.
-fn make_folder(path: &Path, fill: impl FnOnce(&Path) -> Result<()>) -> Result<bool> {
+/// It appears whole or not at all. One that is there is kept.
+fn make_folder(path: &Path, fill: impl FnOnce(&Path) -> Result<()>) -> Result<()> {
     if path.exists() {
-        return Ok(false);
+        return Ok(());
     }
     let draft = path.with_added_extension("new");
     make_private_dir(&draft)?;
     fill(&draft).inspect_err(|_| drop(std::fs::remove_dir_all(&draft)))?;
     std::fs::rename(&draft, path)?;
-    Ok(true)
+    Ok(())
 }
 
 fn read(path: &Path) -> Result<String> {

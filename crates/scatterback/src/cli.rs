@@ -1,13 +1,13 @@
 //! The command line.
 
 use crate::{
-    accept_loss, certs, config, confirm_disks, drain, local, raise_level, server, snapshots,
-    status, store_member, users,
+    accept_loss, certs, config, confirm_disks, drain, generate, local, raise_level, server,
+    snapshots, status, store_member, users,
 };
 use clap::error::ErrorKind;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand, ValueEnum};
 use scatterback_metastore::{Sqlite, serve_parent};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use tracing::Level;
 
@@ -71,6 +71,8 @@ enum Command {
     RaiseFeatureLevel(raise_level::Flags),
     /// Run a member of etcd, so that an old or empty disk cannot undo a commit
     StoreMember(store_member::Flags),
+    /// Make every machine's settings, certificates and units from one description of a cluster
+    Generate(generate::Flags),
     /// Make a cluster's certificates, or more of them
     Certs(certs::Flags),
     /// Add a user with a new password to a users file
@@ -145,12 +147,31 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::AcceptLoss(flags) => accept_loss::run(&flags)?,
         Command::RaiseFeatureLevel(flags) => raise_level::run(&flags)?,
         Command::StoreMember(flags) => store_member::run(flags)?,
+        Command::Generate(flags) => generate::run(&flags, &check_settings)?,
         Command::Certs(flags) => certs::run(&flags)?,
         Command::AddUser(flags) => users::run(&flags)?,
         Command::Watcher(flags) => server::watcher::run(flags)?,
         Command::StoreFile { path } => serve_parent(Sqlite::new(path))?,
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// Reads a file of settings as that command would, and runs nothing.
+fn check_settings(command: &str, file: &Path) -> anyhow::Result<()> {
+    let program = config::extend(Cli::command());
+    let argv = [
+        "scatterback".into(),
+        command.into(),
+        "--config".into(),
+        file.into(),
+    ];
+    // The file is a draft, so its path would tell the reader nothing.
+    let argv = config::with_file(&program, argv.into());
+    let argv = argv.map_err(|error| anyhow::anyhow!("{command}: {}", error.root_cause()))?;
+    let matches = program.try_get_matches_from(argv);
+    matches
+        .map(drop)
+        .map_err(|error| anyhow::anyhow!("{command}: {}", one_line(&error)))
 }
 
 /// The complaint and any tip, without the usage that follows them.

@@ -40,7 +40,7 @@ pub struct Target {
 }
 
 /// How a proxy or a benchmark gets into the client ports of a running cluster.
-#[derive(Args)]
+#[derive(Args, Clone)]
 pub struct ClientAccess {
     /// Use TLS with --cluster, and trust this authority, such as its client-ca.pem
     #[arg(long, value_name = "FILE", requires = "cluster")]
@@ -54,6 +54,14 @@ pub struct ClientAccess {
 }
 
 impl ClientAccess {
+    pub fn files(&self) -> Vec<PathBuf> {
+        self.ca_file
+            .iter()
+            .chain(&self.password_file)
+            .cloned()
+            .collect()
+    }
+
     pub fn options(&self) -> anyhow::Result<Options> {
         let mut options = Options::default();
         if let Some(path) = &self.ca_file {

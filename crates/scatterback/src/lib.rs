@@ -9,6 +9,7 @@ mod config;
 mod confirm_disks;
 pub mod drain;
 pub mod flags;
+mod generate;
 pub mod local;
 mod private;
 mod raise_level;

@@ -15,6 +15,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use scatterback_commands::{PasswordHash, Role, User};
+use scatterback_runtime::Live;
 use scatterback_runtime::tls::read_secret;
 use std::path::{Path, PathBuf};
 
@@ -28,7 +29,7 @@ pub struct Flags {
     /// Only an admin may use CONFIG SET and FLUSHALL
     #[arg(long, value_parser = PossibleValuesParser::new(Role::ALL.map(Role::name)).try_map(|it| role(&it)))]
     role: Role,
-    /// The file to add the user to, with a hash of the password. Nodes read it when they start
+    /// The file to add the user to, with a hash of the password. Nodes notice when it changes
     #[arg(long, value_name = "FILE")]
     users_file: PathBuf,
     /// A new file to write the password to, for the application
@@ -52,11 +53,7 @@ pub fn run(flags: &Flags) -> Result<()> {
 }
 
 pub fn add(users_file: &Path, name: &str, role: Role, password_file: &Path) -> Result<()> {
-    let is_fit = |character: char| character.is_ascii_alphanumeric() || "-_".contains(character);
-    ensure!(
-        !name.is_empty() && name.chars().all(is_fit),
-        "a name is made of letters, digits, - and _"
-    );
+    check_name(name)?;
     ensure!(
         users_file != password_file,
         "the users and the password need a file each"
@@ -77,17 +74,58 @@ pub fn add(users_file: &Path, name: &str, role: Role, password_file: &Path) -> R
         users_file.display()
     );
 
-    let mut random = [0; 24];
-    getrandom::fill(&mut random)?;
-    let password = hex::encode(random);
-    write_private(password_file, format!("{password}\n"))?;
-    let (role, hash) = (
-        role.name(),
-        hex::encode(PasswordHash::of(password.as_bytes()).0),
-    );
-    let text = format!("{text}[{name}]\nrole = \"{role}\"\npassword-sha256 = \"{hash}\"\n");
+    write_new_password(password_file)?;
+    let text = text + &entry(name, role, &read_password(password_file)?);
     // A password without its user would only be in the way of the next try.
     write_private(users_file, text).inspect_err(|_| drop(std::fs::remove_file(password_file)))
+}
+
+/// This user's part of a users file. Its password is the file of its name in `passwords`, which is
+/// made if it is missing.
+pub fn entry_for(name: &str, its_role: &str, passwords: &Path) -> Result<String> {
+    check_name(name)?;
+    let (its_role, path) = (role(its_role)?, passwords.join(name));
+    if !path.exists() {
+        write_new_password(&path)?;
+    }
+    Ok(entry(name, its_role, &read_long_password(&path)?))
+}
+
+fn check_name(name: &str) -> Result<()> {
+    let is_fit = |character: char| character.is_ascii_alphanumeric() || "-_".contains(character);
+    ensure!(
+        !name.is_empty() && name.chars().all(is_fit),
+        "a name is made of letters, digits, - and _"
+    );
+    Ok(())
+}
+
+fn write_new_password(path: &Path) -> Result<()> {
+    let mut random = [0; 24];
+    getrandom::fill(&mut random)?;
+    write_private(path, format!("{}\n", hex::encode(random)))
+}
+
+fn read_long_password(path: &Path) -> Result<Vec<u8>> {
+    let password = read_password(path)?;
+    ensure!(
+        password.len() >= PASSWORD_BYTES_MIN,
+        "a password needs {PASSWORD_BYTES_MIN} characters"
+    );
+    Ok(password)
+}
+
+fn entry(name: &str, role: Role, password: &[u8]) -> String {
+    let (role, hash) = (role.name(), hex::encode(PasswordHash::of(password).0));
+    format!("[{name}]\nrole = \"{role}\"\npassword-sha256 = \"{hash}\"\n")
+}
+
+/// The users as the file, and the password files that it names, have them from now on. Each
+/// change is also shown to `apply`.
+pub fn follow(path: &Path, apply: impl Fn(&Vec<User>) + Send + 'static) -> Result<Live<Vec<User>>> {
+    let (looked_at, loaded) = (path.to_owned(), path.to_owned());
+    let look = move || load(&looked_at).map_err(|error| format!("{error:#}"));
+    Live::following("the users", look, move || load(&loaded), apply)
 }
 
 /// No error quotes the file, where someone may have put a password by mistake.
@@ -136,11 +174,7 @@ fn user(name: &str, fields: &toml::Value, folder: &Path) -> Result<User> {
                 ));
             }
             "password-file" => {
-                let password = read_password(&folder.join(value))?;
-                ensure!(
-                    password.len() >= PASSWORD_BYTES_MIN,
-                    "a password needs {PASSWORD_BYTES_MIN} characters"
-                );
+                let password = read_long_password(&folder.join(value))?;
                 passwords.push(PasswordHash::of(&password));
             }
             _ => bail!(

@@ -15,6 +15,8 @@ pub struct Racks<'a> {
     pub can_lose_by_copies: bool,
     /// The other racks have room for each slot of any one rack.
     pub can_lose_by_memory: bool,
+    /// Four machines would be left, whichever rack were lost.
+    pub can_write_without_any: bool,
     /// Segments whose backups are all in one rack.
     pub segments_exposed: u64,
     /// Segments that could be spread over more racks, and soon will be.
@@ -34,6 +36,8 @@ pub struct Rack<'a> {
     pub live_bytes: u64,
     pub capacity_bytes: u64,
     pub fits_elsewhere: bool,
+    /// The machines of other racks' nodes that are up.
+    pub machines_elsewhere: usize,
     pub store_members: usize,
     pub coordinators: usize,
 }
@@ -53,8 +57,11 @@ impl<'a> Racks<'a> {
             let nodes = || expected().filter(|node| rack_of(node) == Some(name));
             let places = places.get(name).map_or(&[][..], Vec::as_slice);
             let figures = || places.iter().map(|&place| heard[place].1);
+            let others = expected().filter(|it| it.member.up && rack_of(it) != Some(name));
+            let machines: BTreeSet<_> = others.map(|it| &it.member.profile.machine).collect();
             Rack {
                 name,
+                machines_elsewhere: machines.len(),
                 nodes: nodes().count(),
                 nodes_up: nodes().filter(|node| node.member.up).count(),
                 live_bytes: figures().map(|it| it.live_bytes).sum(),
@@ -74,6 +81,7 @@ impl<'a> Racks<'a> {
         (!all.is_empty()).then(|| Racks {
             can_lose_by_copies: segments_exposed == 0 && nodes_without_rack == 0,
             can_lose_by_memory: all.iter().all(|rack| rack.fits_elsewhere),
+            can_write_without_any: all.iter().all(|rack| rack.machines_elsewhere > COPIES),
             segments_exposed,
             segments_crowded: sum(|it| it.segments_crowded),
             nodes_without_rack,
@@ -138,16 +146,12 @@ fn warnings(status: &Status, racks: &[Rack]) -> Vec<String> {
             "The racks of {count} coordinators or store members are not known: see --host-racks."
         ));
     }
-    for Rack { name, .. } in racks.iter().filter(|rack| rack.nodes_up > 0) {
-        let others = status
-            .nodes
-            .iter()
-            .filter(|it| it.member.up && rack_of(it) != Some(name));
-        let machines: BTreeSet<_> = others.map(|it| &it.member.profile.machine).collect();
-        if machines.len() <= COPIES {
+    for rack in racks.iter().filter(|rack| rack.nodes_up > 0) {
+        if rack.machines_elsewhere <= COPIES {
             warnings.push(format!(
-                "Without rack {name}, {} machines are left, and a write needs {}.",
-                machines.len(),
+                "Without rack {}, {} machines are left, and a write needs {}.",
+                rack.name,
+                rack.machines_elsewhere,
                 COPIES + 1
             ));
         }

@@ -5,6 +5,7 @@ use super::wire::{Decoder, Item, WireError};
 use crate::readiness::Readiness;
 use crate::stream::Stream;
 use crate::sys;
+use crate::tls::PeerSettings;
 use mio::net::TcpStream;
 use rustix::buffer::spare_capacity;
 use scatterback_protocol::message::Lane;
@@ -12,6 +13,7 @@ use scatterback_protocol::{Addr, Time};
 use socket2::{Domain, Socket, Type};
 use std::io::{self, ErrorKind, Read};
 use std::net::IpAddr;
+use std::sync::Arc;
 
 /// Below this, a read of its own costs more than the copy that it saves.
 const DIRECT_READ_BYTES_MIN: usize = 16 << 10;
@@ -24,6 +26,8 @@ pub struct Connection {
     pub lane: Lane,
     /// It has shown only an operator's certificate.
     pub is_operator: bool,
+    /// The TLS settings under which the other end was last trusted.
+    pub trusted_under: Option<Arc<PeerSettings>>,
     pub opened: Time,
     pub last_used: Time,
     pub said_goodbye: bool,
@@ -64,6 +68,7 @@ impl Connection {
             peer: None,
             lane: Lane::Urgent,
             is_operator: false,
+            trusted_under: None,
             opened: now,
             last_used: now,
             said_goodbye: false,

@@ -13,7 +13,7 @@ use crate::driver::Source;
 use crate::listener::Listener;
 use crate::send_thread::SendThread;
 use crate::stream::Stream;
-use crate::tls::{self, PeerTls};
+use crate::tls::{self, PeerSettings, PeerTls};
 use connection::{Connection, End};
 use mio::event::Event;
 use mio::net::TcpStream;
@@ -26,6 +26,7 @@ use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::net::IpAddr;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 use wire::{Item, WireError};
 
@@ -59,6 +60,7 @@ pub struct Peers {
     /// In the order in which they are due.
     dials: VecDeque<Dial>,
     next_sweep: Time,
+    next_trust_check: Time,
     next_complaint: Time,
     /// What the last read brought. It is kept only for its capacity.
     items: Vec<Item>,
@@ -93,6 +95,7 @@ impl Peers {
             to_write: Default::default(),
             dials: VecDeque::new(),
             next_sweep: Time(0),
+            next_trust_check: Time(0),
             next_complaint: Time(0),
             items: Vec::new(),
         }
@@ -129,12 +132,7 @@ impl Peers {
     /// Accepts connections, and gives up those whose time is over.
     pub fn maintain(&mut self, now: Time) {
         for stream in self.listener.accept(now) {
-            let session = self
-                .tls
-                .as_ref()
-                .map(|tls| tls.accept().map(Into::into))
-                .transpose();
-            if let Ok(key) = session.and_then(|session| self.adopt(stream, session, now)) {
+            if let Ok(key) = self.adopt(stream, |tls| Ok(tls.accept()?.into()), now) {
                 // Its first message has usually arrived already.
                 self.connections[key].readiness.readable = true;
                 self.to_read[Lane::Urgent as usize].push_back(key);
@@ -142,6 +140,10 @@ impl Peers {
         }
         while let Some(dial) = self.dials.pop_front_if(|dial| dial.due <= now) {
             self.check_dial(dial, now);
+        }
+        if self.next_trust_check <= now {
+            self.next_trust_check = now + self.timing.heartbeat();
+            self.close_distrusted();
         }
         if self.next_sweep <= now {
             self.sweep(now);
@@ -287,12 +289,7 @@ impl Peers {
 
     fn dial(&mut self, to: Addr, lane: Lane, now: Time) -> io::Result<usize> {
         let socket = connection::dial(self.own_ip, to)?;
-        let session = self
-            .tls
-            .as_ref()
-            .map(|tls| tls.dial(to).map(Into::into))
-            .transpose()?;
-        let key = self.adopt(socket, session, now)?;
+        let key = self.adopt(socket, |tls| Ok(tls.dial(to)?.into()), now)?;
         self.dials.push_back(Dial {
             due: now + self.timing.failure_timeout / 2,
             key,
@@ -327,14 +324,16 @@ impl Peers {
     fn adopt(
         &mut self,
         socket: TcpStream,
-        session: Option<rustls::Connection>,
+        begin: impl FnOnce(&PeerSettings) -> io::Result<rustls::Connection>,
         now: Time,
     ) -> io::Result<usize> {
+        let settings = self.tls.as_ref().map(PeerTls::settings);
+        let session = settings.as_deref().map(begin).transpose()?;
         let token = Source::Peer(self.connections.vacant_key()).into();
         let socket = self.send_thread.register(socket, token)?;
-        Ok(self
-            .connections
-            .insert(Connection::new(Stream::new(socket, session), now)))
+        let mut connection = Connection::new(Stream::new(socket, session), now);
+        connection.trusted_under = settings;
+        Ok(self.connections.insert(connection))
     }
 
     /// Makes this the connection for sending to the peer. Our hello goes out with the first
@@ -368,6 +367,26 @@ impl Peers {
                 self.forget_route(key);
                 self.plan_write(key);
             }
+        }
+    }
+
+    /// Otherwise whoever stole a key could stay connected after its authority has been withdrawn.
+    fn close_distrusted(&mut self) {
+        let Some(settings) = self.tls.as_ref().map(PeerTls::settings) else {
+            return;
+        };
+        let mut distrusted = Vec::new();
+        for (key, connection) in &mut self.connections {
+            if let Some(earlier) = connection.trusted_under.replace(settings.clone())
+                && !Arc::ptr_eq(&earlier, &settings)
+                && let Some(session) = connection.stream.session()
+                && !settings.still_trusts(session, &earlier)
+            {
+                distrusted.push(key);
+            }
+        }
+        for key in distrusted {
+            self.remove(key);
         }
     }
 

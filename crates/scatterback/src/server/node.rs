@@ -5,15 +5,19 @@ use crate::flags::{self, Durability};
 use crate::users;
 use clap::Args;
 use clap::builder::NonEmptyStringValueParser;
+use scatterback_commands::User;
 use scatterback_node::{Config, Node};
 use scatterback_probes::Stopwatch;
 use scatterback_protocol::exit::Watch;
 use scatterback_protocol::map::Profile;
 use scatterback_protocol::{Addr, Time, disk};
 use scatterback_runtime::tls::Acceptor;
-use scatterback_runtime::{DataDir, Driver, clock};
+use scatterback_runtime::{DataDir, Driver, Inspector, Live, clock};
 use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
+
+const USERS_PAUSE: Duration = Duration::from_millis(250);
 
 #[derive(Args)]
 pub struct Flags {
@@ -93,12 +97,13 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
         has_users || common.allow_unauthenticated,
         "--users-file",
     )?;
-    let users = flags
-        .users_file
-        .as_deref()
-        .map(users::load)
-        .transpose()?
-        .unwrap_or_default();
+    let inspector = Arc::new(OnceLock::new());
+    let follow = |path| {
+        let inspector = inspector.clone();
+        users::follow(path, move |users| pass_on_users(users, inspector.wait()))
+    };
+    let live_users = flags.users_file.as_deref().map(follow).transpose()?;
+    let users = live_users.as_ref().map(Live::get).unwrap_or_default();
     let client_tls = common.tls_dir.as_deref().filter(|_| !flags.plain_clients);
     let (peer_tls, client_tls) = (
         common.peer_tls()?,
@@ -152,7 +157,7 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
         watch,
         clients: scatterback_commands::Config {
             allow_flush: flags.allow_flush,
-            users,
+            users: users.to_vec(),
             ..Default::default()
         },
     });
@@ -168,6 +173,7 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
     common
         .monitor
         .start(&mut driver, |node| node.report(clock::now()))?;
+    inspector.get_or_init(|| driver.inspector());
     let Profile {
         name,
         machine,
@@ -178,6 +184,17 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
     tracing::info!(name, machine, %peer_addr, %client_addr, "node started");
     Stopwatch::lend_clock(|| clock::now() - Time(0));
     Ok(driver.run()?)
+}
+
+/// Returns once the node has them.
+fn pass_on_users(users: &[User], node: &Inspector<Node>) {
+    loop {
+        let users = users.to_vec();
+        match node.ask(USERS_PAUSE, |node| node.clients().replace_users(users)) {
+            Some(()) => return,
+            None => std::thread::sleep(USERS_PAUSE),
+        }
+    }
 }
 
 /// Without it, every start counts as a reboot, which errs on the safe side.

@@ -4,10 +4,11 @@ use super::monitor;
 use crate::flags::{self, ClientAccess};
 use anyhow::{Context, Result, ensure};
 use clap::Args;
+use scatterback_client::Options;
 use scatterback_protocol::Addr;
-use scatterback_proxy::{Config, Listener, Proxy, Stats};
+use scatterback_proxy::{Access, Config, Listener, Proxy, Stats};
 use scatterback_runtime::tls::Acceptor;
-use scatterback_runtime::{Cores, Spin, clock};
+use scatterback_runtime::{Cores, Live, Spin, clock};
 use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
@@ -61,7 +62,11 @@ pub struct Flags {
 
 pub fn run(flags: Flags) -> Result<()> {
     scatterback_runtime::raise_file_limit();
-    let access = flags.access.options()?;
+    let access = flags.access.clone();
+    let access = Live::of_files("the access to the cluster", access.files(), move || {
+        let Options { login, tls, .. } = access.options()?;
+        anyhow::Ok(Access { login, tls })
+    })?;
     let client_tls = flags
         .tls_dir
         .as_deref()
@@ -73,9 +78,8 @@ pub fn run(flags: Flags) -> Result<()> {
         timeout: flags.timeout,
         clients_max: flags.max_clients,
         buffer_bytes_max: flags.buffer_memory as usize,
-        login: access.login,
-        node_tls: access.tls,
-        client_tls: client_tls.map(Acceptor::into_config),
+        access,
+        client_tls,
     };
     let runtime = Builder::new_current_thread()
         .enable_all()
@@ -100,7 +104,7 @@ async fn serve(flags: &Flags, config: Config) -> Result<()> {
         .then(|| ([127, 0, 0, 1], 6379).into());
     let mut listeners = Vec::new();
     if let Some(addr) = flags.listen.or(default) {
-        let is_allowed = config.login.is_some() || flags.allow_unauthenticated;
+        let is_allowed = config.access.get().login.is_some() || flags.allow_unauthenticated;
         flags::check_exposure(addr, is_allowed, "--user for a cluster with users")?;
         listeners.push(listen_by_tcp(addr).with_context(|| format!("cannot listen on {addr}"))?);
     }

@@ -1,6 +1,7 @@
 //! Tests that start the real program. They need no privileges, and may run beside each other.
 
 mod damaged_memory;
+mod deployment;
 mod differential;
 mod examples;
 mod faults;

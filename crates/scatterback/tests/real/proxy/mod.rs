@@ -2,7 +2,7 @@
 //! crate, and random faults by `scatterback-bench chaos --proxy`.
 
 mod games;
-mod rig;
+pub mod rig;
 
 use crate::fixture::{Fixture, Home};
 use crate::harness::{PROGRAM, eventually};

@@ -1,0 +1,94 @@
+//! The cluster's certificates and passwords. They are made once, and kept from run to run.
+
+use super::description::{Description, Host, Role};
+use super::settings::PROXY_USER;
+use super::tree::Tree;
+use crate::certs::{Authorities, DEFAULT_DAYS, Holder};
+use crate::private::make_private_dir;
+use crate::users;
+use anyhow::{Context, Result, ensure};
+use scatterback_commands::Role as UserRole;
+use scatterback_runtime::tls::Realm;
+use std::path::{Path, PathBuf};
+
+pub struct Credentials {
+    /// The first of these signs.
+    authorities: Vec<Authorities>,
+    passwords: PathBuf,
+    pub users_file: String,
+}
+
+impl Credentials {
+    /// Makes the authorities and the passwords that are missing.
+    pub fn open(home: &Path, description: &Description) -> Result<Credentials> {
+        let signing = description.certificates.clone().unwrap_or("tls".into());
+        let folders = [signing].into_iter().chain(description.also_trust.clone());
+        let authorities = folders.map(|dir| Authorities::open(&home.join(dir), DEFAULT_DAYS));
+        let mut roles = description.users.clone();
+        let earlier = roles.insert(PROXY_USER.into(), UserRole::ReadOnly.name().into());
+        ensure!(
+            earlier.is_none(),
+            "the user {PROXY_USER} is the proxies' own"
+        );
+        let passwords = home.join("passwords");
+        make_private_dir(&passwords)?;
+        let entry = |(name, role): (&String, &String)| {
+            users::entry_for(name, role, &passwords).with_context(|| format!("the user {name}"))
+        };
+        Ok(Credentials {
+            users_file: roles
+                .iter()
+                .map(entry)
+                .collect::<Result<Vec<_>>>()?
+                .join("\n"),
+            authorities: authorities.collect::<Result<_>>()?,
+            passwords,
+        })
+    }
+
+    /// Every authority of this realm that is to be trusted.
+    pub fn trusted(&self, realm: Realm) -> Result<String> {
+        self.authorities
+            .iter()
+            .map(|it| it.certificate(realm))
+            .collect()
+    }
+
+    pub fn write_for_host(&self, host: &Host, role: Role, etc: &Tree) -> Result<()> {
+        let holder = match role {
+            Role::Node => Holder::Node,
+            Role::Coordinator => Holder::Coordinator,
+            Role::StoreMember => Holder::Store,
+            Role::Proxy => {
+                let password = std::fs::read(self.passwords.join(PROXY_USER))?;
+                etc.write(format!("{PROXY_USER}.password"), password)?;
+                return etc.write("client-ca.pem", self.trusted(Realm::Client)?);
+            }
+        };
+        if role == Role::Node {
+            etc.write("users.toml", &self.users_file)?;
+        }
+        // A host that moves to another address gets new certificates.
+        let title = format!("{}@{}", host.name, host.ip);
+        let mut names = vec![host.ip.to_string(), host.name.clone()];
+        names.dedup();
+        self.write(holder, &title, names, &etc.folder(role.short())?)
+    }
+
+    pub fn write(&self, holder: Holder, title: &str, names: Vec<String>, to: &Tree) -> Result<()> {
+        let from = self.authorities[0].issue_for(holder, title, || Ok(names))?;
+        for realm in Realm::ALL
+            .into_iter()
+            .filter(|realm| realm.key(&from).exists())
+        {
+            let here = Path::new("");
+            to.write(realm.key(here), std::fs::read(realm.key(&from))?)?;
+            to.write(
+                realm.certificate(here),
+                std::fs::read(realm.certificate(&from))?,
+            )?;
+            to.write(realm.authority(here), self.trusted(realm)?)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,261 @@
+//! The file that describes a cluster. `deploy/cluster.toml` is an example that explains each key.
+
+use super::ranges::{check_name, expand, expand_all};
+use crate::flags;
+use anyhow::{Context, Result, anyhow, ensure};
+use serde::Deserialize;
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
+use std::path::PathBuf;
+use toml::Table;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, rename_all = "kebab-case")]
+pub struct Description {
+    nodes: Vec<String>,
+    coordinators: Vec<String>,
+    store_members: Vec<String>,
+    #[serde(default)]
+    proxies: Vec<String>,
+    #[serde(default)]
+    pub operators: Vec<String>,
+    #[serde(default)]
+    pub metrics: bool,
+    /// The folder of the authorities that sign, and of others that are trusted as well.
+    pub certificates: Option<PathBuf>,
+    pub also_trust: Option<PathBuf>,
+    #[serde(default)]
+    racks: BTreeMap<String, Vec<String>>,
+    #[serde(default)]
+    addresses: BTreeMap<String, String>,
+    /// The role of each.
+    #[serde(default)]
+    pub users: BTreeMap<String, String>,
+    #[serde(default)]
+    pub ports: Ports,
+    #[serde(default)]
+    pub settings: Table,
+    #[serde(default)]
+    exceptions: Vec<Exception>,
+}
+
+#[derive(Deserialize)]
+#[serde(default, deny_unknown_fields, rename_all = "kebab-case")]
+pub struct Ports {
+    pub client: u16,
+    pub peer: u16,
+    pub coordinator: u16,
+    pub store_client: u16,
+    pub store_peer: u16,
+    /// A node's. A coordinator has the next, and a proxy the one after that.
+    pub metrics: u16,
+}
+
+/// Settings that only some hosts have.
+#[derive(Deserialize)]
+struct Exception {
+    hosts: Vec<String>,
+    #[serde(flatten)]
+    settings: Table,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Role {
+    StoreMember,
+    Coordinator,
+    Node,
+    Proxy,
+}
+
+pub struct Host {
+    pub name: String,
+    pub ip: IpAddr,
+    pub rack: Option<String>,
+    pub roles: BTreeSet<Role>,
+    /// Later ones override earlier ones.
+    pub exceptions: Vec<Table>,
+}
+
+impl Default for Ports {
+    fn default() -> Ports {
+        Ports {
+            client: 7000,
+            peer: 7100,
+            coordinator: 7200,
+            store_client: 2379,
+            store_peer: 2380,
+            metrics: 7300,
+        }
+    }
+}
+
+impl Role {
+    pub const ALL: [Role; 4] = [
+        Role::StoreMember,
+        Role::Coordinator,
+        Role::Node,
+        Role::Proxy,
+    ];
+
+    /// The command that runs it, which also names its table of settings.
+    pub fn command(self) -> &'static str {
+        match self {
+            Role::StoreMember => "store-member",
+            Role::Coordinator => "coordinator",
+            Role::Node => "node",
+            Role::Proxy => "proxy",
+        }
+    }
+
+    /// The key that lists its hosts.
+    pub fn plural(self) -> &'static str {
+        match self {
+            Role::StoreMember => "store-members",
+            Role::Coordinator => "coordinators",
+            Role::Node => "nodes",
+            Role::Proxy => "proxies",
+        }
+    }
+
+    /// The name of its unit and of its folders.
+    pub fn short(self) -> &'static str {
+        match self {
+            Role::StoreMember => "store",
+            other => other.command(),
+        }
+    }
+}
+
+impl Description {
+    /// In the order of their names. This looks up those that `[addresses]` does not have.
+    pub fn hosts(&self) -> Result<Vec<Host>> {
+        let addresses = self.addresses()?;
+        let mut hosts = BTreeMap::new();
+        let lists = [
+            &self.store_members,
+            &self.coordinators,
+            &self.nodes,
+            &self.proxies,
+        ];
+        for (role, patterns) in Role::ALL.into_iter().zip(lists) {
+            for name in expand_all(patterns)? {
+                if !hosts.contains_key(&name) {
+                    let ip = addresses
+                        .get(&name)
+                        .copied()
+                        .map_or_else(|| look_up(&name), Ok)?;
+                    hosts.insert(name.clone(), Host::new(name.clone(), ip));
+                }
+                let is_new = find(&mut hosts, &name, role.plural())?.roles.insert(role);
+                ensure!(is_new, "{name} is in {} twice", role.plural());
+            }
+        }
+        for (rack, patterns) in &self.racks {
+            check_name(rack)?;
+            for name in expand_all(patterns)? {
+                let other = find(&mut hosts, &name, "[racks]")?
+                    .rack
+                    .replace(rack.clone());
+                ensure!(other.is_none(), "{name} is in [racks] twice");
+            }
+        }
+        for exception in &self.exceptions {
+            for name in expand_all(&exception.hosts)? {
+                let host = find(&mut hosts, &name, "[[exceptions]]")?;
+                host.exceptions.push(exception.settings.clone());
+            }
+        }
+        let hosts: Vec<Host> = hosts.into_values().collect();
+        self.check(&hosts)?;
+        Ok(hosts)
+    }
+
+    fn addresses(&self) -> Result<BTreeMap<String, IpAddr>> {
+        let mut all = BTreeMap::new();
+        for (names, ips) in &self.addresses {
+            let (hosts, ips) = (expand(names)?, expand(ips)?);
+            let counts = (hosts.len(), ips.len());
+            ensure!(
+                counts.0 == counts.1,
+                "{names} is {} hosts, but has {} addresses",
+                counts.0,
+                counts.1
+            );
+            for (name, ip) in hosts.into_iter().zip(ips) {
+                all.insert(
+                    name,
+                    ip.parse().with_context(|| format!("cannot read {ip}"))?,
+                );
+            }
+        }
+        Ok(all)
+    }
+
+    fn check(&self, hosts: &[Host]) -> Result<()> {
+        let count = |role| hosts.iter().filter(|it| it.has(role)).count();
+        ensure!(
+            count(Role::Node) > 1,
+            "nodes needs two hosts to read, and four to write"
+        );
+        ensure!(
+            count(Role::Coordinator) > 0,
+            "coordinators needs a host, or better three"
+        );
+        ensure!(
+            count(Role::StoreMember) % 2 == 1,
+            "store-members needs an odd number of hosts, usually five"
+        );
+        let mut names = BTreeMap::new();
+        for host in hosts {
+            if let Some(other) = names.insert(host.ip, &host.name) {
+                anyhow::bail!("{other} and {} are both at {}", host.name, host.ip);
+            }
+            let needs_none = self.racks.is_empty() || host.roles.iter().eq([&Role::Proxy]);
+            ensure!(
+                host.rack.is_some() || needs_none,
+                "{} is in none of the [racks]",
+                host.name
+            );
+        }
+        Ok(())
+    }
+}
+
+impl Host {
+    fn new(name: String, ip: IpAddr) -> Host {
+        Host {
+            name,
+            ip,
+            rack: None,
+            roles: BTreeSet::new(),
+            exceptions: Vec::new(),
+        }
+    }
+
+    pub fn has(&self, role: Role) -> bool {
+        self.roles.contains(&role)
+    }
+}
+
+fn find<'a>(
+    hosts: &'a mut BTreeMap<String, Host>,
+    name: &str,
+    place: &str,
+) -> Result<&'a mut Host> {
+    let host = hosts.get_mut(name);
+    host.with_context(|| format!("{place} has {name}, which runs nothing"))
+}
+
+/// Settings hold addresses, because a machine often takes its own name for a loopback address.
+fn look_up(name: &str) -> Result<IpAddr> {
+    if let Ok(ip) = name.parse() {
+        return Ok(ip);
+    }
+    let found = flags::address(&format!("{name}:1")).map(|addr| addr.ip());
+    let ip = found.map_err(|_| anyhow!("cannot look up {name}: see [addresses]"))?;
+    ensure!(
+        !ip.is_loopback(),
+        "{name} is {ip} on this computer: see [addresses]"
+    );
+    Ok(ip)
+}

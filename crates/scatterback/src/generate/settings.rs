@@ -1,0 +1,143 @@
+//! What each host's file of settings says.
+
+use super::description::{Description, Host, Role};
+use scatterback_protocol::Addr;
+use toml::{Table, Value, toml};
+
+/// Where a host keeps its files. The units name this folder too.
+pub const ETC: &str = "/etc/scatterback";
+pub const STATE: &str = "/var/lib/scatterback";
+/// The user as whom proxies read the map.
+pub const PROXY_USER: &str = "proxy";
+const PROXY_SEEDS: usize = 8;
+
+pub struct Settings<'a> {
+    pub description: &'a Description,
+    pub hosts: &'a [Host],
+}
+
+impl Settings<'_> {
+    /// One table for each of these roles. The description's own settings override what is made here.
+    pub fn of(&self, host: &Host, roles: impl Iterator<Item = Role>) -> Table {
+        let mut file = Table::new();
+        let layers = || {
+            [&self.description.settings]
+                .into_iter()
+                .chain(&host.exceptions)
+        };
+        for layer in layers() {
+            let general = layer.iter().filter(|(_, value)| !value.is_table());
+            file.extend(general.map(|(key, value)| (key.clone(), value.clone())));
+        }
+        for role in roles {
+            let mut table = self.made_for(host, role);
+            table.retain(|key, _| !file.contains_key(key));
+            for own in layers().filter_map(|layer| layer.get(role.command())?.as_table()) {
+                table.extend(own.clone());
+            }
+            file.insert(role.command().into(), table.into());
+        }
+        file
+    }
+
+    /// Tables of the description's settings that no role would ever read.
+    pub fn unknown_table<'a>(&'a self, host: &'a Host) -> Option<&'a String> {
+        let layers = [&self.description.settings]
+            .into_iter()
+            .chain(&host.exceptions);
+        let mut tables = layers.flatten().filter(|(_, value)| value.is_table());
+        let is_known = |key: &str| Role::ALL.iter().any(|role| role.command() == key);
+        tables.find(|(key, _)| !is_known(key)).map(|(key, _)| key)
+    }
+
+    pub fn addrs(&self, role: Role, port: u16) -> Vec<String> {
+        self.with(role).map(|host| addr(host, port)).collect()
+    }
+
+    /// None if it serves no metrics.
+    pub fn metrics_addr(&self, host: &Host, role: Role) -> Option<String> {
+        let roles = [Role::Node, Role::Coordinator, Role::Proxy];
+        let offset = roles.iter().position(|&other| other == role)?;
+        let port = self.description.ports.metrics.checked_add(offset as u16)?;
+        self.description.metrics.then(|| addr(host, port))
+    }
+
+    fn made_for(&self, host: &Host, role: Role) -> Table {
+        let (ports, name, short) = (&self.description.ports, host.name.clone(), role.short());
+        let (tls_dir, data_dir) = (format!("{ETC}/{short}"), format!("{STATE}/{short}"));
+        let mut table = match role {
+            Role::Node => toml! {
+                name = (name.clone())
+                machine = name
+                client-addr = (addr(host, ports.client))
+                peer-addr = (addr(host, ports.peer))
+                coordinators = (self.addrs(Role::Coordinator, ports.coordinator))
+                data-dir = data_dir
+                tls-dir = tls_dir
+                users-file = (format!("{ETC}/users.toml"))
+            },
+            Role::Coordinator => toml! {
+                name = name
+                peer-addr = (addr(host, ports.coordinator))
+                etcd = (self.addrs(Role::StoreMember, ports.store_client))
+                initial-nodes = (self.with(Role::Node).count() as i64)
+                host-racks = (self.control_racks())
+                tls-dir = tls_dir
+            },
+            Role::StoreMember => toml! {
+                name = name
+                member = (self.members())
+                data-dir = data_dir
+                tls-dir = tls_dir
+            },
+            Role::Proxy => toml! {
+                cluster = (self.seeds())
+                ca-file = (format!("{ETC}/client-ca.pem"))
+                user = PROXY_USER
+                password-file = (format!("{ETC}/{PROXY_USER}.password"))
+            },
+        };
+        if let Some(rack) = host.rack.clone().filter(|_| role == Role::Node) {
+            table.insert("rack".into(), rack.into());
+        }
+        if let Some(addr) = self.metrics_addr(host, role) {
+            table.insert("metrics-addr".into(), addr.into());
+            table.insert("public-metrics".into(), Value::Boolean(true));
+        }
+        table
+    }
+
+    fn with(&self, role: Role) -> impl Iterator<Item = &Host> {
+        self.hosts.iter().filter(move |host| host.has(role))
+    }
+
+    fn members(&self) -> Vec<String> {
+        let ports = &self.description.ports;
+        let member = |host: &Host| {
+            let (peer, client) = (addr(host, ports.store_peer), addr(host, ports.store_client));
+            format!("{}={peer},{client}", host.name)
+        };
+        self.with(Role::StoreMember).map(member).collect()
+    }
+
+    fn control_racks(&self) -> Vec<String> {
+        let hosts = self.hosts.iter();
+        let control = hosts.filter(|it| it.has(Role::Coordinator) || it.has(Role::StoreMember));
+        let rack = |host: &Host| Some(format!("{}={}", host.ip, host.rack.as_ref()?));
+        control.filter_map(rack).collect()
+    }
+
+    /// A few nodes from all over the racks.
+    fn seeds(&self) -> Vec<String> {
+        let mut nodes: Vec<&Host> = self.with(Role::Node).collect();
+        nodes.sort_by_key(|host| &host.rack);
+        let seeds = nodes.iter().step_by(nodes.len().div_ceil(PROXY_SEEDS));
+        seeds
+            .map(|host| addr(host, self.description.ports.client))
+            .collect()
+    }
+}
+
+fn addr(host: &Host, port: u16) -> String {
+    Addr::new(host.ip, port).to_string()
+}
