@@ -50,16 +50,22 @@ pub fn run(subject: &Subject, count: u32, redis_benchmark: &Path) -> Result<()> 
         },
     )?;
     report_memory("loaded")?;
-    for (title, command) in [
-        ("ZSCORE", format!("ZSCORE {key} p:__rand_int__")),
-        ("ZREVRANK", format!("ZREVRANK {key} p:__rand_int__")),
-        ("top ten", format!("ZREVRANGE {key} 0 9 WITHSCORES")),
-        ("ZADD", format!("ZADD {key} __rand_int__ p:__rand_int__")),
+    // The slower commands are sent less often, so that each takes some seconds.
+    for (title, requests, command) in [
+        ("ZSCORE", 3 * count, format!("ZSCORE {key} p:__rand_int__")),
+        ("ZREVRANK", count, format!("ZREVRANK {key} p:__rand_int__")),
+        (
+            "top ten",
+            2 * count,
+            format!("ZREVRANGE {key} 0 9 WITHSCORES"),
+        ),
+        (
+            "ZADD",
+            count / 2,
+            format!("ZADD {key} __rand_int__ p:__rand_int__"),
+        ),
     ] {
-        let arguments = format!(
-            "-r {count} -c 50 --threads 4 -P 16 -n {} {command}",
-            2 * count
-        );
+        let arguments = format!("-r {count} -c 50 --threads 4 -P 16 -n {requests} {command}");
         let rate = benchmark(redis_benchmark, master, &arguments, "rps")?;
         println!("pipelined {title}, thousands a second: {:.0}", rate / 1e3);
     }
