@@ -78,6 +78,9 @@ Entries from before the renaming of terms keep the words of their time:
 - [etcd.md](etcd.md): the earlier design with three members
 - [embedded-store-and-pauses.md](embedded-store-and-pauses.md): a paused coordinator must not hold SQLite's lock
 
+## Watching
+- [web-page.md](web-page.md): a page without a build step, a history in the store, and latency without a clock for each request
+
 ## Upgrades
 - [tagged-formats.md](tagged-formats.md): messages and files that can change, and feature levels
 - [releases.md](releases.md): the commits from which a cluster can be upgraded

@@ -6,6 +6,7 @@ use crate::families::client::{self, Action, Inquiry};
 use crate::families::cluster::MapReplies;
 use crate::families::slowlog::Slowlog;
 use crate::host::{Access, Conditions, Host};
+use crate::latency::Latencies;
 use crate::next_map::{EncodedMap, MapWaiters};
 use crate::output::Output;
 use crate::parser::Parser;
@@ -101,6 +102,7 @@ pub struct Shared {
     /// Made for the first script, and taken while one runs.
     pub sandbox: Option<Sandbox>,
     pub stats: Stats,
+    pub latencies: Latencies,
     pub started_at: Option<Time>,
     pub connections: usize,
     pub connections_ever: u64,
@@ -201,6 +203,8 @@ impl Clients {
         wake = wake.min(self.shared.waiters.next_due());
         wake = wake.min(self.sweeper.next_turn(host.log()).max(clock.now));
         self.deliver_messages();
+        let log = host.log();
+        (self.shared.latencies).end_turn(clock.now, |seq| log.is_saved(seq));
         if self.arena.allocated_bytes() > ARENA_SPARE_BYTES {
             self.arena = Bump::new();
         }
@@ -228,6 +232,10 @@ impl Clients {
         } else {
             wake
         }
+    }
+
+    pub fn latencies(&self) -> &Latencies {
+        &self.shared.latencies
     }
 
     pub fn stats(&self) -> ClientStats {
@@ -262,6 +270,7 @@ impl Clients {
         }
         self.sweeper = Sweeper::default();
         self.shared.pubsub.abandon_log();
+        self.shared.latencies.abandon_unsaved();
     }
 
     fn release_saved(&mut self, host: &mut dyn Host) {

@@ -219,6 +219,12 @@ impl Connection {
         if !context.host.log().is_saved(tally.shown) && !Mutant::ReplyBeforeSaved.is_on() {
             self.output.gate(tally.shown, context.clock.now);
         }
+        // A command that is only queued is timed with its `EXEC`.
+        if let Some(command) = tally.command.filter(|_| self.session.transaction.is_none()) {
+            let since = self.input.waiting_since().or(self.session.began);
+            let (since, gate) = (since.unwrap_or(context.clock.now), self.output.last_gate());
+            context.shared.latencies.note(command, since, gate);
+        }
         if work >= slowlog::WORK_TIMED_MIN || self.session.began.is_some() {
             let args = self.input.args(context.arena);
             let began = self.session.began.take();

@@ -181,6 +181,11 @@ impl Input {
         }
     }
 
+    /// When the front request had arrived, if it has been held or has waited behind one that was.
+    pub fn waiting_since(&self) -> Option<Time> {
+        self.arrivals.front().map(|&(_, at)| at)
+    }
+
     /// The next [`Self::waiting`] takes all input as new.
     pub fn forget_arrivals(&mut self) {
         self.arrivals.clear();

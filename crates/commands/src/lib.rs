@@ -25,6 +25,7 @@
 //! | `next_map` | pushing the map to proxies |
 //! | `pubsub` | subscribers, and how messages reach them from any node |
 //! | `script_cache`, `stats` | compiled scripts, and the counters of `INFO` |
+//! | `latency` | how long requests take, for the metrics |
 //! | `watches`, `users` | what `WATCH` and `AUTH` check |
 //! | `arguments`, `decimal`, `score`, `glob` | Redis's numbers and patterns |
 
@@ -37,6 +38,7 @@ mod families;
 pub mod glob;
 mod host;
 mod input;
+mod latency;
 mod lookahead;
 mod next_map;
 mod output;
@@ -58,6 +60,7 @@ pub use clients::{ClientStats, Clients, Config};
 pub use families::dump::to_rdb;
 pub use families::server::REDIS_VERSION;
 pub use host::{Access, Host, Writes};
+pub use latency::{CommandLatency, Latencies};
 pub use pubsub::Peers;
 pub use table::{Command, reference};
-pub use users::{PasswordHash, Role, User};
+pub use users::{PasswordHash, Role, User, role_of};

@@ -48,6 +48,11 @@ impl Output {
         self.gates.front().copied()
     }
 
+    /// What the newest reply waits for.
+    pub fn last_gate(&self) -> Option<Seq> {
+        self.gates.back().map(|gate| gate.seq)
+    }
+
     pub fn release_saved(&mut self, log: &Log) {
         while self
             .gates

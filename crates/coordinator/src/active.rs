@@ -2,6 +2,7 @@
 
 use crate::assignment::Assigner;
 use crate::balance::Balancer;
+use crate::chronicle::Chronicle;
 use crate::cut_off::CutOff;
 use crate::detector::Detector;
 use crate::durable_marks::DurableMarks;
@@ -44,6 +45,7 @@ pub struct Active {
     pub recoveries_ended: u64,
     /// When each standby was last heard.
     pub standbys: BTreeMap<Addr, Ticks>,
+    pub chronicle: Chronicle,
     /// Dead logs whose processes are proven to have exited, and since when that awaits recording.
     pub late_exits: BTreeMap<LogId, Ticks>,
     /// Each change of the map goes to every node, so those that can wait are gathered.
@@ -56,6 +58,7 @@ impl Active {
     /// The ledger's first write, which names this coordinator, has just succeeded.
     pub fn new(ledger: Ledger, turn: &mut Turn) -> Active {
         let mut active = Active {
+            chronicle: Chronicle::new(*ledger.draft.history.clone()),
             ledger,
             store_idle_at: turn.now,
             detector: Detector::new(turn.ticks),
@@ -201,6 +204,7 @@ impl Active {
                 .is_multiple_of(turn.config.ticks_in(Timing::heartbeat))
             {
                 self.durable_marks.record_all(&mut self.ledger);
+                self.record_history(turn);
             }
         }
         for log in self.detector.verdicts(&self.ledger.committed, turn) {
@@ -231,6 +235,7 @@ impl Active {
             self.ledger.committed.map.is_formed(),
         );
         let mut map_changes = Vec::new();
+        (self.chronicle).observe(&self.ledger.committed, self.ledger.writing(), turn.wall_ms);
         let changes = self.ledger.commit();
         self.whole_map.take();
         let state = &self.ledger.committed;
@@ -265,7 +270,9 @@ impl Active {
                         .for_each(|backup| turn.out.send(backup, ToBackup::Retired { log }));
                     if let Some(recovery) = self.recoveries.remove(&log) {
                         self.recoveries_ended += 1;
-                        self.reports.push_back(recovery.conclude(turn.now));
+                        let report = recovery.conclude(turn.now);
+                        self.chronicle.follow([report.clone()]);
+                        self.reports.push_back(report);
                         self.reports
                             .drain(..self.reports.len().saturating_sub(REPORTS_KEPT));
                     }

@@ -84,6 +84,11 @@ impl Detector {
         }
     }
 
+    /// Whether some node is being probed, and so may be declared dead at any moment.
+    pub fn has_suspects(&self) -> bool {
+        !self.probes.is_empty()
+    }
+
     pub fn figures(&self, node: NodeId) -> Option<Figures> {
         decode(&self.contacts.get(&node)?.figures).ok()
     }

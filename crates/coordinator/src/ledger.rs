@@ -6,6 +6,7 @@
 
 use crate::state::{Change, State};
 use scatterback_probes::Mark;
+use scatterback_protocol::history::History;
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::store::StoreRequest;
 
@@ -16,15 +17,21 @@ pub struct Ledger {
     pub committed: State,
     pub draft: State,
     proposed: Vec<Change>,
+    news: History,
     writing: Option<Vec<Change>>,
 }
 
 impl Ledger {
+    /// Nothing acts on the history, so only the draft keeps it.
     pub fn new(state: State) -> Ledger {
         Ledger {
             draft: state.clone(),
-            committed: state,
+            committed: State {
+                history: Box::default(),
+                ..state
+            },
             proposed: Vec::new(),
+            news: History::default(),
             writing: None,
         }
     }
@@ -32,6 +39,16 @@ impl Ledger {
     pub fn propose(&mut self, change: Change) {
         self.draft.apply(change.clone());
         self.proposed.push(change);
+    }
+
+    pub fn propose_news(&mut self, news: History) {
+        self.draft.history.merge(news.clone());
+        self.news.merge(news);
+    }
+
+    /// The changes in the write that is under way.
+    pub fn writing(&self) -> &[Change] {
+        self.writing.as_deref().unwrap_or_default()
     }
 
     pub fn is_writing(&self) -> bool {
@@ -44,10 +61,11 @@ impl Ledger {
     }
 
     pub fn write(&mut self, out: &mut Outbox) {
-        if self.is_writing() || self.proposed.is_empty() {
+        if self.is_writing() || self.proposed.is_empty() && self.news.is_empty() {
             return;
         }
         let changes = std::mem::take(&mut self.proposed);
+        let news = std::mem::take(&mut self.news);
         self.draft.counter += 1;
         if changes
             .iter()
@@ -56,17 +74,17 @@ impl Ledger {
             self.draft.map.version = self.draft.counter;
         }
         let snapshot = self.draft.counter.is_multiple_of(RECORDS_PER_SNAPSHOT);
-        if snapshot {
+        let version = self.draft.map.version;
+        let record = if snapshot {
             Mark::StoreSnapshot.hit();
-        }
-        let record = State::record(
-            self.draft.map.version,
-            if snapshot {
-                self.draft.to_changes()
-            } else {
-                changes.clone()
-            },
-        );
+            State::record(
+                version,
+                self.draft.to_changes(),
+                *self.draft.history.clone(),
+            )
+        } else {
+            State::record(version, changes.clone(), news)
+        };
         out.store.push(StoreRequest::Append {
             expected: self.committed.counter,
             record,

@@ -19,12 +19,13 @@
 //! | `expiry_watermark` | letting keys expire while writes are refused |
 //! | `growth` | keeping room for dead masters' data |
 //! | `feature_level` | when the cluster may begin to use newer formats |
-//! | `status` | what operators see |
+//! | `status`, `chronicle` | what operators see, and the history that is kept for them |
 
 mod active;
 mod assignment;
 mod balance;
 mod canvass;
+mod chronicle;
 mod cut_off;
 mod detector;
 mod durable_marks;

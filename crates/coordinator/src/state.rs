@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use scatterback_protocol::exit::ExitHash;
+use scatterback_protocol::history::History;
 use scatterback_protocol::map::{ClusterMap, MapChange};
 use scatterback_protocol::message::{decode, encode_into};
 use scatterback_protocol::segment::{DurableMark, ReadOnly, SegmentInfo};
@@ -21,6 +22,7 @@ pub struct State {
     pub logs: BTreeMap<LogId, LogRecord>,
     pub last_log: LogId,
     pub last_assignment: AssignmentId,
+    pub history: Box<History>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -97,6 +99,9 @@ pub struct Record {
     map_version: u64,
     #[n(1)]
     changes: Vec<Change>,
+    /// What is to be merged into the history. A build that drops this loses nothing else.
+    #[n(2)]
+    pub news: Option<History>,
 }
 
 impl Record {
@@ -135,6 +140,7 @@ impl State {
                 .into_iter()
                 .for_each(|change| state.apply(change));
             state.map.version = record.map_version;
+            state.history.merge(record.news.unwrap_or_default());
         }
         if !records.is_empty() {
             own.admit(state.map.feature_level)?;
@@ -142,12 +148,13 @@ impl State {
         Ok(state)
     }
 
-    pub fn record(map_version: u64, changes: Vec<Change>) -> Bytes {
+    pub fn record(map_version: u64, changes: Vec<Change>, news: History) -> Bytes {
         let mut bytes = vec![FORMAT_VERSION];
         encode_into(
             &Record {
                 map_version,
                 changes,
+                news: Some(news).filter(|news| !news.is_empty()),
             },
             &mut bytes,
         );

@@ -1,6 +1,7 @@
 //! What operators see and do.
 
 use crate::active::Active;
+use crate::chronicle::TROUBLE;
 use crate::recovery::View;
 use crate::{Turn, feature_level};
 use scatterback_protocol::admin::{
@@ -41,6 +42,8 @@ impl Active {
                 Some(recovery) if recovery.incomplete(view, turn).is_some() => {
                     tracing::warn!(%log, "an operator accepts the loss of what is missing");
                     recovery.accept_loss();
+                    let node = recovery.report().node;
+                    (self.chronicle).note("Loss accepted", TROUBLE, &node, turn.wall_ms);
                     AdminReply::Done
                 }
                 _ => AdminReply::Refused(format!("log {log} is not incomplete")),
@@ -92,7 +95,9 @@ impl Active {
         let moving = assignments
             .iter()
             .filter(|assignment| is_moving(&assignment.sources));
+        let running = self.recoveries.values().map(|it| it.report());
         Status {
+            history: Box::new(self.chronicle.with(running)),
             slots_moving: moving.map(|assignment| assignment.slots.count()).sum(),
             ranges: assignments
                 .chunk_by(|one, next| one.log == next.log)

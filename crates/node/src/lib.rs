@@ -345,8 +345,9 @@ impl Machine for Node {
         let deadline = self
             .serve(clock, out)
             .min(self.backup.poll(clock.now, &self.map, out));
+        let window = self.config.timing.traffic_window();
         self.traffic
-            .poll(clock.now, self.config.timing.traffic_window());
+            .poll(clock.now, window, self.clients.latencies());
         let membership = match self.leaving {
             Leaving::No => self.stay_joined(clock.now, out),
             _ => self.leave(clock.now, out),

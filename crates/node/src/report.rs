@@ -3,7 +3,7 @@
 use crate::Node;
 use crate::leaving::Leaving;
 use scatterback_backup::DiskStats;
-use scatterback_commands::ClientStats;
+use scatterback_commands::{ClientStats, Command, CommandLatency};
 use scatterback_log::Usage;
 use scatterback_master::Master;
 use scatterback_protocol::Time;
@@ -18,6 +18,7 @@ pub struct Report {
     pub is_stopping: bool,
     pub disk: DiskStats,
     pub clients: ClientStats,
+    pub latencies: Vec<(&'static Command, CommandLatency)>,
 }
 
 impl Node {
@@ -28,6 +29,7 @@ impl Node {
             is_stopping: !matches!(self.leaving, Leaving::No),
             disk: self.backup.disk_stats(),
             clients: self.clients.stats(),
+            latencies: self.clients.latencies().by_command().collect(),
         }
     }
 
@@ -45,6 +47,8 @@ impl Node {
             is_disk_low: health.is_disk_low,
             requests_per_second: health.requests_per_second,
             hottest: health.hottest,
+            reads: self.traffic.latency[0],
+            writes: self.traffic.latency[1],
             replicas: disk.replicas as u64,
             is_draining: self.backup.is_draining(),
             disk_rate: disk.rate,

@@ -1,5 +1,7 @@
 //! How many requests each slot gets, for balancing and for operators.
 
+use scatterback_commands::Latencies;
+use scatterback_protocol::latency::Histogram;
 use scatterback_protocol::slot::SLOT_COUNT;
 use scatterback_protocol::{Slot, SlotRange, Time};
 use std::time::Duration;
@@ -10,6 +12,9 @@ pub struct Traffic {
     since: Time,
     /// Requests a second in the last whole window, for the slots that had any, in order.
     pub rates: Vec<(Slot, u32)>,
+    /// How long reads and writes took in that window, and in all the time before its end.
+    pub latency: [Histogram; 2],
+    latency_ever: [Histogram; 2],
 }
 
 impl Traffic {
@@ -19,6 +24,8 @@ impl Traffic {
             counted: 0,
             since: Time(0),
             rates: Vec::new(),
+            latency: Default::default(),
+            latency_ever: Default::default(),
         }
     }
 
@@ -31,11 +38,13 @@ impl Traffic {
         self.rates.iter().map(|(_, rate)| u64::from(*rate)).sum()
     }
 
-    pub fn poll(&mut self, now: Time, window: Duration) {
+    pub fn poll(&mut self, now: Time, window: Duration, latencies: &Latencies) {
         if now < self.since + window {
             return;
         }
         let seconds = (now - std::mem::replace(&mut self.since, now)).as_secs_f64();
+        let before = std::mem::replace(&mut self.latency_ever, latencies.reads_and_writes());
+        self.latency = [0, 1].map(|kind| self.latency_ever[kind].since(before[kind]));
         self.rates.clear();
         if std::mem::take(&mut self.counted) > 0 {
             let busy = SlotRange::ALL

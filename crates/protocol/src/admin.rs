@@ -1,5 +1,7 @@
 //! What an operator's tools ask the coordinators, over the peer port.
 
+use crate::history::History;
+use crate::latency::Histogram;
 use crate::map::{Duty, Member};
 use crate::room::SLOTS_REPORTED;
 use crate::{Addr, FeatureLevel, FeatureLevels, LogId, SegmentId, Slot, SlotRange};
@@ -83,6 +85,9 @@ pub struct Status {
     pub recoveries: Vec<RecoveryReport>,
     #[n(10)]
     pub recoveries_ended: u64,
+    /// Unlike `recoveries`, this outlives a change of coordinator.
+    #[cbor(n(30), default)]
+    pub history: Box<History>,
     #[n(11)]
     pub feature_level: FeatureLevel,
     #[n(12)]
@@ -244,6 +249,11 @@ pub struct Figures {
     pub sync_us: u64,
     #[n(17)]
     pub requests_per_second: u64,
+    /// How long reads and writes took, in the window in which those requests were counted.
+    #[cbor(n(40), default)]
+    pub reads: Histogram,
+    #[cbor(n(41), default)]
+    pub writes: Histogram,
     /// Its busiest slot, and that slot's requests a second.
     #[n(18)]
     pub hottest: Option<(Slot, u32)>,

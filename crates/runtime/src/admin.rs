@@ -1,5 +1,6 @@
 //! A blocking client with which an operator's tools reach the active coordinator.
 
+use crate::peers::socket_for;
 use crate::peers::wire::{self, Decoder, Item};
 use crate::tls::PeerTls;
 use scatterback_protocol::admin::{AdminReply, AdminRequest, Status};
@@ -7,7 +8,7 @@ use scatterback_protocol::message::{Lane, Message, ToCoordinator};
 use scatterback_protocol::{Addr, ClusterId};
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read, Write};
-use std::net::TcpStream;
+use std::net::{IpAddr, Ipv4Addr, TcpStream};
 use std::time::{Duration, Instant};
 
 /// A paused coordinator costs this much. It doubles with each round, for one that is merely slow.
@@ -18,6 +19,7 @@ pub struct Admin {
     /// The one most likely to be active comes first.
     coordinators: Vec<Addr>,
     tls: Option<PeerTls>,
+    own_ip: IpAddr,
 }
 
 /// A blocking connection to a peer port.
@@ -33,18 +35,24 @@ impl<T: Read + Write> Duplex for T {}
 
 #[derive(Debug, thiserror::Error)]
 #[error("no active coordinator answers ({0})")]
-pub struct NoCoordinator(String);
+pub struct NoCoordinator(pub String);
 
 impl Admin {
     pub fn new(coordinators: Vec<Addr>) -> Admin {
         Admin {
             coordinators,
             tls: None,
+            own_ip: Ipv4Addr::UNSPECIFIED.into(),
         }
     }
 
     pub fn with_tls(self, tls: Option<PeerTls>) -> Admin {
         Admin { tls, ..self }
+    }
+
+    /// A server calls from its own address, so that firewalls know it.
+    pub fn calling_from(self, own_ip: IpAddr) -> Admin {
+        Admin { own_ip, ..self }
     }
 
     pub fn status(&mut self, timeout: Duration) -> Result<Status, NoCoordinator> {
@@ -106,9 +114,10 @@ impl Admin {
         request: &AdminRequest,
         timeout: Duration,
     ) -> io::Result<AdminReply> {
-        let socket = TcpStream::connect_timeout(&addr, timeout)?;
+        let socket = socket_for(self.own_ip, addr)?;
+        socket.connect_timeout(&addr.into(), timeout)?;
+        let socket = TcpStream::from(socket);
         socket.set_read_timeout(Some(timeout))?;
-        socket.set_nodelay(true)?;
         let from = socket.local_addr()?;
         let mut call = match &self.tls {
             Some(tls) => Call::over(

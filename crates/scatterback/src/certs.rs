@@ -5,7 +5,7 @@
 //! DIR/authority/          signs everything, and so stays off the servers
 //! DIR/client-ca.pem       for applications
 //! DIR/node-HOST/          peer port, and client port     DIR/store-HOST/      etcd
-//! DIR/coordinator-HOST/   peer port, and etcd            DIR/operator-NAME/   questions and orders to coordinators
+//! DIR/coordinator-HOST/   peer port, etcd, and web page  DIR/operator-NAME/   questions and orders to coordinators
 //! ```
 
 use crate::private::{make_private_dir, write_private};
@@ -29,7 +29,7 @@ pub struct Flags {
     /// The nodes' machines, by the addresses at which clients reach them
     #[arg(long, value_delimiter = ',', value_name = "HOST,...")]
     nodes: Vec<String>,
-    /// The coordinators' machines
+    /// The coordinators' machines, by the names at which browsers reach their web page
     #[arg(long, value_delimiter = ',', value_name = "HOST,...")]
     coordinators: Vec<String>,
     /// The machines of etcd's members, by the addresses at which they listen
@@ -119,7 +119,11 @@ impl Holder {
         let member = (Realm::Peer, vec![format!("*.{MEMBER_DOMAIN}")]);
         Ok(match self {
             Holder::Node => vec![member, (Realm::Client, names()?)],
-            Holder::Coordinator => vec![member, (Realm::Store, Vec::new())],
+            Holder::Coordinator => vec![
+                member,
+                (Realm::Store, Vec::new()),
+                (Realm::Client, names()?),
+            ],
             // etcd wants a member's certificate to name the address that it calls from.
             Holder::Store => vec![(
                 Realm::Store,

@@ -1,55 +1,55 @@
 //! A coordinator's metrics. Those of the whole cluster come only from the active one.
 
-use super::{Page, Snapshot};
+use super::{Metrics, Snapshot};
 use crate::status::Summary;
 use scatterback_protocol::admin::Status;
 use std::time::Duration;
 
 impl Snapshot for Option<Status> {
     #[rustfmt::skip]
-    fn write_metrics(&self, page: &mut Page) {
-        page.gauge("coordinator_active", self.is_some(), "Whether it is the active one");
+    fn write_metrics(&self, metrics: &mut Metrics) {
+        metrics.gauge("coordinator_active", self.is_some(), "Whether it is the active one");
         let Some(status) = self else { return };
         let summary = Summary::of(status);
-        page.gauge("slots_served", status.slots_served, "Slots that are served, of 16384");
-        page.gauge("slots_recovering", summary.slots_recovering, "Slots that will be served again by themselves");
-        page.gauge("slots_unavailable", summary.slots_unavailable, "Slots whose logs are incomplete");
-        page.gauge("slots_moving", status.slots_moving, "Slots on their way between live masters");
-        page.gauge("feature_level", u64::from(status.feature_level.0), "Which formats and messages the cluster may use");
-        page.gauge("slot_ranges", status.ranges, "Runs of slots with one owner");
+        metrics.gauge("slots_served", status.slots_served, "Slots that are served, of 16384");
+        metrics.gauge("slots_recovering", summary.slots_recovering, "Slots that will be served again by themselves");
+        metrics.gauge("slots_unavailable", summary.slots_unavailable, "Slots whose logs are incomplete");
+        metrics.gauge("slots_moving", status.slots_moving, "Slots on their way between live masters");
+        metrics.gauge("feature_level", u64::from(status.feature_level.0), "Which formats and messages the cluster may use");
+        metrics.gauge("slot_ranges", status.ranges, "Runs of slots with one owner");
 
         let up: Vec<_> = status.nodes.iter().filter(|node| node.member.up).collect();
         let missing = status.nodes.iter().filter(|node| node.is_missing()).count();
         let read_only = up.iter().filter(|node| node.health.is_some_and(|it| !it.takes_writes)).count();
-        page.gauge("nodes_up", up.len(), "Nodes that are members now");
-        page.gauge("nodes_down", missing, "Nodes that are down and have not been drained");
-        page.gauge("nodes_read_only", read_only, "Nodes that are up and take no writes");
-        page.gauge("nodes_hot", summary.hot_nodes.len(), "Nodes with far more requests than the mean");
+        metrics.gauge("nodes_up", up.len(), "Nodes that are members now");
+        metrics.gauge("nodes_down", missing, "Nodes that are down and have not been drained");
+        metrics.gauge("nodes_read_only", read_only, "Nodes that are up and take no writes");
+        metrics.gauge("nodes_hot", summary.hot_nodes.len(), "Nodes with far more requests than the mean");
 
-        page.gauge("segments", summary.segments, "Segments of live masters");
-        page.gauge("segments_short", summary.segments_short, "Those of them that lack a copy");
-        page.gauge("live_bytes", summary.live_bytes, "Memory that live entries and indexes need");
-        page.gauge("capacity_bytes", summary.capacity_bytes, "The most memory that may be live");
-        page.gauge("failures_absorbed", summary.failures_absorbed, "Fullest nodes that the others have room for");
-        page.gauge("failures_to_absorb", status.absorb, "The coordinator's --absorb");
+        metrics.gauge("segments", summary.segments, "Segments of live masters");
+        metrics.gauge("segments_short", summary.segments_short, "Those of them that lack a copy");
+        metrics.gauge("live_bytes", summary.live_bytes, "Memory that live entries and indexes need");
+        metrics.gauge("capacity_bytes", summary.capacity_bytes, "The most memory that may be live");
+        metrics.gauge("failures_absorbed", summary.failures_absorbed, "Fullest nodes that the others have room for");
+        metrics.gauge("failures_to_absorb", status.absorb, "The coordinator's --absorb");
         if let Some(racks) = &summary.racks {
-            page.gauge("rack_loss_has_copies", racks.can_lose_by_copies, "Whether every segment has a backup outside any one rack");
-            page.gauge("rack_loss_has_memory", racks.can_lose_by_memory, "Whether the other racks have room for any one rack's data");
-            page.gauge("rack_warnings", racks.warnings.len(), "What else the loss of a rack would break: see status");
+            metrics.gauge("rack_loss_has_copies", racks.can_lose_by_copies, "Whether every segment has a backup outside any one rack");
+            metrics.gauge("rack_loss_has_memory", racks.can_lose_by_memory, "Whether the other racks have room for any one rack's data");
+            metrics.gauge("rack_warnings", racks.warnings.len(), "What else the loss of a rack would break: see status");
         }
 
         let store_members_down = status.store.members.len() - status.store.members_in_quorum();
-        page.gauge("store_members_down", store_members_down, "Members of etcd that are not part of its quorum");
+        metrics.gauge("store_members_down", store_members_down, "Members of etcd that are not part of its quorum");
 
-        page.counter("recoveries", status.recoveries_ended, "Recoveries that it has ended since it became active");
+        metrics.counter("recoveries", status.recoveries_ended, "Recoveries that it has ended since it became active");
         let running = status.recoveries.iter().filter(|report| report.copied.is_none()).count();
-        page.gauge("recoveries_running", running, "Recoveries that have not ended");
+        metrics.gauge("recoveries_running", running, "Recoveries that have not ended");
         if let Some(last) = status.recoveries.iter().rev().find_map(|it| it.answering) {
-            page.gauge("last_recovery_seconds", last, "From the declaration of a death until any key could be answered");
+            metrics.gauge("last_recovery_seconds", last, "From the declaration of a death until any key could be answered");
         }
         if let Some(forecast) = summary.next_recovery {
             let time = Duration::from_secs_f64(forecast.seconds);
-            page.gauge("next_recovery_seconds", time, "The forecast for the node with the largest log");
+            metrics.gauge("next_recovery_seconds", time, "The forecast for the node with the largest log");
         }
     }
 

@@ -3,54 +3,56 @@
 //! The serving thread only copies its counters when it is asked. The rest happens on other threads.
 
 mod coordinator;
-mod http;
+mod metrics;
 mod node;
-mod page;
 mod proxy;
 
-pub use page::Page;
+pub use metrics::Metrics;
 
-use http::{NOT_FOUND, OK, Response, UNAVAILABLE};
+use crate::http::{self, NOT_FOUND, OK, Request, Response, UNAVAILABLE};
+use crate::web::Site;
 use std::net::TcpListener;
 
 /// What a server says of itself at one instant.
 pub trait Snapshot: Send + 'static {
-    fn write_metrics(&self, page: &mut Page);
+    fn write_metrics(&self, metrics: &mut Metrics);
 
     /// Whether it is doing its whole job, and if not, why.
     fn readiness(&self) -> Result<(), &'static str>;
 }
 
 /// Answers HTTP requests for ever. `take_snapshot` returns None if the serving thread is stuck.
+/// The site gets all other paths, and asks for no login, so it may be given only on loopback.
 pub fn serve<S: Snapshot>(
     listener: &TcpListener,
     take_snapshot: impl Fn() -> Option<S> + Send + Sync + 'static,
+    site: Option<Site>,
 ) {
-    http::serve(listener, move |path| answer(path, &take_snapshot));
+    let answer = move |request: &Request| {
+        answer(&request.path, &take_snapshot)
+            .or_else(|| Some(site.as_ref()?.answer_on_loopback(request)))
+            .unwrap_or_else(|| Response::text(NOT_FOUND, "try /metrics, /health or /ready"))
+    };
+    http::serve(listener, None, answer);
 }
 
-fn answer<S: Snapshot>(path: &str, take_snapshot: impl FnOnce() -> Option<S>) -> Response {
+fn answer<S: Snapshot>(path: &str, take_snapshot: impl FnOnce() -> Option<S>) -> Option<Response> {
     let answer: fn(S) -> Response = match path {
-        "/health" => |_| (OK, "running\n".into()),
+        "/health" => |_| Response::text(OK, "running"),
         "/ready" => |snapshot| match snapshot.readiness() {
-            Ok(()) => (OK, "ready\n".into()),
-            Err(why) => (UNAVAILABLE, format!("{why}\n")),
+            Ok(()) => Response::text(OK, "ready"),
+            Err(why) => Response::text(UNAVAILABLE, why),
         },
         "/metrics" => |snapshot| {
-            let mut page = Page::default();
-            page.build_info();
-            page.gauge(
-                "ready",
-                snapshot.readiness().is_ok(),
-                "Whether /ready says so",
-            );
-            snapshot.write_metrics(&mut page);
-            (OK, page.text)
+            let mut metrics = Metrics::default();
+            metrics.build_info();
+            let is_ready = snapshot.readiness().is_ok();
+            metrics.gauge("ready", is_ready, "Whether /ready says so");
+            snapshot.write_metrics(&mut metrics);
+            Response::of(prometheus::TEXT_FORMAT, metrics.encode())
         },
-        _ => return (NOT_FOUND, "try /metrics, /health or /ready\n".into()),
+        _ => return None,
     };
-    take_snapshot().map_or(
-        (UNAVAILABLE, "the serving thread is stuck\n".into()),
-        answer,
-    )
+    let stuck = || Response::text(UNAVAILABLE, "the serving thread is stuck");
+    Some(take_snapshot().map_or_else(stuck, answer))
 }

@@ -1,40 +1,42 @@
 //! A node's metrics.
 
-use super::{Page, Snapshot};
+use super::{Metrics, Snapshot};
 use scatterback_node::Report;
 use std::time::Duration;
 
 impl Snapshot for Report {
     #[rustfmt::skip]
-    fn write_metrics(&self, page: &mut Page) {
+    fn write_metrics(&self, metrics: &mut Metrics) {
         let Report { clients, disk, .. } = self;
-        page.gauge("node_connections", clients.connections, "Open client connections");
-        page.gauge("node_connections_held", clients.connections_held, "Connections whose request is held");
-        page.gauge("node_connection_buffer_bytes", clients.buffer_bytes, "Memory in connections' buffers");
-        page.counter("node_requests", clients.requests, "Requests that were run");
-        page.counter("node_slow_requests", clients.slow_requests, "Requests that went into SLOWLOG");
-        page.gauge("node_replicas", disk.replicas, "Files that it keeps as a backup");
-        page.gauge("node_disk_nearly_full", disk.is_disk_low, "Whether masters are asked to use other backups");
-        page.counter("node_disk_read_bytes", disk.charged.bytes_read, "Bytes read from its disk");
-        page.counter("node_disk_written_bytes", disk.charged.bytes_written, "Bytes written to its disk");
-        page.counter("node_syncs", disk.syncs.count, "Batches of other masters' writes that it has stored");
-        page.counter("node_sync_seconds", disk.syncs.total, "The time that those batches took");
+        metrics.gauge("node_connections", clients.connections, "Open client connections");
+        metrics.gauge("node_connections_held", clients.connections_held, "Connections whose request is held");
+        metrics.gauge("node_connection_buffer_bytes", clients.buffer_bytes, "Memory in connections' buffers");
+        metrics.counter("node_requests", clients.requests, "Requests that were run");
+        let latencies = self.latencies.iter().map(|(command, it)| (command.name().as_str().into(), it.histogram, it.total));
+        metrics.histograms(("node_request_seconds", "command"), latencies, "From a request's first run until its reply may be sent");
+        metrics.counter("node_slow_requests", clients.slow_requests, "Requests that went into SLOWLOG");
+        metrics.gauge("node_replicas", disk.replicas, "Files that it keeps as a backup");
+        metrics.gauge("node_disk_nearly_full", disk.is_disk_low, "Whether masters are asked to use other backups");
+        metrics.counter("node_disk_read_bytes", disk.charged.bytes_read, "Bytes read from its disk");
+        metrics.counter("node_disk_written_bytes", disk.charged.bytes_written, "Bytes written to its disk");
+        metrics.counter("node_syncs", disk.syncs.count, "Batches of other masters' writes that it has stored");
+        metrics.counter("node_sync_seconds", disk.syncs.total, "The time that those batches took");
 
         let (Some(figures), Some(usage)) = (self.figures, self.usage) else { return };
-        page.gauge("node_recent_sync_seconds", Duration::from_micros(figures.sync_us), "How long a batch takes now");
-        page.gauge("node_slots_served", figures.slots_served, "Slots that it serves");
-        page.gauge("node_slots_waiting", figures.slots_waiting, "Slots that it owns and has not replayed yet");
-        page.gauge("node_takes_writes", figures.takes_writes, "Whether it has a lease and three backups");
-        page.gauge("node_keys", usage.keys, "Keys that it holds");
-        page.gauge("node_live_bytes", figures.live_bytes, "Memory that live entries and the index need");
-        page.gauge("node_used_bytes", usage.used_bytes, "Memory that its log and index take, with garbage");
-        page.gauge("node_capacity_bytes", figures.capacity_bytes, "The most memory that may be live");
-        page.gauge("node_log_bytes", figures.log_bytes, "One copy of its log on disk");
-        page.gauge("node_segments", figures.segments, "Segments in its log");
-        page.gauge("node_segments_short", figures.segments_short, "Segments of its log that lack a copy");
-        page.counter("node_heads_abandoned", figures.heads_abandoned, "Heads left for a silent or slow backup");
+        metrics.gauge("node_recent_sync_seconds", Duration::from_micros(figures.sync_us), "How long a batch takes now");
+        metrics.gauge("node_slots_served", figures.slots_served, "Slots that it serves");
+        metrics.gauge("node_slots_waiting", figures.slots_waiting, "Slots that it owns and has not replayed yet");
+        metrics.gauge("node_takes_writes", figures.takes_writes, "Whether it has a lease and three backups");
+        metrics.gauge("node_keys", usage.keys, "Keys that it holds");
+        metrics.gauge("node_live_bytes", figures.live_bytes, "Memory that live entries and the index need");
+        metrics.gauge("node_used_bytes", usage.used_bytes, "Memory that its log and index take, with garbage");
+        metrics.gauge("node_capacity_bytes", figures.capacity_bytes, "The most memory that may be live");
+        metrics.gauge("node_log_bytes", figures.log_bytes, "One copy of its log on disk");
+        metrics.gauge("node_segments", figures.segments, "Segments in its log");
+        metrics.gauge("node_segments_short", figures.segments_short, "Segments of its log that lack a copy");
+        metrics.counter("node_heads_abandoned", figures.heads_abandoned, "Heads left for a silent or slow backup");
         let hottest = figures.hottest.map_or(0, |(_, rate)| u64::from(rate));
-        page.gauge("node_hottest_slot_request_rate", hottest, "Requests a second to its busiest slot");
+        metrics.gauge("node_hottest_slot_request_rate", hottest, "Requests a second to its busiest slot");
     }
 
     /// Slots that it is taking over do not count against it: it serves its others meanwhile.

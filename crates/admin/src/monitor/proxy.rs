@@ -1,25 +1,25 @@
 //! A proxy's metrics.
 
-use super::{Page, Snapshot};
+use super::{Metrics, Snapshot};
 use scatterback_proxy::Stats;
 
 impl Snapshot for Stats {
     #[rustfmt::skip]
-    fn write_metrics(&self, page: &mut Page) {
+    fn write_metrics(&self, metrics: &mut Metrics) {
         let counters = &self.counters;
-        page.gauge("proxy_nodes", self.nodes, "Live nodes in the proxy's map");
-        page.counter("proxy_maps", counters.maps.get(), "Changes of the map that it has learned of");
-        page.counter("proxy_node_connections", counters.node_connections.get(), "Connections that it has opened to nodes");
-        page.gauge("proxy_clients", self.clients, "Clients that are connected");
-        page.gauge("proxy_clients_blocked", counters.blocked.get(), "Clients in a blocking command");
-        page.counter("proxy_connections", self.connections, "Clients that have connected");
-        page.counter("proxy_evictions", self.evictions, "Clients that were disconnected for the memory that they held");
-        page.gauge("proxy_buffer_bytes", self.buffer_bytes, "Memory for clients' requests, replies and subscriptions");
-        page.counter("proxy_commands", counters.commands.get(), "Commands from clients");
-        page.counter("proxy_retries", counters.retries.get(), "Attempts after a request's first");
-        page.gauge("proxy_requests_waiting", counters.waiting.get(), "Requests that have failed at least once, and are still being tried");
-        page.counter("proxy_timeouts", counters.timeouts.get(), "Commands that were given up, and had no effect");
-        page.counter("proxy_in_doubt", counters.in_doubt.get(), "Commands that were given up, and may have been applied");
+        metrics.gauge("proxy_nodes", self.nodes, "Live nodes in the proxy's map");
+        metrics.counter("proxy_maps", counters.maps.get(), "Changes of the map that it has learned of");
+        metrics.counter("proxy_node_connections", counters.node_connections.get(), "Connections that it has opened to nodes");
+        metrics.gauge("proxy_clients", self.clients, "Clients that are connected");
+        metrics.gauge("proxy_clients_blocked", counters.blocked.get(), "Clients in a blocking command");
+        metrics.counter("proxy_connections", self.connections, "Clients that have connected");
+        metrics.counter("proxy_evictions", self.evictions, "Clients that were disconnected for the memory that they held");
+        metrics.gauge("proxy_buffer_bytes", self.buffer_bytes, "Memory for clients' requests, replies and subscriptions");
+        metrics.counter("proxy_commands", counters.commands.get(), "Commands from clients");
+        metrics.counter("proxy_retries", counters.retries.get(), "Attempts after a request's first");
+        metrics.gauge("proxy_requests_waiting", counters.waiting.get(), "Requests that have failed at least once, and are still being tried");
+        metrics.counter("proxy_timeouts", counters.timeouts.get(), "Commands that were given up, and had no effect");
+        metrics.counter("proxy_in_doubt", counters.in_doubt.get(), "Commands that were given up, and may have been applied");
     }
 
     fn readiness(&self) -> Result<(), &'static str> {

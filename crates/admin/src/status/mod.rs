@@ -9,3 +9,8 @@ pub use racks::{Rack, Racks};
 pub use render::{describe_incomplete, render};
 pub use store::render_store;
 pub use summary::Summary;
+
+pub(crate) use render::{State as NodeState, some_of};
+pub(crate) use store::describe_store;
+#[cfg(test)]
+pub(crate) use summary::tests;

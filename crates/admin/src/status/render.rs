@@ -4,6 +4,7 @@ use super::store::render_store;
 use super::summary::{Forecast, Outlier, Summary};
 use bytesize::ByteSize;
 use scatterback_protocol::admin::{Figures, IncompleteLog, NodeStatus, RecoveryReport, Status};
+use scatterback_protocol::latency::Histogram;
 use scatterback_protocol::map::Duty;
 use scatterback_protocol::slot::SLOT_COUNT;
 use std::cmp::Reverse;
@@ -18,7 +19,7 @@ const RANKS_SHOWN_MAX: usize = 3;
 
 /// In the order in which they deserve a row.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum State {
+pub(crate) enum State {
     Silent,
     Serves(usize),
     DiskLow,
@@ -99,13 +100,17 @@ pub fn render(status: &Status, all: bool) -> String {
             if all { usize::MAX } else { NODES_SHOWN_MAX },
         ));
     }
-    if !status.recoveries.is_empty() {
+    // A coordinator of the last release keeps no history.
+    let recoveries = match &status.history.recoveries[..] {
+        [] => &status.recoveries[..],
+        kept => kept,
+    };
+    if !recoveries.is_empty() {
         let header =
             "RECOVERY OF,LOG,DECLARED,SIZE,BACKUPS,MASTERS,PROVEN,FENCED,ANSWERING,REPLAYED,COPIED";
         sections.push(table(
             header,
-            status
-                .recoveries
+            recoveries
                 .iter()
                 .rev()
                 .take(RECOVERIES_SHOWN_MAX)
@@ -169,6 +174,7 @@ fn headlines(status: &Status, summary: &Summary) -> Vec<String> {
         ),
         ("Recovery", forecast),
         ("Traffic", Some(traffic)),
+        ("Latency", latency_line(summary)),
         ("Upgrade", upgrade_line(status)),
         (
             "Hot nodes",
@@ -195,6 +201,17 @@ fn headlines(status: &Status, summary: &Summary) -> Vec<String> {
         .filter_map(|(title, text)| Some(format!("{title:13}{}", text?)))
         .chain(render_store(&status.store))
         .collect()
+}
+
+/// None while there are no requests.
+fn latency_line(summary: &Summary) -> Option<String> {
+    let describe = |(kind, histogram): (&str, Histogram)| {
+        let [median, p99] = [histogram.quantile_us(0.5)?, histogram.quantile_us(0.99)?];
+        Some(format!("{kind} {median} us, p99 {p99} us"))
+    };
+    let kinds = [("reads", summary.reads), ("writes", summary.writes)];
+    let parts: Vec<_> = kinds.into_iter().filter_map(describe).collect();
+    (!parts.is_empty()).then(|| parts.join("; "))
 }
 
 /// None unless some node supports a higher feature level than the cluster uses.
@@ -309,7 +326,7 @@ fn node_table(nodes: &[NodeStatus], summary: &Summary, rows_max: usize) -> Vec<S
 }
 
 impl State {
-    fn of(node: &NodeStatus, summary: &Summary) -> State {
+    pub(crate) fn of(node: &NodeStatus, summary: &Summary) -> State {
         let is_among = |outliers: &[Outlier]| {
             outliers
                 .iter()
@@ -397,7 +414,7 @@ fn table(header: &str, rows: impl Iterator<Item = Vec<String>>) -> Vec<String> {
     rows.iter().map(line).collect()
 }
 
-fn some_of(items: &[impl Display]) -> String {
+pub(crate) fn some_of(items: &[impl Display]) -> String {
     first_of(items, NAMES_SHOWN_MAX)
 }
 

@@ -12,7 +12,7 @@ pub fn render_store(store: &StoreStatus) -> Vec<String> {
         .collect()
 }
 
-fn describe_store(store: &StoreStatus) -> Vec<String> {
+pub(crate) fn describe_store(store: &StoreStatus) -> Vec<String> {
     let mut lines = Vec::new();
     if let Some(behind) = store.behind {
         lines.push(format!(

@@ -5,6 +5,7 @@ use super::Racks;
 use scatterback_protocol::Slot;
 use scatterback_protocol::admin::{Figures, NodeStatus, Status};
 use scatterback_protocol::health::Health;
+use scatterback_protocol::latency::Histogram;
 use scatterback_protocol::map::Duty;
 use scatterback_protocol::room;
 use scatterback_protocol::slot::SLOT_COUNT;
@@ -37,6 +38,8 @@ pub struct Summary<'a> {
     pub racks: Option<Racks<'a>>,
     pub next_recovery: Option<Forecast<'a>>,
     pub requests_per_second: u64,
+    pub reads: Histogram,
+    pub writes: Histogram,
     pub median_sync_us: u64,
     pub heads_abandoned: u64,
     /// These three have the worst first.
@@ -79,6 +82,10 @@ impl Summary<'_> {
         let sum = |figure: fn(&Figures) -> u64| {
             heard.iter().map(|(_, health)| figure(health)).sum::<u64>()
         };
+        let merged = |kind: fn(&Figures) -> Histogram| {
+            let each = heard.iter().map(|(_, health)| kind(health));
+            each.fold(Histogram::default(), Histogram::plus)
+        };
         let unserved = SLOT_COUNT.saturating_sub(status.slots_served);
         let lost = status
             .incomplete
@@ -110,6 +117,8 @@ impl Summary<'_> {
             racks: Racks::of(status, &heard),
             next_recovery: forecast(&heard, status),
             requests_per_second,
+            reads: merged(|it| it.reads),
+            writes: merged(|it| it.writes),
             median_sync_us,
             heads_abandoned: sum(|it| it.heads_abandoned),
             hot_nodes: outliers(&heard, HOT_MIN.max(mean_requests * 3 / 2), |it| {

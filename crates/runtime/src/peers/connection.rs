@@ -47,14 +47,21 @@ pub enum End {
     Garbled(WireError),
 }
 
-/// Starts to connect from `own_ip`, so that firewalls see this process under one address.
-pub fn dial(own_ip: IpAddr, to: Addr) -> io::Result<TcpStream> {
-    let socket = Socket::new(Domain::for_address(to), Type::STREAM.nonblocking(), None)?;
+/// A socket that will connect from `own_ip`, so that firewalls see this process under one address.
+pub fn socket_for(own_ip: IpAddr, to: Addr) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::for_address(to), Type::STREAM, None)?;
     socket.set_tcp_nodelay(true)?;
     if !own_ip.is_unspecified() && own_ip.is_ipv4() == to.is_ipv4() {
         sys::bind_address_only(&socket)?;
         socket.bind(&Addr::new(own_ip, 0).into())?;
     }
+    Ok(socket)
+}
+
+/// Starts to connect.
+pub fn dial(own_ip: IpAddr, to: Addr) -> io::Result<TcpStream> {
+    let socket = socket_for(own_ip, to)?;
+    socket.set_nonblocking(true)?;
     match socket.connect(&to.into()) {
         Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => Err(error),
         _ => Ok(TcpStream::from_std(socket.into())),

@@ -9,6 +9,8 @@ mod connection;
 mod queue;
 pub(crate) mod wire;
 
+pub(crate) use connection::socket_for;
+
 use crate::driver::Source;
 use crate::listener::Listener;
 use crate::send_thread::SendThread;

@@ -1,7 +1,7 @@
 //! `scatterback local up`, `add` and `down`.
 
 use super::cluster::saved_settings;
-use super::{Cluster, Credentials, DEFAULT_DIR, Progress, Settings, StoreKind, proxy};
+use super::{Cluster, Credentials, DEFAULT_DIR, Progress, Settings, StoreKind, monitoring, proxy};
 use crate::flags::{self, Durability};
 use anyhow::ensure;
 use clap::{Args, Subcommand};
@@ -165,7 +165,8 @@ impl Up {
                 let proxy = proxy::start(&cluster, &settings, is_port_given);
                 let proxy =
                     proxy.inspect_err(|error| eprintln!("warning: there is no proxy: {error:#}"));
-                self.greet(&settings, proxy.ok(), began.elapsed());
+                monitoring::write_scrape_config(&cluster)?;
+                self.greet(&cluster, &settings, proxy.ok(), began.elapsed());
             }
             // Only a running cluster can say what is missing, and be told to do without it.
             Err(_) if !last.incomplete_logs.is_empty() && !is_interrupted() => {
@@ -214,7 +215,7 @@ impl Up {
         }
     }
 
-    fn greet(&self, settings: &Settings, proxy: Option<Addr>, took: Duration) {
+    fn greet(&self, cluster: &Cluster, settings: &Settings, proxy: Option<Addr>, took: Duration) {
         let (nodes, port, dir_flag) = (settings.nodes, settings.base_port, self.dir_flag());
         let ports = format!("{port}-{}", usize::from(port) + nodes - 1);
         // After `cargo run` the program is not on the PATH.
@@ -231,11 +232,17 @@ impl Up {
                 self.redis_cli(&format!("-p {}", proxy.port()), settings)
             );
         }
+        println!("  Page     {}", cluster.page_urls()[0]);
         println!(
             "  Cluster  {}",
             self.redis_cli(&format!("-c -p {port}"), settings)
         );
         println!("  Watch    {program} status{dir_flag} --watch");
+        let scrape_config = self.dir.join(monitoring::SCRAPE_CONFIG);
+        println!(
+            "  Metrics  prometheus --config.file {}",
+            scrape_config.display()
+        );
         println!("  Logs     {}", self.dir.join("logs").display());
         match self.detach {
             true => println!("  Stop     {program} local down{dir_flag}"),
@@ -295,6 +302,7 @@ fn add(dir: &Path, count: usize) -> anyhow::Result<()> {
         node.client_addr
             .inspect(|addr| println!("{} has joined, on {addr}.", node.name));
     }
+    monitoring::write_scrape_config(&cluster)?;
     cluster.detach();
     Ok(())
 }

@@ -11,6 +11,7 @@
 mod cluster;
 mod command;
 mod credentials;
+mod monitoring;
 mod plan;
 mod process;
 mod proxy;

@@ -188,6 +188,7 @@ impl Plan<'_> {
         }
         if role != Role::Store {
             process.flag("peer-addr", peer_addr);
+            process.flag("metrics-addr", metrics_addr(peer_addr));
             if let Some(level) = self.settings.feature_level_max {
                 process.flag("feature-level-max", level);
             }
@@ -200,6 +201,12 @@ impl Plan<'_> {
         let ip = Ipv4Addr::new(127, net, (index / 250) as u8, (index % 250 + 1) as u8);
         Addr::new(ip.into(), 2000 + self.settings.base_port % 30_000)
     }
+}
+
+/// Where the process with this peer address serves its metrics, and a coordinator its web page.
+/// Another cluster's port is never the next one, since a cluster has two nodes at least.
+pub fn metrics_addr(peer_addr: Addr) -> Addr {
+    Addr::new(peer_addr.ip(), peer_addr.port() + 1)
 }
 
 impl Process {

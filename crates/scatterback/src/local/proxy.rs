@@ -1,7 +1,7 @@
 //! The proxy that `local up` starts, so that a plain `redis-cli` works.
 
 use super::process::{self, find_running, write_json};
-use super::{Cluster, Credentials, Process, Role, Settings, try_port};
+use super::{Cluster, Credentials, Process, Role, Settings, monitoring, try_port};
 use crate::private::write_private;
 use anyhow::{Context, Result, bail};
 use scatterback_commands::Role as UserRole;
@@ -50,6 +50,7 @@ pub fn start(cluster: &Cluster, settings: &Settings, is_port_given: bool) -> Res
     let mut flags = vec![
         format!("--listen={addr}"),
         format!("--config={}", config.display()),
+        format!("--metrics-addr={}", monitoring::proxy_addr(cluster)),
     ];
     flags.extend(seeds.map(|seed| format!("--cluster={seed}")));
     if settings.tls {

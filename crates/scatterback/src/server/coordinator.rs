@@ -1,6 +1,6 @@
 //! `scatterback coordinator`
 
-use super::{Common, random_seed};
+use super::{Common, page, random_seed};
 use crate::flags;
 use clap::{ArgGroup, Args};
 use scatterback_coordinator::{Config, Coordinator};
@@ -51,6 +51,8 @@ pub struct Flags {
     /// A folder to lock against a second copy of this process. Nothing is kept there
     #[arg(long, value_name = "DIR")]
     data_dir: Option<PathBuf>,
+    #[command(flatten)]
+    page: page::Options,
 }
 
 pub fn run(flags: Flags) -> anyhow::Result<()> {
@@ -88,8 +90,10 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
     let driver = Driver::new(coordinator, common.peer_addr, addr, timing)?
         .with_store(store)?
         .with_signals()?;
-    let mut driver = driver.with_tls(common.peer_tls()?, None);
-    common.monitor.start(&mut driver, Coordinator::status)?;
+    let tls = common.peer_tls()?;
+    let mut driver = driver.with_tls(tls.clone(), None);
+    let site = flags.page.start(common, addr, tls)?;
+    (common.monitor).start(&mut driver, Coordinator::status, site)?;
     if let Some(surveyor) = surveyor {
         let inspector = driver.inspector();
         std::thread::Builder::new()

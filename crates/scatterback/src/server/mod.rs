@@ -3,6 +3,7 @@
 pub mod coordinator;
 mod monitor;
 pub mod node;
+mod page;
 pub mod proxy;
 pub mod watcher;
 

@@ -4,6 +4,7 @@ use crate::flags;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use scatterback_admin::monitor::{self, Snapshot};
+use scatterback_admin::web::Site;
 use scatterback_protocol::Addr;
 use scatterback_protocol::machine::Machine;
 use scatterback_runtime::Driver;
@@ -18,7 +19,8 @@ const PAUSE: Duration = Duration::from_millis(10);
 
 #[derive(Args)]
 pub struct Options {
-    /// Answer HTTP requests for /metrics, /health and /ready here [default: nowhere]
+    /// Answer HTTP requests for /metrics, /health and /ready here. On loopback, a coordinator
+    /// serves its web page here too [default: nowhere]
     #[arg(long, value_name = "HOST:PORT", value_parser = flags::address)]
     metrics_addr: Option<Addr>,
     /// Let --metrics-addr be beyond loopback. It shows no keys or values, but has no password or
@@ -28,19 +30,27 @@ pub struct Options {
 }
 
 impl Options {
+    /// Whether only this machine can reach the port, so that it may show the web page as well.
+    pub fn is_on_loopback(&self) -> bool {
+        self.metrics_addr
+            .is_some_and(|addr| addr.ip().is_loopback())
+    }
+
     pub fn start<M: Machine + 'static, S: Snapshot>(
         &self,
         driver: &mut Driver<M>,
         take_snapshot: fn(&mut M) -> S,
+        site: Option<Site>,
     ) -> Result<()> {
         let inspector = driver.inspector();
-        self.start_with(move |timeout| inspector.ask(timeout, take_snapshot))
+        self.start_with(move |timeout| inspector.ask(timeout, take_snapshot), site)
     }
 
     /// `ask` is called on other threads, and returns None if it has no answer in the time given.
     pub fn start_with<S: Snapshot>(
         &self,
         ask: impl Fn(Duration) -> Option<S> + Send + 'static,
+        site: Option<Site>,
     ) -> Result<()> {
         let Some(addr) = self.metrics_addr else {
             return Ok(());
@@ -57,7 +67,8 @@ impl Options {
             std::thread::sleep(PAUSE);
             ask(TIMEOUT)
         };
-        let serve = move || monitor::serve(&listener, ask);
+        let site = site.filter(|_| self.is_on_loopback());
+        let serve = move || monitor::serve(&listener, ask, site);
         std::thread::Builder::new()
             .name("monitor".into())
             .spawn(serve)?;

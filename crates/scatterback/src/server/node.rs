@@ -172,7 +172,7 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
         .with_page_worker(!flags.yield_cpu);
     common
         .monitor
-        .start(&mut driver, |node| node.report(clock::now()))?;
+        .start(&mut driver, |node| node.report(clock::now()), None)?;
     inspector.get_or_init(|| driver.inspector());
     let Profile {
         name,

@@ -176,11 +176,12 @@ fn start_monitor(options: &monitor::Options, proxy: Rc<Proxy>) -> Result<()> {
             let _ = answer.try_send(proxy.stats());
         }
     });
-    options.start_with(move |timeout| {
+    let ask = move |timeout| {
         let (answer, answered) = sync_channel(1);
         questions.try_send(answer).ok()?;
         answered.recv_timeout(timeout).ok()
-    })
+    };
+    options.start_with(ask, None)
 }
 
 /// Nodes keep receipts for ten minutes, and a write cannot be tried for longer than they do.

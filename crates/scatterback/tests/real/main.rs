@@ -1,5 +1,6 @@
 //! Tests that start the real program. They need no privileges, and may run beside each other.
 
+mod browser;
 mod damaged_memory;
 mod deployment;
 mod differential;
@@ -11,6 +12,7 @@ mod intruders;
 mod monitoring;
 mod operations;
 mod overload;
+mod page;
 mod program;
 mod proxy;
 mod rust_client;

@@ -1,0 +1,259 @@
+//! `data.json`. Every judgement is made here, and the page's scripts only draw. The format belongs
+//! to the page and may change with any build: programs should read `status --json`.
+
+use super::feed::{self, CHART_MS, Feed};
+use crate::status::{NodeState, Summary, describe_incomplete, describe_store, some_of};
+use scatterback_protocol::admin::{Figures, NodeStatus, Status, StoreStatus};
+use scatterback_protocol::slot::SLOT_COUNT;
+use serde::Serialize;
+use serde_json::{Value, json};
+
+/// How something is coloured, from the worst to the best.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "lowercase")]
+enum Tone {
+    Bad,
+    Warn,
+    Busy,
+    Ok,
+    Gone,
+}
+
+#[derive(Debug, Serialize)]
+struct Remark {
+    tone: Tone,
+    text: String,
+}
+
+pub fn of(feed: &Feed) -> Value {
+    let mut view = json!({
+        "served_by": feed.name,
+        "wall_ms": feed::wall_ms(),
+        "chart_ms": CHART_MS,
+        "samples": feed.samples,
+    });
+    if let Some((status, wall_ms)) = &feed.status {
+        let summary = Summary::of(status);
+        let (verdict, detail) = verdict(status, &summary);
+        let mut nodes: Vec<_> = status.nodes.iter().collect();
+        nodes.sort_by_key(|node| (node.member.profile.name.len(), &node.member.profile.name));
+        (view["verdict"], view["detail"]) = (json!(verdict), json!(detail));
+        view["remarks"] = json!(remarks(status, &summary));
+        view["cluster"] = json!({
+            "wall_ms": wall_ms,
+            "coordinator": status.coordinator,
+            "feature_level": status.feature_level,
+            "absorb": status.absorb,
+            "slots": {
+                "in_memory": status.slots_served.saturating_sub(slots_on_demand(status)),
+                "on_demand": slots_on_demand(status),
+                "waiting": summary.slots_recovering,
+                "unavailable": summary.slots_unavailable,
+            },
+            "nodes": nodes.iter().map(|it| node(it, &summary)).collect::<Vec<_>>(),
+            "summary": summary,
+            "store": status.store.members,
+            "history": status.history,
+        });
+    }
+    if let Some(outage) = &feed.outage {
+        view["verdict"] = json!(remark(Tone::Bad, "No active coordinator answers"));
+        view["detail"] = json!(format!(
+            "The nodes go on serving, but no crash is recovered meanwhile. Asked {}.",
+            outage.why
+        ));
+        view["remarks"] = json!(Vec::from_iter(store_remark(&outage.store)));
+        view["is_stale"] = json!(true);
+    }
+    view
+}
+
+/// The answer to "is every key served?", and a sentence to go with it.
+fn verdict(status: &Status, summary: &Summary) -> (Remark, String) {
+    let share = |slots: usize| match slots as f64 * 100.0 / SLOT_COUNT as f64 {
+        percent if percent < 0.1 => "Under 0.1%".into(),
+        percent => format!("{percent:.1}%"),
+    };
+    let (unavailable, waiting) = (summary.slots_unavailable, summary.slots_recovering);
+    let (tone, text, detail) = if status.assignments == 0 {
+        let detail = "It does so once --initial-nodes have joined.".into();
+        (Tone::Warn, "The cluster has not formed yet".into(), detail)
+    } else if unavailable > 0 {
+        let text = format!("{} of keys are unavailable", share(unavailable));
+        let detail = "Their logs are incomplete. Each recovers by itself when its backups return.";
+        (Tone::Bad, text, detail.into())
+    } else if feed::is_catching_up(status) {
+        let detail = format!("{} has yet to hear from most of them.", status.coordinator);
+        (Tone::Warn, "Waiting for word from the nodes".into(), detail)
+    } else if waiting > 0 {
+        let text = format!("{} of keys are not served", share(waiting));
+        let detail = format!("{waiting} slots wait for a recovery, or for a silent owner.");
+        (Tone::Bad, text, detail)
+    } else {
+        let detail = match (slots_on_demand(status), status.slots_moving) {
+            (0, 0) => "All 16,384 slots are in memory.".into(),
+            (count, 0) => format!("{count} slots answer from the backups while they are replayed."),
+            (_, count) => format!("{count} slots are moving between nodes."),
+        };
+        (Tone::Ok, "Every key is served".into(), detail)
+    };
+    (Remark { tone, text }, detail)
+}
+
+/// Slots that are served, although their owners do not have them in memory yet.
+fn slots_on_demand(status: &Status) -> usize {
+    let on_demand = |node: &NodeStatus| {
+        let unserved = node.slots.saturating_sub(node.slots_served);
+        let restoring = node.health.map_or(0, |it| it.slots_waiting);
+        restoring.saturating_sub(unserved).min(node.slots_served)
+    };
+    status.nodes.iter().map(on_demand).sum()
+}
+
+/// What deserves attention, the worst first.
+fn remarks(status: &Status, summary: &Summary) -> Vec<Remark> {
+    const LOGS_SHOWN_MAX: usize = 3;
+    let logs = status.incomplete.iter().take(LOGS_SHOWN_MAX);
+    let mut remarks: Vec<_> = logs
+        .map(|log| remark(Tone::Bad, describe_incomplete(log).join("\n")))
+        .chain(store_remark(&status.store))
+        .collect();
+    let states = status
+        .nodes
+        .iter()
+        .map(|it| (it, NodeState::of(it, summary)));
+    let states: Vec<_> = states.collect();
+    for (state, label) in [
+        (NodeState::Down, "Down"),
+        (NodeState::ReadOnly, "Taking no writes"),
+        (NodeState::DiskLow, "Disk nearly full"),
+        (NodeState::Slow, "Slow disk"),
+        (NodeState::Hot, "Hot"),
+    ] {
+        let nodes = states.iter().filter(|(_, other)| *other == state);
+        let names: Vec<_> = nodes.map(|(it, _)| &it.member.profile.name).collect();
+        if !names.is_empty() {
+            remarks.push(remark(tone(state), format!("{label}: {}", some_of(&names))));
+        }
+    }
+    if summary.failures_absorbed < status.absorb && !feed::is_catching_up(status) {
+        let (room, wanted) = (summary.failures_absorbed, status.absorb);
+        let text = format!("The memory has room for {room} nodes to fail, and not {wanted}");
+        remarks.push(remark(Tone::Warn, text));
+    }
+    if let Some(racks) = &summary.racks {
+        let down = racks.all.iter().filter(|rack| rack.nodes_up == 0);
+        let down: Vec<_> = down.map(|rack| rack.name).collect();
+        if !down.is_empty() {
+            remarks.insert(
+                0,
+                remark(Tone::Bad, format!("Whole racks down: {}", some_of(&down))),
+            );
+        }
+        remarks.extend(racks.warnings.iter().map(|it| remark(Tone::Warn, it)));
+    }
+    remarks.sort_by_key(|remark| remark.tone);
+    remarks
+}
+
+fn store_remark(store: &StoreStatus) -> Option<Remark> {
+    let (all, up) = (store.members.len(), store.members_in_quorum());
+    let tone = match store.behind {
+        None if up == all => return None,
+        None if up > 0 => Tone::Warn,
+        _ => Tone::Bad,
+    };
+    Some(remark(
+        tone,
+        format!("The store: {}", describe_store(store).join("\n")),
+    ))
+}
+
+fn node(node: &NodeStatus, summary: &Summary) -> Value {
+    let (profile, state) = (&node.member.profile, NodeState::of(node, summary));
+    let restoring = node.health.map_or(0, |it| it.slots_waiting);
+    let (tone, state) = match tone(state) {
+        Tone::Ok | Tone::Busy if restoring > 0 => {
+            (Tone::Busy, format!("loading {restoring} slots"))
+        }
+        tone => (tone, state.to_string()),
+    };
+    let figures = |it: Figures| {
+        json!({
+            "live_bytes": it.live_bytes,
+            "capacity_bytes": it.capacity_bytes,
+            "requests_per_second": it.requests_per_second,
+            "read_us": it.reads.quantile_us(0.99),
+            "write_us": it.writes.quantile_us(0.99),
+            "sync_us": it.sync_us,
+            "hottest": it.hottest,
+        })
+    };
+    json!({
+        "name": profile.name,
+        "machine": profile.machine,
+        "rack": profile.rack,
+        "addr": profile.client_addr,
+        "tone": tone,
+        "state": state,
+        "slots": node.slots,
+        "figures": node.health.map(figures),
+    })
+}
+
+fn tone(state: NodeState) -> Tone {
+    use NodeState::*;
+    match state {
+        Down | Serves(_) => Tone::Bad,
+        Silent | DiskLow | ReadOnly | Slow | Hot => Tone::Warn,
+        Draining | Stopping | Copying(_) => Tone::Busy,
+        Ok => Tone::Ok,
+        Retired => Tone::Gone,
+    }
+}
+
+fn remark(tone: Tone, text: impl Into<String>) -> Remark {
+    let text = text.into();
+    Remark { tone, text }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::status::tests::{health, made_up};
+    use crate::web::Outage;
+
+    fn view_of(answer: impl FnMut() -> Result<Status, Outage> + Send + 'static) -> Value {
+        let mut feed = Feed::new("coordinator-1".into(), Box::new(answer));
+        feed.refresh();
+        of(&feed)
+    }
+
+    #[test]
+    fn one_slot_that_is_not_served_changes_the_verdict() {
+        let mut status = made_up(1000);
+        health(&mut status, 5).slots_waiting = 3;
+        let sound = status.clone();
+        let view = view_of(move || Ok(sound.clone()));
+        assert_eq!(view["verdict"]["text"], "Every key is served");
+        assert_eq!(view["cluster"]["slots"]["on_demand"], 3);
+        assert_eq!(view["cluster"]["nodes"][5]["state"], "loading 3 slots");
+
+        status.slots_served -= 1;
+        let view = view_of(move || Ok(status.clone()));
+        assert_eq!(view["verdict"]["text"], "Under 0.1% of keys are not served");
+        assert_eq!(view["verdict"]["tone"], "bad");
+    }
+
+    #[test]
+    fn without_a_coordinator_nothing_is_claimed_about_the_keys() {
+        let view = view_of(|| {
+            Err(Outage {
+                why: "nobody".into(),
+                store: StoreStatus::default(),
+            })
+        });
+        assert_eq!(view["verdict"]["text"], "No active coordinator answers");
+        assert_eq!(view["is_stale"], true);
+    }
+}
