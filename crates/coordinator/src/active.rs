@@ -2,7 +2,7 @@
 
 use crate::assignment::Assigner;
 use crate::balance::Balancer;
-use crate::chronicle::Chronicle;
+use crate::chronicle::{Chronicle, ROUTINE};
 use crate::cut_off::CutOff;
 use crate::detector::Detector;
 use crate::durable_marks::DurableMarks;
@@ -76,6 +76,8 @@ impl Active {
             sources_to_drop: BTreeSet::new(),
             whole_map: OnceCell::new(),
         };
+        let what = "Became the active coordinator";
+        (active.chronicle).note(what, ROUTINE, &turn.config.name, turn.wall_ms);
         active.committed(turn);
         active
     }
@@ -220,6 +222,7 @@ impl Active {
         }
         self.detector.can_record =
             turn.now < self.store_idle_at + turn.config.timing.failure_timeout;
+        self.add_history_to_write(turn);
         self.ledger.write(turn.out);
         if work_left == 0 || !self.inventories.is_empty() {
             turn.now
@@ -235,7 +238,6 @@ impl Active {
             self.ledger.committed.map.is_formed(),
         );
         let mut map_changes = Vec::new();
-        (self.chronicle).observe(&self.ledger.committed, self.ledger.writing(), turn.wall_ms);
         let changes = self.ledger.commit();
         self.whole_map.take();
         let state = &self.ledger.committed;

@@ -1,7 +1,7 @@
 //! Keeping the history that operators see: events, and the reports of recoveries.
 //!
-//! News goes to the store at most once a heartbeat, with the durable marks, and not while keys are
-//! waiting for a recovery. So a coordinator that dies takes the last second of it along.
+//! News goes along with every write to the store, so a death and its event are recorded together.
+//! It gets a write of its own at most once a heartbeat, and not while keys wait for a recovery.
 
 use crate::Turn;
 use crate::active::Active;
@@ -21,7 +21,7 @@ const SUBJECTS_NAMED_MAX: usize = 4;
 /// A recovery that has not answered by then waits for something other than the store.
 const FREEZE_MS_MAX: u64 = 5000;
 
-const ROUTINE: bool = false;
+pub const ROUTINE: bool = false;
 pub const TROUBLE: bool = true;
 
 pub struct Chronicle {
@@ -73,18 +73,10 @@ impl Chronicle {
         }
     }
 
-    /// Takes note of changes that the store has recorded, and that `before` does not have yet.
-    pub fn observe(&mut self, before: &State, changes: &[Change], wall_ms: u64) {
+    /// Takes note of changes that are about to be written, and that `before` does not have yet.
+    fn observe(&mut self, before: &State, changes: &[Change], wall_ms: u64) {
         for change in changes {
             match change {
-                Change::Map(MapChange::Coordinator(leader)) => {
-                    self.note(
-                        "Became the active coordinator",
-                        ROUTINE,
-                        &leader.name,
-                        wall_ms,
-                    );
-                }
                 Change::Map(MapChange::FeatureLevel(level)) if before.map.is_formed() => {
                     self.note(
                         "Feature level raised",
@@ -166,6 +158,16 @@ impl Chronicle {
 }
 
 impl Active {
+    /// Adds the news to the write that is about to be made, if one is.
+    pub fn add_history_to_write(&mut self, turn: &Turn) {
+        let changes = self.ledger.next_write();
+        if !changes.is_empty() {
+            (self.chronicle).observe(&self.ledger.committed, changes, turn.wall_ms);
+            (self.chronicle).follow(self.recoveries.values().map(|it| it.report()));
+            self.propose_news();
+        }
+    }
+
     /// Called once a heartbeat.
     pub fn record_history(&mut self, turn: &Turn) {
         let (state, chronicle) = (&self.ledger.committed, &mut self.chronicle);
@@ -191,9 +193,13 @@ impl Active {
         chronicle.close_retired(state, turn.wall_ms);
         chronicle.follow_store(turn.store_members, turn.wall_ms);
         if !is_frozen && !self.detector.has_suspects() {
-            let news = chronicle.history.news_for(&self.ledger.draft.history);
-            self.ledger.propose_news(news);
+            self.propose_news();
         }
+    }
+
+    fn propose_news(&mut self) {
+        let news = self.chronicle.history.news_for(&self.ledger.draft.history);
+        self.ledger.propose_news(news);
     }
 }
 

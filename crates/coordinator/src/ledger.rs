@@ -46,9 +46,13 @@ impl Ledger {
         self.news.merge(news);
     }
 
-    /// The changes in the write that is under way.
-    pub fn writing(&self) -> &[Change] {
-        self.writing.as_deref().unwrap_or_default()
+    /// The changes that `write` would send now.
+    pub fn next_write(&self) -> &[Change] {
+        if self.is_writing() {
+            &[]
+        } else {
+            &self.proposed
+        }
     }
 
     pub fn is_writing(&self) -> bool {

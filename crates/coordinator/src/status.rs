@@ -19,7 +19,7 @@ impl Active {
             detector: &self.detector,
         };
         match request {
-            AdminRequest::Status => AdminReply::Status(self.status(turn)),
+            AdminRequest::Status => AdminReply::Status(self.status(turn).into()),
             AdminRequest::Store => AdminReply::Store(*self.status(turn).store),
             AdminRequest::Drain { node, cancel } => self
                 .drain(&node, cancel)
@@ -97,7 +97,7 @@ impl Active {
             .filter(|assignment| is_moving(&assignment.sources));
         let running = self.recoveries.values().map(|it| it.report());
         Status {
-            history: Box::new(self.chronicle.with(running)),
+            history: self.chronicle.with(running),
             slots_moving: moving.map(|assignment| assignment.slots.count()).sum(),
             ranges: assignments
                 .chunk_by(|one, next| one.log == next.log)

@@ -43,7 +43,7 @@ pub enum AdminReply {
     #[n(0)]
     NotActive(#[n(0)] Option<Addr>),
     #[n(1)]
-    Status(#[n(0)] Status),
+    Status(#[n(0)] Box<Status>),
     #[n(2)]
     Done,
     #[n(3)]
@@ -87,7 +87,7 @@ pub struct Status {
     pub recoveries_ended: u64,
     /// Unlike `recoveries`, this outlives a change of coordinator.
     #[cbor(n(30), default)]
-    pub history: Box<History>,
+    pub history: History,
     #[n(11)]
     pub feature_level: FeatureLevel,
     #[n(12)]

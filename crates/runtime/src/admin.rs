@@ -57,7 +57,7 @@ impl Admin {
 
     pub fn status(&mut self, timeout: Duration) -> Result<Status, NoCoordinator> {
         match self.ask(&AdminRequest::Status, timeout)? {
-            AdminReply::Status(status) => Ok(status),
+            AdminReply::Status(status) => Ok(*status),
             other => Err(NoCoordinator(format!("the answer was {other:?}"))),
         }
     }

@@ -40,7 +40,7 @@ impl World {
 
     pub fn status(&mut self) -> Option<Status> {
         if let Some(AdminReply::Status(status)) = self.ask(&AdminRequest::Status) {
-            Some(status)
+            Some(*status)
         } else {
             None
         }

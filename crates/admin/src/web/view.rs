@@ -35,8 +35,6 @@ pub fn of(feed: &Feed) -> Value {
     if let Some((status, wall_ms)) = &feed.status {
         let summary = Summary::of(status);
         let (verdict, detail) = verdict(status, &summary);
-        let mut nodes: Vec<_> = status.nodes.iter().collect();
-        nodes.sort_by_key(|node| (node.member.profile.name.len(), &node.member.profile.name));
         (view["verdict"], view["detail"]) = (json!(verdict), json!(detail));
         view["remarks"] = json!(remarks(status, &summary));
         view["cluster"] = json!({
@@ -50,7 +48,7 @@ pub fn of(feed: &Feed) -> Value {
                 "waiting": summary.slots_recovering,
                 "unavailable": summary.slots_unavailable,
             },
-            "nodes": nodes.iter().map(|it| node(it, &summary)).collect::<Vec<_>>(),
+            "nodes": by_name(status).iter().map(|it| node(it, &summary)).collect::<Vec<_>>(),
             "summary": summary,
             "store": status.store.members,
             "history": status.history,
@@ -66,6 +64,12 @@ pub fn of(feed: &Feed) -> Value {
         view["is_stale"] = json!(true);
     }
     view
+}
+
+fn by_name(status: &Status) -> Vec<&NodeStatus> {
+    let mut nodes: Vec<_> = status.nodes.iter().collect();
+    nodes.sort_by_key(|node| (node.member.profile.name.len(), &node.member.profile.name));
+    nodes
 }
 
 /// The answer to "is every key served?", and a sentence to go with it.
@@ -118,9 +122,8 @@ fn remarks(status: &Status, summary: &Summary) -> Vec<Remark> {
         .map(|log| remark(Tone::Bad, describe_incomplete(log).join("\n")))
         .chain(store_remark(&status.store))
         .collect();
-    let states = status
-        .nodes
-        .iter()
+    let states = by_name(status)
+        .into_iter()
         .map(|it| (it, NodeState::of(it, summary)));
     let states: Vec<_> = states.collect();
     for (state, label) in [

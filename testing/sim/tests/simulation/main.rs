@@ -9,6 +9,7 @@ mod fixtures;
 mod full_size;
 mod giving_way;
 mod handovers;
+mod history;
 mod homecoming;
 mod limits;
 mod losses;
