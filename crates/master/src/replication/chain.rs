@@ -406,7 +406,7 @@ impl Chain {
             let one_will_do = self.lease.one_backup_will_do(turn.now);
             return parts.placement.for_head(&[], one_will_do, turn).len() > head.backups().count();
         }
-        let is_eligible = |backup| parts.placement.is_still_eligible(backup, turn.map);
+        let is_eligible = |backup| parts.placement.is_still_eligible(backup);
         parts.segments.has_ready_revision(parts.log)
             || !head.backups().all(is_eligible)
             || self.could_be_in_more_racks(head, parts.placement, turn)
@@ -431,9 +431,8 @@ impl Chain {
     ) -> Vec<BackupId> {
         // With no coordinator the map may name the dead, and a head that failed on one of those
         // could never be left. So a master then stays with the backups that it knows.
-        let may_stay = |backup: BackupId| {
-            backup.is_alive(turn.map) && placement.is_still_eligible(backup, turn.map)
-        };
+        let may_stay =
+            |backup: BackupId| backup.is_alive(turn.map) && placement.is_still_eligible(backup);
         match self.head() {
             Some(head) if self.needs_closes(turn.now) && head.backups().all(may_stay) => {
                 head.backups().collect()

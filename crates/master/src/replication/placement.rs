@@ -16,6 +16,8 @@ pub struct Placement {
     rng: fastrand::Rng,
     /// The nodes that are up on other machines, and meet the standard.
     candidates: Vec<NodeId>,
+    /// The nodes that do not meet it. There are seldom any, so they are cheap to check in every turn.
+    ineligible: BTreeSet<NodeId>,
     /// They are on more than one machine.
     has_choice: bool,
     /// What the best three of them would give.
@@ -56,6 +58,7 @@ impl Placement {
             timing,
             rng,
             candidates: Vec::new(),
+            ineligible: BTreeSet::new(),
             has_choice: false,
             least_crowding: 0,
             standard: Standard::Staying,
@@ -86,6 +89,9 @@ impl Placement {
             .filter(|member| self.meets(self.standard, member))
             .map(|member| member.id)
             .collect();
+        let members = map.members.values();
+        let unfit = members.filter(|member| !self.meets(self.standard, member));
+        self.ineligible = unfit.map(|member| member.id).collect();
         let mut machines = self
             .candidates
             .iter()
@@ -157,10 +163,8 @@ impl Placement {
     }
 
     /// False once it is leaving or low on disk, and can be done without.
-    pub fn is_still_eligible(&self, backup: BackupId, map: &ClusterMap) -> bool {
-        map.members
-            .get(&backup.node)
-            .is_some_and(|member| self.meets(self.standard, member))
+    pub fn is_still_eligible(&self, backup: BackupId) -> bool {
+        !self.ineligible.contains(&backup.node)
     }
 
     pub fn penalize(&mut self, backup: BackupId, now: Time) {
@@ -209,9 +213,8 @@ impl Placement {
     /// Three backups if at all possible, starting with those to `keep`. With fewer, the head takes
     /// no writes (rule 9).
     pub fn for_head(&mut self, keep: &[BackupId], one_will_do: bool, turn: &Turn) -> Vec<BackupId> {
-        let is_fit = |backup: &BackupId| {
-            backup.is_alive(turn.map) && self.is_still_eligible(*backup, turn.map)
-        };
+        let is_fit =
+            |backup: &BackupId| backup.is_alive(turn.map) && self.is_still_eligible(*backup);
         let keep: Vec<BackupId> = keep.iter().copied().filter(is_fit).collect();
         // In a small cluster a backup gets a second chance. After that a few that work are better
         // than three that do not, since they keep reads going.
