@@ -1,11 +1,11 @@
 //! The command line.
 
 use crate::{
-    accept_loss, certs, config, confirm_disks, drain, generate, local, raise_level, server,
-    snapshots, status, store_member, users,
+    accept_loss, certs, config, confirm_disks, drain, generate, local, logging, raise_level,
+    server, snapshots, status, store_member, users,
 };
 use clap::error::ErrorKind;
-use clap::{CommandFactory, FromArgMatches, Parser, Subcommand, ValueEnum};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use scatterback_metastore::{Sqlite, serve_parent};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -35,13 +35,7 @@ struct Cli {
         value_name = "FORMAT",
         display_order = 100
     )]
-    log_format: LogFormat,
-}
-
-#[derive(Clone, Copy, PartialEq, ValueEnum)]
-enum LogFormat {
-    Text,
-    Json,
+    log_format: logging::Format,
 }
 
 #[derive(Subcommand)]
@@ -109,24 +103,22 @@ pub fn main() -> ExitCode {
             return ExitCode::from(2);
         }
     };
-    // A log on a full disk must not stop a server.
-    let logger = tracing_subscriber::fmt()
-        .with_writer(std::io::stderr)
-        .log_internal_errors(false);
-    let logger = logger.with_max_level(cli.log_level);
-    match cli.log_format {
-        LogFormat::Text => logger.init(),
-        LogFormat::Json => logger.json().flatten_event(true).init(),
-    }
+    let is_server = matches!(
+        cli.command,
+        Command::Node(_) | Command::Coordinator(_) | Command::Proxy(_)
+    );
+    let log = logging::start(cli.log_level, cli.log_format, is_server);
     for name in config::unknown_variables(&program) {
         tracing::warn!("the environment has {name}, which is not a setting");
     }
-    match run(cli.command) {
+    let outcome = run(cli.command);
+    drop(log);
+    match outcome {
         Ok(code) => code,
         Err(error) => {
             match cli.log_format {
-                LogFormat::Text => eprintln!("error: {error:#}"),
-                LogFormat::Json => tracing::error!("{error:#}"),
+                logging::Format::Text => eprintln!("error: {error:#}"),
+                logging::Format::Json => tracing::error!("{error:#}"),
             }
             ExitCode::FAILURE
         }

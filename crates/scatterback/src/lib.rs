@@ -11,6 +11,7 @@ pub mod drain;
 pub mod flags;
 mod generate;
 pub mod local;
+mod logging;
 mod private;
 mod raise_level;
 mod server;
