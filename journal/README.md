@@ -22,6 +22,7 @@ Entries from before the renaming of terms keep the words of their time:
 
 ## Recovery
 - [freeze.md](freeze.md): how long a crash makes keys wait, and what each step takes
+- [on-demand.md](on-demand.md): answering any key from the backups while the replay goes on
 - [baseline.md](baseline.md): RAMCloud's plain recovery, which the others are measured against
 - [measuring-the-freeze.md](measuring-the-freeze.md): timing the return of every key without timing the probes
 - [core-protocol.md](core-protocol.md): where the protocol departs from RAMCloud's, and why

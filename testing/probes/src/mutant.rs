@@ -62,7 +62,7 @@ listed_enum! {
         MigrateBeforeSaved,
         /// A dead log's entries are served while the recovery master that handed them on has yet to
         /// migrate its own writes.
-        ThawBeforeMigrated,
+        SettledBeforeMigrated,
         /// Rule 1: a head ends with all that was sent to it, which then passes for saved.
         KeepUnsavedTail,
         /// Rule 2: a new head counts without waiting for closes or the min open segment.

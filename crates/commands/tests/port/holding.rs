@@ -7,7 +7,7 @@ use scatterback_protocol::machine::{ClientId, ClientPort};
 
 const TRY_AGAIN: &str = "-TRYAGAIN slot 15495 is not ready yet";
 
-fn thaw(rig: &mut Rig, blocked: Option<&'static str>) {
+fn restore(rig: &mut Rig, blocked: Option<&'static str>) {
     rig.ask("SET old 1");
     rig.host.access = Access::Restoring {
         final_above: rig.host.log.last_seq(),
@@ -19,7 +19,7 @@ fn thaw(rig: &mut Rig, blocked: Option<&'static str>) {
 #[test]
 fn only_final_entries_are_served_during_replay() {
     catching(&[Mutant::ServeBeforeFinal], |mut rig| {
-        thaw(&mut rig, None);
+        restore(&mut rig, None);
         assert_eq!(
             rig.ask("SET new 1; INCR new; DEL new; GET new"),
             "+OK :2 :1 $-1"
@@ -48,7 +48,7 @@ fn only_final_entries_are_served_during_replay() {
 #[test]
 fn a_held_request_has_all_the_keys_of_its_pipeline_fetched_at_once() {
     let mut rig = Rig::new();
-    thaw(&mut rig, None);
+    restore(&mut rig, None);
     let mut pipeline = String::new();
     for request in "MGET {a}1 {a}2; SET {a}blind 1; INCR {a}3; MULTI; GET {a}4; EXEC".split("; ") {
         pipeline += &format!("*{}\r\n", request.split(' ').count());
@@ -75,7 +75,7 @@ fn a_held_request_has_all_the_keys_of_its_pipeline_fetched_at_once() {
 #[test]
 fn a_blocked_replay_makes_the_rest_unavailable() {
     let mut rig = Rig::new();
-    thaw(&mut rig, Some("segment 3 is missing"));
+    restore(&mut rig, Some("segment 3 is missing"));
     let unavailable = "-UNAVAILABLE segment 3 is missing";
     assert_eq!(
         rig.ask("SET a 1; GET a; GET old; SCAN 0"),

@@ -201,7 +201,7 @@ impl Takeover {
         match &self.sources[source].state {
             SourceState::Unknown => Seq(u64::MAX),
             // Whatever the log has came from there, or is later.
-            SourceState::Live(_) if source == 0 || Mutant::ThawBeforeMigrated.is_on() => Seq(0),
+            SourceState::Live(_) if source == 0 || Mutant::SettledBeforeMigrated.is_on() => Seq(0),
             SourceState::Live(migration) => migration.highest_seq().unwrap_or(Seq(u64::MAX)),
             SourceState::Dead(ticket) => logs[ticket].final_above(),
             SourceState::Replayed => Seq(0),

@@ -61,10 +61,10 @@ async fn writes_sent_to_a_silent_master_follow_the_new_map_and_happen_once() {
             }
         }
     };
-    let (thawed, available) = tokio::join!(join_all(counters.iter().map(count_up)), watch);
+    let (answered, available) = tokio::join!(join_all(counters.iter().map(count_up)), watch);
     // It is about 20 ms. Without following the map, the client would need a minute to give the
     // connection up.
-    let lag = thawed[0] - available;
+    let lag = answered[0] - available;
     println!("the client followed {lag:?} after the key was back");
     assert!(lag < Duration::from_secs(2));
 }

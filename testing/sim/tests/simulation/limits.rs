@@ -23,7 +23,7 @@ fn a_full_cluster_has_room_for_two_dead_masters() {
 }
 
 #[test]
-fn writes_to_thawed_keys_leave_room_for_the_rest_of_a_full_master() {
+fn writes_to_settled_keys_leave_room_for_the_rest_of_a_full_master() {
     let setup = |seed| Setup {
         memory_bytes: 128 << 10,
         cold_keys: 200,

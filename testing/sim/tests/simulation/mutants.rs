@@ -83,7 +83,7 @@ fn script(mutant: Mutant) -> Option<Script> {
         StopWithoutCheckpointing => {
             return Some((losses::in_memory, losses::power_is_lost_after_a_clean_stop));
         }
-        ThawBeforeMigrated => {
+        SettledBeforeMigrated => {
             return Some((
                 stranded::crowdable,
                 stranded::first_recovery_master_is_slow_to_migrate,

@@ -288,7 +288,7 @@ fn slots_that_are_handed_on_keep_the_writes_of_their_first_recovery_master() {
 #[test]
 fn slots_that_are_handed_on_survive_the_death_of_either_side() {
     play_with(crowdable, |world| {
-        let (recovery_master, thawed) = strand_a_recovery_master(world);
+        let (recovery_master, settled) = strand_a_recovery_master(world);
         let pull =
             world.await_sent(|packet| matches!(packet.message, Message::Master(ToMaster::Pull(_))));
         let (delay, victim) = (
@@ -302,7 +302,7 @@ fn slots_that_are_handed_on_survive_the_death_of_either_side() {
         world.run_for(SECOND / 1000 * delay);
         world.kill(victim);
         world.start_after(victim, SECOND / 1000);
-        read_at_once(world, &thawed);
+        read_at_once(world, &settled);
         world.read_keys(|_| true);
         delete_cold_keys(world);
     });
@@ -318,7 +318,7 @@ pub fn crowdable(seed: u64) -> Setup {
 
 /// The next owners have the dead log's values long before those that have replaced them.
 pub fn first_recovery_master_is_slow_to_migrate(world: &mut World) {
-    let (_, thawed) = strand_a_recovery_master(world);
+    let (_, settled) = strand_a_recovery_master(world);
     world.await_sent(|packet| {
         matches!(packet.message, Message::Master(ToMaster::MigrationChunk(_)))
     });
@@ -326,7 +326,7 @@ pub fn first_recovery_master_is_slow_to_migrate(world: &mut World) {
         matches!(packet.message, Message::Master(ToMaster::Pull(_)))
     });
     world.run_for(SECOND);
-    read_at_once(world, &thawed);
+    read_at_once(world, &settled);
     world.read_keys(|_| true);
     delete_cold_keys(world);
 }
@@ -338,7 +338,7 @@ fn a_recovery_master_whose_share_does_not_fit_goes_on_answering() {
 
 /// The coordinator never hears that the share does not fit, so nobody else can answer.
 pub fn full_recovery_master_is_asked_for_every_key(world: &mut World) {
-    let (recovery_master, thawed) = strand_a_recovery_master(world);
+    let (recovery_master, settled) = strand_a_recovery_master(world);
     let cannot_replay = |packet: &Packet| {
         matches!(
             packet.message,
@@ -348,7 +348,7 @@ pub fn full_recovery_master_is_asked_for_every_key(world: &mut World) {
     world.obstruct(Fate::Lost, FOREVER, cannot_replay);
     world.await_sent(|packet| packet.from == recovery_master && cannot_replay(packet));
     world.read_keys(|_| true);
-    let slot = world.workload.keys[thawed[0]].slot;
+    let slot = world.workload.keys[settled[0]].slot;
     assert_eq!(world.observer.owner(slot), Some(recovery_master));
     world.await_sent(|packet| packet.from == recovery_master && cannot_replay(packet));
     world.heal_network();
@@ -379,12 +379,12 @@ fn strand_a_recovery_master(world: &mut World) -> (Id, Vec<usize>) {
     let recovery_master = world.await_recovery_master(subject);
     world.run_for(SECOND);
     let recovery_masters_keys = keys_of(world, recovery_master);
-    let thawed: Vec<usize> = inherited
+    let settled: Vec<usize> = inherited
         .into_iter()
         .filter(|key| recovery_masters_keys.contains(key))
         .step_by(3)
         .collect();
-    thawed.iter().for_each(|&key| world.set(key));
+    settled.iter().for_each(|&key| world.set(key));
     assert!(
         !own[recovery_master]
             .iter()
@@ -392,7 +392,7 @@ fn strand_a_recovery_master(world: &mut World) -> (Id, Vec<usize>) {
         "it should be full"
     );
     world.heal_network();
-    (recovery_master, thawed)
+    (recovery_master, settled)
 }
 
 /// Returns whether there was room.

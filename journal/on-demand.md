@@ -1,0 +1,80 @@
+# Any key at once
+
+**Summary.** After a crash, only recently written keys used to answer early. All others, and keys that do not exist, waited until the
+dead master's whole log was replayed: 1.7 s for 3 GB among 21 nodes, and ten minutes after a power cut of a full cluster. Now each
+segment is stored with a small *key directory*. A new owner loads the directories, which are about 1% of the data, and then answers any
+key with at most a small read from a backup, while the replay goes on behind. A *watcher* process removes the wait for the dead master's
+lease ([watcher.md](watcher.md)). [freeze.md](freeze.md) has the measured results, and [full-size.md](full-size.md) those of a model
+of 400 and 1,000 full servers.
+
+## The problem
+
+The replay cannot be faster than the disks can read the log, so the freeze grew with the data. The earlier remedy replayed the newest
+segments first, and served a key once nothing older could change it. That does nothing for a player's inventory that was written
+yesterday. Nor does it help a key that does not exist, since only the whole log can prove that. So creating a key with `SET NX`, a new
+counter and every exactly-once write waited for the last segment.
+
+## The options
+
+| design | what it needs before the first cold key answers | verdict |
+|---|---|---|
+| Replay faster | The whole log. The disks were already 88% busy with it. | It cannot get below the disks' floor. |
+| Replay one slot first, when a client asks for it | Every segment has entries of every slot, so this reads the whole log too. | No gain without sorted segments. |
+| Keep each master's index on its backups | An update of that index for each write, and for each entry that the cleaner moves. | It costs every write, for the sake of a rare event. |
+| Ask every backup for each key | No loading, but a message to hundreds of backups for each request. | It fails under the burst that follows a freeze. |
+| **A directory for each segment, loaded by the new owner** | About five bytes for each entry. | Built (683b11c). |
+
+We built only the last. The others were ruled out by arithmetic.
+
+A directory holds 20 bits of each key's hash and the number of its 4 KiB block, sorted by slot
+([`directory.rs`](../crates/format/src/directory.rs)). It never leaves a key out, so it can prove that a key is absent. Backups build
+directories as appends arrive, so a master that is not recovering spends no memory and no time on them. They are never synced: a missing
+or damaged one is rebuilt from its segment.
+
+**The new owner pulls.** Before, the coordinator ordered each backup to read each segment, and had to guess which chunks were lost. That
+was thousands of decisions in its one thread. Now it sends one *manifest*, which lists the segments and their holders. Each owner keeps
+its own schedule, and asks a second holder when the first is late. A planned move pulls from a live master through the same code.
+
+**Exactly-once writes got simpler.** A receipt is now fetched like any other key, so `ONCE` no longer has to name an assignment.
+
+## From the first version to the present one
+
+Times are in ms from the kill. *Sample* is the time until 100 cold and absent keys have answered, and *every key* the time until a burst
+of several thousand has. One run each, on a quiet machine with 32 cores, with each disk limited to 100 MB/s.
+
+| sample / every key | before (39f1c40) | first version (683b11c) | with the changes below (bb8f465) |
+|---|---|---|---|
+| 21 nodes, 3 GB | - / 1,690 | 84 / 297 | 74 / 160 |
+| 100 nodes, 1 GB | - / 530 | 354 / 406 | 83 / 179 |
+| 40 nodes, 1.5 GB, three disks at 5 MB/s | - / 500 | 125 / 279 | 118 / 231, and 74 / 192 |
+| 21 nodes, 3 GB, seeks of 8 ms | not run | - / 5,720 | - / 809 (at 45ed6d8) |
+
+- **Backups keep the blocks that they have read** (6a52b09). Keys that were written together are wanted together, and the same few
+  blocks were being read hundreds of times. With 8 nodes on 8 cores, every key was back after 168 to 173 ms without the cache, and after
+  108, 82, 129 and 310 with it. The last of those runs was disturbed.
+- **On a disk with seeks, a popular segment is read whole** (6a52b09), once its blocks would cost more than that.
+- **Fewer recovery masters** (6a52b09): one for each 160 MB. With 27 of them for 1 GB, each had to connect to 99 backups and ask for 533
+  directories, which took longer than it saved.
+- **The replay pauses for 150 ms** when any key can be answered, so that the requests that have piled up get the disks.
+- **Directories are searched in batches** (16e21ea). A look-up among 7,000 segments is bound by cache misses, which now overlap.
+- **A slow backup cannot excuse itself** (50f63a4). A request is late after twice the usual time. Towards the end only the slow backups
+  are still answering, so with a short moving average their own answers became the usual time, and directories took 116 ms.
+
+## Wrong guesses
+
+- **We took the replay for what slowed the first look-ups.** Pausing it gained nothing by itself. The cause was the repeated reading of
+  hot blocks. With the cache, the pause is a small gain among 8 nodes (108, 82 and 129 ms against 117, 105, 161 and 137), and among 5 it
+  was a loss in one pair of runs (336 against 280). It also makes every replay 150 ms longer.
+- **We timed an answer from its request's first sending.** After an outage that passed for slowness, and the next lost request was
+  repeated only after 16 to 67 s. The simulator found it. TCP has the same trap, and Karn's rule for it.
+- **New writes ate the memory that the replay was going to need.** A master that answers at once also takes writes at once, so the
+  replay's share is now reserved from the manifest's sizes.
+- **Promoting a segment by the cost of the blocks already read** would have read much of it twice. Only blocks that are still queued count.
+- **We blamed seeking disks for heads that were left as silent.** A renewal needs no disk. But the line that a master logs when it leaves
+  a head does, if the log is on the same busy file system. A server's log is now written by a thread of its own.
+
+## How it is checked
+
+Each safety rule of [ARCHITECTURE.md](../ARCHITECTURE.md#the-rules) (rule 13) has a mutant that the simulator catches. Scripted
+simulations ([`on_demand.rs`](../testing/sim/tests/simulation/on_demand.rs)) cover lost segments, damaged directories, a full recovery
+master, and that every byte of a directory or block is charged to the disk limit. The directory's parser is fuzzed.
