@@ -4,12 +4,13 @@ use super::disks;
 use super::firewall::Firewall;
 use super::plan::{Damage, Fault, Strike, Target};
 use crate::harness::{Crew, block_on, set_disk_rate};
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use fastrand::Rng;
 use scatterback::local::{Cluster, Role, Settings};
 use scatterback_protocol::admin::{AdminReply, AdminRequest, Status};
 use scatterback_protocol::map::Duty;
 use scatterback_protocol::slot::SLOT_COUNT;
+use scatterback_protocol::{LogId, SegmentId};
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::thread::sleep;
@@ -124,29 +125,49 @@ impl<'a> Havoc<'a> {
         }
     }
 
-    /// Figures comes with heartbeats, so the cluster must look whole for longer than one of them.
+    /// Figures come with heartbeats, so the cluster must look whole for longer than one of them.
+    ///
+    /// The cleaner stages segments all the time, so there may never be a moment without any.
+    /// Instead, each segment that is staged by the end of that time must then get its copies.
     fn await_healing(&mut self) -> Result<()> {
         let (undone, steady) = (
             Instant::now(),
             scatterback_protocol::Timing::default().heartbeat() * 5 / 4,
         );
-        let mut last_hurt = undone;
-        while last_hurt.elapsed() < steady {
+        let (mut last_hurt, mut newest_staged) = (undone, BTreeMap::new());
+        loop {
             sleep(Duration::from_millis(50));
             if let Some(death) = self.cluster.unasked_death() {
                 bail!(death);
             }
-            if let Err(hurt) = self
-                .cluster
-                .status()
-                .and_then(|status| self.is_whole(&status))
-            {
-                last_hurt = Instant::now();
-                if undone.elapsed() > HEALING_TIMEOUT {
-                    return Err(hurt.context(format!(
-                        "not whole {HEALING_TIMEOUT:?} after the faults ended"
-                    )));
+            let is_steady = last_hurt.elapsed() >= steady;
+            let status = self.cluster.status();
+            let hurt = match status.and_then(|status| self.is_whole(&status).map(|()| status)) {
+                Ok(status) if !is_steady => {
+                    for (log, (_, newest)) in staged(&status) {
+                        let noted = newest_staged.entry(log).or_insert(newest);
+                        *noted = newest.max(*noted);
+                    }
+                    continue;
                 }
+                Ok(status) => {
+                    let mut staged = staged(&status);
+                    match staged.find(|(log, (oldest, _))| Some(oldest) <= newest_staged.get(log)) {
+                        Some((log, (oldest, _))) => {
+                            anyhow!("segment {oldest} of log {log} stays staged")
+                        }
+                        None => break,
+                    }
+                }
+                Err(hurt) => {
+                    last_hurt = Instant::now();
+                    hurt
+                }
+            };
+            if undone.elapsed() > HEALING_TIMEOUT {
+                return Err(hurt.context(format!(
+                    "not whole {HEALING_TIMEOUT:?} after the faults ended"
+                )));
             }
         }
         self.slowest_healing = self.slowest_healing.max(last_hurt - undone);
@@ -180,8 +201,10 @@ impl<'a> Havoc<'a> {
             let health = node
                 .and_then(|node| node.health)
                 .with_context(|| format!("{} is not up", process.name))?;
+            let is_copying =
+                health.segments_short > 0 || status.slots_moving > 0 && health.is_copying();
             ensure!(
-                health.takes_writes && !health.is_copying() && health.slots_waiting == 0,
+                health.takes_writes && !is_copying && health.slots_waiting == 0,
                 "{} has {health:?}",
                 process.name
             );
@@ -285,4 +308,10 @@ impl<'a> Havoc<'a> {
             if begins { "+" } else { "-" }
         );
     }
+}
+
+/// Each log's oldest and newest side segment that has yet to get its copies.
+fn staged(status: &Status) -> impl Iterator<Item = (LogId, (SegmentId, SegmentId))> {
+    let up = status.nodes.iter().filter(|node| node.member.up);
+    up.filter_map(|node| Some((node.member.log, node.health?.staged?)))
 }
