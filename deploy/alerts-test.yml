@@ -187,3 +187,16 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket, job: scatterback, instance: a}
             exp_annotations: {summary: "2 members of etcd are down"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'scatterback_rack_loss_has_copies{job="scatterback",instance="a"}', values: 1x120}
+      - {series: 'scatterback_rack_loss_has_memory{job="scatterback",instance="a"}', values: 1x60 0x60}
+      - {series: 'scatterback_rack_warnings{job="scatterback",instance="a"}', values: 0x120}
+    alert_rule_test:
+      - {eval_time: 60m, alertname: RackCannotBeLost}
+      - eval_time: 110m
+        alertname: RackCannotBeLost
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: scatterback, instance: a}
+            exp_annotations: {summary: "The cluster would not ride out the loss of a rack"}

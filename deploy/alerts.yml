@@ -39,6 +39,12 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "The cluster will soon refuse to grow"}
 
+      - alert: RackCannotBeLost
+        expr: scatterback_rack_loss_has_copies == 0 or scatterback_rack_loss_has_memory == 0 or scatterback_rack_warnings > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "The cluster would not ride out the loss of a rack"}
+
       - alert: SegmentsLackCopies
         expr: scatterback_segments_short > 0
         for: 15m
