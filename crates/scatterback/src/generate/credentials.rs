@@ -15,7 +15,7 @@ pub struct Credentials {
     /// The first of these signs.
     authorities: Vec<Authorities>,
     passwords: PathBuf,
-    pub users_file: String,
+    users_file: String,
 }
 
 impl Credentials {
@@ -54,7 +54,16 @@ impl Credentials {
             .collect()
     }
 
-    pub fn write_for_host(&self, host: &Host, role: Role, etc: &Tree) -> Result<()> {
+    pub fn write_for_host(&self, host: &Host, etc: &Tree) -> Result<()> {
+        if host.has(Role::Node) || host.has(Role::Coordinator) {
+            etc.write("users.toml", &self.users_file)?;
+        }
+        host.roles
+            .iter()
+            .try_for_each(|&role| self.write_for_role(host, role, etc))
+    }
+
+    fn write_for_role(&self, host: &Host, role: Role, etc: &Tree) -> Result<()> {
         let holder = match role {
             Role::Node => Holder::Node,
             Role::Coordinator => Holder::Coordinator,
@@ -65,9 +74,6 @@ impl Credentials {
                 return etc.write("client-ca.pem", self.trusted(Realm::Client)?);
             }
         };
-        if role == Role::Node {
-            etc.write("users.toml", &self.users_file)?;
-        }
         // A host that moves to another address gets new certificates.
         let title = format!("{}@{}", host.name, host.ip);
         let mut names = vec![host.ip.to_string(), host.name.clone()];

@@ -45,6 +45,7 @@ pub struct Ports {
     pub client: u16,
     pub peer: u16,
     pub coordinator: u16,
+    pub page: u16,
     pub store_client: u16,
     pub store_peer: u16,
     /// A node's. A coordinator has the next, and a proxy the one after that.
@@ -82,6 +83,7 @@ impl Default for Ports {
             client: 7000,
             peer: 7100,
             coordinator: 7200,
+            page: 7443,
             store_client: 2379,
             store_peer: 2380,
             metrics: 7300,

@@ -126,13 +126,13 @@ impl Generator<'_> {
             etc.write(name, format!("{HEADER}{settings}"))?;
             for role in roles {
                 (self.check)(role.command(), &etc.0.join(name))?;
-                self.credentials.write_for_host(host, role, &etc)?;
                 units.write(
                     format!("scatterback-{}.service", role.short()),
                     unit(role, &settings),
                 )?;
             }
         }
+        self.credentials.write_for_host(host, &etc)?;
         folder.write_script("install", include_str!("../../../../deploy/install"))
     }
 

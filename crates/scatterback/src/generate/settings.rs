@@ -81,6 +81,8 @@ impl Settings<'_> {
                 peer-addr = (addr(host, ports.coordinator))
                 etcd = (self.addrs(Role::StoreMember, ports.store_client))
                 initial-nodes = (self.with(Role::Node).count() as i64)
+                page-addr = (addr(host, ports.page))
+                users-file = (format!("{ETC}/users.toml"))
                 host-racks = (self.control_racks())
                 tls-dir = tls_dir
             },

@@ -4,6 +4,8 @@
 use crate::harness::{PROGRAM, Ports, eventually};
 use crate::proxy::rig::Line;
 use crate::secure::{Duplex, Identity, connect, scatterback};
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
 use scatterback_protocol::admin::AdminRequest;
 use scatterback_protocol::message::{Lane, ToCoordinator};
 use scatterback_protocol::{Addr, ClusterId};
@@ -12,7 +14,7 @@ use scatterback_runtime::tls::{MEMBER_DOMAIN, Realm};
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
 use std::fs;
-use std::io::ErrorKind;
+use std::io::{ErrorKind, Read, Write};
 use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
@@ -109,6 +111,11 @@ fn a_generated_cluster_runs_and_takes_new_users_and_authorities_without_a_restar
     site.push("", users);
     leaver.await_close();
     site.await_reloads("node", "the users", 1);
+    site.await_reloads("coordinator", "the users", 1);
+    assert_eq!(
+        ["newcomer", "leaver"].map(|user| site.open_page(user)),
+        ["200", "401"]
+    );
     assert_eq!(stayer.ask("PING"), "+PONG");
     assert_eq!(site.through_proxy("newcomer").ask("GET k1"), "1");
     let login = format!("AUTH leaver {}", site.password("leaver"));
@@ -146,6 +153,7 @@ fn a_generated_cluster_runs_and_takes_new_users_and_authorities_without_a_restar
     });
     assert!(!is_answered(&mut site.call_coordinator(&stolen)));
     site.directly("game");
+    assert_eq!(site.open_page("game"), "200");
 
     // All that a recovery needs works with the new certificates: the watchers, the coordinators'
     // calls to the store, new connections between nodes, and the proxy's to them.
@@ -200,8 +208,15 @@ impl Site {
 
     /// Generates the files, and puts them on the hosts.
     fn push(&self, certificates: &str, users: &str) {
-        let [proxy, client, peer, coordinator, store_client, store_peer] =
-            [0, 1, 2, 3, 4, 5].map(|offset| self.ports.first - 1 + offset);
+        let [
+            proxy,
+            client,
+            peer,
+            coordinator,
+            store_client,
+            store_peer,
+            page,
+        ] = [0, 1, 2, 3, 4, 5, 6].map(|offset| self.ports.first - 1 + offset);
         let description = format!(
             "nodes = ['kv[1-8]']
             coordinators = ['kv[1-2]']
@@ -223,6 +238,7 @@ impl Site {
             client = {client}
             peer = {peer}
             coordinator = {coordinator}
+            page = {page}
             store-client = {store_client}
             store-peer = {store_peer}
             [settings]
@@ -339,6 +355,21 @@ impl Site {
             Some(()).filter(|()| answer == "+OK").ok_or(answer)
         });
         line
+    }
+
+    /// Returns the code of the first coordinator's answer.
+    fn open_page(&self, user: &str) -> String {
+        let authority = Realm::Client.authority(&self.path("generated"));
+        let mut stream = connect(self.addr(1, 5), &Identity::Anonymous, &authority, "kv1").unwrap();
+        let login = STANDARD.encode(format!("{user}:{}", self.password(user)));
+        write!(
+            stream,
+            "GET / HTTP/1.1\r\nHost: kv1\r\nAuthorization: Basic {login}\r\n\r\n"
+        )
+        .unwrap();
+        let mut start = [0; "HTTP/1.1 200".len()];
+        stream.read_exact(&mut start).unwrap();
+        String::from_utf8_lossy(&start[9..]).into()
     }
 
     /// Calls the first node by its name, and trusts only the authority that now signs.
