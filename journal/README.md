@@ -82,6 +82,10 @@ Entries from before the renaming of terms keep the words of their time:
 ## Watching
 - [web-page.md](web-page.md): a page without a build step, a history in the store, and latency without a clock for each request
 
+## Running it
+- [racks.md](racks.md): copies in different racks, and the loss of a whole one
+- [deployment.md](deployment.md): one file for 400 machines, and users and certificates without a restart
+
 ## Upgrades
 - [tagged-formats.md](tagged-formats.md): messages and files that can change, and feature levels
 - [releases.md](releases.md): the commits from which a cluster can be upgraded

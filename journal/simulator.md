@@ -29,6 +29,8 @@ Some seeds then tell a second story in a cluster of their own ([`sequels.rs`](..
   key must be read within 10 failure timeouts. In a storm, the rest of the cluster must become whole without them.
 - **Every node is 85 to 90% full**, in 1 seed of 25, among 12 or 16 nodes. A storm follows, or one node dies for good. Among
   12 nodes with large slots, rule 18 can stop the filling earlier.
+- **The machines are in two to six racks**, in 2 seeds of 25. A storm also kills, unplugs and cuts off whole racks. Then one rack is gone
+  for good, and every key must be read within 10 failure timeouts ([racks.md](racks.md)).
 
 ## The checks
 | check | how |

@@ -48,4 +48,5 @@ came from the data folders.
 - **A test hung.** It killed a master and waited for `bench witness` to name an outage, but the freeze took 7 ms and did not count as one.
   The test now kills the watcher first.
 
-The units have not been run under a real systemd with the watcher. A test sends it the SIGTERM that systemd would.
+Under a real systemd, the shipped units let the watcher prove each of four kills ([deployment.md](deployment.md#under-a-real-systemd)).
+A test sends it the SIGTERM that systemd would.

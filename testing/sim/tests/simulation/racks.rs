@@ -1,9 +1,10 @@
 //! Whole racks that fail, return or are cut off. Every healthy cluster is also audited for segments
 //! that could be in more racks.
 
-use crate::stage::{FOREVER, SECOND, Stage, play_with};
+use crate::stage::{FOREVER, SECOND, Stage, play, play_with};
 use scatterback_protocol::Slot;
 use scatterback_protocol::admin::Figures;
+use scatterback_sim::clients::{Command, KeyKind, Reply, Request};
 use scatterback_sim::world::network::{Fate, Packet};
 use scatterback_sim::{Setup, World};
 
@@ -110,4 +111,54 @@ fn a_master_that_cannot_reach_one_of_four_racks_goes_on_saving_writes() {
             assert!(!world.observer.deaths.contains(&subject.log));
         },
     );
+}
+
+/// Rule 18.
+#[test]
+fn a_cluster_that_is_filled_to_its_limit_has_room_for_a_rack() {
+    let setup = |seed| Setup {
+        memory_bytes: 128 << 10,
+        cold_keys: 1200,
+        slots_used: 1000,
+        value_bytes_max: 8,
+        absorb: 0,
+        absorb_rack: true,
+        ..in_racks(seed, 6, 3)
+    };
+    play_with(setup, |world| {
+        let (cold, mut refused) = (world.keys(|key| key.kind == KeyKind::Cold), 0);
+        for &key in &cold {
+            let master = world.subject_of(key).master;
+            let command = Command::Set(world.workload.values.issue(800));
+            let reply = world.try_at(master, Request { key, command });
+            refused += usize::from(reply.as_ref().is_some_and(Reply::is_refusal));
+            world.run_for(SECOND / 50);
+        }
+        assert!(refused > 0);
+        let lost = world.in_rack(0);
+        lost.iter().for_each(|&id| world.kill(id));
+        world.read_keys(|_| true);
+        let is_recovered = |world: &World| {
+            let map = &world.observer.map;
+            map.assignments()
+                .all(|it| it.sources.is_empty() && map.owner(it).is_some())
+        };
+        assert!(world.run_until(SECOND * 20, is_recovered));
+        cold.into_iter().for_each(|key| world.delete(key));
+    });
+}
+
+/// The audit at the end finds any old segment that has not been moved.
+#[test]
+fn a_running_cluster_is_given_racks_by_restarting_its_nodes() {
+    play(8, |world| {
+        world.add_traffic();
+        world.run_for(SECOND);
+        world.setup.racks = Some(4);
+        for node in world.nodes() {
+            world.kill(node);
+            world.start(node);
+            world.run_for(SECOND);
+        }
+    });
 }

@@ -1,0 +1,46 @@
+# Racks
+
+A node may name its rack, and a master then keeps itself and each segment's three backups in as many racks as it can. With 60 nodes
+in six racks under load, a rack of ten was killed together with the active coordinator. Nothing was lost in any run, and after a kill
+every probed key had answered within 2 s. [The runs](#runs) were on an overloaded machine, and one with a silent rack missed that.
+
+## The problem
+Among 400 nodes that draw backups at random, a dead rack of 20 takes every copy of about 16 of its own segments, by a model. The only remedy was to
+give a whole rack one `--machine` name. That needs five racks, and one slow disk then makes masters avoid its whole rack.
+
+## Choices
+Only the chosen options were built.
+
+| question | choice | why not the other |
+|---|---|---|
+| Are four racks a rule, as four machines are? | No, a preference that outranks all but a rack's being out of reach. | With exactly four racks, the loss of one would stop every write. |
+| What is "as widely as can be"? | The fewest pairs, among a master and its backups, that share a rack. | Counting racks cannot tell three and one from two and two. |
+| What of segments that were written while a rack was away? | The master moves one copy at a time, when it has nothing to repair. It frees the old one last. | Cold segments are never rewritten, so `status` would say "no" for ever. |
+| What if a master cannot reach a rack that the coordinator can? | After two failures in a row there, it prefers the other racks for 6 s. | With four racks it would try that rack's nodes one by one, and save nothing meanwhile. |
+| Who inherits a dead node's slots? | Nodes of other racks, if they have room. | The first death in a rack is declared before the second is noticed. Slots that go to a dead neighbour need two recoveries. |
+| Is a silent rack a *wave*, which the detector doubts for 2.4 s? | No. The rack with the most silent machines is left out of that count. | Ten of 60 are over an eighth. |
+| How does `status` learn where the store's members are? | By their addresses, from the nodes' racks or from `--host-racks`. | A member is etcd itself, and has nowhere to say it. |
+
+## Runs
+`scatterback-bench recovery --nodes 60 --racks 6 --size 100MB`, with 20,000 requests a second, on one machine of 32 cores that
+other work shared. The rack held 1 GB. *Every key* is the benchmark's burst: a cold key, an absent key and a write in each of 2,730 slots. Times are ms
+after the fault, and every run is listed. In each, all 2.6 million values were right afterwards, no request failed, and no living node was declared dead.
+
+| fault | code | load average | deaths declared | a sample answers | every key | worst wait of other keys | all in memory |
+|---|---|---|---|---|---|---|---|
+| kill | before e7c1d89, with an earlier probe | 48 | 47 | | 1,796 | 825 | 2,300 |
+| kill | 895607f | 214 | 99 | 365 | 1,769 | 752 | 1,925 |
+| silent | 895607f | 148 | 578 | 1,078 | **2,733** | 1,167 | 2,648 |
+
+## What we got wrong
+The simulator's story with racks failed in 6 of its first 320 seeds, each time because the coordinator waited 4.8 s for the dead to return, as it does in an outage of
+the whole cluster.
+
+- **An outage outlived its end.** After a restart of everything, nodes that died within 4.8 s of the last one's return were waited for too.
+  That had been so without racks. An outage now ends when every slot has an owner that answers.
+- **The larger of two racks passed for the whole cluster.** Deaths within one rack are now no outage while most other nodes answer.
+
+## Limits
+- Racks of very different sizes fill their disks unevenly, when there are only four or five.
+- "By copies" counts the segments of live masters. It does not count a dead log that is still being recovered.
+- The full-size simulation has no racks, so a rack of 1.2 TB is [arithmetic](../docs/operations.md#racks).
