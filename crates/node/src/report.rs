@@ -45,7 +45,7 @@ impl Node {
             largest_slots: health.largest_slots,
             log_bytes: health.log_bytes,
             is_disk_low: health.is_disk_low,
-            requests_per_second: health.requests_per_second,
+            requests_per_second: self.traffic.exact_rate,
             hottest: health.hottest,
             reads: self.traffic.latency[0],
             writes: self.traffic.latency[1],

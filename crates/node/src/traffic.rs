@@ -12,6 +12,8 @@ pub struct Traffic {
     since: Time,
     /// Requests a second in the last whole window, for the slots that had any, in order.
     pub rates: Vec<(Slot, u32)>,
+    /// The same for all slots. It counts those whose own rates are rounded to zero.
+    pub exact_rate: u64,
     /// How long reads and writes took in that window, and in all the time before its end.
     pub latency: [Histogram; 2],
     latency_ever: [Histogram; 2],
@@ -24,6 +26,7 @@ impl Traffic {
             counted: 0,
             since: Time(0),
             rates: Vec::new(),
+            exact_rate: 0,
             latency: Default::default(),
             latency_ever: Default::default(),
         }
@@ -45,6 +48,7 @@ impl Traffic {
         let seconds = (now - std::mem::replace(&mut self.since, now)).as_secs_f64();
         let before = std::mem::replace(&mut self.latency_ever, latencies.reads_and_writes());
         self.latency = [0, 1].map(|kind| self.latency_ever[kind].since(before[kind]));
+        self.exact_rate = (self.counted as f64 / seconds).round() as u64;
         self.rates.clear();
         if std::mem::take(&mut self.counted) > 0 {
             let busy = SlotRange::ALL

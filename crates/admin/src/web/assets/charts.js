@@ -21,8 +21,8 @@ const latency = (title, field) => ({
 
 const CHARTS = [
   { title: "Requests a second", format: rate, lines: [{ tone: "calm", value: (it) => it.requests_per_second }] },
-  latency("Reads, inside the nodes", "reads_us"),
-  latency("Writes, until saved", "writes_us"),
+  latency("Read latency", "reads_us"),
+  latency("Write latency", "writes_us"),
 ];
 
 let view;

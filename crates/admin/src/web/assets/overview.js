@@ -40,10 +40,11 @@ export function drawOverview({ slots, nodes, summary, absorb }) {
       `forecast, for ${next_recovery.node}`));
 }
 
-function rackFigure({ all, can_lose_by_copies, can_lose_by_memory, nodes_without_rack }) {
+function rackFigure({ all, can_lose_by_copies, can_lose_by_memory, nodes_without_rack, warnings }) {
   const obstacle = nodes_without_rack ? `${plural(nodes_without_rack, "node")} in no rack`
     : !can_lose_by_copies ? "copies share a rack"
     : !can_lose_by_memory && "too little memory";
+  if (!obstacle && warnings.length) return figure("Can lose a rack", "warn", "Partly", "", "see the warnings");
   return figure("Can lose a rack", obstacle && "warn", obstacle ? "No" : "Yes", "", obstacle || `any of ${all.length}`);
 }
 
