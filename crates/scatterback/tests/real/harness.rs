@@ -4,6 +4,7 @@ use scatterback::local::try_port;
 use std::cell::Cell;
 use std::fmt::Debug;
 use std::net::TcpListener;
+use std::path::Path;
 use std::sync::RwLock;
 use std::time::{Duration, Instant};
 
@@ -102,4 +103,17 @@ pub fn eventually<T, E: Debug>(what: &str, mut attempt: impl FnMut() -> Result<T
         }
         std::thread::sleep(Duration::from_millis(20));
     }
+}
+
+/// A server writes its log in the background, so a line comes a little after its cause. Returns
+/// the whole log.
+#[track_caller]
+pub fn await_log(path: &Path, text: &str) -> String {
+    eventually(&format!("the log says {text}"), || {
+        let log = std::fs::read_to_string(path).unwrap();
+        match log.contains(text) && log.ends_with('\n') {
+            true => Ok(log),
+            false => Err(log),
+        }
+    })
 }

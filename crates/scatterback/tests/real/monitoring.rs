@@ -1,7 +1,7 @@
 //! Metrics, health checks and logs, as a monitoring system meets them.
 
 use crate::fixture::{Fixture, Home};
-use crate::harness::eventually;
+use crate::harness::{await_log, eventually};
 use crate::traffic::connect;
 use rustix::process::{Pid, Signal, kill_process};
 use scatterback::local::{Role, Settings, read_processes};
@@ -76,7 +76,7 @@ fn a_crash_shows_in_the_metrics_and_in_one_line_of_the_log() {
             "an alert uses {name}"
         );
     }
-    let text = std::fs::read_to_string(log).unwrap();
+    let text = await_log(&log, r#""message":"recovered""#);
     let lines = text
         .lines()
         .map(|line| serde_json::from_str::<Value>(line).unwrap());

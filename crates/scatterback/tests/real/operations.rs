@@ -2,7 +2,7 @@
 //! times the waits.
 
 use crate::fixture::Fixture;
-use crate::harness::eventually;
+use crate::harness::{await_log, eventually};
 use scatterback::local::{Role, Settings};
 use scatterback_protocol::checksum::checksum;
 use std::io::{Read, Write};
@@ -104,11 +104,7 @@ fn a_peer_of_an_unknown_version_is_refused_and_both_sides_say_why() {
     caller.write_all(HELLO).unwrap();
     caller.read_to_end(&mut answer).unwrap();
     assert!(answer.starts_with(b"SCBK"));
-    assert!(
-        std::fs::read_to_string(node.log_path())
-            .unwrap()
-            .contains("speaks version 99")
-    );
+    await_log(&node.log_path(), "speaks version 99");
 
     let listener = TcpListener::bind(("127.0.0.1", fixture.home.ports.first + 18)).unwrap();
     let mut status = Command::new(&node.argv[0]);
