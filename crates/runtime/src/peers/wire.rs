@@ -278,7 +278,14 @@ mod tests {
 
     #[test]
     fn the_format_stays_as_it_is() {
-        let hello = b"SCBK\x04\0\x01\0\x02\0\x01\0\0\0\0\0\0\0\0\0\0\xff\xff\x0a\0\0\x07\x28\x23";
+        let FeatureLevels { lowest, highest } = FeatureLevels::OF_THIS_BUILD;
+        let hello = [
+            &b"SCBK\x04\0"[..],
+            &lowest.0.to_le_bytes(),
+            &highest.0.to_le_bytes(),
+            b"\x01\0\0\0\0\0\0\0\0\0\0\xff\xff\x0a\0\0\x07\x28\x23",
+        ]
+        .concat();
         let bytes = stream(&[chunk(2)]);
         assert_eq!(&bytes[..HELLO_BYTES], hello);
         assert_eq!(
