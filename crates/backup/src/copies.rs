@@ -132,6 +132,7 @@ impl Backup {
             (None, _) if is_unwelcome => CopyOutcome::CannotStore,
             (None, Some(job)) => {
                 (job.order.from, job.requester, job.expires) = (order.from, requester, expires);
+                job.order.is_urgent = order.is_urgent;
                 CopyOutcome::Working
             }
             (None, None) => {
@@ -179,7 +180,8 @@ impl Backup {
         let (mut deadline, mut failed) = (Time::NEVER, Vec::new());
         for (&key, job) in &mut self.copies.jobs {
             if let Stage::Fetching(retry) = &mut job.stage {
-                if retry.tries() == 0 && job.order.purpose != Purpose::End {
+                let gives_way = job.order.purpose != Purpose::End && !job.order.is_urgent;
+                if retry.tries() == 0 && gives_way {
                     let trickle_at = self.copies.last_fetch + self.config.timing.fetch_trickle();
                     let later = self.copies.replay_until.min(trickle_at);
                     if now < later {
@@ -278,7 +280,7 @@ impl Backup {
             .jobs
             .values()
             .filter(|job| is_ready(job))
-            .map(|job| job.order.purpose.class());
+            .map(|job| job.order.class());
         let awake = classes.filter(|&class| class == DiskClass::Lookup || now >= rest_until);
         let class = match self.scheduler.pick(now, awake) {
             Ok(class) => class,
@@ -289,7 +291,7 @@ impl Backup {
             .copies
             .jobs
             .iter_mut()
-            .filter(|(_, job)| is_ready(job) && job.order.purpose.class() == class);
+            .filter(|(_, job)| is_ready(job) && job.order.class() == class);
         let (&key, job) = ready
             .min_by_key(|(_, job)| job.turn)
             .expect("the class has a job");
@@ -321,7 +323,9 @@ impl Backup {
             .jobs
             .get_mut(&key)
             .expect("it would have been forgotten");
-        self.scheduler.pace().copied(now, job.order.purpose);
+        self.scheduler
+            .pace()
+            .copied(now, job.order.purpose, job.order.is_urgent);
         if !matches!(job.stage, Stage::Writing { closes: true }) {
             let is_complete = job.received == job.order.segment.length;
             job.stage = if is_complete {
@@ -391,9 +395,19 @@ impl Backup {
             .partition(|(_, job)| matches!(job.stage, Stage::Queued));
         // A file that is about to be deleted cannot be written yet.
         queued.retain(|(key, job)| now < job.expires && !self.upkeep.will_delete(**key));
-        queued.sort_by_key(|(_, job)| (job.order.purpose.class(), job.turn));
-        for (ahead, (&key, job)) in (running.len()..).zip(queued) {
-            if ahead >= RUNNING_MAX && job.order.purpose != Purpose::End {
+        queued.sort_by_key(|(_, job)| (job.order.class(), job.turn));
+        // An urgent job does not queue behind those that are giving way.
+        let running_urgent = running
+            .iter()
+            .filter(|(_, job)| job.order.is_urgent)
+            .count();
+        for (started, (&key, job)) in queued.into_iter().enumerate() {
+            let ahead = if job.order.is_urgent {
+                running_urgent
+            } else {
+                running.len()
+            };
+            if ahead + started >= RUNNING_MAX && job.order.purpose != Purpose::End {
                 break;
             }
             let header = Header::new(self.identity.cluster, key, &job.order.digest, None);

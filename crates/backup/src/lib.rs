@@ -42,12 +42,13 @@ pub use scatterback_format::replica::Identity;
 pub use scheduler::Charged;
 pub use syncs::Syncs;
 
+use scatterback_probes::Mutant;
 use scatterback_protocol::disk::{DiskClass, DiskDone, DiskLane, Durability};
 use scatterback_protocol::level::FeatureLevel;
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::{ClusterMap, Duty};
 use scatterback_protocol::message::{ToBackup, ToMaster};
-use scatterback_protocol::takeover::Read;
+use scatterback_protocol::takeover::{Read, ReadPart};
 use scatterback_protocol::{Addr, ClusterId, LogId, NodeId, Time, Timing};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -234,7 +235,10 @@ impl Backup {
     }
 
     fn serve_read(&mut self, now: Time, owner: Addr, read: Read, out: &mut Outbox) {
-        self.give_way_to_replay(now);
+        // Keys are looked up for as long as a replay is stuck, and it may be stuck for a copy.
+        if !matches!(read.part, ReadPart::Key { .. }) || Mutant::CopiesAlwaysGiveWay.is_on() {
+            self.give_way_to_replay(now);
+        }
         let Some(place) = self.catalog.place_of(read.source, &read.segment) else {
             return out.send(owner, ToMaster::Unreadable(read));
         };

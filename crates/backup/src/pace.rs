@@ -63,10 +63,11 @@ impl Pace {
         self.multiple_at = now;
     }
 
-    pub fn copied(&mut self, now: Time, purpose: Purpose) {
+    pub fn copied(&mut self, now: Time, purpose: Purpose, is_urgent: bool) {
         let most = match purpose {
             Purpose::End => 0.0,
             Purpose::Repair | Purpose::Merged => NEEDED_MULTIPLE_MAX,
+            Purpose::Replayed if is_urgent => NEEDED_MULTIPLE_MAX,
             Purpose::Replayed => MULTIPLE_MAX,
         };
         self.last_copy = Some(now);
@@ -100,7 +101,7 @@ mod tests {
             pace.background_starts(*now);
             *now = *now + MS * 2;
             pace.heads_written(*now, batch);
-            pace.copied(*now, Purpose::Replayed);
+            pace.copied(*now, Purpose::Replayed, false);
         }
         pace.copies_rest_until() - *now
     }

@@ -454,6 +454,7 @@ fn copy_order(segment: SegmentInfo, digest: &'static [u8]) -> CopyOrder {
         from: Origin::Backup(PEER),
         purpose: Purpose::Repair,
         digest: digest.into(),
+        is_urgent: false,
     }
 }
 

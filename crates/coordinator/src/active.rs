@@ -196,6 +196,7 @@ impl Active {
                 .is_multiple_of(turn.config.ticks_in(Timing::retry))
             {
                 self.declare_cut_off_masters(turn);
+                self.renew_reserve(turn);
                 self.drop_sources();
                 self.note_disk_low();
                 self.advance_expiry_watermark();

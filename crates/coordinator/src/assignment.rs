@@ -303,9 +303,20 @@ impl Active {
 
     /// What each node will have free once it has all the slots that it is taking over.
     fn free_bytes(&mut self) -> BTreeMap<NodeId, u64> {
+        let to_come = self.bytes_to_come();
+        let free = |member: &Member| {
+            let free_bytes = self.detector.health(member.id)?.free_bytes();
+            let to_come = to_come.get(&member.id).copied().unwrap_or(0);
+            Some((member.id, free_bytes.saturating_sub(to_come)))
+        };
+        self.ledger.draft.map.up().filter_map(free).collect()
+    }
+
+    /// What dead logs will add to the live bytes that their recovery masters last reported.
+    pub fn bytes_to_come(&mut self) -> BTreeMap<NodeId, u64> {
         let map = &self.ledger.draft.map;
         let average = self.average_slot();
-        let mut expected: BTreeMap<LogId, u64> = BTreeMap::new();
+        let mut expected: BTreeMap<NodeId, u64> = BTreeMap::new();
         let is_taken_over = |it: &&Assignment| !it.sources.is_empty() && map.owner(it).is_some();
         for assignment in map.assignments().filter(is_taken_over) {
             let is_known = |source: &Source| self.has_digest(source.log);
@@ -316,16 +327,14 @@ impl Active {
             if assignment.sources.iter().all(is_known) {
                 self.assigner.needs.insert(assignment.id, bytes);
             }
-            let sum = expected.entry(assignment.log).or_default();
+            let sum = expected.entry(assignment.node).or_default();
             *sum = sum.saturating_add(bytes);
         }
-        let free = |member: &Member| {
-            let health = self.detector.health(member.id)?;
-            let expected = expected.get(&member.log).copied().unwrap_or(0);
-            let to_come = expected.saturating_sub(health.inherited_bytes);
-            Some((member.id, health.free_bytes().saturating_sub(to_come)))
-        };
-        map.up().filter_map(free).collect()
+        for (&node, bytes) in &mut expected {
+            let health = self.detector.health(node);
+            *bytes = bytes.saturating_sub(health.map_or(0, |it| it.inherited_bytes));
+        }
+        expected
     }
 
     fn divide(&self, old: Vec<Assignment>, candidates: Vec<Candidate>) -> Division {

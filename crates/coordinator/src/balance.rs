@@ -62,6 +62,19 @@ impl Active {
             .for_each(|&node| self.detector.ping(node, state, turn));
     }
 
+    /// Whether a move has ended of which some node's last figures know nothing.
+    pub fn lacks_figures_of_movers(&self) -> bool {
+        let mut movers = self.balancer.stale_before.iter();
+        movers.any(|(&node, &version)| {
+            version <= self.ledger.committed.map.version
+                && self.detector.is_responsive(node)
+                && self
+                    .detector
+                    .health(node)
+                    .is_some_and(|it| it.map_version < version)
+        })
+    }
+
     /// Asks the nodes that have most to give for the load of each of their slots.
     pub fn ask_donors(&mut self, turn: &mut Turn) {
         let Some(survey) = self.survey(turn, |_| true) else {
@@ -383,7 +396,7 @@ impl Active {
                 moves,
                 can_take: wants_slots
                     && moves == 0
-                    && health.takes_writes
+                    && self.detector.takes_slots(member.id)
                     && is_reached(member.log),
                 takes_writes: health.takes_writes,
             });

@@ -40,8 +40,7 @@ pub struct Detector {
     answers: u64,
     /// For the nodes whose answers have lately taken over a tick: how long at most, and when.
     slow_answers: BTreeMap<NodeId, (Ticks, Ticks)>,
-    /// Each ping tells its node how far it may grow. None while some node's figures are still to
-    /// come.
+    /// Each ping tells its node how far it may grow. None until all nodes' figures have come.
     reserve: Option<Reserve>,
     /// And whether the store answers.
     pub can_record: bool,
@@ -60,6 +59,8 @@ struct Contact {
     figures: Bytes,
     /// It answers, but is no longer the master of `log`, or is not yet.
     is_between_lives: bool,
+    /// It has been told how far it may grow.
+    is_limited: bool,
 }
 
 /// A suspect that has been pinged, and has not answered since.
@@ -99,8 +100,14 @@ impl Detector {
 
     /// What the node keeps free for other masters' largest slots (rule 18).
     pub fn kept_bytes(&self, node: NodeId) -> u64 {
-        let reserve = self.reserve.as_ref();
-        reserve.map_or(0, |reserve| reserve.kept_for_large_slots(node))
+        let known = self.reserve.as_ref().zip(self.contacts.get(&node));
+        known.map_or(0, |(reserve, it)| reserve.kept_for_large_slots(it.log))
+    }
+
+    /// Slots may move to it: it takes writes, and has been told how far they may grow.
+    pub fn takes_slots(&self, node: NodeId) -> bool {
+        let contact = self.contacts.get(&node);
+        contact.is_some_and(|it| it.is_limited && it.health.is_some_and(|it| it.takes_writes))
     }
 
     /// It has answered in this incarnation, and there is no reason to doubt it.
@@ -211,9 +218,6 @@ impl Detector {
             turn.config.ticks_in(Timing::heartbeat),
             turn.config.ticks_in(Timing::retry),
         );
-        if turn.ticks.is_multiple_of(retry) {
-            self.reserve = self.reserve_for(state, turn.config);
-        }
         self.slow_answers
             .retain(|_, (_, at)| turn.ticks - *at <= heartbeat);
         let (mut to_ping, mut to_check) = (Vec::new(), Vec::new());
@@ -224,6 +228,7 @@ impl Detector {
                 .asked
                 .is_some_and(|asked| turn.ticks - asked >= turn.config.ticks_in(Timing::probe));
             let is_settled = contact.asked.is_none()
+                && contact.is_limited
                 && contact
                     .health
                     .is_some_and(|health| health.takes_writes && health.slots_waiting == 0);
@@ -343,38 +348,51 @@ impl Detector {
             return;
         };
         contact.asked.get_or_insert(turn.ticks);
-        let growth_limit = self
+        let limit = self
             .reserve
             .as_ref()
-            .zip(contact.health)
-            .map(|(reserve, health)| reserve.growth_limit(node, health));
+            .and_then(|it| it.limit_of(contact.log));
+        contact.is_limited |= limit.is_some();
         let (counter, map_version, can_record) =
             (state.counter, state.map.version, self.can_record);
         let ping = ToNode::Ping {
             node,
             counter,
             map_version,
-            growth_limit,
+            growth_limit: limit.map(|it| it.live_bytes_max),
             can_record,
+            grown_bytes_max: limit.map(|it| (contact.log, it.grown_bytes_max)),
         };
         turn.out
             .send(state.map.members[&node].profile.peer_addr, ping);
     }
 
-    fn reserve_for(&self, state: &State, config: &Config) -> Option<Reserve> {
-        let contacts = || self.contacts.values();
-        let is_complete = contacts().all(|contact| contact.health.is_some() || contact.is_overdue);
-        let heard = self.contacts.iter();
-        let heard = heard.filter_map(|(&node, contact)| Some((node, contact.health?)));
-        let heard: Vec<(NodeId, Health)> = heard.collect();
-        let profiles = heard
-            .iter()
-            .map(|(node, _)| &state.map.members[node].profile);
+    /// `to_come` is what takeovers have yet to bring each node. While some node's figures are
+    /// lacking, the last limits stand. Repeating one allows nothing more.
+    pub fn renew_reserve(
+        &mut self,
+        to_come: &BTreeMap<NodeId, u64>,
+        state: &State,
+        config: &Config,
+    ) {
+        let mut contacts = self.contacts.values();
+        if !contacts.all(|contact| contact.health.is_some() || contact.is_overdue) {
+            return;
+        }
+        let heard = self.contacts.iter().filter_map(|(node, contact)| {
+            let mut health = contact.health?;
+            let to_come = to_come.get(node).copied().unwrap_or(0);
+            health.live_bytes = health.live_bytes.saturating_add(to_come);
+            Some((&state.map.members[node].profile, (contact.log, health)))
+        });
+        let (profiles, heard): (Vec<_>, Vec<_>) = heard.unzip();
         let racks = match config.absorb_rack {
-            true => room::places_by_rack(profiles).into_values().collect(),
+            true => room::places_by_rack(profiles.into_iter())
+                .into_values()
+                .collect(),
             false => Vec::new(),
         };
-        is_complete.then(|| Reserve::new(heard, config.absorb, &racks))
+        self.reserve = Some(Reserve::new(heard, config.absorb, &racks));
     }
 }
 
@@ -404,6 +422,7 @@ fn ping_the_dead(state: &State, turn: &mut Turn) {
             map_version,
             growth_limit: None,
             can_record: false,
+            grown_bytes_max: None,
         };
         turn.out.send(dead.profile.peer_addr, ping);
     }

@@ -8,8 +8,14 @@
 //! - Each node holds back one grain more, since up to that much of its room may be of no use.
 //! - The few emptiest nodes keep room for the largest slots. The balancer keeps them that empty.
 //! - A master with one of those slots grows only as far as that slot would still fit.
+//!
+//! A master is told how much its clients may add, and not how much it may hold. Otherwise the room
+//! that slots leave behind when they move would be filled again, although they take as much
+//! elsewhere. See `journal/full-memory.md`.
 
-use scatterback_protocol::NodeId;
+use crate::Turn;
+use crate::active::Active;
+use scatterback_protocol::LogId;
 use scatterback_protocol::health::Health;
 use scatterback_protocol::room::{self, Failure, SLOTS_REPORTED};
 use std::cmp::Reverse;
@@ -19,27 +25,54 @@ use std::collections::BTreeMap;
 const LARGE_SLOT_MARGIN: u64 = 16;
 
 pub struct Reserve {
+    /// The figures that all this goes by.
+    healths: BTreeMap<LogId, Health>,
     grain_bytes: u64,
     /// The share of its free memory, beyond the grain, that each node holds back.
     share: f64,
     /// What some nodes keep free for others' large slots.
-    kept_bytes: BTreeMap<NodeId, u64>,
+    kept_bytes: BTreeMap<LogId, u64>,
     /// How much the masters of those slots may hold in all.
-    live_bytes_max: BTreeMap<NodeId, u64>,
+    live_bytes_max: BTreeMap<LogId, u64>,
+}
+
+/// One limit, in the terms of two of a master's figures.
+#[derive(Clone, Copy)]
+pub struct Limit {
+    pub live_bytes_max: u64,
+    pub grown_bytes_max: i64,
+}
+
+impl Active {
+    pub fn renew_reserve(&mut self, turn: &Turn) {
+        // Slots that have just moved may be in neither their old owner's figures nor their new one's.
+        if self.lacks_figures_of_movers() {
+            return;
+        }
+        let mut to_come = self.bytes_to_come();
+        let version = self.ledger.committed.map.version;
+        // What a master has wholly replayed may have shrunk since.
+        to_come.retain(|&node, _| {
+            let health = self.detector.health(node);
+            health.is_some_and(|it| it.slots_waiting > 0 || it.map_version < version)
+        });
+        self.detector
+            .renew_reserve(&to_come, &self.ledger.committed, turn.config);
+    }
 }
 
 impl Reserve {
     /// The reserve for any `absorb` of these nodes, or else for any one of these racks, each of
     /// which lists places in `nodes`.
-    pub fn new(nodes: Vec<(NodeId, Health)>, absorb: usize, racks: &[Vec<usize>]) -> Reserve {
-        let (ids, mut healths): (Vec<NodeId>, Vec<Health>) = nodes.into_iter().unzip();
+    pub fn new(nodes: Vec<(LogId, Health)>, absorb: usize, racks: &[Vec<usize>]) -> Reserve {
+        let (ids, mut healths): (Vec<LogId>, Vec<Health>) = nodes.iter().copied().unzip();
         let (mut kept_bytes, mut live_bytes_max) = (BTreeMap::new(), BTreeMap::new());
         // No limit could make room for the only rack.
         let racks = || racks.iter().filter(|rack| rack.len() < ids.len());
         let mut failures = room::worst_failures(&healths, absorb);
         failures.extend(racks().map(|rack| Failure::of(&healths, rack.iter())));
         for failure in failures {
-            let mut placed = BTreeMap::<NodeId, u64>::new();
+            let mut placed = BTreeMap::<LogId, u64>::new();
             for slot in failure.placements {
                 if let Some(to) = slot.to {
                     let sum = placed.entry(ids[to]).or_default();
@@ -68,6 +101,7 @@ impl Reserve {
         let usable = |health: &Health| health.free_bytes().saturating_sub(grain_bytes) as f64;
         let usable: f64 = healths.iter().map(usable).sum();
         Reserve {
+            healths: nodes.into_iter().collect(),
             grain_bytes,
             share: (needed.max(for_a_rack) / usable.max(1.0)).min(1.0),
             kept_bytes,
@@ -75,11 +109,22 @@ impl Reserve {
         }
     }
 
-    pub fn kept_for_large_slots(&self, node: NodeId) -> u64 {
+    pub fn kept_for_large_slots(&self, node: LogId) -> u64 {
         self.kept_bytes.get(&node).copied().unwrap_or(0)
     }
 
-    pub fn growth_limit(&self, node: NodeId, health: Health) -> u64 {
+    pub fn limit_of(&self, node: LogId) -> Option<Limit> {
+        let health = *self.healths.get(&node)?;
+        let live_bytes_max = self.growth_limit(node, health);
+        let grown_bytes_max = (health.grown_bytes.saturating_add_unsigned(live_bytes_max))
+            .saturating_sub_unsigned(health.live_bytes);
+        Some(Limit {
+            live_bytes_max,
+            grown_bytes_max,
+        })
+    }
+
+    fn growth_limit(&self, node: LogId, health: Health) -> u64 {
         let usable = health.free_bytes().saturating_sub(self.grain_bytes);
         let shared = self
             .grain_bytes
@@ -99,9 +144,9 @@ mod tests {
     /// Lets every node grow, in new slots of this size, until all are refused.
     fn fill(mut nodes: Vec<Health>, slot_bytes: u64, racks: &[Vec<usize>]) -> Vec<Health> {
         loop {
-            let named = || (0..).map(NodeId).zip(nodes.clone());
+            let named = || (0..).map(LogId).zip(nodes.clone());
             let reserve = Reserve::new(named().collect(), 2, racks);
-            let grow = |(node, mut health): (NodeId, Health)| {
+            let grow = |(node, mut health): (LogId, Health)| {
                 if health.live_bytes + slot_bytes <= reserve.growth_limit(node, health) {
                     health.live_bytes += slot_bytes;
                     let [.., smallest] = &mut health.largest_slots;
@@ -168,7 +213,7 @@ mod tests {
         };
         let mut nodes = vec![half_full; 40];
         nodes[0] = with_one_slot(CAPACITY * 4 / 10);
-        let reserve = Reserve::new((0..).map(NodeId).zip(nodes.clone()).collect(), 2, &[]);
-        assert!(reserve.growth_limit(NodeId(0), nodes[0]) <= CAPACITY / 2);
+        let reserve = Reserve::new((0..).map(LogId).zip(nodes.clone()).collect(), 2, &[]);
+        assert!(reserve.growth_limit(LogId(0), nodes[0]) <= CAPACITY / 2);
     }
 }

@@ -132,11 +132,7 @@ impl Active {
         let donors: BTreeSet<LogId> = sources
             .filter(|&log| self.ledger.draft.live_log(log).is_some())
             .collect();
-        let takes_writes = self
-            .detector
-            .health(home.id)
-            .is_some_and(|it| it.takes_writes);
-        home.up && takes_writes && donors.len() < MOVES_HOME_MAX
+        home.up && self.detector.takes_slots(home.id) && donors.len() < MOVES_HOME_MAX
     }
 
     /// The node to which all of this assignment could go uncopied. Its owner must have replayed it,

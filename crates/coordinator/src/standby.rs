@@ -270,6 +270,7 @@ fn ping(member: &Member, state: &State, turn: &mut Turn) {
         counter: state.counter,
         map_version: 0,
         growth_limit: None,
+        grown_bytes_max: None,
         can_record: false,
     };
     turn.out.send(member.profile.peer_addr, ping);

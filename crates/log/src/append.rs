@@ -46,7 +46,7 @@ impl Log {
         }
         let bytes = writes.iter().map(Write::encoded_bytes).sum();
         self.admit(slot, writes, bytes, is_removal)?;
-        let head = self.head_with_room(bytes);
+        let (head, value_bytes_before) = (self.head_with_room(bytes), self.value_bytes());
         let (start, first_seq) = (self.buffers[head].held.end, self.last_seq.next());
         for (number, write) in (1..).zip(writes) {
             let seq = self.last_seq.next();
@@ -64,6 +64,7 @@ impl Log {
                 self.sweeper.encourage();
             }
         }
+        self.grown_bytes += self.value_bytes() as i64 - value_bytes_before as i64;
         self.buffers.clock += bytes as u64;
         self.revisions.disk_bytes += bytes;
         self.revisions.planned_disk_bytes += bytes;
@@ -108,13 +109,19 @@ impl Log {
         } else {
             self.ceiling_bytes()
         };
+        // Tombstones cannot be dropped while their slot has a source, and the next owner's replay
+        // would need room for them too.
         let reserved = match self.index.state(slot) {
-            Some(SlotState::Replaying) => self.replayed.needs.reserved_bytes,
+            Some(SlotState::Replaying) => self
+                .tombstone_bytes()
+                .saturating_add(self.replayed.needs.reserved_bytes),
+            Some(SlotState::Replayed) => self.tombstone_bytes(),
             _ => 0,
         };
         let capacity = self.capacity_bytes().saturating_sub(reserved);
-        let limit = self.growth_limit.unwrap_or(u64::MAX).min(capacity as u64) as usize;
-        let grown = self.live_bytes() - self.tombstone_bytes() + bytes;
+        let allowance = self.grown_bytes_max.saturating_sub(self.grown_bytes);
+        let limit = capacity.min(self.value_bytes().saturating_add_signed(allowance as isize));
+        let grown = self.value_bytes() + bytes;
         if grown > limit - limit / 32 {
             // Some of what fills the log may have expired.
             self.sweeper.encourage();

@@ -45,7 +45,8 @@ pub struct Log {
     pub(crate) captures: Captures,
     pub(crate) cleaner: Cleaner,
     pub(crate) sweeper: Sweeper,
-    pub(crate) growth_limit: Option<u64>,
+    pub(crate) grown_bytes: i64,
+    pub(crate) grown_bytes_max: i64,
     pub(crate) keys_expired: u64,
 }
 
@@ -67,7 +68,8 @@ impl Log {
             captures: Captures::default(),
             cleaner: Cleaner::default(),
             sweeper: Sweeper::default(),
-            growth_limit: None,
+            grown_bytes: 0,
+            grown_bytes_max: i64::MAX,
             keys_expired: 0,
         }
     }

@@ -52,23 +52,33 @@ impl Log {
         }
     }
 
-    /// Writes that would take values and index above this are refused (rule 18).
+    /// What writes have added to values and index since the log began, less what they have taken
+    /// away. Replays and dropped slots do not count.
+    pub fn grown_bytes(&self) -> i64 {
+        self.grown_bytes
+    }
+
+    /// Writes that would take [`Self::grown_bytes`] above this are refused (rule 18).
+    pub fn set_grown_bytes_max(&mut self, most: i64) {
+        self.grown_bytes_max = most;
+    }
+
+    /// The same, as what values and index would come to if no slots came or went.
     pub fn set_growth_limit(&mut self, live_bytes_max: Option<u64>) {
-        self.growth_limit = live_bytes_max;
+        let moved_bytes = self.value_bytes() as i64 - self.grown_bytes;
+        let most = live_bytes_max.and_then(|bytes| i64::try_from(bytes).ok());
+        self.grown_bytes_max = most.map_or(i64::MAX, |most| most.saturating_sub(moved_bytes));
     }
 
     /// Whether `bytes` more can be taken now without using more than `ceiling`. If not, the cleaner
     /// hurries.
     #[inline]
     pub(crate) fn claim(&mut self, bytes: usize, ceiling: usize) -> bool {
-        // Backups too slow for the cleaner's copies must slow the writes, or the disk log would
-        // grow for ever.
-        let disk_bytes_max = self.config.memory_bytes / 2 * 3 + 8 * self.config.segment_bytes;
         let has_memory = self.used_bytes() + bytes <= ceiling;
         self.cleaner.write_waits |= !has_memory;
         let fits = has_memory
             && self.buffers.spare_handles() > CLEANER_HANDLES
-            && self.revisions.disk_bytes <= disk_bytes_max
+            && self.revisions.disk_bytes <= self.disk_bytes_max()
             && self
                 .cleaner
                 .clock_max
@@ -77,6 +87,12 @@ impl Log {
             Mark::WriteHeldForCleaner.hit();
         }
         fits
+    }
+
+    /// Backups too slow for the cleaner's copies must slow the writes, or the disk log would grow
+    /// for ever.
+    pub(crate) fn disk_bytes_max(&self) -> usize {
+        self.config.memory_bytes / 2 * 3 + 8 * self.config.segment_bytes
     }
 
     /// The memory that no cleaning can free, as things stand. Tombstones count while some slot has
@@ -92,6 +108,12 @@ impl Log {
 
     pub(crate) fn live_bytes(&self) -> usize {
         self.index.total.bytes as usize + self.index.average_bytes()
+    }
+
+    /// The live bytes without the tombstones.
+    #[inline]
+    pub(crate) fn value_bytes(&self) -> usize {
+        self.live_bytes() - self.tombstone_bytes()
     }
 
     pub(crate) fn tombstone_bytes(&self) -> usize {

@@ -2,6 +2,7 @@
 
 use crate::Log;
 use crate::buffer::{BufferId, Handle, Stage};
+use scatterback_probes::Mutant;
 use scatterback_protocol::Seq;
 use std::collections::{BTreeMap, VecDeque};
 
@@ -66,6 +67,17 @@ impl Log {
             .into_iter()
             .for_each(|handle| self.buffers.remove(handle));
         self.sweeper.has_news = true;
+    }
+
+    /// A side buffer is copied as it is, so its garbage cannot be cleaned until its revision is
+    /// done. Nor does the log on disk shrink until then. Says whether writes may come to wait for
+    /// either.
+    pub fn needs_revisions_done(&self) -> bool {
+        let added = self.revisions.pending.values().flat_map(|it| &it.added);
+        let garbage = added.map(|&handle| self.buffers[handle].memory_garbage());
+        let is_disk_log_long = self.revisions.disk_bytes > self.disk_bytes_max() / 8 * 7;
+        (is_disk_log_long || garbage.sum::<usize>() > self.slack_bytes() / 4)
+            && !Mutant::CopiesAlwaysGiveWay.is_on()
     }
 
     pub(crate) fn offer_revision(

@@ -181,6 +181,35 @@ fn a_growth_limit_stops_only_growth() {
 }
 
 #[test]
+fn slots_that_leave_make_no_room_for_growth() {
+    let mut master = Master::new(SHAPES[0]);
+    master.fill(&[0; 50], None);
+    master.log.set_grown_bytes_max(master.log.grown_bytes());
+    master
+        .log
+        .adopt(SlotRange::ALL, AssignmentId(2), SlotState::Owned);
+    assert_eq!(master.rest().keys, 0);
+    assert_eq!(
+        master.write(0, Some(&[]), None),
+        Err(AppendError::OutOfMemory)
+    );
+}
+
+#[test]
+fn tombstones_count_as_growth_while_their_slot_has_a_source() {
+    let mut master = Master::new(SHAPES[0]);
+    master.log.set_state(SlotRange::ALL, SlotState::Replayed);
+    let count = master.fill(&[0; 200], None);
+    for key in 0..count {
+        assert_eq!(master.write(key, None, None), Ok(()));
+        _ = master.write(count + key, Some(&[0; 200]), None);
+        let usage = master.log.usage();
+        // A new key's share of the index is not counted until it is written.
+        assert!(usage.live_bytes <= usage.capacity_bytes + 50, "{usage:?}");
+    }
+}
+
+#[test]
 fn a_buffer_whose_replicas_are_lost_is_written_again() {
     let mut log = Master::new(SHAPES[0]).log;
     log.append(

@@ -189,9 +189,23 @@ impl Master {
             takes_writes: has_lease && !is_cut_off && self.takes_writes() && self.has_disk_room(),
             live_bytes: usage.live_bytes,
             capacity_bytes: usage.capacity_bytes,
+            grown_bytes: self.log.grown_bytes(),
             log_bytes: usage.disk_bytes,
             is_cut_off,
             ..Health::default()
+        }
+    }
+
+    /// Rule 18. A coordinator of the last release says only how much may be live.
+    pub fn limit_growth(&mut self, grown_bytes_max: Option<(LogId, i64)>, live_max: Option<u64>) {
+        match (
+            grown_bytes_max.filter(|_| !Mutant::LimitOnLiveBytes.is_on()),
+            live_max,
+        ) {
+            _ if Mutant::IgnoreGrowthLimit.is_on() => {}
+            (Some((log, most)), _) if log == self.me.log => self.log.set_grown_bytes_max(most),
+            (None, Some(_)) => self.log.set_growth_limit(live_max),
+            _ => {}
         }
     }
 

@@ -165,14 +165,13 @@ impl Node {
                 map_version,
                 growth_limit,
                 can_record,
+                grown_bytes_max,
             }) => {
                 self.backup.remember_counter(counter);
                 self.heard_of_map(now, map_version, can_record);
                 self.answer_ping(now, from, node, map_version, out);
-                if let Some((master, limit)) = self.master.as_mut().zip(growth_limit) {
-                    master.log().set_growth_limit(
-                        Some(limit).filter(|_| !Mutant::IgnoreGrowthLimit.is_on()),
-                    );
+                if let Some(master) = &mut self.master {
+                    master.limit_growth(grown_bytes_max, growth_limit);
                 }
             }
             Message::Node(ToNode::Check { log, addr }) => self.checks.start(

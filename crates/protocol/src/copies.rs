@@ -85,6 +85,12 @@ impl Transfers {
         self.0.extract_if(.., |transfer| chosen(transfer)).collect()
     }
 
+    /// The orders that are about to be sent, or sent again.
+    pub fn due_orders(&mut self, now: Time) -> impl Iterator<Item = &mut CopyOrder> {
+        let due = self.0.iter_mut().filter(move |it| it.is_due(now));
+        due.map(|transfer| &mut transfer.order)
+    }
+
     /// Sends the orders that are due, and returns when the next are.
     pub fn send_orders(&mut self, now: Time, timing: Timing, out: &mut Outbox) -> Time {
         for transfer in &mut self.0 {

@@ -33,6 +33,10 @@ pub struct Health {
     /// The part of `live_bytes` in slots that it is still taking over.
     #[n(15)]
     pub inherited_bytes: u64,
+    /// What writes have added to its values and index since its log began. Slots that come and go
+    /// do not count.
+    #[cbor(n(16), default)]
+    pub grown_bytes: i64,
     /// Its log on disk, which is what a recovery reads.
     #[n(7)]
     pub log_bytes: u64,

@@ -76,11 +76,15 @@ pub enum ToNode {
         counter: u64,
         #[n(2)]
         map_version: u64,
+        /// The most that may be live. It is for builds that do not know `grown_bytes_max`.
         #[n(3)]
         growth_limit: Option<u64>,
         /// It is the active one, and its store answers.
         #[n(4)]
         can_record: bool,
+        /// How far writes may take this log's [`Health::grown_bytes`] (rule 18).
+        #[n(5)]
+        grown_bytes_max: Option<(LogId, i64)>,
     },
     /// The coordinator cannot reach this peer, and wants a second opinion.
     #[n(2)]
@@ -473,6 +477,19 @@ pub struct CopyOrder {
     /// To be stored with it, if it is the end of a dead log.
     #[cbor(n(4), with = "blob")]
     pub digest: Bytes,
+    /// Its master needs the memory that it cannot clean until this copy is made. A replay may be
+    /// waiting for that memory, so the copy does not give way to one.
+    #[cbor(n(5), default)]
+    pub is_urgent: bool,
+}
+
+impl CopyOrder {
+    pub fn class(&self) -> DiskClass {
+        match self.is_urgent {
+            true => DiskClass::Replay,
+            false => self.purpose.class(),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]

@@ -153,6 +153,10 @@ listed_enum! {
         NoDiskCleaning,
         /// Rule 18: data grows until each master is full.
         IgnoreGrowthLimit,
+        /// Rule 18: the room that slots leave behind when they move is filled again.
+        LimitOnLiveBytes,
+        /// Rule 16: copies give way to look-ups and replays even if memory is waiting for them.
+        CopiesAlwaysGiveWay,
         /// A segment whose directory has not come is taken not to hold the key.
         LateDirectoryIsEmpty,
         /// A look-up goes through the segments by their ids, and not by their newest entries.

@@ -203,6 +203,7 @@ impl Copies {
                 from: Origin::Backup(origin.addr),
                 purpose,
                 digest: wanted.digest.clone(),
+                is_urgent: false,
             };
             let Answer {
                 node,

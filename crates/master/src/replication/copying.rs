@@ -15,6 +15,7 @@ use scatterback_protocol::copies::{BackupId, Transfer, Transfers};
 use scatterback_protocol::map::Member;
 use scatterback_protocol::message::{CopyOrder, CopyOutcome, CopyReport, Origin, Purpose};
 use scatterback_protocol::{Addr, Average, COPIES, LogId, SegmentId, Time, Timing};
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -152,6 +153,10 @@ impl Copying {
                 self.start_transfers(segment, purpose, placement, log, turn);
             }
         }
+        let is_urgent = LazyCell::new(|| log.needs_revisions_done());
+        for order in self.transfers.due_orders(turn.now) {
+            order.is_urgent = order.purpose != Purpose::Repair && *is_urgent;
+        }
         self.transfers.send_orders(turn.now, self.timing, turn.out)
     }
 
@@ -249,6 +254,7 @@ impl Copying {
                 from,
                 purpose,
                 digest: Bytes::new(),
+                is_urgent: false,
             };
             self.transfers.start(order, target, turn.now);
             backups.push(target);

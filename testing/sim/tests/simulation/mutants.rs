@@ -2,7 +2,7 @@
 
 use crate::races::{self, setup, setup_in_memory};
 use crate::stage::{threads, try_play};
-use crate::{exits, limits, losses, messages, on_demand, racks, stranded};
+use crate::{exits, limits, losses, messages, on_demand, racks, room, stranded};
 use scatterback_probes::Mutant;
 use scatterback_sim::{Failure, Promise, Setup, Sweep, World, run_seed};
 
@@ -79,6 +79,12 @@ fn script(mutant: Mutant) -> Option<Script> {
                 limits::small_memories,
                 limits::cluster_is_filled_and_loses_two_masters,
             ));
+        }
+        LimitOnLiveBytes => {
+            return Some((room::rebalancing, room::clients_write_while_slots_go_home));
+        }
+        CopiesAlwaysGiveWay => {
+            return Some((room::one_slot, room::replayed_keys_are_overwritten));
         }
         StopWithoutCheckpointing => {
             return Some((losses::in_memory, losses::power_is_lost_after_a_clean_stop));

@@ -1,12 +1,15 @@
-//! Slots cannot be divided, so a recovery needs room for each of them whole (rule 18).
+//! Clusters that are nearly full. Slots cannot be divided, so a recovery needs room for each of them
+//! whole (rule 18).
 
 use crate::limits::small_memories;
 use crate::stage::{FOREVER, SECOND, Stage, play_with};
 use scatterback_protocol::health::Health;
+use scatterback_protocol::message::{Message, ToMaster};
 use scatterback_protocol::{Slot, room};
 use scatterback_sim::clients::{Command, KeyKind, Reply, Request};
 use scatterback_sim::world::Id;
-use scatterback_sim::{Setup, World};
+use scatterback_sim::world::network::Fate;
+use scatterback_sim::{Promise, Setup, World};
 use std::collections::BTreeMap;
 
 /// Each slot has enough keys to fill most of a master.
@@ -35,8 +38,12 @@ fn master_of(world: &World, key: usize) -> Id {
 
 /// Returns whether there was room.
 fn grow(world: &mut World, key: usize) -> bool {
-    let command = Command::Set(world.workload.values.issue(800));
     world.run_for(SECOND / 50);
+    grow_at_once(world, key)
+}
+
+fn grow_at_once(world: &mut World, key: usize) -> bool {
+    let command = Command::Set(world.workload.values.issue(800));
     let reply = world.try_at(master_of(world, key), Request { key, command });
     !reply.as_ref().is_some_and(Reply::is_refusal)
 }
@@ -190,4 +197,89 @@ fn a_log_whose_tail_is_unreachable_is_divided_by_its_sizes() {
         let report = status.recoveries.iter().find(|it| it.log == subject.log);
         assert!(report.is_some_and(|it| it.proven.is_none() && it.log_bytes > 0));
     });
+}
+
+pub fn rebalancing(seed: u64) -> Setup {
+    Setup {
+        rebalance: true,
+        repair_timeouts: 43,
+        ..small_memories(seed)
+    }
+}
+
+#[test]
+fn the_room_that_slots_leave_when_they_go_home_is_not_filled_again() {
+    play_with(rebalancing, clients_write_while_slots_go_home);
+}
+
+pub fn clients_write_while_slots_go_home(world: &mut World) {
+    let live_bytes =
+        |world: &mut World| -> u64 { healths(world).iter().map(|it| it.live_bytes).sum() };
+    let cold = world.keys(|key| key.kind == KeyKind::Cold);
+    let refused: Vec<usize> = cold
+        .iter()
+        .copied()
+        .filter(|&key| !grow(world, key))
+        .collect();
+    let before = live_bytes(world);
+    world.kill(0);
+    world.run_for(SECOND * 3);
+    world.start(0);
+    let (mut keys, until) = (refused.iter().cycle(), world.now + SECOND * 10);
+    while world.now < until {
+        world.run_for(SECOND / 500);
+        grow_at_once(world, *keys.next().expect("the cluster was full"));
+    }
+    // The limit depends on the largest slots, so a few more values may have found room.
+    let after = live_bytes(world);
+    if after > before + before / 50 {
+        Promise::Limits.fail(format!(
+            "a full cluster grew from {before} to {after} bytes"
+        ));
+    }
+    shrink(world, cold);
+}
+
+/// The one slot can fill nine tenths of a master.
+pub fn one_slot(seed: u64) -> Setup {
+    Setup {
+        absorb: 0,
+        memory_bytes: 1 << 20,
+        slots_used: 1,
+        cold_keys: 1100,
+        ..small_memories(seed)
+    }
+}
+
+#[test]
+fn a_full_recovery_master_takes_writes_while_others_are_still_replaying() {
+    play_with(one_slot, replayed_keys_are_overwritten);
+}
+
+/// What was replayed cannot be cleaned until it is copied, and all backups have a part in a replay.
+pub fn replayed_keys_are_overwritten(world: &mut World) {
+    let cold = world.keys(|key| key.kind == KeyKind::Cold);
+    cold.iter()
+        .for_each(|&key| assert!(grow_at_once(world, key)));
+    let subject = world.subject_of(cold[0]);
+    world.kill(subject.master);
+    let recovery_master = world.await_recovery_master(subject);
+    world.obstruct(Fate::Lost, FOREVER, move |packet| {
+        matches!(
+            packet.message,
+            Message::Master(ToMaster::Chunk(_) | ToMaster::Directory(_))
+        ) && packet.to != recovery_master
+    });
+    world.run_for(SECOND);
+    let began = world.now;
+    for _ in 0..400 {
+        let key = cold[world.rng.usize(..cold.len())];
+        grow_at_once(world, key);
+    }
+    let took = world.now - began;
+    if took > SECOND * 3 / 4 {
+        Promise::Limits.fail(format!("400 overwrites took {took:?}"));
+    }
+    world.heal_network();
+    shrink(world, cold);
 }
