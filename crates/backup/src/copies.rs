@@ -281,7 +281,8 @@ impl Backup {
             .values()
             .filter(|job| is_ready(job))
             .map(|job| job.order.class());
-        let awake = classes.filter(|&class| class == DiskClass::Lookup || now >= rest_until);
+        // Clients are waiting for the ends of dead logs, and for urgent copies.
+        let awake = classes.filter(|&class| class <= DiskClass::Replay || now >= rest_until);
         let class = match self.scheduler.pick(now, awake) {
             Ok(class) => class,
             Err(later) if now < rest_until => return later.min(rest_until),
@@ -323,9 +324,7 @@ impl Backup {
             .jobs
             .get_mut(&key)
             .expect("it would have been forgotten");
-        self.scheduler
-            .pace()
-            .copied(now, job.order.purpose, job.order.is_urgent);
+        self.scheduler.pace().copied(now, job.order.purpose);
         if !matches!(job.stage, Stage::Writing { closes: true }) {
             let is_complete = job.received == job.order.segment.length;
             job.stage = if is_complete {

@@ -63,11 +63,10 @@ impl Pace {
         self.multiple_at = now;
     }
 
-    pub fn copied(&mut self, now: Time, purpose: Purpose, is_urgent: bool) {
+    pub fn copied(&mut self, now: Time, purpose: Purpose) {
         let most = match purpose {
             Purpose::End => 0.0,
             Purpose::Repair | Purpose::Merged => NEEDED_MULTIPLE_MAX,
-            Purpose::Replayed if is_urgent => NEEDED_MULTIPLE_MAX,
             Purpose::Replayed => MULTIPLE_MAX,
         };
         self.last_copy = Some(now);
@@ -101,7 +100,7 @@ mod tests {
             pace.background_starts(*now);
             *now = *now + MS * 2;
             pace.heads_written(*now, batch);
-            pace.copied(*now, Purpose::Replayed, false);
+            pace.copied(*now, Purpose::Replayed);
         }
         pace.copies_rest_until() - *now
     }

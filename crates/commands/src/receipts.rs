@@ -55,7 +55,7 @@ pub fn run_once<'a, 'log>(
     body: impl FnOnce(&mut Call<'a, 'log>) -> Outcome,
 ) -> Outcome {
     let Some(id) = id else { return body(call) };
-    call.is_once = true;
+    call.first_sent_ms = Some(id.sent_ms);
     if call.slot.is_none() {
         body(call)?;
         // Without keys, only a message can be an effect. The receipt then lies in its channel's slot.

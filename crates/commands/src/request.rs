@@ -58,8 +58,8 @@ pub struct Call<'a: 'log, 'log> {
     /// None if the request has named no key. The view must then not be used.
     pub slot: Option<Slot>,
     pub role: Role,
-    /// Its reply will be kept as a receipt.
-    pub is_once: bool,
+    /// Only under `ONCE`, when its reply will be kept as a receipt.
+    pub first_sent_ms: Option<u64>,
     /// A script is running this command.
     pub is_scripted: bool,
     /// These go out if the request takes effect, once that is saved.
@@ -141,6 +141,7 @@ impl<'a> Request<'a> {
         let slot = slot.unwrap_or_default();
         // Writing adds work without checking the limit, so that is checked once more at the end.
         let result = body(&mut call).and_then(|result| call.keys.charge(0).map(|()| result));
+        let first_sent_ms = call.first_sent_ms;
         let (effects, publications) = (call.keys.into_effects(), call.publications);
         self.tally.work += effects.work;
         let result = match result {
@@ -162,7 +163,7 @@ impl<'a> Request<'a> {
         let appended = if needs_no_append {
             Seq(0)
         } else {
-            self.append(slot, &effects)?
+            self.append(slot, &effects, first_sent_ms)?
         };
         self.tally.shown = self.tally.shown.max(effects.newest_seen).max(appended);
         self.shared.stats.expired += u64::from(effects.expired);
@@ -189,7 +190,7 @@ impl<'a> Request<'a> {
             shared: self.shared,
             slot,
             role: self.session.role.unwrap_or(Role::ReadOnly),
-            is_once: false,
+            first_sent_ms: None,
             is_scripted: false,
             publications: Vec::new(),
         }
@@ -337,7 +338,12 @@ impl<'a> Request<'a> {
         matches!(self.host.writes(), Writes::Refused(_)) && self.host.reach_expiry_watermark(at_ms)
     }
 
-    fn append(&mut self, slot: Slot, effects: &Effects) -> Outcome<Seq> {
+    fn append(
+        &mut self,
+        slot: Slot,
+        effects: &Effects,
+        first_sent_ms: Option<u64>,
+    ) -> Outcome<Seq> {
         let writes = &effects.writes[..];
         match self.host.writes() {
             Writes::Open => {}
@@ -346,9 +352,10 @@ impl<'a> Request<'a> {
         }
         let log = self.host.log();
         let is_removal = effects.only_removes && writes.iter().any(|it| it.kind != Kind::Receipts);
-        let appended = match is_removal {
-            true => log.append_removal(slot, writes),
-            false => log.append(slot, writes),
+        let appended = match first_sent_ms {
+            _ if is_removal => log.append_removal(slot, writes),
+            Some(sent_ms) => log.append_sent_at(slot, writes, sent_ms),
+            None => log.append(slot, writes),
         };
         let seq = appended.map_err(|error| match error {
             AppendError::OutOfMemory => self.refuse_growth(slot, writes),

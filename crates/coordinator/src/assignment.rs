@@ -36,6 +36,8 @@ pub struct Assigner {
     last_join: Time,
     /// The memory that each assignment with sources will need, once its sources' sizes are known.
     needs: BTreeMap<AssignmentId, u64>,
+    /// Those whose owners cannot replay them, and when they last said so.
+    complaints: BTreeMap<AssignmentId, Time>,
 }
 
 /// Some assignments of one log, cut up among new owners.
@@ -68,9 +70,17 @@ impl Assigner {
             .map(|assignment| assignment.id)
             .collect();
         self.needs.retain(|id, _| current.contains(id));
+        self.complaints.retain(|id, _| current.contains(id));
         if self.orphaned.is_empty() && self.outage_until.is_some_and(|until| turn.now >= until) {
             self.outage_until = None;
         }
+    }
+
+    /// Its owner cannot replay it, and it could not be handed on. Other moves may make room for it,
+    /// so they do not wait for it.
+    pub fn is_stranded(&self, assignment: AssignmentId, turn: &Turn) -> bool {
+        let complained = self.complaints.get(&assignment);
+        complained.is_some_and(|&at| turn.now < at + turn.config.timing.heartbeat())
     }
 
     pub fn nodes_are_returning(&self, turn: &Turn) -> bool {
@@ -186,6 +196,7 @@ impl Active {
         else {
             return;
         };
+        self.assigner.complaints.insert(assignment.id, turn.now);
         let (migration_sources, dead): (Vec<&Source>, Vec<_>) = assignment
             .sources
             .iter()

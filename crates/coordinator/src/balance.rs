@@ -331,8 +331,13 @@ impl Active {
         }
         // Each move is in the set twice, once under either log.
         let (mut slots, mut moves) = (BTreeMap::<LogId, usize>::new(), BTreeSet::new());
+        let mut stranded = BTreeSet::new();
         for assignment in map.assignments() {
             *slots.entry(assignment.log).or_default() += assignment.slots.count();
+            if self.assigner.is_stranded(assignment.id, turn) {
+                stranded.extend(assignment.sources.iter().map(|source| source.log));
+                continue;
+            }
             moves.extend(
                 assignment.sources.iter().flat_map(|source| {
                     [(assignment.log, source.log), (source.log, assignment.log)]
@@ -342,8 +347,15 @@ impl Active {
         let any_starts_full = map
             .up()
             .any(|member| member.duty == Duty::Full && !member.profile.starts_empty);
-        let mut is_calm =
-            turn.config.rebalance && self.recoveries.values().all(|recovery| recovery.is_stuck());
+        let moves_of = |log| {
+            moves
+                .range((log, LogId(0))..=(log, LogId(u64::MAX)))
+                .count()
+        };
+        let mut is_calm = turn.config.rebalance
+            && self.recoveries.iter().all(|(&log, recovery)| {
+                recovery.is_stuck() || stranded.contains(&log) && moves_of(log) == 0
+            });
         let (mut shares, mut live_bytes) = (Vec::new(), 0.0);
         for member in map.up() {
             let Some(health) = self
@@ -368,10 +380,7 @@ impl Active {
             let is_stale = stale_before
                 .get(&member.id)
                 .is_some_and(|&version| health.map_version < version);
-            let moves = moves
-                .range((member.log, LogId(0))..=(member.log, LogId(u64::MAX)))
-                .count()
-                + usize::from(is_stale);
+            let moves = moves_of(member.log) + usize::from(is_stale);
             live_bytes += health.live_bytes as f64;
             shares.push(Share {
                 node: member.id,

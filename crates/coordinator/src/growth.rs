@@ -49,7 +49,11 @@ impl Active {
         if self.lacks_figures_of_movers() {
             return;
         }
-        let mut to_come = self.bytes_to_come();
+        // Without a reserve, a master's own clients may take the room that its replay needs.
+        let mut to_come = match turn.config.absorb > 0 || turn.config.absorb_rack {
+            true => self.bytes_to_come(),
+            false => BTreeMap::new(),
+        };
         let version = self.ledger.committed.map.version;
         // What a master has wholly replayed may have shrunk since.
         to_come.retain(|&node, _| {

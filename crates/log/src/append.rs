@@ -31,11 +31,11 @@ impl Log {
     }
 
     #[inline]
-    fn append_record(
+    pub(crate) fn append_record(
         &mut self,
         slot: Slot,
         writes: &[Write],
-        is_removal: bool,
+        may_outgrow: bool,
     ) -> Result<Seq, AppendError> {
         let assignment = self
             .index
@@ -45,7 +45,7 @@ impl Log {
             return Ok(self.last_seq);
         }
         let bytes = writes.iter().map(Write::encoded_bytes).sum();
-        self.admit(slot, writes, bytes, is_removal)?;
+        self.admit(slot, writes, bytes, may_outgrow)?;
         let (head, value_bytes_before) = (self.head_with_room(bytes), self.value_bytes());
         let (start, first_seq) = (self.buffers[head].held.end, self.last_seq.next());
         for (number, write) in (1..).zip(writes) {
@@ -88,7 +88,7 @@ impl Log {
         slot: Slot,
         writes: &[Write],
         bytes: usize,
-        is_removal: bool,
+        may_outgrow: bool,
     ) -> Result<(), AppendError> {
         let too_large = |write: &Write| {
             write.key.len() > KEY_BYTES_MAX || write.value.len() > self.value_bytes_max()
@@ -127,7 +127,7 @@ impl Log {
             self.sweeper.encourage();
         }
         let outgrows = !only_deletes
-            && !is_removal
+            && !may_outgrow
             && grown > limit
             && bytes > self.replaced_bytes(slot, writes);
         if outgrows
@@ -144,7 +144,7 @@ impl Log {
     }
 
     /// The size of the values that these writes would turn into garbage.
-    fn replaced_bytes(&self, slot: Slot, writes: &[Write]) -> usize {
+    pub(crate) fn replaced_bytes(&self, slot: Slot, writes: &[Write]) -> usize {
         let find = |write: &Write| self.find(self.index.hash(slot, write.key), write.key);
         let mut replaced: Vec<_> = writes
             .iter()

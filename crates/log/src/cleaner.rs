@@ -9,6 +9,7 @@ use crate::Log;
 use crate::buffer::{BufferId, Handle};
 use crate::compaction::Compaction;
 use crate::merge::Merge;
+use crate::shedding::Shedding;
 use crate::table::Table;
 use crate::turn::Turn;
 use scatterback_probes::{Mark, Mutant, Stopwatch};
@@ -29,6 +30,7 @@ pub(crate) struct Cleaner {
     merge: Option<Merge>,
     /// The index of dropped slots, whose entries still count as live in their buffers.
     pub dropped: Vec<Table>,
+    pub sheddings: Vec<Shedding>,
     /// Buffers that have lost all their replicas, and are to be merged for that reason alone.
     pub rewrites: BTreeSet<BufferId>,
     /// Whether a write has found no room since the last turn.
@@ -59,11 +61,12 @@ impl Log {
             if std::mem::take(&mut self.replayed.finishes_once_dropped) {
                 self.finish_replay();
             }
+            let is_shedding = self.shedding_turn();
             let write_waits = std::mem::take(&mut self.cleaner.write_waits);
             let compacted = self.compaction_turn(wall_ms, write_waits);
             let merged = self.merge_turn(wall_ms, write_waits && !compacted);
             let wall_ms = wall_ms + u64::from(Mutant::ExpireEarly.is_on()) * 86_400_000;
-            self.sweep(wall_ms, may_append, write_waits) || compacted || merged
+            self.sweep(wall_ms, may_append, write_waits) || compacted || merged || is_shedding
         })
     }
 

@@ -22,9 +22,10 @@
 //! | `capture` | reading a whole slot as it was at one instant |
 //! | `replay`, `export` | entries that come from another master, or go to one |
 //! | `settled` | keys that were looked up ahead of a replay |
+//! | `shedding` | dropping what was replayed, when its slots are handed on |
 //! | `page_pool` | memory that another thread makes ready |
 //! | `revision` | changing which buffers are on disk |
-//! | `memory` | what counts as full |
+//! | `memory`, `overdraft` | what counts as full, and the exception after a crash |
 //! | `cleaner`, `victims` | when to clean, and what |
 //! | `compaction`, `merge` | cleaning memory alone, and the disk too |
 //! | `sweeper`, `survey` | expiry, and dropping tombstones |
@@ -43,6 +44,7 @@ mod index;
 mod log;
 mod memory;
 mod merge;
+mod overdraft;
 mod page_pool;
 mod region;
 mod replay;
@@ -50,6 +52,7 @@ mod revision;
 mod roster;
 mod saved;
 mod settled;
+mod shedding;
 mod survey;
 mod suspects;
 mod sweeper;

@@ -6,6 +6,7 @@ use crate::capture::Captures;
 use crate::cleaner::Cleaner;
 use crate::damage::Verify;
 use crate::index::{Found, Index, KeyHash, SlotState, Tally};
+use crate::overdraft::Overdraft;
 use crate::region::prefetch;
 use crate::replay::Replayed;
 use crate::revision::Revisions;
@@ -45,6 +46,7 @@ pub struct Log {
     pub(crate) captures: Captures,
     pub(crate) cleaner: Cleaner,
     pub(crate) sweeper: Sweeper,
+    pub(crate) overdraft: Overdraft,
     pub(crate) grown_bytes: i64,
     pub(crate) grown_bytes_max: i64,
     pub(crate) keys_expired: u64,
@@ -68,6 +70,7 @@ impl Log {
             captures: Captures::default(),
             cleaner: Cleaner::default(),
             sweeper: Sweeper::default(),
+            overdraft: Overdraft::default(),
             grown_bytes: 0,
             grown_bytes_max: i64::MAX,
             keys_expired: 0,

@@ -94,6 +94,12 @@ impl Log {
         self.lasting_bytes() < self.replay_limit_bytes()
     }
 
+    /// Whether there would be room for all that is to come, even if none of it replaced anything.
+    pub fn has_room_for_all_replays(&self) -> bool {
+        let reserved = self.replayed.needs.reserved_bytes;
+        self.lasting_bytes().saturating_add(reserved) <= self.capacity_bytes()
+    }
+
     /// The sequence number of the key's newest entry.
     pub fn seq_of(&self, slot: Slot, key: &[u8]) -> Option<Seq> {
         self.get(slot, key).map(|entry| entry.seq)
@@ -296,7 +302,10 @@ impl Log {
         if let Some(old) = old {
             self.buffers.entry(old.location).verified();
         }
-        if self.lasting_bytes() + entry.len() > self.replay_limit_bytes() {
+        let old_bytes = old.map_or(0, |old| self.buffers.entry(old.location).len());
+        if entry.len() > old_bytes
+            && self.lasting_bytes() + entry.len() - old_bytes > self.replay_limit_bytes()
+        {
             return Err(ReplayError::OutOfMemory);
         }
         if !self.claim(entry.len(), self.ceiling_bytes()) {
@@ -310,7 +319,8 @@ impl Log {
             .push(side, entry.len(), |out| entry.copy_to(assignment, out));
         let live_before = self.live_bytes();
         self.link(hash, old, location);
-        self.replayed.added_bytes += self.live_bytes().saturating_sub(live_before) as u64;
+        let added_bytes = self.replayed.added_bytes + self.live_bytes() as u64;
+        self.replayed.added_bytes = added_bytes.saturating_sub(live_before as u64);
         self.skip_past(entry.seq());
         self.revisions.planned_disk_bytes += entry.len();
         if entry.kind() == Kind::Tombstone {

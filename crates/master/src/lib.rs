@@ -296,6 +296,9 @@ impl Master {
     /// The second half: clean, and replicate what commands have appended.
     pub fn finish(&mut self, clock: Clock, turn: &mut Turn) -> Time {
         let may_append = self.has_lease(turn.now) && self.takes_writes() && !self.is_backlogged();
+        if self.takeovers.take_news_of_death() {
+            self.log.open_overdraft(clock.wall_ms);
+        }
         let has_more = self.log.maintain(clock.wall_ms, may_append);
 
         let deadline = self

@@ -74,6 +74,9 @@ impl Slots {
                         // A replay may have been cut short, and only finishing it lets its buffers
                         // be cleaned.
                         log.finish_replay();
+                        if let Some(up_to) = takeovers.inherited_up_to(slots.first) {
+                            log.shed(slots, up_to);
+                        }
                     }
                 }
                 self.migrating_out.insert(assignment.id, slots);

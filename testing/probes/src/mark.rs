@@ -27,6 +27,7 @@ listed_enum! {
         WriteHeldForCleaner,
         /// A replay ran out of memory, so its buffers went to disk before it ended, to be cleaned.
         ReplayOfferedEarly,
+        ReplayedEntryShed,
         HeadAbandoned,
         JournalFull,
         JournalReplayed,

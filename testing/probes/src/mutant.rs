@@ -157,6 +157,10 @@ listed_enum! {
         LimitOnLiveBytes,
         /// Rule 16: copies give way to look-ups and replays even if memory is waiting for them.
         CopiesAlwaysGiveWay,
+        /// An owner that hands slots on drops what clients wrote there, with what it had replayed.
+        ShedOwnWrites,
+        /// A slot's sources are replayed all at once, however short memory is.
+        OlderSourcesNeverWait,
         /// A segment whose directory has not come is taken not to hold the key.
         LateDirectoryIsEmpty,
         /// A look-up goes through the segments by their ids, and not by their newest entries.

@@ -100,7 +100,7 @@ fn run_cached(call: &mut Call, may_write: bool) -> Outcome {
     match call.shared.scripts.get(call.args[1]) {
         Some(compiled) => run(call, &compiled, lists, may_write),
         // This answer must not be kept as the request's, which is to be sent again with the text.
-        None if call.is_once => Err(refused(NO_SCRIPT)),
+        None if call.first_sent_ms.is_some() => Err(refused(NO_SCRIPT)),
         None => Err(error(NO_SCRIPT)),
     }
 }

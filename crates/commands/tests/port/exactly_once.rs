@@ -116,6 +116,21 @@ fn a_full_node_still_deletes() {
 }
 
 #[test]
+fn a_full_recovery_master_takes_some_writes_that_were_sent_before_the_death() {
+    let mut rig = Rig::new();
+    rig.host.log.set_growth_limit(Some(0));
+    rig.host.log.open_overdraft(START_MS);
+    let mut set = |seq, sent_ms| {
+        let command = format!("SET k{seq} {}", "v".repeat(1000));
+        rig.ask(&once("c", seq, seq - 1, sent_ms, &command))
+    };
+    assert!(set(1, START_MS + 1).starts_with("-OOM"));
+    let taken = (2..).take_while(|&seq| set(seq, START_MS) == "+OK").count() as u64;
+    let most = rig.host.log.usage().capacity_bytes / 100 / 1000;
+    assert!((1..=most).contains(&taken), "{taken}");
+}
+
+#[test]
 fn the_sweeper_does_not_make_a_slot_look_busy() {
     let mut rig = Rig::new();
     rig.ask(&once("c", 1, 0, START_MS, "INCR k"));

@@ -29,6 +29,9 @@ pub struct Takeover {
     is_open: bool,
     /// The replay has contradicted a look-up, so no more look-ups are believed.
     distrusts_lookups: bool,
+    /// The log's last number before these slots could first be written to. Their entries up to it
+    /// came from the sources.
+    inherited_up_to: Option<Seq>,
     report: Retry,
     /// What the coordinator was last told of the sources together.
     reported: Progress,
@@ -107,6 +110,7 @@ impl Takeover {
             stage: Stage::Replaying,
             is_open: false,
             distrusts_lookups: false,
+            inherited_up_to: None,
             report: Retry::at(turn.now + timing.renewal()),
             reported: Progress::Waiting,
         }
@@ -157,6 +161,30 @@ impl Takeover {
                 (self.reported, self.report) = (Progress::Waiting, Retry::default());
             }
         }
+    }
+
+    /// Called whenever a fence may have become known, before any command runs.
+    pub fn note_fences(&mut self, log: &Log) {
+        if self.inherited_up_to.is_none() && self.fence() != Time::NEVER {
+            self.inherited_up_to = Some(log.last_seq());
+        }
+    }
+
+    /// Up to which number its entries came from the sources, unless it has all of them.
+    pub fn inherited_up_to(&self) -> Option<Seq> {
+        match self.inherited_up_to {
+            _ if !self.is_replaying() => None,
+            Some(seq) if !Mutant::ShedOwnWrites.is_on() => Some(seq),
+            // Nothing has been written yet.
+            _ => Some(Seq(u64::MAX)),
+        }
+    }
+
+    /// The dead logs that come before a source which is still being replayed, and can be.
+    pub fn overtaken(&self, logs: &DeadLogs) -> impl Iterator<Item = Ticket> {
+        let newest = self.sources.iter().rposition(|it| it.is_coming(logs));
+        let older = &self.sources[..newest.unwrap_or(0)];
+        older.iter().filter_map(Source::ticket)
     }
 
     pub fn postpone_copying(&mut self, time: Time) {
@@ -303,6 +331,22 @@ impl Source {
     pub fn migration(&mut self) -> Option<&mut Migration> {
         match &mut self.state {
             SourceState::Live(migration) => Some(migration),
+            _ => None,
+        }
+    }
+
+    /// It is being replayed, and nothing is known to keep that from ending.
+    pub fn is_coming(&self, logs: &DeadLogs) -> bool {
+        match &self.state {
+            SourceState::Live(migration) => migration.is_alive(),
+            SourceState::Dead(ticket) => logs[ticket].loss().is_none(),
+            SourceState::Unknown | SourceState::Replayed => false,
+        }
+    }
+
+    pub fn ticket(&self) -> Option<Ticket> {
+        match self.state {
+            SourceState::Dead(ticket) => Some(ticket),
             _ => None,
         }
     }

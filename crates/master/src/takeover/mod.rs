@@ -35,7 +35,7 @@ use scatterback_protocol::takeover::{Chunk, DirectoryRuns, Manifest, MigrationCh
 use scatterback_protocol::takeover::{MigrationPart, Read, ReadPart, Ticket};
 use scatterback_protocol::time::drift;
 use scatterback_protocol::{Addr, AssignmentId, LogId, Seq, Slot, SlotRange, Time, Timing};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// The most that chunks may take, on their way and waiting to be replayed.
@@ -86,6 +86,8 @@ pub struct Takeovers {
     /// What the log's replayed bytes will come to, going by the manifests.
     expected_bytes: u64,
     has_large_share: bool,
+    /// A dead log has become a source since this was last asked.
+    has_news_of_death: bool,
 }
 
 /// What is left of one turn's work, after which the master's other keys get their turn. Each part
@@ -119,6 +121,7 @@ impl Takeovers {
             progress: 0,
             expected_bytes: 0,
             has_large_share: false,
+            has_news_of_death: false,
         }
     }
 
@@ -252,11 +255,13 @@ impl Takeovers {
             }
             let dead_log = DeadLog::new((source, ticket), slots, &manifest, turn.now, self.timing);
             self.dead_logs.insert(ticket, dead_log);
+            self.has_news_of_death = true;
         }
         for dead_log in self.dead_logs.values_mut().filter(|it| it.log() == source) {
             dead_log.fence_at(fence_at);
             dead_log.follow_manifest(&manifest, checksum(encoded), turn.map);
         }
+        self.note_fences(log);
         self.lookups.forget_unavailable();
         self.progress += 1;
     }
@@ -266,6 +271,15 @@ impl Takeovers {
         if let Some(takeover) = takeovers.find(|it| it.id() == assignment) {
             takeover.postpone_copying(until);
         }
+    }
+
+    pub fn take_news_of_death(&mut self) -> bool {
+        std::mem::take(&mut self.has_news_of_death)
+    }
+
+    /// If the slot's replay is unfinished: up to which number its entries came from its sources.
+    pub fn inherited_up_to(&self, slot: Slot) -> Option<Seq> {
+        takeover_of(&self.assignments, slot)?.inherited_up_to()
     }
 
     /// Whether some takeover is going to finish the log's replay.
@@ -311,6 +325,7 @@ impl Takeovers {
             // By answering, its master says that it has stopped, so no lease is waited out.
             source.fence_at(now);
         }
+        self.note_fences(log);
     }
 
     pub fn take_found(&mut self, from: Addr, ticket: Ticket, entry: Bytes, now: Time) {
@@ -374,8 +389,14 @@ impl Takeovers {
         let taken = |it: &DeadLog| it.bytes_waiting() + it.bytes_expected();
         let taken = self.dead_logs.values().map(taken).sum();
         let mut window = self.window_bytes.saturating_sub(taken);
-        for dead_log in self.dead_logs.values_mut() {
-            deadline = deadline.min(dead_log.ask(has_room, &mut window, turn.now, turn.out));
+        let deferred = self.deferred_logs(log);
+        for (ticket, dead_log) in &mut self.dead_logs {
+            let window = if deferred.contains(ticket) {
+                &mut 0
+            } else {
+                &mut window
+            };
+            deadline = deadline.min(dead_log.ask(has_room, window, turn.now, turn.out));
         }
         let me = (self.owner, self.obstacle.is_none());
         for takeover in self.assignments.values_mut() {
@@ -385,6 +406,31 @@ impl Takeovers {
             deadline = deadline.min(takeover.report(me, &self.dead_logs, self.timing, turn));
         }
         deadline
+    }
+
+    /// An older source has values that a newer one replaces or deletes, and on the way the slots
+    /// could outgrow a memory that they fit in. So if memory is short, the newer is replayed first.
+    fn deferred_logs(&self, log: &Log) -> BTreeSet<Ticket> {
+        if log.has_room_for_all_replays() || Mutant::OlderSourcesNeverWait.is_on() {
+            return BTreeSet::new();
+        }
+        let takeovers = self.assignments.values();
+        let overtaken = takeovers.flat_map(|it| it.overtaken(&self.dead_logs));
+        let mut deferred: BTreeSet<Ticket> = overtaken.collect();
+        // Two logs may each be the newer one for some slots.
+        let mut sources = self.assignments.values().flat_map(Takeover::sources);
+        let goes_ahead = |source: &Source| {
+            source.is_coming(&self.dead_logs)
+                && source.ticket().is_none_or(|it| !deferred.contains(&it))
+        };
+        if !sources.any(goes_ahead) {
+            deferred.clear();
+        }
+        deferred
+    }
+
+    fn note_fences(&mut self, log: &Log) {
+        (self.assignments.values_mut()).for_each(|it| it.note_fences(log));
     }
 
     fn look_up(&mut self, log: &mut Log, budget: &mut Budget, turn: &mut Turn) -> Time {

@@ -89,7 +89,13 @@ fn script(mutant: Mutant) -> Option<Script> {
         StopWithoutCheckpointing => {
             return Some((losses::in_memory, losses::power_is_lost_after_a_clean_stop));
         }
-        SettledBeforeMigrated => {
+        OlderSourcesNeverWait => {
+            return Some((
+                room::one_small_slot,
+                room::slot_is_refilled_between_two_deaths,
+            ));
+        }
+        SettledBeforeMigrated | ShedOwnWrites => {
             return Some((
                 stranded::crowdable,
                 stranded::first_recovery_master_is_slow_to_migrate,

@@ -4,7 +4,7 @@
 use crate::limits::small_memories;
 use crate::stage::{FOREVER, SECOND, Stage, play_with};
 use scatterback_protocol::health::Health;
-use scatterback_protocol::message::{Message, ToMaster};
+use scatterback_protocol::message::{Message, ToCoordinator, ToMaster};
 use scatterback_protocol::{Slot, room};
 use scatterback_sim::clients::{Command, KeyKind, Reply, Request};
 use scatterback_sim::world::Id;
@@ -282,4 +282,74 @@ pub fn replayed_keys_are_overwritten(world: &mut World) {
     }
     world.heal_network();
     shrink(world, cold);
+}
+
+pub fn one_small_slot(seed: u64) -> Setup {
+    Setup {
+        memory_bytes: 128 << 10,
+        cold_keys: 220,
+        watchers: true,
+        ..one_slot(seed)
+    }
+}
+
+#[test]
+fn a_slot_that_fits_is_replayed_although_its_two_sources_together_do_not() {
+    play_with(one_small_slot, slot_is_refilled_between_two_deaths);
+}
+
+pub fn slot_is_refilled_between_two_deaths(world: &mut World) {
+    let cold = world.keys(|key| key.kind == KeyKind::Cold);
+    let (first, second) = cold.split_at(cold.len() / 2);
+    world.obstruct(Fate::Lost, FOREVER, |packet| {
+        matches!(
+            packet.message,
+            Message::Coordinator(ToCoordinator::DropSources { .. })
+        )
+    });
+    first.iter().for_each(|&key| assert!(grow(world, key)));
+    world.kill(master_of(world, cold[0]));
+    world.run_for(SECOND * 3);
+    shrink(world, first.iter().copied());
+    second.iter().for_each(|&key| assert!(grow(world, key)));
+    world.kill(master_of(world, cold[0]));
+    let complaint = world.run_until_sent(SECOND * 3, |packet| {
+        matches!(
+            packet.message,
+            Message::Coordinator(ToCoordinator::CannotReplay { .. })
+        )
+    });
+    if complaint.is_some() {
+        Promise::Recovery.fail("a slot that fits has run its owner out of memory");
+    }
+    world.heal_network();
+    shrink(world, second.iter().copied());
+}
+
+#[test]
+fn the_balancer_makes_room_for_a_large_slot_that_fits_nowhere() {
+    let setup = |seed| Setup {
+        rebalance: true,
+        ..few_slots(0, seed)
+    };
+    play_with(setup, |world| {
+        let mut grown = grow_a_large_slot(world);
+        let large = world.workload.keys[grown[0]].slot;
+        let others = cold_keys_by_slot(world)
+            .into_iter()
+            .filter(|(slot, _)| *slot != large);
+        let ballast = others.flat_map(|(_, keys)| keys.into_iter().take(18));
+        grown.extend(ballast.filter(|&key| grow(world, key)));
+        world.run_for(SECOND * 10);
+        world.kill(master_of(world, grown[0]));
+        world.run_for(SECOND * 30);
+        assert!(
+            world
+                .observer
+                .map
+                .assignments()
+                .all(|it| it.sources.is_empty())
+        );
+        shrink(world, grown);
+    });
 }

@@ -286,6 +286,28 @@ fn slots_that_are_handed_on_keep_the_writes_of_their_first_recovery_master() {
 }
 
 #[test]
+fn a_recovery_master_keeps_nothing_else_of_the_slots_that_it_hands_on() {
+    play_with(crowdable, |world| {
+        let (recovery_master, thawed) = strand_a_recovery_master(world);
+        world.obstruct(Fate::Lost, SECOND * 2, |packet| {
+            matches!(packet.message, Message::Master(ToMaster::Pull(_)))
+        });
+        world.await_sent(|packet| matches!(packet.message, Message::Master(ToMaster::Pull(_))));
+        world.run_for(SECOND / 2);
+        for index in world.keys(|key| key.kind == KeyKind::Cold) {
+            let key = &world.workload.keys[index];
+            let (slot, name) = (key.slot, key.name.clone());
+            if world.observer.owner(slot) != Some(recovery_master) {
+                let log = world.log_in_memory(recovery_master).expect("it is running");
+                let is_kept = log.get(slot, name.as_bytes()).is_some();
+                assert_eq!(is_kept, thawed.contains(&index), "{name}");
+            }
+        }
+        delete_cold_keys(world);
+    });
+}
+
+#[test]
 fn slots_that_are_handed_on_survive_the_death_of_either_side() {
     play_with(crowdable, |world| {
         let (recovery_master, settled) = strand_a_recovery_master(world);
