@@ -7,7 +7,7 @@ use crate::Turn;
 use bytes::Bytes;
 use scatterback_probes::Mark;
 use scatterback_protocol::copies::{BackupId, Transfers};
-use scatterback_protocol::map::Duty;
+use scatterback_protocol::map::{Duty, Member};
 use scatterback_protocol::message::{CopyOrder, CopyOutcome, CopyReport, Origin, Purpose};
 use scatterback_protocol::segment::{Replica, ReplicaState, SegmentInfo};
 use scatterback_protocol::{COPIES, LogId, NodeId, Penalties, Retry, Time};
@@ -189,7 +189,18 @@ impl Copies {
             let staying = replica_map.answers().filter(is_fit).filter(stays);
             let staying = in_emptiest_racks(staying.collect(), &taken, view);
             let target = turn.rng.choose_multiple(staying, 1).pop();
-            let target = target.or_else(|| replica_map.answers().find(is_fit));
+            // Nor is a draining backup chosen merely because it was quicker to answer the seal.
+            let is_awaited = |member: &Member| {
+                member.duty != Duty::Draining
+                    && !view.detector.is_in_doubt(member.id)
+                    && !taken.contains(machine(member.id, view))
+                    && replica_map.answers().all(|it| it.node != member.id)
+            };
+            let last_resort = || {
+                let answer = replica_map.answers().find(is_fit);
+                answer.filter(|_| !view.state.map.up().any(is_awaited))
+            };
+            let target = target.or_else(last_resort);
             let Some(((origin, _), target)) = origin.zip(target) else {
                 break;
             };
