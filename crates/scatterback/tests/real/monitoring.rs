@@ -22,6 +22,8 @@ const MANUAL: &str = include_str!("../../../../docs/operations.md");
 fn a_crash_shows_in_the_metrics_and_in_one_line_of_the_log() {
     let mut fixture = Fixture::start(Settings {
         coordinators: 1,
+        // Some alerts use metrics that only a cluster with racks has.
+        racks: std::num::NonZero::new(6),
         ..Settings::default()
     });
     let [node, coordinator] =
