@@ -2,7 +2,7 @@
 
 A node may name its rack, and a master then keeps itself and each segment's three backups in as many racks as it can. With 60 nodes
 in six racks under load, a rack of ten was killed together with the active coordinator. Nothing was lost in any run, and after a kill
-every probed key had answered within 2 s. [The runs](#runs) were on an overloaded machine, and one with a silent rack missed that.
+every probed key had answered within 2 s. [The runs](#runs) were on an overloaded machine, and one of three in which the rack fell silent instead missed that.
 
 ## The problem
 Among 400 nodes that draw backups at random, a dead rack of 20 takes every copy of about 16 of its own segments, by a model. The only remedy was to
@@ -30,7 +30,13 @@ after the fault, and every run is listed. In each, all 2.6 million values were r
 |---|---|---|---|---|---|---|---|
 | kill | before e7c1d89, with an earlier probe | 48 | 47 | | 1,796 | 825 | 2,300 |
 | kill | 895607f | 214 | 99 | 365 | 1,769 | 752 | 1,925 |
+| kill | e50a221 | 128 | 62 | 247 | 1,051 | 264 | 1,365 |
+| kill | e50a221 | 132 | 52 | 256 | 1,528 | 556 | 1,747 |
 | silent | 895607f | 148 | 578 | 1,078 | **2,733** | 1,167 | 2,648 |
+| silent | e50a221 | 111 | 513 | 678 | 1,510 | 359 | 2,896 |
+| silent | e50a221 | 121 | 514 | 655 | 1,640 | 458 | 2,623 |
+
+In the run that missed, the benchmark's own sender was up to 895 ms late. No run was on a quiet machine.
 
 ## What we got wrong
 The simulator's story with racks failed in 6 of its first 320 seeds, each time because the coordinator waited 4.8 s for the dead to return, as it does in an outage of
