@@ -116,7 +116,9 @@ impl Active {
                 slots,
                 reached,
             } => self.plan_moves(log, &slots, &reached, turn),
-            ToCoordinator::CannotReplay { log, assignment } => self.hand_on(log, assignment, turn),
+            ToCoordinator::CannotReplay { log, assignment } => {
+                self.assigner.note_complaint(log, assignment, turn)
+            }
             ToCoordinator::Suspect { log } => self.detector.suspect(log, state, turn),
             ToCoordinator::RaiseMinOpenSegment {
                 log,
@@ -191,6 +193,7 @@ impl Active {
         if is_tick {
             self.detector.tick(&self.ledger.committed, turn);
             self.start_recoveries(turn);
+            self.answer_complaints(turn);
             if turn
                 .ticks
                 .is_multiple_of(turn.config.ticks_in(Timing::retry))

@@ -15,6 +15,8 @@ use scatterback_protocol::{AssignmentId, LogId, NodeId, Slot, SlotRange, Time};
 use std::collections::{BTreeMap, BTreeSet};
 
 const ORPHANED_LOGS_PER_TURN_MAX: usize = 16;
+const COMPLAINTS_PER_TICK_MAX: usize = 64;
+const HANDOVERS_PER_OWNER_MAX: usize = 4;
 /// Each handing on adds one, so slots cannot go round for ever.
 const MIGRATION_SOURCES_MAX: usize = 12;
 /// After this many, slots go only to nodes that have [`AMPLE_ROOM_PARTS`] free. Several recoveries
@@ -38,6 +40,8 @@ pub struct Assigner {
     needs: BTreeMap<AssignmentId, u64>,
     /// Those whose owners cannot replay them, and when they last said so.
     complaints: BTreeMap<AssignmentId, Time>,
+    /// The complaints since the last tick. Those that it does not get to will be repeated.
+    unanswered: BTreeSet<(LogId, AssignmentId)>,
 }
 
 /// Some assignments of one log, cut up among new owners.
@@ -51,7 +55,22 @@ struct Division {
     fit: Fit,
 }
 
+impl Division {
+    fn take_from(&self, free_bytes: &mut BTreeMap<NodeId, u64>) {
+        for (run, node) in &self.runs {
+            let taken = memory_bytes(self.sizes[run.clone()].iter().copied());
+            let free = free_bytes.entry(*node).or_default();
+            *free = free.saturating_sub(taken);
+        }
+    }
+}
+
 impl Assigner {
+    pub fn note_complaint(&mut self, log: LogId, assignment: AssignmentId, turn: &Turn) {
+        self.complaints.insert(assignment, turn.now);
+        self.unanswered.insert((log, assignment));
+    }
+
     pub fn follow_map(&mut self, draft: &State, turn: &Turn) {
         let logs: BTreeSet<LogId> = draft
             .map
@@ -147,11 +166,7 @@ impl Active {
                 let division = self
                     .divide_outside_its_rack(log, &orphans, &candidates)
                     .unwrap_or_else(|| self.divide(orphans, candidates));
-                for (run, node) in &division.runs {
-                    let taken = memory_bytes(division.sizes[run.clone()].iter().copied());
-                    let free = free_bytes.entry(*node).or_default();
-                    *free = free.saturating_sub(taken);
-                }
+                division.take_from(&mut free_bytes);
                 self.assign(division);
                 self.assigner.orphaned.remove(&log);
             }
@@ -179,24 +194,40 @@ impl Active {
         Some(self.divide(orphans.to_vec(), outside)).filter(|division| division.fit == Fit::All)
     }
 
-    /// An owner is out of memory, or cannot reach its migration source. Others take over, and it
-    /// migrates them what it has.
-    pub fn hand_on(&mut self, log: LogId, assignment: AssignmentId, turn: &mut Turn) {
-        let draft = &self.ledger.draft;
-        if draft
-            .live_log(log)
-            .is_none_or(|record| !record.has_min_open_segment())
-        {
+    /// Called at each tick. An owner complains of all its assignments, but gets the memory back of
+    /// those that it hands on, and may then finish the others. So only a few go at a time.
+    pub fn answer_complaints(&mut self, turn: &mut Turn) {
+        let mut complaints = Vec::from_iter(std::mem::take(&mut self.assigner.unanswered));
+        if complaints.is_empty() {
             return;
         }
-        let Some(assignment) = draft
-            .map
-            .assignments()
-            .find(|it| (it.log, it.id) == (log, assignment))
-        else {
-            return;
-        };
-        self.assigner.complaints.insert(assignment.id, turn.now);
+        turn.rng.shuffle(&mut complaints);
+        let (mut free_bytes, mut handed_on) = (self.free_bytes(), BTreeMap::new());
+        for (log, assignment) in complaints.into_iter().take(COMPLAINTS_PER_TICK_MAX) {
+            let count: &mut usize = handed_on.entry(log).or_default();
+            if *count < HANDOVERS_PER_OWNER_MAX
+                && let Some(division) = self.hand_on(log, assignment, &free_bytes, turn)
+            {
+                *count += 1;
+                division.take_from(&mut free_bytes);
+                self.assign(division);
+            }
+        }
+    }
+
+    /// An owner is out of memory, or cannot reach its migration source. Others take over, and it
+    /// migrates them what it has.
+    fn hand_on(
+        &self,
+        log: LogId,
+        assignment: AssignmentId,
+        free_bytes: &BTreeMap<NodeId, u64>,
+        turn: &mut Turn,
+    ) -> Option<Division> {
+        let draft = &self.ledger.draft;
+        draft.live_log(log).filter(|it| it.has_min_open_segment())?;
+        let mut assignments = draft.map.assignments();
+        let assignment = assignments.find(|it| (it.log, it.id) == (log, assignment))?;
         let (migration_sources, dead): (Vec<&Source>, Vec<_>) = assignment
             .sources
             .iter()
@@ -205,7 +236,7 @@ impl Active {
             || migration_sources.len() >= MIGRATION_SOURCES_MAX
             || !dead.iter().all(|source| self.has_digest(source.log))
         {
-            return;
+            return None;
         }
         let is_fit = |member: &&Member| {
             member.log != log
@@ -224,7 +255,7 @@ impl Active {
         let (assignment, is_move) = (assignment.clone(), dead.is_empty());
         let may_be_partial = migration_sources.len() < PARTIAL_HANDOVERS_MAX;
         let needs_ample_room = migration_sources.len() >= TIGHT_HANDOVERS_MAX;
-        let mut candidates = shuffled(members, &self.free_bytes(), turn);
+        let mut candidates = shuffled(members, free_bytes, turn);
         if needs_ample_room {
             candidates.retain(|it| {
                 let health = self.detector.health(it.node);
@@ -238,14 +269,14 @@ impl Active {
             candidates = Vec::from_iter(emptiest.filter(|it| it.free_bytes > 0));
         }
         if candidates.is_empty() {
-            return;
+            return None;
         }
         let slots = assignment.slots;
         let division = self.divide(vec![assignment], candidates);
-        if division.fit == Fit::All || division.fit == Fit::Some && may_be_partial {
+        (division.fit == Fit::All || division.fit == Fit::Some && may_be_partial).then(|| {
             tracing::warn!(%log, %slots, "an owner cannot replay its slots; handing them on");
-            self.assign(division);
-        }
+            division
+        })
     }
 
     /// Whether the nodes that have lost their logs outnumber those that are known to be well. The
