@@ -28,6 +28,7 @@ Entries from before the renaming of terms keep the words of their time:
 - [core-protocol.md](core-protocol.md): where the protocol departs from RAMCloud's, and why
 - [watcher.md](watcher.md): proving a crash, so that nobody waits for a timeout or a lease
 - [whole-slots.md](whole-slots.md): room for failures, when a slot cannot be divided
+- [full-memory.md](full-memory.md): recoveries in a cluster that is at its limit
 - [old-disks.md](old-disks.md): finding out disks that have gone back in time
 - [without-a-coordinator.md](without-a-coordinator.md): one crash should not stop every master
 - [partial-partitions.md](partial-partitions.md): nodes that reach the coordinator, but not each other
