@@ -253,7 +253,8 @@ fn witness_names_the_master_that_someone_else_stopped() {
             .as_array()
             .unwrap()
             .iter()
-            .any(|it| it["frozen_ms"][&victim].is_u64()),
+            .flat_map(|it| it["freezes"].as_array().unwrap())
+            .any(|it| it["master"] == victim.as_str() && it["length_ms"].is_u64()),
         "{report}"
     );
     assert!(

@@ -246,7 +246,7 @@ impl fmt::Display for Report {
             "  keys        {keys}: {loaded_per_second} loaded and {checked_per_second} read a second"
         )?;
         write!(f, "{}", self.history)?;
-        let mut freezes: Vec<u64> = self.outages.iter().filter_map(Outage::freeze_ms).collect();
+        let mut freezes: Vec<u64> = self.outages.iter().flat_map(Outage::freezes_ms).collect();
         freezes.sort_unstable();
         if let Some(worst) = freezes.last() {
             let (count, median) = (freezes.len(), freezes[freezes.len() / 2]);

@@ -3,7 +3,7 @@
 
 use scatterback_client::{Client, Slot};
 use scatterback_protocol::slot::SLOT_COUNT;
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashSet};
 use std::convert::Infallible;
 use std::fmt;
 use std::net::SocketAddr;
@@ -25,23 +25,38 @@ pub struct Outages(Mutex<State>);
 pub struct Outage {
     began: String,
     length_ms: u64,
-    /// The masters that lost most of their slots at once. For each, the longest time for which some
-    /// request was slow.
-    frozen_ms: BTreeMap<SocketAddr, u64>,
+    /// One for each time that a master lost most of its slots at once, in order.
+    freezes: Vec<Freeze>,
     /// The longest waits for other masters' keys, or 0 if none was slow.
     other_reads_ms: u64,
     other_writes_ms: u64,
+}
+
+#[derive(Clone, serde::Serialize)]
+struct Freeze {
+    master: SocketAddr,
+    /// The longest time for which some request for its slots was slow.
+    length_ms: u64,
+    longest_wait_ms: u64,
 }
 
 #[derive(Default)]
 struct State {
     /// Each slot's owner at the last look.
     owners: Vec<SocketAddr>,
+    looked: Option<Instant>,
     waiting: usize,
-    /// The present outage: its slow requests, and the master that each slot was taken from.
+    /// The present outage: its slow requests, and the masters that were replaced in it.
     delays: Vec<Delay>,
-    taken_from: HashMap<usize, SocketAddr>,
+    replacements: Vec<Replacement>,
     ended: Vec<Outage>,
+}
+
+struct Replacement {
+    master: SocketAddr,
+    slots: HashSet<usize>,
+    /// The last look at which it had them.
+    after: Instant,
 }
 
 struct Delay {
@@ -88,12 +103,12 @@ impl Outages {
 
     /// Watches the map of a client that is in use, and prints each outage when it has ended.
     pub async fn follow(&self, client: &Client) -> Infallible {
-        self.state().look(owners(client));
+        self.state().look(owners(client), Instant::now());
         eprintln!("Faults may begin.");
         loop {
             tokio::time::sleep(LOOK_INTERVAL).await;
             let (now, mut state) = (owners(client), self.state());
-            state.look(now);
+            state.look(now, Instant::now());
             if state.waiting == 0
                 && state
                     .delays
@@ -106,7 +121,7 @@ impl Outages {
     }
 
     pub fn close(&self, client: &Client) {
-        self.state().look(owners(client));
+        self.state().look(owners(client), Instant::now());
         self.state().close();
     }
 
@@ -120,79 +135,84 @@ impl Outages {
 }
 
 impl Outage {
-    pub fn freeze_ms(&self) -> Option<u64> {
-        self.frozen_ms.values().copied().max()
+    pub fn freezes_ms(&self) -> impl Iterator<Item = u64> {
+        self.freezes.iter().map(|freeze| freeze.length_ms)
     }
 }
 
 impl State {
-    /// Notes the masters that have lost most of their slots since the last look. `now` is each
+    /// Notes the masters that have lost most of their slots since the last look. `owners` is each
     /// slot's owner.
-    fn look(&mut self, now: Vec<SocketAddr>) {
-        let mut kept_less_lost = HashMap::<SocketAddr, i32>::new();
-        for (before, after) in self.owners.iter().zip(&now) {
-            *kept_less_lost.entry(*before).or_default() += if before == after { 1 } else { -1 };
+    fn look(&mut self, owners: Vec<SocketAddr>, now: Instant) {
+        let mut slots = BTreeMap::<SocketAddr, (HashSet<usize>, i32)>::new();
+        for (slot, (before, after)) in self.owners.iter().zip(&owners).enumerate() {
+            let (had, kept_less_lost) = slots.entry(*before).or_default();
+            had.insert(slot);
+            *kept_less_lost += if before == after { 1 } else { -1 };
         }
-        for (slot, before) in self
-            .owners
-            .iter()
-            .enumerate()
-            .filter(|(_, before)| kept_less_lost[before] < 0)
-        {
-            self.taken_from.entry(slot).or_insert(*before);
+        for (master, (slots, kept_less_lost)) in slots {
+            self.replacements
+                .extend((kept_less_lost < 0).then_some(Replacement {
+                    master,
+                    slots,
+                    after: self.looked.unwrap_or(now),
+                }));
         }
-        self.owners = now;
+        (self.owners, self.looked) = (owners, Some(now));
     }
 
-    /// Ends the present outage, if there is one.
+    /// Ends the present outage, if there is one. On a noisy cluster it may span many faults.
     fn close(&mut self) {
-        let (mut delays, taken_from) = (
+        let (mut delays, replacements) = (
             std::mem::take(&mut self.delays),
-            std::mem::take(&mut self.taken_from),
+            std::mem::take(&mut self.replacements),
         );
         delays.sort_by_key(|delay| delay.from);
         let Some(until) = delays.iter().map(|delay| delay.until).max() else {
             return;
         };
-        let replaced: HashSet<&SocketAddr> = taken_from.values().collect();
-        let (mut stretches, mut frozen_ms, mut others_ms) =
-            (HashMap::new(), BTreeMap::new(), [0, 0]);
+        let (mut freezes, mut others_ms) = (BTreeMap::new(), [0, 0]);
         for delay in &delays {
-            // A slot may have moved to the master since the last look before its death.
-            let master = taken_from
-                .get(&delay.slot.index())
-                .or(replaced.get(&delay.sent_to).copied());
-            let (longest, wait) = match master {
-                Some(&master) => {
-                    let (from, until) =
-                        stretches.entry(master).or_insert((delay.from, delay.until));
-                    (*from, *until) = (
-                        if delay.from > *until {
-                            delay.from
-                        } else {
-                            *from
-                        },
-                        delay.until.max(*until),
-                    );
-                    (frozen_ms.entry(master).or_default(), *until - *from)
-                }
-                None => (
-                    &mut others_ms[usize::from(delay.writes)],
-                    delay.until - delay.from,
-                ),
+            let wait_ms = (delay.until - delay.from).as_millis() as u64;
+            let Some(index) = replacements.iter().rposition(|it| it.explains(delay)) else {
+                let longest = &mut others_ms[usize::from(delay.writes)];
+                *longest = wait_ms.max(*longest);
+                continue;
             };
-            *longest = (wait.as_millis() as u64).max(*longest);
+            let freeze = Freeze {
+                master: replacements[index].master,
+                length_ms: 0,
+                longest_wait_ms: 0,
+            };
+            let (freeze, stretch) = freezes
+                .entry(index)
+                .or_insert((freeze, delay.from..delay.until));
+            if delay.from > stretch.end {
+                stretch.start = delay.from;
+            }
+            stretch.end = stretch.end.max(delay.until);
+            let length_ms = (stretch.end - stretch.start).as_millis() as u64;
+            freeze.length_ms = freeze.length_ms.max(length_ms);
+            freeze.longest_wait_ms = freeze.longest_wait_ms.max(wait_ms);
         }
         let outage = Outage {
             began: humantime::format_rfc3339_millis(SystemTime::now() - delays[0].from.elapsed())
                 .to_string(),
             length_ms: (until - delays[0].from).as_millis() as u64,
-            frozen_ms,
+            freezes: freezes.into_values().map(|(freeze, _)| freeze).collect(),
             other_reads_ms: others_ms[0],
             other_writes_ms: others_ms[1],
         };
         eprintln!("{outage}");
         self.ended.push(outage);
+    }
+}
+
+impl Replacement {
+    fn explains(&self, delay: &Delay) -> bool {
+        // A slot may have moved to the master since the last look before its death.
+        let was_its = self.slots.contains(&delay.slot.index()) || delay.sent_to == self.master;
+        was_its && delay.until >= self.after
     }
 }
 
@@ -204,18 +224,18 @@ fn owners(client: &Client) -> Vec<SocketAddr> {
 
 impl fmt::Display for Outage {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        const NAMED_MAX: usize = 4;
+        const NAMED_MAX: usize = 24;
         write!(f, "{} for {} ms: ", self.began, self.length_ms)?;
-        match self.frozen_ms.len() {
+        match self.freezes.len() {
             0 => write!(f, "no master replaced; ")?,
-            1..=NAMED_MAX => self
-                .frozen_ms
-                .iter()
-                .try_for_each(|(node, ms)| write!(f, "{node} froze {ms} ms; "))?,
+            1..=NAMED_MAX => self.freezes.iter().try_for_each(|it| {
+                let (master, length, wait) = (it.master, it.length_ms, it.longest_wait_ms);
+                write!(f, "{master} froze {length} ms (longest wait {wait}); ")
+            })?,
             count => write!(
                 f,
                 "{count} masters froze, up to {} ms; ",
-                self.freeze_ms().unwrap_or(0)
+                self.freezes_ms().max().unwrap_or(0)
             )?,
         }
         let wait = |ms| {
@@ -243,13 +263,16 @@ mod tests {
         let [dead, living] = [1, 2].map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
         let (mut state, start) = (State::default(), Instant::now());
         let at = |ms| start + Duration::from_millis(ms);
-        state.look(vec![dead, dead, living]);
-        state.look(vec![living; 3]);
+        state.look(vec![dead, dead, living], at(0));
+        state.look(vec![living; 3], at(700));
+        state.look(vec![dead, living, living], at(5000));
+        state.look(vec![living; 3], at(5300));
         let delays = [
             (0, dead, 0, 60),
             (0, dead, 200, 700),
             (1, living, 500, 1100),
             (2, living, 210, 330),
+            (0, dead, 4900, 5200),
         ];
         for (slot, sent_to, from, until) in delays {
             state.delays.push(Delay {
@@ -262,7 +285,9 @@ mod tests {
         }
         state.close();
         let outage = &state.ended[0];
-        assert_eq!(outage.frozen_ms, BTreeMap::from([(dead, 900)]));
+        assert!(outage.freezes.iter().all(|it| it.master == dead));
+        assert_eq!(outage.freezes_ms().collect::<Vec<_>>(), [900, 300]);
+        assert_eq!(outage.freezes[0].longest_wait_ms, 600);
         assert_eq!((outage.other_reads_ms, outage.other_writes_ms), (0, 120));
     }
 }
