@@ -112,7 +112,10 @@ impl Backup {
         }
         let is_unwelcome = self.is_unwelcome(order.log);
         let outcome = match (existing, self.copies.jobs.get_mut(&key)) {
-            (Some(found), _) if self.upkeep.will_checkpoint(found) => CopyOutcome::Working,
+            (Some(found), _) if self.upkeep.will_checkpoint(found) => {
+                self.upkeep.hurry_checkpointing();
+                CopyOutcome::Working
+            }
             (Some(found), _)
                 if self
                     .catalog
@@ -274,16 +277,17 @@ impl Backup {
             return Time::NEVER;
         }
         let rest_until = self.scheduler.pace().copies_rest_until();
-        let is_ready = |job: &Job| matches!(job.stage, Stage::Fetched(_) | Stage::Complete);
+        let is_ready = |job: &Job| {
+            matches!(job.stage, Stage::Fetched(_) | Stage::Complete)
+                && (now >= rest_until || !job.rests())
+        };
         let classes = self
             .copies
             .jobs
             .values()
             .filter(|job| is_ready(job))
             .map(|job| job.order.class());
-        // Clients are waiting for the ends of dead logs, and for urgent copies.
-        let awake = classes.filter(|&class| class <= DiskClass::Replay || now >= rest_until);
-        let class = match self.scheduler.pick(now, awake) {
+        let class = match self.scheduler.pick(now, classes) {
             Ok(class) => class,
             Err(later) if now < rest_until => return later.min(rest_until),
             Err(later) => return later,
@@ -394,7 +398,7 @@ impl Backup {
             .partition(|(_, job)| matches!(job.stage, Stage::Queued));
         // A file that is about to be deleted cannot be written yet.
         queued.retain(|(key, job)| now < job.expires && !self.upkeep.will_delete(**key));
-        queued.sort_by_key(|(_, job)| (job.order.class(), job.turn));
+        queued.sort_by_key(|(_, job)| (job.order.class(), job.rests(), job.turn));
         // An urgent job does not queue behind those that are giving way.
         let running_urgent = running
             .iter()
@@ -455,6 +459,11 @@ impl Backup {
 }
 
 impl Job {
+    /// Clients are waiting for the ends of dead logs, and for urgent copies.
+    fn rests(&self) -> bool {
+        self.order.class() > DiskClass::Replay && !self.order.skips_rests
+    }
+
     fn next_write(&mut self, key: Key, header: &Header) -> Vec<DiskOp> {
         let file = key.file_name();
         let closes = matches!(self.stage, Stage::Complete);

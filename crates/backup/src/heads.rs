@@ -291,8 +291,8 @@ impl Backup {
         let served = waiting.partition_point(|(key, _)| Some(**key) <= heads.last_served);
         waiting.rotate_left(served);
 
-        let (mut batch, mut ops, mut room) =
-            (Batch::default(), Vec::new(), self.scheduler.chunk_bytes());
+        let (mut batch, mut ops) = (Batch::default(), Vec::new());
+        let mut room = self.scheduler.batch_bytes();
         for (&key, head) in waiting {
             let (first, was_split) = (ops.len(), head.is_split);
             let achieves = head.take_steps(&mut room, &mut ops);

@@ -4,7 +4,7 @@
 //! a client's sync behind whatever it has already been given. So after each chunk a copy rests for
 //! some multiple of the time that the chunk took. That multiple doubles whenever a batch of the
 //! heads was slow, and shrinks a little whenever one was not. It settles where about one batch in a
-//! hundred is slow. No rest is long, so nothing starves.
+//! hundred is slow. A noisy machine has slow batches whatever copies do, so no rest is long.
 
 use scatterback_protocol::message::Purpose;
 use scatterback_protocol::{Average, Time};
@@ -23,7 +23,11 @@ const MULTIPLE_MAX: f64 = 48.0;
 /// For repair, and for the cleaner, which writes come to wait for if it falls behind.
 const NEEDED_MULTIPLE_MAX: f64 = 12.0;
 const DELETION_MULTIPLE: f64 = 8.0;
-const REST_MAX: Duration = Duration::from_millis(250);
+/// With this, copies keep about a fortieth of the disk limit.
+const COPY_REST_MAX: Duration = Duration::from_millis(100);
+const DELETION_REST_MAX: Duration = Duration::from_millis(250);
+/// How long after its last chunk a copy may still disturb a batch.
+const WAKE: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct Pace {
@@ -52,7 +56,7 @@ impl Pace {
 
     pub fn heads_written(&mut self, now: Time, took: Duration) {
         let slow = (self.undisturbed.or_zero() * SLOW_FACTOR).clamp(SLOW_MIN, SLOW_MAX);
-        if self.last_copy.is_none_or(|at| now > at + REST_MAX * 2) {
+        if self.last_copy.is_none_or(|at| now > at + WAKE) {
             self.undisturbed.add(took.min(slow));
         }
         let multiple = self.multiple(now);
@@ -70,21 +74,25 @@ impl Pace {
             Purpose::Replayed => MULTIPLE_MAX,
         };
         self.last_copy = Some(now);
-        self.copies_rest_until = self.after_rest(now, self.multiple(now).min(most));
+        self.copies_rest_until = now
+            + self
+                .rest(now, self.multiple(now).min(most))
+                .min(COPY_REST_MAX);
     }
 
     pub fn deleted(&mut self, now: Time) {
-        self.deletions_rest_until = self.after_rest(now, DELETION_MULTIPLE);
+        self.deletions_rest_until = now
+            + self
+                .rest(now, DELETION_MULTIPLE + self.multiple(now))
+                .min(DELETION_REST_MAX);
     }
 
     fn multiple(&self, now: Time) -> f64 {
         self.multiple * 0.5f64.powf((now - self.multiple_at).div_duration_f64(HALF_LIFE))
     }
 
-    fn after_rest(&self, now: Time, multiple: f64) -> Time {
-        now + (now - self.background_started)
-            .mul_f64(multiple)
-            .min(REST_MAX)
+    fn rest(&self, now: Time, multiple: f64) -> Duration {
+        (now - self.background_started).mul_f64(multiple)
     }
 }
 

@@ -26,6 +26,7 @@ use std::time::Duration;
 const BURST: Duration = Duration::from_millis(10);
 /// What one chunk takes on a disk without seeks, and so how long urgent work can be kept waiting.
 const CHUNK_TIME: Duration = Duration::from_micros(2500);
+const CHUNKS_PER_BATCH: usize = 4;
 const CHUNK_BYTES_MIN: u64 = 4096;
 const CHUNK_BYTES_MAX: u64 = 256_000;
 /// On a disk with seeks, a chunk is a run that takes as long as this many of them.
@@ -121,6 +122,15 @@ impl Scheduler {
         };
         let run = self.bytes_in(self.seek * SEEKS_PER_RUN).min(RUN_BYTES_MAX);
         chunk.clamp(CHUNK_BYTES_MIN, CHUNK_BYTES_MAX).max(run) as usize
+    }
+
+    /// The same for the heads. Each of their jobs ends with a sync, which on a busy device takes
+    /// longer than a chunk does, so a master's throughput is in proportion to this.
+    pub fn batch_bytes(&self) -> usize {
+        match self.seek.is_zero() {
+            true => self.chunk_bytes() * CHUNKS_PER_BATCH,
+            false => self.chunk_bytes(),
+        }
     }
 
     /// The bytes that the disk could move in the time of one seek.

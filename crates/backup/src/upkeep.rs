@@ -27,7 +27,8 @@ pub struct Upkeep {
     /// With their sizes.
     deletions: BTreeMap<Key, usize>,
     dirty: BTreeSet<Key>,
-    checkpoint_at: Time,
+    /// When the last checkpoint began. None if the next should not wait.
+    checkpointed: Option<Time>,
     /// What the identity file holds, if it exists.
     pub saved_identity: Option<Identity>,
     identity_at: Time,
@@ -62,7 +63,7 @@ impl Upkeep {
     }
 
     pub fn hurry_checkpointing(&mut self) {
-        self.checkpoint_at = Time(0);
+        self.checkpointed = None;
     }
 
     pub fn hurry(&mut self) {
@@ -121,8 +122,9 @@ impl Backup {
         let (mut ops, mut chores) = (Vec::new(), Vec::new());
         let urgent =
             self.upkeep.hurried || self.membership.is_none() || self.journal.wants_checkpointing();
-        if !self.upkeep.dirty.is_empty() && (urgent || now >= self.upkeep.checkpoint_at) {
-            self.upkeep.checkpoint_at = now + timing.checkpoint();
+        let checkpoint_at = self.checkpoint_due();
+        if !self.upkeep.dirty.is_empty() && (urgent || now >= checkpoint_at) {
+            self.upkeep.checkpointed = Some(now);
             for key in std::mem::take(&mut self.upkeep.dirty) {
                 let first = ops.len();
                 self.checkpoint(key, &mut ops);
@@ -181,11 +183,7 @@ impl Backup {
             }
         }
         if ops.is_empty() {
-            let checkpoint_at = if self.upkeep.dirty.is_empty() {
-                directories_at
-            } else {
-                self.upkeep.checkpoint_at.min(directories_at)
-            };
+            let checkpoint_at = checkpoint_at.min(directories_at);
             return if now < self.scheduler.pace().deletions_rest_until()
                 && !self.upkeep.deletions.is_empty()
             {
@@ -237,6 +235,20 @@ impl Backup {
                     .undeleted
                     .push_back((now + self.config.timing.disk_retry(), key)),
             }
+        }
+    }
+
+    /// With `Durability::Disk` an open head loses nothing by waiting, and syncing its file takes
+    /// several trips to the disk.
+    fn checkpoint_due(&self) -> Time {
+        let (Upkeep { dirty, .. }, timing) = (&self.upkeep, self.config.timing);
+        let can_wait = self.config.durability == Durability::Disk
+            && dirty.iter().all(|&key| self.heads.is_open(key));
+        match self.upkeep.checkpointed {
+            _ if dirty.is_empty() => Time::NEVER,
+            None => Time(0),
+            Some(last) if can_wait => last + timing.idle_checkpoint(),
+            Some(last) => last + timing.checkpoint(),
         }
     }
 

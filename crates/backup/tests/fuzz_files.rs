@@ -455,6 +455,7 @@ fn copy_order(segment: SegmentInfo, digest: &'static [u8]) -> CopyOrder {
         purpose: Purpose::Repair,
         digest: digest.into(),
         is_urgent: false,
+        skips_rests: false,
     }
 }
 

@@ -481,6 +481,9 @@ pub struct CopyOrder {
     /// waiting for that memory, so the copy does not give way to one.
     #[cbor(n(5), default)]
     pub is_urgent: bool,
+    /// The next failure would cost much, so the backup does not rest between chunks.
+    #[cbor(n(6), default)]
+    pub skips_rests: bool,
 }
 
 impl CopyOrder {

@@ -92,6 +92,8 @@ impl Timing {
         /// Once any key can be answered, the replay pauses for this long. The requests that have
         /// piled up are then fetched with the disks and the processor to themselves.
         replay_pause = 3;
+        /// The same if those requests' writes have had to queue for the backups.
+        replay_pause_max = 11;
         /// Nothing says when a client has stopped waiting, so a look-up is given up after this.
         lookup_kept = 200;
         /// How long a backup keeps a segment or a directory for new owners that have yet to ask.
@@ -149,6 +151,8 @@ impl Timing {
         /// Before another try, when there was no backup to copy to or from.
         copy_pause = 1;
 
+        /// How long a backup that has returned has to list its replicas, before they are made anew.
+        returned_inventory = 48;
         /// How long after a master's death its slots stay uncopied, in case it returns.
         copy_delay = 300;
         /// The same once it has returned, and its slots are going home.
@@ -176,6 +180,8 @@ impl Timing {
         /// Between the syncs of all heads' files. Without the journal, this bounds how long a saved
         /// write stays unsynced.
         checkpoint = 48;
+        /// The same while only open heads have been written, and the journal has room.
+        idle_checkpoint = 480;
         /// Between writes of the identity file. A slightly old counter in it still exposes a store
         /// that was rolled back.
         identity = 128;

@@ -162,6 +162,7 @@ impl Copies {
     ) -> bool {
         let mut taken = wanted.machines(replica_map, view);
         let mut lacking = COPIES.saturating_sub(taken.len());
+        let skips_rests = lacking > 1;
         for transfer in self
             .transfers
             .of(wanted.segment.id)
@@ -215,6 +216,7 @@ impl Copies {
                 purpose,
                 digest: wanted.digest.clone(),
                 is_urgent: false,
+                skips_rests,
             };
             let Answer {
                 node,

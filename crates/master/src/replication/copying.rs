@@ -12,7 +12,7 @@ use bytes::Bytes;
 use scatterback_log::Log;
 use scatterback_probes::Mark;
 use scatterback_protocol::copies::{BackupId, Transfer, Transfers};
-use scatterback_protocol::map::Member;
+use scatterback_protocol::map::{ClusterMap, Member};
 use scatterback_protocol::message::{CopyOrder, CopyOutcome, CopyReport, Origin, Purpose};
 use scatterback_protocol::{Addr, Average, COPIES, LogId, SegmentId, Time, Timing};
 use std::cell::LazyCell;
@@ -37,6 +37,9 @@ pub struct Copying {
     offers: BTreeMap<SegmentId, Vec<BackupId>>,
     copy_time: Average<8>,
     polled: Time,
+    /// Some of this master's slots have several sources. Either failures are coming faster than
+    /// copies are made, or the slots have come home and their copying has been put off already.
+    has_chained_sources: bool,
 }
 
 /// The segments of one purpose that lack a copy.
@@ -63,7 +66,13 @@ impl Copying {
             offers: BTreeMap::new(),
             copy_time: Average::default(),
             polled: Time(0),
+            has_chained_sources: false,
         }
+    }
+
+    pub fn follow_map(&mut self, map: &ClusterMap) {
+        let mut mine = map.assignments().filter(|it| it.log == self.log);
+        self.has_chained_sources = mine.any(|it| it.sources.len() > 1);
     }
 
     pub fn count(&self, purpose: Purpose) -> u64 {
@@ -175,6 +184,7 @@ impl Copying {
                 _ if purpose != Purpose::Repair => now,
                 _ if segment.holders().len() < COPIES - 1 => Time(0),
                 News::BackupDied => now + self.repair_delay,
+                News::BackupReturned => now + self.timing.returned_inventory(),
                 News::LacksCopies | News::LeftTheLog => now,
             };
             // It may have been published since it was last copied.
@@ -255,6 +265,11 @@ impl Copying {
                 purpose,
                 digest: Bytes::new(),
                 is_urgent: false,
+                skips_rests: match purpose {
+                    Purpose::Repair => segment.holders().len() < COPIES - 1,
+                    Purpose::Replayed => self.has_chained_sources,
+                    Purpose::End | Purpose::Merged => false,
+                },
             };
             self.transfers.start(order, target, turn.now);
             backups.push(target);

@@ -124,6 +124,7 @@ impl Replication {
         self.placement.follow_map(turn.map);
         self.chain.follow_map(turn.map);
         self.segments.follow_map(turn.map);
+        self.copying.follow_map(turn.map);
     }
 
     pub fn disconnected(&mut self, peer: Addr, now: Time) {

@@ -14,8 +14,8 @@ use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::ClusterMap;
 use scatterback_protocol::message::{Fetch, Purpose, ToBackup};
 use scatterback_protocol::segment::{Digest, SegmentInfo, Size};
-use scatterback_protocol::{Addr, COPIES, LogId, SegmentId, Seq, Slot};
-use std::collections::{BTreeMap, VecDeque};
+use scatterback_protocol::{Addr, COPIES, LogId, NodeId, SegmentId, Seq, Slot};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 pub struct Segments {
     log: LogId,
@@ -29,6 +29,8 @@ pub struct Segments {
     /// Nothing waits for this min open segment but the freeing of replicas.
     min_open_segment_wanted: SegmentId,
     news: Vec<(SegmentId, News)>,
+    /// The segments of which each dead backup had a replica.
+    awaited: BTreeMap<NodeId, BTreeSet<SegmentId>>,
     /// Segments whose holders have changed, or that have joined or left the log.
     moved: Vec<SegmentId>,
 }
@@ -49,6 +51,8 @@ pub enum News {
     LacksCopies,
     /// A backup of it has died, and may return with its disk.
     BackupDied,
+    /// That backup is up again, perhaps without its disk.
+    BackupReturned,
     LeftTheLog,
 }
 
@@ -96,6 +100,7 @@ impl Segments {
             retired: VecDeque::new(),
             min_open_segment_wanted: SegmentId(0),
             news: Vec::new(),
+            awaited: BTreeMap::new(),
             moved: Vec::new(),
         }
     }
@@ -176,6 +181,24 @@ impl Segments {
             self.lose_holders(id, News::BackupDied, |it| !it.backup.is_alive(map));
             self.lose_holders(id, News::LacksCopies, is_gone);
         }
+        self.note_returns(map);
+    }
+
+    /// A node that has lost its disk may come back under another id, but keeps its name.
+    fn note_returns(&mut self, map: &ClusterMap) {
+        self.awaited.retain(|node, ids| {
+            let is_short = |it: &Segment| it.holders.len() < COPIES;
+            ids.retain(|id| self.all.get(id).is_some_and(is_short));
+            let has_returned = map
+                .members
+                .get(node)
+                .is_none_or(|dead| map.up().any(|it| it.profile.name == dead.profile.name));
+            if has_returned {
+                self.news
+                    .extend(ids.iter().map(|&id| (id, News::BackupReturned)));
+            }
+            !has_returned && !ids.is_empty()
+        });
     }
 
     pub fn add_holder(&mut self, id: SegmentId, backup: BackupId, since_stamp: u64) {
@@ -322,7 +345,11 @@ impl Segments {
     fn lose_holders(&mut self, id: SegmentId, news: News, is_lost: impl Fn(&Holder) -> bool) {
         let segment = self.all.get_mut(&id).expect("it is in the log");
         let before = segment.holders.len();
-        segment.holders.retain(|holder| !is_lost(holder));
+        for lost in segment.holders.extract_if(.., |holder| is_lost(holder)) {
+            if news == News::BackupDied {
+                self.awaited.entry(lost.backup.node).or_default().insert(id);
+            }
+        }
         self.moved.push(id);
         if segment.holders.len() < before.min(COPIES) {
             self.news.push((id, news));

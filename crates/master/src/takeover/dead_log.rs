@@ -226,6 +226,11 @@ impl DeadLog {
         self.pace.fence_at(at);
     }
 
+    /// So many bytes of the new owner's writes are not saved yet.
+    pub fn note_unsaved(&mut self, bytes: usize) {
+        self.pace.note_unsaved(bytes);
+    }
+
     /// How long a directory has usually taken, which is a first guess at how long a block will.
     pub fn usual_time(&self) -> Duration {
         self.directories.usual_time()

@@ -396,6 +396,7 @@ impl Takeovers {
             } else {
                 &mut window
             };
+            dead_log.note_unsaved(log.unsaved_bytes());
             deadline = deadline.min(dead_log.ask(has_room, window, turn.now, turn.out));
         }
         let me = (self.owner, self.obstacle.is_none());

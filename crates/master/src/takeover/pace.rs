@@ -3,9 +3,13 @@
 //! Hardly anybody waits for the replay, and it would take disks, links and processors from those
 //! who wait for single keys. So it begins only after the directories have come, and it pauses once
 //! more when the dead master's lease has ended, which is when the requests that have piled up can
-//! be answered.
+//! be answered. That pause is longer if their writes have had to queue for the disks. It does not
+//! end with this master's queue, since the other recovery masters use the same disks.
 
 use scatterback_protocol::{Time, Timing};
+
+/// So many unsaved bytes are more than one trip to the backups' disks takes.
+const QUEUED_BYTES_MIN: usize = 512 << 10;
 
 pub struct Pace {
     timing: Timing,
@@ -13,6 +17,7 @@ pub struct Pace {
     directories_until: Time,
     /// Until then, the dead master may be answering.
     fence: Time,
+    writes_have_queued: bool,
 }
 
 impl Pace {
@@ -21,11 +26,16 @@ impl Pace {
             timing,
             directories_until: now + timing.failure_timeout,
             fence: Time::NEVER,
+            writes_have_queued: false,
         }
     }
 
     pub fn fence_at(&mut self, at: Time) {
         self.fence = self.fence.min(at);
+    }
+
+    pub fn note_unsaved(&mut self, bytes: usize) {
+        self.writes_have_queued |= bytes >= QUEUED_BYTES_MIN;
     }
 
     pub fn directory_came(&mut self, now: Time) {
@@ -43,7 +53,11 @@ impl Pace {
             return Some(self.directories_until);
         }
         let answers_from = self.directories_until.max(self.fence);
-        let pause = answers_from..answers_from + self.timing.replay_pause();
+        let length = match self.writes_have_queued {
+            true => self.timing.replay_pause_max(),
+            false => self.timing.replay_pause(),
+        };
+        let pause = answers_from..answers_from + length;
         pause.contains(&now).then_some(pause.end)
     }
 }
@@ -63,5 +77,8 @@ mod tests {
         assert_eq!(pace.pause_ends(true, at(20)), None);
         assert_eq!(pace.pause_ends(true, at(250)), Some(at(400)));
         assert_eq!(pace.pause_ends(true, at(400)), None);
+        pace.note_unsaved(QUEUED_BYTES_MIN);
+        assert_eq!(pace.pause_ends(true, at(400)), Some(at(800)));
+        assert_eq!(pace.pause_ends(true, at(800)), None);
     }
 }

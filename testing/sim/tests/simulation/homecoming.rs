@@ -70,6 +70,20 @@ fn delays_are_shown_and_end_although_the_node_stays_away() {
 }
 
 #[test]
+fn repair_does_not_wait_for_a_node_that_has_returned_without_its_disk() {
+    play_with(setup, |world| {
+        let victim = world.subject().master;
+        world.kill(victim);
+        world.wipe(victim);
+        world.start_after(victim, SECOND);
+        world.run_for(SECOND * 7);
+        let status = world.status().expect("a coordinator answers");
+        let mut figures = status.nodes.iter().filter_map(|node| node.health.as_ref());
+        assert!(figures.all(|it| it.segments_short == 0));
+    });
+}
+
+#[test]
 fn a_segment_that_is_down_to_one_copy_is_repaired_at_once() {
     play_with(setup, |world| {
         let subject = world.subject();
