@@ -18,6 +18,10 @@ const PARTITION_BYTES: u64 = 160 << 20;
 const SMALL_PARTITION_BYTES: u64 = 24 << 20;
 const SMALL_PARTITIONS_MIN: u128 = 4;
 const SMALL_PARTITIONS_MAX: u128 = 8;
+/// Clients that rewrite large values are held up by how fast one master can save them. Such a log
+/// has small directories, and is cut finer still.
+const LARGE_ENTRY_BYTES: u128 = 8 << 10;
+const LARGE_ENTRY_PARTITIONS_MAX: u128 = 32;
 /// Indexing an entry takes about as long as receiving and copying this many bytes.
 const ENTRY_COST_BYTES: u64 = 100;
 /// If there are masters to spare, none gives up more than one part in this many of its free memory.
@@ -149,8 +153,12 @@ fn equal_runs(slots: &[Size], mut candidates: Vec<Candidate>) -> Runs {
         bytes(&(0..slots.len())),
     );
 
-    let small = (total_cost / u128::from(SMALL_PARTITION_BYTES))
-        .clamp(SMALL_PARTITIONS_MIN, SMALL_PARTITIONS_MAX);
+    let entries: u128 = slots.iter().map(|size| u128::from(size.entries)).sum();
+    let most = match u128::from(total_bytes).checked_div(entries) {
+        Some(LARGE_ENTRY_BYTES..) => LARGE_ENTRY_PARTITIONS_MAX,
+        _ => SMALL_PARTITIONS_MAX,
+    };
+    let small = (total_cost / u128::from(SMALL_PARTITION_BYTES)).clamp(SMALL_PARTITIONS_MIN, most);
     let for_speed = (total_cost / u128::from(PARTITION_BYTES)).max(small);
     let (mut count, mut room) = (0, 0);
     while count < candidates.len() && ((count as u128) < for_speed || room < total_bytes) {
@@ -236,6 +244,19 @@ mod tests {
             [20, 160, 300, 1000, 3000].map(recovery_masters),
             [4, 6, 8, 8, 17]
         );
+    }
+
+    #[test]
+    fn a_log_of_large_values_gets_more_still() {
+        let recovery_masters = |entries| {
+            let candidates = (0..50).map(|node| Candidate {
+                node: NodeId(node),
+                free_bytes: 9000 * MB,
+            });
+            let slots = [Size { bytes: MB, entries }; 1000];
+            divide(&slots, candidates.collect()).0.len()
+        };
+        assert_eq!([1000, 30].map(recovery_masters), [8, 32]);
     }
 
     #[test]
