@@ -50,6 +50,7 @@ Entries from before the renaming of terms keep the words of their time:
 - [head-journal.md](head-journal.md): one sync for all of a backup's heads
 - [full-disks.md](full-disks.md): a full disk should cost writes, and never reads
 - [late-backups.md](late-backups.md): leaving a backup that is 5 ms late, against any three of four
+- [under-stress.md](under-stress.md): overload, a shared disk, large values, the pace of copies, and seven slow machines again
 - [fewer-bytes.md](fewer-bytes.md): a node that returns within seconds costs three times its data, not nine
 - [saturated-disks.md](saturated-disks.md): why the balancer did not come to rest on a slow disk
 

@@ -97,4 +97,4 @@ cluster moves one to replay, three to copy, up to three to repair, and four to s
 - **Six moves home at once** was worse (one run, before 1 and 3: median 2.2 s against 1.6 s; not committed).
 - **Reading only some segments of an earlier source** would save little, since every head has all slots. Not built.
 - The cure would be to **send slots home before their heirs copy them**, which saves three of the eleven, and leaves only one node with uncopied slots.
-  A loan would have to stand in for a dead source, and a log to take back its side segments. Not built.
+  A loan would have to stand in for a dead source, and a log to take back its side segments. It was [built later](fewer-bytes.md), and [was not enough](under-stress.md#seven-one-core-machines).
