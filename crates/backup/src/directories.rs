@@ -46,6 +46,18 @@ impl Directories {
         }
     }
 
+    /// The same for an append to a head. Its master has checked each entry, and the append's own
+    /// checksum has shown that they arrived unchanged.
+    pub fn append(&mut self, key: Key, offset: u32, bytes: &[u8]) {
+        if offset == 0 {
+            self.building
+                .insert(key, Builder::of_intact_entries(key.log));
+        }
+        if let Some(builder) = self.building.get_mut(&key) {
+            builder.add(bytes);
+        }
+    }
+
     /// The replica is complete, and its records start at `records_start` of its file.
     pub fn close(&mut self, key: Key, segment: SegmentInfo, records_start: usize) {
         let builder = self.building.remove(&key);

@@ -172,7 +172,7 @@ impl Backup {
                 Mark::AppendOutOfOrder.hit();
                 return self.refuse(master, key, out);
             }
-            self.directories.add(key, head.received.length, &records);
+            self.directories.append(key, head.received.length, &records);
             let offset = head.records_start + u64::from(head.received.length);
             head.received = segment;
             if !is_partial {

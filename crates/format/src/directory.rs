@@ -66,6 +66,7 @@ pub struct Builder {
     /// The start of an entry whose rest has not arrived.
     partial: Vec<u8>,
     first_damaged: Option<u32>,
+    checks_entries: bool,
 }
 
 /// A whole directory, in its stored form.
@@ -123,6 +124,15 @@ impl Builder {
             end: Boundary::default(),
             partial: Vec::new(),
             first_damaged: None,
+            checks_entries: true,
+        }
+    }
+
+    /// For bytes whose entries are known to be intact, which it does not check again.
+    pub fn of_intact_entries(log: LogId) -> Builder {
+        Builder {
+            checks_entries: false,
+            ..Builder::new(log)
         }
     }
 
@@ -189,7 +199,7 @@ impl Builder {
                     .resize(page + 1, Boundary { offset, checksum });
             }
             used += entry.len();
-            if !entry.is_intact() {
+            if self.checks_entries && !entry.is_intact() {
                 self.first_damaged.get_or_insert(offset);
             } else if Mutant::NoCellForTombstone.is_on() && entry.kind() == Kind::Tombstone {
                 continue;
