@@ -39,11 +39,10 @@ mod upkeep;
 
 pub use journal::JOURNAL_BYTES_MAX;
 pub use scatterback_format::replica::Identity;
-pub use scheduler::Charged;
-pub use syncs::Syncs;
 
 use scatterback_probes::Mutant;
 use scatterback_protocol::disk::{DiskClass, DiskDone, DiskLane, Durability};
+use scatterback_protocol::halves::{BackupOrder, BackupStatus, DiskStats};
 use scatterback_protocol::level::FeatureLevel;
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::{ClusterMap, Duty};
@@ -75,20 +74,12 @@ pub struct Config {
     pub scrub_interval: Duration,
 }
 
-#[derive(Clone, Copy, Debug)]
-pub struct DiskStats {
-    pub rate: u64,
-    pub charged: Charged,
-    pub replicas: usize,
-    pub is_disk_low: bool,
-    pub syncs: Syncs,
-}
-
 pub struct Backup {
     config: Config,
     identity: Identity,
     /// None until the cluster has admitted this process, and again once it is stopping.
     membership: Option<Membership>,
+    is_stopping: bool,
     catalog: catalog::Catalog,
     /// Kept only in memory: a later process refuses every head of an earlier one anyway (rule 6).
     sealed: BTreeSet<LogId>,
@@ -131,6 +122,7 @@ impl Backup {
             directories: Default::default(),
             identity: Identity::default(),
             membership: None,
+            is_stopping: false,
             catalog: Default::default(),
             sealed: Default::default(),
             heads: Default::default(),
@@ -144,6 +136,22 @@ impl Backup {
 
     pub fn identity(&self) -> Identity {
         self.identity
+    }
+
+    pub fn obey(&mut self, now: Time, order: BackupOrder) {
+        match order {
+            // The map comes with each poll.
+            BackupOrder::FollowMap { .. } => {}
+            BackupOrder::Admit {
+                cluster,
+                node,
+                incarnation,
+            } => self.admit(now, cluster, node, incarnation),
+            BackupOrder::RememberCounter(counter) => self.remember_counter(counter),
+            BackupOrder::GiveWayToReplay => self.give_way_to_replay(now),
+            BackupOrder::SetDiskRate(rate) => self.scheduler.set_rate(now, rate),
+            BackupOrder::Stop => self.stop(),
+        }
     }
 
     /// Called each time the node has joined.
@@ -257,7 +265,7 @@ impl Backup {
 
     /// Confirms nothing more, and syncs all that it has confirmed.
     pub fn stop(&mut self) {
-        self.membership = None;
+        (self.membership, self.is_stopping) = (None, true);
         self.give_up_heads(|_| true);
         self.upkeep.hurry();
     }
@@ -268,17 +276,24 @@ impl Backup {
         self.membership.is_some_and(|me| me.is_draining)
     }
 
-    pub fn set_disk_rate(&mut self, now: Time, bytes_per_second: u64) {
-        self.scheduler.set_rate(now, bytes_per_second);
+    pub fn status(&self, now: Time) -> BackupStatus {
+        BackupStatus {
+            is_loaded: self.is_loaded(),
+            cluster: self.identity.cluster,
+            counter: self.identity.counter,
+            is_draining: self.is_draining(),
+            has_stopped: self.is_stopping && self.is_checkpointed(),
+            disk: self.disk_stats(now),
+        }
     }
 
-    pub fn disk_stats(&self) -> DiskStats {
+    fn disk_stats(&self, now: Time) -> DiskStats {
         DiskStats {
             rate: self.scheduler.rate(),
             charged: self.scheduler.charged(),
             replicas: self.catalog.len() + self.upkeep.files_to_delete(),
             is_disk_low: self.space.is_disk_low,
-            syncs: self.scheduler.syncs(),
+            syncs: self.scheduler.syncs().times(now),
         }
     }
 }

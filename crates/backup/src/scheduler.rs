@@ -14,11 +14,12 @@
 //! A real disk can also fill up below its limit, when others use it or it takes long over a
 //! deletion. So the scheduler also keeps the [`Pace`] of copies and deletions.
 
-use crate::Syncs;
 use crate::pace::Pace;
+use crate::syncs::Syncs;
 use scatterback_probes::Mutant;
 use scatterback_protocol::Time;
 use scatterback_protocol::disk::{DiskClass, DiskJob, DiskLane, DiskOp, FileName};
+use scatterback_protocol::halves::Charged;
 use scatterback_protocol::machine::Outbox;
 use std::time::Duration;
 
@@ -36,15 +37,6 @@ const RUN_BYTES_MAX: u64 = 4 << 20;
 const NOMINAL_RATE: u64 = 1_000_000_000;
 /// Look-ups come in bursts. One of this length goes ahead of a replay before they share equally.
 const LOOKUP_BURST: Duration = Duration::from_millis(100);
-
-/// What has been charged to the disk since the process started.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Charged {
-    pub bytes_read: u64,
-    pub bytes_written: u64,
-    pub seeks: u64,
-    pub read_seeks: u64,
-}
 
 pub struct Scheduler {
     /// Bytes a second. 0 is no limit.

@@ -1,5 +1,6 @@
 //! How long the disk takes over a batch of head writes.
 
+use scatterback_protocol::halves::SyncTimes;
 use scatterback_protocol::{Average, Time};
 use std::time::Duration;
 
@@ -8,16 +9,24 @@ const FORGOTTEN_AFTER: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Syncs {
-    pub count: u64,
-    pub total: Duration,
+    count: u64,
+    total: Duration,
     smoothed: Average<16>,
     began: Option<Time>,
     ended: Time,
 }
 
 impl Syncs {
+    pub fn times(&self, now: Time) -> SyncTimes {
+        SyncTimes {
+            count: self.count,
+            total: self.total,
+            recent: self.recent(now),
+        }
+    }
+
     /// A batch that hangs counts before it ends.
-    pub fn recent(&self, now: Time) -> Duration {
+    fn recent(&self, now: Time) -> Duration {
         let finished = if now < self.ended + FORGOTTEN_AFTER {
             self.smoothed.or_zero()
         } else {

@@ -614,7 +614,10 @@ impl Rig {
                 self.files.insert(to.clone(), file);
             }
             DiskOp::Delete(file) => drop(self.files.remove(file)),
-            DiskOp::Sync(_) | DiskOp::SyncFolder | DiskOp::StopOnFailure => {}
+            DiskOp::Sync(_)
+            | DiskOp::SyncLastWrite(_)
+            | DiskOp::SyncFolder
+            | DiskOp::StopOnFailure => {}
         }
         Ok(DiskValue::Done)
     }

@@ -297,7 +297,11 @@ impl Machine for Coordinator {
             },
             Input::Store(reply) => self.store_replied(reply, out),
             Input::Stop => out.exit = Some(Ok(())),
-            Input::Message { .. } | Input::Disk(_) | Input::Pages(_) => {}
+            Input::Message { .. }
+            | Input::Disk(_)
+            | Input::Pages(_)
+            | Input::BackupOrder(_)
+            | Input::BackupStatus(_) => {}
         }
     }
 

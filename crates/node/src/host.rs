@@ -1,12 +1,13 @@
 //! What commands see of the node, at one instant.
 
 use crate::Config;
+use crate::halves::BackupLink;
 use crate::traffic::Traffic;
-use scatterback_backup::Backup;
 use scatterback_commands::{Access, Host, Writes};
 use scatterback_log::Log;
 use scatterback_master::{Master, Service};
 use scatterback_probes::{Mutant, Stopwatch};
+use scatterback_protocol::halves::BackupOrder;
 use scatterback_protocol::map::{ClusterMap, Member};
 use scatterback_protocol::{Slot, Time};
 
@@ -15,7 +16,7 @@ pub struct NodeHost<'a> {
     pub config: &'a Config,
     pub map: &'a ClusterMap,
     pub master: Option<&'a mut Master>,
-    pub backup: &'a mut Backup,
+    pub backup: &'a mut BackupLink,
     pub no_log: &'a mut Log,
     pub traffic: &'a mut Traffic,
     pub expiry_watermark_wanted_ms: &'a mut u64,
@@ -120,7 +121,7 @@ impl Host for NodeHost<'_> {
     }
 
     fn info(&self) -> Vec<(&'static str, String)> {
-        let (master, disk) = (self.master.as_deref(), self.backup.disk_stats());
+        let (master, disk) = (self.master.as_deref(), self.backup.status(self.now).disk);
         let backups = master
             .into_iter()
             .flat_map(Master::head_backups)
@@ -175,10 +176,11 @@ impl Host for NodeHost<'_> {
     }
 
     fn disk_rate(&self) -> u64 {
-        self.backup.disk_stats().rate
+        self.backup.status(self.now).disk.rate
     }
 
     fn set_disk_rate(&mut self, bytes_per_second: u64) {
-        self.backup.set_disk_rate(self.now, bytes_per_second);
+        self.backup
+            .order(self.now, BackupOrder::SetDiskRate(bytes_per_second));
     }
 }

@@ -2,6 +2,7 @@
 
 use crate::Node;
 use scatterback_probes::Mutant;
+use scatterback_protocol::halves::BackupOrder;
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::Duty;
 use scatterback_protocol::message::ToCoordinator;
@@ -101,7 +102,7 @@ impl Node {
                 now
             }
             (&mut Leaving::Syncing { until }, _) => {
-                if self.backup.is_checkpointed() || Mutant::StopWithoutCheckpointing.is_on() {
+                if self.backup.status(now).has_stopped || Mutant::StopWithoutCheckpointing.is_on() {
                     out.exit = Some(Ok(()));
                 } else if now >= until {
                     out.exit = Some(Err("stopped before the disk had synced everything".into()));
@@ -116,6 +117,6 @@ impl Node {
             until: now + SYNC_TIMEOUT,
         };
         self.end_incarnation();
-        self.backup.stop();
+        self.backup.order(now, BackupOrder::Stop);
     }
 }

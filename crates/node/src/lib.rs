@@ -6,6 +6,7 @@
 //!
 //! | file | concept |
 //! |---|---|
+//! | `halves` | letting the backup run on a thread of its own |
 //! | `host` | what commands see of the node |
 //! | `membership`, `leaving` | joining, following the map, and stopping cleanly |
 //! | `gossip` | getting the map while no coordinator is heard |
@@ -14,6 +15,7 @@
 //! | `report`, `traffic` | figures for the coordinator and for operators |
 
 mod gossip;
+mod halves;
 mod host;
 mod leaving;
 mod membership;
@@ -22,8 +24,10 @@ mod report;
 mod second_opinion;
 mod traffic;
 
+pub use halves::BackupHalf;
 pub use report::Report;
 
+use halves::BackupLink;
 use leaving::Leaving;
 use scatterback_backup::Backup;
 use scatterback_commands::{Clients, Peers};
@@ -31,6 +35,7 @@ use scatterback_master::{Master, Turn};
 use scatterback_probes::Mutant;
 use scatterback_protocol::disk::Durability;
 use scatterback_protocol::exit::Watch;
+use scatterback_protocol::halves::BackupOrder;
 use scatterback_protocol::machine::{Input, Machine, Outbox};
 use scatterback_protocol::map::{ClusterMap, Profile};
 use scatterback_protocol::message::{Message, ToMaster, ToNode};
@@ -73,7 +78,7 @@ pub struct Node {
     expiry_watermark_wanted_ms: u64,
     joining: membership::Joining,
     master: Option<Master>,
-    backup: Backup,
+    backup: BackupLink,
     clients: Clients,
     /// Stands in for the master's log between incarnations, when no slot is served.
     no_log: scatterback_log::Log,
@@ -103,7 +108,7 @@ impl Node {
             expiry_watermark_wanted_ms: 0,
             joining: membership::Joining::new(&mut rng),
             master: None,
-            backup: Backup::new(scatterback_backup::Config {
+            backup: BackupLink::new(Backup::new(scatterback_backup::Config {
                 segment_bytes,
                 memory_bytes,
                 journal_bytes: config.journal_bytes,
@@ -114,7 +119,7 @@ impl Node {
                 timing,
                 boot_id,
                 scrub_interval,
-            }),
+            })),
             clients: Clients::new(config.clients.clone()),
             no_log: scatterback_log::Log::new(scatterback_log::Config {
                 memory_bytes,
@@ -128,6 +133,12 @@ impl Node {
             rng,
             config,
         }
+    }
+
+    /// Leaves this as the node's serving half, and returns the other, which needs a driver of its
+    /// own. This must come before the first turn.
+    pub fn divide(&mut self) -> BackupHalf {
+        self.backup.split_off()
     }
 
     /// For looking into its memory. None between incarnations.
@@ -167,7 +178,8 @@ impl Node {
                 can_record,
                 grown_bytes_max,
             }) => {
-                self.backup.remember_counter(counter);
+                self.backup
+                    .order(now, BackupOrder::RememberCounter(counter));
                 self.heard_of_map(now, map_version, can_record);
                 self.answer_ping(now, from, node, map_version, out);
                 if let Some(master) = &mut self.master {
@@ -209,10 +221,10 @@ impl Node {
             }
             Message::Master(message) => {
                 match message {
-                    ToMaster::MinOpenSegmentRaised { counter, .. } => {
-                        self.backup.remember_counter(counter)
-                    }
-                    ToMaster::Chunk(_) => self.backup.give_way_to_replay(now),
+                    ToMaster::MinOpenSegmentRaised { counter, .. } => self
+                        .backup
+                        .order(now, BackupOrder::RememberCounter(counter)),
+                    ToMaster::Chunk(_) => self.backup.order(now, BackupOrder::GiveWayToReplay),
                     _ => {}
                 }
                 if let Some(master) = &mut self.master {
@@ -227,7 +239,15 @@ impl Node {
                     );
                 }
             }
-            Message::Backup(message) => self.backup.handle(now, from, message, out),
+            Message::Backup(_) => self.backup.handle(
+                now,
+                Input::Message {
+                    from,
+                    cluster,
+                    message,
+                },
+                out,
+            ),
             Message::PubSub(message) => {
                 if let Some((clients, mut peers)) = self.clients_and_peers(now, out) {
                     clients.hear(from, message, &mut peers);
@@ -306,7 +326,7 @@ impl Machine for Node {
                 message,
             } => self.receive(now, from, cluster, message, out),
             Input::Disconnected { peer, refused } => {
-                self.backup.disconnected(now, peer);
+                self.backup.handle(now, input, out);
                 if let Some(master) = &mut self.master {
                     master.disconnected(peer, now);
                     if self
@@ -322,15 +342,17 @@ impl Machine for Node {
                     self.checks.refused(peer);
                 }
             }
-            Input::Disk(done) => self.backup.disk_done(now, done, out),
+            Input::Disk(_) => self.backup.handle(now, input, out),
+            Input::BackupStatus(status) => self.backup.note_status(*status),
             Input::Pages(pages) => {
                 if let Some(master) = &mut self.master {
                     master.log().page_pool(pages);
                 }
             }
-            Input::Store(_) => {}
+            Input::Store(_) | Input::BackupOrder(_) => {}
             Input::Stop => self.stop(now),
         }
+        self.backup.send_orders(out);
     }
 
     fn poll(&mut self, clock: Clock, out: &mut Outbox) -> Time {
@@ -356,12 +378,13 @@ impl Machine for Node {
             self.ask_around(clock.now, out),
             self.finish_offer(clock.now, out),
         ];
+        self.backup.send_orders(out);
         errands
             .into_iter()
             .fold(deadline.min(membership), Time::min)
     }
 
     fn cluster(&self) -> ClusterId {
-        self.backup.identity().cluster
+        self.backup.cluster()
     }
 }

@@ -4,6 +4,7 @@ use crate::Node;
 use crate::leaving::Leaving;
 use scatterback_master::{Master, Turn};
 use scatterback_probes::Mark;
+use scatterback_protocol::halves::BackupOrder;
 use scatterback_protocol::machine::{Machine, Outbox};
 use scatterback_protocol::map::{ClusterMap, MapChange, Member};
 use scatterback_protocol::message::{ToCoordinator, decode, encode};
@@ -67,7 +68,7 @@ impl Node {
                 profile: self.config.profile.clone(),
                 nonce: self.joining.nonce,
                 replaces: self.entry_in_map().map(|member| member.log),
-                counter: self.backup.identity().counter,
+                counter: self.backup.status(now).counter,
                 watch: Box::new(self.config.watch),
             },
         };
@@ -135,11 +136,14 @@ impl Node {
             );
         }
         let replaced = self.entry_in_map().map(|member| member.log);
+        self.backup
+            .follow_map(versions.start == 0, versions.end, &changes);
         changes
             .into_iter()
             .for_each(|change| self.map.apply(change));
         self.map.version = versions.end;
-        self.backup.remember_counter(versions.end);
+        self.backup
+            .order(now, BackupOrder::RememberCounter(versions.end));
 
         if self
             .master
@@ -192,15 +196,13 @@ impl Node {
         if pinged.is_some_and(|member| member.profile.name != self.config.profile.name) {
             return;
         }
-        let counter = self.backup.identity().counter;
-        let incarnation = self
-            .master
-            .as_ref()
-            .map(|master| Box::new((master.member().log, self.health(master, now))));
-        let figures = self
-            .master
-            .as_ref()
-            .map(|master| encode(&self.figures(master, now)));
+        let counter = self.backup.status(now).counter;
+        let report = self.master.as_ref().map(|master| {
+            let health = self.health(master, now);
+            let figures = encode(&self.figures(master, &health, now));
+            (Box::new((master.member().log, health)), figures)
+        });
+        let (incarnation, figures) = report.unzip();
         out.send(
             coordinator,
             ToCoordinator::Pong {
@@ -243,7 +245,15 @@ impl Node {
     fn begin_incarnation(&mut self, now: Time, cluster: ClusterId, me: Member) {
         tracing::info!(node = %me.id, log = %me.log, "joined");
         self.heard_of_map(now, self.map.version, true);
-        self.backup.admit(now, cluster, me.id, me.log);
+        let (node, incarnation) = (me.id, me.log);
+        self.backup.order(
+            now,
+            BackupOrder::Admit {
+                cluster,
+                node,
+                incarnation,
+            },
+        );
         let config = scatterback_master::Config {
             segment_bytes: self.config.segment_bytes,
             timing: self.config.timing,

@@ -2,12 +2,12 @@
 
 use crate::Node;
 use crate::leaving::Leaving;
-use scatterback_backup::DiskStats;
 use scatterback_commands::{ClientStats, Command, CommandLatency};
 use scatterback_log::Usage;
 use scatterback_master::Master;
 use scatterback_protocol::Time;
 use scatterback_protocol::admin::Figures;
+use scatterback_protocol::halves::DiskStats;
 use scatterback_protocol::health::Health;
 use scatterback_protocol::room::SLOTS_REPORTED;
 
@@ -24,17 +24,20 @@ pub struct Report {
 impl Node {
     pub fn report(&mut self, now: Time) -> Report {
         Report {
-            figures: self.master.as_ref().map(|master| self.figures(master, now)),
+            figures: self
+                .master
+                .as_ref()
+                .map(|master| self.figures(master, &self.health(master, now), now)),
             usage: self.master.as_mut().map(|master| master.log().usage()),
             is_stopping: !matches!(self.leaving, Leaving::No),
-            disk: self.backup.disk_stats(),
+            disk: self.backup.status(now).disk,
             clients: self.clients.stats(),
             latencies: self.clients.latencies().by_command().collect(),
         }
     }
 
-    pub(crate) fn figures(&self, master: &Master, now: Time) -> Figures {
-        let (health, disk) = (self.health(master, now), self.backup.disk_stats());
+    pub(crate) fn figures(&self, master: &Master, health: &Health, now: Time) -> Figures {
+        let disk = self.backup.status(now).disk;
         Figures {
             slots_served: health.slots_served,
             slots_waiting: health.slots_waiting,
@@ -50,9 +53,9 @@ impl Node {
             reads: self.traffic.latency[0],
             writes: self.traffic.latency[1],
             replicas: disk.replicas as u64,
-            is_draining: self.backup.is_draining(),
+            is_draining: self.backup.status(now).is_draining,
             disk_rate: disk.rate,
-            sync_us: disk.syncs.recent(now).as_micros() as u64,
+            sync_us: disk.syncs.recent.as_micros() as u64,
             ..master.figures(&self.map)
         }
     }
@@ -71,7 +74,7 @@ impl Node {
                 inherited_bytes += bytes;
             }
         }
-        let disk = self.backup.disk_stats();
+        let disk = self.backup.status(now).disk;
         Health {
             is_disk_low: disk.is_disk_low,
             requests_per_second: self.traffic.total_rate(),

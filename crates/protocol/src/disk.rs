@@ -6,6 +6,9 @@ use std::sync::Arc;
 
 pub type FileName = Arc<str>;
 
+/// The least that a device writes.
+pub const SECTOR_BYTES: usize = 512;
+
 /// What a job is for, most urgent first. The backup's scheduler shares out the disk by this.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum DiskClass {
@@ -83,6 +86,9 @@ pub enum DiskOp {
     },
     /// Makes the file's contents and length survive a loss of power.
     Sync(FileName),
+    /// Makes the write just before it, to this file, survive a loss of power. If that write is of
+    /// whole sectors, the device need be given no more than those.
+    SyncLastWrite(FileName),
     /// Makes creations, renamings and deletions survive a loss of power.
     SyncFolder,
     /// Succeeds too if there is no such file.

@@ -10,6 +10,7 @@ pub mod checksum;
 pub mod copies;
 pub mod disk;
 pub mod exit;
+pub mod halves;
 pub mod health;
 pub mod history;
 pub mod ids;

@@ -1,6 +1,7 @@
 //! The contract between a state machine and its driver, real or simulated.
 
 use crate::disk::{DiskDone, DiskJob};
+use crate::halves::{BackupOrder, BackupStatus};
 use crate::message::Message;
 use crate::pages::{PageOrder, Pages};
 use crate::store::{StoreReply, StoreRequest};
@@ -39,6 +40,9 @@ pub enum Input {
     Disk(DiskDone),
     Store(StoreReply),
     Pages(Pages),
+    /// These two pass between the [halves](crate::halves) of a node that is divided.
+    BackupOrder(BackupOrder),
+    BackupStatus(Box<BackupStatus>),
     /// The operator wants the process to end. The machine sets [`Outbox::exit`] when it is ready.
     Stop,
 }
@@ -54,6 +58,10 @@ pub struct Outbox {
     pub store: Vec<StoreRequest>,
     /// Each is answered by one [`Input::Pages`], or never: only speed depends on it.
     pub pages: Vec<PageOrder>,
+    /// For the other [half](crate::halves) of a node that is divided. The orders go ahead of the
+    /// messages.
+    pub backup_orders: Vec<BackupOrder>,
+    pub backup_status: Option<BackupStatus>,
     /// End the process: cleanly, or with this line for the operator.
     pub exit: Option<Result<(), String>>,
 }

@@ -1,22 +1,57 @@
-//! Whether the computer has cores that nobody wants.
+//! Whether some of the cores that this process may use are wanted by nobody.
+//!
+//! A quiet computer answers that within milliseconds, by its count of runnable threads. But a
+//! process that is confined to some cores does not care how busy the others are. So it also looks at
+//! how much of the time its own have been idle, which the kernel tells only coarsely.
 
+use rustix::thread::{CpuSet, sched_getaffinity};
 use scatterback_protocol::Time;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
-const REPLICA_MAP_INTERVAL: Duration = Duration::from_millis(5);
-const CENSUSES_AVERAGED: f32 = 4.0;
+const COUNT_INTERVAL: Duration = Duration::from_millis(5);
+const COUNTS_AVERAGED: f32 = 4.0;
 /// The rest are left free, so that a thread which wakes finds a core at once.
 const BUSY_SHARE_MAX: f32 = 2.0 / 3.0;
+/// The kernel counts idle time in hundredths of a second.
+const IDLE_INTERVAL: Duration = Duration::from_millis(200);
+/// It is low because the process's own threads count: of four cores, three may be waiting awake.
+const IDLE_SHARE_MIN: f32 = 0.1;
+
+/// When a busy thread may take more of the processor than its work needs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Spinning {
+    Never,
+    OnSpareCores,
+    Always,
+}
 
 pub struct Cores {
-    /// Those that this process may use. Threads are counted on all, which errs on the side of
-    /// modesty.
+    are_always_spare: bool,
+    /// How many this process may use, whichever they are.
     count: f32,
+    /// The processor time that its control group allows, in whole cores.
+    quota: usize,
     average_runnable: f32,
-    next_replica_map: Time,
+    next_count: Time,
     pub loadavg: Option<File>,
+    /// None in tests, which make up their computer.
+    own: Option<OwnCores>,
+}
+
+#[derive(Default)]
+struct OwnCores {
+    next_look: Time,
+    ticks: Option<Ticks>,
+    were_idle: bool,
+}
+
+/// Summed over some cores, since the computer started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+struct Ticks {
+    idle: u64,
+    all: u64,
 }
 
 impl Default for Cores {
@@ -28,29 +63,74 @@ impl Default for Cores {
 impl Cores {
     pub fn new() -> Cores {
         let count = std::thread::available_parallelism().map_or(1, usize::from);
-        Cores::with(count, File::open("/proc/loadavg").ok())
+        let allowed = sched_getaffinity(None).map_or(0, |set| set.count() as usize);
+        Cores {
+            quota: if count < allowed { count } else { usize::MAX },
+            own: Some(OwnCores::default()),
+            ..Cores::with(allowed.max(count), File::open("/proc/loadavg").ok())
+        }
+    }
+
+    pub fn for_spinning(spinning: Spinning) -> Option<Cores> {
+        (spinning != Spinning::Never).then(|| Cores {
+            are_always_spare: spinning == Spinning::Always,
+            ..Cores::new()
+        })
     }
 
     pub fn with(count: usize, loadavg: Option<File>) -> Cores {
         Cores {
+            are_always_spare: false,
             count: count as f32,
+            quota: usize::MAX,
             average_runnable: count as f32,
-            next_replica_map: Time(0),
+            next_count: Time(0),
             loadavg,
+            own: None,
         }
     }
 
     pub fn are_spare(&mut self, now: Time) -> bool {
-        if now >= self.next_replica_map {
-            self.next_replica_map = now + REPLICA_MAP_INTERVAL;
+        if now >= self.next_count && !self.are_always_spare {
+            self.next_count = now + COUNT_INTERVAL;
             // The cap lets a storm be forgotten as soon as it is over.
             let runnable = self
                 .runnable_threads()
                 .unwrap_or(f32::MAX)
                 .min(self.count * 2.0);
-            self.average_runnable += (runnable - self.average_runnable) / CENSUSES_AVERAGED;
+            self.average_runnable += (runnable - self.average_runnable) / COUNTS_AVERAGED;
+            self.look_at_own_cores(now);
         }
+        // A thread that waits awake uses up a whole core's quota, and then the process is stopped.
+        let may_take_one = self.count >= 2.0 && self.quota >= 2;
+        let own_are_idle = self.own.as_ref().is_some_and(|own| own.were_idle);
+        self.are_always_spare || may_take_one && (self.computer_is_quiet() || own_are_idle)
+    }
+
+    fn computer_is_quiet(&self) -> bool {
         self.average_runnable <= self.count * BUSY_SHARE_MAX
+    }
+
+    fn look_at_own_cores(&mut self, now: Time) {
+        let is_quiet = self.computer_is_quiet();
+        let Some(own) = self.own.as_mut().filter(|own| now >= own.next_look) else {
+            return;
+        };
+        own.next_look = now + IDLE_INTERVAL;
+        // An operator may change the set while the process runs.
+        let Ok(set) = sched_getaffinity(None) else {
+            return;
+        };
+        self.count = set.count() as f32;
+        let stat = (!is_quiet).then(|| std::fs::read_to_string("/proc/stat").ok());
+        let ticks = stat
+            .flatten()
+            .and_then(|stat| Ticks::of_confined(&stat, &set));
+        let before = std::mem::replace(&mut own.ticks, ticks);
+        own.were_idle = before.zip(ticks).is_some_and(|(before, after)| {
+            let idle = after.idle.saturating_sub(before.idle) as f32;
+            idle > after.all.saturating_sub(before.all) as f32 * IDLE_SHARE_MIN
+        });
     }
 
     /// At this instant and with this one, as in the 3 of "0.20 0.18 0.12 3/80 11206".
@@ -66,6 +146,27 @@ impl Cores {
     }
 }
 
+impl Ticks {
+    /// Those of these cores, from the text of `/proc/stat`. None if they are all that there are.
+    fn of_confined(stat: &str, set: &CpuSet) -> Option<Ticks> {
+        let (mut ticks, mut has_others) = (Ticks::default(), false);
+        // The first line is the sum of the rest.
+        for line in stat.lines().skip(1).map_while(|it| it.strip_prefix("cpu")) {
+            let numbers = line.split_ascii_whitespace().map(|it| it.parse().ok());
+            let numbers: Vec<u64> = numbers.collect::<Option<_>>()?;
+            let (&core, times) = numbers.split_first()?;
+            if (core as usize) < CpuSet::MAX_CPU && set.is_set(core as usize) {
+                // The fourth and fifth are idle time, without and with a thread that awaits a disk.
+                ticks.idle += times.get(3..5)?.iter().sum::<u64>();
+                ticks.all += times.iter().take(8).sum::<u64>();
+            } else {
+                has_others = true;
+            }
+        }
+        has_others.then_some(ticks)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -73,5 +174,35 @@ mod tests {
     #[test]
     fn the_kernel_counts_at_least_this_thread() {
         assert!(Cores::new().runnable_threads() >= Some(1.0));
+    }
+
+    #[test]
+    fn only_its_own_cores_count_for_a_confined_process() {
+        let stat = "cpu  9 9 9 9 9 9 9 9 9 9\ncpu0 900 0 0 1 0 0 0 0 0 0\n\
+                    cpu1 10 0 5 70 10 0 5 0 3 0\ncpu2 0 0 0 100 0 0 0 0 0 0\nintr 7 7\n";
+        let mut set = CpuSet::new();
+        set.set(1);
+        set.set(2);
+        let (idle, all) = (180, 200);
+        assert_eq!(Ticks::of_confined(stat, &set), Some(Ticks { idle, all }));
+        set.set(0);
+        assert_eq!(Ticks::of_confined(stat, &set), None);
+    }
+
+    #[test]
+    fn a_quota_of_one_core_leaves_none_to_spare_unless_an_operator_says_so() {
+        let are_spare = |quota, are_always_spare| {
+            let cores = Cores::with(32, None);
+            let (average_runnable, next_count) = (1.0, Time::NEVER);
+            Cores {
+                quota,
+                are_always_spare,
+                average_runnable,
+                next_count,
+                ..cores
+            }
+            .are_spare(Time(0))
+        };
+        assert!(are_spare(2, false) && !are_spare(1, false) && are_spare(1, true));
     }
 }

@@ -4,6 +4,7 @@
 //! those, when clients are waiting for them, are done on the spot, for as long as the kernel takes
 //! them promptly.
 
+use crate::direct::DirectFile;
 use crate::worker::{Results, Worker};
 use crate::{Error, clock, sys};
 use bytes::Bytes;
@@ -19,8 +20,8 @@ use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::{Duration, Instant};
 
 const OPEN_FILES_MAX: usize = 64;
@@ -34,6 +35,9 @@ const PROMPT_WRITE: Duration = Duration::from_millis(2);
 /// took. So it can lose only a small share of its own time to a slow disk.
 const WARINESS: u32 = 100;
 
+/// Under load the heads' next batch follows the last this soon, which is sooner than a thread wakes.
+const NEXT_BATCH_WITHIN: Duration = Duration::from_micros(100);
+
 /// A private folder, which no other process can have while this exists.
 pub struct DataDir {
     path: PathBuf,
@@ -42,6 +46,8 @@ pub struct DataDir {
     cache: Mutex<OpenFiles>,
     /// Until this [`Time`](scatterback_protocol::Time), a write is expected to block.
     wary_until: AtomicU64,
+    /// The driver is waiting awake, so there are cores for the heads' worker to do the same.
+    may_spin: AtomicBool,
 }
 
 #[derive(Default)]
@@ -50,6 +56,8 @@ struct OpenFiles {
     files: VecDeque<(FileName, Arc<File>)>,
     /// A file that was opened while another lane deleted one may be that one, and must not be kept.
     deletions: u64,
+    /// The file of the last [`DiskOp::SyncLastWrite`], and the entry of `files` that it had then.
+    direct: Option<(Weak<File>, DirectFile)>,
 }
 
 pub struct Disk {
@@ -70,13 +78,18 @@ impl Disk {
     }
 
     /// Returns the job's result if it is done already.
-    pub fn start(&mut self, DiskJob { lane, ops }: DiskJob) -> io::Result<Option<DiskDone>> {
+    pub fn start(
+        &mut self,
+        DiskJob { lane, ops }: DiskJob,
+        may_spin: bool,
+    ) -> io::Result<Option<DiskDone>> {
         if lane == DiskLane::Head && self.folder.is_quick(&ops) {
             return Ok(Some(DiskDone {
                 lane,
                 results: self.folder.run(&ops),
             }));
         }
+        self.folder.may_spin.store(may_spin, Relaxed);
         let worker = match self.workers.entry(lane) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
@@ -94,7 +107,10 @@ impl Disk {
                 )?)
             }
         };
-        worker.give(ops);
+        match lane {
+            DiskLane::Head if may_spin => worker.give_and_keep_awake(ops, NEXT_BATCH_WITHIN),
+            _ => worker.give(ops),
+        }
         Ok(None)
     }
 }
@@ -120,12 +136,13 @@ impl DataDir {
         loop {
             match handle.try_lock() {
                 Ok(()) => {
-                    let (cache, wary_until) = Default::default();
+                    let (cache, wary_until, may_spin) = Default::default();
                     return Ok(DataDir {
                         path: path.into(),
                         handle,
                         cache,
                         wary_until,
+                        may_spin,
                     });
                 }
                 Err(TryLockError::Error(error)) => return Err(failed(error)),
@@ -150,13 +167,32 @@ impl DataDir {
 
     fn run(&self, ops: &[DiskOp]) -> Vec<DiskResult> {
         let (mut rest, mut is_syncing) = (ops, false);
+        let mut is_written_through = false;
         disk::run(ops, |op| {
             rest = &rest[1..];
             let was_syncing = std::mem::replace(&mut is_syncing, matches!(op, DiskOp::Sync(_)));
             if is_syncing && !was_syncing {
                 self.start_syncs(rest);
             }
-            self.apply(op).map_err(|error| error.kind())
+            let result = match (op, rest.first()) {
+                (DiskOp::SyncLastWrite(_), _) if std::mem::take(&mut is_written_through) => {
+                    Ok(DiskValue::Done)
+                }
+                (
+                    DiskOp::Write {
+                        file,
+                        offset,
+                        bytes,
+                    },
+                    Some(DiskOp::SyncLastWrite(synced)),
+                ) if file == synced => {
+                    let result = self.write_through(file, *offset, bytes);
+                    is_written_through = result.is_ok();
+                    result.map(|()| DiskValue::Done)
+                }
+                _ => self.apply(op),
+            };
+            result.map_err(|error| error.kind())
         })
     }
 
@@ -201,7 +237,7 @@ impl DataDir {
                 offset,
                 bytes,
             } => self.write(file, *offset, bytes)?,
-            DiskOp::Sync(name) => self.open(name)?.sync_data()?,
+            DiskOp::Sync(name) | DiskOp::SyncLastWrite(name) => self.open(name)?.sync_data()?,
             DiskOp::SyncFolder => self.handle.sync_all()?,
             DiskOp::Delete(name) => self.delete(name)?,
             DiskOp::StopOnFailure => {}
@@ -214,6 +250,22 @@ impl DataDir {
         let result = file.write_all_at(bytes, offset);
         self.note_write(bytes.len(), clock::now() - began);
         result
+    }
+
+    /// Writes and syncs.
+    fn write_through(&self, name: &FileName, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        // A name that has been given to another file has another entry among the open ones.
+        let (file, last) = (self.open(name)?, self.cache().direct.take());
+        let mut direct = match last {
+            Some((of, direct)) if of.as_ptr() == Arc::as_ptr(&file) => direct,
+            _ => DirectFile::open(&self.path.join(&**name))?,
+        };
+        let result = direct.write(offset, bytes, self.may_spin.load(Relaxed));
+        self.cache().direct = Some((Arc::downgrade(&file), direct));
+        result.unwrap_or_else(|| {
+            self.write(name, offset, bytes)?;
+            file.sync_data()
+        })
     }
 
     fn note_write(&self, bytes: usize, took: Duration) {
@@ -400,6 +452,23 @@ mod tests {
         let succeeded: Vec<bool> = folder.run(&ops).iter().map(Result::is_ok).collect();
         assert_eq!(succeeded, [true, true, true, false, false, false]);
         assert_eq!(contents(&folder, "a").unwrap(), &b"x"[..]);
+    }
+
+    #[test]
+    fn a_write_that_is_synced_by_itself_reaches_the_file_that_has_the_name_now() {
+        let temp = tempfile::tempdir().unwrap();
+        let folder = DataDir::lock(temp.path()).unwrap();
+        let sync = DiskOp::SyncLastWrite("a".into());
+        for bytes in [&[1; 1024][..], &[2; 512], &[3; 700], &[4; 512]] {
+            folder.may_spin.store(bytes[0] % 2 == 0, Relaxed);
+            let (delete, create) = (DiskOp::Delete("a".into()), DiskOp::Create("a".into()));
+            let blank = write("a", 0, &[0; 2048]);
+            let ops = [delete, create, blank, write("a", 0, bytes), sync.clone()];
+            assert!(folder.run(&ops).iter().all(Result::is_ok));
+            assert_eq!(contents(&folder, "a").unwrap(), &bytes[..100]);
+        }
+        let missing = [DiskOp::Delete("a".into()), write("a", 0, &[5; 512]), sync];
+        assert!(folder.run(&missing)[1..].iter().all(Result::is_err));
     }
 
     #[test]

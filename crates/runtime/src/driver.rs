@@ -1,17 +1,18 @@
-//! The serving thread.
+//! The event loop of the serving thread, and of the replication thread if there is one.
 
 use crate::clients::Clients;
-use crate::cores::Cores;
+use crate::cores::{Cores, Spinning};
 use crate::disk::{DataDir, Disk};
 use crate::inspector::{Inspector, Question};
 use crate::listener::Listener;
+use crate::network::{Bridge, Network};
 use crate::peers::Peers;
 use crate::send_thread::SendThread;
 use crate::spin::Spin;
 use crate::tls::{Acceptor, PeerTls};
 use crate::worker::{Results, Worker};
 use crate::{Error, clock, sys};
-use mio::{Events, Interest, Poll, Token, Waker};
+use mio::{Events, Interest, Poll, Registry, Token, Waker};
 use scatterback_protocol::machine::{ClientPort, Input, Machine, Outbox};
 use scatterback_protocol::message::Lane;
 use scatterback_protocol::pages::PageOrder;
@@ -35,13 +36,14 @@ const REPLIES_FIRST_MAX: usize = 4;
 /// Runs one machine, in turns.
 pub struct Driver<M> {
     machine: M,
-    addr: Addr,
     poll: Poll,
     events: Events,
     spin: Option<Spin>,
+    /// Its last wait began awake.
+    is_spinning: bool,
     send_thread: Rc<SendThread>,
     scratch: Box<[u8]>,
-    peers: Peers,
+    network: Network,
     clients: Option<(Clients, PortOf<M>)>,
     disk: Option<Disk>,
     store: Option<Worker<StoreRequest>>,
@@ -53,6 +55,9 @@ pub struct Driver<M> {
     inputs: Vec<Input>,
     outbox: Outbox,
 }
+
+/// The thread that runs a node's backup half, and talks to peers for both halves.
+pub struct ReplicationThread(Arc<Bridge>);
 
 type PortOf<M> = fn(&mut M) -> &mut dyn ClientPort;
 
@@ -74,26 +79,68 @@ pub(crate) enum Source {
     Client(usize),
 }
 
+impl ReplicationThread {
+    /// Returns once `make` has made its driver, on the new thread. That runs until the process
+    /// ends. If it fails, the serving thread's driver returns the error.
+    pub fn start<M: Machine>(
+        make: impl FnOnce() -> Result<Driver<M>, Error> + Send + 'static,
+    ) -> Result<ReplicationThread, Error> {
+        let (bridge, (made, is_made)) = (Bridge::new(), channel());
+        let their_bridge = bridge.clone();
+        let work = move || match make() {
+            Err(error) => drop(made.send(Err(error))),
+            Ok(mut driver) => {
+                drop(made.send(Ok(())));
+                let waker = driver.results.waker.clone();
+                driver.network = driver.network.into_replicating(their_bridge.clone(), waker);
+                let stopped = || Error::Machine("the replication thread has stopped".into());
+                their_bridge.fail(driver.run().err().unwrap_or_else(stopped));
+            }
+        };
+        let thread = std::thread::Builder::new().name("replication".into());
+        thread.spawn(work)?;
+        is_made.recv().expect("no thread panics")?;
+        Ok(ReplicationThread(bridge))
+    }
+}
+
 impl<M: Machine> Driver<M> {
     /// Listens for peers on `listen`. They know this process as `addr`.
     pub fn new(machine: M, listen: Addr, addr: Addr, timing: Timing) -> Result<Self, Error> {
+        Driver::with_network(machine, |registry, send_thread, _| {
+            sys::raise_file_limit();
+            sys::grow_file_table(registry);
+            let listener = Listener::bind(listen, registry, Source::PeerListener.into())?;
+            let peers = Peers::new(listener, send_thread, listen.ip(), addr, timing);
+            Ok(Network::Own(peers))
+        })
+    }
+
+    /// For the serving half of a node, which reaches its peers through that thread.
+    pub fn beside(machine: M, thread: ReplicationThread, timing: Timing) -> Result<Self, Error> {
+        Driver::with_network(machine, |_, _, waker| {
+            Ok(Network::serving(thread.0, waker, timing))
+        })
+    }
+
+    fn with_network(
+        machine: M,
+        make: impl FnOnce(&Registry, Rc<SendThread>, Arc<Waker>) -> Result<Network, Error>,
+    ) -> Result<Self, Error> {
         let poll = Poll::new()?;
-        sys::raise_file_limit();
-        sys::grow_file_table(poll.registry());
-        let listener = Listener::bind(listen, poll.registry(), Source::PeerListener.into())?;
         let send_thread = SendThread::new(poll.registry().try_clone()?);
-        let peers = Peers::new(listener, send_thread.clone(), listen.ip(), addr, timing);
         let (sender, finished) = channel();
         let waker = Arc::new(Waker::new(poll.registry(), Source::Worker.into())?);
+        let network = make(poll.registry(), send_thread.clone(), waker.clone())?;
         Ok(Driver {
             machine,
-            addr,
             poll,
             events: Events::with_capacity(EVENTS_MAX),
             spin: None,
+            is_spinning: false,
             send_thread,
             scratch: vec![0; SCRATCH_BYTES].into(),
-            peers,
+            network,
             clients: None,
             disk: None,
             store: None,
@@ -118,18 +165,21 @@ impl<M: Machine> Driver<M> {
 
     /// With None, a port stays plain. This comes after [`with_clients`](Self::with_clients).
     pub fn with_tls(mut self, for_peers: Option<PeerTls>, for_clients: Option<Acceptor>) -> Self {
-        self.peers.tls = for_peers;
+        if let Some(peers) = self.network.peers() {
+            peers.tls = for_peers;
+        }
         if let Some((clients, _)) = &mut self.clients {
             clients.tls = for_clients;
         }
         self
     }
 
-    /// While it is busy and the computer has cores to spare, lets the thread wait awake, and have a
-    /// send thread.
-    pub fn with_spinning(mut self, is_allowed: bool) -> Self {
-        self.spin = is_allowed.then(Cores::new).map(Spin::new);
-        self.send_thread.cores.replace(is_allowed.then(Cores::new));
+    /// Says when a busy thread may wait awake, and have a send thread.
+    pub fn with_spinning(mut self, spinning: Spinning) -> Self {
+        self.spin = Cores::for_spinning(spinning).map(Spin::new);
+        self.send_thread
+            .cores
+            .replace(Cores::for_spinning(spinning));
         self
     }
 
@@ -175,10 +225,13 @@ impl<M: Machine> Driver<M> {
 
     /// Returns when the machine asks to exit.
     pub fn run(mut self) -> Result<(), Error> {
-        let mut due = Time(0);
+        let (mut due, mut began) = (Time(0), clock::now());
         loop {
-            self.wait_until(due)?;
-            due = self.turn()?;
+            let looked = self.wait_until(due)?;
+            let expected = due.max(began);
+            began = clock::now();
+            self.network.take_mail(began, expected, &mut self.inputs)?;
+            due = self.turn(began, looked)?;
             if let Some(exit) = self.outbox.exit.take() {
                 return exit.map_err(Error::Machine);
             }
@@ -187,17 +240,24 @@ impl<M: Machine> Driver<M> {
 
     /// Returns when the next turn is due. Urgent traffic goes first in both directions, because
     /// leases and other nodes' clients wait for it.
-    fn turn(&mut self) -> io::Result<Time> {
-        let now = clock::now();
+    fn turn(&mut self, now: Time, looked: Time) -> io::Result<Time> {
         self.send_thread.turn_began.set(now);
+        if let Network::Replicating(..) = self.network {
+            // The master's appends, which have the longest way to go.
+            self.hand_over();
+            self.carry_out(now)?;
+        }
         self.inputs.extend(self.finished.try_iter());
-        self.peers.maintain(now);
-        self.peers
+        if let Some(peers) = self.network.peers() {
+            peers.maintain(now);
+        }
+        self.network
             .receive(Lane::Urgent, now, &mut self.scratch, &mut self.inputs);
         self.hand_over();
+        self.network.note_heard_until(looked);
         self.carry_out(now)?;
 
-        self.peers
+        self.network
             .receive(Lane::Bulk, now, &mut self.scratch, &mut self.inputs);
         self.hand_over();
         if let Some((clients, port)) = &mut self.clients {
@@ -212,9 +272,11 @@ impl<M: Machine> Driver<M> {
             due = self.poll_machine()?;
         }
         due = due.min(self.send_replies(usize::MAX));
-        self.peers.flush(Lane::Bulk, &mut self.inputs);
+        if let Some(peers) = self.network.peers() {
+            peers.flush(Lane::Bulk, &mut self.inputs);
+        }
         Ok(if self.inputs.is_empty() {
-            due.min(self.peers.due())
+            due.min(self.network.due())
         } else {
             Time(0)
         })
@@ -239,6 +301,7 @@ impl<M: Machine> Driver<M> {
 
     fn hand_over(&mut self) {
         if !self.inputs.is_empty() {
+            self.network.pass_on(&mut self.inputs);
             let now = clock::now();
             for input in self.inputs.drain(..) {
                 self.machine.handle(now, input, &mut self.outbox);
@@ -254,24 +317,19 @@ impl<M: Machine> Driver<M> {
                 .give(request);
         }
         let cluster = self.machine.cluster();
-        for (to, message) in self.outbox.messages.drain(..) {
-            if to == self.addr {
-                self.inputs.push(Input::Message {
-                    from: to,
-                    cluster,
-                    message,
-                });
-            } else {
-                self.peers.send(now, to, cluster, message, &mut self.inputs);
-            }
-        }
-        self.peers.flush(Lane::Urgent, &mut self.inputs);
+        self.network
+            .send(now, cluster, &mut self.outbox, &mut self.inputs);
+        // A node that has too few cores for two threads has none for a worker that waits awake.
+        let has_own_thread = matches!(self.network, Network::Replicating(..));
         for job in self.outbox.disk.drain(..) {
             let disk = self
                 .disk
                 .as_mut()
                 .expect("a machine that uses a disk was given one");
-            self.inputs.extend(disk.start(job)?.map(Input::Disk));
+            self.inputs.extend(
+                disk.start(job, self.is_spinning && has_own_thread)?
+                    .map(Input::Disk),
+            );
         }
         for order in self.outbox.pages.drain(..) {
             if let PageWorker::Wanted = self.pages {
@@ -286,12 +344,14 @@ impl<M: Machine> Driver<M> {
         Ok(())
     }
 
-    fn wait_until(&mut self, due: Time) -> io::Result<()> {
+    /// Returns a time after which it last looked for events.
+    fn wait_until(&mut self, due: Time) -> io::Result<Time> {
         let began = clock::now();
         if due <= began {
-            return self.collect_events(Duration::ZERO).map(drop);
+            return self.collect_events(Duration::ZERO).map(|_| began);
         }
         let awake_until = self.spin.as_mut().map_or(began, |spin| spin.until(began));
+        self.is_spinning = awake_until > began;
         let mut now = began;
         loop {
             let timeout = if now < awake_until {
@@ -299,19 +359,33 @@ impl<M: Machine> Driver<M> {
             } else {
                 due - now
             };
-            let has_news = self.collect_events(timeout)?;
+            let has_news = match timeout.is_zero() {
+                true => self.collect_events(timeout)?,
+                false => self.sleep(timeout)?,
+            };
             // A turn that is due must have seen all that arrived before.
             let was_due = now >= due || !timeout.is_zero();
-            now = clock::now();
-            if has_news || was_due {
+            let looked = std::mem::replace(&mut now, clock::now());
+            if has_news || was_due || self.network.has_mail() {
                 self.spin
                     .iter_mut()
                     .for_each(|spin| spin.waited(now - began));
-                return Ok(());
+                return Ok(looked);
             }
             // The kernel may have queued a thread behind this one, although other cores are idle.
             std::thread::yield_now();
         }
+    }
+
+    /// Returns early for an event, or for mail from the other thread.
+    fn sleep(&mut self, timeout: Duration) -> io::Result<bool> {
+        self.network.set_asleep(true);
+        let has_news = self.collect_events(match self.network.has_mail() {
+            true => Duration::ZERO,
+            false => timeout,
+        });
+        self.network.set_asleep(false);
+        has_news
     }
 
     /// Collects every event there is, so that no timeout is judged while its answer lies unseen.
@@ -345,8 +419,16 @@ impl<M: Machine> Driver<M> {
                         self.inputs.push(Input::Stop);
                     }
                 }
-                (Source::PeerListener, _) => self.peers.listener.notice(),
-                (Source::Peer(key), _) => self.peers.notice(key, event),
+                (Source::PeerListener, _) => self
+                    .network
+                    .peers()
+                    .into_iter()
+                    .for_each(|peers| peers.listener.notice()),
+                (Source::Peer(key), _) => self
+                    .network
+                    .peers()
+                    .into_iter()
+                    .for_each(|peers| peers.notice(key, event)),
                 (Source::ClientListener, Some((clients, _))) => clients.listener.notice(),
                 (Source::Client(key), Some((clients, _))) => clients.notice(key, event),
                 (Source::Worker, _) => {

@@ -1,18 +1,22 @@
 //! The real driver: it gives a state machine sockets, a disk, a store and the time.
 //!
 //! One thread, the [`Driver`]'s, owns the machine and every socket. Whatever may block (files and
-//! the store) runs on workers, which report back through the same event loop.
+//! the store) runs on workers, which report back through the same event loop. A node with cores to
+//! spare has a second driver, on its [`ReplicationThread`], for its backup half and its peers.
 
 pub mod admin;
 mod clients;
 pub mod clock;
 mod cores;
+mod direct;
 mod disk;
 mod driver;
 pub mod exit_helper;
 mod inspector;
 mod listener;
 mod live;
+mod mailbox;
+mod network;
 mod peers;
 mod readiness;
 mod send_thread;
@@ -23,9 +27,9 @@ pub mod tls;
 pub mod watcher;
 mod worker;
 
-pub use cores::Cores;
+pub use cores::{Cores, Spinning};
 pub use disk::DataDir;
-pub use driver::Driver;
+pub use driver::{Driver, ReplicationThread};
 pub use inspector::Inspector;
 pub use live::Live;
 pub use spin::Spin;

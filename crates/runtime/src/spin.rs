@@ -1,7 +1,7 @@
 //! Whether to wait for the next event awake.
 //!
 //! Waking a sleeping core takes longer than a read does. Staying awake costs a core, so it is done
-//! only while events come thick and fast, and only while the computer has cores that nobody wants.
+//! only while events come thick and fast, and only while some of the process's own cores are not wanted.
 
 use crate::cores::Cores;
 use scatterback_protocol::Time;

@@ -25,6 +25,13 @@ pub enum Durability {
     Memory,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Choice {
+    Auto,
+    On,
+    Off,
+}
+
 /// Which cluster an operator's tool talks to.
 #[derive(Args)]
 pub struct Target {

@@ -296,6 +296,12 @@ impl Nemesis {
     }
 
     fn pause(&mut self, world: &mut World, id: Id, duration: Duration) {
+        if world.setup.replication_threads && id < world.setup.nodes && self.rng.bool() {
+            return match self.rng.one_in(3) {
+                true => world.stall_replication_thread(id, duration),
+                false => world.stall_serving_thread(id, duration),
+            };
+        }
         world.pause(
             id,
             self.rng

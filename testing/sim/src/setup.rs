@@ -52,6 +52,8 @@ pub struct Setup {
     pub mixed_builds: bool,
     /// Each node has a watcher, which reports its exit unless the machine has lost power.
     pub watchers: bool,
+    /// Each node runs its backup half on a second thread.
+    pub replication_threads: bool,
 }
 
 /// So many nodes that are 90% full have room for the data of one of them.
@@ -174,6 +176,7 @@ impl Setup {
             forgetful: rng.one_in(6),
             mixed_builds: seed % 4 == 3,
             watchers: !rng.one_in(3),
+            replication_threads: seed % 5 < 2,
         }
     }
 
@@ -210,6 +213,7 @@ impl Setup {
             forgetful: false,
             mixed_builds: false,
             watchers: false,
+            replication_threads: false,
         }
     }
 }

@@ -117,14 +117,13 @@ impl Peers {
         }
     }
 
-    /// When there is something to do, if no event comes first.
-    pub fn due(&self) -> Time {
-        if self
-            .to_read
-            .iter()
-            .chain(&self.to_write)
-            .any(|queue| !queue.is_empty())
-        {
+    /// When there is something to do, if no event comes first, and only these lanes are read.
+    pub fn due(&self, is_read: impl Fn(Lane) -> bool) -> Time {
+        let has_work = |lane: Lane| {
+            !self.to_write[lane as usize].is_empty()
+                || !self.to_read[lane as usize].is_empty() && is_read(lane)
+        };
+        if has_work(Lane::Urgent) || has_work(Lane::Bulk) {
             return Time(0);
         }
         let dial = self.dials.front().map_or(Time::NEVER, |dial| dial.due);
@@ -201,6 +200,13 @@ impl Peers {
         message: Message,
         inputs: &mut Vec<Input>,
     ) {
+        if to == self.addr {
+            return inputs.push(Input::Message {
+                from: to,
+                cluster,
+                message,
+            });
+        }
         let lane = message.lane();
         let route = self.routes.get(&(to, lane)).copied();
         let key = match route.map_or_else(|| self.dial(to, lane, now), Ok) {

@@ -14,6 +14,8 @@ use std::time::Duration;
 
 /// With more nodes than this for each core, they yield. With fewer, that only delays their answers.
 const NODES_PER_CORE_MAX: usize = 8;
+/// A node cannot tell that it shares its cores with others, so it is told when they have fewer each.
+const CORES_PER_NODE_FOR_TWO_THREADS: usize = 4;
 
 const STORE_MEMBERS: usize = 5;
 const ELECTION_TIMEOUT_MIN: Duration = Duration::from_millis(150);
@@ -82,10 +84,11 @@ impl Plan<'_> {
         if settings.auth {
             node.flag("users-file", Credentials(self.dir).users_file().display());
         }
-        if std::thread::available_parallelism()
-            .is_ok_and(|cores| settings.nodes > cores.get() * NODES_PER_CORE_MAX)
-        {
+        let cores = std::thread::available_parallelism().map_or(usize::MAX, usize::from);
+        if settings.nodes > cores.saturating_mul(NODES_PER_CORE_MAX) {
             node.argv.push("--yield-cpu".into());
+        } else if settings.nodes * CORES_PER_NODE_FOR_TWO_THREADS > cores {
+            node.flag("replication-thread", "off");
         }
         if settings.allow_flush {
             node.argv.push("--allow-flush".into());

@@ -1,7 +1,7 @@
 //! `scatterback node`
 
 use super::{Common, hostname, public_addr, random_seed, watcher};
-use crate::flags::{self, Durability};
+use crate::flags::{self, Choice, Durability};
 use crate::users;
 use clap::Args;
 use clap::builder::NonEmptyStringValueParser;
@@ -12,12 +12,14 @@ use scatterback_protocol::exit::Watch;
 use scatterback_protocol::map::Profile;
 use scatterback_protocol::{Addr, Time, disk};
 use scatterback_runtime::tls::Acceptor;
-use scatterback_runtime::{DataDir, Driver, Inspector, Live, clock};
+use scatterback_runtime::{DataDir, Driver, Inspector, Live, ReplicationThread, Spinning, clock};
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 const USERS_PAUSE: Duration = Duration::from_millis(250);
+/// Both threads wait awake, and the disk's workers and the kernel need cores too.
+const CORES_FOR_TWO_THREADS: usize = 4;
 
 #[derive(Args)]
 pub struct Flags {
@@ -69,10 +71,17 @@ pub struct Flags {
     /// Let clients use FLUSHALL and FLUSHDB
     #[arg(long)]
     allow_flush: bool,
-    /// Never take spare cores, to wait awake or to send on a second thread: reads are slower, and
-    /// fewer
-    #[arg(long)]
+    /// Whether a busy node waits for requests awake, and sends on a further thread. With auto, it
+    /// does while the cores that it may use are not all wanted
+    #[arg(long, default_value = "auto")]
+    spin: Choice,
+    /// The same as --spin off --replication-thread off
+    #[arg(long, conflicts_with_all = ["spin", "replication_thread"])]
     no_spin: bool,
+    /// Whether replication has a thread of its own, so that reads do not wait behind it. With auto,
+    /// it has if the node may use four cores. Turn it off where several nodes share their cores
+    #[arg(long, default_value = "auto")]
+    replication_thread: Choice,
     /// Start no watcher process. After a crash, its keys then wait until its lease has run out
     #[arg(long)]
     no_watcher: bool,
@@ -138,7 +147,7 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
     } else {
         scatterback_runtime::take_short_turns();
     }
-    let node = Node::new(Config {
+    let mut node = Node::new(Config {
         profile: profile.clone(),
         coordinators: flags.coordinators,
         segment_bytes: flags.segment_size as usize,
@@ -161,14 +170,36 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
             ..Default::default()
         },
     });
-    let driver = Driver::new(node, common.peer_addr, profile.peer_addr, common.timing())?;
-    let driver = driver
-        .with_clients(flags.client_addr, |node| node.clients())?
-        .with_disk(folder)
-        .with_signals()?;
-    let driver = driver.with_tls(peer_tls, client_tls);
+    let spinning = match flags.spin {
+        Choice::Auto if !flags.no_spin => Spinning::OnSpareCores,
+        Choice::On => Spinning::Always,
+        _ => Spinning::Never,
+    };
+    let has_replication_thread = match flags.replication_thread {
+        Choice::Auto if flags.no_spin || flags.yield_cpu => false,
+        Choice::Auto => std::thread::available_parallelism()
+            .is_ok_and(|cores| cores.get() >= CORES_FOR_TWO_THREADS),
+        choice => choice == Choice::On,
+    };
+    let (listen, addr, timing) = (common.peer_addr, profile.peer_addr, common.timing());
+    let (driver, peer_tls) = if has_replication_thread {
+        let backup = node.divide();
+        let thread = ReplicationThread::start(move || {
+            let driver = Driver::new(backup, listen, addr, timing)?.with_disk(folder);
+            Ok(driver.with_tls(peer_tls, None).with_spinning(spinning))
+        })?;
+        (Driver::beside(node, thread, timing)?, None)
+    } else {
+        (
+            Driver::new(node, listen, addr, timing)?.with_disk(folder),
+            peer_tls,
+        )
+    };
     let mut driver = driver
-        .with_spinning(!flags.no_spin)
+        .with_clients(flags.client_addr, |node| node.clients())?
+        .with_signals()?
+        .with_tls(peer_tls, client_tls)
+        .with_spinning(spinning)
         .with_page_worker(!flags.yield_cpu);
     common
         .monitor
@@ -181,7 +212,7 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
         client_addr,
         ..
     } = profile;
-    tracing::info!(name, machine, %peer_addr, %client_addr, "node started");
+    tracing::info!(name, machine, %peer_addr, %client_addr, has_replication_thread, "node started");
     Stopwatch::lend_clock(|| clock::now() - Time(0));
     Ok(driver.run()?)
 }

@@ -32,9 +32,11 @@ impl Queues {
         let cost = |op: &DiskOp| match op {
             DiskOp::Read { length, .. } => costs.disk_kilobyte * *length as u32 / 1000,
             DiskOp::Write { bytes, .. } => costs.disk_kilobyte * bytes.len() as u32 / 1000,
-            DiskOp::Create(_) | DiskOp::Delete(_) | DiskOp::Sync(_) | DiskOp::SyncFolder => {
-                costs.disk_trip
-            }
+            DiskOp::Create(_)
+            | DiskOp::Delete(_)
+            | DiskOp::Sync(_)
+            | DiskOp::SyncLastWrite(_)
+            | DiskOp::SyncFolder => costs.disk_trip,
             _ => Duration::ZERO,
         };
         enqueue(

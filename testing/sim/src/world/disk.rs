@@ -4,7 +4,7 @@ use crate::dice::Dice;
 use bytes::Bytes;
 use fastrand::Rng;
 use scatterback_protocol::Time;
-use scatterback_protocol::disk::{DiskLane, DiskOp, DiskResult, DiskValue, FileName};
+use scatterback_protocol::disk::{DiskLane, DiskOp, DiskResult, DiskValue, FileName, SECTOR_BYTES};
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::ops::Range;
@@ -52,8 +52,6 @@ pub enum Reached {
     Cache,
     Medium,
 }
-
-const SECTOR_BYTES: usize = 512;
 
 impl Disk {
     /// `witness` is shown a file's bytes, and which of them have just got somewhere.
@@ -115,7 +113,7 @@ impl Disk {
                 let range = file.write(*offset as usize, bytes);
                 witness(Reached::Cache, &file.cached, range);
             }
-            DiskOp::Sync(name) => {
+            DiskOp::Sync(name) | DiskOp::SyncLastWrite(name) => {
                 let file = self.file(name)?;
                 for range in file.sync() {
                     if file.name_is_durable || file.former_name.is_some() {
@@ -254,7 +252,7 @@ impl Disk {
                 Create(_) | Rename { .. } | Write { .. } | Delete(_),
             )
             | (DiskTrouble::FailingReads(odds), List | Read { .. })
-            | (DiskTrouble::FailingSyncs(odds), Sync(_) | SyncFolder) => {
+            | (DiskTrouble::FailingSyncs(odds), Sync(_) | SyncLastWrite(_) | SyncFolder) => {
                 rng.one_in(odds).then_some(ErrorKind::Other)
             }
             _ => None,
@@ -280,7 +278,7 @@ impl Disk {
                 }
             }
             // As Linux does: the pages are marked clean, and the next sync succeeds without them.
-            DiskOp::Sync(file) => self
+            DiskOp::Sync(file) | DiskOp::SyncLastWrite(file) => self
                 .file(file)
                 .into_iter()
                 .for_each(|file| file.dirty.clear()),

@@ -71,6 +71,8 @@ impl World {
             return;
         };
         (process.pause_before, process.busy_until) = (None, self.now);
+        self.stall_replication_thread(id, Duration::ZERO);
+        self.wake_replication_thread(id, Time::NEVER);
         self.wake(id, Time::NEVER);
     }
 

@@ -5,6 +5,7 @@ pub mod disk;
 mod faults;
 pub mod network;
 pub mod process;
+mod replication_thread;
 pub mod store;
 
 use crate::clients::listeners::Listener;
@@ -68,6 +69,7 @@ pub(crate) struct Incarnation {
 
 pub(crate) enum Event {
     Turn(Id),
+    ReplicationTurn(Id),
     Start(Id),
     Input(Incarnation, Box<Input>),
     Packet(Box<Packet>),
@@ -274,6 +276,7 @@ impl World {
             .expect("each event happens once")
         {
             Event::Turn(id) => self.turn(id, tripwire),
+            Event::ReplicationTurn(id) => self.replication_turn(id, tripwire),
             Event::Start(id) => self.start(id),
             Event::Input(incarnation, input) => self.deliver(incarnation, *input),
             Event::Packet(packet) => self.packet_arrives(*packet),

@@ -2,6 +2,7 @@
 
 use super::disk::{Disk, DiskTrouble, Reached};
 use super::network::{Packet, client_addr, id_of, peer_addr};
+use super::replication_thread::ReplicationThread;
 use super::{Event, Id, Incarnation, Tripwire, World};
 use crate::dice::Dice;
 use crate::failure::Promise;
@@ -34,6 +35,7 @@ pub struct Place {
 
 pub struct Process {
     pub program: Program,
+    pub(super) replication_thread: Option<ReplicationThread>,
     pub inbox: Vec<Input>,
     outbox: Outbox,
     step: Step,
@@ -76,12 +78,12 @@ impl Program {
 }
 
 impl Process {
-    fn reading(&self, now: Time) -> Time {
+    pub(super) fn reading(&self, now: Time) -> Time {
         Time(self.origin.0 + now.0 + now.0 / self.gain)
     }
 
     /// The world's time at which this process's clock has reached `reading`.
-    fn when(&self, reading: Time) -> Time {
+    pub(super) fn when(&self, reading: Time) -> Time {
         let elapsed = reading.0.saturating_sub(self.origin.0);
         Time(elapsed - elapsed / (self.gain + 1))
     }
@@ -97,10 +99,17 @@ impl World {
         let may_found_cluster = id >= self.setup.nodes && self.store.counter == 0;
         self.processes[id].feature_levels = self.builds.choose(may_found_cluster);
         self.processes[id].starts += 1;
-        let program = self.program(id);
+        let mut program = self.program(id);
+        let replication_thread = match &mut program {
+            Program::Node(node) if self.setup.replication_threads => {
+                Some(ReplicationThread::new(node.divide(), self.now))
+            }
+            _ => None,
+        };
         let place = &mut self.processes[id];
         place.process = Some(Process {
             program,
+            replication_thread,
             inbox: Vec::new(),
             outbox: Outbox::default(),
             step: Step::Receive,
@@ -120,6 +129,7 @@ impl World {
             .into_iter()
             .for_each(|id| self.processes[id].has_power = true);
         self.wake(id, self.now);
+        self.wake_replication_thread(id, self.now);
     }
 
     fn program(&mut self, id: Id) -> Program {
@@ -187,9 +197,18 @@ impl World {
     }
 
     pub(crate) fn deliver(&mut self, to: Incarnation, input: Input) {
-        if let Some(process) = self.process(to) {
-            process.inbox.push(input);
-            self.wake(to.id, self.now);
+        let Some(process) = self.process(to) else {
+            return;
+        };
+        match &mut process.replication_thread {
+            Some(thread) if !matches!(input, Input::Stop) => {
+                thread.inbox.push(input);
+                self.wake_replication_thread(to.id, self.now);
+            }
+            _ => {
+                process.inbox.push(input);
+                self.wake(to.id, self.now);
+            }
         }
     }
 
@@ -237,6 +256,11 @@ impl World {
         {
             tracing::info!("pauses before {:?} for {duration:?}", process.step);
             (process.busy_until, process.wanted_at) = (now + duration, now);
+            if let Some(thread) = &mut process.replication_thread {
+                // After a pause the real driver lets that thread go first.
+                thread.busy_until = process.busy_until;
+                process.busy_until = process.busy_until + Duration::from_nanos(1);
+            }
             return false;
         }
         match process.step {
@@ -268,9 +292,17 @@ impl World {
                     .poll(process.clock, &mut process.outbox);
                 process.wanted_at = process.wanted_at.min(process.when(next));
                 // Taken from the back, so that a tripwire can leave the rest where they are.
-                process.outbox.messages.reverse();
+                if process.replication_thread.is_none() {
+                    process.outbox.messages.reverse();
+                }
             }
             Step::Send => {
+                let cluster = process.program.machine().cluster();
+                if let Some(thread) = &mut process.replication_thread
+                    && thread.take_errands(cluster, &mut process.outbox)
+                {
+                    self.wake_replication_thread(id, now);
+                }
                 if self.send_messages(id, tripwire) {
                     self.finish_turn(id);
                 }
@@ -287,30 +319,35 @@ impl World {
         {
             process.messages += 1;
             let cluster = process.program.machine().cluster();
-            let packet = Box::new(Packet {
+            let packet = Packet {
                 from,
                 to: id_of(to),
                 cluster,
                 message,
-            });
-            self.observer.process_sends(self.now, &packet);
-            if tripwire(&packet) {
-                self.tripped = Some((*packet).clone());
-                process.wanted_at = self.now;
-            }
-            self.transmit(packet);
-            if self.tripped.is_some() {
+            };
+            if !self.send_past(tripwire, packet) {
+                self.processes[from]
+                    .process
+                    .iter_mut()
+                    .for_each(|process| process.wanted_at = self.now);
                 return false;
             }
         }
         true
     }
 
+    /// Returns false if the packet has tripped the wire.
+    pub(super) fn send_past(&mut self, tripwire: &mut Tripwire, packet: Packet) -> bool {
+        self.observer.process_sends(self.now, &packet);
+        if tripwire(&packet) {
+            self.tripped = Some(packet.clone());
+        }
+        self.transmit(Box::new(packet));
+        self.tripped.is_none()
+    }
+
     fn finish_turn(&mut self, id: Id) {
-        let (incarnation, busy) = (
-            self.incarnation(id),
-            self.setup.turn_time / 2 + self.rng.up_to(self.setup.turn_time / 2),
-        );
+        let busy = self.setup.turn_time / 2 + self.rng.up_to(self.setup.turn_time / 2);
         let process = self.processes[id]
             .process
             .as_mut()
@@ -318,28 +355,32 @@ impl World {
         let messages = std::mem::take(&mut process.messages);
         let work = self.costs.message * messages * u32::from(id < self.setup.nodes);
         (process.step, process.busy_until) = (Step::Receive, self.now + busy + work);
-        let Outbox {
-            disk,
-            store,
-            pages,
-            exit,
-            ..
-        } = &mut process.outbox;
-        pages.clear();
-        let (jobs, requests, exit, may_exit) = (
-            std::mem::take(disk),
-            std::mem::take(store),
-            exit.take(),
-            process.may_exit,
-        );
-        jobs.into_iter()
-            .for_each(|job| self.start_job(incarnation, job));
-        requests
-            .into_iter()
-            .for_each(|request| self.ask_store(incarnation, request));
+        let mut outbox = std::mem::take(&mut process.outbox);
+        let exit = outbox.exit.take();
+        self.carry_out(id, &mut outbox);
         self.write_sockets(id);
+        self.exit(id, exit);
+    }
+
+    /// Does all that the outbox asks for, apart from sending messages.
+    pub(super) fn carry_out(&mut self, id: Id, outbox: &mut Outbox) {
+        let incarnation = self.incarnation(id);
+        for job in outbox.disk.drain(..) {
+            self.start_job(incarnation, job);
+        }
+        for request in outbox.store.drain(..) {
+            self.ask_store(incarnation, request);
+        }
+        self.exit(id, outbox.exit.take());
+    }
+
+    fn exit(&mut self, id: Id, exit: Option<Result<(), String>>) {
         if let Some(result) = exit {
-            if !may_exit {
+            if !self.processes[id]
+                .process
+                .as_ref()
+                .is_some_and(|it| it.may_exit)
+            {
                 Promise::Stability.fail(format!(
                     "{} exited unasked: {result:?}",
                     self.processes[id].name

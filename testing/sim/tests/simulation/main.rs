@@ -8,6 +8,7 @@ mod exits;
 mod fixtures;
 mod full_size;
 mod giving_way;
+mod halves;
 mod handovers;
 mod history;
 mod homecoming;

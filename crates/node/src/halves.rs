@@ -1,0 +1,172 @@
+//! The backup as the rest of the node sees it, and as a machine of its own.
+//!
+//! [`scatterback_protocol::halves`] says why the two may run on different threads.
+
+use scatterback_backup::Backup;
+use scatterback_protocol::halves::{BackupOrder, BackupStatus};
+use scatterback_protocol::machine::{Input, Machine, Outbox};
+use scatterback_protocol::map::{ClusterMap, MapChange};
+use scatterback_protocol::message::Message;
+use scatterback_protocol::{Clock, ClusterId, Time};
+use std::time::Duration;
+
+/// The figures that the serving half has are at most this old.
+const STATUS_INTERVAL: Duration = Duration::from_millis(10);
+
+/// The serving half's only way to the backup.
+pub struct BackupLink {
+    /// None once it has become a [`BackupHalf`].
+    here: Option<Backup>,
+    orders: Vec<BackupOrder>,
+    /// What the backup half last said, with the effects of the orders that it has been given.
+    told: BackupStatus,
+}
+
+/// A backup that has a driver of its own.
+pub struct BackupHalf {
+    backup: Backup,
+    map: ClusterMap,
+    told: BackupStatus,
+    next_status: Time,
+}
+
+impl BackupLink {
+    pub fn new(backup: Backup) -> BackupLink {
+        BackupLink {
+            told: backup.status(Time(0)),
+            here: Some(backup),
+            orders: Vec::new(),
+        }
+    }
+
+    pub fn split_off(&mut self) -> BackupHalf {
+        let backup = self.here.take().expect("a node is divided only once");
+        assert!(!backup.is_loaded(), "it is divided before its first turn");
+        BackupHalf {
+            backup,
+            map: ClusterMap::default(),
+            told: self.told,
+            next_status: Time(0),
+        }
+    }
+
+    pub fn is_loaded(&self) -> bool {
+        let here = self.here.as_ref();
+        here.map_or(self.told.is_loaded, Backup::is_loaded)
+    }
+
+    pub fn cluster(&self) -> ClusterId {
+        let here = self.here.as_ref();
+        here.map_or(self.told.cluster, |backup| backup.identity().cluster)
+    }
+
+    pub fn status(&self, now: Time) -> BackupStatus {
+        let here = self.here.as_ref();
+        here.map_or(self.told, |backup| backup.status(now))
+    }
+
+    pub fn order(&mut self, now: Time, order: BackupOrder) {
+        if let Some(backup) = &mut self.here {
+            return backup.obey(now, order);
+        }
+        match order {
+            BackupOrder::Admit { cluster, .. } => self.told.cluster = cluster,
+            BackupOrder::RememberCounter(counter) if counter <= self.told.counter => return,
+            BackupOrder::RememberCounter(counter) => self.told.counter = counter,
+            BackupOrder::SetDiskRate(rate) => self.told.disk.rate = rate,
+            _ => {}
+        }
+        self.orders.push(order);
+    }
+
+    /// A backup that is here is shown the node's own map, and needs no copy.
+    pub fn follow_map(&mut self, is_whole: bool, version: u64, changes: &[MapChange]) {
+        if self.here.is_none() {
+            self.orders.push(BackupOrder::FollowMap {
+                is_whole,
+                version,
+                changes: changes.to_vec(),
+            });
+        }
+    }
+
+    /// Takes what [`Input::divide`] gives to the backup half, unless that has a driver of its own.
+    pub fn handle(&mut self, now: Time, input: Input, out: &mut Outbox) {
+        if let Some(backup) = &mut self.here {
+            hand_to(backup, now, input, out);
+        }
+    }
+
+    /// A status may be older than the last orders, and must not undo them.
+    pub fn note_status(&mut self, mut status: BackupStatus) {
+        if self.told.cluster != ClusterId::UNKNOWN {
+            status.cluster = self.told.cluster;
+        }
+        status.counter = status.counter.max(self.told.counter);
+        status.disk.rate = self.told.disk.rate;
+        self.told = status;
+    }
+
+    pub fn poll(&mut self, now: Time, map: &ClusterMap, out: &mut Outbox) -> Time {
+        let here = self.here.as_mut();
+        here.map_or(Time::NEVER, |backup| backup.poll(now, map, out))
+    }
+
+    pub fn send_orders(&mut self, out: &mut Outbox) {
+        out.backup_orders.append(&mut self.orders);
+    }
+}
+
+impl Machine for BackupHalf {
+    fn handle(&mut self, now: Time, input: Input, out: &mut Outbox) {
+        match input {
+            Input::BackupOrder(BackupOrder::FollowMap {
+                is_whole,
+                version,
+                changes,
+            }) => {
+                if is_whole {
+                    self.map = ClusterMap::default();
+                }
+                for change in changes {
+                    self.map.apply(change);
+                }
+                self.map.version = version;
+            }
+            input => hand_to(&mut self.backup, now, input, out),
+        }
+    }
+
+    fn poll(&mut self, Clock { now, .. }: Clock, out: &mut Outbox) -> Time {
+        let due = self.backup.poll(now, &self.map, out);
+        let status = self.backup.status(now);
+        // What the files show of the cluster counts only once they have all been seen.
+        if status == self.told || !(status.is_loaded || status.has_stopped) {
+            return due;
+        }
+        if now < self.next_status {
+            return due.min(self.next_status);
+        }
+        (self.told, self.next_status) = (status, now + STATUS_INTERVAL);
+        out.backup_status = Some(status);
+        due
+    }
+
+    fn cluster(&self) -> ClusterId {
+        self.backup.identity().cluster
+    }
+}
+
+fn hand_to(backup: &mut Backup, now: Time, input: Input, out: &mut Outbox) {
+    match input {
+        Input::Message {
+            from,
+            cluster,
+            message: Message::Backup(message),
+        } if cluster == backup.identity().cluster => backup.handle(now, from, message, out),
+        Input::Disconnected { peer, .. } => backup.disconnected(now, peer),
+        Input::Disk(done) => backup.disk_done(now, done, out),
+        Input::BackupOrder(order) => backup.obey(now, order),
+        _ => {}
+    }
+}

@@ -1,0 +1,135 @@
+//! Writes that go straight to the device, and last once they return.
+//!
+//! The page cache writes whole pages of 4 KiB, which is several times a record of the journal. It
+//! also takes a second system call, and more of the kernel's work, to sync them.
+//!
+//! A thread that sleeps through a write is woken twice, which adds half to the time of a fast disk.
+//! So where cores are spare it starts the write with Linux's asynchronous calls, and waits awake.
+
+use scatterback_protocol::disk::SECTOR_BYTES;
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+/// Enough for every device.
+const MEMORY_ALIGNMENT: usize = 4096;
+/// To a disk that takes longer than this, waking a thread adds little.
+const AWAKE_MAX: Duration = Duration::from_millis(1);
+
+pub struct DirectFile {
+    /// None if the file system or the device does not take such writes.
+    file: Option<File>,
+    buffer: Vec<u8>,
+    /// Made when first needed. The inner None says that the kernel would not give one.
+    context: Option<Option<AioContext>>,
+}
+
+/// The kernel's queue for asynchronous writes. Ours has at most one in it.
+struct AioContext(libc::c_ulong);
+
+/// The kernel's `struct io_event`.
+#[repr(C)]
+#[derive(Default)]
+struct AioEvent {
+    request: [u64; 2],
+    result: i64,
+    unused: i64,
+}
+
+impl DirectFile {
+    pub fn open(path: &Path) -> io::Result<DirectFile> {
+        let mut options = File::options();
+        let flags = libc::O_DIRECT | libc::O_DSYNC;
+        let file = match options.write(true).custom_flags(flags).open(path) {
+            Err(error) if error.kind() == ErrorKind::InvalidInput => None,
+            file => Some(file?),
+        };
+        let (buffer, context) = Default::default();
+        Ok(DirectFile {
+            file,
+            buffer,
+            context,
+        })
+    }
+
+    /// None if it has to be written and synced in the usual way.
+    pub fn write(&mut self, offset: u64, bytes: &[u8], may_spin: bool) -> Option<io::Result<()>> {
+        let is_whole = |length: usize| length.is_multiple_of(SECTOR_BYTES);
+        let file = self.file.as_ref();
+        let file = file.filter(|_| is_whole(offset as usize) && is_whole(bytes.len()))?;
+        let room = self.buffer.len().max(bytes.len() + MEMORY_ALIGNMENT);
+        self.buffer.resize(room, 0);
+        let start = self.buffer.as_ptr().align_offset(MEMORY_ALIGNMENT);
+        let aligned = &mut self.buffer[start..][..bytes.len()];
+        aligned.copy_from_slice(bytes);
+        let context = may_spin.then(|| self.context.get_or_insert_with(AioContext::new));
+        let result = match context {
+            Some(Some(context)) => context.write_awake(file, offset, aligned),
+            _ => file.write_all_at(aligned, offset),
+        };
+        match result {
+            Err(error) if error.kind() == ErrorKind::InvalidInput => {
+                tracing::info!("the disk takes no direct writes of single sectors");
+                self.file = None;
+                None
+            }
+            result => Some(result),
+        }
+    }
+}
+
+#[expect(unsafe_code)]
+impl AioContext {
+    fn new() -> Option<AioContext> {
+        let mut id: libc::c_ulong = 0;
+        // SAFETY: the kernel writes only to `id`.
+        let result = unsafe { libc::syscall(libc::SYS_io_setup, 1usize, &raw mut id) };
+        (result == 0).then(|| AioContext(id))
+    }
+
+    fn write_awake(&mut self, file: &File, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        const PWRITE: u16 = 1;
+        // SAFETY: all zeros is a valid `iocb`.
+        let mut request: libc::iocb = unsafe { std::mem::zeroed() };
+        (request.aio_lio_opcode, request.aio_fildes) = (PWRITE, file.as_raw_fd() as u32);
+        (request.aio_buf, request.aio_nbytes) = (bytes.as_ptr() as u64, bytes.len() as u64);
+        request.aio_offset = offset as i64;
+        let (requests, began) = ([&raw mut request], Instant::now());
+        // SAFETY: the kernel only reads `bytes`, and this function returns only once it is done.
+        if unsafe { libc::syscall(libc::SYS_io_submit, self.0, 1usize, requests.as_ptr()) } != 1 {
+            return file.write_all_at(bytes, offset);
+        }
+        loop {
+            match self.take_result(began.elapsed() > AWAKE_MAX) {
+                None => std::thread::yield_now(),
+                Some(error @ ..0) => return Err(io::Error::from_raw_os_error(-error as i32)),
+                Some(length) if length as usize == bytes.len() => return Ok(()),
+                Some(_) => return Err(ErrorKind::WriteZero.into()),
+            }
+        }
+    }
+
+    /// The length that was written, or an error's number, negated.
+    fn take_result(&mut self, may_sleep: bool) -> Option<i64> {
+        let (mut event, forever) = (AioEvent::default(), std::ptr::null::<libc::timespec>());
+        let (call, least) = (libc::SYS_io_getevents, usize::from(may_sleep));
+        // SAFETY: there is room for the one event that is asked for.
+        let count = unsafe { libc::syscall(call, self.0, least, 1usize, &raw mut event, forever) };
+        assert!(
+            count >= 0 || io::Error::last_os_error().kind() == ErrorKind::Interrupted,
+            "a write that was started can be waited for"
+        );
+        (count == 1).then_some(event.result)
+    }
+}
+
+impl Drop for AioContext {
+    #[expect(unsafe_code)]
+    fn drop(&mut self) {
+        // SAFETY: the call takes no pointers, and nothing is under way.
+        unsafe { libc::syscall(libc::SYS_io_destroy, self.0) };
+    }
+}
