@@ -20,6 +20,7 @@ mod secure;
 mod settings;
 mod snapshots;
 mod stores;
+mod threads;
 mod traffic;
 mod upgrades;
 mod users;

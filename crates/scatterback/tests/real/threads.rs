@@ -1,0 +1,94 @@
+//! A node with a replication thread, when only one of its two threads is stuck.
+
+use crate::fixture::Fixture;
+use crate::harness::eventually;
+use redis::{Cmd, Commands};
+use scatterback::local::Settings;
+use std::fs;
+
+const NODE: &str = "node-0";
+
+/// Unlike a signal, a debugger can stop one thread alone. It runs again when this is dropped.
+struct StoppedThread(libc::pid_t);
+
+#[expect(unsafe_code)]
+impl StoppedThread {
+    fn new(pid: u32, name: &str) -> StoppedThread {
+        let ids = fs::read_dir(format!("/proc/{pid}/task")).unwrap();
+        let mut ids = ids.map(|it| it.unwrap().file_name().to_str().unwrap().parse().unwrap());
+        let has_name = |id: &libc::pid_t| {
+            let comm = fs::read_to_string(format!("/proc/{pid}/task/{id}/comm"));
+            comm.is_ok_and(|comm| comm.trim() == name)
+        };
+        let id = ids.find(has_name).expect("the node has such a thread");
+        // SAFETY: none of these calls is given a pointer.
+        unsafe {
+            assert_eq!(libc::ptrace(libc::PTRACE_SEIZE, id, 0usize, 0usize), 0);
+            assert_eq!(libc::ptrace(libc::PTRACE_INTERRUPT, id, 0usize, 0usize), 0);
+            assert_eq!(libc::waitpid(id, std::ptr::null_mut(), libc::__WALL), id);
+        }
+        StoppedThread(id)
+    }
+}
+
+impl Drop for StoppedThread {
+    #[expect(unsafe_code)]
+    fn drop(&mut self) {
+        // SAFETY: the call is given no pointer.
+        unsafe { libc::ptrace(libc::PTRACE_DETACH, self.0, 0usize, 0usize) };
+    }
+}
+
+#[test]
+fn a_node_whose_serving_thread_is_stuck_is_declared_dead() {
+    stop_thread("scatterback");
+}
+
+#[test]
+fn a_node_whose_replication_thread_is_stuck_is_declared_dead() {
+    stop_thread("replication");
+}
+
+fn stop_thread(name: &str) {
+    let mut fixture = Fixture::start(Settings::default());
+    let mut argv = fixture.cluster.nodes()[0].argv.clone();
+    if let Some(at) = argv.iter().position(|it| it == "--replication-thread") {
+        argv.drain(at..at + 2);
+    }
+    argv.extend(["--replication-thread".into(), "on".into()]);
+    fixture.cluster.terminate(NODE).unwrap();
+    fixture.cluster.restart_with(NODE, argv).unwrap();
+    let key = eventually("the node has a key to overwrite", || {
+        let mut keys = (0..100).map(|number| format!("stuck:{number}"));
+        let is_taken = |key: &String| fixture.ask::<()>(NODE, &Cmd::set(key, "old")).is_ok();
+        keys.find(is_taken).ok_or("none yet")
+    });
+    fixture.wait_until_ready();
+    let mut connection = fixture.connect(NODE).unwrap();
+    let recoveries = fixture.cluster.status().unwrap().recoveries.len();
+
+    let stopped = StoppedThread::new(fixture.cluster.nodes()[0].pid, name);
+    eventually(
+        "it is declared dead, and another node takes the key",
+        || {
+            let mut others = (1..fixture.cluster.nodes().len()).map(|it| format!("node-{it}"));
+            let takes = |other: String| fixture.ask::<()>(&other, &Cmd::set(&key, "new")).is_ok();
+            let is_taken = others.any(takes);
+            let is_dead = fixture
+                .cluster
+                .status()
+                .is_ok_and(|it| it.recoveries.len() > recoveries);
+            (is_taken && is_dead).then_some(()).ok_or("not yet")
+        },
+    );
+    let command = Cmd::get(&key).get_packed_command();
+    connection.send_packed_command(&command).unwrap();
+    drop(stopped);
+    let answer = connection.recv_response().ok();
+    assert_ne!(answer, Some(redis::Value::BulkString("old".into())));
+
+    fixture.wait_until_ready();
+    let value: String = fixture.stock_client().get(&key).unwrap();
+    assert_eq!(value, "new");
+    fixture.check_data();
+}
