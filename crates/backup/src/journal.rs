@@ -9,9 +9,6 @@
 //! record: | checksum of the rest: u32 | length of the writes: u32 | pass: u64 | encoded writes |
 //! ```
 //!
-//! Zeros follow the writes, and count in their length, so that a record fills whole sectors. The
-//! device is then given only those, and not a page of 4 KiB or two for each record.
-//!
 //! Each byte of a head's file only ever gets one value, apart from the watermark, which comes
 //! through here only with a close. So doing a record's writes again is harmless, in any order and
 //! however old it is. Each *pass* over a half has a random number, which keeps what is left of the
@@ -24,9 +21,7 @@ use minicbor::{Decode, Encode};
 use scatterback_format::replica::Key;
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::checksum::checksum;
-use scatterback_protocol::disk::{
-    DiskClass, DiskLane, DiskOp, DiskResult, Durability, FileName, SECTOR_BYTES,
-};
+use scatterback_protocol::disk::{DiskClass, DiskLane, DiskOp, DiskResult, Durability, FileName};
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::message::{decode, encode_into};
 use scatterback_protocol::{LogId, SegmentId, Time, blob};
@@ -117,7 +112,6 @@ impl Journal {
         }
         let mut record = vec![0; HEADER_BYTES];
         encode_into(&writes, &mut record);
-        record.resize(record.len().next_multiple_of(SECTOR_BYTES), 0);
         if self.offset + record.len() > self.half_bytes {
             if record.len() > self.half_bytes
                 || self.wants_checkpointing() && !Mutant::ReuseDirtyJournal.is_on()
@@ -329,9 +323,9 @@ mod tests {
         let (mut journal, mut disk) = (
             Journal {
                 stage: Stage::InUse,
-                ..Journal::new(2048, 1)
+                ..Journal::new(200, 1)
             },
-            [0; 2048],
+            [0; 200],
         );
         let appended = (1..=5).map(|number| append(&mut journal, &mut disk, number, &[7; 26]));
         assert_eq!(
@@ -339,11 +333,11 @@ mod tests {
             [true, true, true, true, false]
         );
         assert_eq!(
-            (numbers(&disk[..1024]), numbers(&disk[1024..])),
+            (numbers(&disk[..100]), numbers(&disk[100..])),
             (vec![1, 2], vec![3, 4])
         );
         journal.checkpointed = 2;
         assert!(append(&mut journal, &mut disk, 5, &[7; 26]));
-        assert_eq!(numbers(&disk[..1024]), [5]);
+        assert_eq!(numbers(&disk[..100]), [5]);
     }
 }

@@ -18,7 +18,7 @@ use crate::pace::Pace;
 use crate::syncs::Syncs;
 use scatterback_probes::Mutant;
 use scatterback_protocol::Time;
-use scatterback_protocol::disk::{DiskClass, DiskJob, DiskLane, DiskOp, FileName};
+use scatterback_protocol::disk::{DiskClass, DiskJob, DiskLane, DiskOp, FileName, SECTOR_BYTES};
 use scatterback_protocol::halves::Charged;
 use scatterback_protocol::machine::Outbox;
 use std::time::Duration;
@@ -282,7 +282,7 @@ impl Scheduler {
     /// Adds a job to the totals, and returns its bytes and seeks.
     fn count(&mut self, ops: &[DiskOp]) -> (u64, u32) {
         let (mut bytes, mut seeks) = (0, 0);
-        for op in ops {
+        for (index, op) in ops.iter().enumerate() {
             let (file, offset, length, is_read) = match op {
                 DiskOp::Read {
                     file,
@@ -296,11 +296,19 @@ impl Scheduler {
                 } => (file, *offset, bytes.len() as u64, false),
                 _ => continue,
             };
-            bytes += length;
+            let moved = match ops.get(index + 1) {
+                // A journal's record is so small that the sectors which it touches are much more.
+                Some(DiskOp::SyncLastWrite(_)) => {
+                    let sector = SECTOR_BYTES as u64;
+                    (offset % sector + length).next_multiple_of(sector)
+                }
+                _ => length,
+            };
+            bytes += moved;
             if is_read {
-                self.charged.bytes_read += length;
+                self.charged.bytes_read += moved;
             } else {
-                self.charged.bytes_written += length;
+                self.charged.bytes_written += moved;
             }
             if !self.seek.is_zero() {
                 let last = self.arm.replace((file.clone(), offset + length));

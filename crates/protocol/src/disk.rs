@@ -86,8 +86,9 @@ pub enum DiskOp {
     },
     /// Makes the file's contents and length survive a loss of power.
     Sync(FileName),
-    /// Makes the write just before it, to this file, survive a loss of power. If that write is of
-    /// whole sectors, the device need be given no more than those.
+    /// Makes the write just before it, to this file, survive a loss of power. The rest of that
+    /// write's last sector must be within the file, and may be zeroed. So if the file is written
+    /// only in this way and in order, the device need be given only the sectors that are touched.
     SyncLastWrite(FileName),
     /// Makes creations, renamings and deletions survive a loss of power.
     SyncFolder,

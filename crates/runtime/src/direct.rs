@@ -1,7 +1,7 @@
 //! Writes that go straight to the device, and last once they return.
 //!
-//! The page cache writes whole pages of 4 KiB, which is several times a record of the journal. It
-//! also takes a second system call, and more of the kernel's work, to sync them.
+//! The page cache writes whole pages of 4 KiB, which is several times a record of the journal. Here
+//! the device gets only the sectors that a record touches.
 //!
 //! A thread that sleeps through a write is woken twice, which adds half to the time of a fast disk.
 //! So where cores are spare it starts the write with Linux's asynchronous calls, and waits awake.
@@ -23,6 +23,9 @@ pub struct DirectFile {
     /// None if the file system or the device does not take such writes.
     file: Option<File>,
     buffer: Vec<u8>,
+    /// Where the last write ended, and what the sector there has before that.
+    end: u64,
+    tail: Vec<u8>,
     /// Made when first needed. The inner None says that the kernel would not give one.
     context: Option<Option<AioContext>>,
 }
@@ -42,33 +45,45 @@ struct AioEvent {
 impl DirectFile {
     pub fn open(path: &Path) -> io::Result<DirectFile> {
         let mut options = File::options();
-        let flags = libc::O_DIRECT | libc::O_DSYNC;
+        // With O_DSYNC, the kernel would make each sync on whichever core takes the disk's
+        // interrupts, ahead of the thread that runs there.
+        let flags = libc::O_DIRECT;
         let file = match options.write(true).custom_flags(flags).open(path) {
             Err(error) if error.kind() == ErrorKind::InvalidInput => None,
             file => Some(file?),
         };
-        let (buffer, context) = Default::default();
+        let (buffer, end, tail, context) = Default::default();
         Ok(DirectFile {
             file,
             buffer,
+            end,
+            tail,
             context,
         })
     }
 
     /// None if it has to be written and synced in the usual way.
     pub fn write(&mut self, offset: u64, bytes: &[u8], may_spin: bool) -> Option<io::Result<()>> {
-        let is_whole = |length: usize| length.is_multiple_of(SECTOR_BYTES);
-        let file = self.file.as_ref();
-        let file = file.filter(|_| is_whole(offset as usize) && is_whole(bytes.len()))?;
-        let room = self.buffer.len().max(bytes.len() + MEMORY_ALIGNMENT);
+        let before = offset as usize % SECTOR_BYTES;
+        let is_known = before == 0 || std::mem::take(&mut self.end) == offset;
+        let file = self.file.as_ref().filter(|_| is_known)?;
+        let used = before + bytes.len();
+        let length = used.next_multiple_of(SECTOR_BYTES);
+        let room = self.buffer.len().max(length + MEMORY_ALIGNMENT);
         self.buffer.resize(room, 0);
         let start = self.buffer.as_ptr().align_offset(MEMORY_ALIGNMENT);
-        let aligned = &mut self.buffer[start..][..bytes.len()];
-        aligned.copy_from_slice(bytes);
+        let aligned = &mut self.buffer[start..][..length];
+        aligned[..before].copy_from_slice(&self.tail[..before]);
+        aligned[before..used].copy_from_slice(bytes);
+        aligned[used..].fill(0);
+        aligned[used - used % SECTOR_BYTES..used].clone_into(&mut self.tail);
+        self.end = offset + bytes.len() as u64;
+
+        let offset = offset - before as u64;
         let context = may_spin.then(|| self.context.get_or_insert_with(AioContext::new));
         let result = match context {
             Some(Some(context)) => context.write_awake(file, offset, aligned),
-            _ => file.write_all_at(aligned, offset),
+            _ => write_asleep(file, offset, aligned),
         };
         match result {
             Err(error) if error.kind() == ErrorKind::InvalidInput => {
@@ -79,6 +94,11 @@ impl DirectFile {
             result => Some(result),
         }
     }
+}
+
+fn write_asleep(file: &File, offset: u64, bytes: &[u8]) -> io::Result<()> {
+    file.write_all_at(bytes, offset)?;
+    file.sync_data()
 }
 
 #[expect(unsafe_code)]
@@ -92,22 +112,41 @@ impl AioContext {
 
     fn write_awake(&mut self, file: &File, offset: u64, bytes: &[u8]) -> io::Result<()> {
         const PWRITE: u16 = 1;
+        const FDSYNC: u16 = 3;
+        match self.perform(PWRITE, file, offset, bytes) {
+            None => return write_asleep(file, offset, bytes),
+            Some(Ok(length)) if length < bytes.len() => return Err(ErrorKind::WriteZero.into()),
+            Some(result) => result?,
+        };
+        let synced = self.perform(FDSYNC, file, 0, &[]);
+        synced.map_or_else(|| file.sync_data(), |result| result.map(drop))
+    }
+
+    /// None if the kernel would not start it.
+    fn perform(
+        &mut self,
+        code: u16,
+        file: &File,
+        offset: u64,
+        bytes: &[u8],
+    ) -> Option<io::Result<usize>> {
         // SAFETY: all zeros is a valid `iocb`.
         let mut request: libc::iocb = unsafe { std::mem::zeroed() };
-        (request.aio_lio_opcode, request.aio_fildes) = (PWRITE, file.as_raw_fd() as u32);
-        (request.aio_buf, request.aio_nbytes) = (bytes.as_ptr() as u64, bytes.len() as u64);
+        (request.aio_lio_opcode, request.aio_fildes) = (code, file.as_raw_fd() as u32);
+        if !bytes.is_empty() {
+            (request.aio_buf, request.aio_nbytes) = (bytes.as_ptr() as u64, bytes.len() as u64);
+        }
         request.aio_offset = offset as i64;
         let (requests, began) = ([&raw mut request], Instant::now());
         // SAFETY: the kernel only reads `bytes`, and this function returns only once it is done.
         if unsafe { libc::syscall(libc::SYS_io_submit, self.0, 1usize, requests.as_ptr()) } != 1 {
-            return file.write_all_at(bytes, offset);
+            return None;
         }
         loop {
             match self.take_result(began.elapsed() > AWAKE_MAX) {
                 None => std::thread::yield_now(),
-                Some(error @ ..0) => return Err(io::Error::from_raw_os_error(-error as i32)),
-                Some(length) if length as usize == bytes.len() => return Ok(()),
-                Some(_) => return Err(ErrorKind::WriteZero.into()),
+                Some(error @ ..0) => return Some(Err(io::Error::from_raw_os_error(-error as i32))),
+                Some(length) => return Some(Ok(length as usize)),
             }
         }
     }

@@ -472,6 +472,34 @@ mod tests {
     }
 
     #[test]
+    fn writes_that_share_sectors_and_are_synced_one_by_one_all_last() {
+        let temp = tempfile::tempdir().unwrap();
+        let folder = DataDir::lock(temp.path()).unwrap();
+        let (file, mut expected) = (FileName::from("a"), vec![0; 1 << 16]);
+        folder.run(&[DiskOp::Create(file.clone()), write("a", 0, &[0; 1 << 16])]);
+        // The second run starts within a sector, where no write ended.
+        for mut at in [0, 20_001, 40_960] {
+            for (number, length) in [1, 30, 481, 512, 700, 3, 5000].into_iter().enumerate() {
+                folder.may_spin.store(number % 2 == 0, Relaxed);
+                let (offset, bytes) = (at as u64, Bytes::from(vec![number as u8 + 1; length]));
+                expected[at..at + length].copy_from_slice(&bytes);
+                let (file, sync) = (file.clone(), DiskOp::SyncLastWrite(file.clone()));
+                let results = folder.run(&[
+                    DiskOp::Write {
+                        file,
+                        offset,
+                        bytes,
+                    },
+                    sync,
+                ]);
+                assert!(results.iter().all(Result::is_ok), "{results:?}");
+                at += length;
+            }
+        }
+        assert!(fs::read(temp.path().join("a")).unwrap() == expected);
+    }
+
+    #[test]
     fn open_files_are_few_and_never_stale() {
         let temp = tempfile::tempdir().unwrap();
         let folder = DataDir::lock(temp.path()).unwrap();

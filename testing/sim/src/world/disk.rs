@@ -115,6 +115,11 @@ impl Disk {
             }
             DiskOp::Sync(name) | DiskOp::SyncLastWrite(name) => {
                 let file = self.file(name)?;
+                if let (DiskOp::SyncLastWrite(_), Some(&Range { end, .. })) =
+                    (op, file.dirty.last())
+                {
+                    file.write(end, &vec![0; end.next_multiple_of(SECTOR_BYTES) - end]);
+                }
                 for range in file.sync() {
                     if file.name_is_durable || file.former_name.is_some() {
                         witness(Reached::Medium, &file.durable, range);
