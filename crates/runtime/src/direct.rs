@@ -3,8 +3,9 @@
 //! The page cache writes whole pages of 4 KiB, which is several times a record of the journal. Here
 //! the device gets only the sectors that a record touches.
 //!
-//! A thread that sleeps through a write is woken twice, which adds half to the time of a fast disk.
-//! So where cores are spare it starts the write with Linux's asynchronous calls, and waits awake.
+//! A thread that sleeps through both the write and the sync is woken twice, which adds a quarter to
+//! the time of a fast disk. So where cores are spare it starts the write with Linux's asynchronous
+//! calls, and waits for it awake.
 
 use scatterback_protocol::disk::SECTOR_BYTES;
 use std::fs::File;
@@ -83,7 +84,7 @@ impl DirectFile {
         let context = may_spin.then(|| self.context.get_or_insert_with(AioContext::new));
         let result = match context {
             Some(Some(context)) => context.write_awake(file, offset, aligned),
-            _ => write_asleep(file, offset, aligned),
+            _ => file.write_all_at(aligned, offset),
         };
         match result {
             Err(error) if error.kind() == ErrorKind::InvalidInput => {
@@ -91,14 +92,9 @@ impl DirectFile {
                 self.file = None;
                 None
             }
-            result => Some(result),
+            result => Some(result.and_then(|()| file.sync_data())),
         }
     }
-}
-
-fn write_asleep(file: &File, offset: u64, bytes: &[u8]) -> io::Result<()> {
-    file.write_all_at(bytes, offset)?;
-    file.sync_data()
 }
 
 #[expect(unsafe_code)]
@@ -112,41 +108,22 @@ impl AioContext {
 
     fn write_awake(&mut self, file: &File, offset: u64, bytes: &[u8]) -> io::Result<()> {
         const PWRITE: u16 = 1;
-        const FDSYNC: u16 = 3;
-        match self.perform(PWRITE, file, offset, bytes) {
-            None => return write_asleep(file, offset, bytes),
-            Some(Ok(length)) if length < bytes.len() => return Err(ErrorKind::WriteZero.into()),
-            Some(result) => result?,
-        };
-        let synced = self.perform(FDSYNC, file, 0, &[]);
-        synced.map_or_else(|| file.sync_data(), |result| result.map(drop))
-    }
-
-    /// None if the kernel would not start it.
-    fn perform(
-        &mut self,
-        code: u16,
-        file: &File,
-        offset: u64,
-        bytes: &[u8],
-    ) -> Option<io::Result<usize>> {
         // SAFETY: all zeros is a valid `iocb`.
         let mut request: libc::iocb = unsafe { std::mem::zeroed() };
-        (request.aio_lio_opcode, request.aio_fildes) = (code, file.as_raw_fd() as u32);
-        if !bytes.is_empty() {
-            (request.aio_buf, request.aio_nbytes) = (bytes.as_ptr() as u64, bytes.len() as u64);
-        }
+        (request.aio_lio_opcode, request.aio_fildes) = (PWRITE, file.as_raw_fd() as u32);
+        (request.aio_buf, request.aio_nbytes) = (bytes.as_ptr() as u64, bytes.len() as u64);
         request.aio_offset = offset as i64;
         let (requests, began) = ([&raw mut request], Instant::now());
         // SAFETY: the kernel only reads `bytes`, and this function returns only once it is done.
         if unsafe { libc::syscall(libc::SYS_io_submit, self.0, 1usize, requests.as_ptr()) } != 1 {
-            return None;
+            return file.write_all_at(bytes, offset);
         }
         loop {
             match self.take_result(began.elapsed() > AWAKE_MAX) {
                 None => std::thread::yield_now(),
-                Some(error @ ..0) => return Some(Err(io::Error::from_raw_os_error(-error as i32))),
-                Some(length) => return Some(Ok(length as usize)),
+                Some(error @ ..0) => return Err(io::Error::from_raw_os_error(-error as i32)),
+                Some(length) if length as usize == bytes.len() => return Ok(()),
+                Some(_) => return Err(ErrorKind::WriteZero.into()),
             }
         }
     }
