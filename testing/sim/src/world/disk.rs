@@ -114,12 +114,14 @@ impl Disk {
                 witness(Reached::Cache, &file.cached, range);
             }
             DiskOp::Sync(name) | DiskOp::SyncLastWrite(name) => {
-                let file = self.file(name)?;
-                if let (DiskOp::SyncLastWrite(_), Some(&Range { end, .. })) =
-                    (op, file.dirty.last())
-                {
-                    file.write(end, &vec![0; end.next_multiple_of(SECTOR_BYTES) - end]);
+                let last = self.file(name)?.dirty.last().cloned();
+                if let (DiskOp::SyncLastWrite(_), Some(Range { start, end })) = (op, last) {
+                    // The device is given the rest of the first and the last sector too.
+                    let zeros = vec![0; end.next_multiple_of(SECTOR_BYTES) - end];
+                    self.bytes_moved += (start % SECTOR_BYTES + zeros.len()) as u64;
+                    self.file(name)?.write(end, &zeros);
                 }
+                let file = self.file(name)?;
                 for range in file.sync() {
                     if file.name_is_durable || file.former_name.is_some() {
                         witness(Reached::Medium, &file.durable, range);
