@@ -47,6 +47,8 @@ pub struct Scheduler {
     /// Where the last read or write ended.
     arm: Option<(FileName, u64)>,
     charged: Charged,
+    /// As the files got them, without the rounding to sectors that is charged but takes no space.
+    bytes_stored: u64,
     queues: [Queue; DiskClass::ALL.len()],
     /// The tag with which the last job other than the heads' was started.
     virtual_time: Duration,
@@ -73,6 +75,7 @@ impl Scheduler {
             busy_until: Time(0),
             arm: None,
             charged: Charged::default(),
+            bytes_stored: 0,
             queues: Default::default(),
             virtual_time: Duration::ZERO,
             heads_owe: 0.0,
@@ -87,6 +90,10 @@ impl Scheduler {
 
     pub fn charged(&self) -> Charged {
         self.charged
+    }
+
+    pub fn bytes_stored(&self) -> u64 {
+        self.bytes_stored
     }
 
     pub fn syncs(&self) -> Syncs {
@@ -309,6 +316,7 @@ impl Scheduler {
                 self.charged.bytes_read += moved;
             } else {
                 self.charged.bytes_written += moved;
+                self.bytes_stored += length;
             }
             if !self.seek.is_zero() {
                 let last = self.arm.replace((file.clone(), offset + length));

@@ -162,11 +162,9 @@ impl Backup {
             ops.push(DiskOp::Delete(key.file_name()));
         }
         if self.membership.is_some()
-            && self.space.start_measuring(
-                now,
-                self.scheduler.charged().bytes_written,
-                timing.free_space(),
-            )
+            && self
+                .space
+                .start_measuring(now, self.scheduler.bytes_stored(), timing.free_space())
         {
             chores.push((Chore::MeasureSpace, ops.len()..ops.len() + 1));
             ops.push(DiskOp::FreeSpace);
