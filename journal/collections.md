@@ -88,6 +88,21 @@ descent costs about what the misses did. It stays for `ZADD`, which has twice as
 Valkey, that went from 0.24 to 0.28 of Valkey's rate. The top ten gained from something else in that commit: either end
 of a tree is read without its tallies.
 
+Since f0fdf40 there is no second descent: a read goes straight to the leaf that was found ahead of it, and descends only if the name is
+not there. Without a network (`cargo bench -p scatterback-commands`, median of batches, two runs each) that took `ZSCORE` from 1.77 µs to 1.27, and `ZREVRANK` from
+3.92 to 3.42. Sharing the look-ups of the root among the 16 requests, and a leaner search of branches, gained nothing, and were not committed.
+
+We have no quiet run since. These are two runs of each at f9f6c03, all four at once on a busy machine, with half a million `ZADD`s:
+
+| thousands a second | Valkey | Scatterback | aim |
+|---|---|---|---|
+| `ZSCORE` | 234, 278 | 521, 461 | 0.8 |
+| `ZREVRANK` | 138, 148 | 222, 222 | 0.8 |
+| top ten | 399, 332 | 470, 420 | 0.8 |
+| `ZADD` of a new score | 76, 74 | 33, 35 | 0.3 |
+
+Valkey's `ZSCORE` ran while our boards were being loaded, so its 499 above is the fairer figure to compare with.
+
 ## After a crash
 
 A rank is a chain of nine dependent reads at first, and of four once the upper branches are back. A command that needs

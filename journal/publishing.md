@@ -36,7 +36,8 @@ work that way. Asking costs one more hop than relaying, but a message that nobod
 - **Batches are numbered**, since the network may repeat them. A late or repeated one is dropped (`DeliverRepeats`).
 - **A dead node's messages are dropped.** The proxy gives up a `PUBLISH` to a silent node, and sends the next to the new owner. An audit saw
   message 964 arrive after 1,020, when the paused node woke. Now a receiver drops what comes from an incarnation that its map has as dead,
-  and a node that learns of its own death forgets its queue and takes no message until it has joined again.
+  and a node that learns of its own death forgets its queue and takes no message until it has joined again. A later audit saw two messages change
+  places while slots were moving, probably because they went through two living nodes. We left that, and the proxy's manual says so.
 - **A script's messages are part of its effects**, and go out when its record is saved (`MessageBeforeSaved`). In the
   simulator's random runs, scripts publish each new total of an account. No subscriber may hear a total twice, and no later
   read may find a lower one.

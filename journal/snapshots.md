@@ -3,7 +3,7 @@
 **Summary.** A node gives out a slot as it was at one instant, by scanning its index and keeping a copy of each entry that is
 replaced ahead of the scan. A client turns those entries into RDB, so the serving thread does little more than copy bytes.
 Two million keys and a sorted set of a million went from Redis through clusters of six and of five nodes and back, and Redis's `DEBUG DIGEST`
-was the same.
+was the same. During snapshots the p99 of reads was 0.9 to 1.3 times what it was without.
 
 ## The problem
 
@@ -23,6 +23,19 @@ Only the last was built. The others were ruled out by argument.
 
 A step is at most 64 entries or 16 kB, since a read may have to wait for one. Entries travel with the checksums that they were written with.
 One instant for all slots would need every master to begin together and to keep copies for the whole snapshot, so we do not offer it.
+
+## What it costs
+
+`scatterback-bench traffic --seconds 3 --snapshots /var/tmp`, commit `48decfa`, three runs on a quiet machine of 32 cores. Six nodes have 500,000
+keys, and get 30,000 requests a second, a fifth of them writes. The snapshot has its default settings, and goes to the same disk as the replicas.
+
+| µs | without | during a snapshot |
+|---|---|---|
+| reads, median | 46, 45, 49 | 47, 46, 46 |
+| reads, p99 (the aim: at most double) | 162, 160, 217 | 199, 207, 205 |
+| writes, p99 | 3,095, 2,437, 3,328 | 4,989, 5,214, 5,239 |
+
+The snapshots ran at 82 MB/s, well under the 200 that their four jobs are allowed. We have not measured reads beside one at that rate.
 
 ## Restoring
 
