@@ -1,5 +1,7 @@
 //! A backup starts on a damaged or arbitrary file, and is asked for all that can be read from it.
 //! It must not panic, take memory by what the file claims, or vouch for a wrong byte.
+//!
+//! The fuzz target `replica_files` uses the public items too.
 
 use bytes::Bytes;
 use scatterback_backup::{Backup, Config};
@@ -33,7 +35,7 @@ const RECORDS_START: usize = BLOCKS_BYTES + DIGEST.len();
 const ALLOCATED_BYTES_MAX: u64 = 256 << 10;
 
 /// What to do, where, over how many bytes, and with which byte.
-type Mutation = (u8, u16, u8, u8);
+pub type Mutation = (u8, u16, u8, u8);
 
 #[test]
 fn sound_files_are_believed() {
@@ -158,7 +160,7 @@ fn fuzz_arbitrary_files() {
         });
 }
 
-fn check_damaged(name: &FileName, sound: &[u8], damaged: &[u8]) {
+pub fn check_damaged(name: &FileName, sound: &[u8], damaged: &[u8]) {
     let seen = start_on(name, damaged);
     let start = if name.ends_with(".copy") {
         BLOCKS_BYTES
@@ -223,7 +225,7 @@ fn has_moved_entries(sound: &[u8], damaged: &[u8]) -> bool {
     !sound[RECORDS_START..].starts_with(&records[..scatterback_log::whole_records(records).0])
 }
 
-fn mutate(sound: &[u8], mutations: &[Mutation]) -> Vec<u8> {
+pub fn mutate(sound: &[u8], mutations: &[Mutation]) -> Vec<u8> {
     let mut bytes = sound.to_vec();
     for &(what, place, length, byte) in mutations.iter().take(4) {
         let start = usize::from(place) % (bytes.len() + 1);
@@ -318,14 +320,14 @@ fn start_on(name: &FileName, bytes: &[u8]) -> Seen {
 }
 
 /// One segment, and each kind of file that a backup makes of it.
-struct Truth {
+pub struct Truth {
     records: Bytes,
     /// Up to the end of each record, the empty one first.
     prefixes: Vec<SegmentInfo>,
-    files: Vec<(FileName, Vec<u8>)>,
+    pub files: Vec<(FileName, Vec<u8>)>,
 }
 
-static TRUTH: LazyLock<Truth> = LazyLock::new(|| {
+pub static TRUTH: LazyLock<Truth> = LazyLock::new(|| {
     let mut log = Log::new(scatterback_log::Config {
         memory_bytes: 16 << 20,
         segment_bytes: 1 << 16,

@@ -1,4 +1,6 @@
 //! A directory never leaves a key out, and is believed only for the bytes that it was built from.
+//!
+//! The fuzz target `key_directories` uses the public items too.
 
 use bytes::Bytes;
 use scatterback_format::directory::{Builder, Directory, KeyHash, PAGE_BYTES, Runs};
@@ -7,10 +9,10 @@ use scatterback_protocol::checksum::{self, checksum};
 use scatterback_protocol::segment::SegmentInfo;
 use scatterback_protocol::{AssignmentId, LogId, SegmentId, Seq, Slot, SlotRange};
 
-const LOG: LogId = LogId(7);
+pub const LOG: LogId = LogId(7);
 
 /// An entry's slot, its key, and the length of its value. One without a value is a tombstone.
-type Plan = (u8, u16, u16);
+pub type Plan = (u8, u16, u16);
 
 /// Files outlive builds, so these bytes must never change. They fix the hash function too.
 #[test]
@@ -198,7 +200,7 @@ fn fuzz_arbitrary_runs() {
     });
 }
 
-fn use_runs(runs: &Runs) {
+pub fn use_runs(runs: &Runs) {
     for key in 0..100u16 {
         let hash = KeyHash::new(LOG, Slot::at(usize::from(key) % 4), &key.to_le_bytes());
         let has_none = runs.last_candidate(hash, u16::MAX).is_none();
@@ -208,7 +210,7 @@ fn use_runs(runs: &Runs) {
     assert!(Runs::parse(runs.select(&[SlotRange::ALL]).bytes().clone()).is_some());
 }
 
-fn check_every_entry_is_found(records: &[u8], directory: &Directory) {
+pub fn check_every_entry_is_found(records: &[u8], directory: &Directory) {
     let (runs, table) = (directory.runs(), directory.block_table());
     for (offset, entry) in entries(records) {
         let hash = KeyHash::new(LOG, entry.slot(), entry.key());
@@ -224,7 +226,7 @@ fn check_every_entry_is_found(records: &[u8], directory: &Directory) {
     }
 }
 
-fn records(plans: &[Plan]) -> Vec<u8> {
+pub fn records(plans: &[Plan]) -> Vec<u8> {
     let mut records = Vec::new();
     for (&(slot, key, value_bytes), seq) in plans.iter().zip(1..) {
         let write = Write {
@@ -250,7 +252,7 @@ fn entries(records: &[u8]) -> impl Iterator<Item = (usize, Encoded<'_>)> {
     std::iter::successors(at(0), move |(offset, entry)| at(offset + entry.len()))
 }
 
-fn info(records: &[u8]) -> SegmentInfo {
+pub fn info(records: &[u8]) -> SegmentInfo {
     SegmentInfo {
         id: SegmentId(3),
         length: records.len() as u32,
@@ -259,7 +261,7 @@ fn info(records: &[u8]) -> SegmentInfo {
     }
 }
 
-fn directory_of(records: &[u8]) -> Directory {
+pub fn directory_of(records: &[u8]) -> Directory {
     let mut builder = Builder::new(LOG);
     builder.add(records);
     builder.finish(info(records)).unwrap()

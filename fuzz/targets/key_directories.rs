@@ -1,0 +1,20 @@
+//! A directory finds every key that it was built from, and no bytes make its reader panic.
+#![no_main]
+
+#[allow(dead_code, unused_imports)]
+#[path = "../../crates/format/tests/directory.rs"]
+mod directories;
+
+use directories::{LOG, Plan, check_every_entry_is_found, directory_of, info, records, use_runs};
+use scatterback_format::directory::{Directory, Runs};
+
+libfuzzer_sys::fuzz_target!(|input: (Vec<Plan>, &[u8])| {
+    let (plans, bytes) = input;
+    let records = records(&plans);
+    let built = directory_of(&records);
+    let parsed = Directory::parse(LOG, info(&records), built.bytes());
+    check_every_entry_is_found(&records, &parsed.expect("it was just built"));
+    if let Some(runs) = Runs::parse(bytes.to_vec().into()) {
+        use_runs(&runs);
+    }
+});
