@@ -1,7 +1,7 @@
 //! The container under hashes, sets, lists, sorted sets and streams.
 //!
-//! A small collection is one entry of the log. One that outgrows [`WHOLE_BYTES_MAX`] is moved into
-//! a [`Tree`] of pages for each order that its type needs, and its key keeps only a header:
+//! A small collection is one entry of the log. One that outgrows `WHOLE_BYTES_MAX` is moved into
+//! a `Tree` of pages for each order that its type needs, and its key keeps only a header:
 //!
 //! ```text
 //! Kind::Collection:  type, note, items
