@@ -218,3 +218,20 @@ Read by one who wrote none of it, up to the first [release](releases.md).
 recovery, but its test had one coordinator. With three, the active one heard no answers to its pings, so a standby took over
 and began the wait again, until the nodes gave up. And where nodes got each other's addresses, each answered the pings for the
 other. Both are fixed (301c64d), and tested with real processes.
+
+## Racks, the web page and full memory
+
+Read by one who wrote none of it. The first two rows are about the audit's checker.
+
+| change | verdict |
+|---|---|
+| In a full cluster, a write that was in flight at a crash is not held to the 2 s | **The old check was wrong:** [the proxy](../docs/proxy.md) must keep such a write waiting, since `-OOM` means "no effect". **The new one was weaker.** It excused the wait whether or not anything was being refused, and timed the fresh requests from 50 ms after the crash. Now such a write has 2 s from the last `-OOM` for one of the dead master's keys, and the fresh requests are timed from the crash. A doctored record shows that this can fail. Eight recorded runs keep their verdicts, with freezes up to 440 ms longer. |
+| Slots that the map gives to the victim within 0.35 s of a fault count as its own | **The old check was wrong:** promise 3 says so, and the move that failed it began before the victim could be declared dead. **The new one was weaker** for a victim that restarts at once, because slots going home to the living process got 2 s in place of 1. The excuse now ends with the first map that takes all of the victim's slots away. Both scenarios with such restarts pass, once each. |
+| `chaos` no longer wants a second without any staged segment (48decfa) | **Right, and as strict** about the faults: a busy cleaner always has such a segment. Each one that is seen in the calm second must leave the queue within the same 30 s. The slowest healing that the tool prints now leaves that wait out. |
+| An old build must stop within 1 s, not 20 (70ea78f); coordinators are watched for 100 timeouts (5a1857c) | **Stricter.** |
+| The receipt's script runs with and without copied slots (5a1857c) | **Stricter:** the old case remains, and a mutant shows that all three scripts reach a second run. Only its timing makes the new case uncopied; nothing asserts it. |
+| A release's store is archived once it is closed (0ab980b) | **As strict.** The nodes' disks are still those of a crash. The store's write-ahead log got into the archive only by winning a race. |
+| Two tests wait for a line of the log (f9ba0f5) | **As strict.** They demand the same lines, and still exactly one for a recovery. |
+| The test of the metrics reads the addresses from the cluster, and has racks (c2d5e2e, f36feef) | **As strict** in its faults and assertions. It no longer sets the metrics' address through a variable. |
+| A pipeline's replies are compared, and no longer its bytes in the log (2c9ed2b) | **Less, but right.** Nothing promises equal bytes, and it is no fault test. |
+| b14e905, e3379d3, 3f7015c | **As strict.** They follow a new feature level and the new names in two reports. |
