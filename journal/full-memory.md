@@ -23,7 +23,7 @@ The coordinator used to tell each master how much it may *hold*. That leaked in 
 | leak | now |
 |---|---|
 | When slots went home, their old owner filled the room that they left. | The limit is on `grown_bytes`, which only writes change. |
-| The coordinator counted tombstones and the master did not, so each heartbeat allowed their size again. | The same. |
+| The coordinator counted tombstones and the master did not, so each heartbeat allowed their size again. | Tombstones count as free memory, of which a full cluster holds back all. Counting them as data refused a master that was replacing its keys. |
 | A node that had just returned had no limit for most of a second. | No slots move to it until it has been told one. |
 
 What a replay has yet to bring now counts as held, unless `--absorb` is 0. All limits come from one set of figures, so repeating one

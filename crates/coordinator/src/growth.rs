@@ -84,7 +84,8 @@ impl Reserve {
                     let kept = kept_bytes.entry(ids[to]).or_default();
                     *kept = sum.saturating_add(*sum / LARGE_SLOT_MARGIN).max(*kept);
                 }
-                let live_bytes = healths[slot.from].live_bytes;
+                let master = healths[slot.from];
+                let live_bytes = master.live_bytes.saturating_sub(master.tombstone_bytes);
                 let most = live_bytes.saturating_add(slot.spare_bytes.unwrap_or(0));
                 let known = live_bytes_max.entry(ids[slot.from]).or_insert(most);
                 *known = most.min(*known);
@@ -118,7 +119,9 @@ impl Reserve {
     }
 
     pub fn limit_of(&self, node: LogId) -> Option<Limit> {
-        let health = *self.healths.get(&node)?;
+        // Its tombstones will soon be free memory, of which it holds back only the usual share.
+        let mut health = *self.healths.get(&node)?;
+        health.live_bytes = health.live_bytes.saturating_sub(health.tombstone_bytes);
         let live_bytes_max = self.growth_limit(node, health);
         let grown_bytes_max = (health.grown_bytes.saturating_add_unsigned(live_bytes_max))
             .saturating_sub_unsigned(health.live_bytes);
@@ -198,6 +201,23 @@ mod tests {
         assert!(percent_full(&nodes) >= 65, "{nodes:?}");
         let one_rack = [Vec::from_iter(0..8)];
         assert!(percent_full(&fill(vec![with_one_slot(0); 8], 100, &one_rack)) >= 74);
+    }
+
+    #[test]
+    fn tombstones_make_room_only_while_the_cluster_has_some_to_spare() {
+        let allowance = |others: u64| {
+            let node = |live_bytes, tombstone_bytes| Health {
+                live_bytes,
+                tombstone_bytes,
+                ..with_one_slot(0)
+            };
+            let mut nodes = vec![node(others, 0); 8];
+            nodes[0] = node(CAPACITY, 5000);
+            let reserve = Reserve::new((0..).map(LogId).zip(nodes).collect(), 2, &[]);
+            reserve.limit_of(LogId(0)).unwrap().grown_bytes_max
+        };
+        assert!(allowance(0) > 3000);
+        assert_eq!(allowance(CAPACITY * 3 / 4), 0);
     }
 
     #[test]

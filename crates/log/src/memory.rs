@@ -116,7 +116,7 @@ impl Log {
         self.live_bytes() - self.tombstone_bytes()
     }
 
-    pub(crate) fn tombstone_bytes(&self) -> usize {
+    pub fn tombstone_bytes(&self) -> usize {
         self.index.total.tombstone_memory_bytes()
     }
 

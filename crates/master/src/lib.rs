@@ -190,6 +190,7 @@ impl Master {
             live_bytes: usage.live_bytes,
             capacity_bytes: usage.capacity_bytes,
             grown_bytes: self.log.grown_bytes(),
+            tombstone_bytes: self.log.tombstone_bytes() as u64,
             log_bytes: usage.disk_bytes,
             is_cut_off,
             ..Health::default()

@@ -37,6 +37,9 @@ pub struct Health {
     /// do not count.
     #[cbor(n(16), default)]
     pub grown_bytes: i64,
+    /// The part of `live_bytes` that is tombstones.
+    #[cbor(n(17), default)]
+    pub tombstone_bytes: u64,
     /// Its log on disk, which is what a recovery reads.
     #[n(7)]
     pub log_bytes: u64,
