@@ -176,21 +176,30 @@ impl Chain {
         placement: &mut Placement,
         turn: &Turn,
     ) {
-        let Some(head) = self.head.as_mut().filter(|head| head.id() == id) else {
-            return self.fence.acked(from, id, answer, turn.now);
+        let present = self.head.as_mut().filter(|head| head.id() == id);
+        let is_present = present.is_some();
+        let Some(head) = present.or_else(|| self.fence.ended(id)) else {
+            return;
         };
+        if let Some(took) = head.round_trip(from, answer, turn.now) {
+            self.patience.note_round_trip(from, took, turn.now);
+        }
+        head.acked(from, answer, turn.now);
+        if !is_present {
+            return;
+        }
         if let Some(backup) = head.backup_at(from) {
             placement.note_answer(backup, turn.map);
             if answer.is_disk_low {
                 placement.note_disk_low(backup, turn);
             }
         }
-        head.acked(from, answer, turn.now);
+        let takes_writes = head.takes_writes();
         if head.is_open()
             && let Stage::Opening { after_trouble } = self.stage
         {
-            let wait = if self.fence.closes_may_do() && head.takes_writes() && !after_trouble {
-                self.patience.with_closes()
+            let wait = if self.fence.closes_may_do() && takes_writes && !after_trouble {
+                self.patience.with_closes(turn.now)
             } else {
                 Duration::ZERO
             };

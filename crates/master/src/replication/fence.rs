@@ -4,7 +4,7 @@
 //! close it, which needs no coordinator. Or the coordinator records a *min open segment* above
 //! them all, which needs none of their backups.
 
-use super::head::{Answer, Head};
+use super::head::Head;
 use scatterback_probes::Mutant;
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::{Addr, Retry, SegmentId, Time, Timing};
@@ -90,14 +90,13 @@ impl Fence {
         granted.filter(|_| self.is_complete)
     }
 
-    pub fn acked(&mut self, from: Addr, id: SegmentId, answer: Answer, now: Time) {
-        if let Some(head) = self.ended.iter_mut().find(|head| head.id() == id) {
-            head.acked(from, answer, now);
-        }
+    /// A head that has ended, and is not closed yet.
+    pub fn ended(&mut self, id: SegmentId) -> Option<&mut Head> {
+        self.ended.iter_mut().find(|head| head.id() == id)
     }
 
     pub fn closed(&mut self, from: Addr, id: SegmentId) {
-        if let Some(head) = self.ended.iter_mut().find(|head| head.id() == id) {
+        if let Some(head) = self.ended(id) {
             head.closed(from);
         }
     }
@@ -174,7 +173,8 @@ mod tests {
         let mut fence = Fence::default();
         fence.add_ended(open_head(1), true);
         for number in [0, 1] {
-            fence.acked(backup(number).addr, SegmentId(1), answer(at(50), 0), at(51));
+            let head = fence.ended(SegmentId(1)).unwrap();
+            head.acked(backup(number).addr, answer(at(50), 0), at(51));
         }
         assert_eq!(fence.granted(), Some(at(1)));
         close(&mut fence, 1, &[2]);

@@ -211,6 +211,12 @@ impl Head {
         !is_partial
     }
 
+    /// How long this answer took, if it is the first to its request.
+    pub fn round_trip(&self, from: Addr, answer: Answer, now: Time) -> Option<Duration> {
+        let link = self.links.iter().find(|link| link.backup.addr == from)?;
+        (Time(answer.ticket) > link.granted).then(|| now - Time(answer.ticket))
+    }
+
     pub fn acked(&mut self, from: Addr, answer: Answer, now: Time) {
         let Some(link) = self.links.iter_mut().find(|link| link.backup.addr == from) else {
             return;
@@ -269,7 +275,7 @@ impl Head {
         }
         let stalls_at = |link: &Link| {
             let since = link.silent_since.unwrap_or(Time::NEVER);
-            since + patience.with_silence()
+            since + patience.with_silence(now)
         };
         let silent_at = self
             .links

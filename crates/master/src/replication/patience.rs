@@ -6,7 +6,7 @@
 //! such a lag, and so doubles the next wait. The master therefore leaves a lone straggler within
 //! milliseconds, and among disks that all struggle it leaves a head only once in several seconds.
 
-use scatterback_protocol::{Average, Time, Timing};
+use scatterback_protocol::{Addr, Average, Time, Timing};
 use std::time::Duration;
 
 /// How many times longer a head waits when two of its backups are late, and again when all are.
@@ -20,6 +20,11 @@ pub struct Patience {
     lag: Peak,
     /// From opening a head until it counts.
     change_time: Average<4>,
+    /// The backup whose answer has lately taken longest.
+    slowest: Option<(Addr, Peak)>,
+    /// The longest that any other's has. One backup that paused says nothing about the next, but
+    /// two say that the network or the processors are overloaded.
+    second_slowest: Peak,
 }
 
 /// The highest of some durations, each of which fades as it ages.
@@ -55,6 +60,8 @@ impl Patience {
                 at: now,
             },
             change_time: Average::default(),
+            slowest: None,
+            second_slowest: Peak::default(),
         }
     }
 
@@ -77,20 +84,39 @@ impl Patience {
     }
 
     /// For an answer to a renewal. That needs no disk, but it does need a processor.
-    pub fn with_silence(&self) -> Duration {
+    pub fn with_silence(&self, now: Time) -> Duration {
         let stall = self.timing.stall();
-        (self.change_time.or_zero() * 2).clamp(stall, stall * WEAKER_EVIDENCE)
+        let round_trip = self.second_slowest.get(now, self.timing);
+        (self.change_time.or_zero().max(round_trip) * 2).clamp(stall, stall * WEAKER_EVIDENCE)
     }
 
     /// For the closes of the old head, before the coordinator is asked instead.
-    pub fn with_closes(&self) -> Duration {
-        self.with_silence() / 2
+    pub fn with_closes(&self, now: Time) -> Duration {
+        self.with_silence(now) / 2
     }
 
     /// How long a head is kept, at least, when the reason for a new one can wait.
     pub fn between_changes(&self) -> Duration {
         let rest = self.timing.head_rest();
         (self.change_time.or_zero() * CHANGING_SHARE).clamp(rest.first, rest.longest)
+    }
+
+    /// A backup has answered after so long, perhaps about a head that was left for its silence.
+    pub fn note_round_trip(&mut self, backup: Addr, took: Duration, now: Time) {
+        let (timing, stall) = (self.timing, self.timing.stall());
+        if took * 2 <= stall {
+            return;
+        }
+        let took = took.min(stall * WEAKER_EVIDENCE / 2);
+        let (slowest, peak) = self.slowest.get_or_insert((backup, Peak::default()));
+        let longest = peak.get(now, timing);
+        if *slowest != backup {
+            self.second_slowest.add(took.min(longest), now, timing);
+        }
+        if took >= longest {
+            *slowest = backup;
+            peak.add(took, now, timing);
+        }
     }
 
     pub fn note_lag(&mut self, lag: Duration, now: Time) {
@@ -133,6 +159,18 @@ mod tests {
         assert_eq!(patience.with_one_late(MS * 30, Time(0)), MS * 60);
         (0..20).for_each(|_| patience.note_change(MS * 500));
         assert!(patience.with_one_late(MS, Time(0)) > MS * 450);
+    }
+
+    #[test]
+    fn it_bears_silence_longer_once_two_backups_have_proven_to_be_only_slow() {
+        let backup = |port| Addr::from(([127, 0, 0, 1], port));
+        let (mut patience, now) = (Patience::new(Timing::default(), Time(0)), Time(0));
+        patience.note_round_trip(backup(1), MS * 4000, now);
+        patience.note_round_trip(backup(1), MS * 3950, now);
+        assert_eq!(patience.with_silence(now), MS * 100);
+        patience.note_round_trip(backup(2), MS * 150, now);
+        assert_eq!(patience.with_silence(now), MS * 300);
+        assert_eq!(patience.with_silence(now + MS * 8000), MS * 100);
     }
 
     #[test]
