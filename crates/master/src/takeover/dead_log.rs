@@ -30,10 +30,6 @@ const CHUNKS_PER_BACKUP: usize = 2;
 /// Busy backups are passed over only if they are at most one in this many.
 const BUSY_SHARE_MAX: usize = 6;
 
-/// Look-ups go through the directories of so many segments side by side. All directories together
-/// are far larger than the processor's caches, and so a burst of look-ups loads each only once.
-const SEGMENTS_PER_STRIPE: usize = 128;
-
 /// One dead log, as far as some of this master's slots need it.
 pub struct DeadLog {
     log: LogId,
@@ -321,13 +317,9 @@ impl DeadLog {
         if place.segment < self.first_unreplayed {
             *place = Place::end_of(self.first_unreplayed);
         }
-        let stripe = place.segment / SEGMENTS_PER_STRIPE;
         while let Some(segment) = self.segments.get(place.segment)
             && segment.info.highest_seq > best
         {
-            if place.segment / SEGMENTS_PER_STRIPE > stripe {
-                return Search::Yield;
-            }
             let known = self.segments[place.segment..]
                 .iter()
                 .map_while(Segment::runs);

@@ -71,8 +71,6 @@ pub enum Search {
     Block(u16),
     /// A live source is to be asked for the key.
     Live,
-    /// Other look-ups should search the same directories before this one goes on.
-    Yield,
     /// A directory or a manifest has yet to come.
     Wait,
     /// Something newer may be in a segment that is lost.
@@ -265,10 +263,6 @@ impl Lookups {
                 Search::Done => log.settle(slot, &key, lookup.best_entry()),
                 Search::Lost => self.note_unavailable(lookup.key.clone()),
                 _ if now >= lookup.expires => {}
-                Search::Yield => {
-                    self.runnable.push_back(lookup);
-                    continue;
-                }
                 Search::Wait => {
                     self.parked.push(lookup);
                     continue;
