@@ -35,7 +35,8 @@ Entries from before the renaming of terms keep the words of their time:
 - [moving-slots.md](moving-slots.md): a move is a recovery whose source is alive
 - [slot-ranges.md](slot-ranges.md): a node that returns gets its own slots back, so the map stays small
 - [replay.md](replay.md): how fast an heir takes in its share, and how many heirs there are
-- [full-size.md](full-size.md): masters of 60 GB among 400 and 1,000, simulated; more tables are in [full-size-runs.txt](full-size-runs.txt)
+- [full-size.md](full-size.md): masters of 60 GB among 400 and 1,000, simulated
+- [full-size-replay.md](full-size-replay.md): the same when keys waited for the replay; more tables are in [full-size-runs.txt](full-size-runs.txt)
 - [separate-machines.md](separate-machines.md): faults on 7 to 159 real machines, and what sets their floor
 - [repeated-faults.md](repeated-faults.md): a fault every 10 s on slow machines, and what was sent twice
 - [starting-a-thousand-nodes.md](starting-a-thousand-nodes.md): 1,000 nodes on one machine

@@ -32,7 +32,7 @@ and two at 452c9f5. All passed, and so did one run each of four of them on a ver
 | game-day | 429, 437, 425, 432, 454 | 498, 506, 514, 522, 524 | 334, 330, 221, 245, 209 |
 | thousand | 426, 435, 443, 396, 512 | 426, 435, 443, 397, 512 | 118, 128, 123, 102, 137 |
 
-After the work on [repeated faults](repeated-faults.md) and on [reading](full-size.md), one run at 9c362b3 and one at e530daf:
+After the work on [repeated faults](repeated-faults.md) and on [reading](full-size-replay.md), one run at 9c362b3 and one at e530daf:
 
 | workload | recent keys | every key | worst wait of other keys |
 |---|---|---|---|
@@ -68,7 +68,7 @@ last 10 s. One run each, on 21 nodes:
 | the old lease | until 250 after the fault | this alone holds recent keys back after a crash |
 | reading | the disks' floor, and 6% more on deep | the last segments cannot be spread evenly |
 
-With masters of 60 GB among 1,000, [replay](replay.md) becomes the limit instead: see [full-size.md](full-size.md).
+With masters of 60 GB among 1,000, [replay](replay.md) becomes the limit instead: see [full-size.md](full-size-replay.md).
 
 ## The three ideas, one at a time
 

@@ -36,7 +36,7 @@ To run two clusters at once, the comparisons below used a tunnel that sleeps for
 Heirs took in twice their shares. A disk reads 100 MB/s, and the link took 30, so pieces queued at their senders. One counted
 as lost once a piece 350 ms younger had come, or none had for a while. But an heir's own backup delivers at once, and several
 logs share each link. Now the coordinator times the pieces' trips, and waits longer by twice that (a0879a3).
-In the [model](full-size.md), with a log of 300 MB among seven nodes, and three seeds:
+In the [model](full-size-replay.md), with a log of 300 MB among seven nodes, and three seeds:
 
 | link, MB/s | 25 | 15 | 10 | 5 |
 |---|---|---|---|---|

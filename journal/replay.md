@@ -1,6 +1,6 @@
 # Replay
 
-[At full size](full-size.md) an heir takes in 1.5 GB or more, so its speed sets the freeze. We had taken that speed
+[At full size](full-size-replay.md) an heir takes in 1.5 GB or more, so its speed sets the freeze. We had taken that speed
 for 875 MB/s. That was into an empty log. **A master that has run for a while, 89% live, managed about 340**: only 1% of
 its memory was free, and the rest was garbage that it had to compact while the keys were frozen.
 

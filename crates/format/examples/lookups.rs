@@ -1,5 +1,4 @@
 //! Times the search of a large log's directories for an absent key, which has to look at every run.
-//! The figures are in `journal/full-size.md`.
 #![allow(clippy::disallowed_methods)]
 
 use bytes::Bytes;
