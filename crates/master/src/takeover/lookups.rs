@@ -183,6 +183,11 @@ impl Lookups {
         starts
     }
 
+    /// Whether no client is waiting for a key.
+    pub fn is_idle(&self) -> bool {
+        self.pending.keys.is_empty()
+    }
+
     /// A directory has come or a segment is replayed, so parked look-ups may get further.
     pub fn wake(&mut self) {
         self.runnable.extend(self.parked.drain(..));

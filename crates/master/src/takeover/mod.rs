@@ -83,6 +83,8 @@ pub struct Takeovers {
     /// meanwhile answers from their sources.
     obstacle: Option<&'static str>,
     progress: u64,
+    /// When the replay last had its turn.
+    replayed_at: Time,
     /// What the log's replayed bytes will come to, going by the manifests.
     expected_bytes: u64,
     has_large_share: bool,
@@ -119,6 +121,7 @@ impl Takeovers {
                 .min(WINDOW_BYTES_MAX),
             obstacle: None,
             progress: 0,
+            replayed_at: Time(0),
             expected_bytes: 0,
             has_large_share: false,
             has_news_of_death: false,
@@ -357,10 +360,10 @@ impl Takeovers {
         if !self.assignments.is_empty() {
             let (mut budget, settled_before) = (Budget::new(), self.progress);
             deadline = self.look_up(log, &mut budget, turn);
-            // Clients are waiting for those keys, and only then does the replay get a turn again.
-            if self.progress != settled_before {
-                budget.bytes /= 8;
+            if self.progress != settled_before || !self.lookups.is_idle() {
+                budget.give_way(turn.now - self.replayed_at);
             }
+            self.replayed_at = turn.now;
             self.replay_chunks(log, &mut budget);
             if budget.bytes == 0 {
                 deadline = turn.now;
@@ -614,12 +617,21 @@ impl Budget {
     const LOOKUP_PROBES: usize = 32;
     /// What a chunk costs to replay even if it is empty, in bytes.
     const CHUNK_BYTES: usize = 256;
+    /// The replay gets at least this, however busy the clients keep the thread.
+    const BYTES_PER_MICROSECOND: u128 = 300;
 
     fn new() -> Budget {
         Budget {
             bytes: 512 << 10,
             probes: 16_384,
         }
+    }
+
+    /// Clients are waiting for look-ups, each of whose steps waits for a turn. So the replay's turns
+    /// become as short as its least rate allows. It must not starve, since it ends the look-ups.
+    fn give_way(&mut self, since_last_turn: Duration) {
+        let earned = since_last_turn.as_micros() * Budget::BYTES_PER_MICROSECOND;
+        self.bytes = (earned.min(self.bytes as u128) as usize).max(self.bytes / 8);
     }
 
     fn spend_bytes(&mut self, bytes: usize) {
