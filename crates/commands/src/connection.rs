@@ -370,7 +370,8 @@ impl Connection {
                 .next_to_rehearse(&mut request.shared.scout, request.arena)
         {
             request.tally.work += REQUEST_WORK + length;
-            lookahead::rehearse(&mut request, args);
+            let lacks_keys = lookahead::rehearse(&mut request, args);
+            self.input.note_rehearsed(length, lacks_keys);
         }
         request.tally.work
     }

@@ -3,6 +3,7 @@
 use crate::arguments::Args;
 use crate::arguments::Keyword;
 use crate::families::once::PREFIX_ARGS;
+use crate::lookahead::Rehearsals;
 use crate::parser::{Malformed, Parsed, Parser};
 use crate::score::parse_double;
 use bumpalo::Bump;
@@ -32,8 +33,7 @@ pub struct Input {
     parser: Parser,
     /// The keys of the requests before this offset have been given out by `upcoming`.
     previewed: usize,
-    /// The requests before this offset have been given out by `next_to_rehearse`.
-    rehearsed: usize,
+    rehearsals: Rehearsals,
     /// The stream had reached each offset by that time. Kept only from when a request is held.
     arrivals: VecDeque<(usize, Time)>,
 }
@@ -115,10 +115,16 @@ impl Input {
 
     /// Makes `next_to_rehearse` begin with the front request again.
     pub fn rehearse_again(&mut self) {
-        self.rehearsed = self.offset;
+        self.rehearsals.begin_again(self.offset);
     }
 
-    /// The next whole request that has not been given out yet, and its length. The front request
+    /// This is what came of the request that `next_to_rehearse` gave out.
+    pub fn note_rehearsed(&mut self, length: usize, lacks_keys: bool) {
+        let start = self.rehearsals.next(self.offset);
+        self.rehearsals.note(start..start + length, lacks_keys);
+    }
+
+    /// The next whole request that is to be rehearsed, and its length. The front request
     /// must have been parsed.
     pub fn next_to_rehearse<'a>(
         &mut self,
@@ -130,7 +136,7 @@ impl Input {
             let args = arguments.map(|range| &*arena.alloc_slice_copy(&request[range.clone()]));
             arena.alloc_slice_fill_iter(args)
         };
-        let ahead = self.rehearsed.saturating_sub(self.offset);
+        let ahead = self.rehearsals.next(self.offset) - self.offset;
         let rest = self.bytes.get_mut(self.start + ahead..)?;
         let (args, length) = if ahead == 0 {
             (copy(rest, &self.parser), self.parser.extent())
@@ -141,7 +147,6 @@ impl Input {
             let length = scout.finish();
             (args?, length)
         };
-        self.rehearsed = self.offset + ahead + length;
         Some((args, length))
     }
 

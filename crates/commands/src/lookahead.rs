@@ -12,32 +12,73 @@ use crate::outcome::{Outcome, Stop};
 use crate::receipts;
 use crate::request::Request;
 use crate::table::{Command, Run};
+use std::collections::BTreeSet;
+use std::ops::Range;
 
 /// About a millisecond's rehearsing. It goes on when the held request is next tried.
 pub const REHEARSAL_WORK: usize = 1 << 20;
 
-/// Starts fetching the keys for which this request would be held. Its reply is dropped.
-pub fn rehearse<'a>(request: &mut Request<'a>, mut args: Args<'a>) {
+/// Which of a connection's requests are to be rehearsed. They go by their offsets in its stream.
+///
+/// A request on a large collection learns of one page after another, and so needs several passes.
+/// Each pass leaves out the requests that had all their keys in an earlier one.
+#[derive(Default)]
+pub struct Rehearsals {
+    /// How far the present pass has come, and how far any has.
+    passed: usize,
+    seen: usize,
+    /// The requests that lacked a key when they were last rehearsed.
+    lacking: BTreeSet<usize>,
+}
+
+impl Rehearsals {
+    /// Begins another pass with the front request.
+    pub fn begin_again(&mut self, front: usize) {
+        self.lacking = self.lacking.split_off(&front);
+        self.lacking.insert(front);
+        self.passed = front;
+    }
+
+    pub fn next(&self, front: usize) -> usize {
+        let from = self.passed.max(front);
+        let lacking = self.lacking.range(from..).next();
+        lacking.map_or(from.max(self.seen), |&offset| offset)
+    }
+
+    pub fn note(&mut self, request: Range<usize>, lacks_keys: bool) {
+        (self.passed, self.seen) = (request.end, self.seen.max(request.end));
+        if lacks_keys {
+            self.lacking.insert(request.start);
+        } else {
+            self.lacking.remove(&request.start);
+        }
+    }
+}
+
+/// Starts fetching the keys for which this request would be held, and returns whether there are any.
+/// Its reply is dropped.
+pub fn rehearse<'a>(request: &mut Request<'a>, mut args: Args<'a>) -> bool {
     let mut client = None;
     if args.len() > PREFIX_ARGS && Keyword::new(args[0]).as_str() == "once" {
         (client, args) = (Some(args[1]), &args[PREFIX_ARGS..]);
     }
     let Some(command) = args.first().and_then(|_| Command::find(args).ok()) else {
-        return;
+        return false;
     };
     let Ok(Some(slot)) = command.slot(args) else {
-        return;
+        return false;
     };
-    if !matches!(request.host.access(slot), Access::Restoring { .. }) {
-        return;
+    match request.host.access(slot) {
+        Access::Restoring { .. } => {}
+        access => return access == Access::Wait,
     }
-    let reply_bytes = request.reply.written().len();
+    let (reply_bytes, mut lacks_keys) = (request.reply.written().len(), false);
     // The body always fails, so nothing that it has written is appended.
     let _: Outcome = request.on_slot_uncounted(Some(slot), |call| {
-        let needs_keys = match command.run {
-            Run::Keys(run) => matches!(call.run(run, args), Err(Stop::Held(..))),
-            _ => true,
-        };
+        if let Run::Keys(run) = command.run {
+            lacks_keys = matches!(call.run(run, args), Err(Stop::Held(..)));
+        }
+        let needs_keys = lacks_keys || !matches!(command.run, Run::Keys(_));
         // A command stops at the first key that it lacks, but will probably read all that it names.
         for key in command.keys.of(args).filter(|_| needs_keys) {
             call.keys.foresee(key)?;
@@ -46,4 +87,25 @@ pub fn rehearse<'a>(request: &mut Request<'a>, mut args: Args<'a>) {
         Err(Stop::Unfinished)
     });
     request.reply.rewind(reply_bytes);
+    lacks_keys
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_pass_leaves_out_the_requests_that_had_all_their_keys() {
+        let mut rehearsals = Rehearsals::default();
+        for (start, lacks_keys) in [(0, true), (10, false), (20, true), (30, false)] {
+            assert_eq!(rehearsals.next(0), start);
+            rehearsals.note(start..start + 10, lacks_keys);
+        }
+        rehearsals.begin_again(10);
+        for start in [10, 20, 40] {
+            assert_eq!(rehearsals.next(10), start);
+            rehearsals.note(start..start + 10, false);
+        }
+        assert_eq!(rehearsals.next(70), 70);
+    }
 }

@@ -13,7 +13,7 @@ use scatterback_protocol::takeover::Chunk;
 use scatterback_protocol::{Addr, LogId, Time, Timing};
 use std::collections::VecDeque;
 
-/// As in the real replay, which does an eighth of this in a turn that settles keys.
+/// As in the real replay, which does as little as an eighth of this while keys are looked up.
 const REPLAYED_PER_TURN: usize = 512 << 10;
 
 pub struct RecoveryMaster {
