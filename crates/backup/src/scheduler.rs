@@ -282,7 +282,9 @@ impl Scheduler {
             queue.tag += took * stride(class);
             self.heads_owe = (self.heads_owe - took.as_secs_f64()).max(-took.as_secs_f64());
         } else if self.waiting().next().is_some() {
-            self.heads_owe += (transfer / 8 + seeking * 2).as_secs_f64();
+            // Never more than one run for their seeks, since a change of head waits several times.
+            let for_seeks = (seeking * 2).min(self.seek * (SEEKS_PER_RUN + 1));
+            self.heads_owe += (transfer / 8 + for_seeks).as_secs_f64();
         }
     }
 
