@@ -33,7 +33,8 @@ pub struct Input {
     parser: Parser,
     /// The keys of the requests before this offset have been given out by `upcoming`.
     previewed: usize,
-    rehearsals: Rehearsals,
+    /// Few connections ever need it.
+    rehearsals: Option<Box<Rehearsals>>,
     /// The stream had reached each offset by that time. Kept only from when a request is held.
     arrivals: VecDeque<(usize, Time)>,
 }
@@ -115,13 +116,16 @@ impl Input {
 
     /// Makes `next_to_rehearse` begin with the front request again.
     pub fn rehearse_again(&mut self) {
-        self.rehearsals.begin_again(self.offset);
+        self.rehearsals
+            .get_or_insert_default()
+            .begin_again(self.offset);
     }
 
     /// This is what came of the request that `next_to_rehearse` gave out.
     pub fn note_rehearsed(&mut self, length: usize, lacks_keys: bool) {
-        let start = self.rehearsals.next(self.offset);
-        self.rehearsals.note(start..start + length, lacks_keys);
+        let rehearsals = self.rehearsals.get_or_insert_default();
+        let start = rehearsals.next(self.offset);
+        rehearsals.note(start..start + length, lacks_keys);
     }
 
     /// The next whole request that is to be rehearsed, and its length. The front request
@@ -136,7 +140,7 @@ impl Input {
             let args = arguments.map(|range| &*arena.alloc_slice_copy(&request[range.clone()]));
             arena.alloc_slice_fill_iter(args)
         };
-        let ahead = self.rehearsals.next(self.offset) - self.offset;
+        let ahead = self.rehearsals.get_or_insert_default().next(self.offset) - self.offset;
         let rest = self.bytes.get_mut(self.start + ahead..)?;
         let (args, length) = if ahead == 0 {
             (copy(rest, &self.parser), self.parser.extent())
