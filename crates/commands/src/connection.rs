@@ -370,8 +370,8 @@ impl Connection {
                 .next_to_rehearse(&mut request.shared.scout, request.arena)
         {
             request.tally.work += REQUEST_WORK + length;
-            let lacks_keys = lookahead::rehearse(&mut request, args);
-            self.input.note_rehearsed(length, lacks_keys);
+            let finding = lookahead::rehearse(&mut request, args);
+            self.input.note_rehearsed(length, finding);
         }
         request.tally.work
     }
@@ -399,6 +399,8 @@ impl Connection {
         let until = match (cause, waiting.next) {
             (Cause::Backlog | Cause::Cleaner, _) => waiting.front + HOLD_FOR_BACKLOG,
             _ if self.session.no_hold => now,
+            // A refusal would help no healthy key, and would send the request to the back of the line.
+            _ if self.input.all_are_affected() => waiting.front + HOLD_ALONE,
             _ if self.shedding && waiting.front + HOLD_AHEAD_OF_OTHERS <= now => now,
             (_, Some(next)) => (next + HOLD_AHEAD_OF_OTHERS).min(waiting.front + HOLD_ALONE),
             (_, None) => waiting.front + HOLD_ALONE,

@@ -3,7 +3,7 @@
 use crate::arguments::Args;
 use crate::arguments::Keyword;
 use crate::families::once::PREFIX_ARGS;
-use crate::lookahead::Rehearsals;
+use crate::lookahead::{Finding, Rehearsals};
 use crate::parser::{Malformed, Parsed, Parser};
 use crate::score::parse_double;
 use bumpalo::Bump;
@@ -121,11 +121,17 @@ impl Input {
             .begin_again(self.offset);
     }
 
+    /// Whether the requests behind the front one are known to be for recovering slots too.
+    pub fn all_are_affected(&self) -> bool {
+        let rehearsals = self.rehearsals.as_ref();
+        rehearsals.is_some_and(|it| it.all_are_affected(self.offset))
+    }
+
     /// This is what came of the request that `next_to_rehearse` gave out.
-    pub fn note_rehearsed(&mut self, length: usize, lacks_keys: bool) {
+    pub fn note_rehearsed(&mut self, length: usize, finding: Finding) {
         let rehearsals = self.rehearsals.get_or_insert_default();
         let start = rehearsals.next(self.offset);
-        rehearsals.note(start..start + length, lacks_keys);
+        rehearsals.note(start..start + length, finding);
     }
 
     /// The next whole request that is to be rehearsed, and its length. The front request

@@ -29,6 +29,17 @@ pub struct Rehearsals {
     seen: usize,
     /// The requests that lacked a key when they were last rehearsed.
     lacking: BTreeSet<usize>,
+    /// The last request that was not for a recovering slot.
+    last_unaffected: usize,
+}
+
+/// What a rehearsal has found.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Finding {
+    LacksKeys,
+    HasKeys,
+    /// The request is not for a recovering slot.
+    Unaffected,
 }
 
 impl Rehearsals {
@@ -45,32 +56,41 @@ impl Rehearsals {
         lacking.map_or(from.max(self.seen), |&offset| offset)
     }
 
-    pub fn note(&mut self, request: Range<usize>, lacks_keys: bool) {
+    pub fn note(&mut self, request: Range<usize>, finding: Finding) {
         (self.passed, self.seen) = (request.end, self.seen.max(request.end));
-        if lacks_keys {
+        if finding == Finding::LacksKeys {
             self.lacking.insert(request.start);
         } else {
             self.lacking.remove(&request.start);
         }
+        if finding == Finding::Unaffected {
+            self.last_unaffected = self.last_unaffected.max(request.start);
+        }
+    }
+
+    /// Whether the front request has been rehearsed, and all that have been behind it are for
+    /// recovering slots too.
+    pub fn all_are_affected(&self, front: usize) -> bool {
+        self.seen > front && self.last_unaffected <= front
     }
 }
 
-/// Starts fetching the keys for which this request would be held, and returns whether there are any.
-/// Its reply is dropped.
-pub fn rehearse<'a>(request: &mut Request<'a>, mut args: Args<'a>) -> bool {
+/// Starts fetching the keys for which this request would be held. Its reply is dropped.
+pub fn rehearse<'a>(request: &mut Request<'a>, mut args: Args<'a>) -> Finding {
     let mut client = None;
     if args.len() > PREFIX_ARGS && Keyword::new(args[0]).as_str() == "once" {
         (client, args) = (Some(args[1]), &args[PREFIX_ARGS..]);
     }
     let Some(command) = args.first().and_then(|_| Command::find(args).ok()) else {
-        return false;
+        return Finding::Unaffected;
     };
     let Ok(Some(slot)) = command.slot(args) else {
-        return false;
+        return Finding::Unaffected;
     };
     match request.host.access(slot) {
         Access::Restoring { .. } => {}
-        access => return access == Access::Wait,
+        Access::Wait => return Finding::LacksKeys,
+        _ => return Finding::Unaffected,
     }
     let (reply_bytes, mut lacks_keys) = (request.reply.written().len(), false);
     // The body always fails, so nothing that it has written is appended.
@@ -87,25 +107,38 @@ pub fn rehearse<'a>(request: &mut Request<'a>, mut args: Args<'a>) -> bool {
         Err(Stop::Unfinished)
     });
     request.reply.rewind(reply_bytes);
-    lacks_keys
+    match lacks_keys {
+        true => Finding::LacksKeys,
+        false => Finding::HasKeys,
+    }
 }
 
 #[cfg(test)]
 mod tests {
+    use super::Finding::*;
     use super::*;
 
     #[test]
     fn a_pass_leaves_out_the_requests_that_had_all_their_keys() {
         let mut rehearsals = Rehearsals::default();
-        for (start, lacks_keys) in [(0, true), (10, false), (20, true), (30, false)] {
+        for (start, finding) in [
+            (0, LacksKeys),
+            (10, HasKeys),
+            (20, LacksKeys),
+            (30, Unaffected),
+        ] {
             assert_eq!(rehearsals.next(0), start);
-            rehearsals.note(start..start + 10, lacks_keys);
+            rehearsals.note(start..start + 10, finding);
         }
         rehearsals.begin_again(10);
         for start in [10, 20, 40] {
             assert_eq!(rehearsals.next(10), start);
-            rehearsals.note(start..start + 10, false);
+            rehearsals.note(start..start + 10, HasKeys);
         }
         assert_eq!(rehearsals.next(70), 70);
+        assert_eq!(
+            [20, 40, 70].map(|front| rehearsals.all_are_affected(front)),
+            [false, true, false]
+        );
     }
 }
