@@ -3,9 +3,9 @@
 //! The page cache writes whole pages of 4 KiB, which is several times a record of the journal. Here
 //! the device gets only the sectors that a record touches.
 //!
-//! A thread that sleeps through both the write and the sync is woken twice, which adds a quarter to
-//! the time of a fast disk. So where cores are spare it starts the write with Linux's asynchronous
-//! calls, and waits for it awake.
+//! A thread that sleeps through the write and the sync is woken twice, which adds half to the time
+//! of a fast disk. So where cores are spare it starts both with one of Linux's asynchronous calls,
+//! and waits awake.
 
 use scatterback_protocol::disk::SECTOR_BYTES;
 use std::fs::File;
@@ -46,10 +46,7 @@ struct AioEvent {
 impl DirectFile {
     pub fn open(path: &Path) -> io::Result<DirectFile> {
         let mut options = File::options();
-        // With O_DSYNC, the kernel would make each sync on whichever core takes the disk's
-        // interrupts, ahead of the thread that runs there.
-        let flags = libc::O_DIRECT;
-        let file = match options.write(true).custom_flags(flags).open(path) {
+        let file = match options.write(true).custom_flags(libc::O_DIRECT).open(path) {
             Err(error) if error.kind() == ErrorKind::InvalidInput => None,
             file => Some(file?),
         };
@@ -84,7 +81,7 @@ impl DirectFile {
         let context = may_spin.then(|| self.context.get_or_insert_with(AioContext::new));
         let result = match context {
             Some(Some(context)) => context.write_awake(file, offset, aligned),
-            _ => file.write_all_at(aligned, offset),
+            _ => write_asleep(file, offset, aligned),
         };
         match result {
             Err(error) if error.kind() == ErrorKind::InvalidInput => {
@@ -92,9 +89,14 @@ impl DirectFile {
                 self.file = None;
                 None
             }
-            result => Some(result.and_then(|()| file.sync_data())),
+            result => Some(result),
         }
     }
+}
+
+fn write_asleep(file: &File, offset: u64, bytes: &[u8]) -> io::Result<()> {
+    file.write_all_at(bytes, offset)?;
+    file.sync_data()
 }
 
 #[expect(unsafe_code)]
@@ -106,17 +108,18 @@ impl AioContext {
         (result == 0).then(|| AioContext(id))
     }
 
+    /// Writes and syncs.
     fn write_awake(&mut self, file: &File, offset: u64, bytes: &[u8]) -> io::Result<()> {
         const PWRITE: u16 = 1;
         // SAFETY: all zeros is a valid `iocb`.
         let mut request: libc::iocb = unsafe { std::mem::zeroed() };
         (request.aio_lio_opcode, request.aio_fildes) = (PWRITE, file.as_raw_fd() as u32);
         (request.aio_buf, request.aio_nbytes) = (bytes.as_ptr() as u64, bytes.len() as u64);
-        request.aio_offset = offset as i64;
+        (request.aio_offset, request.aio_rw_flags) = (offset as i64, libc::RWF_DSYNC);
         let (requests, began) = ([&raw mut request], Instant::now());
         // SAFETY: the kernel only reads `bytes`, and this function returns only once it is done.
         if unsafe { libc::syscall(libc::SYS_io_submit, self.0, 1usize, requests.as_ptr()) } != 1 {
-            return file.write_all_at(bytes, offset);
+            return write_asleep(file, offset, bytes);
         }
         loop {
             match self.take_result(began.elapsed() > AWAKE_MAX) {
