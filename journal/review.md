@@ -226,7 +226,7 @@ Read by one who wrote none of it. The first two rows are about the audit's check
 | change | verdict |
 |---|---|
 | In a full cluster, a write that was in flight at a crash is not held to the 2 s | **The old check was wrong:** [the proxy](../docs/proxy.md) must keep such a write waiting, since `-OOM` means "no effect". **The new one was weaker.** It excused the wait whether or not anything was being refused, and timed the fresh requests from 50 ms after the crash. Now such a write has 2 s from the last `-OOM` for one of the dead master's keys, and the fresh requests are timed from the crash. A doctored record shows that this can fail. Eight recorded runs keep their verdicts, with freezes up to 440 ms longer. |
-| Slots that the map gives to the victim within 0.35 s of a fault count as its own | **The old check was wrong:** promise 3 says so, and the move that failed it began before the victim could be declared dead. **The new one was weaker** for a victim that restarts at once, because slots going home to the living process got 2 s in place of 1. The excuse now ends with the first map that takes all of the victim's slots away. Both scenarios with such restarts pass, once each. |
+| Slots that the map gives to the victim within 0.35 s of a fault count as its own | **The old check was wrong:** promise 3 says so, and the move that failed it began before the victim could be declared dead. **The new one was weaker** for a victim that restarts at once, because slots going home to the living process got 2 s in place of 1. The excuse now ends with the first map that takes all of the victim's slots away. The scenario that had failed and the one with such a restart pass, in one run each. |
 | `chaos` no longer wants a second without any staged segment (48decfa) | **Right, and as strict** about the faults: a busy cleaner always has such a segment. Each one that is seen in the calm second must leave the queue within the same 30 s. The slowest healing that the tool prints now leaves that wait out. |
 | An old build must stop within 1 s, not 20 (70ea78f); coordinators are watched for 100 timeouts (5a1857c) | **Stricter.** |
 | The receipt's script runs with and without copied slots (5a1857c) | **Stricter:** the old case remains, and a mutant shows that all three scripts reach a second run. Only its timing makes the new case uncopied; nothing asserts it. |
