@@ -235,3 +235,5 @@ Read by one who wrote none of it. The first two rows are about the audit's check
 | The test of the metrics reads the addresses from the cluster, and has racks (c2d5e2e, f36feef) | **As strict** in its faults and assertions. It no longer sets the metrics' address through a variable. |
 | A pipeline's replies are compared, and no longer its bytes in the log (2c9ed2b) | **Less, but right.** Nothing promises equal bytes, and it is no fault test. |
 | b14e905, e3379d3, 3f7015c | **As strict.** They follow a new feature level and the new names in two reports. |
+| Two seeds in five give nodes a replication thread, and half of their pauses stall one thread alone (d322fe9) | **As strict.** No limit changed. A fifth of the pauses of whole nodes became a new kind of fault, and all other faults remain. The scripted races still run only with one thread. |
+| The simulated disk zeroes and counts the rest of a journal record's last sector (b9a83c7) | **Stricter.** It does what the real driver does, and each disk's charge must still be exact. |
