@@ -72,6 +72,7 @@ Entries from before the renaming of terms keep the words of their time:
 - [speed.md](speed.md): where the time goes, and the aims that we miss
 - [saved-reads.md](saved-reads.md): a read need not wait for another connection's write
 - [courier.md](courier.md): a second thread for sends, and when it does harm
+- [replication-thread.md](replication-thread.md): taking replication off the thread that serves reads
 - [waiting-awake.md](waiting-awake.md): when a node polls instead of sleeping
 - [epoll-or-io-uring.md](epoll-or-io-uring.md): both were built and measured
 - [peer-connections.md](peer-connections.md): healing after a partition, bulk, and idling

@@ -28,3 +28,38 @@ sequence numbers and no checkpoint record. Opening a head stays outside it, so i
 19.1 MB/s instead of 14.5. Writes over 32 KiB skip the journal. At first the parts of a large write did not, since
 on a slow disk they are small. The simulator pointed at that by accident: its check looks for each value's label in
 the synced bytes, and one label was cut in two by a record's header (3fbbc75).
+
+## Direct writes
+
+**Problem.** A write took 2.6 times a sync, and the device was written 14 times the user's bytes, since the page cache rounds each record to 4 KiB.
+
+**Options**, in a small C program: four backups on one disk, 15,000 writes a second to three of them each. The median time until all three have
+synced, in µs, on three virtual machines where the slowest of three plain syncs took 250 to 440. The two halves were separate runs.
+
+| | | | |
+|---|---|---|---|
+| through the page cache, on a worker, as we had | 786 | 510 | 488 |
+| direct and synchronous, on a worker | 584 | 513 | 484 |
+| the same, with 2 in flight; 4 | 663; 770 | 553; 585 | 444; 525 |
+| asynchronous, on a thread that waits awake | 429 | 405 | 396 |
+| the same, with 2 in flight; 4; 8 | 470; 489; 639 | 395; 433; 528 | 367; 387; 448 |
+| | | | |
+| through the page cache | 522, 515 | 557, 588 | 457, 405 |
+| **asynchronous write and sync in one call, on a worker that waits awake** | 420, 366 | 366, 347 | 298, 304 |
+| asynchronous write, then a plain sync | 515, 420 | 436, 444 | 329, 342 |
+| asynchronous write, then an asynchronous sync | 480, 471 | 467, 475 | 415, 456 |
+
+**Wrong guess.** We expected several syncs in flight to matter most. This disk does them one after another, so they only made batches smaller,
+and they were not built into the node. A disk with real queues may differ. What mattered was not to sleep.
+
+**Choice** ([`direct.rs`](../crates/runtime/src/direct.rs)). Writes are direct. A node with a replication thread and spare cores waits for them awake.
+In a cluster at a large game's load, writes' p50 / p99 were then 690 / 2,680 µs, against 790 / 4,000 with a plain sync and 1,030 / 4,300 asleep
+([the other figures](replication-thread.md)). That is 1.7 and 3.5 times a sync's, where the aims were 2 and 2.5. It costs 0.6 of a core.
+
+The file's format is unchanged: the driver writes a record's first sector again, with what it held. Padding each record to whole sectors was built
+first, and saves about 3% of the device's bytes. But it fills the journal sooner, and two of the simulator's tests of slow disks then missed their
+limits, by 1 and 2%.
+
+The device now takes 9.9 to 12.9 bytes for each of the user's, 11.6 at the median of 13 windows, against 13.6 to 15.4. The aim was 11. Short windows
+vary with the cleaner's work. The disk limit is charged the journal's whole sectors. With padded records it was within 5% of the device's own count; it still
+does not see the partial pages and inodes that a checkpoint writes. A device with sectors of 4 KiB goes through the page cache as before, and is undercharged.

@@ -48,8 +48,13 @@ one deep pipeline a node. On Intel, with the disks in memory, a lone `SET` was 3
 - **A lone `SET`** is eight sends where a `GET` is two, and the master makes three of them in a row. Our own work is a few µs.
 - **With `disk`**, the three backups share one device here. Three syncs at once took 250 to 320 µs, and a write waits for the slowest.
 - **The reads' p99** is queueing. A node at that load is half busy, about a third of it as a backup, in steps of 3 to 6 µs that add up to turns
-  of over 40. The bare round trip's own p99 was 280 to 510. A thread of its own for the backup is the design left to try.
+  of over 40. The bare round trip's own p99 was 280 to 510. The backup has since got [a thread of its own](replication-thread.md).
 - **Beside a large value or a flood**, a read waits for one turn, never for the whole transfer or for its backups.
+
+**What later features cost**, as shares of the nodes' processor time in one profile of a flood (bb8f465; four nodes on four cores, values of 100 B,
+pipelines of 16). The checksum that a `GET` verifies is 3.4%. Key directories are 2.3% of a `SET`, half of it for sorting, or 3.1% if the
+virtual machine's slow supply of fresh pages is left out. Checksums of single entries were 2% more, of which the directories had a part: a backup no longer
+checks an append's entries again. With a replication thread, none of the directories' work is on the serving thread.
 
 ## Memory or disk
 
