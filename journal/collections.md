@@ -118,6 +118,20 @@ half that board, twice each on a busy machine. Neither helped, so neither was co
 | rehearsing six times as many of the requests behind a held one | 423, 337 | 470, 341 |
 | fetching all the siblings of a branch that is not back | 427, 817 | 495, 863 |
 
+A trace then showed why. The board's new owner is bound by its one thread. Each request ran 4.6 times, once for every page that it lacked,
+and a look-up took 3 to 10 ms, most of it waiting for the replay's turns. The replay, which would have ended the look-ups, got only 64 kB in a turn
+however long the turn was. These runs are on four virtual machines of 8 cores, of which the first was twice as fast as the others:
+
+| | slowest request, ms | all in memory, ms |
+|---|---|---|
+| as it was | 608, 2,874, 3,634, 3,106 | 3,060, 4,482, 4,535, 4,749 |
+| short turns of the replay whenever a look-up is under way (not committed) | 682, 2,337, 4,045, 3,605 | 3,463, 6,880, 8,934, 8,328 |
+| and the replay gets at least 300 MB/s (09ef75c) | 556, 2,010, 2,281, 2,203 | 2,126, 2,646, 2,868, 3,021 |
+| and requests that had all their pages are not rehearsed again (368cbd8) | 567, 1,415, 1,957, 2,507 | 2,231, 2,385, 2,578, 3,218 |
+| and a held request is not refused while only recovering keys are behind it (3e2cafa) | 454, 1,302, 1,669, 1,152 | 2,303, 2,786, 3,709, 2,930 |
+
+Favouring the look-ups alone made things worse, which we had not expected. [freeze.md](freeze.md) has the results on 32 cores.
+
 ## Freeing pages
 
 Deleting, replacing or expiring a key touches no page, so a sweeper has to find them. It used to go round all large

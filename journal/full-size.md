@@ -59,6 +59,8 @@ they have loaded those, and *every key* when all requests made until then are an
 | 400 | 590 | restart of everything | 23,883 | 24,385 | 22,446, 24,385, 22,163 | 30,000 | |
 | 400 | 590 | the same with TLS | 20,122 | 20,813 | 20,544, 20,813, 20,419 | | |
 
+A restart with seeks of 8 ms has no figure: we stopped that run after 20 minutes of real time.
+
 ## What sets these times
 
 - **The slots.** 16,384 slots give a dead master 41 recovery masters among 400, and only 16 among 1,000. Each of those 16 has to connect
@@ -77,7 +79,7 @@ they have loaded those, and *every key* when all requests made until then are an
 - A slow backup's own answers became the usual time, and requests whose answers were on a slow link were repeated (50f63a4).
 
 **Tried, and taken out.** To load each directory into the processor's cache only once for a burst, look-ups went through the directories side by side,
-128 at a time. Among 400 that changed little (132, 137, 139), and among 1,000 it was slower (412, 413, 379), though on a slower machine, whose manifest
+128 at a time (e2e989a). Among 400 that changed little (132, 137, 139), and among 1,000 it was slower (412, 413, 379), though on a slower machine, whose manifest
 came at 85 ms. All look-ups then end together, and late.
 
 **Not built.** Merging a slot's directories into one table would make a look-up take microseconds, and would bring every key close to the column *directories*.

@@ -44,7 +44,7 @@ of several thousand has. One run each, on a quiet machine with 32 cores, with ea
 
 | sample / every key | before (39f1c40) | first version (683b11c) | with the changes below (bb8f465) |
 |---|---|---|---|
-| 21 nodes, 3 GB | - / 1,690 | 84 / 297 | 74 / 160 |
+| 21 nodes, 3 GB | - / 1,690 | 84 / 297 | 74 / 160 (with more reads of cold keys) |
 | 100 nodes, 1 GB | - / 530 | 354 / 406 | 83 / 179 |
 | 40 nodes, 1.5 GB, three disks at 5 MB/s | - / 500 | 125 / 279 | 118 / 231, and 74 / 192 |
 | 21 nodes, 3 GB, seeks of 8 ms | not run | - / 5,720 | - / 809 (at 45ed6d8) |
@@ -70,8 +70,8 @@ of several thousand has. One run each, on a quiet machine with 32 cores, with ea
 - **New writes ate the memory that the replay was going to need.** A master that answers at once also takes writes at once, so the
   replay's share is now reserved from the manifest's sizes.
 - **Promoting a segment by the cost of the blocks already read** would have read much of it twice. Only blocks that are still queued count.
-- **We blamed seeking disks for heads that were left as silent.** A renewal needs no disk. But the line that a master logs when it leaves
-  a head does, if the log is on the same busy file system. A server's log is now written by a thread of its own.
+- **We let look-ups starve the replay**, since clients wait for the one and not for the other. On a busy leaderboard that made them wait
+  longer, because only the replay ends the look-ups ([collections.md](collections.md#after-a-crash)).
 
 ## How it is checked
 

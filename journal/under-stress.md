@@ -82,3 +82,24 @@ hands most of its slots home. One machine was declared dead without a fault, and
 Any key could be had within 0.9 s of each verdict in the last two runs. But the cores are about 90% busy, a fifth of that withheld by the host, and the median write takes 24 to 38 ms. So a replay
 pushes them over 50 ms, and the freeze lasts as long as it does. Copies cannot keep up either, at 5 to 10 MB/s for each node. Nodes that are spared collect two or three times their share, and
 their replays take up to 9 s.
+
+## Starved processors
+With its processors starved, a cluster without any fault left 15 heads a second and saved almost nothing for 7 s. Two things fed that.
+
+- **The line that a master logs when it leaves a head** was written by the serving thread, to the same busy file system. Its next backups then seemed
+  silent too. A thread of its own now writes the log (c2b4464). With 250 nodes on 8 cores and a kill, on three machines, the longest wait of other
+  keys went from 220, 296 and 141 ms to 172, 169 and 80. The new build ran first on each.
+- **The wait for a silent backup never grew**, because it learned only from changes of head that succeeded. A late answer now proves that the backup
+  was only slow. Once two different backups have shown that, the master waits twice as long as the second slowest took (82442a2). One paused
+  backup changes nothing. This has a unit test, and was not timed by itself.
+
+## Disks with seeks
+Twelve nodes with seeks of 8 ms and `--durability disk`, where even an undisturbed write takes 55 ms. A master of 1 GB is killed. After each batch, the heads left
+the replay twice the time of their seeks, so a write waited for several long reads, and a change of head three times over. They now wait for one read at most (3e2d233).
+
+| four machines, one run each | longest wait of others, ms | all in memory, ms |
+|---|---|---|
+| before | 1,129, 744, 594, 881 | 2,449, 2,532, 2,610, 2,591 |
+| after | 540, 469, 450, 465 | 4,573, 4,494, 5,005, 4,131 |
+
+We took the shorter waits. Clients feel those, and hardly feel the replay.
