@@ -105,6 +105,7 @@ impl<'a> Request<'a> {
                     && self.is_first_in_line
                     && self.can_afford_second_run()
                     && !self.host.log().is_saved(self.tally.shown)
+                    && self.host.log().may_read_saved(self.clock.wall_ms)
                 {
                     self.answer_from_saved(slot.or(self.tally.found_slot), run);
                 }
@@ -166,6 +167,11 @@ impl<'a> Request<'a> {
             self.append(slot, &effects, first_sent_ms)?
         };
         self.tally.shown = self.tally.shown.max(effects.newest_seen).max(appended);
+        if let Some(at_ms) = effects.first_expiry_ms
+            && !self.host.log().is_saved(self.tally.shown)
+        {
+            self.host.log().note_expiry_seen(at_ms);
+        }
         self.shared.stats.expired += u64::from(effects.expired);
         if self.tally.command.is_some_and(|command| !command.writes) {
             self.shared.stats.hits += u64::from(effects.hits);

@@ -66,6 +66,8 @@ pub struct Effects<'a> {
     pub only_removes: bool,
     /// Of the unsaved entries that it has read.
     pub newest_seen: Seq,
+    /// When the first of the values that it has read expires.
+    pub first_expiry_ms: Option<u64>,
     /// The keys that were not settled, and have to be fetched.
     pub awaited: ArenaVec<'a, &'a [u8]>,
     pub work: usize,
@@ -96,6 +98,7 @@ impl<'a, 'log> View<'a, 'log> {
             only_expiries: None,
             only_removes: true,
             newest_seen: Seq(0),
+            first_expiry_ms: None,
             awaited: ArenaVec::new_in(arena),
             work: 0,
             hits: 0,
@@ -152,6 +155,10 @@ impl<'a, 'log> View<'a, 'log> {
             }
             self.effects.misses += 1;
             return Ok(None);
+        }
+        if let Some(at_ms) = value.and_then(|value| value.expires_at_ms) {
+            let first = self.effects.first_expiry_ms.get_or_insert(at_ms);
+            *first = at_ms.min(*first);
         }
         self.effects.hits += u32::from(value.is_some_and(|value| value.kind.is_key()));
         self.effects.misses += u32::from(value.is_none());

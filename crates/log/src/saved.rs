@@ -11,6 +11,7 @@ use crate::index::SlotState;
 use scatterback_format::entry::Entry;
 use scatterback_probes::Mutant;
 use scatterback_protocol::{Seq, Slot};
+use std::collections::VecDeque;
 
 /// A key that was written more often than this since its last saved write is not worth the search.
 const STEPS_BACK_MAX: usize = 256;
@@ -38,7 +39,39 @@ enum Before {
     Unknown,
 }
 
+/// The times of expiry of values that were read by requests which wait for a record to be saved.
+/// Each has that record's number. Both rise from front to back, since only the earliest matters.
+#[derive(Default)]
+pub(crate) struct ExpiriesSeen(VecDeque<(Seq, u64)>);
+
+impl ExpiriesSeen {
+    fn add(&mut self, seq: Seq, at_ms: u64) {
+        while self.0.pop_back_if(|(_, other)| *other >= at_ms).is_some() {}
+        if self.0.back().is_none_or(|&(other, _)| other < seq) {
+            self.0.push_back((seq, at_ms));
+        }
+    }
+
+    pub fn forget_through(&mut self, saved: Seq) {
+        while self.0.pop_front_if(|(seq, _)| *seq <= saved).is_some() {}
+    }
+}
+
 impl Log {
+    /// A request whose reply waits for the log has read a value that expires at this time.
+    pub fn note_expiry_seen(&mut self, at_ms: u64) {
+        if !self.is_saved(self.last_seq) {
+            self.unsaved.expiries_seen.add(self.last_seq, at_ms);
+        }
+    }
+
+    /// A read that is put before the unsaved writes puts the requests that wait for them after
+    /// itself. That is too late for one that has seen a value which has expired since.
+    pub fn may_read_saved(&self, wall_ms: u64) -> bool {
+        let first = self.unsaved.expiries_seen.0.front();
+        first.is_none_or(|&(_, at_ms)| wall_ms < at_ms)
+    }
+
     /// As [`Self::get`], if the log ended with its last saved record.
     pub fn get_saved(&self, slot: Slot, key: &[u8]) -> Result<Option<Entry<'_>>, Superseded> {
         let Some(found) = self.find(self.index.hash(slot, key), key) else {

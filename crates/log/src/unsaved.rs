@@ -2,7 +2,7 @@
 
 use crate::Log;
 use crate::buffer::{BufferId, Handle};
-use crate::saved::Replacement;
+use crate::saved::{ExpiriesSeen, Replacement};
 use scatterback_protocol::{Seq, Slot, SlotRange};
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -22,6 +22,7 @@ pub(crate) struct Unsaved {
     waiting: VecDeque<Run>,
     /// One for each of their entries, in order.
     pub replacements: VecDeque<Replacement>,
+    pub expiries_seen: ExpiriesSeen,
     bytes: usize,
 }
 
@@ -80,6 +81,7 @@ impl Log {
             .replacements
             .partition_point(|it| it.seq <= last_seq);
         self.unsaved.replacements.drain(..saved);
+        self.unsaved.expiries_seen.forget_through(last_seq);
     }
 
     /// Whether `seq` is below every record that is not saved yet.

@@ -82,6 +82,31 @@ fn a_read_waits_if_the_saved_value_has_expired() {
 }
 
 #[test]
+fn a_read_waits_if_an_unsaved_request_has_seen_a_value_that_has_expired_since() {
+    for waiting in [
+        "MULTI; SET {k} new PX 100; GET {k}; EXEC",
+        "MULTI; SET {k} new; GET {k}brief; EXEC",
+        "SET {k} new PX 100; GET {k}",
+    ] {
+        let mut rig = Rig::new();
+        rig.ask("SET {k} old; SET {k}brief 1 PX 100");
+        rig.send(0, waiting);
+        rig.send(1, "GET {k}");
+        assert_eq!(rig.read(1), "$3 old");
+        rig.clock.wall_ms += 200;
+        rig.send(1, "GET {k}");
+        assert_eq!(rig.read(1), "", "{waiting}");
+
+        rig.save();
+        assert_ne!(rig.read(1), "");
+        rig.ask("SET {k} saved");
+        rig.send(0, "SET {k} unsaved");
+        rig.send(1, "GET {k}");
+        assert_eq!(rig.read(1), "$5 saved");
+    }
+}
+
+#[test]
 fn a_replayed_key_does_not_wait_for_unsaved_writes_with_lower_numbers() {
     let mut dead = Rig::new();
     dead.ask("SET inherited 1; SET inherited 2; SET inherited 3");
