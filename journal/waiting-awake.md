@@ -13,7 +13,7 @@ Since 76f40b7 a node waits awake, for up to 1 ms, while two things hold ([`spin.
   `/proc/loadavg` every 5 ms, and only when it would like to stay awake.
 
 That second test failed a node in a container: four idle cores of a busy host did not count. So a process that is confined to some cores
-now also stays awake if those were idle for a tenth of the last 200 ms, by `/proc/stat` ([`cores.rs`](../crates/runtime/src/cores.rs)).
+now also stays awake if those were idle for a third of the last 200 ms (a tenth, if it has a replication thread), by `/proc/stat` ([`cores.rs`](../crates/runtime/src/cores.rs)).
 With one core, or a quota of less than two, it never does. `--spin on` and `--spin off` overrule all of this.
 
 ## What it gains and costs

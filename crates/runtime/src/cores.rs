@@ -16,19 +16,22 @@ const COUNTS_AVERAGED: f32 = 4.0;
 const BUSY_SHARE_MAX: f32 = 2.0 / 3.0;
 /// The kernel counts idle time in hundredths of a second.
 const IDLE_INTERVAL: Duration = Duration::from_millis(200);
-/// It is low because the process's own threads count: of four cores, three may be waiting awake.
-const IDLE_SHARE_MIN: f32 = 0.1;
+/// A node with a replication thread has its cores to itself, and of four, three may be waiting awake.
+const OWN_IDLE_SHARE_MIN: f32 = 0.1;
 
 /// When a busy thread may take more of the processor than its work needs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Spinning {
     Never,
     OnSpareCores,
+    /// The same for a process that does not share its cores, and so may use nearly all of them.
+    OnOwnCores,
     Always,
 }
 
 pub struct Cores {
     are_always_spare: bool,
+    idle_share_min: f32,
     /// How many this process may use, whichever they are.
     count: f32,
     /// The processor time that its control group allows, in whole cores.
@@ -74,6 +77,10 @@ impl Cores {
     pub fn for_spinning(spinning: Spinning) -> Option<Cores> {
         (spinning != Spinning::Never).then(|| Cores {
             are_always_spare: spinning == Spinning::Always,
+            idle_share_min: match spinning {
+                Spinning::OnOwnCores => OWN_IDLE_SHARE_MIN,
+                _ => 1.0 - BUSY_SHARE_MAX,
+            },
             ..Cores::new()
         })
     }
@@ -81,6 +88,7 @@ impl Cores {
     pub fn with(count: usize, loadavg: Option<File>) -> Cores {
         Cores {
             are_always_spare: false,
+            idle_share_min: 1.0 - BUSY_SHARE_MAX,
             count: count as f32,
             quota: usize::MAX,
             average_runnable: count as f32,
@@ -129,7 +137,7 @@ impl Cores {
         let before = std::mem::replace(&mut own.ticks, ticks);
         own.were_idle = before.zip(ticks).is_some_and(|(before, after)| {
             let idle = after.idle.saturating_sub(before.idle) as f32;
-            idle > after.all.saturating_sub(before.all) as f32 * IDLE_SHARE_MIN
+            idle > after.all.saturating_sub(before.all) as f32 * self.idle_share_min
         });
     }
 

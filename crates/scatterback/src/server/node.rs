@@ -170,16 +170,18 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
             ..Default::default()
         },
     });
-    let spinning = match flags.spin {
-        Choice::Auto if !flags.no_spin => Spinning::OnSpareCores,
-        Choice::On => Spinning::Always,
-        _ => Spinning::Never,
-    };
     let has_replication_thread = match flags.replication_thread {
         Choice::Auto if flags.no_spin || flags.yield_cpu => false,
         Choice::Auto => std::thread::available_parallelism()
             .is_ok_and(|cores| cores.get() >= CORES_FOR_TWO_THREADS),
         choice => choice == Choice::On,
+    };
+    let spinning = match flags.spin {
+        Choice::Auto if flags.no_spin => Spinning::Never,
+        Choice::Auto if has_replication_thread => Spinning::OnOwnCores,
+        Choice::Auto => Spinning::OnSpareCores,
+        Choice::On => Spinning::Always,
+        Choice::Off => Spinning::Never,
     };
     let (listen, addr, timing) = (common.peer_addr, profile.peer_addr, common.timing());
     let (driver, peer_tls) = if has_replication_thread {
