@@ -63,3 +63,13 @@ limits, by 1 and 2%.
 The device now takes 9.9 to 12.9 bytes for each of the user's, 11.6 at the median of 13 windows, against 13.6 to 15.4. The aim was 11. Short windows
 vary with the cleaner's work. The disk limit is charged the journal's whole sectors. With padded records it was within 5% of the device's own count; it still
 does not see the partial pages and inodes that a checkpoint writes. A device with sectors of 4 KiB goes through the page cache as before, and is undercharged.
+
+## A restart could undo a close
+Since opens go through the journal (d898f54), each journalled open began by writing zeros over the file's first 256 bytes. Those also hold the close and the
+watermark, which are written later. So replaying the journal was no longer harmless: if the close had gone past the journal, or was in its other half, a restart erased it.
+After a restart of everything, an earlier head could then pass for the end of the log, and **saved writes were lost**.
+
+The suite's 2,000 seeds did not find it, nor did the audit. A sweep of 200,000 did, with three wrong answers, since it takes two backups
+that reopen the same head while the third and the next head's backups are away. The first release, 301c64d, has the bug. Now the zeros are not journalled, a replay
+skips those that the release left, and the simulator fails as soon as any backup lists a head as open whose close it has confirmed.
+With the bug, that check fails in 91 of 200 seeds.

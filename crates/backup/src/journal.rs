@@ -18,7 +18,7 @@ use crate::reads::{Goal, ReadFailed};
 use crate::{Backup, spares};
 use bytes::{Buf, BufMut, Bytes};
 use minicbor::{Decode, Encode};
-use scatterback_format::replica::Key;
+use scatterback_format::replica::{BLOCKS_BYTES, Key};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::checksum::checksum;
 use scatterback_protocol::disk::{DiskClass, DiskLane, DiskOp, DiskResult, Durability, FileName};
@@ -76,6 +76,13 @@ pub struct Write {
     /// This spare file has just been given the head's name.
     #[n(4)]
     pub spare: Option<u64>,
+}
+
+impl Write {
+    /// The first release journalled this with each open. Done again, it would undo the head's close.
+    fn blanks_blocks(&self) -> bool {
+        self.offset == 0 && self.bytes[..] == [0; BLOCKS_BYTES]
+    }
 }
 
 impl Journal {
@@ -178,7 +185,8 @@ impl Backup {
         };
         let (first, second) = bytes.split_at(bytes.len() / 2);
         let (mut ops, mut touched) = (Vec::new(), BTreeSet::new());
-        let writes: Vec<Write> = records(first).chain(records(second)).flatten().collect();
+        let writes = records(first).chain(records(second)).flatten();
+        let writes: Vec<Write> = writes.filter(|write| !write.blanks_blocks()).collect();
         for write in &writes {
             let key = Key::head(write.log, write.segment);
             if let Some(from) = write.spare.map(spares::file_name)

@@ -51,6 +51,26 @@ fn sound_files_are_believed() {
     }
 }
 
+/// With some sizes of the journal, the open is in its second half and the close in its first.
+#[test]
+fn a_restart_undoes_no_close() {
+    let [_, history, ..] = TRUTH.histories();
+    let mut other_open = history[0].clone();
+    if let ToBackup::Open(open) = &mut other_open {
+        open.log = LogId(8);
+    }
+    for journal_bytes in (256..4096).step_by(32) {
+        let mut rig = Rig::with_journal(BTreeMap::new(), journal_bytes);
+        rig.wait(Duration::from_secs(1));
+        for message in [&other_open].into_iter().chain(&history) {
+            rig.ask(message.clone());
+        }
+        let replica = Rig::with_journal(rig.files, journal_bytes).inventory();
+        let state = replica.map(|replica| replica.state);
+        assert_eq!(state, Some(ReplicaState::Closed), "{journal_bytes}");
+    }
+}
+
 #[test]
 fn no_flipped_bit_and_no_cut_is_believed() {
     for (name, sound) in &TRUTH.files {
@@ -484,11 +504,15 @@ struct Rig {
 
 impl Rig {
     fn start(files: BTreeMap<FileName, Vec<u8>>) -> Rig {
+        Rig::with_journal(files, 8192)
+    }
+
+    fn with_journal(files: BTreeMap<FileName, Vec<u8>>, journal_bytes: usize) -> Rig {
         let (timing, scrub_interval) = (Timing::default(), Duration::from_secs(2));
         let config = Config {
             segment_bytes: 4096,
             memory_bytes: 1 << 20,
-            journal_bytes: 8192,
+            journal_bytes,
             seed: 1,
             disk_rate: 0,
             disk_seek: Duration::ZERO,

@@ -1,13 +1,16 @@
 //! What can be learnt about the cluster by listening to its messages.
 
+use crate::failure::Promise;
 use crate::world::Id;
 use crate::world::network::{Packet, id_of};
 use scatterback_protocol::admin::{AdminReply, IncompleteLog};
 use scatterback_protocol::machine::Input;
 use scatterback_protocol::map::{ClusterMap, MapChange};
-use scatterback_protocol::message::{Message, Open, ToBackup, ToMaster, ToNode, decode};
-use scatterback_protocol::segment::Digest;
-use scatterback_protocol::{COPIES, LogId, Slot, Time};
+use scatterback_protocol::message::{
+    Message, Open, ToBackup, ToCoordinator, ToMaster, ToNode, decode,
+};
+use scatterback_protocol::segment::{Digest, Inventory, ReplicaState};
+use scatterback_protocol::{COPIES, LogId, SegmentId, Slot, Time};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Is shown every message that is sent.
@@ -29,6 +32,8 @@ pub struct Observer {
     short_handed: BTreeMap<LogId, BTreeSet<Hands>>,
     /// The dead logs whose replay has begun, so that their ends are on record.
     recorded: BTreeSet<LogId>,
+    /// When each backup confirmed the close of each head.
+    closes: BTreeMap<(Id, LogId, SegmentId), Time>,
     pub admin_replies: Vec<AdminReply>,
     pub losses_accepted: u64,
     /// Those among them for which no more than two disks were harmed.
@@ -60,6 +65,7 @@ impl Observer {
             unwritable_until: vec![Time(0); processes],
             short_handed: BTreeMap::new(),
             recorded: BTreeSet::new(),
+            closes: BTreeMap::new(),
             admin_replies: Vec::new(),
             losses_accepted: 0,
             known_limits_met: 0,
@@ -160,6 +166,22 @@ impl Observer {
         }
     }
 
+    /// A head that seems open again could pass for the end of its log. That gives a wrong answer only
+    /// with much bad luck, so it is caught here.
+    fn check_closes(&self, backup: Id, inventory: &Inventory) {
+        for replica in &inventory.replicas {
+            let (log, segment) = (inventory.log, replica.segment.id);
+            if matches!(replica.state, ReplicaState::Open(_))
+                && let Some(&closed) = self.closes.get(&(backup, log, segment))
+                && self.damaged[backup] < closed
+            {
+                Promise::ThreeCopies.fail(format!(
+                    "n{backup} has closed segment {log}-{segment}, and now lists it as open"
+                ));
+            }
+        }
+    }
+
     pub(crate) fn process_sends(&mut self, now: Time, packet: &Packet) {
         match &packet.message {
             Message::Node(ToNode::Map {
@@ -174,6 +196,15 @@ impl Observer {
             }
             Message::Master(ToMaster::Manifest { source, .. }) => {
                 self.recorded.insert(*source);
+            }
+            &Message::Master(ToMaster::Closed { log, segment }) => {
+                self.closes
+                    .entry((packet.from, log, segment))
+                    .or_insert(now);
+            }
+            Message::Master(ToMaster::Inventory(inventory))
+            | Message::Coordinator(ToCoordinator::Inventory(inventory)) => {
+                self.check_closes(packet.from, inventory)
             }
             Message::Backup(ToBackup::Open(open)) => {
                 let heads = self.heads.entry(open.log).or_default();
