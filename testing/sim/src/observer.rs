@@ -32,8 +32,10 @@ pub struct Observer {
     short_handed: BTreeMap<LogId, BTreeSet<Hands>>,
     /// The dead logs whose replay has begun, so that their ends are on record.
     recorded: BTreeSet<LogId>,
-    /// When each backup confirmed the close of each head.
-    closes: BTreeMap<(Id, LogId, SegmentId), Time>,
+    /// For each close that a backup has confirmed, when its process before that one had ended. Harm to
+    /// its disk since then may be in the journal. None once the head is freed, since the min open
+    /// segment has then passed it, and a loss of power may bring its file back in any state.
+    closes: BTreeMap<(Id, LogId, SegmentId), Option<Time>>,
     pub admin_replies: Vec<AdminReply>,
     pub losses_accepted: u64,
     /// Those among them for which no more than two disks were harmed.
@@ -172,8 +174,8 @@ impl Observer {
         for replica in &inventory.replicas {
             let (log, segment) = (inventory.log, replica.segment.id);
             if matches!(replica.state, ReplicaState::Open(_))
-                && let Some(&closed) = self.closes.get(&(backup, log, segment))
-                && self.damaged[backup] < closed
+                && let Some(&Some(since)) = self.closes.get(&(backup, log, segment))
+                && self.damaged[backup] <= since
             {
                 Promise::ThreeCopies.fail(format!(
                     "n{backup} has closed segment {log}-{segment}, and now lists it as open"
@@ -198,9 +200,17 @@ impl Observer {
                 self.recorded.insert(*source);
             }
             &Message::Master(ToMaster::Closed { log, segment }) => {
+                let since = Some(self.ended[packet.from]);
                 self.closes
                     .entry((packet.from, log, segment))
-                    .or_insert(now);
+                    .or_insert(since);
+            }
+            Message::Backup(ToBackup::Free { log, segments, .. }) => {
+                let freed = segments.iter().map(|&it| ((packet.to, *log, it), None));
+                self.closes.extend(freed);
+            }
+            Message::Backup(ToBackup::Retired { log }) => {
+                self.closes.retain(|&(_, of, _), _| of != *log);
             }
             Message::Master(ToMaster::Inventory(inventory))
             | Message::Coordinator(ToCoordinator::Inventory(inventory)) => {
