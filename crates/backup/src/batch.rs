@@ -110,7 +110,8 @@ impl Share {
             DiskOp::Rename { from, .. } => Some(write(0, &Bytes::new(), spares::number_of(from))),
             _ => None,
         });
-        let writes: Vec<journal::Write> = writes.collect::<Option<_>>()?;
+        let mut writes: Vec<journal::Write> = writes.collect::<Option<_>>()?;
+        writes.retain(|write| !write.blanks_blocks());
         let bytes: usize = writes.iter().map(|write| write.bytes.len()).sum();
         // A digest is worth writing twice, since its file would need the folder synced too.
         (!self.is_large && (bytes <= journal::WRITE_BYTES_MAX || self.is_new)).then_some(writes)

@@ -8,7 +8,7 @@ use crate::batch::{Achievement, Batch, Share};
 use crate::catalog::Stored;
 use crate::{Backup, Membership, spares};
 use bytes::Bytes;
-use scatterback_format::replica::{BLOCKS_BYTES, Block, Closing, HeadHeader, Header, Key};
+use scatterback_format::replica::{BLOCKS_BYTES, Closing, HeadHeader, Header, Key};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::disk::{DiskClass, DiskLane, DiskOp, DiskResult, Durability, FileName};
 use scatterback_protocol::machine::Outbox;
@@ -132,16 +132,15 @@ impl Backup {
         };
         let header = Header::new(self.identity.cluster, key, &open.digest, Some(head_header));
         let mut head = Head::new(master, key, &header, open.backups, open.lease);
-        let ops = match self.spares.take() {
-            // A spare is blank already. The journal must not blank it again after it is closed.
-            Some(spare) => {
-                let (from, to) = (spares::file_name(spare), head.file.clone());
-                vec![DiskOp::Rename { from, to }, header.write_to(&head.file)]
-            }
-            None => header.create(&head.file).into(),
-        };
+        let mut ops = header.create(&head.file);
+        if let Some(spare) = self.spares.take() {
+            ops[0] = DiskOp::Rename {
+                from: spares::file_name(spare),
+                to: head.file.clone(),
+            };
+        }
         head.unwritten
-            .extend(ops.into_iter().map(|op| Step { op, achieves: None }));
+            .extend(ops.map(|op| Step { op, achieves: None }));
         head.queue(BLOCKS_BYTES as u64, open.digest);
         self.catalog
             .insert(key, Stored::being_written(header, self.inventories.stamp));

@@ -79,8 +79,9 @@ pub struct Write {
 }
 
 impl Write {
-    /// The first release journalled this with each open. Done again, it would undo the head's close.
-    fn blanks_blocks(&self) -> bool {
+    /// Each open begins with this. Done again, it would undo the head's close, so it is neither
+    /// journalled, nor replayed from a journal of the first release. A spare file is blank anyway.
+    pub fn blanks_blocks(&self) -> bool {
         self.offset == 0 && self.bytes[..] == [0; BLOCKS_BYTES]
     }
 }
