@@ -45,6 +45,9 @@ the whole cluster.
 - **An outage outlived its end.** After a restart of everything, nodes that died within 4.8 s of the last one's return were waited for too.
   That had been so without racks. An outage now ends when every slot has an owner that answers.
 - **The larger of two racks passed for the whole cluster.** Deaths within one rack are now no outage while most other nodes answer.
+- **A moment's doubt passed for an outage, for all of its 4.8 s.** After a rack's loss the survivors report each other as silent, and each is in doubt
+  until it has answered a ping. If most were in doubt in the same turn, the dead were waited for (seed 105 at `4746727`, and three more in long sweeps).
+  The evidence is now weighed again in every turn, and the wait ends once most of the incarnations that were up at its start are well.
 
 ## Limits
 - Racks of very different sizes fill their disks unevenly, when there are only four or five.

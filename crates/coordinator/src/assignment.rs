@@ -5,6 +5,7 @@
 
 use crate::Turn;
 use crate::active::Active;
+use crate::outage::Outage;
 use crate::partition::{self, Candidate, Fit, Runs};
 use crate::state::{Change, State};
 use scatterback_probes::{Mark, Mutant};
@@ -32,9 +33,7 @@ const PARTIAL_HANDOVERS_MAX: usize = 2;
 pub struct Assigner {
     /// The dead logs that have orphans, and since when.
     orphaned: BTreeMap<LogId, Time>,
-    /// Most of the cluster went down together, and is probably starting again. Its slots must not
-    /// all land on the first few nodes to return, so each node waits for its own.
-    outage_until: Option<Time>,
+    outage: Option<Outage>,
     last_join: Time,
     /// The memory that each assignment with sources will need, once its sources' sizes are known.
     needs: BTreeMap<AssignmentId, u64>,
@@ -90,8 +89,8 @@ impl Assigner {
             .collect();
         self.needs.retain(|id, _| current.contains(id));
         self.complaints.retain(|id, _| current.contains(id));
-        if self.orphaned.is_empty() && self.outage_until.is_some_and(|until| turn.now >= until) {
-            self.outage_until = None;
+        if self.orphaned.is_empty() && !self.awaits_the_dead(turn) {
+            self.outage = None;
         }
     }
 
@@ -103,15 +102,18 @@ impl Assigner {
     }
 
     pub fn nodes_are_returning(&self, turn: &Turn) -> bool {
-        self.outage_until.is_some_and(|until| turn.now < until)
-            && turn.now < self.last_join + turn.config.timing.heartbeat()
+        self.awaits_the_dead(turn) && turn.now < self.last_join + turn.config.timing.heartbeat()
+    }
+
+    fn awaits_the_dead(&self, turn: &Turn) -> bool {
+        self.outage.as_ref().is_some_and(|it| turn.now < it.until)
     }
 
     pub fn note_join(&mut self, turn: &Turn) {
         self.last_join = turn.now;
         // If watchers reported the outage, it may have lasted long before the first node returns.
-        if let Some(until) = &mut self.outage_until {
-            *until = turn.now + turn.config.timing.outage();
+        if let Some(outage) = &mut self.outage {
+            outage.until = turn.now + turn.config.timing.outage();
         }
     }
 }
@@ -122,11 +124,9 @@ impl Active {
             // An outage is over once every slot has an owner that answers. The next nodes to die
             // must not be waited for.
             let is_well = |member: &Member| self.detector.is_responsive(member.id);
-            if is_tick
-                && self.assigner.outage_until.is_some()
-                && self.ledger.draft.map.up().all(is_well)
+            if is_tick && self.assigner.outage.is_some() && self.ledger.draft.map.up().all(is_well)
             {
-                self.assigner.outage_until = None;
+                self.assigner.outage = None;
             }
             return;
         }
@@ -279,37 +279,26 @@ impl Active {
         })
     }
 
-    /// Whether the nodes that have lost their logs outnumber those that are known to be well. The
-    /// failure of one rack is no outage, however large that rack is.
+    /// Whether orphans are to wait for their own nodes.
     fn is_outage(&mut self, turn: &Turn) -> bool {
-        let draft = &self.ledger.draft;
-        let bereft: BTreeSet<NodeId> = self
-            .assigner
-            .orphaned
-            .keys()
-            .filter_map(|log| Some(draft.logs.get(log)?.node))
-            .collect();
-        let others = || draft.map.up().filter(|member| !bereft.contains(&member.id));
-        let vote = |member: &Member| match self.detector.is_in_doubt(member.id) {
-            true => -1,
-            false => 1,
-        };
-        let is_one_rack = || {
-            let mut bereft = bereft.iter().map(|node| &draft.map.members[node].profile);
-            bereft.clone().next().is_some_and(|first| {
-                let outside = others().filter(|it| !it.profile.shares_rack_with(first));
-                bereft.all(|it| it.shares_rack_with(first)) && outside.map(vote).sum::<isize>() > 0
-            })
-        };
-        let balance: isize = others().map(vote).sum();
-        if self.assigner.outage_until.is_none() && balance < bereft.len() as isize && !is_one_rack()
-        {
-            Mark::Outage.hit();
-            self.assigner.outage_until = Some(turn.now + turn.config.timing.outage());
+        let (draft, assigner) = (&self.ledger.draft, &mut self.assigner);
+        let is_new = assigner.outage.is_none();
+        let outage = assigner.outage.take().unwrap_or_else(|| {
+            let logs = assigner.orphaned.keys();
+            let bereft = logs.filter_map(|log| Some(draft.logs.get(log)?.node));
+            let until = turn.now + turn.config.timing.outage();
+            Outage::new(bereft.collect(), &draft.map, until)
+        });
+        if outage.is_likely(&draft.map, |node| self.detector.is_in_doubt(node)) {
+            if is_new {
+                Mark::Outage.hit();
+                tracing::info!("most nodes seem to be down; their slots wait for them to return");
+            }
+            assigner.outage = Some(outage);
+        } else if !is_new {
+            tracing::info!("most nodes have survived after all; no slots wait for the dead");
         }
-        self.assigner
-            .outage_until
-            .is_some_and(|until| turn.now < until)
+        assigner.awaits_the_dead(turn)
     }
 
     /// Who may inherit this log's slots. In an outage, that is only the same node in its next

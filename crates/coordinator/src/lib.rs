@@ -37,6 +37,7 @@ mod homecoming;
 mod homes;
 mod ledger;
 mod membership;
+mod outage;
 mod partition;
 mod recovery;
 mod selection;

@@ -70,6 +70,33 @@ fn a_rack_that_loses_power_is_recovered_as_soon_as_one_machine() {
     );
 }
 
+/// For a moment the survivors are all in doubt, as if the whole cluster were down.
+#[test]
+fn a_lost_rack_is_not_waited_for_because_the_others_were_slow_to_answer() {
+    play_with(
+        |seed| in_racks(seed, 12, 4),
+        |world| {
+            let (rack, coordinator) = (3, world.active_coordinator());
+            let deaths = world.observer.deaths.len() + world.in_rack(rack).len();
+            for machine in world.machines_in(rack) {
+                world.destroy(machine);
+            }
+            assert!(world.run_until(SECOND * 20, |it| it.observer.deaths.len() == deaths));
+            let nodes = world.nodes();
+            world.obstruct(Fate::Held, world.timeout(), move |packet| {
+                nodes.contains(&packet.from) && packet.to == coordinator
+            });
+            for node in world.nodes() {
+                world.hint(coordinator, node, false);
+            }
+            let began = world.now;
+            world.read_keys(|_| true);
+            let took = world.now - began;
+            assert!(took < world.timeout() * 5, "the keys froze for {took:?}");
+        },
+    );
+}
+
 #[test]
 fn what_was_written_while_a_rack_was_away_is_spread_when_it_returns() {
     play_with(
