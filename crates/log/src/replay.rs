@@ -309,7 +309,14 @@ impl Log {
             return Err(ReplayError::OutOfMemory);
         }
         if !self.claim(entry.len(), self.ceiling_bytes()) {
-            return Err(ReplayError::CleanerBehind);
+            // Even a smaller entry needs room beside the old one, and the index may have taken more
+            // than any cleaning can give back.
+            return Err(
+                match self.lasting_bytes() + entry.len() > self.ceiling_bytes() {
+                    true => ReplayError::OutOfMemory,
+                    false => ReplayError::CleanerBehind,
+                },
+            );
         }
         let side = self
             .buffers

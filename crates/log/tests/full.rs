@@ -1,7 +1,7 @@
 //! A log that is full to its capacity goes on for ever, within its memory.
 
 use fastrand::Rng;
-use scatterback_log::{AppendError, Config, Kind, Log, SlotState, Usage, Write};
+use scatterback_log::{AppendError, Config, Kind, Log, ReplayError, SlotState, Usage, Write};
 use scatterback_protocol::{AssignmentId, Slot, SlotRange};
 
 const SLOT: Slot = Slot::at(0);
@@ -245,4 +245,23 @@ fn a_flood_of_writes_cannot_outrun_the_cleaning_of_the_disk() {
             assert!(master.log.usage().disk_bytes < 15 << 20);
         }
     }
+}
+
+/// The master asks for its slots to be handed on only if the replay says that memory has run out.
+#[test]
+fn a_replay_does_not_wait_for_room_that_no_cleaning_can_make() {
+    let (mut master, mut source) = (Master::new(SHAPES[0]), Master::new(SHAPES[0]));
+    let keys = master.fill(&[0; 700], None);
+    // The index takes memory for each slot that is to come.
+    for slot in 1..1000 {
+        master.log.expect_entries(Slot::at(slot), 1);
+    }
+    assert!(master.log.usage().used_bytes as usize > master.config.memory_bytes);
+
+    source.log.skip_past(master.log.last_seq());
+    source.write(keys - 1, Some(b"smaller"), None).unwrap();
+    let newer = source.log.take_appended(usize::MAX).unwrap();
+    let entries = source.log.bytes(newer.buffer, newer.range).unwrap();
+    let outcome = master.log.replay(entries, usize::MAX);
+    assert_eq!(outcome, Err(ReplayError::OutOfMemory));
 }
