@@ -331,11 +331,12 @@ impl Active {
         }
         // Each move is in the set twice, once under either log.
         let (mut slots, mut moves) = (BTreeMap::<LogId, usize>::new(), BTreeSet::new());
-        let mut stranded = BTreeSet::new();
+        let (mut stranded, mut stranded_owners) = (BTreeSet::new(), BTreeSet::new());
         for assignment in map.assignments() {
             *slots.entry(assignment.log).or_default() += assignment.slots.count();
             if self.assigner.is_stranded(assignment.id, turn) {
                 stranded.extend(assignment.sources.iter().map(|source| source.log));
+                stranded_owners.insert(assignment.log);
                 continue;
             }
             moves.extend(
@@ -370,8 +371,12 @@ impl Active {
                 slots.get(&member.log).copied().unwrap_or(0),
                 member.duty != Duty::Full,
             );
-            let wants_slots =
-                !is_leaving && (slots > 0 || !member.profile.starts_empty || !any_starts_full);
+            // Its weight shows only the part of a stranded slot that has fitted. An even share may
+            // leave no room for the rest, so it gives other slots away until the replay can end.
+            let needs_room = stranded_owners.contains(&member.log) && health.free_bytes() == 0;
+            let wants_slots = !is_leaving
+                && !needs_room
+                && (slots > 0 || !member.profile.starts_empty || !any_starts_full);
             let Balancer {
                 stale_before,
                 requests_stale_until,
