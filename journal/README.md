@@ -23,6 +23,7 @@ Entries from before the renaming of terms keep the words of their time:
 ## Recovery
 - [freeze.md](freeze.md): how long a crash makes keys wait, and what each step takes
 - [on-demand.md](on-demand.md): answering any key from the backups while the replay goes on
+- [freeze-first-version.md](freeze-first-version.md): the freeze when only recent keys came back early
 - [baseline.md](baseline.md): RAMCloud's plain recovery, which the others are measured against
 - [measuring-the-freeze.md](measuring-the-freeze.md): timing the return of every key without timing the probes
 - [core-protocol.md](core-protocol.md): where the protocol departs from RAMCloud's, and why
@@ -99,7 +100,7 @@ Entries from before the renaming of terms keep the words of their time:
 - [fencing-model.md](fencing-model.md): every interleaving of a log's end and of fencing
 - [chaos.md](chaos.md): random faults on real processes: what they find, and what they miss
 - [flaky-tests.md](flaky-tests.md): tests that failed now and then, and the bugs behind them
-- [audit.md](audit.md): the promises, checked from outside
+- [audit.md](audit.md): the promises, checked from outside; and [the same for the first version](audit-first-version.md)
 - [bare-machine.md](bare-machine.md): the README on a bare Debian, and the units under a real systemd
 - [comparison.md](comparison.md): the README's table: its method, and what is unfair to whom
 - [review.md](review.md): the changed tests and the last changes, read again

@@ -4,7 +4,7 @@ The baseline is commit `d79f931022dee146b17b5fd09fbceb2ac7cb7294`. Its recovery 
 its primary replicas, and the new owners replay, write three new copies, and only then serve.
 
 On 32 cores, with each disk limited to 100 MB/s. Times are in ms from the fault, as a client saw them; recent and old
-keys come back together. No answer was wrong. The workloads are described in [freeze.md](freeze.md).
+keys come back together. No answer was wrong. The workloads are described in [freeze-first-version.md](freeze-first-version.md).
 
 | workload | every key back | worst wait of other keys | disk floor |
 |---|---|---|---|

@@ -41,7 +41,7 @@ first (6324c51), and a test forces that case (a172f2e).
 
 ## Two empty members
 With two disks wiped and the third member still running, the store stayed down until an operator restarted that one. The
-[audit](audit.md) failed on it in every run.
+[audit](audit-first-version.md) failed on it in every run.
 
 **The obvious fix, restarting it automatically, is not safe.** The two may have committed without it, and it cannot tell that from their
 having died when it last heard them. We cut one member off, let the others record a recovery (6 commits), and took their disks:

@@ -18,7 +18,7 @@ cost is in the number of trips through the disk's queue, one after another, and 
 
 **Choice.** A journal (ec69663). Small writes go to their heads' files unsynced, and to the journal as one record.
 On the same workload, writes then took 94 and 116 ms at p99, and other keys waited 260 and 505 ms; the rest of
-that is in [freeze.md](freeze.md).
+that is in [freeze-first-version.md](freeze-first-version.md).
 
 It is simple because a head's bytes never change: records can be done again in any order, so there are no
 sequence numbers and no checkpoint record. Opening a head stays outside it, so it never brings back a deleted file.

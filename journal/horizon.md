@@ -2,7 +2,7 @@
 
 **The problem.** A read that finds its key expired writes a tombstone, because the key's next owner may have a slower clock and
 would bring it back. So with too few machines, or full disks, such a read got `-TRYAGAIN` for as long as that lasted. We had
-promised that reads go on, and two of the [audit](audit.md)'s scenarios failed on it. At first we only wrote it down as a limit.
+promised that reads go on, and two of the [audit](audit-first-version.md)'s scenarios failed on it. At first we only wrote it down as a limit.
 
 | option | verdict |
 |---|---|

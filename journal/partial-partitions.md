@@ -1,6 +1,6 @@
 # Nodes that reach the coordinator, but not each other
 
-Every node answers, so nobody looks dead. The [audit](audit.md) cut clusters into some twenty such shapes under load. No answer was
+Every node answers, so nobody looks dead. The [audit](audit-first-version.md) cut clusters into some twenty such shapes under load. No answer was
 wrong, and no healthy master was declared dead. But four things kept keys away until the links were mended.
 
 | what happened | what we did | script |

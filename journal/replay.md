@@ -44,7 +44,7 @@ no hurry, get huge ones; what their reads gain was not measured here.
 **A surprise.** With the pages ready, the hottest instruction read back the header that had just been copied. Pages that
 the thread takes itself arrive zeroed, and so in its cache; another thread's do not. They are now prefetched.
 
-**A failure.** At first every heir used its second thread. On the [crash workload](freeze.md), with 100 nodes on 32
+**A failure.** At first every heir used its second thread. On the [crash workload](freeze-first-version.md), with 100 nodes on 32
 cores, other keys then waited 257, 198 and 228 ms, against 173 to 178, and the first run missed the aim of 250. The third
 missed its rate of requests, while the host withheld most. Now only a share of 96 MiB gets the thread (ab438c6). Waits
 were then 168, 174 and 173 ms against 190, 161 and 168, and every key was back in 445 to 462 against 484 to 751.

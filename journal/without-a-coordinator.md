@@ -2,7 +2,7 @@
 
 **The problem.** A head that fails on a dead backup can be left only by raising the floor (rule 2), and without a coordinator
 the map goes on naming the dead. So every master that wrote would draw that backup sooner or later, and stop. The
-[audit](audit.md) found this.
+[audit](audit-first-version.md) found this.
 
 | option | verdict |
 |---|---|

@@ -1,8 +1,9 @@
-# The freeze
+# The freeze in the first version
 
-From a fault until the dead master's keys answer again, detection included. It is the number that matters most.
+**Summary.** The first version served recently written keys about 0.3 s after a crash, and all others only once the dead master's log was replayed.
+This entry says how it got there from RAMCloud's plain recovery. [freeze.md](freeze.md) has the present figures.
 
-## Where it stands
+## Where it stood
 
 At 7086c37, on one quiet machine with 32 cores, with default timeouts and each disk limited to 100 MB/s. An independent
 load generator, which is not in this repository, made the faults and checked every answer. These are all five runs of
