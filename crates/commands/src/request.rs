@@ -168,7 +168,7 @@ impl<'a> Request<'a> {
         };
         self.tally.shown = self.tally.shown.max(effects.newest_seen).max(appended);
         if let Some(at_ms) = effects.first_expiry_ms
-            && !self.host.log().is_saved(self.tally.shown)
+            && !(self.is_first_in_line && self.host.log().is_saved(self.tally.shown))
         {
             self.host.log().note_expiry_seen(at_ms);
         }

@@ -66,7 +66,7 @@ pub struct Effects<'a> {
     pub only_removes: bool,
     /// Of the unsaved entries that it has read.
     pub newest_seen: Seq,
-    /// When the first of the values that it has read expires.
+    /// When the first of the values that it has read or written expires.
     pub first_expiry_ms: Option<u64>,
     /// The keys that were not settled, and have to be fetched.
     pub awaited: ArenaVec<'a, &'a [u8]>,
@@ -156,10 +156,7 @@ impl<'a, 'log> View<'a, 'log> {
             self.effects.misses += 1;
             return Ok(None);
         }
-        if let Some(at_ms) = value.and_then(|value| value.expires_at_ms) {
-            let first = self.effects.first_expiry_ms.get_or_insert(at_ms);
-            *first = at_ms.min(*first);
-        }
+        self.rely_on(value.and_then(|value| value.expires_at_ms));
         self.effects.hits += u32::from(value.is_some_and(|value| value.kind.is_key()));
         self.effects.misses += u32::from(value.is_none());
         Ok(value)
@@ -241,6 +238,7 @@ impl<'a, 'log> View<'a, 'log> {
         if self.is_past(expires_at_ms) {
             return self.delete(key);
         }
+        self.rely_on(expires_at_ms);
         let write = Write {
             kind,
             expires_at_ms,
@@ -389,6 +387,16 @@ impl<'a, 'log> View<'a, 'log> {
 
     pub fn into_effects(self) -> Effects<'a> {
         self.effects
+    }
+
+    /// The request has read or written a value with this expiry, and has taken it to be alive.
+    fn rely_on(&mut self, expires_at_ms: Option<u64>) {
+        let both = self
+            .effects
+            .first_expiry_ms
+            .into_iter()
+            .chain(expires_at_ms);
+        self.effects.first_expiry_ms = both.min();
     }
 
     fn look_up(&mut self, key: &'a [u8]) -> Outcome<Option<Value<'log>>> {

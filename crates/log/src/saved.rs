@@ -58,7 +58,7 @@ impl ExpiriesSeen {
 }
 
 impl Log {
-    /// A request whose reply waits for the log has read a value that expires at this time.
+    /// A request whose reply waits for the log has read or written a value that expires at this time.
     pub fn note_expiry_seen(&mut self, at_ms: u64) {
         if !self.is_saved(self.last_seq) {
             self.unsaved.expiries_seen.add(self.last_seq, at_ms);

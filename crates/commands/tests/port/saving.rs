@@ -86,7 +86,8 @@ fn a_read_waits_if_an_unsaved_request_has_seen_a_value_that_has_expired_since() 
     for waiting in [
         "MULTI; SET {k} new PX 100; GET {k}; EXEC",
         "MULTI; SET {k} new; GET {k}brief; EXEC",
-        "SET {k} new PX 100; GET {k}",
+        "SET {k} new PX 100",
+        "SET {k} new; GET {k}brief",
     ] {
         let mut rig = Rig::new();
         rig.ask("SET {k} old; SET {k}brief 1 PX 100");
