@@ -72,4 +72,4 @@ After a restart of everything, an earlier head could then pass for the end of th
 The suite's 2,000 seeds did not find it, nor did the audit. A sweep of 200,000 did, with three wrong answers, since it takes two backups
 that reopen the same head while the third and the next head's backups are away. The first release, 301c64d, has the bug. Now the zeros are not journalled, a replay
 skips those that the release left, and the simulator fails as soon as any backup lists a head as open whose close it has confirmed.
-With the bug, that check fails in 91 of 200 seeds.
+With the bug, which is now the mutant `ReplayBlanks`, the first version of that check failed in 91 of 200 seeds.

@@ -237,3 +237,5 @@ Read by one who wrote none of it. The first two rows are about the audit's check
 | b14e905, e3379d3, 3f7015c | **As strict.** They follow a new feature level and the new names in two reports. |
 | Two seeds in five give nodes a replication thread, and half of their pauses stall one thread alone (d322fe9) | **As strict.** No limit changed. A fifth of the pauses of whole nodes became a new kind of fault, and all other faults remain. The scripted races still run only with one thread. |
 | The simulated disk zeroes and counts the rest of a journal record's last sector (b9a83c7) | **Stricter.** It does what the real driver does, and each disk's charge must still be exact. |
+| The new check that a close lasts got two excuses (c014266) | **Both are right, but were too wide.** Each now needs a loss of power, and only a rotten journal counts as harm before the close. |
+| A new test of a lost rack holds packets from the last death, where its draft did from the first (b92ca56) | **Right.** The draft also delayed the verdicts, which the test is not about. The limit is the same, and without the fix the keys freeze for 5 s. |

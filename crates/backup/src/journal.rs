@@ -9,9 +9,10 @@
 //! record: | checksum of the rest: u32 | length of the writes: u32 | pass: u64 | encoded writes |
 //! ```
 //!
-//! Each byte of a head's file only ever gets one value, apart from the watermark, which comes
-//! through here only with a close. So doing a record's writes again is harmless, in any order and
-//! however old it is. Each *pass* over a half has a random number, which keeps what is left of the
+//! Doing a record's writes again must be harmless, in any order and however old it is. So no write
+//! comes through here whose bytes are later given another value, with two exceptions. A watermark
+//! comes only with a close, which is final. And a head's unsaved tail may overwrite its key directory
+//! again, which is then rebuilt. Each *pass* over a half has a random number, which keeps what is left of the
 //! last one, clients' values included, from being taken for a record.
 
 use crate::reads::{Goal, ReadFailed};
@@ -21,6 +22,7 @@ use minicbor::{Decode, Encode};
 use scatterback_format::replica::{BLOCKS_BYTES, Key};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::checksum::checksum;
+use scatterback_protocol::disk::SECTOR_BYTES;
 use scatterback_protocol::disk::{DiskClass, DiskLane, DiskOp, DiskResult, Durability, FileName};
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::message::{decode, encode_into};
@@ -32,6 +34,8 @@ const HEADER_BYTES: usize = 16;
 /// The most, and what a real node has. Checkpointing one half must take far less time than filling
 /// the other.
 pub const JOURNAL_BYTES_MAX: usize = 2 << 20;
+// The driver pads a record to the end of its sector, which must not be in the other half.
+const _: () = assert!(JOURNAL_BYTES_MAX.is_multiple_of(2 * SECTOR_BYTES));
 /// A larger write is worth a sync of its own, rather than being written twice.
 pub const WRITE_BYTES_MAX: usize = 32 << 10;
 
@@ -82,7 +86,7 @@ impl Write {
     /// Each open begins with this. Done again, it would undo the head's close, so it is neither
     /// journalled, nor replayed from a journal of the first release. A spare file is blank anyway.
     pub fn blanks_blocks(&self) -> bool {
-        self.offset == 0 && self.bytes[..] == [0; BLOCKS_BYTES]
+        self.offset == 0 && self.bytes[..] == [0; BLOCKS_BYTES] && !Mutant::ReplayBlanks.is_on()
     }
 }
 

@@ -3,7 +3,7 @@
 //! A new file takes several trips to the disk before it is sure to last, and writes wait for a new
 //! head. So a head takes a spare file, renames it, and records that in the journal along with its
 //! first bytes. If a loss of power undoes the renaming, the journal does it again. The journal
-//! cannot bring back a head that was deleted, because that head's spare is gone.
+//! cannot bring back a confirmed head that was deleted, because that head's spare is gone.
 
 use bytes::Bytes;
 use scatterback_format::replica::BLOCKS_BYTES;

@@ -56,6 +56,8 @@ listed_enum! {
         ReuseDirtyJournal,
         /// A head keeps the name of its spare file after a loss of power.
         ForgetRenaming,
+        /// The journal's replay blanks a head's blocks again, and so undoes its close.
+        ReplayBlanks,
         /// A master goes on serving slots that it has migrated.
         ServeWhileMigrating,
         /// A master migrates slots before its last writes to them are saved.

@@ -32,15 +32,23 @@ pub struct Observer {
     short_handed: BTreeMap<LogId, BTreeSet<Hands>>,
     /// The dead logs whose replay has begun, so that their ends are on record.
     recorded: BTreeSet<LogId>,
-    /// For each close that a backup has confirmed, when its process before that one had ended. Harm to
-    /// its disk since then may be in the journal. None once the head is freed, since the min open
-    /// segment has then passed it, and a loss of power may bring its file back in any state.
-    closes: BTreeMap<(Id, LogId, SegmentId), Option<Time>>,
+    /// When each process last lost power, and when a bit of its journal was last flipped.
+    pub lost_power: Vec<Time>,
+    pub journal_rotted: Vec<Time>,
+    /// The heads whose close each backup has confirmed.
+    closes: BTreeMap<(Id, LogId, SegmentId), Close>,
     pub admin_replies: Vec<AdminReply>,
     pub losses_accepted: u64,
     /// Those among them for which no more than two disks were harmed.
     pub known_limits_met: u64,
     pub tap: Option<Tap>,
+}
+
+struct Close {
+    confirmed_at: Time,
+    /// A loss of power may undo it: either the journal that holds it had rotted, or the head is freed.
+    /// The min open segment has passed a freed head, so its file may come back in any state.
+    is_fragile: bool,
 }
 
 pub struct Head {
@@ -67,6 +75,8 @@ impl Observer {
             unwritable_until: vec![Time(0); processes],
             short_handed: BTreeMap::new(),
             recorded: BTreeSet::new(),
+            lost_power: vec![Time(0); processes],
+            journal_rotted: vec![Time(0); processes],
             closes: BTreeMap::new(),
             admin_replies: Vec::new(),
             losses_accepted: 0,
@@ -174,8 +184,9 @@ impl Observer {
         for replica in &inventory.replicas {
             let (log, segment) = (inventory.log, replica.segment.id);
             if matches!(replica.state, ReplicaState::Open(_))
-                && let Some(&Some(since)) = self.closes.get(&(backup, log, segment))
-                && self.damaged[backup] <= since
+                && let Some(close) = self.closes.get(&(backup, log, segment))
+                && self.damaged[backup] < close.confirmed_at
+                && !(close.is_fragile && self.lost_power[backup] >= close.confirmed_at)
             {
                 Promise::ThreeCopies.fail(format!(
                     "n{backup} has closed segment {log}-{segment}, and now lists it as open"
@@ -200,14 +211,23 @@ impl Observer {
                 self.recorded.insert(*source);
             }
             &Message::Master(ToMaster::Closed { log, segment }) => {
-                let since = Some(self.ended[packet.from]);
+                let close = Close {
+                    confirmed_at: now,
+                    is_fragile: self.journal_rotted[packet.from] > self.ended[packet.from],
+                };
                 self.closes
                     .entry((packet.from, log, segment))
-                    .or_insert(since);
+                    .or_insert(close);
             }
             Message::Backup(ToBackup::Free { log, segments, .. }) => {
-                let freed = segments.iter().map(|&it| ((packet.to, *log, it), None));
-                self.closes.extend(freed);
+                for &segment in segments {
+                    let unconfirmed = Close {
+                        confirmed_at: Time(0),
+                        is_fragile: true,
+                    };
+                    let close = self.closes.entry((packet.to, *log, segment));
+                    close.or_insert(unconfirmed).is_fragile = true;
+                }
             }
             Message::Backup(ToBackup::Retired { log }) => {
                 self.closes.retain(|&(_, of, _), _| of != *log);

@@ -85,6 +85,7 @@ impl World {
             let place = &mut self.processes[id];
             (place.has_power, place.boot_id) = (false, boot_id);
             place.disk.lose_power(&mut self.rng);
+            self.observer.lost_power[id] = self.now;
             if self.setup.durability == Durability::Memory && id < self.setup.nodes {
                 self.observer.damaged[id] = self.now;
             }
@@ -131,6 +132,9 @@ impl World {
         self.processes[node]
             .disk
             .flip_bit(file, offset, self.rng.u8(..8));
+        if **file == *"journal" {
+            self.observer.journal_rotted[node] = self.now;
+        }
         self.observer.damaged[node] = self.now;
     }
 
