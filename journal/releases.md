@@ -10,3 +10,4 @@ raised. An older cluster passes through each release in turn. Nothing can be upg
 | commit | date | last change |
 |---|---|---|
 | `301c64db00edb6b47e501377ed42f120344995d7` | 2027-01-01 | Let all nodes come back at new addresses with three coordinators, or at each other's |
+| `8b5a952df2b29a5a0dca3c3877109f901f6be1df` | 2027-01-01 | Racks, the web page, the replication thread, and [a fix for lost writes](head-journal.md#a-restart-could-undo-a-close) |
