@@ -3,12 +3,17 @@
 //! A coordinator may die when it has told only some nodes of a move. Giver and target would then
 //! send clients to each other until another coordinator came. Any node's map was recorded before it
 //! was sent (rule 10), so a newer one is as good from a neighbour.
+//!
+//! Either side of a move may also be cut off from the coordinators alone, and would take seconds to
+//! notice. So each passes the news of the move to the other at once.
 
 use crate::Node;
 use scatterback_probes::Mark;
 use scatterback_protocol::machine::Outbox;
+use scatterback_protocol::map::MapChange;
 use scatterback_protocol::message::{ToNode, encode};
 use scatterback_protocol::{Addr, Retry, Time};
+use std::collections::BTreeSet;
 
 impl Node {
     pub(crate) fn heard_of_map(&mut self, now: Time, version: u64, can_record: bool) {
@@ -37,6 +42,26 @@ impl Node {
             }
         }
         self.gossip.due()
+    }
+
+    /// The living masters to or from which these changes move this one's slots.
+    pub(crate) fn other_sides(&self, changes: &[MapChange]) -> BTreeSet<Addr> {
+        let Some(me) = self.master.as_ref().map(|master| master.member().log) else {
+            return BTreeSet::new();
+        };
+        let mut logs = BTreeSet::new();
+        for change in changes {
+            if let MapChange::Assignment(assignment) = change {
+                let mut sources = assignment.sources.iter().map(|source| source.log);
+                if assignment.log == me {
+                    logs.extend(sources);
+                } else if sources.any(|source| source == me) {
+                    logs.insert(assignment.log);
+                }
+            }
+        }
+        let masters = logs.into_iter().filter_map(|log| self.map.master_of(log));
+        masters.map(|member| member.profile.peer_addr).collect()
     }
 
     pub(crate) fn share_map(&self, asker: Addr, have: u64, out: &mut Outbox) {

@@ -38,7 +38,7 @@ use scatterback_protocol::exit::Watch;
 use scatterback_protocol::halves::BackupOrder;
 use scatterback_protocol::machine::{Input, Machine, Outbox};
 use scatterback_protocol::map::{ClusterMap, Profile};
-use scatterback_protocol::message::{Message, ToMaster, ToNode};
+use scatterback_protocol::message::{Message, ToCoordinator, ToMaster, ToNode};
 use scatterback_protocol::{Addr, Clock, ClusterId, Retry, Time, Timing};
 use std::time::Duration;
 
@@ -200,7 +200,10 @@ impl Node {
                     .for_each(|master| master.probe_answered(log));
                 self.offer.iter_mut().for_each(|offer| offer.answered(log));
             }
-            Message::Node(ToNode::ShareMap { have }) => self.share_map(from, have, out),
+            Message::Node(ToNode::ShareMap { have })
+            | Message::Coordinator(ToCoordinator::WantMap { have }) => {
+                self.share_map(from, have, out)
+            }
             Message::Node(ToNode::WantLoads { targets }) => {
                 self.offer = Some(offer::Offer::start(
                     from,

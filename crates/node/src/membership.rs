@@ -2,12 +2,13 @@
 
 use crate::Node;
 use crate::leaving::Leaving;
+use bytes::Bytes;
 use scatterback_master::{Master, Turn};
 use scatterback_probes::Mark;
 use scatterback_protocol::halves::BackupOrder;
 use scatterback_protocol::machine::{Machine, Outbox};
 use scatterback_protocol::map::{ClusterMap, MapChange, Member};
-use scatterback_protocol::message::{ToCoordinator, decode, encode};
+use scatterback_protocol::message::{ToCoordinator, ToNode, decode, encode};
 use scatterback_protocol::{Addr, ClusterId, FeatureLevel, NodeId, Retry, Time};
 use std::ops::Range;
 
@@ -109,7 +110,7 @@ impl Node {
         now: Time,
         (from, cluster): (Addr, ClusterId),
         versions: Range<u64>,
-        changes: &[u8],
+        encoded: &Bytes,
         out: &mut Outbox,
     ) {
         if ![cluster, ClusterId::UNKNOWN].contains(&self.cluster()) || cluster == ClusterId::UNKNOWN
@@ -122,7 +123,7 @@ impl Node {
         if versions.end <= self.map.version {
             return;
         }
-        let Ok(changes) = decode::<Vec<MapChange>>(changes) else {
+        let Ok(changes) = decode::<Vec<MapChange>>(encoded) else {
             return;
         };
         if versions.start == 0 {
@@ -132,6 +133,17 @@ impl Node {
                 from,
                 ToCoordinator::WantMap {
                     have: self.map.version,
+                },
+            );
+        }
+        for other_side in self.other_sides(&changes) {
+            let (since, version, changes) = (versions.start, versions.end, encoded.clone());
+            out.send(
+                other_side,
+                ToNode::Map {
+                    since,
+                    version,
+                    changes,
                 },
             );
         }

@@ -230,6 +230,38 @@ fn a_lost_chunk_is_soon_sent_again_when_a_source_is_read_a_second_time() {
 
 /// Each side is well, and the migration source has stopped serving the slots.
 #[test]
+fn a_move_freezes_nothing_although_only_one_side_hears_of_it() {
+    play(7, |world| only_one_side_hears_of_a_move(true, world));
+    play(7, |world| only_one_side_hears_of_a_move(false, world));
+}
+
+fn only_one_side_hears_of_a_move(giver_hears: bool, world: &mut World) {
+    let (subject, coordinator) = (world.subject(), world.active_coordinator());
+    world.drain(subject.master, false);
+    world.await_sent(|packet| matches!(packet.message, Message::Node(ToNode::WantLoads { .. })));
+    world.obstruct(Fate::Lost, FOREVER, move |packet| {
+        let is_deaf = (packet.to == subject.master) != giver_hears;
+        packet.from == coordinator
+            && is_deaf
+            && !matches!(packet.message, Message::Node(ToNode::WantLoads { .. }))
+    });
+    let slots = |world: &World| {
+        world
+            .observer
+            .map
+            .assignments()
+            .find(|it| !it.sources.is_empty())
+            .map(|it| it.slots)
+    };
+    assert!(world.run_until(SECOND * 10, |world| slots(world).is_some()));
+    world.run_for(world.timeout() / 4);
+    let began = world.now;
+    world.read_keys(|_| true);
+    let took = world.now - began;
+    assert!(took < world.timeout(), "the keys froze for {took:?}");
+}
+
+#[test]
 fn a_move_ends_although_its_two_sides_cannot_reach_each_other() {
     play(7, |world| {
         let subject = world.subject();
