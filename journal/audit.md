@@ -1,6 +1,6 @@
 # An audit from outside
 
-**Summary.** An auditor who read only the manuals listed their promises, and wrote a load generator, a fault injector and a checker of their own. In five
+**Summary.** An auditor who read only the manuals listed their promises, and wrote a load generator, a fault injector and a checker of their own. In six
 full runs no saved write was lost and no read was stale. The audit found a reserve of memory that could be overrun, long stalls on hard disks, and one
 way in which an expired value could be seen. Those are fixed. LASTRUN
 
@@ -21,6 +21,7 @@ key is read at the end, and each key's history is searched for a linear order in
 | f9f6c03 | 7,702,821 | 387 | full memory, hard disks, the order of messages, expiry |
 | 7c457c7 | 9,437,021 | 461 | the 2 s limit, others' waits, the order of messages |
 | 4746727 | 12,880,767 | 700 | expiry, once |
+| 8b5a952 | 13,726,081 | 706 | the 2 s limit, twice in one scenario |
 LASTROW
 
 The first three ran on a machine with a load of 100 to 550 on 32 cores.
@@ -33,6 +34,7 @@ The first three ran on a machine with a load of 100 to 550 on 32 cores.
 | On disks with seeks, writes stalled for 1 to 3 s during a replay. | Halved: [under-stress.md](under-stress.md#disks-with-seeks). |
 | With starved processors, masters left head after head and saved little for 7 s. | Two causes removed: [under-stress.md](under-stress.md#starved-processors). |
 | A transaction saw a value that had expired before the transaction took effect. | Fixed: [saved-reads.md](saved-reads.md#a-hole-that-the-audit-found). |
+| Slots that moved to a node just as it was cut off from the coordinators froze for 2.1 s, until it asked its neighbours for the map. | Fixed: the two sides of a move now tell each other (52733cd). |
 | A node that returned with an empty disk did not end the delay of repairs. | Fixed. |
 | A node that woke after its declared death delivered an old message after later ones. | Fixed (eb9b58d). |
 | Through the proxy, a message overtook the one before it, probably while its channel's slot moved. | **Not fixed.** [docs/proxy.md](../docs/proxy.md) now allows it. |

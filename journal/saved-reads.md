@@ -38,4 +38,5 @@ runs of each in turn, on 32 cores that ran nothing else. The second commit has o
 ## A hole that the audit found
 A transaction read a value 23 ms before its expiry, and waited 88 ms to be saved. After the expiry, another client's read was put before it. So the
 transaction came later than that read, and had seen a value that was no longer there. It happened twice in 38 million requests. We first wrote it down as a limit.
-But the log now remembers the earliest expiry that any waiting request has seen, and from that time on reads wait instead of stepping back.
+But the log now remembers the earliest expiry that any waiting request has seen, and from that time on reads wait instead of stepping back. A reviewer then saw that
+written expiries, and reads behind a connection's own unsaved write, have to count too.

@@ -130,3 +130,16 @@ On 12 threads of a busy machine.
 
 The first had 128 million answers, 1.4 million masters declared dead, and 5.7 million exactly-once increments with
 3.4 million retries after a lost reply. 33,969 logs stayed incomplete, 6,403 of them in the two excused cases.
+
+## Long sweeps
+The suite runs 2,000 seeds. These sweeps ran on about 100 cores, in ten minutes each.
+
+| commit | seeds | wrong answers | other failures |
+|---|---|---|---|
+| 4746727 | 200,000 | **3**, all from [a close that a restart undid](head-journal.md#a-restart-could-undo-a-close) | 17: a lost rack that was taken for an outage (b92ca56), full memory, and ends that could not be proven |
+| 1b5d1a9 | 96,000 | none | 8, of the same kinds |
+| 8b5a952 | 204,000 | none | 1 |
+
+The last is seed 3002680, and is **not fixed**: one slot nearly fills a node, and its replay needs a little more room than any node has. The slot stays
+unrestored. Some unproven ends were limit 4 of the guarantees, reached through a bit that was flipped before the head was opened. The simulator does not excuse that, so it will
+report such a seed now and then.
