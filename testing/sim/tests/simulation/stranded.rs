@@ -372,7 +372,8 @@ pub fn crowdable(seed: u64) -> Setup {
 
 /// The next owners have the dead log's values long before those that have replaced them.
 pub fn first_recovery_master_is_slow_to_migrate(world: &mut World) {
-    let (_, settled) = strand_a_recovery_master(world);
+    // So much is written that the migration takes several chunks, of which only the first comes.
+    let (_, settled) = strand_after_large_writes(world, 30);
     world.await_sent(|packet| {
         matches!(packet.message, Message::Master(ToMaster::MigrationChunk(_)))
     });
@@ -412,6 +413,11 @@ pub fn full_recovery_master_is_asked_for_every_key(world: &mut World) {
 /// Kills a master, and fills one of its recovery masters before the first chunk comes. Returns that
 /// recovery master, and the inherited keys that it has overwritten meanwhile.
 fn strand_a_recovery_master(world: &mut World) -> (Id, Vec<usize>) {
+    strand_after_large_writes(world, 0)
+}
+
+/// The same, and so many more of its inherited keys get large values first.
+fn strand_after_large_writes(world: &mut World, count: usize) -> (Id, Vec<usize>) {
     let cold = world.keys(|key| key.kind == KeyKind::Cold);
     let keys_of = |world: &World, master| -> Vec<usize> {
         let is_its =
@@ -433,12 +439,23 @@ fn strand_a_recovery_master(world: &mut World) -> (Id, Vec<usize>) {
     let recovery_master = world.await_recovery_master(subject);
     world.run_for(SECOND);
     let recovery_masters_keys = keys_of(world, recovery_master);
-    let settled: Vec<usize> = inherited
-        .into_iter()
+    let mut settled: Vec<usize> = inherited
+        .iter()
+        .copied()
         .filter(|key| recovery_masters_keys.contains(key))
         .step_by(3)
         .collect();
     settled.iter().for_each(|&key| world.set(key));
+    let small = own[subject.master]
+        .iter()
+        .filter(|key| !inherited.contains(key));
+    for &key in small
+        .filter(|key| recovery_masters_keys.contains(key))
+        .take(count)
+    {
+        assert!(grow(world, recovery_master, key));
+        settled.push(key);
+    }
     assert!(
         !own[recovery_master]
             .iter()
