@@ -239,3 +239,4 @@ Read by one who wrote none of it. The first two rows are about the audit's check
 | The simulated disk zeroes and counts the rest of a journal record's last sector (b9a83c7) | **Stricter.** It does what the real driver does, and each disk's charge must still be exact. |
 | The new check that a close lasts got two excuses (c014266) | **Both are right, but were too wide.** Each now needs a loss of power, and only a rotten journal counts as harm before the close. |
 | A new test of a lost rack holds packets from the last death, where its draft did from the first (b92ca56) | **Right.** The draft also delayed the verdicts, which the test is not about. The limit is the same, and without the fix the keys freeze for 5 s. |
+| The slow migration writes 30 more large values (dd9e0f3) | **Stricter.** Its migration had shrunk to one chunk, so a mutant escaped. No limit or assertion changed, and more keys are read. |

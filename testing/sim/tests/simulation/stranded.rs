@@ -228,7 +228,6 @@ fn a_lost_chunk_is_soon_sent_again_when_a_source_is_read_a_second_time() {
     });
 }
 
-/// Each side is well, and the migration source has stopped serving the slots.
 #[test]
 fn a_move_freezes_nothing_although_only_one_side_hears_of_it() {
     play(7, |world| only_one_side_hears_of_a_move(true, world));
@@ -261,6 +260,7 @@ fn only_one_side_hears_of_a_move(giver_hears: bool, world: &mut World) {
     assert!(took < world.timeout(), "the keys froze for {took:?}");
 }
 
+/// Each side is well, and the migration source has stopped serving the slots.
 #[test]
 fn a_move_ends_although_its_two_sides_cannot_reach_each_other() {
     play(7, |world| {
