@@ -21,7 +21,7 @@ Entries from before the renaming of terms keep the words of their time:
 | cramped; stranger | low on disk; unauthenticated client |
 
 ## Recovery
-- [freeze.md](freeze.md): how long a crash makes keys wait, and what each step takes
+- [freeze.md](freeze.md): how long a crash makes keys wait, and what each step takes; all runs are in [freeze-runs.txt](freeze-runs.txt)
 - [on-demand.md](on-demand.md): answering any key from the backups while the replay goes on
 - [freeze-first-version.md](freeze-first-version.md): the freeze when only recent keys came back early
 - [baseline.md](baseline.md): RAMCloud's plain recovery, which the others are measured against

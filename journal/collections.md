@@ -103,6 +103,9 @@ We have no quiet run since. These are two runs of each at f9f6c03, all four at o
 
 Valkey's `ZSCORE` ran while our boards were being loaded, so its 499 above is the fairer figure to compare with.
 
+One more run of each at dd9e0f3, on a quiet machine, in thousands a second: `ZSCORE` 461 against Valkey's 521 (0.88), `ZREVRANK` 181 against 159, the top ten 347 against 362,
+and `ZADD` 34 against 111 (0.31). Those meet the aims, the last with no margin.
+
 ## After a crash
 
 A rank is a chain of nine dependent reads at first, and of four once the upper branches are back. A command that needs

@@ -46,7 +46,7 @@ To Valkey:
 - One of our masters has its backups' cores to itself in `speed`, as Valkey's has its replicas'. In a cluster that is loaded
   evenly each of our nodes is both. And `speed` does not wait for disks, which `local up` does by default
   ([speed.md](speed.md) has both).
-- Our time for every key grows with the data that each disk must read, here 150 MB. Its time does not depend on size.
+- Our time until all is in memory grows with the data that each disk must read, here 150 MB. Its time does not depend on size.
 
 To us:
 - Valkey writes nothing to disk here, so a power cut would lose everything. It answers a `SET` before any replica has it.
@@ -60,7 +60,10 @@ on a busy machine both we and Valkey have had runs of 15 µs.
 
 ## Runs
 
-The README's table is three rounds at 9c362b3, the systems in turn, on 32 quiet cores. Our pipelined `SET`s are lower there than in the
+Our rows for `freeze` in the README are three runs at dd9e0f3, on a rented machine whose host withheld processor time in the second. They use the probes of cold and
+absent keys, where the other columns used the earlier ones. At 9c362b3 our recent keys took 0.28 to 0.30 s, and every key 1.63.
+
+The rest of the README's table is three rounds at 9c362b3, the systems in turn, on 32 quiet cores. Our pipelined `SET`s are lower there than in the
 table below, so we then ran old and new alternately: 631, 665, 749 and 665 thousand at 452c9f5, and 666, 705, 666 and 571 at 109db1a. It is noise.
 
 This was the table before:

@@ -36,7 +36,8 @@ after the fault, and every run is listed. In each, all 2.6 million values were r
 | silent | e50a221 | 111 | 513 | 678 | 1,510 | 359 | 2,896 |
 | silent | e50a221 | 121 | 514 | 655 | 1,640 | 458 | 2,623 |
 
-In the run that missed, the benchmark's own sender was up to 895 ms late. No run was on a quiet machine.
+In the run that missed, the benchmark's own sender was up to 895 ms late. None of those was on a quiet machine. On one that was (dd9e0f3, one run, a kill), the
+sample answered after 158 ms and every key after 504, other keys waited 162 ms, and all was in memory after 1,472.
 
 ## What we got wrong
 The simulator's story with racks failed in 6 of its first 320 seeds, each time because the coordinator waited 4.8 s for the dead to return, as it does in an outage of
