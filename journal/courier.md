@@ -4,7 +4,7 @@
 `send`: 8 µs for each 16 replies, 3 of them for waking the client. [io_uring](epoll-or-io-uring.md) had not helped, since the
 kernel does the same work either way. Huge pages gave a tenth at most, and the rest of the profile was flat.
 
-A send needs nothing of the node's state, so another thread can make it ([courier.rs](../crates/runtime/src/courier.rs)). It
+A send needs nothing of the node's state, so another thread can make it ([courier.rs](../crates/runtime/src/send_thread.rs)). It
 sits below TLS, and to a socket's owner its writes look like writes that would block, so the owners hardly changed.
 Splitting a turn's sends between two threads and waiting for both would have been simpler. It was not built: it saves at
 most half, and the serving thread would stall whenever the other lost its core.

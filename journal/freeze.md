@@ -1,9 +1,9 @@
 # The freeze
 
 **Summary.** The freeze is the time from a fault until the dead master's keys answer again, detection included. After a crash, any key now answers in
-**10 to 120 ms**, and a burst of thousands in 50 to 370, whatever the size of the master: 6 GB take hardly longer than 3. It used to take up to 4 s
-([freeze-first-version.md](freeze-first-version.md)). A machine that goes silent adds about 350 ms, since it must first be missed. No run had a wrong answer or a false death.
-**Limits were missed** where the host withheld processor time, and in every run with large values on a busy disk. [on-demand.md](on-demand.md) has the design.
+**10 to 150 ms**, and a burst of thousands in 45 to 370, whatever the size of the master: 6 GB take hardly longer than 3. Hard disks take about 1 s. It used to take up to 4 s
+([freeze-first-version.md](freeze-first-version.md)). A machine that goes silent adds about 350 ms, since it must first be missed. None of these runs had a wrong answer or a false death.
+**Limits were missed** in about a third of the runs on a rented machine that was short of processor time, in a few on our own, and with large values on a busy disk. [on-demand.md](on-demand.md) has the design.
 
 ## The runs
 
@@ -12,7 +12,7 @@ An independent load generator, which is not in this repository, made the faults 
 limits that are not shown; [freeze-runs.txt](freeze-runs.txt) has all figures.
 
 Each workload ran five times. The runs before the semicolon were on our own machine with 32 cores, at 98ff907 and 52733cd. Builds at low priority overlapped some of the first.
-The three after it were on a slower rented one with 32 cores, at 4746727 and twice at 98ff907. Its host withheld up to a quarter of the processor time in the first of those. Rows without a semicolon ran
+The three after it were on a slower rented one with 32 cores, at 4746727 and twice at 98ff907. Its host withheld processor time in all three, and most in the first. Rows without a semicolon ran
 at 4746727 on five virtual machines of 8 cores.
 
 | workload | passed | sample (limit) | every key (limit) | longest wait of other keys (limit) |
