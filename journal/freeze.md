@@ -27,20 +27,20 @@ at 4746727 on five virtual machines of 8 cores.
 | churn | 4 of 5 |  | 50, 58; 134, 82, **183** (150) | 37, 48; 2,788, 65, 89 |
 | second-crash | 3 of 5 |  | 52, 52; 82, 109, 63 (250) | 44, 17; **198**, **115**, 23 (100) |
 | tiny-keys | 5 of 5 |  | 156, 131; 144, 168, 156 (450) | 77, 56; 52, 84, 74 (150) |
-| blackout | 4 of 4 |  | 633; 872, 986, 732 (1,500) | 141; 96, 72, 39 |
-| spinning | 4 of 4 |  | 712; 1,070, 1,002, 976 (2,000) | 409; 301, 421, 338 |
+| blackout | 5 of 5 |  | 633, 1,178; 872, 986, 732 (1,500) | 141, 616; 96, 72, 39 |
+| spinning | 5 of 5 |  | 712, 847; 1,070, 1,002, 976 (2,000) | 409, 307; 301, 421, 338 |
 | zombie | 5 of 5 |  | 428, 421, 450, 454, 406 (480) | 30, 27, 30, 38, 26 (100) |
 | refused | 5 of 5 |  | 310, 292, 328, 317, 309 (600) | 17, 22, 38, 28, 38 |
-| two-at-once | 4 of 4 |  | 392; 408, 406, 397 (550) | 272; 26, 53, 57 (500) |
-| game-day | 3 of 4 |  | 442; **731**, 483, 458 (520) | 59; **165**, 66, 66 (150) |
-| silent | 3 of 4 |  | 464; **610**, 570, 567 (600) | 114; **193**, 148, 131 (150) |
-| thousand | 1 of 4 |  | 470; **4,942**, **1,138**, **795** (600) | 139; **4,692**, **641**, **281** (200) |
-| limping | 2 of 4 |  | 268; 294, 270, 268 | 29; **104**, 37, 39 (100) |
-| slow-and-busy | 0 of 4 |  | **625**; **1,593**, **1,272**, **503** (500) | **540**; **1,197**, **1,123**, 323 (500) |
-| flood | 2 of 4 |  | 411; **5,062**, 482, 1,092 (1,500) | 269; **5,176**, **1,443**, 499 (1,000) |
+| two-at-once | 5 of 5 |  | 392, 393; 408, 406, 397 (550) | 272, 22; 26, 53, 57 (500) |
+| game-day | 4 of 5 |  | 442, 427; **731**, 483, 458 (520) | 59, 48; **165**, 66, 66 (150) |
+| silent | 4 of 5 |  | 464, 496; **610**, 570, 567 (600) | 114, 112; **193**, 148, 131 (150) |
+| thousand | 2 of 5 |  | 470, 475; **4,942**, **1,138**, **795** (600) | 139, 181; **4,692**, **641**, **281** (200) |
+| limping | 2 of 5 |  | 268, 263; 294, 270, 268 | 29, 51; **104**, 37, 39 (100) |
+| slow-and-busy | 0 of 5 |  | **625**, **530**; **1,593**, **1,272**, **503** (500) | **540**, 490; **1,197**, **1,123**, 323 (500) |
+| flood | 3 of 5 |  | 411, 508; **5,062**, 482, 1,092 (1,500) | 269, 403; **5,176**, **1,443**, 499 (1,000) |
 | storm | 5 of 5 |  | 437, 432, 434, 445, 425 (600) | 48, 46, 123, 61, 32 (200) |
-| sidecar | 4 of 4 |  | 442; 427, 436, 439 (600) | 50; 36, 38, 28 (150) |
-| leaderboard | 4 of 4 |  | 170; 186, 209, 281 (400) | 40; 72, 57, 42 (150) |
+| sidecar | 5 of 5 |  | 442, 488; 427, 436, 439 (600) | 50, 53; 36, 38, 28 (150) |
+| leaderboard | 5 of 5 |  | 170, 238; 186, 209, 281 (400) | 40, 37; 72, 57, 42 (150) |
 
 | workloads | what they are |
 |---|---|
