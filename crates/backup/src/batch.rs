@@ -76,7 +76,7 @@ impl Batch {
     }
 
     /// Notes in each head how much of it is about to be confirmed, so that a file which later loses
-    /// its end does not pass for a shorter head (rule 4). These writes cost no sync: only a loss of
+    /// its end does not pass for a shorter head (rule: proof-of-end). These writes cost no sync: only a loss of
     /// power can take them.
     pub fn add_watermarks(&self, ops: &mut Vec<DiskOp>) {
         ops.push(DiskOp::StopOnFailure);

@@ -1,4 +1,4 @@
-//! What the bytes of a replica's file show that it holds. In doubt, it is less (invariant 6).
+//! What the bytes of a replica's file show that it holds. In doubt, it is less (rule: keep-while-needed).
 
 use scatterback_format::replica::{Block, Closing, HeadHeader, Header, Key, Unread, Watermark};
 use scatterback_probes::Mutant;

@@ -2,7 +2,7 @@
 //! lease.
 //!
 //! Only a head that this process opened is ever here. So a seal cannot be forgotten by restarting,
-//! and an old disk cannot confirm a write (rule 6).
+//! and an old disk cannot confirm a write (rule: seal-survives-restart).
 
 use crate::batch::{Achievement, Batch, Share};
 use crate::catalog::Stored;
@@ -114,7 +114,7 @@ impl Backup {
             || open.incarnation < me.first_incarnation
                 && !Mutant::OpenFromEarlierIncarnation.is_on();
         *highest = key.segment.max(*highest);
-        // Not sooner, since a master that is refused needs a coordinator to move on (rule 2).
+        // Not sooner, since a master that is refused needs a coordinator to move on (rule: close-before-count).
         let is_drained = me.is_draining && self.catalog.len() == 0;
         if is_late
             || is_drained
@@ -435,7 +435,7 @@ impl Backup {
         }
     }
 
-    /// Only for the mutant: takes up a head of an earlier process, which rule 6 forbids.
+    /// Only for the mutant: takes up a head of an earlier process, which rule: seal-survives-restart forbids.
     fn revive_head(&mut self, master: Addr, key: Key) {
         if let Some(Stored {
             header: Some(header),

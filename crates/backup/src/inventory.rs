@@ -1,6 +1,6 @@
 //! Telling others what is here, and freeing what they no longer need.
 //!
-//! A backup never decides that a replica is garbage (rule 14). It keeps sending inventories, to a
+//! A backup never decides that a replica is garbage (rule: free-only-when-told). It keeps sending inventories, to a
 //! live log's master and otherwise to the coordinator, and they answer with what may go.
 
 use crate::{Backup, Membership};

@@ -81,7 +81,7 @@ pub struct Backup {
     membership: Option<Membership>,
     is_stopping: bool,
     catalog: catalog::Catalog,
-    /// Kept only in memory: a later process refuses every head of an earlier one anyway (rule 6).
+    /// Kept only in memory: a later process refuses every head of an earlier one anyway (rule: seal-survives-restart).
     sealed: BTreeSet<LogId>,
     heads: heads::Heads,
     journal: journal::Journal,
@@ -166,7 +166,7 @@ impl Backup {
             is_draining: false,
         });
         self.identity.cluster = cluster;
-        // Rule 15. The masters need a moment to hear of this incarnation from the coordinator.
+        // (rule: replicas-are-rechecked) The masters need a moment to hear of this incarnation from the coordinator.
         self.announce_everything(now + self.config.timing.retry());
     }
 

@@ -1,4 +1,4 @@
-//! The disk scheduler (rule 16): it decides whose job goes next, and charges each job to the disk
+//! The disk scheduler (rule: heads-go-first): it decides whose job goes next, and charges each job to the disk
 //! limit.
 //!
 //! The scheduler keeps a model of the disk, on which a job takes its bytes divided by the rate,

@@ -264,7 +264,7 @@ impl Connection {
     }
 
     /// Ends the connection after the replies that are released. Silence is the only true answer to
-    /// a request that was appended and may or may not be saved (rule 8).
+    /// a request that was appended and may or may not be saved (rule: appended-is-never-refused).
     pub fn abort(&mut self) {
         let lies = self.is_in_doubt() && Mutant::RefuseAfterAppend.is_on();
         self.output.discard_gated();

@@ -7,9 +7,9 @@
 //! the rules to that:
 //!
 //! - A request has no effect, or is appended as one record. Once appended it gets its result or a
-//!   closed connection, never a reply that denies its effect (rule 8).
+//!   closed connection, never a reply that denies its effect (rule: appended-is-never-refused).
 //! - A reply stays in the connection's `Output` until all that it shows is saved.
-//! - While a slot is replayed, a request may look only at entries that are final (rule 13).
+//! - While a slot is replayed, a request may look only at entries that are final (rule: only-settled-keys-are-read).
 //!
 //! | file | concept |
 //! |---|---|

@@ -385,7 +385,7 @@ impl Active {
         }
     }
 
-    /// Recovers the dead logs that some slot needs, and retires the others (rule 14).
+    /// Recovers the dead logs that some slot needs, and retires the others (rule: free-only-when-told).
     fn follow_dead_logs(&mut self, turn: &mut Turn) {
         let state = &self.ledger.committed;
         let mut needed = BTreeSet::new();

@@ -395,7 +395,7 @@ impl Active {
             let log = self.ledger.draft.map.members[&node].log;
             for stretch in division.slots[run].chunk_by(|(one, _), (other, _)| one == other) {
                 let ((place, first), (_, last)) = (stretch[0], stretch[stretch.len() - 1]);
-                // Rule 12: a new assignment, whose entries cannot be mistaken for those of an
+                // (rule: entries-carry-their-epoch) a new assignment, whose entries cannot be mistaken for those of an
                 // earlier one.
                 let assignment = Assignment {
                     id: self.ledger.draft.last_assignment.next(),

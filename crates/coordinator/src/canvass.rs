@@ -1,4 +1,4 @@
-//! How many nodes a coordinator must hear before it trusts the store (rule 11).
+//! How many nodes a coordinator must hear before it trusts the store (rule: store-never-goes-back).
 //!
 //! Each node's answer carries the highest counter that it has seen, and so may show that the store
 //! has lost writes. That must be found out before taking over, because the new coordinator's own

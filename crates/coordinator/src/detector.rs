@@ -98,7 +98,7 @@ impl Detector {
         self.contacts.get(&node)?.health
     }
 
-    /// What the node keeps free for other masters' largest slots (rule 18).
+    /// What the node keeps free for other masters' largest slots (rule: room-for-failures).
     pub fn kept_bytes(&self, node: NodeId) -> u64 {
         let known = self.reserve.as_ref().zip(self.contacts.get(&node));
         known.map_or(0, |(reserve, it)| reserve.kept_for_large_slots(it.log))

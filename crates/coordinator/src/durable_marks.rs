@@ -2,7 +2,7 @@
 //! whole.
 //!
 //! After a restart of all of a head's backups, their disks are the only witnesses of where the log
-//! ends (rule 4), and three old ones would agree. So masters say how far they have got. That is too
+//! ends (rule: proof-of-end), and three old ones would agree. So masters say how far they have got. That is too
 //! frequent for the store, which gets it once a heartbeat, and together with a master's death.
 
 use crate::ledger::Ledger;

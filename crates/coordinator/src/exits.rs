@@ -1,4 +1,4 @@
-//! Acting on a watcher's proof that a node's process has exited (rule 7).
+//! Acting on a watcher's proof that a node's process has exited (rule: wait-out-the-lease).
 //!
 //! The proof is also the detection. The death is recorded at once, without a probe or a witness,
 //! and the record says that the log's new owners need not wait for its lease.

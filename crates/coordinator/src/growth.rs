@@ -1,4 +1,4 @@
-//! How far each master's data may grow, so that there is always room for dead masters' (rule 18).
+//! How far each master's data may grow, so that there is always room for dead masters' (rule: room-for-failures).
 //!
 //! The others have room for some masters' data when all the free memory, those masters' included,
 //! is at least those masters' capacity. So that much is held back, and each node holds back the

@@ -1,4 +1,4 @@
-//! Writing to the store (rule 10).
+//! Writing to the store (rule: store-before-acting).
 //!
 //! Decisions are checked against the *draft*, which includes all that has been proposed, so that
 //! they do not contradict each other. Only what is *committed* is ever acted on. Whatever is

@@ -69,7 +69,7 @@ pub struct Config {
     pub addr: Addr,
     /// Slots are first assigned when this many nodes have joined.
     pub initial_nodes: usize,
-    /// Data may grow only while the other nodes have room for this many of the largest (rule 18).
+    /// Data may grow only while the other nodes have room for this many of the largest (rule: room-for-failures).
     pub absorb: usize,
     /// And only while the other racks have room for any one rack's.
     pub absorb_rack: bool,
@@ -78,7 +78,7 @@ pub struct Config {
     /// Even out memory and requests. Otherwise slots move only off nodes that die or leave.
     pub rebalance: bool,
     /// A log whose head's backups have all restarted stays unavailable until an operator confirms
-    /// their disks (rule 4).
+    /// their disks (rule: proof-of-end).
     pub confirm_disks: bool,
     /// A new cluster starts at the highest of these.
     pub feature_levels: FeatureLevels,

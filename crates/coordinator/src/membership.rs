@@ -187,7 +187,7 @@ impl Active {
         }
     }
 
-    /// A dead log's min open segment never moves (rule 2): its end may have been chosen already.
+    /// A dead log's min open segment never moves (rule: close-before-count): its end may have been chosen already.
     pub fn raise_min_open_segment(
         &mut self,
         master: Addr,

@@ -34,7 +34,7 @@ pub struct Share {
     /// False while its rate may still be that of before a move.
     pub knows_requests: bool,
     pub free_bytes: u64,
-    /// What it keeps free for other masters' largest slots (rule 18).
+    /// What it keeps free for other masters' largest slots (rule: room-for-failures).
     pub kept_bytes: u64,
     pub is_leaving: bool,
     /// How many other logs it is taking slots from or migrating them to.

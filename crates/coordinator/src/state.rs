@@ -52,7 +52,7 @@ pub enum Process {
     /// Its watcher will reveal the secret that has this hash.
     #[n(1)]
     Watched(#[n(0)] ExitHash),
-    /// The secret has been revealed, so nobody need wait for the log's lease (rule 7).
+    /// The secret has been revealed, so nobody need wait for the log's lease (rule: wait-out-the-lease).
     #[n(2)]
     Exited,
 }

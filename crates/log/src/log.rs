@@ -103,7 +103,7 @@ impl Log {
     }
 
     /// Their entries become garbage. They need no tombstones, as their assignment never returns
-    /// (rule 12).
+    /// (rule: entries-carry-their-epoch).
     pub fn drop_slots(&mut self, slots: SlotRange) {
         slots.iter().for_each(|slot| self.drop_slot(slot));
     }

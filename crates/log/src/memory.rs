@@ -58,7 +58,7 @@ impl Log {
         self.grown_bytes
     }
 
-    /// Writes that would take [`Self::grown_bytes`] above this are refused (rule 18).
+    /// Writes that would take [`Self::grown_bytes`] above this are refused (rule: room-for-failures).
     pub fn set_grown_bytes_max(&mut self, most: i64) {
         self.grown_bytes_max = most;
     }

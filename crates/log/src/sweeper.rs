@@ -232,7 +232,7 @@ impl Log {
         None
     }
 
-    /// An expiry is a write like any other (rule 2). Returns whether the entry is dead now.
+    /// An expiry is a write like any other (rule: close-before-count). Returns whether the entry is dead now.
     fn expire(&mut self, lookup: Lookup, may_append: bool, turn: &mut Turn) -> bool {
         if self.find_live(lookup).is_none() {
             return true;

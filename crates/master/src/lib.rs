@@ -144,7 +144,7 @@ impl Master {
         now < self.replication.lease_until() || Mutant::ReadWithoutLease.is_on()
     }
 
-    /// False while there are too few machines for three backups (rule 9).
+    /// False while there are too few machines for three backups (rule: lease-without-writes).
     pub fn takes_writes(&self) -> bool {
         self.replication.takes_writes()
     }
@@ -197,7 +197,7 @@ impl Master {
         }
     }
 
-    /// Rule 18. A coordinator of the last release says only how much may be live.
+    /// (rule: room-for-failures) A coordinator of the last release says only how much may be live.
     pub fn limit_growth(&mut self, grown_bytes_max: Option<(LogId, i64)>, live_max: Option<u64>) {
         match (
             grown_bytes_max.filter(|_| !Mutant::LimitOnLiveBytes.is_on()),

@@ -2,7 +2,7 @@
 //!
 //! A coordinator may die when it has told only some nodes of a move. Giver and target would then
 //! send clients to each other until another coordinator came. Any node's map was recorded before it
-//! was sent (rule 10), so a newer one is as good from a neighbour.
+//! was sent (rule: store-before-acting), so a newer one is as good from a neighbour.
 //!
 //! Either side of a move may also be cut off from the coordinators alone, and would take seconds to
 //! notice. So each passes the news of the move to the other at once.

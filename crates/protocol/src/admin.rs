@@ -70,7 +70,7 @@ pub struct Status {
     pub ranges: usize,
     #[n(4)]
     pub assignments: usize,
-    /// How many masters' data the free memory is meant to have room for (rule 18).
+    /// How many masters' data the free memory is meant to have room for (rule: room-for-failures).
     #[n(5)]
     pub absorb: usize,
     #[n(6)]
@@ -99,7 +99,7 @@ pub struct Status {
 /// What the active coordinator knows about racks, beyond what the nodes say of themselves.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode, Serialize)]
 pub struct RackStatus {
-    /// Growth is limited so that the other racks have room for any one rack's data (rule 18).
+    /// Growth is limited so that the other racks have room for any one rack's data (rule: room-for-failures).
     #[n(0)]
     pub is_absorbed: bool,
     /// The rack of the active coordinator and of each standby that it hears, where that is known.

@@ -9,7 +9,7 @@ use crate::map::{ClusterMap, Duty, Member};
 use crate::message::{CopyOrder, CopyOutcome, CopyReport, ToBackup};
 use crate::{Addr, LogId, NodeId, Retry, SegmentId, Time, Timing};
 
-/// One incarnation of a backup. What it held in an earlier one has to be checked again (rule 15).
+/// One incarnation of a backup. What it held in an earlier one has to be checked again (rule: replicas-are-rechecked).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct BackupId {
     pub node: NodeId,

@@ -1,4 +1,4 @@
-//! How a node's process is proven to have exited (rule 7).
+//! How a node's process is proven to have exited (rule: wait-out-the-lease).
 //!
 //! Each node starts a *watcher*, a small process on the same machine. The watcher draws a secret,
 //! gives the node only its hash, and reveals the secret once the kernel says that the node's

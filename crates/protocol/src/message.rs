@@ -82,7 +82,7 @@ pub enum ToNode {
         /// It is the active one, and its store answers.
         #[n(4)]
         can_record: bool,
-        /// How far writes may take this log's [`Health::grown_bytes`] (rule 18).
+        /// How far writes may take this log's [`Health::grown_bytes`] (rule: room-for-failures).
         #[n(5)]
         grown_bytes_max: Option<(LogId, i64)>,
     },

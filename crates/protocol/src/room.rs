@@ -1,4 +1,4 @@
-//! Whether the others have room for some masters' data, counted in whole slots (rule 18).
+//! Whether the others have room for some masters' data, counted in whole slots (rule: room-for-failures).
 //!
 //! Free memory cannot simply be added up, because a slot has one owner. So each master reports its
 //! few largest slots, and those are placed one by one. All its other slots are no larger than the

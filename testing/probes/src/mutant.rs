@@ -12,9 +12,9 @@ listed_enum! {
         /// A read is answered from an entry that a write replaced while the slot was being
         /// replayed.
         SavedReadTrustsReplay,
-        /// Rule 8: a request that was appended to a log that died is told that it had no effect.
+        /// (rule: appended-is-never-refused) a request that was appended to a log that died is told that it had no effect.
         RefuseAfterAppend,
-        /// Rule 13: a key is served during replay before it is final.
+        /// (rule: only-settled-keys-are-read) a key is served during replay before it is final.
         ServeBeforeFinal,
         /// A key is shown as expired without a tombstone, so a slower clock can revive it.
         ExpiryWithoutWrite,
@@ -65,67 +65,67 @@ listed_enum! {
         /// A dead log's entries are served while the recovery master that handed them on has yet to
         /// migrate its own writes.
         SettledBeforeMigrated,
-        /// Rule 1: a head ends with all that was sent to it, which then passes for saved.
+        /// (rule: fixed-backups) a head ends with all that was sent to it, which then passes for saved.
         KeepUnsavedTail,
-        /// Rule 2: a new head counts without waiting for closes or the min open segment.
+        /// (rule: close-before-count) a new head counts without waiting for closes or the min open segment.
         HeadCountsAtOnce,
-        /// Rule 2: closing the last head that counted is enough, although a later one was abandoned.
+        /// (rule: close-before-count) closing the last head that counted is enough, although a later one was abandoned.
         CountPastAbandonedHead,
-        /// Rule 7: a head that does not count yet gives a lease without the old one's backups.
+        /// (rule: wait-out-the-lease) a head that does not count yet gives a lease without the old one's backups.
         LeaseFromNewHeadAlone,
-        /// Rule 2: the old head is closed before the new one is open.
+        /// (rule: close-before-count) the old head is closed before the new one is open.
         CloseBeforeOpen,
-        /// Rule 2: a dead master is told that its min open segment was raised.
+        /// (rule: close-before-count) a dead master is told that its min open segment was raised.
         RaiseDeadMinOpenSegment,
-        /// Rule 2: recovery believes a head below the min open segment.
+        /// (rule: close-before-count) recovery believes a head below the min open segment.
         IgnoreMinOpenSegment,
-        /// Rule 3: a replica is used although it does not match the digest.
+        /// (rule: digest-defines-log) a replica is used although it does not match the digest.
         BelieveAnyReplica,
-        /// Rule 3: a log is replayed without the segments that cannot be found.
+        /// (rule: digest-defines-log) a log is replayed without the segments that cannot be found.
         IgnoreMissingSegments,
-        /// Rule 3: a digest drops entries whose replacements are not saved yet.
+        /// (rule: digest-defines-log) a digest drops entries whose replacements are not saved yet.
         PublishBeforeSaved,
-        /// Rule 4: a restarted backup's open replica proves the end alone.
+        /// (rule: proof-of-end) a restarted backup's open replica proves the end alone.
         TrustRestartedReplica,
-        /// Rule 4: old disks are believed although their master had saved more.
+        /// (rule: proof-of-end) old disks are believed although their master had saved more.
         IgnoreDurableMark,
-        /// Rule 4: restarted backups are believed without the confirmation that was asked for.
+        /// (rule: proof-of-end) restarted backups are believed without the confirmation that was asked for.
         SkipConfirmation,
-        /// Rule 4: a head is confirmed beyond its watermark, so that a cut can pass for its end.
+        /// (rule: proof-of-end) a head is confirmed beyond its watermark, so that a cut can pass for its end.
         LateWatermark,
-        /// Rule 4: an unsynced head is believed after a reboot.
+        /// (rule: proof-of-end) an unsynced head is believed after a reboot.
         TrustHeadAfterReboot,
-        /// Rule 4: the newest head that can be found is the end, although it is closed.
+        /// (rule: proof-of-end) the newest head that can be found is the end, although it is closed.
         ClosedHeadIsEnd,
-        /// Rule 5: the end is recorded without being brought to three copies.
+        /// (rule: end-recorded-first) the end is recorded without being brought to three copies.
         RecordEndUncopied,
-        /// Rule 5: a clean stop does not wait for its heads to be synced and marked.
+        /// (rule: end-recorded-first) a clean stop does not wait for its heads to be synced and marked.
         StopWithoutCheckpointing,
-        /// Rule 5: replicas are freed before the min open segment has passed them.
+        /// (rule: end-recorded-first) replicas are freed before the min open segment has passed them.
         FreeAboveMinOpenSegment,
-        /// Rule 6: a sealed log's heads stay open.
+        /// (rule: seal-survives-restart) a sealed log's heads stay open.
         AppendAfterSeal,
-        /// Rule 6: a backup takes appends for a head that an earlier process opened.
+        /// (rule: seal-survives-restart) a backup takes appends for a head that an earlier process opened.
         AppendAfterRestart,
-        /// Rule 6: a backup takes an open that was meant for an earlier process.
+        /// (rule: seal-survives-restart) a backup takes an open that was meant for an earlier process.
         OpenFromEarlierIncarnation,
-        /// Rule 7: a new owner does not wait for the old lease to run out.
+        /// (rule: wait-out-the-lease) a new owner does not wait for the old lease to run out.
         NoWaitForLease,
-        /// Rule 7: a refused connection is taken for proof that a process has exited.
+        /// (rule: wait-out-the-lease) a refused connection is taken for proof that a process has exited.
         RefusalProvesExit,
-        /// Rule 7: a watcher's report is applied to whichever process now has the node's address.
+        /// (rule: wait-out-the-lease) a watcher's report is applied to whichever process now has the node's address.
         ExitEndsSuccessor,
-        /// Rule 7: the exit of one source's master ends the wait for the others' leases too.
+        /// (rule: wait-out-the-lease) the exit of one source's master ends the wait for the others' leases too.
         ExitLiftsAllFences,
-        /// Rule 9: a head with fewer than three backups takes writes.
+        /// (rule: lease-without-writes) a head with fewer than three backups takes writes.
         WriteWithFewBackups,
-        /// Rule 10: a min open segment is confirmed before the store has it.
+        /// (rule: store-before-acting) a min open segment is confirmed before the store has it.
         ActBeforeRecording,
-        /// Rule 11: a coordinator works from a store that is behind what nodes have seen.
+        /// (rule: store-never-goes-back) a coordinator works from a store that is behind what nodes have seen.
         IgnoreOldStore,
-        /// Rule 11: a coordinator that has just started takes over as soon as one node answers.
+        /// (rule: store-never-goes-back) a coordinator that has just started takes over as soon as one node answers.
         TrustStoreUnasked,
-        /// Rule 12: replay takes entries of any assignment.
+        /// (rule: entries-carry-their-epoch) replay takes entries of any assignment.
         ReplayOtherAssignments,
         /// A new owner does not number its writes above its sources'.
         ReuseSequenceNumbers,
@@ -135,29 +135,29 @@ listed_enum! {
         DropSourcesEarly,
         /// Earlier sources stay unread although the master that had them in memory has died.
         SkipSourcesForGood,
-        /// Rule 14: a backup frees a log because its map shows no master for it.
+        /// (rule: free-only-when-told) a backup frees a log because its map shows no master for it.
         FreeWhenMapLacksLog,
-        /// Rule 14: a log is retired while it is still a source.
+        /// (rule: free-only-when-told) a log is retired while it is still a source.
         RetireSources,
-        /// Rule 1: two backups of a segment may be on one machine.
+        /// (rule: fixed-backups) two backups of a segment may be on one machine.
         BackupsShareMachine,
-        /// Invariant 1: a master chooses its backups without regard to racks.
+        /// (rule: three-copies) a master chooses its backups without regard to racks.
         IgnoreRacks,
-        /// Rule 15: a master counts on replicas whose backup has died since.
+        /// (rule: replicas-are-rechecked) a master counts on replicas whose backup has died since.
         TrustDeadHolders,
-        /// Rule 15: replicas are never read back until a recovery needs them.
+        /// (rule: replicas-are-rechecked) replicas are never read back until a recovery needs them.
         NoScrubbing,
-        /// Rule 15: nobody replaces the lost replicas of a dead log.
+        /// (rule: replicas-are-rechecked) nobody replaces the lost replicas of a dead log.
         NoSourceRepair,
-        /// Rule 16: the disk limit holds nothing back.
+        /// (rule: heads-go-first) the disk limit holds nothing back.
         IgnoreDiskLimit,
-        /// Rule 17: garbage on disk is cleaned only when memory runs short.
+        /// (rule: garbage-is-bounded) garbage on disk is cleaned only when memory runs short.
         NoDiskCleaning,
-        /// Rule 18: data grows until each master is full.
+        /// (rule: room-for-failures) data grows until each master is full.
         IgnoreGrowthLimit,
-        /// Rule 18: the room that slots leave behind when they move is filled again.
+        /// (rule: room-for-failures) the room that slots leave behind when they move is filled again.
         LimitOnLiveBytes,
-        /// Rule 16: copies give way to look-ups and replays even if memory is waiting for them.
+        /// (rule: heads-go-first) copies give way to look-ups and replays even if memory is waiting for them.
         CopiesAlwaysGiveWay,
         /// An owner that hands slots on drops what clients wrote there, with what it had replayed.
         ShedOwnWrites,

@@ -130,7 +130,7 @@ impl Observer {
     pub fn is_known_limit(&self, lost: &IncompleteLog) -> bool {
         let mut heads = self.heads.get(&lost.log).into_iter().flatten();
         if lost.end_proven {
-            // Rule 5: its end was recorded when only two machines could hold it, and those were
+            // (rule: end-recorded-first) its end was recorded when only two machines could hold it, and those were
             // harmed.
             let Some(head) = heads.find(|head| lost.missing_segments == [head.open.segment]) else {
                 return false;
@@ -141,7 +141,7 @@ impl Observer {
                 able.is_subset(&harmed) && up.intersection(&harmed).count() >= 2
             });
         }
-        // Rule 4: one copy of a head proves nothing once its backup has restarted.
+        // (rule: proof-of-end) one copy of a head proves nothing once its backup has restarted.
         heads
             .filter(|head| head.open.backups.len() == COPIES)
             .any(|head| {

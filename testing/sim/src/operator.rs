@@ -79,7 +79,7 @@ impl World {
     }
 
     /// Every key must be readable and writable, and the cluster as safe as a new one. Logs may stay
-    /// incomplete only if `may_have_lost`, or by rule 4; accepting their loss must then finish the
+    /// incomplete only if `may_have_lost`, or by rule: proof-of-end; accepting their loss must then finish the
     /// job.
     pub fn demand_recovery(&mut self, may_have_lost: bool) {
         self.await_health(may_have_lost);
@@ -97,7 +97,7 @@ impl World {
         self.await_health(false);
     }
 
-    /// Rule 11: restarted on a store that has lost writes, every coordinator must wait, and write
+    /// (rule: store-never-goes-back) restarted on a store that has lost writes, every coordinator must wait, and write
     /// nothing to it. The true store is put back afterwards.
     pub fn demand_refusal_of(&mut self, old: Store) {
         self.demand_refusal_while(old, |_| {});
@@ -162,7 +162,7 @@ impl World {
         }
     }
 
-    /// Rule 4: once none of a head's backups has run without a break, all three must answer. If one
+    /// (rule: proof-of-end) once none of a head's backups has run without a break, all three must answer. If one
     /// is gone for good, only an operator can end the wait.
     fn awaits_the_gone(&self, lost: &IncompleteLog) -> bool {
         let mut heads = self.observer.heads.get(&lost.log).into_iter().flatten();

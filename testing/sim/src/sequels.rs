@@ -19,7 +19,7 @@ pub type Sequel = (&'static str, Setup, fn(&mut World));
 const FAILOVER_TIMEOUTS: u32 = 10;
 const FILL_ROUNDS_MAX: u32 = 14;
 const FULL_PERCENT: RangeInclusive<u64> = 85..=90;
-/// With fewer nodes and larger slots, rule 18 may stop the filling this early.
+/// With fewer nodes and larger slots, rule: room-for-failures may stop the filling this early.
 const SMALL_FULL_PERCENT_MIN: u64 = 75;
 
 pub fn of(seed: u64) -> Option<Sequel> {
@@ -109,7 +109,7 @@ fn demand_failover(world: &mut World) {
         .for_each(|reader| drop(world.finish(reader, deadline - world.now)));
 }
 
-/// Every node is 85 to 90% full. Then comes a storm, or one node dies for good, for which rule 18
+/// Every node is 85 to 90% full. Then comes a storm, or one node dies for good, for which rule: room-for-failures
 /// has kept room.
 fn full_cluster(world: &mut World) {
     world.await_service();
@@ -134,7 +134,7 @@ fn full_cluster(world: &mut World) {
     world.demand_clean_memory();
 }
 
-/// Adds cold keys until each node has its share, or rule 18 keeps the rest of its memory free.
+/// Adds cold keys until each node has its share, or rule: room-for-failures keeps the rest of its memory free.
 fn fill(world: &mut World) {
     let percent = world.rng.u64(FULL_PERCENT);
     let mut tags = 0..;

@@ -17,7 +17,7 @@ pub struct Scan {
     has_damage: bool,
 }
 
-/// A segment that has matched the digest (rule 3).
+/// A segment that has matched the digest (rule: digest-defines-log).
 pub struct Segment {
     bytes: Bytes,
     /// The sound ones.

@@ -1,5 +1,5 @@
-//! Keeping three copies of a dead log: of its end before that is recorded (rule 5), and of all its
-//! segments for as long as it is a source (rule 15).
+//! Keeping three copies of a dead log: of its end before that is recorded (rule: end-recorded-first), and of all its
+//! segments for as long as it is a source (rule: replicas-are-rechecked).
 
 use super::View;
 use super::replica_map::{Answer, ReplicaMap};

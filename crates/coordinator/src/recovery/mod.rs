@@ -52,7 +52,7 @@ pub struct Recovery {
     digest: Option<HeadDigest>,
     /// The head whose digest was last asked for, and when.
     digest_asked: Option<(SegmentId, Time)>,
-    /// Until then, the dead master may hold a lease (rule 7).
+    /// Until then, the dead master may hold a lease (rule: wait-out-the-lease).
     fence: Option<Time>,
     /// When its process was first known to have exited, which ends the fence.
     exited: Option<Time>,
@@ -363,7 +363,7 @@ impl Recovery {
         report
     }
 
-    /// Rule 5: an end is recorded only when it can no longer be lost.
+    /// (rule: end-recorded-first) an end is recorded only when it can no longer be lost.
     fn find_end(&mut self, record: &LogRecord, view: View, turn: &mut Turn) -> Option<End> {
         self.locator = None;
         let lease = turn.config.timing.lease();

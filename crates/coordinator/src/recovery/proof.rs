@@ -1,4 +1,4 @@
-//! Proving where a dead log ends (rule 4).
+//! Proving where a dead log ends (rule: proof-of-end).
 //!
 //! A head that is still open on a backup which has sealed the log can never be followed by one that
 //! counts: that backup will not close it, and a dead log's min open segment does not move. So every
@@ -160,7 +160,7 @@ fn by_unbroken_replica(
     let head = unbroken()
         .map(|(_, segment, _)| segment)
         .min_by_key(|segment| segment.length)?;
-    // A lease needs all three backups, so it ends with the earliest of their last grants (rule 7).
+    // A lease needs all three backups, so it ends with the earliest of their last grants (rule: wait-out-the-lease).
     let fence = unbroken().map(|(answer, ..)| answer.lease_until).min()?;
     Some(Proven {
         head: Some(head),

@@ -86,7 +86,7 @@ impl ReplicaMap {
             })
     }
 
-    /// The replicas that match (rule 3).
+    /// The replicas that match (rule: digest-defines-log).
     pub fn holders(&self, segment: SegmentInfo) -> impl Iterator<Item = (&Answer, &Replica)> {
         self.replicas_of(segment.id)
             .filter(move |(_, replica)| replica.covers(&segment))

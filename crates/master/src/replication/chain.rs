@@ -240,7 +240,7 @@ impl Chain {
         self.fence.min_open_segment_raised(to);
     }
 
-    /// The only place where a write becomes saved, or the lease longer (rules 2 and 7).
+    /// The only place where a write becomes saved, or the lease longer (rule: close-before-count, and rule: wait-out-the-lease).
     pub fn count_confirmations(&mut self, log: &mut Log, placement: &Placement, now: Time) {
         let Some(head) = &mut self.head else { return };
         if head.takes_writes() || placement.can_expect_no_more_than(head.backups().count()) {
@@ -336,7 +336,7 @@ impl Chain {
         }
     }
 
-    /// A master gives up on a backup without waiting for a verdict on it (rule 1), but only if a
+    /// A master gives up on a backup without waiting for a verdict on it (rule: fixed-backups), but only if a
     /// new head can help.
     fn reason_to_leave(&self, placement: &mut Placement, turn: &Turn) -> Option<Trouble> {
         let head = self.head()?;
@@ -479,7 +479,7 @@ impl Chain {
         }
     }
 
-    /// The head joins the log with what is saved. The rest will be appended again (rule 1).
+    /// The head joins the log with what is saved. The rest will be appended again (rule: fixed-backups).
     fn end_head(&mut self, parts: &mut Parts, turn: &Turn) {
         let Some(mut head) = self.head.take() else {
             return;

@@ -1,4 +1,4 @@
-//! Making sure that recovery cannot take an earlier head for the end of the log (rule 2).
+//! Making sure that recovery cannot take an earlier head for the end of the log (rule: close-before-count).
 //!
 //! There are two ways, and whichever comes first will do. All three backups of every earlier head
 //! close it, which needs no coordinator. Or the coordinator records a *min open segment* above
@@ -84,7 +84,7 @@ impl Fence {
     }
 
     /// When the newest request was sent that has been answered by every backup that could prove an
-    /// ended head to be the end (rule 7).
+    /// ended head to be the end (rule: wait-out-the-lease).
     pub fn granted(&self) -> Option<Time> {
         let granted = self.ended.iter().map(Head::granted).min();
         granted.filter(|_| self.is_complete)

@@ -1,4 +1,4 @@
-//! One head: a segment that is being written to three backups, which never change (rule 1).
+//! One head: a segment that is being written to three backups, which never change (rule: fixed-backups).
 //!
 //! A head mirrors one stretch of one of the log's buffers. When it ends early, the next head simply
 //! carries on from there, and nothing moves in memory.
@@ -183,7 +183,10 @@ impl Head {
         now: Time,
         out: &mut Outbox,
     ) -> bool {
-        assert!(self.is_open(), "data shows that all three opened (rule 4)");
+        assert!(
+            self.is_open(),
+            "data shows that all three opened (rule: proof-of-end)"
+        );
         let (buffer, start) = *self
             .start
             .get_or_insert((appended.buffer, appended.range.start));
@@ -357,7 +360,7 @@ impl Head {
     }
 
     /// Ends it at what is saved, and returns the whole records beyond that, which the next head
-    /// must have (rule 1).
+    /// must have (rule: fixed-backups).
     pub fn end(&mut self) -> VecDeque<Appended> {
         if Mutant::KeepUnsavedTail.is_on()
             && let Some((_, sent)) = self.in_flight.drain(..).next_back()

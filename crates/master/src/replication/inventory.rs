@@ -1,4 +1,4 @@
-//! Comparing what a backup says that it holds with what it is thought to hold (rules 14 and 15).
+//! Comparing what a backup says that it holds with what it is thought to hold (rule: free-only-when-told, and rule: replicas-are-rechecked).
 //!
 //! This is how a master learns of replicas that have rotted or been wiped, takes back those that a
 //! restarted backup still has, and frees those whose `Free` message was lost.
@@ -54,7 +54,7 @@ pub fn reconcile(
             }
             None => segments.is_forgotten(id) && chain.is_past(id),
         };
-        // Rule 5: a head's file goes only when the min open segment is above it.
+        // (rule: end-recorded-first) a head's file goes only when the min open segment is above it.
         if is_spare && is_head && id >= chain.earliest_end() {
             segments.want_min_open_segment(id.next());
         } else if is_spare {

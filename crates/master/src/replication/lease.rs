@@ -1,4 +1,4 @@
-//! Until when the master may answer for its slots (rule 7).
+//! Until when the master may answer for its slots (rule: wait-out-the-lease).
 
 use scatterback_protocol::time::drift;
 use scatterback_protocol::{Time, Timing};

@@ -211,7 +211,7 @@ impl Placement {
     }
 
     /// Three backups if at all possible, starting with those to `keep`. With fewer, the head takes
-    /// no writes (rule 9).
+    /// no writes (rule: lease-without-writes).
     pub fn for_head(&mut self, keep: &[BackupId], one_will_do: bool, turn: &Turn) -> Vec<BackupId> {
         let is_fit =
             |backup: &BackupId| backup.is_alive(turn.map) && self.is_still_eligible(*backup);

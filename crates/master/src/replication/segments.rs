@@ -167,7 +167,7 @@ impl Segments {
         });
     }
 
-    /// Rule 15: a backup that has died holds nothing, until its next incarnation shows otherwise.
+    /// (rule: replicas-are-rechecked) a backup that has died holds nothing, until its next incarnation shows otherwise.
     pub fn follow_map(&mut self, map: &ClusterMap) {
         if Mutant::TrustDeadHolders.is_on() {
             return;
@@ -325,7 +325,7 @@ impl Segments {
         !self.all.contains_key(&id) && self.retired.iter().all(|retired| retired.id != id)
     }
 
-    /// Rule 5: a segment is freed only when no recovery can end the log where it is still needed.
+    /// (rule: end-recorded-first) a segment is freed only when no recovery can end the log where it is still needed.
     pub fn free_retired(&mut self, earliest_end: SegmentId, turn: &mut Turn) {
         while let Some(retired) = self
             .retired

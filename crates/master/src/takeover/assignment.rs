@@ -41,7 +41,7 @@ pub struct Source {
     pub log: LogId,
     pub epoch: AssignmentId,
     pub state: SourceState,
-    /// Until then, the source's master may be answering for these slots (rule 7).
+    /// Until then, the source's master may be answering for these slots (rule: wait-out-the-lease).
     fence: Time,
     /// Why the coordinator cannot find the end of its log.
     blocked: Option<String>,

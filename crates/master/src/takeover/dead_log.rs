@@ -414,7 +414,7 @@ impl DeadLog {
     }
 
     /// The log may have had the slot under another slot epoch, whose deletions are elsewhere
-    /// (rule 12).
+    /// (rule: entries-carry-their-epoch).
     fn wants(&self, slot: Slot, epoch: AssignmentId) -> bool {
         let range = self.slots.partition_point(|(slots, _)| slots.last < slot);
         self.slots.get(range).is_some_and(|&(slots, wanted)| {

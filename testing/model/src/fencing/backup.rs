@@ -241,7 +241,7 @@ impl Fencing {
         }
     }
 
-    /// Rule 6: only a replica that this process opened, so that a restart cannot undo a seal.
+    /// (rule: seal-survives-restart) only a replica that this process opened, so that a restart cannot undo a seal.
     fn usable(&self, backup: &Backup, head: HeadId) -> Option<Replica> {
         let is_own = backup.unbroken[usize::from(head)] || self.has(Flaw::ResumeAfterRestart);
         backup
@@ -274,7 +274,7 @@ impl Fencing {
             self.seal_steps(backup, head + 1, found, Disk::Old, offer);
         }
         found[head] = None;
-        // Rule 5: the min open segment passes a head before any of its replicas is freed, so only a
+        // (rule: end-recorded-first) the min open segment passes a head before any of its replicas is freed, so only a
         // fault removes one.
         let freed = replica.closed && self.has(Flaw::FreeAboveMinOpenSegment);
         self.seal_steps(

@@ -74,7 +74,7 @@ impl Fencing {
             if master.phase(head) == Phase::Open && self.may_count(state, head) {
                 offer(MasterStep::Count(head));
             }
-            // Rule 1: a head ends at its acknowledged length, and nothing more is asked of it.
+            // (rule: fixed-backups) a head ends at its acknowledged length, and nothing more is asked of it.
             let is_current = head == master.current;
             if (is_current || self.has(Flaw::OkFromEndedHead)) && self.may_say_ok(state, head) {
                 offer(MasterStep::SayOk(head));
@@ -112,7 +112,7 @@ impl Fencing {
     }
 
     /// Whether the master holds, or can come to hold, a lease that starts with the watched request.
-    /// Rule 7: it needs an answer or a close from each backup of each head since one that counted.
+    /// (rule: wait-out-the-lease) it needs an answer or a close from each backup of each head since one that counted.
     pub(super) fn has_watched_lease(&self, state: &State) -> bool {
         let Some(newest) = state.master.watched else {
             return false;
@@ -155,7 +155,7 @@ impl Fencing {
         state.master.phase(head) != Phase::Opening || self.has(Flaw::MinOpenSegmentBeforeOpen)
     }
 
-    /// Rule 2: no earlier head may be provable any more.
+    /// (rule: close-before-count) no earlier head may be provable any more.
     fn may_count(&self, state: &State, head: HeadId) -> bool {
         if state.min_open_segment >= Some(head) {
             return true;

@@ -104,7 +104,7 @@ impl Model for Fencing {
                 steps.push(Step::Backup(index, step))
             });
         }
-        // Rule 2: a dead log's min open segment never moves.
+        // (rule: close-before-count) a dead log's min open segment never moves.
         if state.death.is_none() || self.has(Flaw::MinOpenSegmentMovesAfterDeath) {
             let asked = |&head: &HeadId| {
                 Some(head) > state.min_open_segment && self.sent_raise_min_open_segment(state, head)

@@ -1,4 +1,4 @@
-//! What a coordinator may conclude from the answers to its seals: rules 4 and 7.
+//! What a coordinator may conclude from the answers to its seals: rule: proof-of-end, and rule: wait-out-the-lease.
 
 use super::backup::{Answer, Replica};
 use super::{Fencing, Flaw, HeadId, State};

@@ -1,4 +1,4 @@
-//! The master's watcher, whose report of an exit spares new owners the wait for the lease (rule 7).
+//! The master's watcher, whose report of an exit spares new owners the wait for the lease (rule: wait-out-the-lease).
 //!
 //! The node had an earlier process too. That one's secret was revealed long ago, and may arrive at
 //! any step. So may a refused connection, since a firewall can cause one.

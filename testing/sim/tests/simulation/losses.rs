@@ -262,7 +262,7 @@ pub fn power_is_lost_after_a_clean_stop(world: &mut World) {
     world.demand_recovery(false);
 }
 
-/// Rule 11. In every other world the nodes restart too, and have only their disks to go by.
+/// (rule: store-never-goes-back) In every other world the nodes restart too, and have only their disks to go by.
 pub fn store_goes_back(world: &mut World) {
     let old = world.store.clone();
     let subject = world.subject();

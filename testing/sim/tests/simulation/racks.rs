@@ -140,7 +140,7 @@ fn a_master_that_cannot_reach_one_of_four_racks_goes_on_saving_writes() {
     );
 }
 
-/// Rule 18.
+/// (rule: room-for-failures)
 #[test]
 fn a_cluster_that_is_filled_to_its_limit_has_room_for_a_rack() {
     let setup = |seed| Setup {

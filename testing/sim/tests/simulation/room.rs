@@ -1,5 +1,5 @@
 //! Clusters that are nearly full. Slots cannot be divided, so a recovery needs room for each of them
-//! whole (rule 18).
+//! whole (rule: room-for-failures).
 
 use crate::limits::small_memories;
 use crate::stage::{FOREVER, SECOND, Stage, play_with};
