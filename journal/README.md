@@ -21,7 +21,7 @@ Entries from before the renaming of terms keep the words of their time:
 | cramped; stranger | low on disk; unauthenticated client |
 
 ## Recovery
-- [freeze.md](freeze.md): how long a crash makes keys wait, and what each step takes; all runs are in [freeze-runs.txt](freeze-runs.txt)
+- [freeze.md](freeze.md): how long a crash makes keys wait, and what each step takes; all runs are in [data/freeze-runs.txt](data/freeze-runs.txt)
 - [on-demand.md](on-demand.md): answering any key from the backups while the replay goes on
 - [freeze-first-version.md](freeze-first-version.md): the freeze when only recent keys came back early
 - [baseline.md](baseline.md): RAMCloud's plain recovery, which the others are measured against
@@ -37,7 +37,7 @@ Entries from before the renaming of terms keep the words of their time:
 - [slot-ranges.md](slot-ranges.md): a node that returns gets its own slots back, so the map stays small
 - [replay.md](replay.md): how fast an heir takes in its share, and how many heirs there are
 - [full-size.md](full-size.md): masters of 60 GB among 400 and 1,000, simulated
-- [full-size-replay.md](full-size-replay.md): the same when keys waited for the replay; more tables are in [full-size-runs.txt](full-size-runs.txt)
+- [full-size-replay.md](full-size-replay.md): the same when keys waited for the replay; more tables are in [data/full-size-replay-runs.txt](data/full-size-replay-runs.txt)
 - [separate-machines.md](separate-machines.md): faults on 7 to 159 real machines, and what sets their floor
 - [repeated-faults.md](repeated-faults.md): a fault every 10 s on slow machines, and what was sent twice
 - [starting-a-thousand-nodes.md](starting-a-thousand-nodes.md): 1,000 nodes on one machine
@@ -65,16 +65,16 @@ Entries from before the renaming of terms keep the words of their time:
 - [proxy.md](proxy.md): keeping a pipeline's order through retries, pushing the map, and what the proxy costs
 - [stock-clients.md](stock-clients.md): what four stock clients need to ride out a failure
 - [snapshots.md](snapshots.md): reading a slot at one instant while it is written, and moving in from Redis
-- [horizon.md](horizon.md): how a key expires while writes are refused
+- [expiry-watermark.md](expiry-watermark.md): how a key expires while writes are refused
 - [expensive-requests.md](expensive-requests.md): searching for requests that hold the serving thread, by CPU time
 - [greedy-clients.md](greedy-clients.md): keeping a lone reader quick beside a flood
 
 ## Speed and the network
 - [speed.md](speed.md): where the time goes, and the aims that we miss
 - [saved-reads.md](saved-reads.md): a read need not wait for another connection's write
-- [courier.md](courier.md): a second thread for sends, and when it does harm
+- [send-thread.md](send-thread.md): a second thread for sends, and when it does harm
 - [replication-thread.md](replication-thread.md): taking replication off the thread that serves reads
-- [waiting-awake.md](waiting-awake.md): when a node polls instead of sleeping
+- [busy-polling.md](busy-polling.md): when a node polls instead of sleeping
 - [epoll-or-io-uring.md](epoll-or-io-uring.md): both were built and measured
 - [peer-connections.md](peer-connections.md): healing after a partition, bulk, and idling
 - [tls.md](tls.md): what it costs, and how it was made cheap

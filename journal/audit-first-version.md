@@ -87,7 +87,7 @@ Nothing is open.
 |---|---|
 | Two or three disks that were 0.5 s old passed for the whole log, and still did if the coordinator had just changed | [milestones](old-disks.md), f22bcdb |
 | So did three disks that were cut short | 7ad8d1d |
-| One machine's clock was a day fast for a second while writes were refused. All 139 keys with an expiry on *other* machines were gone, and no new one expired. The fix for unreadable expired keys had brought this in | [8abf569](horizon.md) |
+| One machine's clock was a day fast for a second while writes were refused. All 139 keys with an expiry on *other* machines were gone, and no new one expired. The fix for unreadable expired keys had brought this in | [8abf569](expiry-watermark.md) |
 | After `accept-loss` a large hash showed half of one `HSET` | only a warning, 6c1238a |
 
 | keys that were not served | put right by |

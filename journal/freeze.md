@@ -9,7 +9,7 @@
 
 An independent load generator, which is not in this repository, made the faults and checked every answer. Each disk was limited to 100 MB/s. *Sample* is the time until
 100 cold and absent keys have answered, and *every key* until a burst of thousands has been read and written. Times are in ms, and bold ones are over their limit. A run also fails on
-limits that are not shown; [freeze-runs.txt](freeze-runs.txt) has all figures.
+limits that are not shown; [data/freeze-runs.txt](data/freeze-runs.txt) has all figures.
 
 Each workload ran five times. The runs before the semicolon were on our own machine with 32 cores, at 98ff907 and 52733cd. Builds at low priority overlapped some of the first.
 The three after it were on a slower rented one with 32 cores, at 4746727 and twice at 98ff907. Its host withheld processor time in all three, and most in the first. Rows without a semicolon ran

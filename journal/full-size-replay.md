@@ -52,7 +52,7 @@ The measured runs are older than the changes [below](#closing-the-gap). Neither 
 
 In ms from the fault, for three seeds. *Garbage* is 1.3 times on disk; *all of it* is two dark machines, garbage
 and slow disks. *Read* is the bytes read for each byte on disk, and *coordinator* its CPU time, on a busy machine.
-Links of 10 Gbit/s make little difference. Those, more seeds and earlier tables are in [full-size-runs.txt](full-size-runs.txt).
+Links of 10 Gbit/s make little difference. Those, more seeds and earlier tables are in [data/full-size-replay-runs.txt](data/full-size-replay-runs.txt).
 
 | nodes | Gbit/s | case | declared | recent keys | every key | aim | floor | read | coordinator | its longest turn |
 |---|---|---|---|---|---|---|---|---|---|---|

@@ -84,7 +84,7 @@ We started 1,000 proxies in front of 12 nodes, all with the same one seed, on a 
 The first version (`e0dbe20`) slept between requests, and ran each write as a task with a timer. On a busy machine, where the bare round
 trip was 6 µs, it added 2.3 and 3.5 round trips, passed 0.44 and 0.52 of a node's `GET`s, and 0.25 to 0.3 of its `SET`s. Those runs do
 not compare with the table. A profile of writes was mostly allocation and cache misses on tasks, so a first attempt is now a callback. A
-sleeping proxy is woken twice for each request, so it now [waits awake](waiting-awake.md) by the nodes' rule. That takes a core while it is
+sleeping proxy is woken twice for each request, so it now [waits awake](busy-polling.md) by the nodes' rule. That takes a core while it is
 busy, and on a machine without spare cores the row with `--no-spin` applies.
 
 ## How it is checked

@@ -18,7 +18,7 @@ Each figure is ours over Valkey's in the same round, three rounds.
 | `SET`s, pipelines of 16 | 1 | 1.08, 1.00, 1.08 | **0.93, 0.94, 0.97** | 0.65, 0.64, 0.70 |
 
 So by the medians every aim is met on Intel, and two are just missed on AMD. **Most of the gain in throughput comes from a
-[second thread](courier.md), and needs a spare core.** For each second of CPU we serve about 1.1 times Valkey's pipelined `GET`s, and
+[second thread](send-thread.md), and needs a spare core.** For each second of CPU we serve about 1.1 times Valkey's pipelined `GET`s, and
 0.6 of its `SET`s. Those pay for three copies and for cleaning: under even overwrites, keeping the disk's garbage to 20% writes each
 byte 3.2 times ([cleaning.md](cleaning.md)). What is left of the serving thread's profile is copying, hashing, and misses in the index.
 
@@ -71,7 +71,7 @@ So `disk` costs a write about 1.7 ms, and a read next to nothing. It used to put
 
 | change | effect | |
 |---|---|---|
-| [waiting awake](waiting-awake.md) | a lone `GET` from 84 to 48 µs | 76f40b7 |
+| [waiting awake](busy-polling.md) | a lone `GET` from 84 to 48 µs | 76f40b7 |
 | a backup writes small appends on its serving thread | writes' p50 / p99 from 177 / 1,381 to 84 / 300 | 2df4fc1 |
 | prefetching across connections | nothing at 50 connections; 13.3 to 11.9 µs at 1,000 | ea93867 |
 | one loop for a short request, since the parser stalled on reloading its own state | from 10% of a pipelined `GET` to 2% | 95bb2a7 |
@@ -80,7 +80,7 @@ So `disk` costs a write about 1.7 ms, and a read next to nothing. It used to put
 | huge pages for the log, taken on the serving thread | prefetching fell from 9% to 3% of a `GET`, but zeroing took 11% of a `SET`; no clear gain | not committed |
 | [reads of the last saved value](saved-reads.md) | reads' p99 with `disk` from 4,400 µs and more to about 450 | 3c9f319 |
 | a turn's first replies go before its messages to peers | reads' p99 at the customer's load 103, 145, 98 against 191, 174, 118 | e140c7d |
-| [a second thread for sends](courier.md) | pipelined `GET`s from 1.5 to 2.2 times Valkey's, `SET`s from 0.78 to 0.8 | 9fd0b2e |
+| [a second thread for sends](send-thread.md) | pipelined `GET`s from 1.5 to 2.2 times Valkey's, `SET`s from 0.78 to 0.8 | 9fd0b2e |
 | prefetches issued back to back, and ahead of a merge | not told from the noise, which was 10% between two copies of one program | 55b52ea, 35f486c |
 | huge pages for the log, [taken on another thread](replay.md) | with the two rows above, pipelined `SET`s from 0.74 to 1.05 of Valkey's | ec04b62 |
 | huge pages for the heap, and so the index | perhaps a tenth of a `SET`; it needs a setting of the C library's | not committed |

@@ -35,7 +35,7 @@ We saw that only because old and new were timed on everything, and not just on w
 | pipelined `GET` | 1.06, 0.89, 0.97, 0.83 | 1.59, 1.18, 1.07, 1.08 | 1.45, 1.25, 1.30, 1.29 |
 | pipelined `SET`, ours to three backups | 2.48, 2.58, 2.22, 2.48 | 3.11, 3.11, 2.93, 3.37 | 1.68, 1.96, 2.75, 1.60 |
 
-So it works only while the computer has spare cores, by the rule for [waiting awake](waiting-awake.md), and `--no-spin` turns it
+So it works only while the computer has spare cores, by the rule for [waiting awake](busy-polling.md), and `--no-spin` turns it
 off. Valkey has I/O threads too; they are off by default, and were off here.
 
 **A bug that review found.** Its queue was bounded by one send for each socket. With 10,000 clients, lease renewals waited
