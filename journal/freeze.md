@@ -1,19 +1,39 @@
-# The freeze
+# The freeze: how long a crash makes keys wait
 
-**Summary.** The freeze is the time from a fault until the dead master's keys answer again, detection included. After a crash, any key now answers in
-**10 to 150 ms**, and a burst of thousands in 45 to 370, whatever the size of the master: 6 GB take hardly longer than 3. Hard disks take about 1 s. It used to take up to 4 s
-([freeze-first-version.md](freeze-first-version.md)). A machine that goes silent adds about 350 ms, since it must first be missed. None of these runs had a wrong answer or a false death.
-**Limits were missed** in about a third of the runs on a rented machine that was short of processor time, in a few on our own, and with large values on a busy disk. [on-demand.md](on-demand.md) has the design.
+**Summary.** The *freeze* is the time from a fault until the dead master's keys answer again, including the time to
+detect the fault. After a crash, any key now answers in **10 to 150 ms**, and a burst of thousands of keys in 45 to
+370 ms, whatever the size of the master: 6 GB take hardly longer than 3 GB. On hard disks the freeze is about 1 s, and
+in the first version it was up to 4 s. A machine that falls silent adds about 350 ms, because its silence must first be
+noticed. None of these runs had a wrong answer or declared a healthy node dead. **Our time limits were missed** in about
+a third of the runs on a rented machine that was short of processor time, in a few runs on our own machine, and with
+large values on a busy disk.
+
+[on-demand.md](on-demand.md) has the design, and [freeze-first-version.md](freeze-first-version.md) the earlier figures.
+
+## What the time goes to
+
+In this example, one master of 3 GB among 21 is killed.
+
+| step | ms from the kill |
+|---|---|
+| The [watcher](watcher.md) has proven that the process exited, the end of its log is recorded, and new owners are named. | about 10 |
+| The new owners have loaded the [key directories](on-demand.md), and can answer for any key. | about 35 |
+| A client has learned the new map, and has read and written 100 keys. | 45 to 100 |
+| All is in memory again. The disks alone need 1,500. | about 1,900 |
 
 ## The runs
 
-An independent load generator, which is not in this repository, made the faults and checked every answer. Each disk was limited to 100 MB/s. *Sample* is the time until
-100 cold and absent keys have answered, and *every key* until a burst of thousands has been read and written. Times are in ms, and bold ones are over their limit. A run also fails on
-limits that are not shown; [data/freeze-runs.txt](data/freeze-runs.txt) has all figures.
+An independent load generator made the faults and checked every answer. [workloads.md](workloads.md) describes each
+workload. Each disk was limited to 100 MB/s.
 
-Each workload ran five times. The runs before the semicolon were on our own machine with 32 cores, at 98ff907 and 52733cd. Builds at low priority overlapped some of the first.
-The three after it were on a slower rented one with 32 cores, at 4746727 and twice at 98ff907. Its host withheld processor time in all three, and most in the first. Rows without a semicolon ran
-at 4746727 on five virtual machines of 8 cores.
+*Sample* is the time until 100 cold and absent keys have answered, and *every key* is the time until a burst of
+thousands has been read and written. Times are in ms, and bold ones are over the limit in parentheses. A run also fails
+on limits that are not shown here; [data/freeze-runs.txt](data/freeze-runs.txt) has all figures.
+
+Each workload ran five times. The runs before the semicolon were on our own machine with 32 cores, at 98ff907 and
+52733cd, and builds at low priority overlapped some of the first. The three after the semicolon were on a slower rented
+machine with 32 cores, at 4746727 and twice at 98ff907. Its host withheld processor time in all three, and most in the
+first. Rows without a semicolon ran at 4746727 on five virtual machines of 8 cores.
 
 | workload | passed | sample (limit) | every key (limit) | longest wait of other keys (limit) |
 |---|---|---|---|---|
@@ -42,29 +62,11 @@ at 4746727 on five virtual machines of 8 cores.
 | sidecar | 5 of 5 |  | 442, 488; 427, 436, 439 (600) | 50, 53; 36, 38, 28 (150) |
 | leaderboard | 5 of 5 |  | 170, 238; 186, 209, 281 (400) | 40, 37; 72, 57, 42 (150) |
 
-| workloads | what they are |
-|---|---|
-| first, deep, cold, huge, few, tiny-keys | One master is killed: 48 MB among 8 nodes; 3 GB among 21; the same with reads of cold keys; 6 GB; 1.5 GB among 5; values of 20 to 100 B. |
-| straggler, spinning, churn | The same with three disks at 5 MB/s, with seeks of 8 ms, and with nearly full memory. |
-| crash, silent, thousand | 75,000 requests a second. One of 100 masters is killed, or goes dark. Among 1,000 both happen. |
-| second-crash, two-at-once, game-day, blackout | A recovery master dies too; two processes die together; a machine with four nodes goes dark; everything restarts. |
-| zombie, refused | A master is cut off or paused, and clients still reach it. |
-| limping, slow-and-busy, flood, storm | A backup is slow; large values keep the disk busy; 800 nodes share one disk; seven nodes have a fault every 10 s. |
-| sidecar, leaderboard | Clients use the proxy; the dead master has a sorted set of a million members. |
-
 ## What the misses come from
 
-- **Processors.** The 1,000 nodes keep three quarters of the rented machine busy before any fault. There the first version also failed, with 2,068 ms. On our own machine it took 484.
-- **One disk under all nodes.** In slow-and-busy the probes themselves write 96 MB, and three copies of that take the device 0.4 s ([under-stress.md](under-stress.md#large-values)).
-- **Not explained.** Writes waited 2.8 s outside the fault in one run of churn, on the rented machine at its worst, and 222 ms in one of huge on our own.
-
-## What the time goes to
-
-One master of 3 GB among 21 is killed.
-
-| step | ms from the kill |
-|---|---|
-| The watcher has proven the exit, the log's end is recorded, and new owners are named. | about 10 |
-| They have loaded the key directories, and can answer for any key. | about 35 |
-| A client has learned the new map, and has read and written 100 keys. | 45 to 100 |
-| All is in memory again. The disks alone need 1,500. | about 1,900 |
+- **Too few processors.** The 1,000 nodes of *thousand* keep three quarters of the rented machine busy before any fault.
+  The first version failed there too, with 2,068 ms, whereas it took 484 ms on our own machine.
+- **One disk under all nodes.** In *slow-and-busy* the probes themselves write 96 MB, and three copies of that take the
+  device 0.4 s ([under-stress.md](under-stress.md#large-values)).
+- **Two misses are not explained.** Writes waited 2.8 s outside the fault in one run of *churn*, on the rented machine
+  at its worst. They waited 222 ms in one run of *huge* on our own machine.

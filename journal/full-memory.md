@@ -1,59 +1,81 @@
-# A cluster whose memory is nearly full
+# Recovery in a cluster whose memory is nearly full
 
-**Summary.** An audit filled seven nodes of 32 MiB to their limit, and killed one or two at a time under load. No answer was wrong,
-but living masters held their writes for up to 12 s, and the data outgrew the reserve for two deaths by 7%. About one simulator seed in
-2,000 left slots unreplayed for good. Now copies that memory is waiting for go ahead of a replay, the limit counts what clients add,
-and an owner that hands slots on gives back what it had replayed (0915282, feea2f9).
+**Summary.** A cluster refuses growth at a limit that should leave room for the data of two dead masters. An audit
+filled seven nodes of 32 MiB to that limit, and killed one or two at a time under load. No answer was wrong, but living
+masters held their writes for up to 12 s, and the data outgrew the limit by 7%. About one simulator seed in 2,000 also
+left slots unrecovered for good. We made three changes (0915282, feea2f9): background copies go first when freeing
+memory depends on them, the limit counts what clients add rather than what a master holds, and a master that hands slots
+on frees what it had recovered of them. In the same scenario the data then stayed within the limit, and other masters'
+keys waited 0.8 s at worst.
 
 ## Writes waited for copies, which waited for the replay
-A side buffer is copied as it is, so its garbage cannot be cleaned until it has three replicas. On a full recovery master that was nearly all
-the slack: 0.75 of 0.81 MB in one case. Its writes and its replay then waited for those copies. But copies
-[give way to a replay](repeated-faults.md), and each look-up of a key counted as a sign of one, so the wait kept itself going.
 
-A master now marks its orders *urgent* while such garbage is over a quarter of its slack, or its log on disk is near its bound. An urgent
-copy does not give way or rest, and has a replay's share of the disk. Look-ups no longer make other copies give way.
+A *recovery master* (a master that takes over a dead one's slots) replays entries into *side buffers*, and later copies
+those to three backups. A side buffer is copied as it is, so its garbage cannot be cleaned until it has its three
+replicas. On a full recovery master, that garbage was nearly all of the memory that could be freed: 0.75 of 0.81 MB in
+one case. The master's writes and its replay then waited for those copies. But copies [give way to a
+replay](repeated-faults.md), and each look-up of a key counted as a sign of a replay, so the wait kept itself going.
 
-We first let urgent copies rest as repairs do. On a busy machine every sync is slow, so they rested 250 ms after each chunk, and
-writes still waited 5 s. Compacting a side buffer during its copy would end the dependency altogether. We did not build that, because each
-compaction would restart the copy.
+A master now marks its orders for copies as *urgent* while such garbage is over a quarter of its spare memory, or while
+its log on disk is near its bound. An urgent copy neither gives way nor rests, and it has a replay's share of the disk.
+Look-ups no longer make other copies give way.
+
+We first let urgent copies rest after a slow sync, as repairs do. On a busy machine every sync is slow, so they rested
+250 ms after each chunk, and writes still waited 5 s. Compacting a side buffer during its copy would end the dependency
+altogether. We did not build that, because each compaction would restart the copy.
 
 ## The limit on growth
-The coordinator used to tell each master how much it may *hold*. That leaked in three ways.
 
-| leak | now |
+The coordinator used to tell each master how much it may *hold* (rule: room-for-failures). That limit leaked in three
+ways.
+
+| leak | fix |
 |---|---|
-| When slots went home, their old owner filled the room that they left. | The limit is on `grown_bytes`, which only writes change. |
-| The coordinator counted tombstones and the master did not, so each heartbeat allowed their size again. | Tombstones count as free memory, of which a full cluster holds back all. Counting them as data refused a master that was replacing its keys. |
-| A node that had just returned had no limit for most of a second. | No slots move to it until it has been told one. |
+| When slots went back to a node that had returned, their interim owner filled the room that they left. | The limit is now on `grown_bytes`, which only clients' writes change. |
+| The coordinator counted tombstones and the master did not, so each heartbeat allowed their size again. | Tombstones count as free memory, and a full cluster holds all free memory back. (Counting them as data refused the writes of a master that was only replacing its keys.) |
+| A node that had just returned had no limit for most of a second. | No slots move to a node until it has been told its limit. |
 
-What a replay has yet to bring now counts as held, unless `--absorb` is 0. All limits come from one set of figures, so repeating one
-allows nothing more. In the audit's scenario the data had reached 162.9 MiB of a possible 152. In two runs afterwards it had 151.0 and 150.7.
+What a replay has yet to bring now counts as held, unless `--absorb` is 0. All masters' limits come from one set of
+figures, so a repeated message allows nothing more. In the audit's scenario the data had reached 162.9 MiB, where 152
+were allowed. In two runs afterwards it reached 151.0 and 150.7 MiB.
 
-A death can take a cluster over its limit at once, and a client whose write was under way cannot accept `-OOM`, since its first attempt may
-have taken effect. So a recovery master takes `ONCE` requests that were first sent before it inherited, up to 0.5% of its memory and 16 MiB
-([`overdraft.rs`](../crates/log/src/overdraft.rs)). Beyond that, and on a master that is over its capacity, they still wait for room.
+A death can take a cluster over its limit at once. A client whose write was under way at that moment cannot accept
+`-OOM`, which means "no effect", since its first attempt may have taken effect. So a recovery master still takes
+[`ONCE`](exactly-once.md) requests that were first sent before it took the slot over, up to 0.5% of its memory and at
+most 16 MiB ([`overdraft.rs`](../crates/log/src/overdraft.rs)). Beyond that, and on a master that is over its capacity,
+such requests still wait for room.
 
 ## Slots that fitted, and were never replayed
 
-| cause | change |
+A slot's *sources* are the logs of its earlier owners that still hold some of its data. An owner that cannot finish a
+replay [hands the slots on](handing-slots-on.md), and becomes one more source.
+
+| why a replay never ended | change |
 |---|---|
 | A slot had two sources. The older one's values filled the memory before the newer one's tombstones came. | When memory is short, the newer source is read first. An entry that replaces a larger one is always taken. |
 | Tombstones piled up during a long replay, and clients were allowed to grow as if those took no room. | They count while their slot has a source. |
 | Each owner that had handed slots on kept what it had replayed, until the last one finished. Those duplicates filled the cluster. | It keeps only what clients wrote ([`shedding.rs`](../crates/log/src/shedding.rs)). |
 | The only empty node was a source of the slots and could not take them, and the balancer waited for the recovery. | The balancer does not wait for slots that cannot be handed on. |
 
-Of 18,000 seeds before these changes, 7 failed for lack of memory. Afterwards none failed of 4,000 ordinary seeds and 1,000 that fill a
-whole cluster. Any change reshuffles the seeds, so each cause has a test of its own.
+Of 18,000 simulator seeds before these changes, 7 failed for lack of memory. Afterwards none failed, of 4,000 ordinary
+seeds and 1,000 that fill a whole cluster. Any change reshuffles the seeds, so each cause also has a test of its own.
 
-## The coordinator under complaints
-An owner that was a little too full complained of every assignment, and each complaint made the coordinator go through the whole map.
-One audit run had 1,559 handovers, and the coordinators took over from each other nine times. Complaints are now answered once a tick, and
-only four of one owner's assignments go at a time, since it may then finish the others. In three more runs, with 25 crashes
-in all, there were 9 to 147 handovers and no change of coordinator. The dead masters' keys waited 1.4 s at worst, and the others' 0.8 s.
+## The coordinator was flooded with complaints
+
+An owner that was a little too full complained about every range of slots that it was taking over, and each complaint
+made the coordinator go through the whole map. One audit run had 1,559 handovers, and the coordinators took over from
+each other nine times. Complaints are now answered once in each tick. Only four of one owner's ranges are handed on at a
+time, since it may then be able to finish the others.
+
+In three more runs, with 25 crashes in all, there were 9 to 147 handovers and no change of coordinator. The dead
+masters' keys waited 1.4 s at worst, and the others' 0.8 s.
 
 ## What is left
-- A replay brings back tombstones that the dead master had dropped, and within one log it can meet old values before new ones. Both have
-  only the 2% of memory between the capacity and the replay's limit. Beyond that, slots are handed on.
+
+- A replay brings back tombstones that the dead master had dropped, and within one log it can meet old values before new
+  ones. Both have to fit in the 2% of memory between a master's capacity and the replay's limit. Beyond that, slots are
+  handed on.
 - The reserve has no margin. After two deaths at the limit every survivor is 100% full, and some handing on is usual.
 - The limit counts the free memory of a node that is leaving, which `status` does not.
-- All real runs were on a machine with a load of 100 to 400 on 32 cores, where some of them filled the cluster only late.
+- All runs on real processes were on a machine with a load of 100 to 400 on 32 cores, and some of them filled the
+  cluster only late.

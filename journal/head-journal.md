@@ -1,11 +1,21 @@
-# One sync for all of a backup's heads
+# One sync for all of a backup's open segments
 
-**Problem.** With 100 nodes on one machine and 15,000 writes a second, writes took 500 to 800 ms at p99, masters
-left hundreds of heads for slow disks, and a recovery held up other keys for 1 to 2 s (cd56e0c). Each backup holds
-about three heads, and synced each one's file for every batch.
+**Summary.** A backup (a node that stores masters' logs on its disk) takes appends for about three masters at a time,
+each in the file of that master's open segment, or *head*. Syncing three files for every batch made writes take 500 to
+800 ms at p99 with 100 nodes on one disk. A backup now writes all small appends to one shared journal as well, and syncs
+only that, which brought the p99 to 94 and 116 ms. Later the journal's writes became direct and asynchronous, so that a
+write takes 1.7 times a bare sync at the median. The journal also caused a bug in the first release that could lose
+acknowledged writes, which the last section describes.
 
-**Options**, in a small C program: 100 threads, each appending 500 B to three files and syncing, on the same disk.
-One run each, on a machine that was busy with other work.
+## The problem
+
+With 100 nodes on one machine and 15,000 writes a second, writes took 500 to 800 ms at p99, masters abandoned hundreds
+of heads because of slow disks, and a recovery held up other masters' keys for 1 to 2 s (cd56e0c).
+
+## The options
+
+We compared three layouts in a small C program. It had 100 threads, each appending 500 B to three files and syncing
+them, all on one disk. There was one run of each, on a machine that was busy with other work.
 
 | | batches a second | p50, ms | with 100 bulk writers: p50, ms |
 |---|---|---|---|
@@ -13,63 +23,81 @@ One run each, on a machine that was busy with other work.
 | three files filled with zeros beforehand | 4,371 | 21.2 | 49.2 |
 | one such file for all three | 25,261 | 2.6 | 12.7 |
 
-**Wrong guess.** We expected filling the files beforehand to do most of it, since it spares the inode. But the
-cost is in the number of trips through the disk's queue, one after another, and three files still need six.
+**Our wrong guess** was that filling the files beforehand would bring most of the gain, since a sync then need not write
+the inode. But the cost is in the number of consecutive trips through the disk's queue, and three files still need six.
 
-**Choice.** A journal (ec69663). Small writes go to their heads' files unsynced, and to the journal as one record.
-On the same workload, writes then took 94 and 116 ms at p99, and other keys waited 260 and 505 ms; the rest of
-that is in [freeze-first-version.md](freeze-first-version.md).
+## The choice
 
-It is simple because a head's bytes never change: records can be done again in any order, so there are no
-sequence numbers and no checkpoint record. Opening a head stays outside it, so it never brings back a deleted file.
-(Later, [spare files](../crates/backup/src/spares.rs) let the opening go through it too.)
+We built a journal (ec69663). A small write goes to its head's file without a sync, and all of a batch's small writes go
+to the journal as one synced record. On the same workload, writes then took 94 and 116 ms at p99, and other masters'
+keys waited 260 and 505 ms during a recovery. [freeze-first-version.md](freeze-first-version.md) has the later steps.
 
-**Cost.** Small writes are written twice. At one server's share of a large game's traffic a backup writes
-19.1 MB/s instead of 14.5. Writes over 32 KiB skip the journal. At first the parts of a large write did not, since
-on a slow disk they are small. The simulator pointed at that by accident: its check looks for each value's label in
-the synced bytes, and one label was cut in two by a record's header (3fbbc75).
+The journal is simple because a head's bytes never change. Its records can be replayed in any order, so it has no
+sequence numbers and no checkpoint record. At first the opening of a head stayed outside the journal, so that a replay
+could never bring back a deleted file. Later, [spare files](../crates/backup/src/spares.rs) let the opening go through
+the journal too.
+
+**The cost** is that small writes are written twice. At [the target load](workloads.md#the-target-deployment) a backup
+writes 19.1 MB/s instead of 14.5. Writes over 32 KiB skip the journal. At first the parts of a large write did not skip
+it, because on a slow disk those parts are small. The simulator pointed at that by accident: it looks for each value's
+label in the synced bytes, and one label was cut in two by the header of a journal record (3fbbc75).
 
 ## Direct writes
 
-**Problem.** A write took 2.6 times a sync, and the device was written 14 times the user's bytes, since the page cache rounds each record to 4 KiB.
+**The problem.** A client's write took 2.6 times as long as a sync. The device was also written 14 times the user's
+bytes, since the page cache rounds each record up to 4 KiB.
 
-**Options**, in a small C program: four backups on one disk, 15,000 writes a second to three of them each. The median time until all three have
-synced, in µs, on three virtual machines where the slowest of three plain syncs took 250 to 440. The two halves were separate runs.
+**The options.** A small C program ran four backups on one disk, with 15,000 writes a second to three of them each. The
+table has the median time until all three had synced, in µs, on three virtual machines where the slowest of three plain
+syncs took 250 to 440 µs. The two halves of the table were separate runs. A *worker* is a thread that does the disk's
+work.
 
-| | | | |
+| how the journal is written | machine 1 | machine 2 | machine 3 |
 |---|---|---|---|
 | through the page cache, on a worker, as we had | 786 | 510 | 488 |
 | direct and synchronous, on a worker | 584 | 513 | 484 |
-| the same, with 2 in flight; 4 | 663; 770 | 553; 585 | 444; 525 |
-| asynchronous, on a thread that waits awake | 429 | 405 | 396 |
-| the same, with 2 in flight; 4; 8 | 470; 489; 639 | 395; 433; 528 | 367; 387; 448 |
+| the same, with 2 syncs in flight; with 4 | 663; 770 | 553; 585 | 444; 525 |
+| asynchronous, on a thread that busy-polls | 429 | 405 | 396 |
+| the same, with 2 syncs in flight; with 4; with 8 | 470; 489; 639 | 395; 433; 528 | 367; 387; 448 |
 | | | | |
 | through the page cache | 522, 515 | 557, 588 | 457, 405 |
-| **asynchronous write and sync in one call, on a worker that waits awake** | 420, 366 | 366, 347 | 298, 304 |
+| **asynchronous write and sync in one call, on a worker that busy-polls** | 420, 366 | 366, 347 | 298, 304 |
 | asynchronous write, then a plain sync | 515, 420 | 436, 444 | 329, 342 |
 | asynchronous write, then an asynchronous sync | 480, 471 | 467, 475 | 415, 456 |
 
-**Wrong guess.** We expected several syncs in flight to matter most. This disk does them one after another, so they only made batches smaller,
-and they were not built into the node. A disk with real queues may differ. What mattered was not to sleep.
+**Our wrong guess** was that several syncs in flight would matter most. This disk does them one after another, so they
+only made the batches smaller, and we did not build them into the node. A disk with real queues may differ. What
+mattered was that the waiting thread does not sleep.
 
-**Choice** ([`direct.rs`](../crates/runtime/src/direct.rs)). Writes are direct. A node with a replication thread and spare cores waits for them awake.
-In a cluster at a large game's load, writes' p50 / p99 were then 690 / 2,680 µs, against 790 / 4,000 with a plain sync and 1,030 / 4,300 asleep
-([the other figures](replication-thread.md)). That is 1.7 and 3.5 times a sync's, where the aims were 2 and 2.5. It costs 0.6 of a core.
+**The choice** ([`direct.rs`](../crates/runtime/src/direct.rs)). The journal's writes bypass the page cache. A node that
+has a [replication thread](replication-thread.md) and spare cores busy-polls for their completion. In a cluster at the
+target load, the writes' p50 / p99 were then 690 / 2,680 µs, against 790 / 4,000 with a plain sync and 1,030 / 4,300
+with a sleeping worker. That is 1.7 and 3.5 times a sync's p50 and p99, where the aims were 2 and 2.5. The polling costs
+0.6 of a core.
 
-The file's format is unchanged: the driver writes a record's first sector again, with what it held. Padding each record to whole sectors was built
-first, and saves about 3% of the device's bytes. But it fills the journal sooner, and two of the simulator's tests of slow disks then missed their
+The file's format is unchanged, because the driver writes a record's first sector again, together with what that sector
+already held. We first built the alternative of padding each record to whole sectors, which saves about 3% of the
+device's bytes. But padding fills the journal sooner, and two of the simulator's tests of slow disks then missed their
 limits, by 1 and 2%.
 
-The device now takes 9.9 to 12.9 bytes for each of the user's, 11.6 at the median of 13 windows, against 13.6 to 15.4. The aim was 11. Short windows
-vary with the cleaner's work. The disk limit is charged the journal's whole sectors. With padded records it was within 5% of the device's own count; it still
-does not see the partial pages and inodes that a checkpoint writes. A device with sectors of 4 KiB goes through the page cache as before, and is undercharged.
+The device now takes 9.9 to 12.9 bytes for each of the user's, and 11.6 at the median of 13 windows, against 13.6 to
+15.4 before. The aim was 11. Short windows vary with the cleaner's work. The node's limit on its disk's rate is charged
+for the journal's whole sectors, and with padded records that count was within 5% of the device's own. The limit still
+does not see the partial pages and inodes that a checkpoint writes. A device with sectors of 4 KiB goes through the page
+cache as before, and is undercharged.
 
 ## A restart could undo a close
-Since opens go through the journal (d898f54), each journalled open began by writing zeros over the file's first 256 bytes. Those also hold the close and the
-watermark, which are written later. So replaying the journal was no longer harmless: if the close had gone past the journal, or was in its other half, a restart erased it.
-After a restart of everything, an earlier head could then pass for the end of the log, and **saved writes were lost**.
 
-The suite's 2,000 seeds did not find it, nor did the audit. A sweep of 200,000 did, with three wrong answers, since it takes two backups
-that reopen the same head while the third and the next head's backups are away. The first release, 301c64d, has the bug. Now the zeros are not journalled, a replay
-skips those that the release left, and the simulator fails as soon as any backup lists a head as open whose close it has confirmed.
-With the bug, which is now the mutant `ReplayBlanks`, the first version of that check failed in 91 of 200 seeds.
+Since d898f54 the opening of a head goes through the journal, and each such opening began by writing zeros over the
+file's first 256 bytes. Those bytes also hold the mark that the head is closed, and its confirmed length, and both are
+written later. So replaying the journal was no longer harmless. If the close had bypassed the journal, or was in the
+journal's other half, a restart erased it. After a restart of the whole cluster, an earlier head could then pass for the
+end of the log, and **acknowledged writes were lost**.
+
+Neither the test suite's 2,000 simulator seeds nor [the audit](audit.md) found this. A sweep of 200,000 seeds did, with
+three wrong answers. The bug is that rare because it takes two backups that reopen the same head, while the third backup
+and the next head's backups are away. The first release, 301c64d, has the bug.
+
+Now the zeros are not journalled, and a replay skips those that the first release left. The simulator also fails as soon
+as any backup lists a head as open after it has confirmed that head's close. The bug is kept as the mutant
+`ReplayBlanks`, and with it the first version of that check failed in 91 of 200 seeds.

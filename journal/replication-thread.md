@@ -1,40 +1,47 @@
 # A thread for replication
 
-**Summary.** A node with four cores runs its backup half, and all its connections to peers, on a second thread. At a large game's
-load that took reads from about 41 / 250 µs (p50 / p99) to 28 / 121, also in a container on a busy host. The aims were 24 / 98, and are missed.
+**Summary.** Each node is both a master, which serves clients, and a backup, which stores other masters' writes on its
+disk. With one thread for both roles, reads queued behind the socket calls of replication. A node with four cores now
+runs its backup, and all its connections to other nodes, on a second thread. At 18,750 requests a second for each node,
+that took reads from about 41 / 250 µs (p50 / p99) to 28 / 121 µs, also in a container on a busy host. The aims were 24
+/ 98 µs, so they are missed.
 
 ## The problem
 
-At one server's share of a large game's traffic, a read's median was twice a bare round trip and its p99 three times. Reads
-queued behind socket calls, over half of which were for replication: three sends and three receipts for each of the master's
-writes, and as many for the backup's.
+At [the target load](workloads.md#the-target-deployment), a read's median was twice a bare round trip, and its p99 three
+times. Over half of the socket calls that reads waited behind were for replication. A node makes three sends and three
+receives for each write that it takes as a master, and as many again as a backup.
 
-## The division
+## The design
 
-[`protocol/halves.rs`](../crates/protocol/src/halves.rs) has the contract, and [`runtime/network.rs`](../crates/runtime/src/network.rs) the
-threads. Each half is a state machine with a driver of its own. They share nothing but two queues, which cost no system call
-while the receiver is awake.
+The *serving thread* has the clients and the master, and the *replication thread* has the backup and the peers.
+[`protocol/halves.rs`](../crates/protocol/src/halves.rs) has the contract between these halves, and
+[`runtime/network.rs`](../crates/runtime/src/network.rs) has the threads. Each half is a state machine with a driver of
+its own. The halves share nothing but two queues, which cost no system call while the receiver is awake.
 
 | what must hold | why it does |
 |---|---|
 | A read is judged by a clock reading that is later than its arrival. | Clients' requests, the clock and the lease are all still on the serving thread. The other thread can only make an answer late. |
 | A stuck serving thread is declared dead. | Only that thread renews the lease and answers pings. If the other is stuck, nothing leaves either. Tests stop each thread of a real node alone, and do the same in the simulator. |
-| A backup knows of its own incarnation before any peer hears of it from this node. | The serving half's orders and messages share one queue. |
-| A proven exit stays a proof. | The watcher waits for the process, which ends only with its last thread. A panic on either thread ends both. |
-| Messages do not pile up. | The bulk lane is not read while the serving thread has one of its messages still to take. |
+| A backup knows of its own incarnation (its identity since it last joined) before any peer hears of it from this node. | The serving half's orders and messages share one queue. |
+| The [watcher](watcher.md)'s proof of an exit stays valid. | The watcher waits for the process, which ends only with its last thread. A panic on either thread ends both. |
+| Messages do not pile up. | Connections for bulk data are not read while the serving thread has yet to take one of their messages. |
 | A paused node does not find all its backups silent. | After a pause the serving thread waits until the other has looked at its sockets. |
 | A thousand nodes fit one machine. | With `--replication-thread off`, which `local up` sets where there are under four cores a node, one thread runs both halves as before. |
 
-Two in five of the simulator's seeds run the division. There the threads take turns independently, and either may be stalled alone.
+Two in five of the simulator's seeds run with the two halves apart. There the threads take turns independently, and
+either may be stalled alone.
 
-The division is fixed at the start. Moving the backup half between threads as the load changes was not built: it needs a second
-level of `epoll` on every node, also the crowded ones. Nor does the replication thread write the journal itself, although that
-measured as fast as anything ([head-journal.md](head-journal.md)): a disk that hangs in one call would then get its node declared dead.
+We left out two things. A node does not move its backup between threads as the load changes, because that needs a second
+level of `epoll` on every node, also on crowded computers. And the replication thread does not write the backup's
+journal itself, although that measured as fast as any other way ([head-journal.md](head-journal.md)). A disk that hangs
+in one call would then get its node declared dead.
 
 ## What it gains
 
-Four nodes, 87% full and cleaning, each with 18,750 requests a second at random times, a fifth of them writes of 500 B. A quiet virtual machine
-of 32 AMD cores with one disk. Each figure is one window of 6 s, in µs; the windows of one column came from one cluster. *Before* is f36feef.
+Four nodes were 87% full and cleaning. Each got 18,750 requests a second at random times, a fifth of them writes of
+500 B. They ran on a quiet virtual machine with 32 AMD cores and one disk. Each figure is one window of 6 s, in µs, and
+the windows of one column came from one cluster. *Before* is f36feef.
 
 | | a bare echo server | before | now |
 |---|---|---|---|
@@ -45,33 +52,33 @@ of 32 AMD cores with one disk. Each figure is one window of 6 s, in µs; the win
 | with a client on the core that takes the disk's interrupts: p50 | | 53, 45 | 35, 37 |
 | their p99 | | 674, 650 | **849, 1,320** |
 | writes, p50 (the slowest of three syncs took 411) | | 1,086, 1,114, 1,057 | 680, 705 |
-| their p99 (759) | | 4,445, 4,732, 4,939 | 2,685, 2,671 |
+| their p99 (that of the syncs was 759) | | 4,445, 4,732, 4,939 | 2,685, 2,671 |
 | busy cores a node | 1 | 1.3 | 2.9 |
 
-Valkey's reads took 64 / 169 / 1,221 on a like machine. The writes gain from [the journal's direct writes](head-journal.md). On a host that was short
-of cores the reads were 42 / 165 against 58 / 320, and confined they were 41 / 2,500 against 187 / 2,880. With no writes at all, reads took 24 / 86.
+Valkey's reads took 64 / 169 / 1,221 µs (p50 / p99 / p99.9) on a similar machine. The gain for writes comes from [the
+journal's direct writes](head-journal.md#direct-writes). On a host that was short of cores, reads took 42 / 165 µs with
+the thread against 58 / 320 without, and in nodes confined to four cores they took 41 / 2,500 against 187 / 2,880. With
+no writes at all, reads took 24 / 86.
 
-Throughput did not change by more than the noise. In thousands a second, before and now: `GET`s on 50 connections 145, 145 and 178, 145; pipelined
-`GET`s 1,230, 1,453 and 1,332, 1,142; pipelined `SET`s 475, 454 and 454, 475.
+**Throughput did not change** by more than the noise. In thousands a second, `GET`s on 50 connections were 145, 145
+before and 178, 145 after. Pipelined `GET`s were 1,230, 1,453 before and 1,332, 1,142 after, and pipelined `SET`s 475,
+454 before and 454, 475 after.
 
-**One core is as it was**: reads take 230 to 260 µs at the median, and about 3 ms at p99.
+**A node with one core is as it was.** Its reads take 230 to 260 µs at the median, and about 3 ms at p99.
 
-**Recovery takes about as long.** One master was killed under load, with the thread on and off in turn. Times are in ms, as the median and the range.
-
-| | on | off |
-|---|---|---|
-| 1 GB, 8 nodes on 32 cores that had other work, 6 runs each: every key answers | 99 (80 to 729) | 109 (76 to 181) |
-| all is in memory | 1,835 (1,756 to 2,456) | 1,822 (1,748 to 1,885) |
-| 500 MB, 5 nodes forced onto 8 quiet cores, 9 runs each: every key answers | 177 (122 to 248) | 162 (117 to 235) |
-| all is in memory | 1,571 (1,537 to 2,041) | 1,570 (1,535 to 2,037) |
+**Recovery takes about as long.** When a master of 1 GB was killed under load, every key answered after a median of
+99 ms with the thread and 109 ms without. [data/replication-thread.txt](data/replication-thread.txt) has those runs,
+with their ranges.
 
 ## Stalls that were not the server's
 
-Some runs had a reads' p99 of 2 to 36 ms, with no fault. We first suspected the page faults of the cleaner, and then a lock. Timing every part of
-every turn showed neither: in the window with 36 ms, the longest turn of any node was 2.5 ms, and the longest page fault 92 µs.
+Some runs without any fault had a reads' p99 of 2 to 36 ms. We first suspected the cleaner's page faults, and then a
+lock. Timing every part of every turn of the event loop showed that it was neither. In the window with 36 ms, the
+longest turn of any node was 2.5 ms, and the longest page fault 92 µs.
 
-These machines send all of the disk's interrupts to their last core, and the load generator put one of its four threads there. That thread
-shares its core with the completions of some 10,000 syncs a second, and latency counts from when a request was due. With the generator moved
-by one core the stalls were gone, and they came back when it was moved back, within one cluster. Valkey and the echo server use no disk, so they never showed it.
-An asynchronous write does more of its work on that core, which is why that row has got worse. Keep clients that wait awake off the core that
-`/proc/interrupts` names for the disk.
+These machines send all of the disk's interrupts to their last core, and the load generator had put one of its four
+threads there. That thread shared its core with the completions of some 10,000 syncs a second, and latency counts from
+when a request was due. Within one cluster, the stalls went away when we moved the generator by one core, and came back
+when we moved it back. Valkey and the echo server use no disk, so they never showed the effect. An asynchronous write
+does more of its work on that core, which is why the bold row of the table has got worse. When you measure, keep
+busy-polling clients off the core that `/proc/interrupts` names for the disk.

@@ -1,13 +1,21 @@
-# Speed: where the time goes, and what we miss
+# Speed: where the time goes, and the aims that we miss
 
-The aims are in the tables, and the misses in bold. Everything ran over loopback in virtual machines of 32 cores, where a send
-costs a node about 8 µs, 3 of them for waking the client. There were two kinds, with Intel and with AMD processors. Identical runs
-differed by 10% and more. *Before* is 258e71f and *now* is 452c9f5; on AMD they ran in turn, with nothing beside them.
+**Summary.** This entry compares one master's speed with Valkey 9's, and lists every optimization that we tried. A lone
+`GET` takes 0.33 to 0.55 of Valkey's time. Pipelined `GET`s reach 1.8 to 2.8 times its rate, and pipelined `SET`s about
+the same rate, although each of ours waits for three copies on other nodes. Nearly all of the time is spent in the
+kernel, so the gains came from not sleeping between requests and from a second thread for sends, and both need spare
+cores. We miss the aims for a lone `SET` that is synced to disk, for the p99 of reads under load, and for reads beside
+large values.
+
+The aims are in the tables, and the misses are in bold. Everything ran over loopback in virtual machines of 32 cores,
+where a send costs a node about 8 µs, 3 of them for waking the client. Some machines had Intel processors and some AMD.
+Identical runs differed by 10% and more. *Before* is 258e71f and *now* is 452c9f5. On AMD the two ran in turn, with
+nothing beside them.
 
 ## Against Valkey 9
 
-One master with three backups (`--durability memory`), and Valkey with none. `redis-benchmark`, a million keys of 100 B.
-Each figure is ours over Valkey's in the same round, three rounds.
+Our master had three backups (`--durability memory`), and Valkey had no replica. The client was `redis-benchmark`, on a
+million keys of 100 B. Each figure is ours divided by Valkey's in the same pair of runs, and there were three pairs.
 
 | | aim | Intel, now | AMD, now | AMD, before |
 |---|---|---|---|---|
@@ -17,61 +25,62 @@ Each figure is ours over Valkey's in the same round, three rounds.
 | `GET`s, pipelines of 16 | 2 | 2.27, 2.82, 2.36 | **1.84, 1.95, 1.81** | 1.24, 1.28, 1.33 |
 | `SET`s, pipelines of 16 | 1 | 1.08, 1.00, 1.08 | **0.93, 0.94, 0.97** | 0.65, 0.64, 0.70 |
 
-So by the medians every aim is met on Intel, and two are just missed on AMD. **Most of the gain in throughput comes from a
-[second thread](send-thread.md), and needs a spare core.** For each second of CPU we serve about 1.1 times Valkey's pipelined `GET`s, and
-0.6 of its `SET`s. Those pay for three copies and for cleaning: under even overwrites, keeping the disk's garbage to 20% writes each
-byte 3.2 times ([cleaning.md](cleaning.md)). What is left of the serving thread's profile is copying, hashing, and misses in the index.
+By the medians, every aim is met on Intel, and two are just missed on AMD. **Most of the gain in throughput comes from
+[a second thread for sends](send-thread.md), and needs a spare core.** For each second of CPU we serve about 1.1 times
+Valkey's pipelined `GET`s, and 0.6 of its `SET`s. Our `SET`s pay for three copies and for cleaning: under uniform
+overwrites, keeping the disk's garbage to 20% writes each byte 3.2 times ([cleaning.md](cleaning.md)). What is left in
+the serving thread's profile is copying, hashing, and cache misses in the index.
 
 ## The other aims
 
-`bench limits` and `bench traffic --rate 112500 --overwrite`, six nodes, on AMD. Times in µs.
+[data/speed.txt](data/speed.txt) has the runs of `bench limits` and `bench traffic --rate 112500 --overwrite`, on six
+nodes on AMD. We meet the aims for the median of reads under load, for 10,000 connections, and for clients that send as
+fast as they can write. We miss these:
 
-| | aim | now | before |
-|---|---|---|---|
-| lone `SET`, memory | | 127, 123, 108 | 105, 99, 101 |
-| in lone `GET`s | 3 | **3.6**, 2.7, 2.8 | 2.7, 2.5, 2.6 |
-| lone `SET`, disk | 3 `GET`s and 1.5 syncs: 379, 321, 398 | **596, 453, 516** | 476, 574, 475 |
-| 18,750 requests a second a node, cleaner running: reads' p50 | | 53, 60, 66 | 41, 59, 73 |
-| in bare round trips | 1.5 | 1.4, 1.3, 1.4 | 1.2, 1.5, 1.5 |
-| their p99 | | 308, 340, 308 | 327, 386, 497 |
-| in bare round trips | 5 | **8.2, 7.2, 6.7** | 9.4, 9.6, 10.5 |
-| a `GET` beside `SET`s of 1 MB: p99 | no wait | **763, 835, 756** | 1,455, 1,345, 1,471 |
-| a `GET` beside `GET`s of 1 MB: p50 | no wait | **128, 124, 100** | 93, 98, 92 |
-| a `GET` beside a flood of `SET`s: p50 | no wait | **251, 250, 214** | 245, 256, 282 |
-| 10,000 connections against 50 | half | 1.2, 1.2, 1.3 | 1.2, 1.1, 1.1 |
-| clients that send as fast as they can write, against the best depth | 90%, nobody dead | 97%, 100%, 100% | 100%, 98%, 100% |
-| that best, millions a second | | 6.8, 6.9, 6.5 | 7.4, 7.5, 7.3 |
+- **A lone `SET` with `--durability memory`** should take at most 3 lone `GET`s, and took 3.6, 2.7 and 2.8. It needs
+  eight sends where a `GET` needs two, and the master makes three of them in a row. Our own work is a few µs. On Intel,
+  with the disks in memory, a lone `SET` took as long as 3.3 to 3.7 `GET`s of 20 µs.
+- **A lone `SET` with `--durability disk`** took 596, 453 and 516 µs, against aims of 379, 321 and 398. The three
+  backups share one device here. Three syncs at once took 250 to 320 µs, and a write waits for the slowest.
+- **The p99 of reads** at 18,750 requests a second for each node should be 5 bare round trips, and was 8.2, 7.2 and 6.7.
+  The cause is queueing. A node at that load is half busy, about a third of it as a backup, in steps of 3 to 6 µs that
+  add up to event-loop turns of over 40 µs. The bare round trip's own p99 was 280 to 510 µs. The backup has since got [a
+  thread of its own](replication-thread.md).
+- **A read beside a large value or a flood of writes** should not wait at all. It waits for one turn of the event loop,
+  though never for the whole transfer or for that write's backups ([greedy-clients.md](greedy-clients.md)).
 
-Three things have got 10 to 25% worse, and we have not found out why: a lone `SET`, a `GET` beside large ones, and the throughput of
-one deep pipeline a node. On Intel, with the disks in memory, a lone `SET` was 3.3 to 3.7 `GET`s of 20 µs.
+Three things got 10 to 25% worse between the two commits, and we have not found out why: a lone `SET`, a `GET` beside
+large `GET`s, and the throughput of one deep pipeline for each node.
 
-- **A lone `SET`** is eight sends where a `GET` is two, and the master makes three of them in a row. Our own work is a few µs.
-- **With `disk`**, the three backups share one device here. Three syncs at once took 250 to 320 µs, and a write waits for the slowest.
-- **The reads' p99** is queueing. A node at that load is half busy, about a third of it as a backup, in steps of 3 to 6 µs that add up to turns
-  of over 40. The bare round trip's own p99 was 280 to 510. The backup has since got [a thread of its own](replication-thread.md).
-- **Beside a large value or a flood**, a read waits for one turn, never for the whole transfer or for its backups.
+## What later features cost
 
-**What later features cost**, as shares of the nodes' processor time in one profile of a flood (bb8f465; four nodes on four cores, values of 100 B,
-pipelines of 16). The checksum that a `GET` verifies is 3.4%. Key directories are 2.3% of a `SET`, half of it for sorting, or 3.1% if the
-virtual machine's slow supply of fresh pages is left out. Checksums of single entries were 2% more, of which the directories had a part: a backup no longer
-checks an append's entries again. With a replication thread, none of the directories' work is on the serving thread.
+These are shares of the nodes' processor time in one profile of a flood (bb8f465, with four nodes on four cores, values
+of 100 B and pipelines of 16).
+
+- [The checksum that a `GET` verifies](damaged-memory.md) is 3.4%.
+- [Key directories](on-demand.md) are 2.3% of a `SET`, half of it for sorting. They are 3.1% if the virtual machine's
+  slow supply of fresh pages is left out. With a replication thread, none of that work is on the serving thread.
+- Checksums of single entries were 2% more, and the directories had a part in that. A backup now no longer checks an
+  append's entries a second time.
 
 ## Memory or disk
 
-The game mix (80% reads, Zipf 0.99, exactly-once writes) at that load. All nodes shared one disk, which is unfair to `disk`.
+These runs used [the game mix](workloads.md#the-target-deployment) at 18,750 requests a second for each node. All nodes
+shared one disk, which is unfair to `--durability disk`.
 
 | µs, three runs | reads' p50 | their p99 | writes' p50 | their p99 |
 |---|---|---|---|---|
 | memory, 452c9f5 | 53, 60, 66 | 308, 340, 308 | 219, 245, 279 | 762, 935, 781 |
 | disk, 7cd51ce | 42, 51, 57 | 355, 446, 528 | 1,599, 2,045, 1,953 | 6,152, 7,598, 8,782 |
 
-So `disk` costs a write about 1.7 ms, and a read next to nothing. It used to put 4 to 5 ms into the reads' p99 too.
+So syncing costs a write about 1.7 ms, and a read next to nothing. Before [reads stopped waiting for other clients'
+writes](saved-reads.md), it put 4 to 5 ms into the reads' p99 too.
 
 ## What was tried
 
-| change | effect | |
+| change | effect | commit |
 |---|---|---|
-| [waiting awake](busy-polling.md) | a lone `GET` from 84 to 48 µs | 76f40b7 |
+| [busy polling](busy-polling.md) | a lone `GET` from 84 to 48 µs | 76f40b7 |
 | a backup writes small appends on its serving thread | writes' p50 / p99 from 177 / 1,381 to 84 / 300 | 2df4fc1 |
 | prefetching across connections | nothing at 50 connections; 13.3 to 11.9 µs at 1,000 | ea93867 |
 | one loop for a short request, since the parser stalled on reloading its own state | from 10% of a pipelined `GET` to 2% | 95bb2a7 |
@@ -79,7 +88,7 @@ So `disk` costs a write about 1.7 ms, and a read next to nothing. It used to put
 | one append in flight at a time, for larger batches | within the noise, for throughput and latency | not committed |
 | huge pages for the log, taken on the serving thread | prefetching fell from 9% to 3% of a `GET`, but zeroing took 11% of a `SET`; no clear gain | not committed |
 | [reads of the last saved value](saved-reads.md) | reads' p99 with `disk` from 4,400 µs and more to about 450 | 3c9f319 |
-| a turn's first replies go before its messages to peers | reads' p99 at the customer's load 103, 145, 98 against 191, 174, 118 | e140c7d |
+| a turn's first replies go before its messages to peers | reads' p99 at the target load 103, 145, 98 against 191, 174, 118 | e140c7d |
 | [a second thread for sends](send-thread.md) | pipelined `GET`s from 1.5 to 2.2 times Valkey's, `SET`s from 0.78 to 0.8 | 9fd0b2e |
 | prefetches issued back to back, and ahead of a merge | not told from the noise, which was 10% between two copies of one program | 55b52ea, 35f486c |
 | huge pages for the log, [taken on another thread](replay.md) | with the two rows above, pipelined `SET`s from 0.74 to 1.05 of Valkey's | ec04b62 |
@@ -87,9 +96,10 @@ So `disk` costs a write about 1.7 ms, and a read next to nothing. It used to put
 | allowing the disks 100% garbage, not 20% | a `SET` from 2.1-2.7 to 1.3-2.3 µs; but garbage is time in a recovery | not committed |
 | higher thresholds for `malloc` to return memory | perhaps a tenth of a `SET`, but a setting that should not matter showed as much | not committed |
 
-Replication was already batched by the turn and pipelined. Changes of head were left alone, and their cost was not
-measured by itself. A read allocates nothing: a million pipelined `GET`s came with 213 calls to `malloc`.
+Replication was already batched for each turn, and pipelined. We left changes of head alone, and did not measure their
+cost by itself. A read allocates nothing: a million pipelined `GET`s came with 213 calls to `malloc`.
 
-Writing on the serving thread has a risk. The page cache can block, and ext4 cannot be asked not to. After one slow
-write the worker takes over for a hundred times as long, but a disk that hangs for good in that one write gets its
-node declared dead, where before only its heads would have moved.
+The second row, writing small appends on the serving thread, has a risk. The page cache can block, and ext4 cannot be
+asked not to. After one slow write, a worker thread takes over for a hundred times as long as that write took. But a
+disk that hangs for good in that one write gets its node declared dead, where before the masters would only have chosen
+other backups.
