@@ -7,6 +7,7 @@
 mod chaos;
 mod churn;
 mod compare;
+mod drill;
 mod harness;
 mod limits;
 mod operations;
@@ -31,6 +32,8 @@ enum Bench {
     Chaos(chaos::Chaos),
     Operations(operations::Operations),
     Witness(witness::Witness),
+    #[command(subcommand)]
+    Drill(drill::Drill),
     Compare(compare::Compare),
     Sidecar(sidecar::Proxy),
     /// Any other command is one of `scatterback`'s.
@@ -47,6 +50,7 @@ fn main() -> ExitCode {
         Bench::Chaos(bench) => bench.run(),
         Bench::Operations(bench) => bench.run(),
         Bench::Witness(bench) => bench.run(),
+        Bench::Drill(bench) => bench.run(),
         Bench::Compare(bench) => bench.run(),
         Bench::Sidecar(bench) => bench.run(),
         Bench::Scatterback(_) => return scatterback::cli::main(),

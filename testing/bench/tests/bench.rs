@@ -3,10 +3,14 @@
 use rustix::process::{Pid, Signal, kill_process};
 use scatterback::local::{Cluster, Settings, try_port};
 use serde_json::Value;
+use std::collections::HashMap;
+use std::fs;
 use std::io::{BufRead, BufReader};
-use std::process::{Command, Stdio};
+use std::net::TcpStream;
+use std::process::{Child, Command, Stdio};
 use std::sync::Mutex;
-use std::time::Duration;
+use std::thread::sleep;
+use std::time::{Duration, SystemTime};
 use tempfile::TempDir;
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_scatterback-bench");
@@ -261,6 +265,77 @@ fn witness_names_the_master_that_someone_else_stopped() {
         report["history"]["writes_saved"].as_u64() > Some(0),
         "{report}"
     );
+}
+
+#[test]
+fn drill_charges_a_freeze_to_every_class_of_the_failed_masters_keys() {
+    let is_free = |port| try_port(([127, 0, 0, 1], port).into()).is_ok();
+    let base_port = (9_800..9_900)
+        .step_by(10)
+        .find(|&first| (first..first + 10).all(is_free))
+        .unwrap();
+    let settings = Settings {
+        nodes: 6,
+        base_port,
+        segment_bytes: 64 << 10,
+        failure_timeout: Duration::from_secs(1),
+        ..Settings::default()
+    };
+    let folder = TempDir::new().unwrap();
+    let mut cluster = Cluster::start(PROGRAM.as_ref(), folder.path(), &settings).unwrap();
+    let (seed, victim) = (cluster.client_addrs()[0], cluster.nodes()[1].clone());
+    let start = |flags: String| {
+        let mut command = Command::new(PROGRAM);
+        command.args(flags.split(' ')).current_dir(&folder);
+        Running(command.stdout(Stdio::piped()).spawn().unwrap())
+    };
+    let proxy = format!("127.0.0.1:{}", base_port + 9);
+    let _proxy = start(format!(
+        "proxy --cluster {seed} --listen {proxy} --split-writes"
+    ));
+    while TcpStream::connect(&proxy).is_err() {
+        sleep(Duration::from_millis(10));
+    }
+    let mut load = start(format!(
+        "drill load --cluster {seed} --proxy {proxy} --record record --size 10MB --rate 2000 \
+         --connections 500 --seconds 5 --history-rate 200 --sessions"
+    ));
+    let progress = BufReader::new(load.0.stdout.take().unwrap());
+    let mut progress = progress.lines().map(Result::unwrap);
+    assert!(progress.any(|line| line.contains("Faults may begin")));
+    sleep(Duration::from_secs(1));
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs_f64();
+    // Without its watcher's report, the node's keys wait for its lease of over 700 ms.
+    kill_process(cluster.watcher_of(&victim.name).unwrap(), Signal::KILL).unwrap();
+    cluster.kill(&[&victim.name]).unwrap();
+    assert!(progress.any(|line| line.contains("No answer was wrong")));
+
+    let fault = format!("{now} kill {}={}", victim.name, victim.client_addr.unwrap());
+    fs::write(folder.path().join("faults"), fault).unwrap();
+    let logs = fs::read_dir(cluster.dir().join("logs")).unwrap();
+    let logs: Vec<_> = logs
+        .map(|file| file.unwrap().path().display().to_string())
+        .collect();
+    let flags = "drill report record --faults faults --rows rows --logs";
+    let mut report = start(format!("{flags} {}", logs.join(",")));
+    assert!(report.0.wait().unwrap().success());
+    let rows = fs::read_to_string(folder.path().join("rows")).unwrap();
+    let (names, figures) = rows.trim_end().split_once('\n').unwrap();
+    let row: HashMap<_, _> = names.split(',').zip(figures.split(',')).collect();
+    for class in ["recent", "read_only", "cold", "absent", "new", "overwrite"] {
+        let freeze_ms = row[&*format!("{class}_ms")].parse::<u64>();
+        assert!(freeze_ms.is_ok_and(|ms| ms > 400), "{rows}");
+    }
+    assert_eq!(row["deaths"], "1", "{rows}");
+}
+
+/// A process that is killed when the test ends.
+struct Running(Child);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
 }
 
 /// Returns the report, and the folder that it ran in.

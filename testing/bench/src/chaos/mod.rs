@@ -8,10 +8,9 @@ mod disks;
 pub mod firewall;
 mod havoc;
 pub mod plan;
-mod proxied;
 
 use super::harness::{Crew, Keys, Scratch, Sidecar, Sizes, print_report};
-use super::workload::{Totals, Workload};
+use super::workload::{Totals, Workload, proxied};
 use anyhow::{Context, Result};
 use havoc::Havoc;
 use plan::Planner;
@@ -128,7 +127,7 @@ impl Chaos {
             let clients = scope.spawn(|| workload.run(&over));
             let proxied = sidecar
                 .as_ref()
-                .map(|it| scope.spawn(|| proxied::run(it, &over, rng.fork())));
+                .map(|it| scope.spawn(|| proxied::run(|| it.connect(), &over, rng.fork())));
             let mut faults = Ok(());
             while faults.is_ok()
                 && !clients.is_finished()

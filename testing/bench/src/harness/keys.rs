@@ -30,6 +30,22 @@ pub enum Failure {
     Unanswered(#[from] Error),
 }
 
+/// A way to send `GET` and `SET`: the cluster's own client, or connections to a proxy.
+pub trait Strings {
+    async fn get(&self, key: &str) -> Result<Option<Vec<u8>>, Error>;
+    async fn set(&self, key: &str, value: Vec<u8>) -> Result<(), Error>;
+}
+
+impl Strings for Client {
+    async fn get(&self, key: &str) -> Result<Option<Vec<u8>>, Error> {
+        Client::get(self, key).await
+    }
+
+    async fn set(&self, key: &str, value: Vec<u8>) -> Result<(), Error> {
+        Client::set(self, key, value).await
+    }
+}
+
 #[derive(Default)]
 struct Ledger {
     versions: Vec<Versions>,
@@ -108,7 +124,7 @@ impl Keys {
     }
 
     /// Gives the key a value that it has never had.
-    pub async fn write(&self, client: &Client, id: u32) -> Result<(), Error> {
+    pub async fn write(&self, client: &impl Strings, id: u32) -> Result<(), Error> {
         let (name, (version, oldest_rival)) = (self.name(id), self.ledger(id).begin_write(id));
         let result = client
             .set(&name, make_value(&name, version, self.sizes))
@@ -118,7 +134,7 @@ impl Keys {
         result
     }
 
-    pub async fn read(&self, client: &Client, id: u32) -> Result<(), Failure> {
+    pub async fn read(&self, client: &impl Strings, id: u32) -> Result<(), Failure> {
         let (name, oldest) = (self.name(id), self.ledger(id).versions(id).oldest);
         let version = match client.get(&name).await? {
             None => 0,
@@ -148,7 +164,7 @@ impl Keys {
 
     /// Reads a key that was never written. If keys are placed in given slots, it shares that of key
     /// `id`.
-    pub async fn read_absent(&self, client: &Client, id: u32) -> Result<(), Failure> {
+    pub async fn read_absent(&self, client: &impl Strings, id: u32) -> Result<(), Failure> {
         let name = self.absent_name(id);
         match client.get(&name).await? {
             None => Ok(()),

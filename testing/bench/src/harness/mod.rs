@@ -15,7 +15,7 @@ pub use cluster::{
     Scratch, cpu_time, free_ports, info, keep_if_failed, limit_disks, scratch_folder, set_disk_rate,
 };
 pub use crew::{Crew, block_on};
-pub use keys::{Failure, Keys};
+pub use keys::{Failure, Keys, Strings};
 pub use latency::{Latencies, Percentiles};
 pub use pace::{Pace, Waiting};
 pub use sidecar::{Plain, Sidecar};

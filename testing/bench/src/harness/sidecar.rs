@@ -65,18 +65,7 @@ impl Sidecar {
     }
 
     pub fn connect(&self) -> Result<Plain> {
-        let mut plain = Plain::connect(self.addr)?;
-        let greeting = match &self.login {
-            Some(login) => Command::keyless("AUTH")
-                .arg(&login.user)
-                .arg(&login.password),
-            None => Command::keyless("PING"),
-        };
-        ensure!(
-            plain.call(greeting)?.starts_with(b"+"),
-            "the proxy does not let us in"
-        );
-        Ok(plain)
+        Plain::log_in(self.addr, self.login.as_ref())
     }
 }
 
@@ -95,6 +84,26 @@ impl Plain {
             socket,
             buffer: vec![0; 64 << 10],
         })
+    }
+
+    pub fn log_in(addr: SocketAddr, login: Option<&Login>) -> Result<Plain> {
+        let mut plain = Plain::connect(addr)?;
+        let greeting = match login {
+            Some(login) => Command::keyless("AUTH")
+                .arg(&login.user)
+                .arg(&login.password),
+            None => Command::keyless("PING"),
+        };
+        ensure!(
+            plain.call(greeting)?.starts_with(b"+"),
+            "the proxy does not let us in"
+        );
+        Ok(plain)
+    }
+
+    /// Gives up the socket, which has no reply outstanding.
+    pub fn into_socket(self) -> TcpStream {
+        self.socket
     }
 
     pub fn call(&mut self, command: Command) -> Result<Vec<u8>> {

@@ -1,7 +1,8 @@
-//! The load that `chaos`, `operations` and `witness` share: what clients do while the faults go on,
-//! and the checks of their whole history at the end.
+//! The load that `chaos`, `operations`, `witness` and `drill` share: what clients do while the faults
+//! go on, and the checks of their whole history at the end.
 
 mod bank;
+pub mod proxied;
 mod registers;
 
 use crate::harness::{Crew, Failure, Keys, Pace, Waiting, block_on};

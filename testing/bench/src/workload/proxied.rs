@@ -5,7 +5,7 @@
 //! share a few more, whose history is checked, a few that they change under `WATCH`, and
 //! queues, from which each item must be popped exactly once.
 
-use crate::harness::{Plain, Sidecar};
+use crate::harness::Plain;
 use anyhow::{Context, Result, bail, ensure};
 use fastrand::Rng;
 use scatterback_client::Command;
@@ -65,12 +65,10 @@ enum Step {
 }
 
 /// Plays until `over`, and then checks what the clients share.
-pub fn run(sidecar: &Sidecar, over: &AtomicBool, mut rng: Rng) -> Result<Totals> {
+pub fn run(connect: impl Fn() -> Result<Plain>, over: &AtomicBool, mut rng: Rng) -> Result<Totals> {
     let began = Instant::now();
-    sidecar
-        .connect()?
-        .call(Command::keyless("SCRIPT").arg("LOAD").arg(ADD_SCRIPT))?;
-    let new = |id| Player::new(id, sidecar.connect()?, rng.fork(), began);
+    connect()?.call(Command::keyless("SCRIPT").arg("LOAD").arg(ADD_SCRIPT))?;
+    let new = |id| Player::new(id, connect()?, rng.fork(), began);
     let mut players: Vec<_> = (0..CLIENTS).map(new).collect::<Result<_>>()?;
     std::thread::scope(|scope| {
         let threads: Vec<_> = players

@@ -1,0 +1,113 @@
+//! The freeze of one master's slots, from the requests for them that were slow.
+//!
+//! - A *stretch* is a time during which some slow request was always waiting. The *outage* is the
+//!   longest stretch. It begins when its first request was due. That stands for the moment of the
+//!   fault, which nobody knows as well: a machine that loses its power writes no note of it.
+//! - Requests pile up until the slots are served again. So the *backlog* is the outage's requests
+//!   that were due by the last moment at which the most were waiting.
+//! - A class's **freeze** lasts from the beginning of the outage until the *last* request of that
+//!   class in the backlog has been answered. A first answer would say too little, since it may
+//!   come from the quickest of several new owners.
+
+use super::record::{Class, UnixMs, Wait};
+
+#[derive(Debug, PartialEq)]
+pub struct Freeze {
+    pub began: UnixMs,
+    /// In the order of [`Class::ALL`]. A class with no request in the backlog has no figure.
+    pub by_class_ms: [Option<u64>; 6],
+}
+
+/// The waits must be in the order in which they were due. Without any, there was no freeze.
+pub fn measure(waits: &[Wait]) -> Option<Freeze> {
+    let outage = longest_stretch(waits)?;
+    let (began, peak) = (outage[0].due, peak(outage));
+    let freeze = |class| {
+        let backlog = outage.iter().filter(|it| it.due <= peak);
+        let answers = backlog.filter(|it| it.class == class);
+        answers.map(|it| it.answered - began).max()
+    };
+    Some(Freeze {
+        began,
+        by_class_ms: Class::ALL.map(freeze),
+    })
+}
+
+fn longest_stretch(mut waits: &[Wait]) -> Option<&[Wait]> {
+    let stretches = std::iter::from_fn(|| {
+        let first = waits.first()?;
+        let (mut count, mut until) = (0, first.answered);
+        while let Some(next) = waits.get(count).filter(|next| next.due <= until) {
+            (count, until) = (count + 1, until.max(next.answered));
+        }
+        Some((until - first.due, waits.split_off(..count)?))
+    });
+    Some(stretches.max_by_key(|(length, _)| *length)?.1)
+}
+
+/// The last time at which the most requests were waiting.
+fn peak(waits: &[Wait]) -> UnixMs {
+    let mut answers: Vec<UnixMs> = waits.iter().map(|wait| wait.answered).collect();
+    answers.sort_unstable();
+    let waiting = |(index, wait): (usize, &Wait)| {
+        let answered = answers.partition_point(|&answer| answer < wait.due);
+        (index + 1 - answered, wait.due)
+    };
+    let most = waits.iter().enumerate().map(waiting).max();
+    most.map_or(0, |(_, time)| time)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use Class::*;
+
+    fn freeze(waits: &[(Class, UnixMs, UnixMs)]) -> Option<(UnixMs, [Option<u64>; 3])> {
+        let wait = |&(class, due, answered)| Wait {
+            due,
+            answered,
+            slot: 0,
+            class,
+        };
+        let freeze = measure(&waits.iter().map(wait).collect::<Vec<_>>())?;
+        let of = |class: Class| freeze.by_class_ms[class as usize];
+        Some((freeze.began, [Recent, Cold, New].map(of)))
+    }
+
+    #[test]
+    fn a_class_is_frozen_from_the_fault_until_its_backlog_is_answered() {
+        let waits = [
+            (Recent, 1000, 1400),
+            (Cold, 1100, 1410),
+            (Cold, 1300, 1900),
+            (Recent, 1340, 1405),
+        ];
+        assert_eq!(freeze(&waits), Some((1000, [Some(405), Some(900), None])));
+    }
+
+    #[test]
+    fn slow_requests_before_and_after_the_backlog_do_not_count() {
+        let waits = [
+            (New, 100, 160),
+            (Recent, 1000, 1400),
+            (New, 1100, 1420),
+            (Cold, 1200, 1500),
+            (New, 1450, 1600),
+            (Cold, 5000, 5100),
+        ];
+        let expected = [Some(400), Some(500), Some(420)];
+        assert_eq!(freeze(&waits), Some((1000, expected)));
+    }
+
+    #[test]
+    fn a_backlog_that_grows_again_prolongs_the_freeze() {
+        let waits = [
+            (Recent, 1000, 1400),
+            (Cold, 1300, 3000),
+            (Cold, 2000, 3000),
+            (Cold, 2500, 3100),
+        ];
+        assert_eq!(freeze(&waits), Some((1000, [Some(400), Some(2100), None])));
+        assert_eq!(freeze(&[]), None);
+    }
+}
