@@ -13,7 +13,7 @@ A full disk should cost writes, and never reads.
 
 Under 32 segments of room a backup is *cramped*. The map says so, and masters use others. If there are not three, they
 refuse writes. Copies go on down to 16 segments, because finishing them is what frees sources and the cleaner's victims.
-The rest is for heads ([space.rs](../crates/backup/src/space.rs)).
+The rest is for heads ([space.rs](../crates/backup/src/housekeeping/space.rs)).
 
 **The simulator passed and real processes did not.** Six nodes on one file system of 400 MB, flooded with 10 KB values:
 

@@ -5,7 +5,7 @@ use crate::journal::{self, Journal};
 use crate::spares;
 use bytes::Bytes;
 use scatterback_format::replica::{Block, Key, Watermark};
-use scatterback_protocol::disk::DiskOp;
+use scatterback_protocol::disk::{DiskOp, DiskResult};
 use scatterback_protocol::segment::SegmentInfo;
 use std::ops::Range;
 
@@ -37,6 +37,16 @@ pub enum Achievement {
         bytes: u32,
     },
     Closed(SegmentInfo),
+}
+
+/// How one head's share of a batch has gone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    Written,
+    /// The new bytes are not held, perhaps because the disk is full. The earlier ones are unharmed.
+    WriteFailed,
+    /// The kernel may have dropped any of the file's dirty pages, and yet show them to a reader.
+    SyncFailed,
 }
 
 impl Achievement {
@@ -75,9 +85,26 @@ impl Batch {
         }
     }
 
+    /// Whether this share lasts through the journal, rather than through a sync of its own file.
+    pub fn is_journalled(&self, share: &Share) -> bool {
+        self.journal_record.as_ref() == Some(&share.syncs)
+    }
+
+    /// Judges a share by the results of the whole job.
+    pub fn outcome(&self, share: &Share, results: &[DiskResult]) -> Outcome {
+        let has_failed = |ops: &Range<usize>| results[ops.clone()].iter().any(Result::is_err);
+        if has_failed(&share.syncs) && !self.is_journalled(share) {
+            Outcome::SyncFailed
+        } else if has_failed(&share.writes) || has_failed(&share.syncs) {
+            Outcome::WriteFailed
+        } else {
+            Outcome::Written
+        }
+    }
+
     /// Notes in each head how much of it is about to be confirmed, so that a file which later loses
-    /// its end does not pass for a shorter head (rule: proof-of-end). These writes cost no sync: only a loss of
-    /// power can take them.
+    /// its end does not pass for a shorter head (rule: proof-of-end). These writes cost no sync:
+    /// only a loss of power can take them.
     pub fn add_watermarks(&self, ops: &mut Vec<DiskOp>) {
         ops.push(DiskOp::StopOnFailure);
         for share in &self.shares {

@@ -1,104 +1,216 @@
-//! The catalogue of replica files.
+//! The catalog: which replica files there are, and what each is known to hold.
+//!
+//! Others learn of it through *inventories*, each of which lists one log's replicas. Inventories
+//! are numbered by a *stamp*, which a master repeats when it tells the backup what to free.
 
-use crate::dead_logs::Place;
 use scatterback_format::replica::{Header, Key};
 use scatterback_protocol::segment::{Replica, ReplicaState, SegmentInfo};
 use scatterback_protocol::{LogId, SegmentId, Time};
 use std::collections::BTreeMap;
-use std::ops::{Bound, RangeInclusive};
+use std::ops::{Bound, Range, RangeInclusive};
 
 #[derive(Default)]
-pub struct Catalog(BTreeMap<Key, Stored>);
+pub struct Catalog {
+    files: BTreeMap<Key, Stored>,
+    /// The stamp of the last inventory.
+    stamp: u64,
+}
 
+/// What is known of one file.
 pub struct Stored {
-    /// None if it could not be read.
-    pub header: Option<Header>,
+    /// None if the header has not been read, or could not be.
+    header: Option<Header>,
     /// None until the file is written far enough to be of use.
-    pub replica: Option<Replica>,
-    pub file_bytes: usize,
-    /// This process has written or checked all of it.
-    pub verified: bool,
-    /// The stamp of the last inventory before someone asked for it. A `Free` that answers that
-    /// inventory or an earlier one did not know of the request, and so spares it.
-    pub wanted_at: u64,
+    replica: Option<Replica>,
+    file_bytes: usize,
+    /// This process has written or checked all of the file.
+    is_verified: bool,
+    /// The stamp of the last inventory before someone asked for this replica. A `Free` that answers
+    /// that inventory or an earlier one did not know of the request, and so spares the file.
+    wanted_at: u64,
     /// No lease that rests on this replica lasts longer.
-    pub lease_until: Time,
+    lease_until: Time,
+}
+
+/// A file that should hold a segment.
+#[derive(Clone, Debug)]
+pub struct Place {
+    pub file: Key,
+    pub records_start: usize,
+    /// Where the directory of just that segment may be. It is empty if the file has none.
+    pub directory: Range<usize>,
 }
 
 impl Stored {
-    pub fn being_written(header: Header, wanted_at: u64) -> Stored {
-        let header = Some(header);
-        Stored {
-            header,
-            replica: None,
-            file_bytes: 0,
-            verified: true,
-            wanted_at,
-            lease_until: Time(0),
-        }
+    pub fn header(&self) -> Option<&Header> {
+        self.header.as_ref()
     }
 
-    /// Records how much of the segment the file holds now.
-    pub fn advance(&mut self, segment: SegmentInfo, state: ReplicaState) {
-        let header = self
-            .header
-            .as_ref()
-            .expect("only a file with a header has records");
-        self.file_bytes = self
-            .file_bytes
-            .max(header.records_start() + segment.length as usize);
-        let has_digest = header.digest_length > 0;
-        self.replica = Some(Replica {
-            segment,
-            state,
-            has_digest,
-        });
+    pub fn replica(&self) -> Option<&Replica> {
+        self.replica.as_ref()
     }
 
-    pub fn mark_damaged(&mut self, id: SegmentId) {
-        let segment = SegmentInfo {
-            id,
-            ..SegmentInfo::default()
-        };
-        self.replica = Some(Replica {
-            segment,
-            state: ReplicaState::Damaged,
-            has_digest: false,
-        });
+    pub fn file_bytes(&self) -> usize {
+        self.file_bytes
+    }
+
+    pub fn is_verified(&self) -> bool {
+        self.is_verified
     }
 
     /// Nothing more will be added to its records, so its directory can be written behind them.
     pub fn is_complete(&self) -> bool {
-        let state = self.replica.as_ref().map(|replica| &replica.state);
-        matches!(state, Some(ReplicaState::Closed | ReplicaState::Copy))
+        matches!(
+            self.state(),
+            Some(ReplicaState::Closed | ReplicaState::Copy)
+        )
     }
 
     pub fn is_damaged(&self) -> bool {
-        self.replica
-            .as_ref()
-            .is_some_and(|replica| replica.state == ReplicaState::Damaged)
+        matches!(self.state(), Some(ReplicaState::Damaged))
+    }
+
+    fn state(&self) -> Option<&ReplicaState> {
+        self.replica.as_ref().map(|replica| &replica.state)
     }
 }
 
 impl Catalog {
+    /// Adds a file that this process is about to write.
+    pub fn begin(&mut self, key: Key, header: Header) {
+        let stored = Stored {
+            header: Some(header),
+            replica: None,
+            file_bytes: 0,
+            is_verified: true,
+            wanted_at: self.stamp,
+            lease_until: Time(0),
+        };
+        self.files.insert(key, stored);
+    }
+
+    /// Adds a file that was listed at start-up, and has yet to be read.
+    pub fn add_unread(&mut self, now: Time, key: Key, file_bytes: usize) {
+        let stored = Stored {
+            header: None,
+            replica: None,
+            file_bytes,
+            is_verified: false,
+            wanted_at: 0,
+            lease_until: now,
+        };
+        self.files.insert(key, stored);
+    }
+
+    /// Records the header that was read from a file.
+    pub fn set_header(&mut self, key: Key, header: Header) {
+        self.listed(key).header = Some(header);
+    }
+
+    pub fn set_verified(&mut self, key: Key, is_verified: bool) {
+        self.listed(key).is_verified = is_verified;
+    }
+
+    /// Records how much of its segment a file holds now, and returns where its records start.
+    pub fn advance(&mut self, key: Key, segment: SegmentInfo, state: ReplicaState) -> usize {
+        let stored = self.listed(key);
+        let header = stored.header.as_ref();
+        let header = header.expect("only a file with a header has records");
+        let records_end = header.records_start() + segment.length as usize;
+        stored.file_bytes = stored.file_bytes.max(records_end);
+        stored.replica = Some(Replica {
+            segment,
+            state,
+            has_digest: header.digest_length > 0,
+        });
+        header.records_start()
+    }
+
+    /// Stops counting on whatever a file holds beyond this much of its segment.
+    pub fn cut_back(&mut self, key: Key, segment: SegmentInfo) {
+        let stored = self.files.get_mut(&key);
+        if let Some(replica) = stored.and_then(|stored| stored.replica.as_mut())
+            && segment.length < replica.segment.length
+        {
+            replica.segment = segment;
+        }
+    }
+
+    /// Records that a key directory has been written behind a file's records.
+    pub fn grow(&mut self, key: Key, file_bytes: usize) {
+        if let Some(stored) = self.files.get_mut(&key) {
+            stored.file_bytes = stored.file_bytes.max(file_bytes);
+        }
+    }
+
+    /// Records the end of the last lease that rests on a head (rule: wait-out-the-lease).
+    pub fn set_lease(&mut self, key: Key, until: Time) {
+        self.listed(key).lease_until = until;
+    }
+
+    /// Returns whether the file exists and was not known to be damaged.
+    pub fn mark_damaged(&mut self, key: Key) -> bool {
+        let Some(stored) = self.files.get_mut(&key).filter(|it| !it.is_damaged()) else {
+            return false;
+        };
+        let segment = SegmentInfo {
+            id: key.segment,
+            ..SegmentInfo::default()
+        };
+        stored.replica = Some(Replica {
+            segment,
+            state: ReplicaState::Damaged,
+            has_digest: false,
+        });
+        true
+    }
+
+    /// Protects a file from any `Free` that answers an inventory which has already been sent.
+    pub fn mark_wanted(&mut self, key: Key) {
+        if let Some(stored) = self.files.get_mut(&key) {
+            stored.wanted_at = self.stamp;
+        }
+    }
+
+    /// Returns the file's size, or 0 if there was none.
+    pub fn remove(&mut self, key: Key) -> usize {
+        self.files.remove(&key).map_or(0, |it| it.file_bytes)
+    }
+
+    /// Takes the stamp for a new inventory.
+    pub fn next_stamp(&mut self) -> u64 {
+        self.stamp += 1;
+        self.stamp
+    }
+
+    pub fn stamp(&self) -> u64 {
+        self.stamp
+    }
+
+    /// The files of these segments. Given the stamp of an inventory, it leaves out those that have
+    /// been asked for since.
+    pub fn freeable(&self, log: LogId, segments: &[SegmentId], stamp: Option<u64>) -> Vec<Key> {
+        let files = segments.iter().flat_map(|&id| self.of_segment(log, id));
+        let unwanted = files.filter(|(_, it)| stamp.is_none_or(|stamp| it.wanted_at < stamp));
+        unwanted.map(|(key, _)| key).collect()
+    }
+
+    /// When the last lease that rests on one of this log's replicas ends.
+    pub fn lease_until(&self, log: LogId) -> Option<Time> {
+        self.of_log(log).map(|(_, it)| it.lease_until).max()
+    }
+
     pub fn len(&self) -> usize {
-        self.0.len()
+        self.files.len()
     }
 
     pub fn get(&self, key: Key) -> Option<&Stored> {
-        self.0.get(&key)
+        self.files.get(&key)
     }
 
-    pub fn get_mut(&mut self, key: Key) -> Option<&mut Stored> {
-        self.0.get_mut(&key)
-    }
-
-    pub fn insert(&mut self, key: Key, stored: Stored) {
-        self.0.insert(key, stored);
-    }
-
-    pub fn remove(&mut self, key: Key) {
-        self.0.remove(&key);
+    /// Whether a file has been begun, and holds nothing of use yet.
+    pub fn is_unfinished(&self, key: Key) -> bool {
+        self.get(key).is_some_and(|it| it.replica.is_none())
     }
 
     pub fn of_log(&self, log: LogId) -> impl Iterator<Item = (Key, &Stored)> {
@@ -111,6 +223,14 @@ impl Catalog {
         segment: SegmentId,
     ) -> impl Iterator<Item = (Key, &Stored)> {
         self.within(log, segment..=segment)
+    }
+
+    /// A file that holds this much of a segment, and its digest too if that is needed.
+    pub fn holding(&self, log: LogId, wanted: &SegmentInfo, needs_digest: bool) -> Option<Key> {
+        self.of_segment(log, wanted.id).find_map(|(key, stored)| {
+            let replica = stored.replica.as_ref()?;
+            (replica.covers(wanted) && (replica.has_digest || !needs_digest)).then_some(key)
+        })
     }
 
     /// A file that should hold these bytes, and where in it they start.
@@ -141,17 +261,17 @@ impl Catalog {
         places.min_by_key(|place| place.directory.is_empty())
     }
 
-    /// The key after this one, going round.
+    /// The key after this one. The first follows the last.
     pub fn after(&self, key: Option<Key>) -> Option<Key> {
         let later = key.and_then(|key| {
-            self.0
+            self.files
                 .range((Bound::Excluded(key), Bound::Unbounded))
                 .next()
         });
-        later.or(self.0.first_key_value()).map(|(key, _)| *key)
+        later.or(self.files.first_key_value()).map(|(key, _)| *key)
     }
 
-    /// The log after this one, going round.
+    /// The log after this one. The first follows the last.
     pub fn log_after(&self, log: LogId) -> Option<LogId> {
         self.after(Some(Key::last(log, SegmentId(u64::MAX))))
             .map(|key| key.log)
@@ -168,8 +288,13 @@ impl Catalog {
         segments: RangeInclusive<SegmentId>,
     ) -> impl Iterator<Item = (Key, &Stored)> {
         let last = Key::last(log, *segments.end());
-        self.0
+        self.files
             .range(Key::head(log, *segments.start())..=last)
             .map(|(key, stored)| (*key, stored))
+    }
+
+    fn listed(&mut self, key: Key) -> &mut Stored {
+        let stored = self.files.get_mut(&key);
+        stored.expect("a file that is in use is in the catalog")
     }
 }

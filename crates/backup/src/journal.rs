@@ -15,21 +15,18 @@
 //! again, which is then rebuilt. Each *pass* over a half has a random number, which keeps what is left of the
 //! last one, clients' values included, from being taken for a record.
 
-use crate::reads::{Goal, ReadFailed};
-use crate::{Backup, spares};
+use crate::spares;
 use bytes::{Buf, BufMut, Bytes};
 use minicbor::{Decode, Encode};
 use scatterback_format::replica::{BLOCKS_BYTES, Key};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::checksum::checksum;
-use scatterback_protocol::disk::SECTOR_BYTES;
-use scatterback_protocol::disk::{DiskClass, DiskLane, DiskOp, DiskResult, Durability, FileName};
-use scatterback_protocol::machine::Outbox;
+use scatterback_protocol::disk::{DiskOp, FileName, SECTOR_BYTES};
 use scatterback_protocol::message::{decode, encode_into};
-use scatterback_protocol::{LogId, SegmentId, Time, blob};
+use scatterback_protocol::{LogId, SegmentId, blob};
 use std::collections::BTreeSet;
 
-const FILE: &str = "journal";
+pub const FILE: &str = "journal";
 const HEADER_BYTES: usize = 16;
 /// The most, and what a real node has. Checkpointing one half must take far less time than filling
 /// the other.
@@ -41,7 +38,8 @@ pub const WRITE_BYTES_MAX: usize = 32 << 10;
 
 pub struct Journal {
     file: FileName,
-    stage: Stage,
+    /// The file has been made. Until then, or if that failed, each head is synced by itself.
+    is_in_use: bool,
     half_bytes: usize,
     rng: fastrand::Rng,
     half: usize,
@@ -49,22 +47,11 @@ pub struct Journal {
     /// Within the half.
     offset: usize,
     /// The records that have been written.
-    pub records: u64,
+    records: u64,
     /// The files of this many of them have been checkpointed since.
-    pub checkpointed: u64,
+    checkpointed: u64,
     /// The last one in the other half.
     last_in_other: u64,
-}
-
-/// The journal is dealt with before any other file is looked at.
-enum Stage {
-    Unread,
-    /// These files exist.
-    Reading(BTreeSet<FileName>),
-    Restoring,
-    Creating,
-    InUse,
-    Unused,
 }
 
 #[derive(Encode, Decode)]
@@ -96,7 +83,7 @@ impl Journal {
         let (file, half_bytes, pass) = (FILE.into(), bytes.min(JOURNAL_BYTES_MAX) / 2, rng.u64(..));
         Journal {
             file,
-            stage: Stage::Unread,
+            is_in_use: false,
             half_bytes,
             rng,
             half: 0,
@@ -108,8 +95,34 @@ impl Journal {
         }
     }
 
-    pub fn is_started(&self) -> bool {
-        matches!(self.stage, Stage::InUse | Stage::Unused)
+    /// The operations that make an empty journal. [`created`](Self::created) must follow.
+    pub fn create(&self) -> Vec<DiskOp> {
+        let fill = DiskOp::Write {
+            file: self.file.clone(),
+            offset: 0,
+            bytes: vec![0; 2 * self.half_bytes].into(),
+        };
+        vec![
+            DiskOp::Create(self.file.clone()),
+            fill,
+            DiskOp::Sync(self.file.clone()),
+            DiskOp::SyncFolder,
+        ]
+    }
+
+    pub fn created(&mut self, succeeded: bool) {
+        self.is_in_use = succeeded;
+    }
+
+    /// How many records have been written.
+    pub fn records(&self) -> u64 {
+        self.records
+    }
+
+    /// The files that the first so many records name have been checkpointed.
+    pub fn release(&mut self, records: u64) {
+        assert!((self.checkpointed..=self.records).contains(&records));
+        self.checkpointed = records;
     }
 
     /// The other half will be needed before long.
@@ -119,7 +132,7 @@ impl Journal {
 
     /// The operations that make these writes last, unless there is no room.
     pub fn append(&mut self, writes: &[Write]) -> Option<[DiskOp; 2]> {
-        if !matches!(self.stage, Stage::InUse) || writes.is_empty() {
+        if !self.is_in_use || writes.is_empty() {
             return None;
         }
         let mut record = vec![0; HEADER_BYTES];
@@ -160,135 +173,45 @@ impl Journal {
     }
 }
 
-impl Backup {
-    /// Restores what a loss of power has taken from these files, and then has them listed again.
-    pub(crate) fn start_journal(&mut self, now: Time, files: &[(FileName, u64)], out: &mut Outbox) {
-        match files.iter().find(|(name, _)| **name == *FILE) {
-            Some(&(_, length)) => {
-                self.journal.stage =
-                    Stage::Reading(files.iter().map(|(name, _)| name.clone()).collect());
-                let length = length.min(JOURNAL_BYTES_MAX as u64) as usize;
-                self.reads.add(
-                    self.journal.file.clone(),
-                    0..length,
-                    DiskClass::Lookup,
-                    Goal::Journal,
-                );
-            }
-            None => self.create_journal(now, out),
+/// The operations that restore what a loss of power may have taken from the heads, given the
+/// journal's bytes and the files that are present. There are none if the journal names no such file.
+pub fn redo(journal: &[u8], present: &BTreeSet<FileName>) -> Vec<DiskOp> {
+    let (first, second) = journal.split_at(journal.len() / 2);
+    let writes = records(first).chain(records(second)).flatten();
+    let writes: Vec<Write> = writes.filter(|write| !write.blanks_blocks()).collect();
+    let (mut ops, mut touched) = (Vec::new(), BTreeSet::new());
+    for write in &writes {
+        let key = Key::head(write.log, write.segment);
+        if let Some(from) = write.spare.map(spares::file_name)
+            && present.contains(&from)
+            && !present.contains(&key.file_name())
+            && !Mutant::ForgetRenaming.is_on()
+        {
+            let to = key.file_name();
+            ops.push(DiskOp::Rename { from, to });
+            touched.insert(key);
         }
     }
-
-    pub(crate) fn journal_read(
-        &mut self,
-        now: Time,
-        read: Result<Vec<u8>, ReadFailed>,
-        out: &mut Outbox,
-    ) {
-        let (Stage::Reading(present), Ok(bytes)) = (&self.journal.stage, read) else {
-            return self.retry_journal(now);
-        };
-        let (first, second) = bytes.split_at(bytes.len() / 2);
-        let (mut ops, mut touched) = (Vec::new(), BTreeSet::new());
-        let writes = records(first).chain(records(second)).flatten();
-        let writes: Vec<Write> = writes.filter(|write| !write.blanks_blocks()).collect();
-        for write in &writes {
-            let key = Key::head(write.log, write.segment);
-            if let Some(from) = write.spare.map(spares::file_name)
-                && present.contains(&from)
-                && !present.contains(&key.file_name())
-                && !Mutant::ForgetRenaming.is_on()
-            {
-                ops.push(DiskOp::Rename {
-                    from,
-                    to: key.file_name(),
-                });
-                touched.insert(key);
-            }
+    for write in writes {
+        let key = Key::head(write.log, write.segment);
+        if touched.contains(&key) || present.contains(&key.file_name()) {
+            ops.push(DiskOp::Write {
+                file: key.file_name(),
+                offset: write.offset.into(),
+                bytes: write.bytes,
+            });
+            touched.insert(key);
         }
-        for Write {
-            log,
-            segment,
-            offset,
-            bytes,
-            ..
-        } in writes
-        {
-            let key = Key::head(log, segment);
-            if touched.contains(&key) || present.contains(&key.file_name()) {
-                ops.push(DiskOp::Write {
-                    file: key.file_name(),
-                    offset: offset.into(),
-                    bytes,
-                });
-                touched.insert(key);
-            }
-        }
-        if touched.is_empty() {
-            return self.create_journal(now, out);
-        }
+    }
+    if !touched.is_empty() {
         Mark::JournalReplayed.hit();
         ops.extend(touched.iter().map(|key| DiskOp::Sync(key.file_name())));
         ops.push(DiskOp::SyncFolder);
-        self.journal.stage = Stage::Restoring;
-        self.scheduler
-            .start(now, DiskClass::Head, DiskLane::Head, ops, out);
     }
-
-    /// A job of its start has finished on the head lane.
-    pub(crate) fn journal_started(&mut self, now: Time, results: &[DiskResult], out: &mut Outbox) {
-        match (&self.journal.stage, results.iter().all(Result::is_ok)) {
-            (Stage::Restoring, true) => self.create_journal(now, out),
-            (Stage::Restoring, false) => self.retry_journal(now),
-            (_, succeeded) => {
-                self.journal.stage = if succeeded {
-                    Stage::InUse
-                } else {
-                    Stage::Unused
-                };
-                self.examiner.list_at(now);
-            }
-        }
-    }
-
-    /// Without what is in it, a head could pass for whole and be short.
-    fn retry_journal(&mut self, now: Time) {
-        tracing::warn!("cannot restore the journal's writes; trying again");
-        self.journal.stage = Stage::Unread;
-        self.examiner.list_at(now + self.config.timing.disk_retry());
-    }
-
-    fn create_journal(&mut self, now: Time, out: &mut Outbox) {
-        if self.config.durability == Durability::Memory {
-            self.journal.stage = Stage::Unused;
-            return self.examiner.list_at(now);
-        }
-        let (file, bytes) = (
-            self.journal.file.clone(),
-            vec![0; 2 * self.journal.half_bytes].into(),
-        );
-        let fill = DiskOp::Write {
-            file: file.clone(),
-            offset: 0,
-            bytes,
-        };
-        self.journal.stage = Stage::Creating;
-        self.scheduler.start(
-            now,
-            DiskClass::Head,
-            DiskLane::Head,
-            vec![
-                DiskOp::Create(file.clone()),
-                fill,
-                DiskOp::Sync(file),
-                DiskOp::SyncFolder,
-            ],
-            out,
-        );
-    }
+    ops
 }
 
-/// Those of the last pass over this half.
+/// The records of the last pass over this half.
 fn records(mut half: &[u8]) -> impl Iterator<Item = Vec<Write>> {
     let mut first_pass = None;
     std::iter::from_fn(move || {
@@ -335,7 +258,7 @@ mod tests {
     fn a_half_is_reused_only_when_checkpointed_and_its_old_records_are_gone() {
         let (mut journal, mut disk) = (
             Journal {
-                stage: Stage::InUse,
+                is_in_use: true,
                 ..Journal::new(200, 1)
             },
             [0; 200],
@@ -349,7 +272,7 @@ mod tests {
             (numbers(&disk[..100]), numbers(&disk[100..])),
             (vec![1, 2], vec![3, 4])
         );
-        journal.checkpointed = 2;
+        journal.release(2);
         assert!(append(&mut journal, &mut disk, 5, &[7; 26]));
         assert_eq!(numbers(&disk[..100]), [5]);
     }

@@ -8,6 +8,7 @@
 use bytes::Bytes;
 use scatterback_format::replica::BLOCKS_BYTES;
 use scatterback_protocol::disk::{DiskOp, FileName};
+use scatterback_protocol::{Retry, Time};
 
 const PREFIX: &str = "spare-";
 const SPARES: usize = 3;
@@ -19,6 +20,8 @@ pub struct Spares {
     being_made: Vec<u64>,
     /// Those of an earlier process, or that were not made properly. They may not be blank.
     stale: Vec<u64>,
+    /// When more may be made, after a failure.
+    retry: Retry,
 }
 
 impl Spares {
@@ -28,6 +31,7 @@ impl Spares {
             ready: Vec::new(),
             being_made: Vec::new(),
             stale: Vec::new(),
+            retry: Retry::default(),
         }
     }
 
@@ -40,11 +44,11 @@ impl Spares {
         self.stale.extend(number_of(name));
     }
 
-    pub fn are_running_low(&self) -> bool {
-        self.ready.len() <= SPARES / 2
+    pub fn should_make_more(&self, now: Time) -> bool {
+        self.ready.len() <= SPARES / 2 && self.retry.is_due(now)
     }
 
-    /// The operations that make more. [`made`](Self::made) must follow.
+    /// The operations that make more. [`made`](Self::made) or [`failed`](Self::failed) must follow.
     pub fn make(&mut self) -> Vec<DiskOp> {
         self.being_made = (self.ready.len()..SPARES)
             .map(|_| self.rng.u64(..))
@@ -78,11 +82,13 @@ impl Spares {
         numbers.map(|number| DiskOp::Delete(file_name(number)))
     }
 
-    pub fn made(&mut self, succeeded: bool) {
-        match succeeded {
-            true => self.ready.append(&mut self.being_made),
-            false => self.stale.append(&mut self.being_made),
-        }
+    pub fn made(&mut self) {
+        self.ready.append(&mut self.being_made);
+    }
+
+    pub fn failed(&mut self, retry_at: Time) {
+        self.stale.append(&mut self.being_made);
+        self.retry = Retry::at(retry_at);
     }
 }
 
@@ -103,10 +109,11 @@ mod tests {
         let mut spares = Spares::new(1);
         spares.found("spare-7");
         assert!(matches!(&spares.make()[0], DiskOp::Delete(name) if &**name == "spare-7"));
-        spares.made(false);
+        spares.failed(Time(5));
+        assert!(!spares.should_make_more(Time(4)) && spares.should_make_more(Time(5)));
         assert_eq!(spares.take(), None);
         spares.make();
-        spares.made(true);
-        assert!(!spares.are_running_low() && spares.take().is_some());
+        spares.made();
+        assert!(!spares.should_make_more(Time(5)) && spares.take().is_some());
     }
 }

@@ -8,6 +8,7 @@ mod cache;
 mod lane;
 mod segment;
 
+use crate::catalog::Place;
 use crate::scheduler::Scheduler;
 use bytes::Bytes;
 use cache::Cache;
@@ -25,7 +26,6 @@ use scatterback_protocol::takeover::{Chunk, DirectoryRuns, Read, ReadPart};
 use scatterback_protocol::{Addr, LogId, SegmentId, SlotRange, Time, Timing};
 use segment::{Scan, Segment};
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
 use std::sync::Arc;
 
 /// The most that the caches take together.
@@ -37,15 +37,6 @@ const TURN_BYTES: usize = 512 << 10;
 const POPULAR_SHARE: usize = 2;
 /// Beyond this many waiting blocks, a request is dropped. Its master will ask another holder.
 const BLOCKS_WAITING_MAX: usize = 8192;
-
-/// A file that should hold a segment.
-#[derive(Clone, Debug)]
-pub struct Place {
-    pub file: Key,
-    pub records_start: usize,
-    /// Where the directory of just that segment may be. It is empty if the file has none.
-    pub directory: Range<usize>,
-}
 
 pub struct DeadLogs {
     /// Directories and blocks.

@@ -20,8 +20,8 @@ const HEADS_ONLY_BELOW_SEGMENTS: u64 = 16;
 
 pub struct Space {
     segment_bytes: u64,
-    pub is_disk_low: bool,
-    pub takes_copies: bool,
+    is_disk_low: bool,
+    takes_copies: bool,
     /// When it was last measured, and how much the backup had written by then.
     measured: Option<(Time, u64)>,
 }
@@ -34,6 +34,15 @@ impl Space {
             takes_copies: true,
             measured: None,
         }
+    }
+
+    /// Whether masters should use other backups if they can.
+    pub fn is_disk_low(&self) -> bool {
+        self.is_disk_low
+    }
+
+    pub fn takes_copies(&self) -> bool {
+        self.takes_copies
     }
 
     /// Says whether to measure now: after each segment's worth of writes, and after `pause`,
@@ -49,7 +58,7 @@ impl Space {
         is_due
     }
 
-    pub fn found(&mut self, free_bytes: u64) {
+    pub fn measured(&mut self, free_bytes: u64) {
         let free = free_bytes / self.segment_bytes;
         let is_disk_low = free
             < if self.is_disk_low {

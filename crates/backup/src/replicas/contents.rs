@@ -1,4 +1,6 @@
-//! What the bytes of a replica's file show that it holds. In doubt, it is less (rule: keep-while-needed).
+//! Judging what a replica's file holds, from its bytes alone.
+//!
+//! In doubt, a file is taken to hold less (rule: keep-while-needed).
 
 use scatterback_format::replica::{Block, Closing, HeadHeader, Header, Key, Unread, Watermark};
 use scatterback_probes::Mutant;
@@ -6,16 +8,17 @@ use scatterback_protocol::ClusterId;
 use scatterback_protocol::checksum::checksum;
 use scatterback_protocol::segment::{Custody, OpenHead, ReplicaState, SegmentInfo};
 
-pub enum Finding {
+#[derive(Debug, PartialEq, Eq)]
+pub enum Contents {
     Holds(Header, SegmentInfo, ReplicaState),
     /// The blocks alone do not tell.
-    ReadItAll,
+    NeedsWholeFile,
     Damaged,
     OtherVersion(u8),
 }
 
 /// Judges a file of which nothing is known, from its blocks or from the `whole` of it.
-pub fn find_out(key: Key, file: &[u8], whole: bool, cluster: ClusterId, boot_id: u64) -> Finding {
+pub fn identify(key: Key, file: &[u8], whole: bool, cluster: ClusterId, boot_id: u64) -> Contents {
     let header = match Header::read_from(file) {
         Ok(header) if header.entry_format == scatterback_format::entry::FORMAT_VERSION => header,
         Ok(Header {
@@ -23,34 +26,34 @@ pub fn find_out(key: Key, file: &[u8], whole: bool, cluster: ClusterId, boot_id:
             ..
         })
         | Err(Unread::OtherVersion(version)) => {
-            return Finding::OtherVersion(version);
+            return Contents::OtherVersion(version);
         }
-        Err(_) => return Finding::Damaged,
+        Err(_) => return Contents::Damaged,
     };
     let is_ours = cluster == ClusterId::UNKNOWN || cluster == header.cluster;
     if !is_ours
         || (header.log, header.segment) != (key.log, key.segment)
         || whole && !has_its_digest(&header, file)
     {
-        return Finding::Damaged;
+        return Contents::Damaged;
     }
     match (Closing::read_from(file), &header.head) {
         (Ok(Closing(segment)), head) => {
             if segment.id != key.segment || whole && !has_its_records(&header, segment, file) {
-                return Finding::Damaged;
+                return Contents::Damaged;
             }
             let state = if head.is_some() {
                 ReplicaState::Closed
             } else {
                 ReplicaState::Copy
             };
-            Finding::Holds(header, segment, state)
+            Contents::Holds(header, segment, state)
         }
-        (Err(_), None) => Finding::Damaged,
-        (Err(_), Some(_)) if !whole => Finding::ReadItAll,
+        (Err(_), None) => Contents::Damaged,
+        (Err(_), Some(_)) if !whole => Contents::NeedsWholeFile,
         (Err(closing), Some(head)) => {
             let (segment, state) = unclosed_head(&header, head, closing, file, boot_id);
-            Finding::Holds(header, segment, state)
+            Contents::Holds(header, segment, state)
         }
     }
 }

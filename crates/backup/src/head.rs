@@ -1,0 +1,245 @@
+//! One open head: what has arrived for it, what has yet to be written, and what is confirmed.
+
+use crate::batch::{Achievement, Share};
+use bytes::Bytes;
+use scatterback_format::replica::{BLOCKS_BYTES, Closing, Header, Key};
+use scatterback_probes::Mutant;
+use scatterback_protocol::disk::{DiskOp, FileName};
+use scatterback_protocol::machine::Outbox;
+use scatterback_protocol::message::{Append, ToMaster};
+use scatterback_protocol::segment::{Custody, OpenHead, SegmentInfo};
+use scatterback_protocol::{Addr, checksum};
+use std::collections::VecDeque;
+
+pub struct Head {
+    key: Key,
+    master: Addr,
+    file: FileName,
+    records_start: u64,
+    terms: OpenHead,
+    /// All that has come, written or not.
+    received: SegmentInfo,
+    /// The same, up to the end of the last whole record.
+    whole: SegmentInfo,
+    /// How many bytes of records have been confirmed. None until the digest has been.
+    held: Option<u32>,
+    /// The highest ticket that the master has sent, which each answer repeats.
+    ticket: u64,
+    unwritten: VecDeque<Step>,
+    /// The next write is the rest of one that did not fit one batch, or of a large record.
+    is_split: bool,
+    /// Set once the master has closed the head, until that is on the disk.
+    closing: Option<SegmentInfo>,
+}
+
+/// One operation, and what is achieved once it and all before it are held.
+struct Step {
+    op: DiskOp,
+    achieves: Option<Achievement>,
+}
+
+/// How an append relates to what its head has received.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fit {
+    /// It brings no records that are wanted, and only renews the lease.
+    Renewal,
+    /// Its records go on exactly where the last ones ended, at this offset of the segment.
+    Follows(u32),
+    /// An earlier append is missing, or the records are damaged.
+    Gap,
+}
+
+impl Head {
+    /// A head whose file has yet to be made, from a spare file if there is one.
+    pub fn create(master: Addr, header: &Header, digest: Bytes, spare: Option<FileName>) -> Head {
+        let empty = SegmentInfo {
+            id: header.segment,
+            ..SegmentInfo::default()
+        };
+        let mut head = Head::new(master, header, empty, None);
+        let mut ops = header.create(&head.file);
+        if let Some(from) = spare {
+            let to = head.file.clone();
+            ops[0] = DiskOp::Rename { from, to };
+        }
+        let steps = ops.map(|op| Step { op, achieves: None });
+        head.unwritten.extend(steps);
+        head.queue(BLOCKS_BYTES as u64, digest);
+        head
+    }
+
+    /// Only for a mutant: a head whose file an earlier process wrote.
+    pub fn revive(master: Addr, header: &Header, held: SegmentInfo) -> Head {
+        Head::new(master, header, held, Some(held.length))
+    }
+
+    fn new(master: Addr, header: &Header, received: SegmentInfo, held: Option<u32>) -> Head {
+        let key = Key::head(header.log, header.segment);
+        let terms = header.head.as_ref().expect("the header is a head's");
+        Head {
+            key,
+            master,
+            file: key.file_name(),
+            records_start: header.records_start() as u64,
+            terms: OpenHead {
+                backups: terms.backups.clone(),
+                lease: terms.lease,
+                custody: Custody::Unbroken,
+            },
+            received,
+            whole: received,
+            held,
+            ticket: 0,
+            unwritten: VecDeque::new(),
+            is_split: false,
+            closing: None,
+        }
+    }
+
+    pub fn master(&self) -> Addr {
+        self.master
+    }
+
+    pub fn terms(&self) -> &OpenHead {
+        &self.terms
+    }
+
+    /// The length at which the master has closed the head, if it has.
+    pub fn closing(&self) -> Option<SegmentInfo> {
+        self.closing
+    }
+
+    pub fn has_unwritten(&self) -> bool {
+        !self.unwritten.is_empty()
+    }
+
+    /// Queues an append's records for the disk, if they follow the earlier ones.
+    pub fn receive(&mut self, append: &Append) -> Fit {
+        let fit = fit(self.received, self.closing.is_some(), append);
+        if let Fit::Follows(offset) = fit {
+            self.received = append.segment;
+            if !append.is_partial {
+                self.whole = append.segment;
+            }
+            let records = append.records.clone();
+            self.queue(self.records_start + u64::from(offset), records);
+        }
+        fit
+    }
+
+    /// Queues the closing block. Returns false if the head lacks some of that segment.
+    pub fn close(&mut self, segment: SegmentInfo) -> bool {
+        if self.closing.is_none() && segment.length <= self.whole.length {
+            self.unwritten.push_back(Step {
+                op: Closing(segment).write_to_head(&self.file),
+                achieves: Some(Achievement::Closed(segment)),
+            });
+            self.closing = Some(segment);
+        }
+        self.closing.is_some()
+    }
+
+    pub fn note_ticket(&mut self, ticket: u64) {
+        self.ticket = self.ticket.max(ticket);
+    }
+
+    /// Records that the disk holds so many bytes of records.
+    pub fn hold(&mut self, bytes: u32) {
+        let is_in_order = self.held.unwrap_or(0) <= bytes && bytes <= self.received.length;
+        assert!(
+            is_in_order || Mutant::AppendAfterRestart.is_on(),
+            "a head confirms only what it has received, and takes nothing back"
+        );
+        self.held = Some(bytes);
+    }
+
+    pub fn acknowledge(&self, is_disk_low: bool, out: &mut Outbox) {
+        let ack = ToMaster::Ack {
+            log: self.key.log,
+            segment: self.key.segment,
+            ticket: self.ticket,
+            held: self.held,
+            is_disk_low,
+        };
+        out.send(self.master, ack);
+    }
+
+    /// Moves up to `room` bytes of writes to `ops`, as this head's share of a batch.
+    pub fn take_share(&mut self, room: &mut usize, ops: &mut Vec<DiskOp>) -> Share {
+        let (first, was_split) = (ops.len(), self.is_split);
+        let achieves = self.take_steps(room, ops);
+        Share {
+            key: self.key,
+            writes: first..ops.len(),
+            syncs: 0..0,
+            is_new: matches!(ops[first], DiskOp::Create(_) | DiskOp::Rename { .. }),
+            is_large: was_split || self.is_split,
+            achieves,
+        }
+    }
+
+    /// With these bytes, the file will hold all that has been received.
+    fn queue(&mut self, offset: u64, bytes: Bytes) {
+        let op = DiskOp::Write {
+            file: self.file.clone(),
+            offset,
+            bytes,
+        };
+        self.unwritten.push_back(Step {
+            op,
+            achieves: Some(Achievement::Holds {
+                segment: self.whole,
+                bytes: self.received.length,
+            }),
+        });
+    }
+
+    /// Moves up to `room` bytes of steps to `ops`, and returns what they achieve.
+    fn take_steps(&mut self, room: &mut usize, ops: &mut Vec<DiskOp>) -> Option<Achievement> {
+        let mut achieved = None;
+        while let Some(mut step) = self.unwritten.pop_front() {
+            if let DiskOp::Write {
+                file,
+                offset,
+                bytes,
+            } = &mut step.op
+            {
+                // A block is never split: half of one would look like damage.
+                if bytes.len() > (*room).max(BLOCKS_BYTES) {
+                    let part = bytes.split_to((*room).max(BLOCKS_BYTES));
+                    let part_offset = std::mem::replace(offset, *offset + part.len() as u64);
+                    ops.push(DiskOp::Write {
+                        file: file.clone(),
+                        offset: part_offset,
+                        bytes: part,
+                    });
+                    self.unwritten.push_front(step);
+                    (*room, self.is_split) = (0, true);
+                    break;
+                }
+                *room = room.saturating_sub(bytes.len());
+            }
+            ops.push(step.op);
+            self.is_split = step.achieves.is_some_and(Achievement::ends_within_record);
+            achieved = step.achieves.or(achieved);
+            if *room == 0 {
+                break;
+            }
+        }
+        achieved
+    }
+}
+
+/// A head that is being closed takes no more records, but still renews the lease.
+fn fit(received: SegmentInfo, is_closing: bool, append: &Append) -> Fit {
+    let (segment, records) = (append.segment, &append.records);
+    if is_closing || segment.length <= received.length {
+        Fit::Renewal
+    } else if received.length as usize + records.len() == segment.length as usize
+        && checksum::extend(received.checksum, records) == segment.checksum
+    {
+        Fit::Follows(received.length)
+    } else {
+        Fit::Gap
+    }
+}

@@ -1,0 +1,131 @@
+//! Checkpoints: syncing the files that have been written without a sync of their own.
+//!
+//! To *checkpoint* a head is to sync it and write its watermark. Under `Durability::Memory` that is
+//! the sync which follows a confirmation. Under `Durability::Disk` it makes room in the journal.
+
+use crate::catalog::Catalog;
+use scatterback_format::replica::{Block, Key, Watermark};
+use scatterback_protocol::disk::{DiskOp, Durability};
+use scatterback_protocol::segment::{Custody, Replica, ReplicaState};
+use scatterback_protocol::{Time, Timing};
+use std::collections::BTreeSet;
+
+pub struct Checkpoints {
+    durability: Durability,
+    timing: Timing,
+    requested: BTreeSet<Key>,
+    /// Some file's name may not be on the disk yet.
+    has_new_files: bool,
+    /// The files of the checkpoint that the disk is working on.
+    running: Vec<Key>,
+    /// When the last checkpoint began. None if the next should not wait.
+    last_began: Option<Time>,
+}
+
+/// The work of one checkpoint.
+pub struct Checkpoint {
+    pub ops: Vec<(Key, DiskOp)>,
+    /// The folder must be synced after those.
+    pub syncs_folder: bool,
+}
+
+impl Checkpoints {
+    pub fn new(durability: Durability, timing: Timing) -> Checkpoints {
+        Checkpoints {
+            durability,
+            timing,
+            requested: BTreeSet::new(),
+            has_new_files: false,
+            running: Vec::new(),
+            last_began: None,
+        }
+    }
+
+    /// Puts a file into the next checkpoint.
+    pub fn request(&mut self, key: Key) {
+        self.requested.insert(key);
+    }
+
+    pub fn request_folder_sync(&mut self) {
+        self.has_new_files = true;
+    }
+
+    /// Makes the next checkpoint due at once.
+    pub fn hurry(&mut self) {
+        self.last_began = None;
+    }
+
+    pub fn has_requests(&self) -> bool {
+        !self.requested.is_empty()
+    }
+
+    /// Whether a file is waiting for a checkpoint, or for the end of one.
+    pub fn is_pending(&self, key: Key) -> bool {
+        self.requested.contains(&key) || self.running.contains(&key)
+    }
+
+    /// When the next checkpoint is due. With `Durability::Disk` an open head loses nothing by
+    /// waiting, and syncing its file takes several trips to the disk.
+    pub fn due(&self, is_open: impl Fn(Key) -> bool) -> Time {
+        let can_wait =
+            self.durability == Durability::Disk && self.requested.iter().copied().all(is_open);
+        match self.last_began {
+            _ if !self.has_requests() => Time::NEVER,
+            None => Time(0),
+            Some(last) if can_wait => last + self.timing.idle_checkpoint(),
+            Some(last) => last + self.timing.checkpoint(),
+        }
+    }
+
+    /// Begins a checkpoint of all requested files that still exist.
+    pub fn begin(
+        &mut self,
+        now: Time,
+        catalog: &Catalog,
+        is_open: impl Fn(Key) -> bool,
+    ) -> Checkpoint {
+        self.last_began = Some(now);
+        let mut ops = Vec::new();
+        for key in std::mem::take(&mut self.requested) {
+            let Some(stored) = catalog.get(key) else {
+                continue;
+            };
+            self.running.push(key);
+            let file = key.file_name();
+            ops.push((key, DiskOp::Sync(file.clone())));
+            // A watermark that reached the disk before its records would look like damage.
+            if let Some(watermark) = watermark(stored.replica(), is_open(key), self.durability) {
+                ops.push((key, watermark.write_to(&file)));
+                ops.extend(watermark.is_final.then_some((key, DiskOp::Sync(file))));
+            }
+        }
+        let syncs_folder = std::mem::take(&mut self.has_new_files);
+        Checkpoint { ops, syncs_folder }
+    }
+
+    pub fn end(&mut self, is_folder_synced: bool) {
+        self.running.clear();
+        self.has_new_files |= !is_folder_synced;
+    }
+}
+
+/// The watermark to write to a file that has just been synced. `is_open` says that this process may
+/// still confirm appends to it.
+fn watermark(
+    replica: Option<&Replica>,
+    is_open: bool,
+    durability: Durability,
+) -> Option<Watermark> {
+    let Replica { segment, state, .. } = replica?;
+    let ReplicaState::Open(head) = state else {
+        return None;
+    };
+    // The head's batches keep its watermark up to date, and one from here could overtake theirs.
+    let is_left_to_batches = is_open && durability == Durability::Disk;
+    // A head that may have lost records in a reboot must never come to look whole.
+    let may_be_short = head.custody == Custody::Rebooted;
+    (!is_left_to_batches && !may_be_short).then_some(Watermark {
+        segment: *segment,
+        is_final: !is_open,
+    })
+}

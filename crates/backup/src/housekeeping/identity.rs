@@ -1,0 +1,56 @@
+//! The identity file: what a node remembers of its cluster from one process to the next.
+
+use scatterback_format::replica::{Block, IDENTITY_FILE, Identity};
+use scatterback_protocol::disk::{DiskOp, FileName};
+use scatterback_protocol::{ClusterId, Retry, Time};
+use std::time::Duration;
+
+#[derive(Default)]
+pub struct IdentityFile {
+    current: Identity,
+    /// What the file holds, if it is known to exist.
+    saved: Option<Identity>,
+    next_save: Retry,
+}
+
+impl IdentityFile {
+    pub fn get(&self) -> Identity {
+        self.current
+    }
+
+    /// Takes what the file held at start-up.
+    pub fn loaded(&mut self, identity: Identity) {
+        (self.current, self.saved) = (identity, Some(identity));
+    }
+
+    pub fn set_cluster(&mut self, cluster: ClusterId) {
+        self.current.cluster = cluster;
+    }
+
+    /// Keeps the highest value of the store's counter (rule: store-never-goes-back).
+    pub fn remember_counter(&mut self, counter: u64) {
+        self.current.counter = self.current.counter.max(counter);
+    }
+
+    /// Lets the next save go without its pause.
+    pub fn hurry(&mut self) {
+        self.next_save = Retry::default();
+    }
+
+    /// The operations that save the identity, if it has changed and the last save is `pause` ago.
+    pub fn save(&mut self, now: Time, pause: Duration) -> Option<Vec<DiskOp>> {
+        if self.saved.unwrap_or_default() == self.current || !self.next_save.fire(now, pause) {
+            return None;
+        }
+        let (file, mut ops) = (FileName::from(IDENTITY_FILE), Vec::new());
+        if self.saved.replace(self.current).is_none() {
+            ops.extend([DiskOp::Create(file.clone()), DiskOp::SyncFolder]);
+        }
+        ops.extend([self.current.write_to(&file), DiskOp::Sync(file)]);
+        Some(ops)
+    }
+
+    pub fn save_failed(&mut self) {
+        self.saved = None;
+    }
+}

@@ -1,0 +1,385 @@
+//! Copies: whole segments that this backup is told to fetch, from their master or from another
+//! backup.
+//!
+//! One mechanism stores a master's side segments, repairs lost replicas and brings a dead log's end
+//! to three copies. The backup asks for each chunk when it is ready for it, so a slow disk holds up
+//! only its own copies, and needs no memory for them.
+
+use crate::catalog::Catalog;
+use crate::directories::Directories;
+use crate::scheduler::Scheduler;
+use bytes::Bytes;
+use scatterback_format::replica::{BLOCKS_BYTES, Block, Closing, Header, Key};
+use scatterback_probes::Mark;
+use scatterback_protocol::disk::{DiskClass, DiskLane, DiskOp, DiskResult};
+use scatterback_protocol::machine::Outbox;
+use scatterback_protocol::message::{CopyOrder, CopyOutcome, Fetch, Origin, Purpose};
+use scatterback_protocol::message::{ToBackup, ToMaster};
+use scatterback_protocol::{Addr, ClusterId, LogId, Retry, Time, Timing, checksum};
+use std::collections::BTreeMap;
+
+/// Enough to keep the disk busy while a fetch is on its way.
+const RUNNING_MAX: usize = 3;
+/// A fetch is asked for this many times before its origin is given up.
+const TRIES_MAX: u32 = 6;
+
+pub struct Copies {
+    timing: Timing,
+    jobs: BTreeMap<Key, Job>,
+    lane: Lane,
+    /// Until then a replay needs this node's processor and network, so it fetches next to nothing.
+    replay_until: Time,
+    last_fetch: Time,
+}
+
+/// What the disk's background lane is doing for copies.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Lane {
+    Idle,
+    Writing(Key),
+    /// It is writing for a job that has been dropped since.
+    Orphaned,
+}
+
+struct Job {
+    order: CopyOrder,
+    requester: Addr,
+    /// Orders are repeated for as long as they stand.
+    expires: Time,
+    /// Among jobs of one rank, the lowest goes first.
+    turn: u64,
+    received: u32,
+    checksum: u32,
+    stage: Stage,
+}
+
+enum Stage {
+    Queued,
+    Fetching(Retry),
+    Fetched(Bytes),
+    /// All of the segment is synced, and only the closing block is missing.
+    Complete,
+    Writing {
+        closes: bool,
+    },
+}
+
+/// A copy that is over, of which its requester has to be told.
+pub struct Ended {
+    pub key: Key,
+    pub requester: Addr,
+    pub order: CopyOrder,
+    pub outcome: CopyOutcome,
+}
+
+/// The file that an order makes.
+pub fn file_of(order: &CopyOrder) -> Key {
+    Key::copy(order.log, order.segment, !order.digest.is_empty())
+}
+
+impl Copies {
+    pub fn new(timing: Timing) -> Copies {
+        Copies {
+            timing,
+            jobs: BTreeMap::new(),
+            lane: Lane::Idle,
+            replay_until: Time(0),
+            last_fetch: Time(0),
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.jobs.is_empty()
+    }
+
+    pub fn is_writing(&self) -> bool {
+        self.lane != Lane::Idle
+    }
+
+    /// This node has work to do for a recovery, from which copies would take the processor and the
+    /// network.
+    pub fn give_way_to_replay(&mut self, now: Time) {
+        self.replay_until = now + self.timing.failure_timeout;
+    }
+
+    /// Queues a copy, or renews the order of one that is under way.
+    pub fn order(&mut self, now: Time, requester: Addr, order: &CopyOrder) {
+        let (key, expires) = (file_of(order), now + self.timing.copy_order_kept());
+        if let Some(job) = self.jobs.get_mut(&key) {
+            (job.requester, job.expires) = (requester, expires);
+            (job.order.from, job.order.is_urgent) = (order.from, order.is_urgent);
+            return;
+        }
+        let job = Job {
+            order: order.clone(),
+            requester,
+            expires,
+            turn: self.next_turn(order.purpose),
+            received: 0,
+            checksum: 0,
+            stage: Stage::Queued,
+        };
+        self.jobs.insert(key, job);
+    }
+
+    /// Drops a copy without telling anyone.
+    pub fn forget(&mut self, key: Key) {
+        self.remove(key);
+    }
+
+    /// The same for all copies of these logs. Returns their files.
+    pub fn cancel(&mut self, is_chosen: impl Fn(LogId) -> bool) -> Vec<Key> {
+        let keys = self.jobs.keys().copied();
+        let chosen: Vec<Key> = keys.filter(|key| is_chosen(key.log)).collect();
+        chosen.iter().for_each(|&key| self.forget(key));
+        chosen
+    }
+
+    /// Ends the copies that need more room, on a disk that is nearly full. The end of a dead log is
+    /// a head, and may use the heads' room.
+    pub fn fail_for_lack_of_room(&mut self) -> Vec<Ended> {
+        let refused = self.jobs.iter().filter(|(_, job)| {
+            job.received < job.order.segment.length && job.order.purpose != Purpose::End
+        });
+        let refused = refused.map(|(key, _)| *key).collect();
+        self.end_all(refused, CopyOutcome::CannotStore)
+    }
+
+    /// Starts as many queued copies as may run, and adds their files to the catalog. A file that is
+    /// about to be deleted cannot be written yet.
+    pub fn start(
+        &mut self,
+        now: Time,
+        cluster: ClusterId,
+        catalog: &mut Catalog,
+        awaits_deletion: impl Fn(Key) -> bool,
+    ) {
+        let jobs = self.jobs.iter_mut();
+        let (mut queued, running): (Vec<_>, Vec<_>) =
+            jobs.partition(|(_, job)| matches!(job.stage, Stage::Queued));
+        queued.retain(|(key, job)| now < job.expires && !awaits_deletion(**key));
+        queued.sort_by_key(|(_, job)| (job.order.class(), job.rests(), job.turn));
+        let urgent = running.iter().filter(|(_, it)| it.order.is_urgent).count();
+        for (started, (&key, job)) in queued.into_iter().enumerate() {
+            // An urgent job does not queue behind those that are giving way.
+            let ahead = match job.order.is_urgent {
+                true => urgent,
+                false => running.len(),
+            };
+            if ahead + started >= RUNNING_MAX && job.order.purpose != Purpose::End {
+                break;
+            }
+            catalog.begin(key, Header::new(cluster, key, &job.order.digest, None));
+            job.stage = Stage::Fetching(Retry::default());
+        }
+    }
+
+    /// Asks for the chunks that are due. Returns when to be called again, and the copies whose
+    /// origin does not answer or whose order has lapsed.
+    pub fn fetch(&mut self, now: Time, chunk_bytes: usize, out: &mut Outbox) -> (Time, Vec<Ended>) {
+        let (mut deadline, mut failed) = (Time::NEVER, Vec::new());
+        for (&key, job) in &mut self.jobs {
+            let fetch = job.next_fetch(chunk_bytes);
+            let retry = match &mut job.stage {
+                Stage::Fetching(retry) => retry,
+                Stage::Queued if now >= job.expires => {
+                    failed.push(key);
+                    continue;
+                }
+                _ => continue,
+            };
+            let gives_way = job.order.purpose != Purpose::End && !job.order.is_urgent;
+            if retry.tries() == 0 && gives_way {
+                let trickle_at = self.last_fetch + self.timing.fetch_trickle();
+                let later = self.replay_until.min(trickle_at);
+                if now < later {
+                    Mark::CopyGaveWayToReplay.hit();
+                    deadline = deadline.min(later);
+                    continue;
+                }
+                self.last_fetch = now;
+            }
+            if retry.fire(now, self.timing.fetch()) {
+                match job.order.from {
+                    _ if retry.tries() > TRIES_MAX => failed.push(key),
+                    Origin::Master(master) => out.send(master, ToMaster::Fetch(fetch)),
+                    Origin::Backup(backup) => out.send(backup, ToBackup::Fetch(fetch)),
+                }
+            }
+            deadline = deadline.min(retry.due());
+        }
+        // Queued copies can take the place of those that have failed.
+        let deadline = if failed.is_empty() { deadline } else { now };
+        (deadline, self.end_all(failed, CopyOutcome::CannotFetch))
+    }
+
+    /// Takes the answer to a fetch. Returns its copy if that has failed.
+    pub fn fetched(
+        &mut self,
+        from: Addr,
+        fetch: Fetch,
+        bytes: Option<Bytes>,
+        directories: &mut Directories,
+        out: &mut Outbox,
+    ) -> Option<Ended> {
+        let keys = [false, true].map(|has_digest| Key::copy(fetch.log, fetch.segment, has_digest));
+        let (&key, job) = self.jobs.iter_mut().find(|(key, job)| {
+            let is_fetching = matches!(job.stage, Stage::Fetching(_));
+            keys.contains(key) && is_fetching && job.received == fetch.offset
+        })?;
+        let (log, segment) = (fetch.log, job.order.segment);
+        let missing = (segment.length - job.received) as usize;
+        let Some(bytes) = bytes.filter(|bytes| bytes.len() <= missing) else {
+            return self.end(key, CopyOutcome::CannotFetch);
+        };
+        directories.add(key, job.received, &bytes);
+        job.received += bytes.len() as u32;
+        job.checksum = checksum::extend(job.checksum, &bytes);
+        job.stage = Stage::Fetched(bytes);
+        if job.received == segment.length && job.checksum != segment.checksum {
+            Mark::FetchedDamage.hit();
+            out.send(from, ToBackup::Verify { log, segment });
+            return self.end(key, CopyOutcome::CannotFetch);
+        }
+        None
+    }
+
+    /// Starts writing one chunk, and returns when to be called again. The background lane must be
+    /// free. Each chunk is synced before the next, so that a head's sync never waits behind much.
+    pub fn write(
+        &mut self,
+        now: Time,
+        catalog: &Catalog,
+        scheduler: &mut Scheduler,
+        out: &mut Outbox,
+    ) -> Time {
+        assert!(!self.is_writing(), "a lane has one job at a time");
+        if self.jobs.is_empty() {
+            return Time::NEVER;
+        }
+        let rest_until = scheduler.pace().copies_rest_until();
+        let is_ready = |job: &Job| {
+            matches!(job.stage, Stage::Fetched(_) | Stage::Complete)
+                && (now >= rest_until || !job.rests())
+        };
+        let ready = self.jobs.values().filter(|job| is_ready(job));
+        let class = match scheduler.pick(now, ready.map(|job| job.order.class())) {
+            Ok(class) => class,
+            Err(later) if now < rest_until => return later.min(rest_until),
+            Err(later) => return later,
+        };
+        let jobs = self.jobs.iter_mut();
+        let ready = jobs.filter(|(_, job)| is_ready(job) && job.order.class() == class);
+        let first = ready.min_by_key(|(_, job)| job.turn);
+        let (&key, job) = first.expect("the class has a job");
+        let header = catalog.get(key).and_then(|stored| stored.header());
+        let ops = job.next_write(key, header.expect("a running copy is in the catalog"));
+        self.lane = Lane::Writing(key);
+        scheduler.start(now, class, DiskLane::Background, ops, out);
+        Time::NEVER
+    }
+
+    /// Takes the results of a write. Returns its copy if that is now held, or has failed.
+    pub fn written(
+        &mut self,
+        now: Time,
+        results: &[DiskResult],
+        scheduler: &mut Scheduler,
+    ) -> Option<Ended> {
+        let key = match std::mem::replace(&mut self.lane, Lane::Idle) {
+            Lane::Writing(key) => key,
+            Lane::Orphaned => return None,
+            Lane::Idle => unreachable!("the background lane had a job"),
+        };
+        if results.iter().any(Result::is_err) {
+            return self.end(key, CopyOutcome::CannotStore);
+        }
+        let job = self.jobs.get_mut(&key).expect("the write is no orphan");
+        scheduler.pace().copied(now, job.order.purpose);
+        job.stage = match job.stage {
+            Stage::Writing { closes: true } => return self.end(key, CopyOutcome::Held),
+            _ if job.received == job.order.segment.length => Stage::Complete,
+            _ => Stage::Fetching(Retry::default()),
+        };
+        None
+    }
+
+    /// Each purpose has a line of its own, and an empty line starts level with the front of the
+    /// others in its class. So a move does not wait behind all that the cleaners have queued, nor
+    /// they behind a whole recovery.
+    fn next_turn(&self, purpose: Purpose) -> u64 {
+        let jobs = self.jobs.values();
+        let equals = jobs.filter(|job| job.order.purpose.class() == purpose.class());
+        let own = equals.clone().filter(|job| job.order.purpose == purpose);
+        let behind_own = own.map(|job| job.turn + 1).max();
+        let front = || equals.map(|job| job.turn).min();
+        behind_own.or_else(front).unwrap_or(0)
+    }
+
+    fn end_all(&mut self, keys: Vec<Key>, outcome: CopyOutcome) -> Vec<Ended> {
+        let ended = keys.into_iter().filter_map(|key| self.end(key, outcome));
+        ended.collect()
+    }
+
+    fn end(&mut self, key: Key, outcome: CopyOutcome) -> Option<Ended> {
+        self.remove(key).map(|job| Ended {
+            key,
+            requester: job.requester,
+            order: job.order,
+            outcome,
+        })
+    }
+
+    fn remove(&mut self, key: Key) -> Option<Job> {
+        if self.lane == Lane::Writing(key) {
+            self.lane = Lane::Orphaned;
+        }
+        self.jobs.remove(&key)
+    }
+}
+
+impl Job {
+    /// Clients are waiting for the ends of dead logs, and for urgent copies, so those never rest.
+    fn rests(&self) -> bool {
+        self.order.class() > DiskClass::Replay && !self.order.skips_rests
+    }
+
+    fn next_fetch(&self, chunk_bytes: usize) -> Fetch {
+        Fetch {
+            log: self.order.log,
+            segment: self.order.segment,
+            offset: self.received,
+            length: (self.order.segment.length - self.received).min(chunk_bytes as u32),
+            purpose: self.order.purpose,
+        }
+    }
+
+    fn next_write(&mut self, key: Key, header: &Header) -> Vec<DiskOp> {
+        let (file, segment) = (key.file_name(), self.order.segment);
+        let closes = matches!(self.stage, Stage::Complete);
+        let Stage::Fetched(bytes) = std::mem::replace(&mut self.stage, Stage::Writing { closes })
+        else {
+            // The closing block is what makes a copy visible (rule: digest-defines-log).
+            assert_eq!(
+                (self.received, self.checksum),
+                (segment.length, segment.checksum),
+                "a copy is closed only when it is whole"
+            );
+            let closing = Closing(segment).write_to(&file);
+            return vec![closing, DiskOp::Sync(file), DiskOp::SyncFolder];
+        };
+        let write = |offset: usize, bytes| DiskOp::Write {
+            file: file.clone(),
+            offset: offset as u64,
+            bytes,
+        };
+        let (mut ops, start) = (Vec::new(), self.received as usize - bytes.len());
+        if start == 0 {
+            ops.extend(header.create(&file));
+            ops.push(write(BLOCKS_BYTES, self.order.digest.clone()));
+        }
+        ops.push(write(header.records_start() + start, bytes));
+        ops.push(DiskOp::Sync(file));
+        ops
+    }
+}

@@ -1,0 +1,314 @@
+//! The disk's read lane: each task reads one range of one file, a chunk at a time.
+//!
+//! Reads for peers are answered from here. The bytes of all others are handed back to the backup.
+
+use crate::catalog::Catalog;
+use crate::journal;
+use crate::scheduler::Scheduler;
+use bytes::Bytes;
+use scatterback_format::replica::{BLOCKS_BYTES, Block, IDENTITY_FILE, Identity, Key};
+use scatterback_probes::Mark;
+use scatterback_protocol::checksum::checksum;
+use scatterback_protocol::disk::{DiskClass, DiskLane, DiskOp, DiskResult, DiskValue, FileName};
+use scatterback_protocol::machine::Outbox;
+use scatterback_protocol::message::{Fetch, ToBackup, ToCoordinator};
+use scatterback_protocol::segment::SegmentInfo;
+use scatterback_protocol::{Addr, LogId, SegmentId, Time};
+use std::collections::VecDeque;
+use std::ops::Range;
+
+#[derive(Default)]
+pub struct Reads {
+    /// The tasks of one class run in order.
+    waiting: [VecDeque<Task>; DiskClass::ALL.len()],
+    lane: Lane,
+}
+
+#[derive(Default)]
+enum Lane {
+    #[default]
+    Idle,
+    Listing,
+    Reading(Box<Task>),
+}
+
+struct Task {
+    file: FileName,
+    unread: Range<usize>,
+    class: DiskClass,
+    goal: Goal,
+    bytes: Vec<u8>,
+}
+
+/// What a task's bytes are for.
+enum Goal {
+    Own(Subject),
+    Digest {
+        key: Key,
+        coordinator: Addr,
+        checksum: u32,
+    },
+    Fetch {
+        key: Key,
+        backup: Addr,
+        fetch: Fetch,
+    },
+}
+
+/// What the backup reads for itself.
+pub enum Subject {
+    Journal,
+    Identity,
+    /// A whole file, to check that it still holds this.
+    Scrub {
+        key: Key,
+        segment: SegmentInfo,
+    },
+    /// A file of which nothing is known: its blocks, or the `whole` of it if those do not tell.
+    Identify {
+        key: Key,
+        whole: bool,
+    },
+}
+
+/// A task that has ended, and that the backup has to act on.
+pub enum Finished {
+    /// The folder's files and their lengths, unless the listing failed.
+    Listing(Option<Vec<(FileName, u64)>>),
+    Read(Subject, ReadResult),
+}
+
+/// The bytes are fewer than were asked for if the file is short.
+pub type ReadResult = Result<Vec<u8>, ReadFailed>;
+
+/// The disk returned an error. Unlike damage, that may pass.
+pub struct ReadFailed;
+
+impl Reads {
+    pub fn is_idle(&self) -> bool {
+        matches!(self.lane, Lane::Idle) && self.waiting.iter().all(VecDeque::is_empty)
+    }
+
+    pub fn journal(&mut self, length: usize) {
+        let goal = Goal::Own(Subject::Journal);
+        self.add(journal::FILE.into(), 0..length, DiskClass::Lookup, goal);
+    }
+
+    pub fn identity(&mut self) {
+        let (file, goal) = (IDENTITY_FILE.into(), Goal::Own(Subject::Identity));
+        self.add(file, Identity::PLACE, DiskClass::Lookup, goal);
+    }
+
+    /// Reads the blocks at the start of a file of which nothing is known.
+    pub fn identify(&mut self, key: Key) {
+        let goal = Goal::Own(Subject::Identify { key, whole: false });
+        self.add(key.file_name(), 0..BLOCKS_BYTES, DiskClass::Lookup, goal);
+    }
+
+    pub fn identify_whole(&mut self, catalog: &Catalog, key: Key, class: DiskClass) {
+        if let Some(stored) = catalog.get(key) {
+            let goal = Goal::Own(Subject::Identify { key, whole: true });
+            self.add(key.file_name(), 0..stored.file_bytes(), class, goal);
+        }
+    }
+
+    /// Reads a replica that is thought to be sound, so that it can be checked.
+    pub fn scrub(&mut self, catalog: &Catalog, key: Key, class: DiskClass) {
+        if let Some(stored) = catalog.get(key).filter(|stored| !stored.is_damaged())
+            && let Some(segment) = stored.replica().map(|replica| replica.segment)
+        {
+            let goal = Goal::Own(Subject::Scrub { key, segment });
+            self.add_unless_repeat(key, 0..stored.file_bytes(), class, goal);
+        }
+    }
+
+    /// Sends a segment's digest to the coordinator.
+    pub fn serve_digest(
+        &mut self,
+        catalog: &Catalog,
+        coordinator: Addr,
+        (log, segment): (LogId, SegmentId),
+        out: &mut Outbox,
+    ) {
+        let found = catalog.of_segment(log, segment).find_map(|(key, stored)| {
+            let has_digest = stored.replica()?.has_digest;
+            has_digest.then_some((key, stored.header()?))
+        });
+        let Some((key, header)) = found else {
+            return out.send(coordinator, digest_message(log, segment, None));
+        };
+        let goal = Goal::Digest {
+            key,
+            coordinator,
+            checksum: header.digest_checksum,
+        };
+        self.add_unless_repeat(key, header.digest_range(), DiskClass::Lookup, goal);
+    }
+
+    /// Sends a chunk of a segment to a backup that is copying it.
+    pub fn serve_fetch(&mut self, catalog: &Catalog, backup: Addr, fetch: Fetch, out: &mut Outbox) {
+        let found = catalog.covering(fetch.log, &fetch.segment);
+        let Some(((key, start), range)) = found.zip(fetch.range()) else {
+            return out.send(backup, ToBackup::Fetched { fetch, bytes: None });
+        };
+        let (range, class) = (
+            start + range.start..start + range.end,
+            fetch.purpose.class(),
+        );
+        self.add_unless_repeat(key, range, class, Goal::Fetch { key, backup, fetch });
+    }
+
+    /// Starts a job if the lane is free, and returns when to be called again. A listing of the
+    /// folder goes before all reads.
+    pub fn poll(
+        &mut self,
+        now: Time,
+        wants_listing: bool,
+        scheduler: &mut Scheduler,
+        out: &mut Outbox,
+    ) -> Time {
+        if !matches!(self.lane, Lane::Idle) {
+            return Time::NEVER;
+        }
+        if wants_listing {
+            self.lane = Lane::Listing;
+            let ops = vec![DiskOp::List];
+            scheduler.start(now, DiskClass::Lookup, DiskLane::Read, ops, out);
+            return Time::NEVER;
+        }
+        let has_tasks = |&class: &DiskClass| !self.waiting[class as usize].is_empty();
+        let class = match scheduler.pick(now, DiskClass::ALL.into_iter().filter(has_tasks)) {
+            Ok(class) => class,
+            Err(later) => return later,
+        };
+        let task = self.waiting[class as usize].pop_front();
+        let task = task.expect("the class has tasks");
+        let read = DiskOp::Read {
+            file: task.file.clone(),
+            offset: task.unread.start as u64,
+            length: task.unread.len().min(scheduler.chunk_bytes()),
+        };
+        self.lane = Lane::Reading(Box::new(task));
+        scheduler.start(now, class, DiskLane::Read, vec![read], out);
+        Time::NEVER
+    }
+
+    /// Takes the result of the lane's job.
+    pub fn done(
+        &mut self,
+        mut results: Vec<DiskResult>,
+        catalog: &Catalog,
+        out: &mut Outbox,
+    ) -> Option<Finished> {
+        match (std::mem::take(&mut self.lane), results.pop()) {
+            (Lane::Listing, Some(Ok(DiskValue::Files(files)))) => {
+                Some(Finished::Listing(Some(files)))
+            }
+            (Lane::Listing, _) => Some(Finished::Listing(None)),
+            (Lane::Reading(mut task), Some(Ok(DiskValue::Bytes(chunk)))) => {
+                task.unread.start += chunk.len();
+                task.bytes.extend_from_slice(&chunk);
+                if task.unread.is_empty() || chunk.is_empty() {
+                    return self.finish(task.goal, Ok(task.bytes), catalog, out);
+                }
+                self.waiting[task.class as usize].push_front(*task);
+                None
+            }
+            (Lane::Reading(task), _) => self.finish(task.goal, Err(ReadFailed), catalog, out),
+            (Lane::Idle, _) => None,
+        }
+    }
+
+    /// A file that could not give a peer what it asked for is scrubbed.
+    fn finish(
+        &mut self,
+        goal: Goal,
+        read: ReadResult,
+        catalog: &Catalog,
+        out: &mut Outbox,
+    ) -> Option<Finished> {
+        let (key, is_sound) = match goal {
+            Goal::Own(subject) => return Some(Finished::Read(subject, read)),
+            Goal::Digest {
+                key,
+                coordinator,
+                checksum: expected,
+            } => {
+                let digest = read.ok().filter(|bytes| checksum(bytes) == expected);
+                let (is_sound, digest) = (digest.is_some(), digest.map(Bytes::from));
+                out.send(coordinator, digest_message(key.log, key.segment, digest));
+                (key, is_sound)
+            }
+            Goal::Fetch { key, backup, fetch } => {
+                let bytes = read.ok().filter(|it| it.len() == fetch.length as usize);
+                let (is_sound, bytes) = (bytes.is_some(), bytes.map(Bytes::from));
+                out.send(backup, ToBackup::Fetched { fetch, bytes });
+                (key, is_sound)
+            }
+        };
+        if !is_sound {
+            Mark::BadReplicaPassedOver.hit();
+            self.scrub(catalog, key, DiskClass::Repair);
+        }
+        None
+    }
+
+    fn add(&mut self, file: FileName, range: Range<usize>, class: DiskClass, goal: Goal) {
+        self.waiting[class as usize].push_back(Task {
+            file,
+            unread: range,
+            class,
+            goal,
+            bytes: Vec::new(),
+        });
+    }
+
+    /// Requests are repeated until they are answered, so the same one is often under way already.
+    fn add_unless_repeat(&mut self, key: Key, range: Range<usize>, class: DiskClass, goal: Goal) {
+        let running = match &self.lane {
+            Lane::Reading(task) => Some(&**task),
+            Lane::Idle | Lane::Listing => None,
+        };
+        let mut tasks = self.waiting.iter().flatten().chain(running);
+        if !tasks.any(|task| task.goal.repeats(&goal)) {
+            self.add(key.file_name(), range, class, goal);
+        }
+    }
+}
+
+impl Goal {
+    fn repeats(&self, other: &Goal) -> bool {
+        use Goal::{Digest, Fetch, Own};
+        use Subject::Scrub;
+        match (self, other) {
+            (Own(Scrub { key, .. }), Own(Scrub { key: other, .. })) => key == other,
+            (
+                Digest {
+                    key, coordinator, ..
+                },
+                Digest {
+                    key: other,
+                    coordinator: to,
+                    ..
+                },
+            ) => key == other && coordinator == to,
+            (
+                Fetch { fetch, backup, .. },
+                Fetch {
+                    fetch: other,
+                    backup: to,
+                    ..
+                },
+            ) => fetch == other && backup == to,
+            _ => false,
+        }
+    }
+}
+
+fn digest_message(log: LogId, segment: SegmentId, digest: Option<Bytes>) -> ToCoordinator {
+    ToCoordinator::Digest {
+        log,
+        segment,
+        digest,
+    }
+}

@@ -1,0 +1,139 @@
+//! The scrubber: it has each replica read and checked in turn (rule: replicas-are-rechecked), and
+//! has files read again that the disk could not read.
+
+use super::contents::still_holds;
+use super::reads::{ReadFailed, ReadResult, Reads};
+use crate::catalog::Catalog;
+use crate::directories::Directories;
+use scatterback_format::replica::Key;
+use scatterback_probes::{Mark, Mutant};
+use scatterback_protocol::disk::DiskClass;
+use scatterback_protocol::segment::SegmentInfo;
+use scatterback_protocol::{Time, Timing};
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// Scrubbing takes at most one part in this many of the disk's time.
+const SCRUB_SHARE: f64 = 50.0;
+
+pub struct Scrubber {
+    /// The time to aim for in which every replica is checked once.
+    interval: Duration,
+    timing: Timing,
+    last_scrubbed: Option<Key>,
+    scrubbed_at: Time,
+    /// The least time after that, so that scrubbing keeps to its share of the disk.
+    rest: Duration,
+    /// Damage seldom comes alone. After some is found, this many replicas are scrubbed as fast as
+    /// `rest` allows.
+    hurried: usize,
+    /// The files that the disk could not read, and when to try each again.
+    unreadable: VecDeque<(Time, Key)>,
+}
+
+impl Scrubber {
+    pub fn new(interval: Duration, timing: Timing) -> Scrubber {
+        Scrubber {
+            interval,
+            timing,
+            last_scrubbed: None,
+            scrubbed_at: Time(0),
+            rest: Duration::ZERO,
+            hurried: 0,
+            unreadable: VecDeque::new(),
+        }
+    }
+
+    /// Queues the reads that are due, and returns when to be called again.
+    pub fn poll(
+        &mut self,
+        now: Time,
+        disk_rate: u64,
+        catalog: &Catalog,
+        reads: &mut Reads,
+    ) -> Time {
+        while let Some((_, key)) = self.unreadable.pop_front_if(|(at, _)| *at <= now) {
+            reads.identify_whole(catalog, key, DiskClass::Repair);
+        }
+        if now >= self.due(catalog) {
+            self.scrub_next(now, disk_rate, catalog, reads);
+        }
+        let retry_at = self.unreadable.front().map_or(Time::NEVER, |(at, _)| *at);
+        retry_at.min(self.due(catalog))
+    }
+
+    /// Checks a file that held `segment` when its read was queued. Returns whether it has to be
+    /// marked as damaged.
+    pub fn finds_damage(
+        &mut self,
+        now: Time,
+        (key, segment): (Key, SegmentInfo),
+        read: ReadResult,
+        catalog: &mut Catalog,
+        directories: &mut Directories,
+    ) -> bool {
+        let Some(stored) = catalog.get(key).filter(|stored| !stored.is_damaged()) else {
+            return false;
+        };
+        let Some(replica) = stored.replica() else {
+            return false;
+        };
+        let is_sound = match (stored.header(), read) {
+            (Some(header), Ok(file)) if still_holds(header, segment, &file) => {
+                if stored.is_complete() && replica.segment == segment {
+                    directories.scrub(key, segment, header.records_start(), &file);
+                }
+                true
+            }
+            (_, Ok(_)) => {
+                Mark::ScrubberFoundDamage.hit();
+                false
+            }
+            (_, Err(ReadFailed)) => {
+                self.read_later(now, key);
+                false
+            }
+        };
+        catalog.set_verified(key, is_sound);
+        if !is_sound {
+            // Twice round, since the repairs of this damage will be among the replicas.
+            self.hurried = 2 * catalog.len();
+        }
+        !is_sound
+    }
+
+    /// The disk could not read this file. Unlike damage, that may pass.
+    pub fn read_later(&mut self, now: Time, key: Key) {
+        Mark::ReadFailed.hit();
+        let retry_at = now + self.timing.disk_retry();
+        self.unreadable.push_back((retry_at, key));
+    }
+
+    /// This is worked out each time, since the pace of an empty catalog is far too slow for a full
+    /// one.
+    fn due(&self, catalog: &Catalog) -> Time {
+        let pause = match self.hurried {
+            0 => self.interval / catalog.len().max(1) as u32,
+            _ => Duration::ZERO,
+        };
+        self.scrubbed_at + pause.max(self.rest)
+    }
+
+    fn scrub_next(&mut self, now: Time, disk_rate: u64, catalog: &Catalog, reads: &mut Reads) {
+        (self.scrubbed_at, self.rest) = (now, self.timing.scrub_pause());
+        let next = catalog.after(self.last_scrubbed);
+        let Some(key) = next.filter(|_| reads.is_idle()) else {
+            return;
+        };
+        self.last_scrubbed = Some(key);
+        self.hurried = self.hurried.saturating_sub(1);
+        if !Mutant::NoScrubbing.is_on() {
+            reads.scrub(catalog, key, DiskClass::Background);
+        }
+        if disk_rate != 0 {
+            let bytes = catalog.get(key).map_or(0, |stored| stored.file_bytes());
+            let share = Duration::from_secs_f64(bytes as f64 * SCRUB_SHARE / disk_rate as f64);
+            self.rest = self.rest.max(share);
+        }
+    }
+}
