@@ -1,20 +1,26 @@
-# The client port
+# How commands keep the rules without knowing them
+
+**Summary.** Every command must avoid showing a write that is not yet replicated, must append one log record or nothing,
+and must leave alone keys that a recovery has not yet brought back. With some eighty commands at the time, we did not
+want each to know those rules. So a command runs against a *view* of the log, which notes what it read and collects what
+it wrote, and the code around it decides whether to apply, hold or rerun the request. This entry also records that
+prefetching 16 pipelined requests made a random `GET` up to three times faster, and that one request could once hold a
+node for 2,462 ms.
 
 ## The rules are in one place
 
-Some eighty commands must each avoid showing unsaved data, append one record or nothing, and leave keys alone
-that are not final. So no command knows any of that. Each runs against a view that notes what it read and
-collects what it wrote, and a held request is simply run again. Transactions and `ONCE` then cost almost
-nothing: they are several commands on one view.
+A request that cannot be answered yet is held, and is later simply run again from the start. Transactions and
+[`ONCE`](exactly-once.md) then cost almost no code, because they are just several commands on one view.
 
 ## Prefetching a pipeline
 
-`cargo bench -p scatterback-commands`: a million keys, 100-byte values, uniform, no network. A `GET` of a cached key
-took an eighth of the time of a random one, so the time was in cache misses: slot, table, cell, entry. Since
-d8f9e45 the port reads 16 requests ahead, and the log takes each step for all of them at once.
+We measured with `cargo bench -p scatterback-commands`, on a million keys with values of 100 bytes, drawn uniformly, and
+without a network. A `GET` of a key that was in the processor's cache took an eighth of the time of a random one. So the
+time was in cache misses: on the slot, its table, the cell, and the entry. Since d8f9e45 the client port reads 16
+requests ahead, and the log takes each of those steps for all of them at once.
 
-Nanoseconds a request. The machine was very busy in all three runs. "After" includes a754868, which sped up the
-slot's CRC and the parser by a tenth of a cached `GET`, only in the third.
+The table has nanoseconds for each request, in three runs, all on a very busy machine. Only in the third run does
+*after* include a754868, which sped up the slot's CRC and the parser by a tenth of a cached `GET`.
 
 | | before (d79f089) | after |
 |---|---|---|
@@ -24,13 +30,15 @@ slot's CRC and the parser by a tenth of a cached `GET`, only in the third.
 | `GET` alone | 2,916; 2,480; 1,369 | 2,058; 2,581; 1,369 |
 | `GET` of one cached key, 16 at a time | 371; 428; 159 | 628; 587; 260 |
 
-It is a trade: a request is parsed and hashed twice, which makes cached keys and new keys slower. It stays, because
-a server's 60 GB are not in the cache. Keeping the first parse and the hash should win that back; it has not been tried.
+Prefetching is a trade. Each request is parsed and hashed twice, which makes cached keys and new keys slower. We kept
+it, because a server's 60 GB are not in the cache. Keeping the result of the first parse and the hash should win that
+loss back, but we have not tried it.
 
 ## One request could get a master declared dead
 
-Turns were bounded from the start, and so was each request, by a count of lookups and bytes. Timing the worst
-requests that came to mind showed what the count had missed (be30f30):
+A node has one serving thread, and is declared dead if that thread stalls. From the start, each turn of its event loop
+was bounded, and so was each request, by a count of look-ups and bytes. We then timed the worst requests that came to
+mind, which showed what the count had missed (be30f30):
 
 | request | before, ms | after, ms |
 |---|---|---|
@@ -39,13 +47,16 @@ requests that came to mind showed what the count had missed (be30f30):
 | `WATCH` of 65,000 keys | 149 | 14, refused |
 | the slowest of all that were tried | 2,462 | 74 |
 
-The wrong guess was that a lookup costs as much as copying 512 bytes. That holds only in the cache.
+Our wrong guess had been that a look-up costs as much as copying 512 bytes. That holds only in the cache.
+[expensive-requests.md](expensive-requests.md) describes the systematic search that came later.
 
 ## What found the bugs
 
-- The chaos run found a panic: a connection aborted with all its released replies sent kept an offset into a
-  buffer that was then freed (d6128be). The fuzzers had varied bytes and arguments, but not the order of the
-  driver's calls. One now does, and it fails in a second without that fix.
-- Comparing with Valkey found two differences: the error for `EXEC` with arguments, and a `WATCH` that failed
-  after a `SET` with a past expiry on a missing key. The second took about a million commands to appear.
-- Redis's `INCRBYFLOAT` depends on x86's 80-bit floats (0.1 + 0.2 is 0.3), so it is done in software.
+- [The chaos test](chaos.md) found a panic. When a connection was aborted after all its released replies had been sent,
+  it kept an offset into a buffer that was then freed (d6128be). The fuzzers had varied bytes and arguments, but not the
+  order of the network layer's calls. One now does, and without that fix it fails in a second.
+- Comparing replies with Valkey's found two differences. One was the error for `EXEC` with arguments. The other was a
+  `WATCH` that failed after a `SET` with a past expiry on a missing key, which took about a million commands to appear.
+- Redis's `INCRBYFLOAT` depends on x86's 80-bit floats, in which 0.1 + 0.2 is 0.3. So we do that arithmetic in software.
+- A reader noticed that the idle connections of a client whose machine had lost power were never freed. The port now
+  sends TCP keepalive probes after five minutes (bb6cabf). No test waits for that.

@@ -1,40 +1,49 @@
 # Requests that hold the serving thread
 
-**Summary.** A node has one serving thread and a lease of 250 ms, so a slow request gets its master declared dead, and a client
-that retries kills each successor. Requests were already charged for their work, but three kinds of work were not, and took
-up to seconds. They are fixed, and a fuzzer now searches for more by CPU time. It takes its commands from the command
-table, so it covers new ones without being told. The limit is 50 ms for one turn.
+**Summary.** A node has one serving thread, which must also renew its lease every 250 ms. So a slow request gets its
+master declared dead, and a client that retries it kills each successor. Every request already had a budget of work, and
+was refused when it ran out. But three kinds of work were not charged to that budget, and took up to seconds. They are
+fixed, and a fuzzer now searches for more by CPU time. It takes its commands from the command table, so it covers new
+ones without being told. Its limit is 50 ms for one turn of the event loop.
 
-## What was found
-Times are for one turn in a release build, on a busy machine.
+## What we found
+
+Times are for one turn in a release build, on a busy machine. "Refused" means that the request now runs out of its
+budget, and gets an error.
 
 | request | cause | before | after |
 |---|---|---|---|
 | `INCR` of a 1 MB value, 10,000 times in a transaction | The whole value was checked as UTF-8 before its length was looked at. | seconds | 10 ms, refused |
-| `INCRBYFLOAT` of a 5,000-digit number next to a tie, 24 times | The parser doubles its precision until it can round, at a cost that grows with the square. | 260 ms | under 10 ms |
-| 256 TLS connections with 4,000 one-byte records each, without a password | A turn counted plaintext, and the cost is for each record. | 4 backups given up | none |
+| `INCRBYFLOAT` of a 5,000-digit number that is close to a tie in rounding, 24 times | The parser doubles its precision until it can round, at a cost that grows with the square. | 260 ms | under 10 ms |
+| 256 TLS connections with 4,000 one-byte records each, without a password | A turn counted plaintext, and the cost is for each record. | the stalled master replaced 4 backups | none |
 | `MGET`, or a transaction of `GET`s, with a reply of 32 MiB (found by the fuzzer) | Fresh memory has to be faulted in, at about 1 ns a byte, and replies were not charged to their request. | 51 ms | 20 ms, refused |
 | `APPEND` to a 1 MiB value, many times in a transaction (found by the fuzzer) | The same, for the request's copies. | 58 ms | under 20 ms, refused |
 | `BITCOUNT` of 1 MiB, 16 times in a transaction (found by the fuzzer) | It masked every byte, at ten times the cost that was charged. It now counts words. | 62 ms | 10 ms |
 | `SREM` of 130,000 members (found by the fuzzer) | Sorting and searching the names was charged too little. | 54 ms | under 25 ms |
 
 ## Decisions
-- **Long numbers are shortened rather than charged more.** A charge by the square of the digits would leave one number costing
-  12 ms, and would refuse to read the 4,900-digit numbers that the command itself prints. Only 200 significant digits are parsed, and
-  one more that says whether any of the rest was above zero. That rounds exactly between 1e-58 and 1e200. Beyond, a number that agrees with a
-  tie in 200 digits can be off by one unit in the last place.
-- **TLS records are counted**, by following their headers, and each counts as 4 KiB of a turn. Hanging up on small records
-  was the other choice, but a client may lawfully send them. Charging all ciphertext beyond the plaintext would have
-  punished the first half of every large record. Reads that fail are charged too, which on the peer port they were not, so
-  failed handshakes were free.
-- **A reply may have 16 MiB**, not 32, and counts as work.
+
+- **Long numbers are shortened rather than charged more.** A charge by the square of the digits would still let one
+  number cost 12 ms, and would refuse to read the 4,900-digit numbers that `INCRBYFLOAT` itself prints. So we parse only
+  200 significant digits, and one more that says whether any of the rest was above zero. That rounds exactly between
+  1e-58 and 1e200. Beyond that range, a number that agrees with a tie in 200 digits can be off by one unit in the last
+  place.
+- **TLS records are counted**, by following their headers, and each counts as 4 KiB of a turn's budget. We could have
+  hung up on small records, but a client may lawfully send them. We could have charged all ciphertext beyond the
+  plaintext, but that would have punished the first half of every large record. Reads that fail are now charged too. On
+  the peer port they were not, so failed handshakes were free.
+- **A reply may have 16 MiB** and no longer 32, and it counts as work.
 
 ## The fuzzer
-[`expensive`](../crates/commands/tests/port/expensive/mod.rs) parses each command's usage line, fills it with arguments that are slow to parse,
-compare or match, and runs it on every type of value in several shapes. It finds those types by trying each command on an empty key.
-It keeps the slowest request and the slowest for its size, varies them, and repeats them in a transaction and in a pipeline.
 
-Its first version drew everything at random, and missed the slow float in 40 tries a command. It now begins with every slow value in every
-position, and on the old code it finds both known requests within 12 s. The test suite runs only that beginning.
+The fuzzer, [`expensive`](../crates/commands/tests/port/expensive/mod.rs), parses each command's usage line, and fills
+it with arguments that are slow to parse, compare or match. It runs the result on every type of value, in several
+shapes, and it finds those types by trying each command on an empty key. It keeps the slowest request, and the slowest
+for its size. It then varies those, and repeats them in a transaction and in a pipeline.
 
-It measures the client port alone. It does not see sockets, TLS, or the replication of what a request wrote, which is bounded by one segment.
+Its first version drew everything at random, and missed the slow float in 40 tries for each command. It now begins with
+every slow value in every position, and on the old code it finds both known requests within 12 s. The test suite runs
+only that beginning.
+
+The fuzzer measures the client port alone. It does not see sockets or TLS. Nor does it see the replication of what a
+request wrote, which is bounded by one segment.

@@ -1,34 +1,47 @@
-# Fewer bytes when a node returns
+# Writing fewer bytes when a node returns
 
-**Summary.** A node that was killed and came back within seconds made the cluster write up to nine times its data: three to repair
-what it held for others, three for its recovery masters' copies, and three when its slots went home. The first two now wait up to
-15 s for it. With seven real nodes, 70 MB on the victim and 3 s away, the cluster writes **3.28 times** its data, and all slots are home
-within 5 s of its start (3a3f423, one run, no other traffic). The price is that some segments have two copies for 15 s longer.
+**Summary.** A node that was killed and came back within seconds made the cluster write up to nine times that node's
+data. Every write has three replicas, and three things were written: the replicas that the node had held for others, its
+own data at the masters that took over its slots, and that data again when the slots went back. The first two now wait
+up to 15 s for the node to return. With seven real nodes, 70 MB on the killed node and 3 s of absence, the cluster
+writes **3.28 times** its data, and all slots are back within 5 s of its start (3a3f423, one run, with no other
+traffic). The price is that some segments have two replicas for 15 s longer.
 
-## Repair
-A segment that still has two copies waits `repair-delay` for its third backup. It is also in its master's memory, so it still survives
-any two more failures. One that is down to one copy, or whose replica was found damaged, is repaired at once.
+## Repairs wait
 
-A backup that returns lists what it has, and checks each replica instead of fetching it. Those checks used to be ordered all at once. With
-22,500 replicas that caused 6 to 17 false deaths, and writes waited 15 s. They now go through the repair queue, four at a time for each
-master: no false death, and writes waited 50 ms at most (eada5cb).
+A segment that still has two replicas waits `repair-delay` for its third backup to return. The segment is also in its
+master's memory, so it still survives any two more failures. A segment that is down to one replica, or whose replica was
+found damaged, is repaired at once.
 
-## Copying
-A dead log keeps its three replicas while it is a source, so the recovery masters' copies are not urgent. The coordinator tells each
-recovery master to wait, two seconds at a time, while all of these hold ([`homecoming.rs`](../crates/coordinator/src/homecoming.rs)):
-- rebalancing is on, and the slots would go home;
-- they have a single source, none of whose segments is down to one copy;
-- the recovery master has an eighth of its memory free, and is not leaving;
-- the death is less than 15 s ago, or 60 s once the node is back.
+A backup that returns lists what it has, and checks each replica instead of fetching it again. Masters used to order all
+those checks at once. With 22,500 replicas, that got 6 to 17 healthy nodes declared dead, and writes waited 15 s. The
+checks now go through the repair queue, four at a time for each master. Then no healthy node was declared dead, and
+writes waited 50 ms at most (eada5cb).
 
-The slots then go home as whole assignments, with both logs as sources. The node reads only the recovery master's memory, unless that
-dies too. The recovery master frees its replayed buffers without ever having copied them.
+## The copies of recovered data wait
 
-**What it does not help.** A node of 60 GB cannot take its slots back within a minute, so most of them are copied twice as before.
-The balancer also makes no other move while a recovery is put off.
+A dead master's log keeps its three replicas until its *recovery masters*, which took over its slots, have made their
+own copies. So those copies are not urgent. The coordinator tells each recovery master to wait, two seconds at a time,
+while all of these hold ([`homecoming.rs`](../crates/coordinator/src/homecoming.rs)):
 
-**What the simulator found.** Moving one assignment for each heartbeat took 40 s for a recovery master with dozens of them. And two
-returning nodes that each held slots of the other waited for each other until the delay ran out.
+- Rebalancing is on, so that the slots would [go back to the node](slot-ranges.md).
+- The slots depend on a single dead log, and none of its segments is down to one replica.
+- The recovery master has an eighth of its memory free, and is not leaving the cluster.
+- The death is less than 15 s ago, or less than 60 s ago once the node is back.
 
-**Not built.** A returning node could adopt the segments of its own dead log, and write almost nothing. That needs a log that spans
-incarnations.
+The slots then go back in the same groups in which they were assigned, with both the dead log and the recovery master's
+log as sources of their data. The returning node reads only the recovery master's memory, unless that master dies too.
+The recovery master frees its replayed buffers without ever having copied them.
+
+## What the simulator found
+
+- Moving one group of slots in each heartbeat took 40 s for a recovery master that had dozens of them.
+- Two returning nodes that each held slots of the other waited for each other until the delay ran out.
+
+## What is left
+
+A node of 60 GB cannot take its slots back within a minute, so most of them are copied twice, as before. The balancer
+also makes no other move while such copies are put off.
+
+A returning node could adopt the segments of its own dead log, and write almost nothing. We did not build that, because
+it needs a log that outlives the declared death of its master.

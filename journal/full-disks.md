@@ -1,30 +1,44 @@
-# Full disks
+# A full disk should cost writes, and never reads
 
-**The problem.** After three power cuts in a row, nine nodes had three generations of logs on a small disk
-([separate-machines.md](separate-machines.md)). No master could open a head, so none had a lease, and reads stopped too.
-A full disk should cost writes, and never reads.
+**Summary.** A master may answer reads only under a lease from the three nodes that hold its newest segment on their
+disks. After three power cuts in a row, a small disk under nine nodes filled up. No master could open a segment, so none
+had a lease, and reads stopped too. Now each node measures its free space and stops in stages: masters avoid it below 32
+segments of room, background copies stop at 16, and the rest is kept for the segments that leases need. In a test that
+floods a file system of 400 MB and then kills everything three times, 31 MB stay free and reads go on.
+
+## The problem
+
+A dead master's log is kept until its successors have copied its data, so each restart of a whole cluster adds a
+generation of logs for a while. [The run that failed](separate-machines.md#what-went-wrong) had three.
 
 | option | verdict |
 |---|---|
-| free a dead log's copies that are in no digest | not built: it frees little, only puts the problem off, and bends rule 14 |
-| a ballast file, deleted on the first `ENOSPC` | not built: by then writes are appended and cannot be saved, and their keys cannot be read |
-| refuse writable heads, so that masters fall back on read-only ones | not built: a read-only head publishes no revision, so sources could never be dropped |
-| **measure the free space, and stop in stages** | chosen |
+| Free a dead master's copies that its log does not list. | Not built. It frees little, only puts the problem off, and bends the rule *free-only-when-told*. |
+| Keep a ballast file, and delete it on the first `ENOSPC`. | Not built. By then writes are appended and cannot be saved, and their keys cannot be read. |
+| Refuse writable segments, so that masters fall back on the read-only ones that only renew a lease. | Not built. A master cannot add finished copies to its log through a read-only segment, so dead logs could never be dropped. |
+| **Measure the free space, and stop in stages.** | Chosen. |
 
-Under 32 segments of room a backup is *cramped*. The map says so, and masters use others. If there are not three, they
-refuse writes. Copies go on down to 16 segments, because finishing them is what frees sources and the cleaner's victims.
-The rest is for heads ([space.rs](../crates/backup/src/housekeeping/space.rs)).
+## The stages
 
-**The simulator passed and real processes did not.** Six nodes on one file system of 400 MB, flooded with 10 KB values:
+With under 32 segments of room, a node is *low on disk*. The cluster map says so, and masters choose other backups. If
+there are not three others, they refuse writes. Copies go on down to 16 segments of room, because finishing them is what
+frees dead logs and the cleaner's old segments. The rest is for masters' newest segments
+([`space.rs`](../crates/backup/src/housekeeping/space.rs)).
+
+**The first attempt passed in the simulator, and failed on real processes.** We flooded six nodes on one file system of
+400 MB with values of 10 KB:
 
 | | after the flood | after killing everything three times |
 |---|---|---|
-| cramped, as learned from the heartbeat | full, and no reads | |
-| also said in every acknowledgement, and to the coordinator at once | 63 MB free, reads served | under 1 MB free, reads served |
+| a low disk is reported in the heartbeat | full, and no reads | |
+| it is also reported in every acknowledgement, and to the coordinator at once | 63 MB free, reads served | under 1 MB free, reads served |
 | copies that have begun are given up too | 62 MB free, reads served | 31 MB free, reads served |
 
 A flood writes the whole reserve within one heartbeat. So a master now holds its writes from the first acknowledgement
-that says *cramped*. At first it then waited for the map, and the audit found writes hanging while no coordinator was up. Now
-it takes the backup's own word and changes heads. When the file system was enlarged, writes resumed by themselves.
+that says that a disk is low. At first it then waited for the map to say so too, and [the audit](audit.md) found writes
+hanging while no coordinator was up. Now the master takes the backup's own word, and chooses other backups. When we
+enlarged the file system, writes resumed by themselves.
 
-**What is left.** Deletes are refused along with other writes, so only more disk or more nodes end the state.
+## What is left
+
+Deletes are refused along with other writes, so only more disk or more nodes end the state.

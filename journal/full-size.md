@@ -1,21 +1,29 @@
-# The customer's full size, simulated
+# Recovery among 400 and 1,000 masters of 60 GB, simulated
 
-**Summary.** No test machine holds 400 masters of 60 GB, so a model does. In it, every key answers about **135 ms** after a crash among 400
-masters, and about 300 ms among 1,000. After a restart of all 400 it takes 22 to 24 s, where the disks would need ten minutes to read
-everything. The aims were 150 ms, 250 ms and 30 s, so the figure among 1,000 is a miss. TLS more than doubles the times, unless the nodes are
-already connected. **Every time here is simulated.** `cargo simulate full-size` prints them.
+**Summary.** Our aims are set for 400 masters of 60 GB each. No test machine holds those, so a model does, which runs
+the real coordinator and the real look-ups against simulated disks and links. In it, every key of a crashed master
+answers about **135 ms** after the crash among 400 masters, and after about 300 ms among 1,000. After a restart of all
+400 it takes 22 to 24 s, where the disks would need ten minutes to read everything. The aims were 150 ms, 250 ms and
+30 s, so the figure among 1,000 is a miss. TLS more than doubles the times, unless the nodes are already connected.
+**Every time here is simulated**, unless it is marked as measured. `cargo simulate full-size` prints them.
 
 ## The model
 
-The coordinator is the real one, and so is all that a recovery master does with directories and look-ups. Their turns take the processor time
-that they really take, so runs differ. Disks, links and the replay of entries are models that speak the real messages. Clients ask for 19,000
-of the dead master's keys a second, and for none twice, which is harsher than real traffic.
-[`figures.rs`](../testing/sim/src/full_size/figures.rs) has all that is taken on trust: disks of 100 MB/s, links of 25 Gbit/s with round trips
-of 0.2 ms, and a store that writes in 3 ms. No two nodes are connected when the fault strikes.
+A dead master's slots go to several *recovery masters*. They load the *key directory* of each of its segments, and then
+[look keys up on demand](on-demand.md) while they replay the log.
 
-## Against measured runs
+The coordinator is the real one, and so is all that a recovery master does with directories and look-ups. That code
+takes the processor time that it really takes, so runs differ. Disks, links and the replay of entries are models that
+speak the real messages. Clients ask for 19,000 of the dead master's keys a second, and never for the same key twice,
+which is harsher than real traffic.
 
-In ms from the declaration of the death, for three seeds.
+[`figures.rs`](../testing/sim/src/full_size/figures.rs) has all that the model takes on trust: disks of 100 MB/s, links
+of 25 Gbit/s with round trips of 0.2 ms, and a coordinators' store that writes in 3 ms. No two nodes are connected when
+the fault strikes.
+
+## The model against measured runs
+
+Times are in ms from the declaration of the death. The simulated ones are for three seeds.
 
 | cluster | directories loaded, measured | simulated | all in memory, measured | simulated |
 |---|---|---|---|---|
@@ -24,13 +32,16 @@ In ms from the declaration of the death, for three seeds.
 | 21 nodes, 3.2 GB | 31 | 10, 10, 10 | 1,908 | 1,837, 1,835, 1,836 |
 | 40 nodes, 1.7 GB, three slow disks | 67 | 61, 18, 21 | 857 | 1,465, 697, 1,424 |
 
-**The model is too hopeful about the directories**, by up to 50 ms in these runs. It gives each process a core of its own, and the measured
-clusters had to share. We have not found why two seeds of the last row end so late; no measured run did.
+**The model is too hopeful about the directories**, by up to 50 ms in these runs. It gives each process a core of its
+own, whereas the measured clusters had to share. We have not found out why two seeds of the last row end so late; no
+measured run did.
 
 ## Results (c2b4464)
 
-In ms from the fault, on virtual machines with 8 cores. *Manifest* is when the recovery masters know which segments to read, *directories* when
-they have loaded those, and *every key* when all requests made until then are answered. Only that column lists each seed; the others are the worst.
+Times are in ms from the fault, and the model ran on virtual machines with 8 cores. *Manifest* is when the recovery
+masters know which segments to read. *Directories* is when they have loaded those segments' directories. *Every key* is
+when all requests made until then have been answered. Only that column lists each seed, with the misses in bold; the
+other columns have the worst seed.
 
 | masters | entry, bytes | case | manifest | directories | every key | aim | all in memory |
 |---|---|---|---|---|---|---|---|
@@ -38,7 +49,7 @@ they have loaded those, and *every key* when all requests made until then are an
 | 400 | 150 | crash | 41 | 156 | 169, 164, 181 | 250 | 4,570 |
 | 1,000 | 590 | crash | 67 | 192 | **307, 301, 292** | 250 | 6,544 |
 | 1,000 | 150 | crash | 62 | 248 | 384, 385, 374 | 400 | 13,177 |
-| 400 | 590 | dark machine, detected at 378 | 419 | 502 | **589, 589, 615** | 528 | 3,392 |
+| 400 | 590 | silent machine, detected at 378 | 419 | 502 | **589, 589, 615** | 528 | 3,392 |
 | 400 | 150 | the same | 426 | 551 | **681, 700, 704** | 629 | 4,986 |
 | 1,000 | 590 | the same | 445 | 565 | **897, 865, 887** | 629 | 7,135 |
 | 1,000 | 150 | the same | 438 | 647 | **1,121, 1,119, 1,124** | 779 | 14,340 |
@@ -59,28 +70,40 @@ they have loaded those, and *every key* when all requests made until then are an
 | 400 | 590 | restart of everything | 23,883 | 24,385 | 22,446, 24,385, 22,163 | 30,000 | |
 | 400 | 590 | the same with TLS | 20,122 | 20,813 | 20,544, 20,813, 20,419 | | |
 
-A restart with seeks of 8 ms has no figure: we stopped that run after 20 minutes of real time.
+A restart with seeks of 8 ms has no figure, because we stopped that run after 20 minutes of real time.
 
 ## What sets these times
 
-- **The slots.** 16,384 slots give a dead master 41 recovery masters among 400, and only 16 among 1,000. Each of those 16 has to connect
-  to 1,000 backups, load 27 MB of directories, and answer a sixteenth of the requests.
-- **The search.** A look-up of an old or absent key goes through all 7,150 directories, which takes about 0.3 ms. The requests that piled up during
-  the freeze wait for each other, so a longer detection costs more than its own length. That is why the dark machines miss.
-- **Seeks.** Among 400, 19,000 cold keys a second take three quarters of the time that the disks have left.
-- **A restart** is bound by the coordinator's one thread, which files 8.6 million replicas. Its longest turn was 75 ms.
-- **All in memory** is later than it was: 2.9 s against [1.96](full-size-replay.md) among 400. The replay now waits for the directories, pauses, and
-  shares the disks and the thread with look-ups. Until it ends, commands over all keys wait.
+- **The number of slots.** Redis Cluster's 16,384 slots give a dead master 41 recovery masters among 400 nodes, and only
+  16 among 1,000. Each of those 16 has to connect to 1,000 backups, load 27 MB of directories, and answer a sixteenth of
+  the requests.
+- **The search.** A look-up of an old or absent key goes through all 7,150 directories, which takes about 0.3 ms. The
+  requests that piled up since the fault wait for each other, so a longer detection costs more than its own length. That
+  is why the silent machines miss their aims.
+- **Seeks.** Among 400 nodes with hard disks, 19,000 cold keys a second take three quarters of the time that the disks
+  have left.
+- **A restart** is bound by the coordinator's one thread, which files 8.6 million replicas. Its longest turn of the
+  event loop was 75 ms.
+
+All is in memory later than it used to be: after 2.9 s among 400 nodes, against [1.96 s](full-size-replay.md). The
+replay now waits for the directories, pauses for the first requests, and shares the disks and the thread with look-ups.
+Until it ends, commands over all keys wait.
 
 ## What the model found
 
-- After a restart of 400 full masters, the coordinator sealed every log again and again, in turns of up to 1.8 s, and never caught up. It now
-  files one log's inventories at a time, and does not ask again for those that are waiting (d6f624a).
-- A slow backup's own answers became the usual time, and requests whose answers were on a slow link were repeated (50f63a4).
+- After a restart of 400 full masters, the coordinator asked the backups about every log again and again, in turns of up
+  to 1.8 s, and never caught up. It now files the backups' answers for one log at a time, and does not ask again for
+  answers that are waiting (d6f624a).
+- A slow backup's own answers became the standard for lateness, and requests whose answers were on a slow link were
+  repeated (50f63a4).
 
-**Tried, and taken out.** To load each directory into the processor's cache only once for a burst, look-ups went through the directories side by side,
-128 at a time (e2e989a). Among 400 that changed little (132, 137, 139), and among 1,000 it was slower (412, 413, 379), though on a slower machine, whose manifest
-came at 85 ms. All look-ups then end together, and late.
+## Tried or considered
 
-**Not built.** Merging a slot's directories into one table would make a look-up take microseconds, and would bring every key close to the column *directories*.
-It costs a pass over all cells before the first answer.
+**Searching for many keys side by side** (e2e989a) was built and taken out again. Look-ups went through the directories
+128 at a time, so that a burst would load each directory into the processor's cache only once. Among 400 nodes that
+changed little (132, 137 and 139 ms). Among 1,000 it was slower (412, 413 and 379 ms), though on a slower machine, whose
+manifest came at 85 ms. All look-ups then end together, and late.
+
+**Merging a slot's directories into one table** was not built. It would make a look-up take microseconds, and would
+bring *every key* close to the column *directories*. It costs a pass over all of the directories' cells before the first
+answer.

@@ -1,15 +1,19 @@
-# Greedy clients
+# Keeping a lone reader quick beside greedy clients
 
-One thread serves everyone, and nobody hears an answer until its turn ends. So what a lone reader feels is the
-length of the turns that its neighbours cause. `scatterback-bench limits` measures that, and
-[`overload.rs`](../crates/scatterback/tests/real/overload.rs) tests that greedy clients are slowed or dropped, that
-memory stays bounded, and that nobody is declared dead.
+**Summary.** One thread serves all clients of a node, and nobody gets an answer until the present turn of its event loop
+ends. So a lone reader waits for the turns that its neighbours cause. Since ea93867 a connection may run only 70
+requests in a turn while other clients are active, and large replies leave in smaller parts. Beside a flood of `SET`s, a
+lone `GET`'s median fell from 772 and 841 µs to 295 and 282 µs, where it takes about 30 µs alone. A neighbour that
+writes values of 1 MB still costs it about 1.4 ms at p99.
 
-Turns were bounded from the start, but for the lease's sake: a lone flood could use all 600 requests of one. Since
-ea93867 a connection gets 70 while any other has been served in the last 20 ms, and large replies leave 64 KiB at a
-time instead of 256. A loader that has the node to itself keeps its long turns.
+## The change
 
-A lone `GET` takes about 30 µs. Beside a neighbour, p50 / p99, in two runs each on a noisy 8-core virtual machine:
+Turns were bounded from the start, but only so that the master could renew its lease in time. A lone flood could use all
+600 requests of a turn. Now a connection gets 70 while any other connection has been served in the last 20 ms, and large
+replies leave 64 KiB at a time instead of 256. A bulk loader that has the node to itself keeps its long turns.
+
+`scatterback-bench limits` measures a lone `GET` beside each kind of neighbour. The table has its p50 / p99 in µs, in
+two runs each on a noisy virtual machine of 8 cores.
 
 | the neighbour | before | after |
 |---|---|---|
@@ -17,9 +21,13 @@ A lone `GET` takes about 30 µs. Beside a neighbour, p50 / p99, in two runs each
 | reads 1 MB values | 59 / 2,523; 180 / 424 | 79 / 200; 80 / 204 |
 | writes 1 MB values | 32 / 1,520; 34 / 1,348 | 33 / 1,445; 38 / 1,437 |
 
-A read never waits for another key's write to be *saved*, nor for a large value to *arrive or leave*. It does wait
-while the thread copies one: the last row is a megabyte going into the log and out to three backups. Ending that
-would take records that are appended in parts, or a second thread. Neither was tried.
+A read never waits for another key's write to be *replicated*, nor for a large value to *arrive or leave*. It does wait
+while the thread copies one: in the last row, a megabyte goes into the log and out to three backups. Ending that wait
+would take log records that are appended in parts, or a second thread. We tried neither at the time.
 
-Overload needs no mechanism of its own. A node reads only 64 KiB ahead of what it runs, so the excess waits in the
-clients' sockets, where it costs the node nothing. The figures are in [speed.md](speed.md).
+## Overload
+
+Overload needs no mechanism of its own. A node reads only 64 KiB ahead of the requests that it runs. So the excess waits
+in the clients' sockets, where it costs the node nothing. [`overload.rs`](../crates/scatterback/tests/real/overload.rs)
+tests that greedy clients are slowed or dropped, that memory stays bounded, and that nobody is declared dead.
+[speed.md](speed.md#the-other-aims) has the figures.

@@ -1,52 +1,58 @@
 # The proxy
 
-**Summary.** A sidecar shows the cluster as one plain Redis server, and sends each write inside `ONCE` until it has the reply. Five
-stock clients with every default waited at most 33 ms for a killed master and 410 ms for a paused or dark one, with no error and exact
-counts. The proxy adds 1.2 to 1.4 loopback round trips to a lone `GET`, and its one thread passes as many pipelined `GET`s as a node
-serves. Writes cost more: through it, scattered `SET`s reach half of a node's direct rate, and take 1.6 to 1.8 times the log bytes.
-The main decision was how to keep a pipeline's order through retries. Each client has one request under way for each slot, and the writes
-that queue behind it go together as a transaction.
+**Summary.** With their default settings, stock cluster clients take from 5 s to for ever to leave a silent master, and
+they repeat writes whose replies were lost. Our sidecar proxy shows the cluster as one plain Redis server, and sends
+each write inside `ONCE`, our wrapper for exactly-once requests, until it has the reply. Behind it, five stock clients
+with every default waited at most 33 ms for a killed master and 410 ms for a paused or silent one, with no error and
+with exact counts. The proxy adds 1.2 to 1.4 loopback round trips to a lone `GET`, and its one thread passes as many
+pipelined `GET`s as a node serves. Writes cost more: scattered `SET`s reach half of a node's direct rate, and take 1.6
+to 1.8 times the log bytes. The main decision was how to keep a pipeline's order through retries. Each client has one
+request under way for each slot, and the writes that queue behind it go together as a transaction.
 
-## The problem
+[stock-clients.md](stock-clients.md) has the clients' behaviour without the proxy. Much software has no cluster client
+at all. [docs/proxy.md](../docs/proxy.md) says what the proxy promises.
 
-With their default settings, stock cluster clients take from 5 s to for ever to leave a silent master, and they repeat writes
-([stock-clients.md](stock-clients.md)). Much software has no cluster client at all. [docs/proxy.md](../docs/proxy.md) says what the proxy
-promises instead.
+## Keeping order through retries
 
-## Order through retries
+A node keeps the order of a connection, but it may refuse one command and run the next. During a recovery, for example,
+one key is back and another is not. If the proxy simply sent the first command again, the two would change places. We
+weighed three designs, and built only the last. A *receipt* is the reply that a node saves with a
+[`ONCE`](exactly-once.md) write.
 
-A node keeps the order of a connection, but it may refuse one command and run the next: during a recovery one key is back and another is
-not. If the proxy simply sent the first again, the two would change places. We weighed three designs, and built only the last.
-
-| design | why not, or why |
+| design | verdict |
 |---|---|
 | one command at a time for each client and slot | A pipeline to one leaderboard would wait for the backups once for each command. |
 | a node refuses the rest of a slot's commands after one refusal | It needs state in the node for each of a proxy's clients, since they share a connection. A lost connection would still leave a whole window of writes in doubt, with all their replies in each receipt. |
-| one request at a time, and the writes behind it go as one transaction | The node needs no change. The writes share one record, one receipt and one wait. |
+| one request at a time, and the writes behind it go as one transaction | Chosen. The node needs no change. The writes share one record, one receipt and one wait. |
 
-A transaction can be refused where its commands would not be: it may be too large, or hold a `DEL` beside a `SET` that gets `-OOM`. Its
-commands are then sent one by one, but only once it is certain that the transaction never ran. Reads need none of this. They go side by side,
-and if one is refused, the replies behind it are dropped and those reads are made again.
+A transaction can be refused where its commands would not be. It may be too large, or it may hold a `DEL` beside a `SET`
+that gets `-OOM`. The proxy then sends its commands one by one, but only once it is certain that the transaction never
+ran. Reads need none of this. They go side by side, and if one is refused, the proxy drops the replies behind it and
+makes those reads again.
 
 ## Lists in several slots
 
-Celery waits with one `BRPOP` on four lists, and RQ moves each job to a second list, without hash tags. Neither started at first.
+Celery waits with one `BRPOP` on four lists, and RQ moves each job to a second list, both without hash tags. At first
+neither would start.
 
-- A blocking pop at each slot could take two elements. So the proxy waits with `BLMOVE list list LEFT LEFT`, which changes nothing and can be
-  dropped at any time, and then pops from one list. The price is that one element wakes all waiting workers, and each wake is a small write.
-- For a move, a pop and a push would destroy the element if the proxy died between them. A push and then a pop would let two workers take the same
-  job. So the element is first moved to a list of its own in the source's slot, which is deleted last.
+- **Waiting on several lists.** A blocking pop at each slot could take two elements. So the proxy waits with `BLMOVE
+  list list LEFT LEFT`, which changes nothing and can be dropped at any time, and then pops from one list. The price is
+  that one element wakes all waiting workers, and each waking is a small write.
+- **Moving an element between slots.** A pop and then a push would destroy the element if the proxy died between them. A
+  push and then a pop would let two workers take the same job. So the element is first moved to a list of its own in the
+  source's slot, and that list is deleted last.
 
-## The map
+## Learning of a new map
 
-The Rust client polls `CLUSTER SLOTS` every 10 ms while a request is in trouble. A thousand proxies would ask 100,000 times a second, just
-when the cluster is busiest. So each proxy leaves a `CLUSTER NEXTMAP` request with three random nodes, which answer when the map changes.
-With three, the news of any two failures arrives at once. A `MOVED` never changes the proxy's map, or a node with an old map could send later
-requests to a dead one.
+The Rust client polls `CLUSTER SLOTS` every 10 ms while a request is in trouble. A thousand proxies that did so would
+ask 100,000 times a second, just when the cluster is busiest. So each proxy leaves a `CLUSTER NEXTMAP` request with
+three random nodes, which answer when the map changes. With three, the news of any two failures arrives at once. A
+`MOVED` reply never changes the proxy's map, or a node with an old map could send later requests to a dead one.
 
-We started 1,000 proxies in front of 12 nodes, all with the same one seed, on a machine that was busy with other work. One run:
+We started 1,000 proxies in front of 12 nodes, all with the same one seed node, on a machine that was busy with other
+work. This is one run:
 
-| | |
+| measure | result |
 |---|---|
 | connections to each node | 245 to 296 |
 | idle: requests a second to the whole cluster | 1,513 |
@@ -57,8 +63,9 @@ We started 1,000 proxies in front of 12 nodes, all with the same one seed, on a 
 
 ## What it costs
 
-`scatterback-bench sidecar speed --seconds 1.5`, commit `8129636`, three runs on a quiet machine of 32 cores. Four nodes with
-`--durability memory`, values of 100 bytes, all keys on one master. The pipelined rows have 16 connections, 64 deep.
+We ran `scatterback-bench sidecar speed --seconds 1.5` at 8129636, three times, on a quiet machine of 32 cores. There
+were four nodes with `--durability memory`, values of 100 bytes, and all keys on one master. The pipelined rows have 16
+connections with pipelines of 64.
 
 | | directly, without `ONCE` | through the proxy |
 |---|---|---|
@@ -73,36 +80,40 @@ We started 1,000 proxies in front of 12 nodes, all with the same one seed, on a 
 | pipelined `SET`s, each connection to one slot | 770, 730, 771 | 521, 537, 551 |
 | log bytes for each | 159, 159, 159 | 99, 95, 98 |
 
-- **Exactly-once costs about 90 to 130 bytes of log for each request**, which is its receipt. The rate of scattered writes halves. That figure
-  includes the proxy's own work and its hop, which we did not measure apart from the receipts.
-- Writes to one slot take fewer bytes than directly. They share a record, and in this benchmark a transaction often writes one of its 32
-  keys twice, which is logged once. With distinct keys, expect about the direct figure.
+- **Exactly-once costs about 90 to 130 bytes of log for each request**, for its receipt. The rate of scattered writes
+  halves. That figure includes the proxy's own work and its extra hop, which we did not measure apart from the receipts.
+- Writes to one slot take fewer bytes than they do directly. They share a record, and in this benchmark a transaction
+  often writes one of its 32 keys twice, which is logged once. With distinct keys, expect about the direct figure.
 - `GET`s are faster through the proxy, probably because the node then reads one connection in large batches.
-- The log bytes are what the backups wrote, divided by three. Our first measure was the growth of the master's log, which came out negative
-  because the cleaner was at work.
+- The log bytes are what the backups wrote, divided by three. Our first measure was the growth of the master's log,
+  which came out negative because the cleaner was at work.
 
-The first version (`e0dbe20`) slept between requests, and ran each write as a task with a timer. On a busy machine, where the bare round
-trip was 6 µs, it added 2.3 and 3.5 round trips, passed 0.44 and 0.52 of a node's `GET`s, and 0.25 to 0.3 of its `SET`s. Those runs do
-not compare with the table. A profile of writes was mostly allocation and cache misses on tasks, so a first attempt is now a callback. A
-sleeping proxy is woken twice for each request, so it now [waits awake](busy-polling.md) by the nodes' rule. That takes a core while it is
-busy, and on a machine without spare cores the row with `--no-spin` applies.
+**The first proxy** (e0dbe20) slept between requests, and ran each write as an async task with a timer. On a busy
+machine, where the bare round trip was 6 µs, it added 2.3 and 3.5 round trips, and passed 0.44 and 0.52 of a node's
+`GET`s and 0.25 to 0.3 of its `SET`s. Those runs do not compare with the table. A profile of its writes was mostly
+allocation and cache misses on tasks, so a write's first attempt is now a callback. A sleeping proxy is also woken twice
+for each request, so the proxy now [busy-polls](busy-polling.md) by the same rule as the nodes. That takes a core while
+it is busy, and on a machine without spare cores the row with `--no-spin` applies.
 
 ## How it is checked
 
-- `scatterback-bench chaos --proxy` runs twelve plain clients behind a proxy while nodes are killed, paused, cut off and given bad disks.
-  Each foresees every reply of its pipelines, which include split commands, transactions and scripts. Shared counters are checked for
-  linearizability, watched commits for their sum, and queues for each item being popped once. Seeds 11 to 16 with `--partitions`, a minute
-  each and two of them under TLS, were clean: 1.4 million foreseen replies, 45,000 pops, and no error of any kind.
-- [Scripted answers](../crates/proxy/tests/outcomes.rs) cover what random faults seldom reach, such as `-OOM` after a lost attempt.
+- `scatterback-bench chaos --proxy` runs twelve plain clients behind a proxy while nodes are killed, paused, cut off and
+  given bad disks. Each client predicts every reply of its pipelines, which include commands that span slots,
+  transactions and scripts. Shared counters are checked for linearizability, watched commits for their sum, and queues
+  for each item being popped once. Seeds 11 to 16 with `--partitions` were clean, at a minute each and two of them under
+  TLS. They had 1.4 million predicted replies, 45,000 pops, and no error of any kind.
+- [Scripted answers](../crates/proxy/tests/outcomes.rs) cover what random faults seldom reach, such as `-OOM` after a
+  lost attempt.
 - The simulator does not run the proxy, which does real I/O.
 
 ## Traps
 
-- **A node's `SCAN` cursor is good only at that node**, since each log seeds its own hash. After a move, the same cursor would skip keys. The
-  proxy's cursor therefore names the node's incarnation, and starts the slot again at any other.
-- **A ticket is good for one slot**, because each slot numbers its own writes. A script without keys may end up in any slot, so it draws its
-  ticket from a separate series.
-- **The nil of a blocking pop that times out needs a receipt too.** Otherwise an earlier attempt, still blocked on a half-dead connection,
-  could pop an item that nobody would get.
-- Our first benchmark of the five clients reported 16 ms for a paused master. Four of them had finished before the JVM had started and the fault
-  was made. They now all wait for a signal.
+- **A node's `SCAN` cursor is good only at that node**, since each log seeds its own hash. After a move, the same cursor
+  would skip keys. So the proxy's cursor names the node and its present log, and the scan starts the slot again at any
+  other.
+- **The name of a `ONCE` request is good for one slot**, because each slot numbers its own writes. A script without keys
+  may end up in any slot, so it draws its number from a separate series.
+- **A blocking pop that times out needs a receipt too.** Otherwise an earlier attempt, still blocked on a half-dead
+  connection, could pop an item that nobody would get.
+- **Our first benchmark of the five clients was wrong.** It reported 16 ms for a paused master, because four clients had
+  finished before the JVM had started and the fault was made. They now all wait for a signal.

@@ -1,45 +1,45 @@
 # TLS: what it costs, and how it was made cheap
 
-The worry was the freeze. A recovery has every backup connect to every recovery master at once, and each
-handshake runs on a serving thread.
+**Summary.** In a recovery, every node that holds a part of the dead master's log connects to every new owner at once,
+and each TLS handshake runs on a thread that also serves requests. So we feared that TLS would lengthen the time for
+which keys are unavailable. We gave the nodes Ed25519 keys, whose handshakes take about a third of the CPU time of
+P-256's. With 21 nodes, TLS then did not change that time. With 100 nodes on 32 cores it added 70 and 105 ms, and
+doubled the worst wait for other keys. A read costs about 25 µs more.
 
 ## Handshakes
-CPU time for each side, without sockets, as the mean of 2,000 (`runtime/examples/handshakes.rs`, f50357e).
-The ranges are of three runs, on a very busy machine.
+
+The table has the CPU time of each side, without sockets, as the mean of 2,000 handshakes
+(`runtime/examples/handshakes.rs`, f50357e). The ranges are of three runs, on a very busy machine.
 
 | keys | caller | listener |
 |---|---|---|
 | ECDSA P-256, as first built (ac74e11) | 740-743 µs | 657-663 µs |
 | RSA 2048 | 590-821 µs | 512-704 µs |
 | **Ed25519** (a39cc6e) | 258-283 µs | 182-200 µs |
-| resumed, with any of them | 105-201 µs | 93-181 µs |
+| a resumed session, with any of them | 105-201 µs | 93-181 µs |
 
-**A wrong guess:** that P-256 and Ed25519 would be about level. With mutual TLS each side signs once and verifies
-twice, and in this build P-256 was no better than RSA. Peers now have Ed25519. The client port and etcd keep P-256,
-which every library knows.
+**Our wrong guess** was that P-256 and Ed25519 would be about level. With mutual TLS each side signs once and verifies
+twice, and in this build P-256 was no better than RSA. Nodes now use Ed25519 among themselves. The client port and etcd
+keep P-256, which every library knows.
 
-Resumption helps less than one would hope: only two processes that have met before can use it. It needs a name for
-each peer, because rustls files its tickets by name. So a member's certificate is for a wildcard, and a peer's
-address is the label. That also spares peer certificates from naming any address.
+Resuming sessions helps less than one would hope, because only two processes that have met before can do it. It also
+needs a name for each peer, since rustls files its session tickets by name. So a node's certificate is for a wildcard
+name, and a peer's address serves as the label in it. That also spares the nodes' certificates from naming any address.
 
-A step of a handshake counts as 128 KiB against a turn's limit, so a storm of them cannot hold up a lease for long.
+Each step of a handshake counts as 128 KiB against the budget of one turn of the event loop. So a storm of handshakes
+cannot hold up a lease renewal for long.
 
-## Reads, writes and the freeze
-One commit (a39cc6e), with and without `--tls`, which also turns on passwords. Three runs each, alternating, on an
-otherwise idle 32-core VM, over loopback, with the data in `/dev/shm`. The third pair was disturbed by the VM's host.
+## Reads, writes and recovery
 
-`bench traffic --keys 100000 --rate 30000 --seconds 4`, 6 nodes. The times include the client's own TLS.
+We ran a39cc6e with and without `--tls`, which also turns on passwords. There were three alternating runs of each, on an
+otherwise idle virtual machine of 32 cores, over loopback, with the data in `/dev/shm`. The machine's host disturbed the
+third pair.
 
-| µs | plain | TLS |
-|---|---|---|
-| only reads of 1 kB: p50 | 77, 84, 82 | 102, 106, 125 |
-| p99 | 220, 233, 221 | 375, 302, 391 |
-| server CPU a request | 31, 33, 33 | 40, 41, 44 |
-| the game mix: reads, p50 | 91, 95, 92 | 96, 117, 141 |
-| writes, p50 | 368, 319, 358 | 338, 398, 578 |
-| server CPU a request | 87, 85, 88 | 88, 96, 109 |
+Under `bench traffic` on 6 nodes, a read costs about 25 µs more, including the client's own TLS, and 9 µs more of the
+server's CPU ([data/tls.txt](data/tls.txt)).
 
-`bench recovery --size 500MB --recent-seconds 2`:
+The next table is from `bench recovery --size 500MB --recent-seconds 2`. The *freeze* is the time for which the killed
+master's keys were unavailable.
 
 | ms | plain | TLS |
 |---|---|---|
@@ -48,26 +48,36 @@ otherwise idle 32-core VM, over loopback, with the data in `/dev/shm`. The third
 | 100 nodes: the freeze | 292, 301, 681 | 362, 407, 624 |
 | worst wait for another master's key | 79, 83, 470 | 189, 176, 316 |
 
-So a read costs about 25 µs more, and 9 µs more of the server's CPU. With 21 nodes the freeze does not change. With
-100, where about 93 backups send to 25 masters, it grew by 70 and 105 ms in the two quiet pairs, and **the worst
-wait for other keys doubled**. No living node was declared dead. Those 100 nodes share 32 cores, and we did not
-separate handshakes from encryption. At 400 nodes a recovery master accepts 399 connections, which by the first
-table is 75 ms of its thread. Connecting ahead of need would hide that, and has not been tried.
+With 100 nodes, where about 93 backups send to 25 new owners, the freeze grew by 70 and 105 ms in the two quiet pairs,
+and **the worst wait for other keys doubled**. No living node was declared dead. Those 100 nodes share 32 cores, and we
+did not separate handshakes from encryption.
 
-## One stream, plain or not
-`runtime/stream.rs` (7deb876) leaves the callers' logic alone by keeping two of a socket's habits. Bytes count as
-written only when the socket has their ciphertext, so no reply is stranded inside rustls when a connection closes.
-And a read takes about as much as a plain one, where rustls by itself would take 4 KiB a call. A plain connection
-pays a few branches. Under TLS, large frames lose their copy-free path in both directions.
+Among 400 nodes, a new owner accepts 399 connections, which by the first table takes 75 ms of its thread. Connecting
+ahead of need would hide that. We had not tried it, and [the full-size model](full-size.md) has since shown what it
+would gain.
 
-A caller that waits for the second half of a handshake has nothing unacknowledged, so TCP's timeout would never end
-that wait after a power cut. Such a connection is dropped after three failure timeouts.
+## One kind of stream, plain or not
 
-## Three authorities, not one
-With one, every node's key would also open etcd, which accepts whatever its authority has signed. With one for each
-kind of port, that takes no code. Operators share the peers' authority, but their certificates lack the members'
-name, and a connection without that name may carry only operators' requests.
+`runtime/stream.rs` (7deb876) leaves its callers' logic alone by behaving like a plain socket in two ways. Bytes count
+as written only when the socket has their ciphertext, so no reply is stranded inside rustls when a connection closes.
+And one read takes about as much as a plain one does, where rustls by itself would take 4 KiB in each call. A plain
+connection pays only a few branches for this. Under TLS, large frames lose their copy-free path in both directions.
+
+A caller that waits for the second half of a handshake has nothing unacknowledged, so TCP's timeout would never end that
+wait if the other side lost power. We drop such a connection after three failure timeouts.
+
+A reader found that a caller without a password could keep one read going for as long as it liked, on the serving
+thread. rustls limits empty records, and it limits changes of keys, but not the two in turns. A test then sent 20,000
+such pairs through one read. A connection is now closed after 128 KiB without plaintext (60f3ebb).
+
+## Three certificate authorities, not one
+
+With one authority, every node's key would also open etcd, which accepts whatever its authority has signed. With one
+authority for each kind of port, preventing that takes no code. Operators share the nodes' authority, but their
+certificates lack the nodes' wildcard name, and a connection without that name may carry only operators' requests.
 
 ## Passwords
-They are kept as plain SHA-256. A slow hash would run on the serving thread for any stranger, and for every client
-that reconnects after a crash. So `add-user` makes passwords of 192 random bits, which need no stretching.
+
+Passwords are stored as plain SHA-256. A slow hash would run on the serving thread for any unauthenticated client, and
+for every client that reconnects after a crash. So `add-user` makes passwords of 192 random bits, which need no
+stretching.

@@ -1,39 +1,54 @@
-# When a tombstone may go
+# When a tombstone may be dropped
 
-A tombstone is needed while a recovery could read an older value of its key: from a buffer that is still on disk,
-even if compaction has removed it from memory, or from one of the slot's sources. Dropped too soon, a deleted key
-returns. Kept too long, tombstones eat the cleaner's room.
+**Summary.** A master's data is a log, so a delete is recorded as a *tombstone* entry. The tombstone is needed for as
+long as a recovery could read an older value of its key from disk. If it is dropped too soon, the deleted key returns.
+If it is kept too long, tombstones eat the room that the log's cleaner needs. We built two rules for dropping them, and
+chose the one that keeps a 4-byte fingerprint of each dead value that is still on disk. With many deletes and skewed
+keys, it writes each byte 2.78 times where the simpler rule wrote it 6.50 times.
 
-RAMCloud logs a tombstone for every overwrite too, naming the old value's segment. Here overwrites are most of the
-traffic and each would cost 47 bytes more, so only deletes and expiries write one. Two rules were built instead:
+## The problem
 
-- **First killer** (136ae71). Each buffer remembers the lowest sequence number that replaced one of its values.
-  Tombstones below the least of those may go, and when too many are left the cleaner takes the buffer that holds
-  them up. It costs 8 bytes a buffer.
-- **Graves** (ec0de07, and again 05ee14e). Each buffer keeps a 4-byte fingerprint for each of its dead values
-  until it is off the disk. A survey gathers them into a Bloom filter, and tombstones that are not in it may go.
+An older value may be in a segment that is still on disk, even if compaction has removed it from memory. It may also be
+in the log of the slot's earlier owner, while the slot still depends on that log.
 
-Write amplification at 90% live, from `measure churn 64 512 90 ...`. Each delete is followed by a new key.
+RAMCloud logs a tombstone for every overwrite too, and names the old value's segment in it. Here overwrites are most of
+the traffic, and each would cost 47 bytes more. So only deletes and expiries write a tombstone, and we need another way
+to know when it may go.
 
-| values | keys | writes that follow a delete | first killer | graves |
+## The options
+
+- **One sequence number for each buffer** (136ae71). Each buffer remembers the lowest sequence number that replaced one
+  of its values. Tombstones below the least of those numbers may go. When too many are left, the cleaner takes the
+  buffer that holds them up. This costs 8 bytes a buffer.
+- **A fingerprint for each dead value** (ec0de07, and again 05ee14e). Each buffer keeps a 4-byte fingerprint of the key
+  of each of its dead values, until the buffer's segments are off the disk. The code calls these *graves*. A *survey*
+  gathers them into a Bloom filter, and tombstones whose keys are not in the filter may go.
+
+The table has the write amplification of a log that is 90% live, from `measure churn 64 512 90 ...`. Each delete is
+followed by a new key.
+
+| values | keys | writes that follow a delete | sequence numbers | fingerprints |
 |---|---|---|---|---|
-| 100 B | even | 50% | 6.35 | 3.99 |
+| 100 B | uniform | 50% | 6.35 | 3.99 |
 | 100 B | Zipf 0.99 | 50% | 6.50 | 2.78 |
 | 100 B | Zipf 0.99 | 5% | 2.53 | 2.38 |
 | 500 B | Zipf 0.99 | 50% | 3.18 | 2.46 |
 
-One dead value in a cold buffer holds up every later tombstone under the first rule, so skew gains it nothing.
-Graves were chosen. They take about a byte for each live key, which counts against `--memory`.
+Under the first rule, one dead value in a cold buffer holds up every later tombstone, so that rule gains nothing from
+skew. We chose fingerprints. They take about a byte for each live key, which counts against `--memory`.
 
-A sweep, not the cleaner, drops tombstones. To the cleaner a tombstone is a live entry like any other, and a
-dropped one is plain garbage. When those that are still needed take over a quarter of the free room, the bound on
-the disk's garbage is lowered in proportion.
+## How it works with the cleaner
 
-Two traps, both seen on paper:
+A background sweep drops tombstones, and the cleaner does not. To the cleaner, a tombstone is a live entry like any
+other, and a dropped one is plain garbage. When the tombstones that are still needed take over a quarter of the free
+room, [the bound on the disk's garbage](cleaning.md) is lowered in proportion, so that old values leave the disk sooner.
 
-- A replayed tombstone has an old number but digs new graves, so replaying one discards the survey under way.
-- A replayed value may lose to a write that is not saved yet. So a replay ends with a revision even if it kept
-  nothing, and the source stays until that write is saved.
+We saw two traps on paper:
 
-`crates/log/tests/model.rs` crashes a log at random against a model of its disk. It and the simulator both catch
+- A replayed tombstone has an old sequence number, but it makes new dead values. So replaying one discards the survey
+  that is under way.
+- A replayed value may lose to a client's write that is not saved yet. So a replay ends by publishing a new list of the
+  log's segments even if it kept nothing, and the earlier owner's log is kept until that write is saved.
+
+`crates/log/tests/model.rs` crashes a log at random against a model of its disk. That test and the simulator both catch
 the mutants `TombstoneDroppedEarly` and `TombstoneDroppedWithSources`.
