@@ -13,7 +13,7 @@ const TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Args)]
 pub struct Flags {
-    /// The log's number, as `scatterback status` shows it
+    /// The number of the dead node's incomplete log, as `scatterback status` shows it
     log: u64,
     #[command(flatten)]
     target: Target,

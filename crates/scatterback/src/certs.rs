@@ -24,7 +24,8 @@ pub const DEFAULT_DAYS: u32 = 5 * 365;
 
 #[derive(Args)]
 pub struct Flags {
-    /// Where they go. The first run makes the cluster's authorities there, and later runs use them
+    /// The folder for the certificates. The first run makes the cluster's certificate authorities
+    /// there, and later runs use them
     dir: PathBuf,
     /// The nodes' machines, by the addresses at which clients reach them
     #[arg(long, value_delimiter = ',', value_name = "HOST,...")]
@@ -42,7 +43,8 @@ pub struct Flags {
     /// share
     #[arg(long, value_delimiter = ',', value_name = "HOST,...")]
     also_named: Vec<String>,
-    /// For how long they are valid. To renew one, remove its folder and ask for it again
+    /// For how many days the certificates are valid. To renew one, remove its folder and ask for it
+    /// again
     #[arg(long, default_value_t = DEFAULT_DAYS, value_parser = clap::value_parser!(u32).range(1..=20 * 365))]
     days: u32,
 }

@@ -11,13 +11,14 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use tracing::Level;
 
-/// An in-memory key-value store whose data is back within seconds of a crash.
+/// An in-memory key-value store that speaks the Redis Cluster protocol, keeps its backups on disk,
+/// and recovers a crashed server's keys within seconds. To try it, run `scatterback local up`.
 #[derive(Parser)]
 #[command(name = "scatterback", version)]
 struct Cli {
     #[command(subcommand)]
     command: Command,
-    /// error, warn, info, debug or trace
+    /// How much to log: error, warn, info, debug or trace
     #[arg(
         long,
         global = true,
@@ -27,7 +28,7 @@ struct Cli {
     )]
     #[arg(display_order = 100)]
     log_level: Level,
-    /// With json, each line of the log is one object
+    /// The format of log messages. With json, each line is one object
     #[arg(
         long,
         global = true,
@@ -43,31 +44,35 @@ enum Command {
     /// Start, grow or stop a whole cluster on this machine
     #[command(subcommand)]
     Local(local::Command),
-    /// Run a node: a master for some slots, and a backup for other masters
+    /// Run a node, which serves some hash slots from memory and keeps other nodes' backups on disk
     Node(server::node::Flags),
-    /// Run a coordinator. One is active, and the others stand by
+    /// Run a coordinator, which detects dead nodes and directs their recovery
     Coordinator(server::coordinator::Flags),
     /// Run a proxy, which shows a cluster as one plain Redis server and hides its failures
     Proxy(server::proxy::Flags),
     /// Show whether every slot is served, and if not, why
     Status(status::Flags),
-    /// Move all slots and replicas off a node
+    /// Move all slots and backup copies off a node, so that it can be removed
     Drain(drain::Flags),
     /// Write the data of a running cluster to a folder, in Redis's RDB format
     Snapshot(snapshots::take::Flags),
     /// Load a snapshot, or RDB files from Redis or Valkey, into a running cluster
     Restore(snapshots::restore::Flags),
-    /// Bring back the keys of a log that cannot be completed, without what is missing
+    /// Serve what is left of a dead node's data when some of it is gone for good. This may lose
+    /// acknowledged writes
     AcceptLoss(accept_loss::Flags),
-    /// Let all the logs be recovered that wait because of the coordinators' --confirm-disks
+    /// Vouch for the disks after a power cut, so that recoveries which wait because of the
+    /// coordinators' --confirm-disks go on
     ConfirmDisks(confirm_disks::Flags),
     /// End an upgrade: let the cluster use newer formats, which older builds cannot read
     RaiseFeatureLevel(raise_level::Flags),
-    /// Run a member of etcd, so that an old or empty disk cannot undo a commit
+    /// Run a member of the coordinators' etcd, guarded so that an old or empty disk cannot undo a
+    /// commit
     StoreMember(store_member::Flags),
-    /// Make every machine's settings, certificates and units from one description of a cluster
+    /// Make every machine's settings, certificates and systemd units from one description of a
+    /// cluster
     Generate(generate::Flags),
-    /// Make a cluster's certificates, or more of them
+    /// Make TLS certificates for a new cluster, or for more of its machines
     Certs(certs::Flags),
     /// Add a user with a new password to a users file
     AddUser(users::Flags),

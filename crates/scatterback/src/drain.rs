@@ -18,7 +18,7 @@ pub struct Flags {
     node: String,
     #[command(flatten)]
     target: Target,
-    /// Put the node back to work instead. Restarting it does the same
+    /// Cancel a drain, and put the node back to work. Restarting the node does the same
     #[arg(long)]
     cancel: bool,
 }

@@ -19,9 +19,9 @@ use std::time::Duration;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Durability {
-    /// A write is confirmed once three backups have synced it
+    /// Synced it to disk
     Disk,
-    /// Once three backups have handed it to their kernels
+    /// Handed it to their kernels. A power cut can then lose the newest writes
     Memory,
 }
 
@@ -35,7 +35,7 @@ pub enum Choice {
 /// Which cluster an operator's tool talks to.
 #[derive(Args)]
 pub struct Target {
-    /// The coordinators of a real cluster
+    /// The coordinators' peer addresses, for a cluster that `local up` did not start
     #[arg(long, value_delimiter = ',', value_name = "HOST:PORT,...", value_parser = address)]
     coordinators: Vec<Addr>,
     /// An operator's folder from `scatterback certs`, if the cluster has TLS
@@ -55,7 +55,7 @@ pub struct ClientAccess {
     /// Authenticate to --cluster as this user
     #[arg(long, requires = "cluster")]
     user: Option<String>,
-    /// Holds that user's password [default: the variable SCATTERBACK_PASSWORD]
+    /// A file that holds the password of --user [default: the variable SCATTERBACK_PASSWORD]
     #[arg(long, value_name = "FILE", requires = "user")]
     password_file: Option<PathBuf>,
 }

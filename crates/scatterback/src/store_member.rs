@@ -11,15 +11,16 @@ use std::time::Duration;
 
 #[derive(Args)]
 pub struct Flags {
-    /// Which of the members this is
+    /// This member's name, as --member gives it
     #[arg(long)]
     name: String,
-    /// Once for each member, this one included, and the same on all: where it listens for members
-    /// and clients
+    /// A member's name, and the addresses where it listens for other members and for clients. Give
+    /// this once for each member, this one included, and the same on all
     #[arg(long = "member", required = true, value_name = "NAME=HOST:PORT,HOST:PORT", value_parser = member)]
     #[arg(value_delimiter = ' ')]
     members: Vec<Member>,
-    /// Take the place of the member that listened for members here, and is now stopped for good
+    /// Replace a member that is stopped for good. Give the address at which it listened for other
+    /// members
     #[arg(long, value_name = "HOST:PORT", value_parser = flags::address)]
     replaces: Option<Addr>,
     /// Ignored. Members once needed the coordinators' addresses, and scripts still give them
@@ -28,14 +29,15 @@ pub struct Flags {
     /// etcd's folder. It is emptied whenever the other members can fill it again
     #[arg(long, value_name = "DIR")]
     data_dir: PathBuf,
-    /// How long the members do without a leader before they elect another
+    /// How long the members wait for a silent leader before they elect another
     #[arg(long, value_name = "TIME", default_value = "150ms", value_parser = flags::failure_timeout)]
     election_timeout: Duration,
     /// When there is no quorum, how long the members that answer wait for those that do not, before
     /// they form one without them
     #[arg(long, value_name = "TIME", default_value = "5s", value_parser = humantime::parse_duration)]
     wait_for_members: Duration,
-    /// Its folder from `scatterback certs`. With it, only members and coordinators can connect
+    /// This member's folder of certificates, from `scatterback certs`. With it, only members and
+    /// coordinators can connect
     #[arg(long, value_name = "DIR")]
     tls_dir: Option<PathBuf>,
     /// Listen beyond loopback, although anyone who can connect can rewrite the cluster's state

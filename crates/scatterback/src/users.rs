@@ -26,7 +26,7 @@ const PASSWORD_BYTES_MIN: usize = 16;
 pub struct Flags {
     /// The new user. A client that gives only a password is the user "default"
     name: String,
-    /// Only an admin may use CONFIG SET and FLUSHALL
+    /// What the user may do. Only an admin may use CONFIG SET and FLUSHALL
     #[arg(long, value_parser = PossibleValuesParser::new(Role::ALL.map(Role::name)).try_map(|it| role(&it)))]
     role: Role,
     /// The file to add the user to, with a hash of the password. Nodes notice when it changes

@@ -16,6 +16,7 @@ const LOGS_SHOWN_MAX: usize = 3;
 const RECOVERIES_SHOWN_MAX: usize = 5;
 const NAMES_SHOWN_MAX: usize = 6;
 const RANKS_SHOWN_MAX: usize = 3;
+const RECOVERY_LEGEND: &str = "Times count from the declared death. Any key answers from ANSWERING; all are in memory at REPLAYED.";
 
 /// In the order in which they deserve a row.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -45,10 +46,11 @@ pub fn describe_incomplete(log: &IncompleteLog) -> Vec<String> {
     ));
     if log.awaits_confirmation {
         lines.push(
-            "  Its end            on restarted backups: run `scatterback confirm-disks`".into(),
+            "  End of the log     only on restarted backups: run `scatterback confirm-disks`"
+                .into(),
         );
     } else if !log.end_proven {
-        lines.push("  Its end            not proven: the newest writes may be missing".into());
+        lines.push("  End of the log     not proven: the newest writes may be missing".into());
     }
     if !log.missing_segments.is_empty() {
         let (segments, size) = (some_of(&log.missing_segments), ByteSize(log.missing_bytes));
@@ -85,11 +87,10 @@ pub fn render(status: &Status, all: bool) -> String {
                 "Incomplete logs: {}. Each recovers by itself when its backups return.",
                 some_of(&logs)
             ),
-            "If they never will, `scatterback accept-loss LOG` does without them.".into(),
+            "If they never will, `scatterback accept-loss LOG` serves the rest, and may lose writes.".into(),
         ]);
         if status.incomplete.iter().any(|log| log.awaits_confirmation) {
-            let advice =
-                "Some wait only for `scatterback confirm-disks`, which covers all of those.";
+            let advice = "Some only wait for an operator. One run of `scatterback confirm-disks` frees those.";
             sections.push(vec![advice.into()]);
         }
     }
@@ -108,14 +109,10 @@ pub fn render(status: &Status, all: bool) -> String {
     if !recoveries.is_empty() {
         let header =
             "RECOVERY OF,LOG,DECLARED,SIZE,BACKUPS,MASTERS,PROVEN,FENCED,ANSWERING,REPLAYED,COPIED";
-        sections.push(table(
-            header,
-            recoveries
-                .iter()
-                .rev()
-                .take(RECOVERIES_SHOWN_MAX)
-                .map(recovery_row),
-        ));
+        let newest = recoveries.iter().rev().take(RECOVERIES_SHOWN_MAX);
+        let mut lines = table(header, newest.map(recovery_row));
+        lines.push(RECOVERY_LEGEND.into());
+        sections.push(lines);
     }
     sections
         .iter()
@@ -126,12 +123,12 @@ pub fn render(status: &Status, all: bool) -> String {
 
 fn headlines(status: &Status, summary: &Summary) -> Vec<String> {
     let copies = match summary.segments_short {
-        0 => format!("none of {} segments lacks one", summary.segments),
+        0 => format!("all {} segments have three copies", summary.segments),
         short if summary.segments_delayed > 0 => format!(
-            "{short} of {} segments lack one; {} of those wait a little for their backup to return",
+            "{short} of {} segments lack a copy; {} of those wait for their backup to return",
             summary.segments, summary.segments_delayed
         ),
-        short => format!("{short} of {} segments lack one", summary.segments),
+        short => format!("{short} of {} segments lack a copy", summary.segments),
     };
     let (live, capacity) = (
         ByteSize(summary.live_bytes),
@@ -152,7 +149,7 @@ fn headlines(status: &Status, summary: &Summary) -> Vec<String> {
              seconds,
          }| {
             format!(
-                "about {seconds:.1} s if {node} dies, which has the largest log ({})",
+                "about {seconds:.1} s to reload the largest log ({}), if {node} dies",
                 ByteSize(*log_bytes)
             )
         },
@@ -160,7 +157,7 @@ fn headlines(status: &Status, summary: &Summary) -> Vec<String> {
     let (requests, sync) = (summary.requests_per_second, millis(summary.median_sync_us));
     let abandoned = summary.heads_abandoned;
     let traffic = format!(
-        "{requests} requests/s; disks sync in {sync}; {abandoned} heads left for a stalled backup"
+        "{requests} requests/s; disks sync in {sync}; {abandoned} stalled backups were replaced"
     );
     let racks = summary.racks.as_ref().map(|racks| racks.describe(status));
     let lines = [
@@ -207,7 +204,7 @@ fn headlines(status: &Status, summary: &Summary) -> Vec<String> {
 fn latency_line(summary: &Summary) -> Option<String> {
     let describe = |(kind, histogram): (&str, Histogram)| {
         let [median, p99] = [histogram.quantile_us(0.5)?, histogram.quantile_us(0.99)?];
-        Some(format!("{kind} {median} us, p99 {p99} us"))
+        Some(format!("{kind} p50 {median} us, p99 {p99} us"))
     };
     let kinds = [("reads", summary.reads), ("writes", summary.writes)];
     let parts: Vec<_> = kinds.into_iter().filter_map(describe).collect();
@@ -392,7 +389,7 @@ fn recovery_row(report: &RecoveryReport) -> Vec<String> {
         phases.map(|phase| phase.map_or("-".into(), |time| format!("{} ms", time.as_millis()))),
     );
     if let (Some(until), None, Some(copied)) = (report.postponed, report.copied, row.last_mut()) {
-        *copied = format!("put off, to {} s at most", until.as_secs());
+        *copied = format!("postponed, {} s at most", until.as_secs());
     }
     row
 }
@@ -466,7 +463,7 @@ mod tests {
         for expected in [
             "16 of 16384 NOT SERVED: 10 unavailable, 6 recovering",
             "1 DOWN: node-17",
-            "600 of 999000 segments lack one",
+            "600 of 999000 segments lack a copy",
             "Hot nodes    node-999 (90000/s)\n",
             "Hot slots    16380 on node-999 (70000/s)\n",
             "Slow disks   node-400 (180.0 ms)\n",

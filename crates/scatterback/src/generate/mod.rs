@@ -33,7 +33,8 @@ const HEADER: &str =
 
 #[derive(Args)]
 pub struct Flags {
-    /// The cluster's description, as in deploy/cluster.toml. What is made is put beside it
+    /// The cluster's description, as in deploy/cluster.toml. The generated files are put in the
+    /// same folder
     file: PathBuf,
 }
 

@@ -24,7 +24,7 @@ pub enum Command {
         /// The cluster's folder
         #[arg(long, default_value = DEFAULT_DIR)]
         dir: PathBuf,
-        /// How many more
+        /// How many nodes to add
         #[arg(long, default_value = "1")]
         nodes: NonZeroUsize,
     },
@@ -52,7 +52,7 @@ pub struct Up {
     /// Put machine j in rack "r<j mod RACKS>" [default: no racks]
     #[arg(long)]
     racks: Option<NonZeroUsize>,
-    /// Give slots at first only to so many nodes [default: all]
+    /// Give slots at first only to so many nodes; the others start as backups only [default: all]
     #[arg(long)]
     masters: Option<usize>,
     /// How many coordinators [default: 3]
@@ -61,43 +61,48 @@ pub struct Up {
     /// Node i serves clients on 127.0.0.1:(PORT + i) [default: 7000]
     #[arg(long, value_name = "PORT")]
     base_port: Option<u16>,
-    /// Each node's cap for its log and index, taken only as needed [default: 256MiB]
+    /// The most memory for a node's data and index. It is allocated only as needed [default:
+    /// 256MiB]
     #[arg(long, value_name = "SIZE", value_parser = flags::size)]
     memory: Option<u64>,
-    /// The unit in which a log is scattered over backups [default: 8MiB]
+    /// The size of the pieces into which a node's data is cut to be stored on backups [default:
+    /// 8MiB]
     #[arg(long, value_name = "SIZE", value_parser = flags::segment_size)]
     segment_size: Option<u64>,
-    /// Bytes a second for each backup, reads and writes together; 0 is no limit [default: 100MB]
+    /// The limit on a node's disk traffic, in bytes a second of reads and writes together; 0 is no
+    /// limit [default: 100MB]
     #[arg(long, value_name = "SIZE", value_parser = flags::size)]
     disk_rate: Option<u64>,
-    /// Disk time charged for each read or write that does not start where that disk's last one
-    /// ended [default: none]
+    /// For hard disks: the time of one seek, which counts against --disk-rate for each read or
+    /// write that does not start where the last one ended [default: none]
     #[arg(long, value_name = "TIME", value_parser = flags::disk_seek)]
     disk_seek: Option<Duration>,
-    /// When a write counts as saved [default: disk]
+    /// What three backups must have done with a write before it is acknowledged [default: disk]
     #[arg(long)]
     durability: Option<Durability>,
     /// Where the coordinators keep their state [default: embedded]
     #[arg(long)]
     store: Option<StoreKind>,
-    /// With off, slots move only by recovery or by an operator's command [default: on]
+    /// Whether slots move between nodes to even out memory and load. With off, they move only by a
+    /// recovery or an operator's command [default: on]
     #[arg(long, value_parser = flags::on_or_off())]
     rebalance: Option<bool>,
-    /// With on, a restart of everything waits for `scatterback confirm-disks` [default: off]
+    /// With on, keys stay unavailable after a restart of all nodes until you run `scatterback
+    /// confirm-disks` [default: off]
     #[arg(long, value_parser = flags::on_or_off())]
     confirm_disks: Option<bool>,
-    /// Refuse growth once the others could not take over so many of the largest masters [default:
-    /// 2]
+    /// Keep room for so many of the largest nodes to fail: writes that add data get -OOM once the
+    /// other nodes could not hold those nodes' data [default: 2]
     #[arg(long, value_name = "MASTERS")]
     absorb: Option<usize>,
-    /// With on, also refuse growth once the other racks could not take over any one [default: off]
+    /// With on, also keep room for any one rack to fail [default: off]
     #[arg(long, value_parser = flags::on_or_off())]
     absorb_rack: Option<bool>,
     /// How long a node may be silent before it is declared dead [default: 350ms]
     #[arg(long, value_name = "TIME", value_parser = flags::failure_timeout)]
     failure_timeout: Option<Duration>,
-    /// Act like an older build, which has no feature level above this one, until the cluster next
-    /// stops
+    /// Act like an older build, which knows no formats above this feature level, until the cluster
+    /// next stops
     #[arg(long, value_name = "LEVEL", value_parser = flags::feature_level)]
     feature_level_max: Option<FeatureLevel>,
     /// Let clients use FLUSHALL and FLUSHDB, until the cluster next stops

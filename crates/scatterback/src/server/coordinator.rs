@@ -23,29 +23,32 @@ const SURVEY_PAUSE: Duration = Duration::from_secs(1);
 pub struct Flags {
     #[command(flatten)]
     common: Common,
-    /// Keep the cluster's state in etcd, whose members take clients here
+    /// Keep the cluster's state in etcd, whose members listen for clients at these addresses
     #[arg(long, value_delimiter = ',', value_name = "HOST:PORT,...", value_parser = flags::address)]
     etcd: Vec<Addr>,
-    /// Or keep it in this SQLite file, if all coordinators are on one machine
+    /// Keep the cluster's state in this SQLite file instead. All coordinators must then be on one
+    /// machine
     #[arg(long, value_name = "FILE")]
     store_file: Option<PathBuf>,
     /// A new cluster assigns its slots once so many nodes have joined
     #[arg(long, value_name = "COUNT")]
     initial_nodes: NonZeroUsize,
-    /// Refuse growth once the others could not take over so many of the largest masters
+    /// Keep room for so many of the largest nodes to fail: writes that add data get -OOM once the
+    /// other nodes could not hold those nodes' data
     #[arg(long, value_name = "MASTERS", default_value = "2")]
     absorb: usize,
-    /// With on, also refuse growth once the other racks could not take over any one rack
+    /// With on, also keep room for any one rack to fail
     #[arg(long, default_value = "off", value_parser = flags::on_or_off(), action = clap::ArgAction::Set)]
     absorb_rack: bool,
     /// The racks of coordinators and store members whose hosts run no node, for `status`
     #[arg(long, value_delimiter = ',', value_name = "HOST=RACK,...", value_parser = host_rack)]
     host_racks: Vec<(IpAddr, String)>,
-    /// With off, slots move only off nodes that die, stop or are drained
+    /// Whether slots move between nodes to even out memory and load. With off, they move only off
+    /// nodes that die, stop or are drained
     #[arg(long, default_value = "on", value_parser = flags::on_or_off(), action = clap::ArgAction::Set)]
     rebalance: bool,
-    /// With on, a log whose last backups have all restarted, as after a power cut, stays
-    /// unavailable until an operator runs `scatterback confirm-disks`
+    /// With on, if a master dies and all the backups of its newest writes have restarted, as after
+    /// a power cut, its keys stay unavailable until an operator runs `scatterback confirm-disks`
     #[arg(long, default_value = "off", value_parser = flags::on_or_off(), action = clap::ArgAction::Set)]
     confirm_disks: bool,
     /// A folder to lock against a second copy of this process. Nothing is kept there

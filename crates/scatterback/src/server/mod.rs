@@ -20,26 +20,29 @@ use std::time::Duration;
 /// What nodes and coordinators have in common.
 #[derive(Args)]
 struct Common {
-    /// Unique in the cluster, and the same at every start [default: the hostname]
+    /// This process's name. It must be unique in the cluster, and the same at every start [default:
+    /// the hostname]
     #[arg(long, value_parser = NonEmptyStringValueParser::new())]
     name: Option<String>,
     /// Where to listen for nodes and coordinators
     #[arg(long, value_name = "HOST:PORT", value_parser = flags::address)]
     peer_addr: Addr,
-    /// The address that they are told to call, if that differs from --peer-addr
+    /// The address that other nodes and coordinators are told to call, if that differs from
+    /// --peer-addr
     #[arg(long, value_name = "HOST:PORT", value_parser = flags::address)]
     advertise_peer_addr: Option<Addr>,
-    /// How long a node may be silent before it is declared dead; the same for the whole cluster
+    /// How long a node may be silent before it is declared dead. Give every node and coordinator
+    /// the same value
     #[arg(long, value_name = "TIME", default_value = "350ms", value_parser = flags::failure_timeout)]
     failure_timeout: Duration,
-    /// Its folder from `scatterback certs`. With it, every connection is TLS, and peers need
-    /// certificates
+    /// This process's folder of certificates, from `scatterback certs`. With it, every connection
+    /// uses TLS, and peers need certificates
     #[arg(long, value_name = "DIR")]
     tls_dir: Option<PathBuf>,
     /// Listen beyond loopback, although anyone who can connect can read and change everything
     #[arg(long)]
     allow_unauthenticated: bool,
-    /// Act like an older build, which has no feature level above this one [default: no cap]
+    /// Act like an older build, which knows no formats above this feature level [default: no cap]
     #[arg(long, value_name = "LEVEL", value_parser = flags::feature_level)]
     feature_level_max: Option<FeatureLevel>,
     #[command(flatten)]

@@ -23,8 +23,8 @@ pub struct Options {
     /// serves its web page here too [default: nowhere]
     #[arg(long, value_name = "HOST:PORT", value_parser = flags::address)]
     metrics_addr: Option<Addr>,
-    /// Let --metrics-addr be beyond loopback. It shows no keys or values, but has no password or
-    /// TLS
+    /// Allow a --metrics-addr other than loopback. That port shows no keys or values, but has no
+    /// password or TLS
     #[arg(long)]
     public_metrics: bool,
 }

@@ -25,11 +25,12 @@ const CORES_FOR_TWO_THREADS: usize = 4;
 pub struct Flags {
     #[command(flatten)]
     common: Common,
-    /// What it fails together with. Nodes of one machine never back each other up [default: the
-    /// hostname]
+    /// The name of this node's machine. Nodes on one machine may fail together, so they never back
+    /// each other up [default: the hostname]
     #[arg(long, value_parser = NonEmptyStringValueParser::new())]
     machine: Option<String>,
-    /// Its machine's rack. A master and its three backups are in as many different racks as can be
+    /// The name of this machine's rack. A master and its three backups are put in as many different
+    /// racks as possible
     #[arg(long, value_parser = NonEmptyStringValueParser::new())]
     rack: Option<String>,
     /// Where to listen for clients
@@ -41,51 +42,57 @@ pub struct Flags {
     /// The coordinators' peer addresses
     #[arg(long, required = true, value_delimiter = ',', value_name = "HOST:PORT,...", value_parser = flags::address)]
     coordinators: Vec<Addr>,
-    /// The folder for the replicas that it keeps for other masters
+    /// The folder in which this node keeps backup copies (replicas) of other nodes' data
     #[arg(long, value_name = "DIR")]
     data_dir: PathBuf,
-    /// The cap for its log and index, taken only as needed
+    /// The most memory for a node's data and index. It is allocated only as needed
     #[arg(long, value_name = "SIZE", default_value = "256MiB", value_parser = flags::size)]
     memory: u64,
-    /// The unit in which its log is scattered over backups
+    /// The size of the pieces into which a node's data is cut to be stored on backups
     #[arg(long, value_name = "SIZE", default_value = "8MiB", value_parser = flags::segment_size)]
     segment_size: u64,
-    /// Bytes a second for its disk, reads and writes together; 0 is no limit
+    /// The limit on a node's disk traffic, in bytes a second of reads and writes together; 0 is no
+    /// limit
     #[arg(long, value_name = "SIZE", default_value = "100MB", value_parser = flags::size)]
     disk_rate: u64,
-    /// Disk time charged for each read or write that does not start where the last one ended
+    /// For hard disks: the time of one seek, which counts against --disk-rate for each read or
+    /// write that does not start where the last one ended
     #[arg(long, value_name = "TIME", default_value = "0s", value_parser = flags::disk_seek)]
     disk_seek: Duration,
-    /// When a write counts as saved
+    /// What three backups must have done with a write before it is acknowledged
     #[arg(long, default_value = "disk")]
     durability: Durability,
-    /// How long one pass over all its replicas, looking for damage, should take
+    /// The time in which this node reads all its replicas once, to check them for damage
     #[arg(long, value_name = "TIME", default_value = "10m", value_parser = humantime::parse_duration)]
     scrub_interval: Duration,
-    /// How long a segment that has two copies left waits for its third backup to return
+    /// How long to wait for a dead backup to return, before a segment that has two copies left is
+    /// copied again
     #[arg(long, value_name = "TIME", default_value = "15s", value_parser = humantime::parse_duration)]
     repair_delay: Duration,
-    /// Take no slots until some master dies, or the last that started with slots leaves
+    /// Start as a backup only. The node takes no slots until some master dies, or the last node
+    /// that started with slots leaves
     #[arg(long)]
     start_empty: bool,
     /// Let clients use FLUSHALL and FLUSHDB
     #[arg(long)]
     allow_flush: bool,
-    /// Whether a busy node waits for requests awake, and sends on a further thread. With auto, it
-    /// does while the cores that it may use are not all wanted
+    /// Whether a busy node polls for requests instead of sleeping, and sends replies on a further
+    /// thread. With auto, it does so while some of its cores are idle
     #[arg(long, default_value = "auto")]
     spin: Choice,
     /// The same as --spin off --replication-thread off
     #[arg(long, conflicts_with_all = ["spin", "replication_thread"])]
     no_spin: bool,
     /// Whether replication has a thread of its own, so that reads do not wait behind it. With auto,
-    /// it has if the node may use four cores. Turn it off where several nodes share their cores
+    /// it has one if the node may use four cores. Turn it off where several nodes share their cores
     #[arg(long, default_value = "auto")]
     replication_thread: Choice,
-    /// Start no watcher process. After a crash, its keys then wait until its lease has run out
+    /// Do not start the watcher, a small process that reports this node's exit at once. After a
+    /// crash, the node's keys then wait until its lease has run out
     #[arg(long)]
     no_watcher: bool,
-    /// For a machine with many nodes for each core: let its clients and coordinators go first
+    /// Give way to other processes, such as clients and coordinators. This is for test machines
+    /// that run many nodes on each core
     #[arg(long)]
     yield_cpu: bool,
     /// Clients must authenticate as one of these users. `scatterback add-user` writes the file

@@ -24,7 +24,8 @@ pub struct Options {
     /// [default: only at --metrics-addr, if that is on loopback]
     #[arg(long, value_name = "HOST:PORT", value_parser = flags::address)]
     page_addr: Option<Addr>,
-    /// Those who may log in at --page-addr, whatever their roles. `scatterback add-user` writes it
+    /// The file of users who may log in at --page-addr, whatever their roles. `scatterback
+    /// add-user` writes it
     #[arg(long, value_name = "FILE")]
     users_file: Option<PathBuf>,
 }

@@ -30,22 +30,24 @@ pub struct Flags {
     /// Listen on a Unix socket at this path
     #[arg(long, value_name = "PATH")]
     unix_socket: Option<PathBuf>,
-    /// The client addresses of some nodes. It learns of the others from them
+    /// The client addresses of some nodes. The proxy learns of the others from them
     #[arg(long, required = true, value_delimiter = ',', value_name = "HOST:PORT,...", value_parser = flags::address)]
     cluster: Vec<Addr>,
     /// Let MSET, MULTI and RENAME span slots, although they are then atomic only within each slot
     #[arg(long)]
     split_writes: bool,
-    /// How long a command is tried before it gets an error, not counting time that it asks to block
+    /// How long the proxy retries a command before it answers with an error. The time for which a
+    /// command such as BLPOP asks to block does not count
     #[arg(long, value_name = "TIME", default_value = "30s", value_parser = timeout)]
     timeout: Duration,
-    /// Further clients get an error
+    /// The most clients that may be connected at once. Further ones get an error
     #[arg(long, value_name = "COUNT", default_value = "10000")]
     max_clients: usize,
-    /// For all clients' requests and replies. Beyond it, the client that holds most is disconnected
+    /// The most memory for all clients' requests and replies. Beyond it, the client that holds most
+    /// is disconnected
     #[arg(long, value_name = "SIZE", default_value = "512MiB", value_parser = flags::size)]
     buffer_memory: u64,
-    /// Never wait awake on a spare core, as it otherwise does while requests come thick and fast
+    /// Always sleep between requests. By default, a busy proxy polls for them on a spare core
     #[arg(long)]
     no_spin: bool,
     #[command(flatten)]

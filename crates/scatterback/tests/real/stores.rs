@@ -138,7 +138,8 @@ fn a_lone_disk_is_believed_only_on_an_operators_word() {
     }
 }
 
-/// This is limit 8 of docs/guarantees.md, and the remedy that docs/operations.md gives for it.
+/// This is the limit `store-loses-a-commit` of docs/guarantees.md, and the remedy that
+/// docs/operations.md gives for it.
 #[test]
 fn a_store_that_has_gone_back_is_restored_from_a_log_that_was_set_aside() {
     let (mut members, written) = commit_without_the_last_two();
