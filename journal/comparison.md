@@ -77,6 +77,22 @@ kernel waking the two sides, so on a busy machine both we and Valkey have had ru
 
 ## Runs
 
+The README's table gives the medians and ranges of these runs. Each cell lists its three runs in order.
+
+| | command | Scatterback | its [baseline](baseline.md), RAMCloud's plain recovery | Valkey 9 Cluster, two replicas |
+|---|---|---|---|---|
+| a master of 3 GB among 21 is killed: any key answers, s | `freeze` | 0.04, 0.14, 0.06 | 12.6, 13.1, 13.3 | 0.93, 0.82, 0.96 |
+| thousands have answered, in every slot, s | `freeze` | 0.07, 0.21, 0.13 | 12.6, 13.1, 13.3 | 0.93, 0.82, 0.96 |
+| all is in memory again, s (our disks' floor is 1.5) | `freeze` | 1.85, 2.06, 1.86 | 12.6, 13.1, 13.3 | it always is |
+| a master is cut off, at 5,000 writes a second: writes lost after OK | `loss` | 0, 0, 0 | 0, 0, 0 | 3,867, 3,308, 3,797 |
+| a master is paused: the same | `loss --fault pause` | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 |
+| master's bytes a key, beyond its 124 of key and value | `memory` | 37, 37, 37 | 35, 35, 35 | 69, 69, 69 |
+| cluster's memory for each byte of data | `memory` | 1.32, 1.35, 1.36 | 1.29, 1.30, 1.29 | 4.71, 4.71, 4.71 |
+| a lone `GET`, median µs | `speed` | 39, 39, 39 | 71, 87, 79 | 71, 87, 79 |
+| pipelined `GET`s, thousands a second | `speed` | 1,332, 1,332, 1,713 | 666, 545, 631 | 705, 631, 666 |
+| pipelined `SET`s, thousands a second | `speed` | 545, 521, 545 | 363, 342, 363 | 479, 399, 413 |
+| the same, Valkey without replicas | `speed --replicas 0` | | | 631, 521, 571 |
+
 Our figures for `freeze` in the README are three runs at dd9e0f3, on a rented machine whose host withheld processor time
 in the second. They use the probes of cold and absent keys, whereas the other systems' columns used the earlier probes.
 At 9c362b3 our recent keys took 0.28 to 0.30 s, and every key 1.63 s.
