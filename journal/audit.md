@@ -1,52 +1,117 @@
 # An audit from outside
 
-**Summary.** An auditor who read only the manuals listed their promises, and wrote a load generator, a fault injector and a checker of their own. In six
-full runs no saved write was lost and no read was stale. The audit found a reserve of memory that could be overrun, long stalls on hard disks, and one
-way in which an expired value could be seen. Those are fixed. **The last run, at 52733cd, kept all 33 promises.**
+**Summary.** Our own tests share our blind spots. So auditors who read only the manuals listed every promise in them,
+and wrote a load generator, a fault injector and a checker of their own. They recorded what clients sent and got back
+while nodes failed under load, and checked the record against each promise. The audit of the first version found that
+rolled-back disks and a wrong clock could lose data. In six full runs against the second version, which has the present
+recovery, no acknowledged write was lost and no read was stale, but the audit found a reserve of memory that could be
+overrun, long stalls on hard disks, and one way in which an expired value could be seen. Those are fixed. **The last
+run, at 52733cd, kept all 33 promises.**
 
-## How
+## The audit of the second version
 
-The program is in Go, and is not in this repository. About 90 clients, direct, inside `ONCE` and through the proxy, use every type, pipelines, transactions,
-scripts, `WATCH`, blocking pops and expiry, on clusters of up to 12 real nodes. Each of 30 scenarios makes its own faults: kills, pauses, cuts, old, empty and
-damaged disks, lost racks, and lost members of etcd. Power is cut by shutting down a file system without a flush. Every request and reply is recorded, every
-key is read at the end, and each key's history is searched for a linear order in a model of Redis.
+The auditor's program is in Go, and is not in this repository. About 90 clients use every data type, pipelines,
+transactions, scripts, `WATCH`, blocking pops and expiry, on clusters of up to 12 real nodes. Some talk to the nodes
+directly, some wrap their writes in `ONCE`, and some go through the proxy.
 
-**The checker can fail.** In every run it caught a real loss that was caused with `accept-loss`, and about 30 doctored records. In the last it missed one of those, a pop
-whose reply was changed to nil. An earlier pop of unknown outcome would make that legal, but we have not confirmed that there was one.
+Each of 30 scenarios makes its own faults: kills, pauses, partitions, old, empty and damaged disks, lost racks, and lost
+members of etcd. It cuts power by shutting down a file system without a flush. The program records every request and
+reply, and reads every key at the end. It then searches each key's history for an order in which a single Redis could
+have given those replies.
 
-## The runs
+**The checker can fail.** In every run it caught a real loss that was caused with `accept-loss`, and about 30 doctored
+records. In the last run it missed one doctored record, a pop whose reply had been changed to nil. An earlier pop of
+unknown outcome would make that reply legal, but we have not confirmed that there was one.
 
-| commit | requests | faults | rows of the 33 promises that failed |
+| commit | requests | faults | what failed, among the 33 promises |
 |---|---|---|---|
-| 49dd5f0 | 8,365,910 | 440 | full memory, hard disks, the list of a head's backups, and a check that was itself wrong |
+| 49dd5f0 | 8,365,910 | 440 | full memory, hard disks, the list of a master's present backups, and a check that was itself wrong |
 | f9f6c03 | 7,702,821 | 387 | full memory, hard disks, the order of messages, expiry |
-| 7c457c7 | 9,437,021 | 461 | the 2 s limit, others' waits, the order of messages |
+| 7c457c7 | 9,437,021 | 461 | the limit of 2 s on a dead master's keys, the waits of other keys, the order of messages |
 | 4746727 | 12,880,767 | 700 | expiry, once |
 | 8b5a952 | 13,726,081 | 706 | the 2 s limit, twice in one scenario |
 | 52733cd | 12,298,771 | 683 | none |
 
-The first three ran on a machine with a load of 100 to 550 on 32 cores. In the last, the longest freeze after a crash was 0.7 s. Where faults come on top of each
-other at random, which is not timed against a promise, requests waited up to 2.8 s.
+The first three runs were on a machine with a load of 100 to 550 on 32 cores. In the last run, a crashed master's keys
+were unavailable for 0.7 s at most. Where faults come on top of each other at random, which is not timed against a
+promise, requests waited up to 2.8 s.
 
-## What it found
+### What it found
 
 | finding | what became of it |
 |---|---|
 | With full memory, growth overran the reserve for two deaths. Slots went unserved, and living masters held writes for up to 21 s. | Fixed: [full-memory.md](full-memory.md). |
 | On disks with seeks, writes stalled for 1 to 3 s during a replay. | Halved: [under-stress.md](under-stress.md#disks-with-seeks). |
-| With starved processors, masters left head after head and saved little for 7 s. | Two causes removed: [under-stress.md](under-stress.md#starved-processors). |
+| With starved processors, masters replaced their backups again and again, and saved little for 7 s. | Two causes removed: [under-stress.md](under-stress.md#starved-processors). |
 | A transaction saw a value that had expired before the transaction took effect. | Fixed: [saved-reads.md](saved-reads.md#a-hole-that-the-audit-found). |
-| Slots that moved to a node just as it was cut off from the coordinators froze for 2.1 s, until it asked its neighbours for the map. | Fixed: the two sides of a move now tell each other (52733cd), unless the one that hears of the move learns of it from a whole map. |
-| A node that returned with an empty disk did not end the delay of repairs. | Fixed. |
-| A node that woke after its declared death delivered an old message after later ones. | Fixed (eb9b58d). |
+| Slots that moved to a node just as it was cut off from the coordinators were unavailable for 2.1 s, until it asked its neighbours for the map. | Fixed: the two sides of a move now tell each other (52733cd), unless the one that hears of the move learns of it from a whole map. |
+| A node that returned with an empty disk did not end [the delay of repairs](fewer-bytes.md). | Fixed. |
+| A node that woke after its declared death delivered an old published message after later ones. | Fixed (eb9b58d). |
 | Through the proxy, a message overtook the one before it, probably while its channel's slot moved. | **Not fixed.** [docs/proxy.md](../docs/proxy.md) now allows it. |
 | A member of etcd with a damaged database stops once before it rejoins. | **Not fixed.** Its second start succeeds. |
 
-Two of the auditor's checks flagged behaviour that the manuals allow, and were replaced. A reviewer found both replacements too loose, and tightened them ([review.md](review.md)).
+Two of the auditor's checks flagged behaviour that the manuals allow, and were replaced. [A
+reviewer](changed-fault-tests.md) found both replacements too loose, and tightened them.
 
-## What it missed, and did not try
+### What it missed, and did not try
 
-Four of these runs passed over a bug that could lose saved writes after a restart of everything. [The simulator found it](head-journal.md#a-restart-could-undo-a-close).
+Four of these runs passed over a bug that could lose acknowledged writes after a restart of the whole cluster. [The
+simulator found it](head-journal.md#a-restart-could-undo-a-close).
 
-The audit did not try clocks that drift or jump, disks that are full or hang, damaged memory, TLS and users, upgrades, RESP3, more than 12 nodes, real networks,
-the web page or `generate`. The project's own tests cover most of those.
+This audit did not try clocks that drift or jump, disks that are full or hang, damaged memory, TLS and users, upgrades,
+RESP3, more than 12 nodes, real networks, the web page or `generate`. The project's own tests cover most of those, and
+the first audit tried clocks, full disks and TLS.
+
+## The audit of the first version
+
+That audit had its own Go program, which spoke raw RESP to clusters of 4 to 12 real nodes. The machine was shared, and
+the disks were in memory. A preloaded library moved each process's wall clock, counted its disk traffic, and kept track
+of what it had synced, so that power could be cut. Every scenario had the same load:
+
+- There were 96 contended keys. Some of their clients kept asking one node, whatever the map said.
+- There were 3,600 keys that were written, deleted and expired in pipelines, or left alone after loading.
+- Other clients made `WATCH` transfers, repeated old `ONCE` increments, and wrote large hashes two fields at a time.
+
+Every value was unique. In the search for a linear order, a refused write had no place, and an unanswered one might
+have. Some scenarios added *ledgers* (transactions whose sums must be 0, under thirteen kinds of read), *reprieves* (an
+expiry that is cancelled at the last moment) and *floods* (deep pipelines, with every byte compared).
+
+**The last run, at e530daf, took eight minutes. All 88 scenarios passed, and none of 12,935,321 answers was wrong.**
+Each scenario also planted faults in copies of its record, such as a stale read or a key that returns, and all 653 were
+caught. The run before, at 109db1a, had failed two scenarios that 9c362b3 had passed by luck. One could not set up its
+fault. The other found that after `accept-loss`, a large hash that had lost a page could not be read at all, which
+e530daf fixes.
+
+[data/audit.txt](data/audit.txt) lists the promises, with the results of the run at 9c362b3. In that run 85 of 86
+scenarios passed, the other was [replaced](changed-fault-tests.md), and all 639 planted faults were caught.
+
+The scenarios for most of the fixes below fail on a build without them. Those for power cuts, scrubbing, the time to
+recover and cascades of deaths fail, in that order, with `--durability memory`, the default `scrub-interval`, a
+`failure-timeout` of 3 s, and a healthy master paused. Some have never failed on any build: those for crashes in a
+partition, for `drain`, for coordinators that die during a move, for files that are cut under running backups, and for
+clocks that jump while writes are taken.
+
+### What it found
+
+The first four findings were wrong answers or lost data. The others left keys unavailable.
+
+| finding | what became of it |
+|---|---|
+| Two or three disks that were 0.5 s old passed for the whole log. They still did after the first fix, if the coordinator had just changed. | Fixed by [durable marks](old-disks.md), and f22bcdb. |
+| So did three disks whose files were cut short. | [Fixed](old-disks.md#files-that-are-cut-short) (7ad8d1d). |
+| One machine's clock was a day fast for a second, while writes were refused. All 139 keys with an expiry on *other* machines were gone, and no new key expired. The fix for unreadable expired keys, below, had brought this in. | [Fixed](expiry-watermark.md) (8abf569). |
+| After `accept-loss`, a large hash showed half of one `HSET`. | We only added a warning (6c1238a). |
+| Moves began across a partition, or between masters that could save nothing, and their keys waited until the link was mended. | [Fixed](partial-partitions.md) (42de44f, dfff05a). |
+| A master that was cut off together with one other node was declared dead, but not recovered. If most were cut off, it served no reads. | [Fixed](partial-partitions.md) (117cbf9, 9b22b72). |
+| With no coordinator, or no store, one crash stopped masters that had other backups. | [Fixed](without-a-coordinator.md) (a622ecb, 42de44f). |
+| Expired keys could not be read while writes were refused. | [Fixed](expiry-watermark.md) (dcce667). |
+| Two wiped members of etcd waited for an operator. | [Fixed](etcd.md#two-empty-members) (5c9d3f9), unless a coordinator failed too. |
+| A slot's new owner could not reach an earlier owner. A nearly full disk stopped writes while no coordinator was up. A move's old owner waited for other slots' writes. | Fixed (f22bcdb, 370b32e). |
+
+It also found that TLS 1.2 was accepted (f5f86f3), and that `drain --cancel` hung beside another `drain` (d6c91aa). Four
+texts promised more than the system does, and we changed them. They were about `ONCE` from a wrong clock, full disks,
+`--start-empty`, and two servers that both run etcd.
+
+That audit missed two bugs which reviews found. [A `ONCE` request could run twice](exactly-once.md#what-went-wrong)
+(25de71e), and [the send thread could hold up leases](send-thread.md#bugs-that-a-review-found) behind 10,000 clients
+(6673177).

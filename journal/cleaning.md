@@ -86,7 +86,7 @@ request failed, and every value was right. [data/cleaning.txt](data/cleaning.txt
 240**, so those are the times of a process that is often not running. The 0.48 misses the aim, and the 1.00 is just as
 unlikely: the two masters ran one after the other while the load changed. They now take turns, and the case that had
 missed then gave 0.91 (at a load of 90 to 140). At eb8b853, after the cleaner began to [keep memory free for
-recoveries](replay.md), the ratio was 0.72 to 0.94.
+recoveries](replay.md), the ratio was 0.72 to 0.94, and one case that ran alone at a240a67 gave 0.68.
 
 **Turns.** The aim was missed at the load of the first runs. We then timed turns by the thread's CPU clock instead
 (05ee14e, at a load of 100, with uniform keys, overwriting three times the memory). By that clock 99.997% were under

@@ -4,8 +4,8 @@
 recovers a dead master as RAMCloud does. The first such table came from tools outside this repository, so nobody could
 repeat it. Now one command, `scatterback-bench compare`, runs the same client and the same checks against all three.
 This entry gives its method, what is unfair to whom, and every run. The clearest differences are that a partitioned
-Valkey master lost 2,703 to 3,839 acknowledged writes where we lost none, and that Valkey with two replicas takes 4.71
-bytes of memory for each byte of data where we take 1.36.
+Valkey master lost 3,308 to 3,867 acknowledged writes where we lost none, and that Valkey with two replicas takes 4.71
+bytes of memory for each byte of data where we take 1.32 to 1.36.
 
 ## The problem and the choice
 
@@ -77,13 +77,13 @@ kernel waking the two sides, so on a busy machine both we and Valkey have had ru
 
 ## Runs
 
-The README's table gives the medians and ranges of these runs. Each cell lists its three runs in order.
+These are the runs behind the README's table, three for each figure, on machines of 32 cores.
 
 | | command | Scatterback | its [baseline](baseline.md), RAMCloud's plain recovery | Valkey 9 Cluster, two replicas |
 |---|---|---|---|---|
 | a master of 3 GB among 21 is killed: any key answers, s | `freeze` | 0.04, 0.14, 0.06 | 12.6, 13.1, 13.3 | 0.93, 0.82, 0.96 |
 | thousands have answered, in every slot, s | `freeze` | 0.07, 0.21, 0.13 | 12.6, 13.1, 13.3 | 0.93, 0.82, 0.96 |
-| all is in memory again, s (our disks' floor is 1.5) | `freeze` | 1.85, 2.06, 1.86 | 12.6, 13.1, 13.3 | it always is |
+| all is in memory again, s (our disks need 1.5 to read the log) | `freeze` | 1.85, 2.06, 1.86 | 12.6, 13.1, 13.3 | it always is |
 | a master is cut off, at 5,000 writes a second: writes lost after OK | `loss` | 0, 0, 0 | 0, 0, 0 | 3,867, 3,308, 3,797 |
 | a master is paused: the same | `loss --fault pause` | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 |
 | master's bytes a key, beyond its 124 of key and value | `memory` | 37, 37, 37 | 35, 35, 35 | 69, 69, 69 |
@@ -93,15 +93,16 @@ The README's table gives the medians and ranges of these runs. Each cell lists i
 | pipelined `SET`s, thousands a second | `speed` | 545, 521, 545 | 363, 342, 363 | 479, 399, 413 |
 | the same, Valkey without replicas | `speed --replicas 0` | | | 631, 521, 571 |
 
-Our figures for `freeze` in the README are three runs at dd9e0f3, on a rented machine whose host withheld processor time
+Our figures for `freeze` are three runs at dd9e0f3, on a rented machine whose host withheld processor time
 in the second. They use the probes of cold and absent keys, whereas the other systems' columns used the earlier probes.
 At 9c362b3 our recent keys took 0.28 to 0.30 s, and every key 1.63 s.
 
-The rest of the README's table is three runs of each system in turn at 9c362b3, on 32 quiet cores. Our pipelined `SET`s
-are lower there than in the table below, so we then ran the old and new code alternately. They made 631, 665, 749 and
-665 thousand a second at 452c9f5, and 666, 705, 666 and 571 at 109db1a, so the difference is noise.
+The rest of the table is three runs of each system in turn at 9c362b3, on 32 quiet cores, so our figures there predate
+the [replication thread](replication-thread.md). Our pipelined `SET`s are lower there than in the older table below, so
+we then ran the old and new code alternately. They made 631, 665, 749 and 665 thousand a second at 452c9f5, and 666,
+705, 666 and 571 at 109db1a, so the difference is noise.
 
-This was the table before, for the first version:
+This was the table before:
 
 | | command | Scatterback | baseline | Valkey 9 Cluster, two replicas |
 |---|---|---|---|---|

@@ -4,8 +4,8 @@
 model, which ran until commit 39f1c40. [full-size.md](full-size.md) has the present figures.* In that design, a crashed
 master's recently written keys answered early, and all others waited until its log had been replayed by other masters.
 We simulated it for masters of 60 GB. Recent keys came back in 0.3 s, but every key needed 2 s among 400 masters and 5 s
-among 1,000, and neither time could be tuned away. That result is why we changed the design. Every time here is
-simulated, except the few that are marked as measured.
+among 1,000, and neither time could be tuned away. Every time here is simulated, except the few that are marked as
+measured.
 
 ## The aims, and the verdict
 

@@ -90,7 +90,7 @@ limited to 100 MB/s.
 
 ## How it is checked
 
-Each part of the rule *only-settled-keys-are-read* in [ARCHITECTURE.md](../ARCHITECTURE.md) has a mutant, a deliberate
-bug that the simulator must catch. Scripted simulations ([`on_demand.rs`](../testing/sim/tests/simulation/on_demand.rs))
+Each part of the rule *only-settled-keys-are-read* in [docs/rules.md](../docs/rules.md) has a mutant, a deliberate bug
+that the simulator must catch. Scripted simulations ([`on_demand.rs`](../testing/sim/tests/simulation/on_demand.rs))
 cover lost segments, damaged directories and a full recovery master. They also check that every byte of a directory or
 block is charged to the disk's rate limit. The directory's parser is fuzzed.

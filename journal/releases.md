@@ -1,9 +1,10 @@
 # Releases
 
-A cluster can be rolled from the last release in this list to the current code, and back until its feature level is
-raised. An older cluster passes through each release in turn. Nothing can be upgraded from before the first one, such as
-[the baseline](baseline.md), `d79f931022dee146b17b5fd09fbceb2ac7cb7294`.
-[docs/compatibility.md](../docs/compatibility.md) has the rules.
+**Summary.** A release is a commit from which a running cluster can be upgraded one process at a time. A cluster can be
+rolled from the last release in this list to the current code. It can be rolled back until an operator raises its
+*feature level*, which allows formats that the older code cannot read. An older cluster passes through each release in
+turn. Nothing can be upgraded from before the first one, such as [the baseline](baseline.md),
+`d79f931022dee146b17b5fd09fbceb2ac7cb7294`. [docs/compatibility.md](../docs/compatibility.md) has the rules.
 
 `scripts/release cut` adds a row, and the tests read the rows. So the table comes last, with the oldest release first.
 

@@ -2,9 +2,9 @@
 
 **Summary.** Replies on a Redis connection come in order. When a node holds a request for a key that is still being
 recovered, every request behind it waits too, including those for healthy keys. Our Rust client therefore asks the node
-to refuse such a request at once, and retries it by itself. In the first version that cut the worst wait of other keys
-from 105 to 112 ms to 35 to 42 ms. This entry also records how the client makes writes and `WATCH` transactions happen
-exactly once, and why it was slow to reconnect after a partition.
+to refuse such a request at once, and retries it by itself. In the first version the worst wait of other keys was then
+35 to 42 ms, against 105 to 112 ms when the node held requests. This entry also records how the client makes writes and
+`WATCH` transactions happen exactly once, and why it was slow to reconnect after a partition.
 
 ## The measurements
 

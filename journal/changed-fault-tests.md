@@ -1,0 +1,49 @@
+# When a fault test fails, or is changed
+
+**Summary.** A fault test that is changed after it has failed may have been wrong, or it may have been loosened until it
+passes. So when such a test fails, we fix the system, and do not change its limits, timing, workload or seed, or run it
+again until it passes. If the test itself is wrong, we replace it with one that is as strict, and someone who did not
+write the change reviews it. Those reviews have covered about ninety changes. More than a dozen were weaker than they
+needed to be, and one of them hid a bug, so the practice has earned its cost.
+
+## How a change is reviewed
+
+The reviewer asks what the old test demanded, whether the documents promise that, and what the new test would let pass.
+Where that is in doubt, the reviewer breaks the system by hand, and checks that the new test fails.
+[data/changed-fault-tests.csv](data/changed-fault-tests.csv) lists every change with its verdict. Some verdicts come
+from reading alone, without running the test.
+
+The usual mistake is an exception that is right, but too wide. For example, one test was rightly allowed to find a
+second master's log unavailable, and then passed with a coordinator that waits for every node. Another was allowed a
+segment that lies only on slow disks, and nothing kept that from covering every seed. One review also checked all tests,
+the simulator and the benchmarks from 258e71f up to its own time, and found that nothing else had been loosened.
+
+The reviewers also read the system's latest changes, because those have had the least testing. What they found is in the
+entries on [exactly-once writes](exactly-once.md#what-went-wrong), [the send
+thread](send-thread.md#bugs-that-a-review-found), [the balancer](moving-slots.md#faults-of-the-balancer), [partial
+partitions](partial-partitions.md#what-we-got-wrong) and [formats](tagged-formats.md#what-it-uncovered).
+
+## Tests that failed now and then
+
+When one run of the suite failed, we took that failure for one of several. We ran the suite in a loop for an hour, on
+nine virtual machines of 2, 4 and 8 cores, with up to 32 tests at once, with busy loops beside them, and with capped
+disks. We raised no limit, and added no retry.
+
+Most failures were the system's, and led to fixes of [drains and
+moves](moving-slots.md#faults-of-drains-and-of-half-announced-moves), of [etcd's members](etcd.md#two-empty-members) and
+of [the balancer on a slow disk](saturated-disks.md). These were faults of the tests and tools themselves:
+
+| what failed | how often | cause | change |
+|---|---|---|---|
+| `an_unreachable_tail_keeps_its_keys_unavailable_until_the_backups_return` | 6 of 80 | It kills four of nine nodes, and brings back three. With odds of about 3 in 56, one of those had the other three as its backups, and its log then rightly waits for the fourth (rule: proof-of-end). That was so in all six failures. | The log under test must still return without its master. That master is restarted only if every remaining log waits for it alone (357eae1). |
+| The same test, with "a key without its tail was served" | once | The value was right, and came before any lease could have run out. The balancer had moved the key off the node that was to be killed. | Tests that need a key to stay on a node run without the balancer (40067c1). |
+| `a_recovering_slot_does_not_delay_its_new_owners_other_slots` took 25 to 38 ms, against a limit of 25. | 5 of 29, with four tests to a core | It measured the other tests. | It waits until it has the machine to itself (d4b75e4). Then 0 of 42 runs failed, on two cores beside two busy loops. |
+| `ioredis_rides_out_failures` took 2.9 s, against a limit of 2. | 1 of 5, with four tests to a core and busy loops | The cluster had recovered in 0.4 s, and the example service lacked a core. | It too waits for the machine. With six such tests at once on eight cores, its worst of 36 runs was 0.8 s. |
+| `bench recovery` waited 300 s for copies. | 1 of 1, at 3,000 disk operations a second | It took the cleaner's new segments for missing copies, and there always were some. | It counts only segments that lack a copy (c74abb8). Then 0 of 3 failed. |
+| `bench witness` printed no report. | 1 of 1, on that disk | Probably a first Ctrl-C counted as the second, once its time was up. | That is fixed (c74abb8), but was not tried again on that disk. |
+| Dozens of tests found that a "port is taken". | every run on those machines | They give ports from 16,384 up to outgoing connections. | Tests and benchmarks stay below that (9c3a7aa). |
+
+Afterwards, at 40067c1 and 7921ca2, no test on real processes failed in [92 runs](data/changed-fault-tests.txt). The
+whole suite then took 9 minutes on two cores, and under 5 on eight. Giving six tests the machine alone costs about a
+minute. The fuzz tests draw new inputs in each run, so we also ran them at length: that of replica files for 3 minutes,
+and those of the client port for up to 300,000 inputs or 10 minutes each. They found nothing.
