@@ -40,14 +40,14 @@ promise, requests waited up to 2.8 s.
 
 | finding | what became of it |
 |---|---|
-| With full memory, growth overran the reserve for two deaths. Slots went unserved, and living masters held writes for up to 21 s. | Fixed: [full-memory.md](full-memory.md). |
-| On disks with seeks, writes stalled for 1 to 3 s during a replay. | Halved: [under-stress.md](under-stress.md#disks-with-seeks). |
-| With starved processors, masters replaced their backups again and again, and saved little for 7 s. | Two causes removed: [under-stress.md](under-stress.md#starved-processors). |
-| A transaction saw a value that had expired before the transaction took effect. | Fixed: [saved-reads.md](saved-reads.md#a-hole-that-the-audit-found). |
+| With full memory, growth overran the reserve for two deaths. Slots went unserved, and living masters held writes for up to 21 s. | [Fixed](full-memory.md). |
+| On disks with seeks, writes stalled for 1 to 3 s during a replay. | The stalls were [halved](under-stress.md#disks-with-seeks). |
+| With starved processors, masters replaced their backups again and again, and saved little for 7 s. | [Two causes](under-stress.md#starved-processors) were removed. |
+| A transaction saw a value that had expired before the transaction took effect. | [Fixed](saved-reads.md#a-hole-that-the-audit-found). |
 | Slots that moved to a node just as it was cut off from the coordinators were unavailable for 2.1 s, until it asked its neighbours for the map. | Fixed: the two sides of a move now tell each other (52733cd), unless the one that hears of the move learns of it from a whole map. |
 | A node that returned with an empty disk did not end [the delay of repairs](fewer-bytes.md). | Fixed. |
 | A node that woke after its declared death delivered an old published message after later ones. | Fixed (eb9b58d). |
-| Through the proxy, a message overtook the one before it, probably while its channel's slot moved. | **Not fixed.** [docs/proxy.md](../docs/proxy.md) now allows it. |
+| Through the proxy, a published message overtook the one before it, probably while its channel's slot moved. | **Not fixed.** [docs/proxy.md](../docs/proxy.md) now allows it. |
 | A member of etcd with a damaged database stops once before it rejoins. | **Not fixed.** Its second start succeeds. |
 
 Two of the auditor's checks flagged behaviour that the manuals allow, and were replaced. [A

@@ -37,10 +37,10 @@ for which a failed master's keys wait.
 |---|---|---|
 | `kill -9` of a node: the freeze | 803 ms | 666 ms |
 | `systemctl stop` of a node: the time to move its slots away | 3.4 s | 2.9 s |
-| the same, or the `reboot` of a machine with all three units: the longest wait | under 50 ms | under 50 ms |
-| the upgrade loop, and its longest freeze | 69 s, 55 ms | 73 s, 53 ms |
-| such a machine is killed whole: the freeze | 1,082 ms | 1,536 ms |
-| it is replaced by an empty one: the freeze | 1,263 ms | |
+| `systemctl stop`, or the `reboot` of a machine with all three units: the longest wait | under 50 ms | under 50 ms |
+| a rolling upgrade: its duration, and its longest freeze | 69 s, 55 ms | 73 s, 53 ms |
+| a machine with all three units is killed: the freeze | 1,082 ms | 1,536 ms |
+| that machine is replaced by an empty one: the freeze | 1,263 ms | |
 | stopping and starting everything: the outage | 12.0 s | 13.4 s |
 | all reboot at once | 10.1 s | **the witness failed** |
 | all are killed at once | 7.3 s | came back, unwatched |

@@ -28,7 +28,7 @@ in µs, and semicolons separate runs.
 | | polling | sleeping | Valkey |
 |---|---|---|---|
 | lone `GET` by `redis-benchmark`, mean, median of 5 runs | 48 | 84 | 88 |
-| game mix, 37,500 a second on 4 nodes: reads, p50 | 30; 21 | 73; 65 | |
+| [the game mix](workloads.md#the-target-deployment), 37,500 a second on 4 nodes: reads, p50 | 30; 21 | 73; 65 | |
 | their p99 | 268; 125 | 676; 203 | |
 | writes, p50 | 92; 72 | 201; 181 | |
 | CPU a request | 106; 104 | 46; 43 | |

@@ -113,7 +113,7 @@ others.
 | | slowest request, ms | all in memory, ms |
 |---|---|---|
 | as it was | 608, 2,874, 3,634, 3,106 | 3,060, 4,482, 4,535, 4,749 |
-| short turns of the replay whenever a look-up is under way (not committed) | 682, 2,337, 4,045, 3,605 | 3,463, 6,880, 8,934, 8,328 |
+| the replay runs in short turns whenever a look-up is under way (not committed) | 682, 2,337, 4,045, 3,605 | 3,463, 6,880, 8,934, 8,328 |
 | and the replay gets at least 300 MB/s (09ef75c) | 556, 2,010, 2,281, 2,203 | 2,126, 2,646, 2,868, 3,021 |
 | and requests that had all their pages are not rehearsed again (368cbd8) | 567, 1,415, 1,957, 2,507 | 2,231, 2,385, 2,578, 3,218 |
 | and a held request is not refused while only recovering keys are behind it (3e2cafa) | 454, 1,302, 1,669, 1,152 | 2,303, 2,786, 3,709, 2,930 |

@@ -77,7 +77,8 @@ kernel waking the two sides, so on a busy machine both we and Valkey have had ru
 
 ## Runs
 
-These are the runs behind the README's table, three for each figure, on machines of 32 cores.
+The README's table gives the medians and ranges of these runs, which were on machines of 32 cores. Each cell lists its
+three runs in order.
 
 | | command | Scatterback | its [baseline](baseline.md), RAMCloud's plain recovery | Valkey 9 Cluster, two replicas |
 |---|---|---|---|---|

@@ -20,7 +20,7 @@ limits`.
 | `GET`, 50 connections, CPU µs each | 12.5 (12.0-14.8) | 12.9 (11.3-13.7) |
 | the same, 1,000 connections | 17.1 (15.7-17.7) | 15.7 (14.4-16.2) |
 | the same, pipelines of 16 | 1.21 (0.95-1.54) | 1.15 (1.10-1.36) |
-| game mix, reads' p50 µs | 30; 21 | 34; 26 |
+| [the game mix](workloads.md#the-target-deployment), reads' p50 µs | 30; 21 | 34; 26 |
 | their p99 | 268; 125 | 218; 124 |
 | 50 connections, a fifth writes, thousands a second | 82; 86 | 87; 82 |
 | the same, 10,000 connections | 93; 105 | 62; 69 |

@@ -14,9 +14,9 @@ We compared the options on paper, and built only the last.
 | option | verdict |
 |---|---|
 | RAMCloud's client leases from the coordinator | Stock clients would have to get and renew them, and each new owner of a slot must ask the coordinator before it serves. |
-| An entry for each request, with an expiry | At 500,000 writes a second and ten minutes, some 24 GB. And the next owner's slower clock would run a forgotten request again. |
-| A mark on first attempts | Stock clients send the same bytes again, and a first attempt can arrive after its retry. |
-| A fixed ring of receipts for each slot | Strictly bounded, but on a hot slot other clients push a receipt out before its retry arrives. |
+| An entry for each request, with an expiry | At 500,000 writes a second, ten minutes of receipts take some 24 GB. And the next owner's slower clock would run a forgotten request again. |
+| A flag that the client sets only on a request's first attempt | Stock clients send the same bytes again, and a first attempt can arrive after its retry. |
+| A fixed ring of receipts for each slot | Its size is strictly bounded, but on a hot slot other clients push a receipt out before its retry arrives. |
 | **An entry for each client and slot, and a dedup watermark** | Chosen. |
 
 A request carries the time of its first attempt. The record that drops a quiet client's receipts also raises the slot's

@@ -61,13 +61,13 @@ write is lost:
 | `OkAfterTwo` | The third backup proves a shorter end. |
 | `OkFromEndedHead` | The next head's list of segments, already sent, lacks the write. |
 | `FirstHeadNeedsNoMinOpenSegment` | A log without a min open segment is taken to be empty. |
-| `CountAtOnce`, `CountAfterTwoCloses` | A backup that still has the old head open proves it. |
-| `CountPastAbandonedHead` | The abandoned head, open on one backup, is proven. |
+| `CountAtOnce`, `CountAfterTwoCloses` | A backup that still has the old head open proves it to be the end. |
+| `CountPastAbandonedHead` | The abandoned head, open on one backup, is proven to be the end. |
 | `CountAfterUncountedHead` | Whatever came before the uncounted head was never ruled out. |
 | `CountAfterClosingReadOnlyHead` | An old disk shows a head that was opened only for its lease as open again. |
 | `FreeAboveMinOpenSegment` | Two old disks show a head open, and the sound one has freed its closed replica. |
 | `NameIncarnationFromAfterDeath` | This is the wrong guess above. |
-| `ConfirmDataAfterSeal`, `ConfirmCloseAfterSeal` | A sync that ends after the answer earns an OK past the end. |
+| `ConfirmDataAfterSeal`, `ConfirmCloseAfterSeal` | A sync that ends after the backup has answered the seal earns an OK for a write past the end. |
 | `ResumeAfterRestart`, `OpenInAnyIncarnation` | The proving backup restarts, forgets its seal, and takes appends. |
 | `MinOpenSegmentMovesAfterDeath` | A head starts to count after the end was settled without it. |
 | `IgnoreMinOpenSegment` | A head that only the min open segment had ruled out is proven. |

@@ -25,7 +25,7 @@ not. Nothing on their disks tells these cases apart, so we had to choose.
 | option | if two machines are lost, the store | with one old disk, the store | verdict |
 |---|---|---|---|
 | wait for all five | stops until an operator acts | is safe | the old rule, now the model's deliberate flaw `AwaitEveryone` |
-| start at once, as plain etcd does | goes on | can lose a commit even when all return | the flaw `EveryLogResumes` |
+| start at once, as plain etcd does | goes on | can lose a commit even when all return | the model's deliberate flaw `EveryLogResumes` |
 | wait 5 s for the silent, then start the best three | goes on 5 s later | is safe if at least four return in time | **chosen** |
 
 What remains takes three faults at once: one member that held a commit returns with an old disk, and the other two that
@@ -53,7 +53,7 @@ first version was wrong in five ways:
 | found by | fault | remedy |
 |---|---|---|
 | the model | Two members were removed at once. Two of the remaining three could then commit alone. | A missing member is added back before another is removed. |
-| the model | Two members decided to start, and stalled. An old disk took them for waiting, and made a second quorum with them. | A member announces that it is starting, and then looks once more. |
+| the model | Two members decided to start, and stalled. A member with an old disk thought that they were still waiting, and made a second quorum with them. | A member announces that it is starting, and then asks the others once more. |
 | a test | An etcd that has yet to replay its log lists no members. Four empty ones took it for the founder of a new store, and tried to found it too. | A founder must list all five. |
 | a test | A member is silent while its wrapper starts etcd. The next one then changed the membership, and the first exited. | The next waits until the last one added has the log. |
 | random faults | A member that is catching up lists past members too. A new one that asked it exited, in two of three runs of 100 s. | All must agree on the list first. Then none did in four runs, with 125 faults in all. |

@@ -80,7 +80,7 @@ alternately. So only large differences mean much. Times are in ms.
 | A recovery needed 5,000 connections and 28,000 small chunks. | The log was divided into 54 shares. | A share has 48 MB, so there are 27 (efee807). | within the noise |
 | In *silent*, recent keys took 645 and 712. | Detection took 400. | It takes 350 (ec4df83). | 497 to 590 |
 | A saturated machine had two false deaths. | A suspect had a fixed time to answer. | It has longer when other nodes are slow too (8f7ed12). | not seen again, but not provoked again either |
-| With three disks at 1 MB/s, a recovery took 5.7 s. | Slow backups repeated each other's reads. | Fast backups take over from slow ones (0eb30c3, 9a893cd). | 2.6 to 2.8 s; *straggler* fell from 872 to 518, of which 200 is the quicker detection |
+| With three disks at 1 MB/s, a recovery took 5.7 s. | Slow backups repeated each other's reads. | They no longer do while other segments are unread (0eb30c3), and a fast backup repeats every read of a slow one (9a893cd). | 2.6 to 2.8 s; *straggler* fell from 872 to 518, of which 200 is the quicker detection |
 
 ## Wrong guesses, and what did not pay
 

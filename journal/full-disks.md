@@ -28,7 +28,7 @@ frees dead logs and the cleaner's old segments. The rest is for masters' newest 
 **The first attempt passed in the simulator, and failed on real processes.** We flooded six nodes on one file system of
 400 MB with values of 10 KB:
 
-| | after the flood | after killing everything three times |
+| design | after the flood | after killing everything three times |
 |---|---|---|
 | a low disk is reported in the heartbeat | full, and no reads | |
 | it is also reported in every acknowledgement, and to the coordinator at once | 63 MB free, reads served | under 1 MB free, reads served |

@@ -88,7 +88,7 @@ only within a row.
 | For a recovery's first 5 s, repair and cleaning get a chunk of the disk every 800 ms, not 100 (b7c73b2) | **measured**, with all the changes: every key of one of 9 nodes of 300 MB, at 25 MB/s, so a disk bound of 1,500 | 1,539, 1,622, 1,620, 1,621 | 1,510, 1,511, 1,507 |
 | A late first read is overtaken (fc69423, as are the next three) | recent keys among 400; silent, slow disks | 566, 707, 789 | 576, 623, 692 |
 | Backups read at most 384 MiB ahead of a recovery master | the same among 1,000 | 1,468 to 1,496 | 910 to 914 |
-| Near the end a backup leaves segments to those about to be idle | every key among 400; slow disks, replay at 2,000 MB/s | 1,961 to 2,047 (16 runs) | 1,944 to 1,968 (8) |
+| Near the end, a backup leaves a segment to another holder that is about to be idle | every key among 400; slow disks, replay at 2,000 MB/s | 1,961 to 2,047 (16 runs) | 1,944 to 1,968 (8) |
 | The coordinator's list for a backup holds only the segments still wanted | the coordinator's CPU time | 654 to 688 | 391 to 469 |
 
 **Overtaking a late read.** The newest segments are handed out before any disk is known to be slow. A read was overdue

@@ -25,7 +25,7 @@ First, we had sent the probes in small groups, and that took time of its own:
 | how the probes of recent keys were sent | what they took on a healed cluster, ms |
 |---|---|
 | 256 at a time, to keep retries few | 51, 120, 82, 206 |
-| one wave, once the newest key has answered, on open connections (2741426) | 29, 23, 88, 62, 20, 56 |
+| all at once, as soon as the newest key has answered, on open connections (2741426) | 29, 23, 88, 62, 20, 56 |
 
 Second, one thread sent both kinds of probe, so the probes of old keys queued behind the reading of 40,000 recent keys.
 Every key of a master of 100 MB then seemed to be back 167 ms after its replay had ended. With a thread for each kind

@@ -78,9 +78,9 @@ together.
 | change | without | with | verdict |
 |---|---|---|---|
 | a chunk is read to its end before the next connection's (dd87a18) | 1,125, 1,001, 862, 975 | 1,199, 1,160, 1,359, 1,102 | kept |
-| entries are checked while the index is fetched (48bb357) | 1,178, 1,238, 1,111, 1,114 | 1,241, 1,303, 1,134, 1,190 | kept |
-| a short first read, so that more is read in place (6763b68) | 1,299, 1,230, 1,086, 1,099 | 1,463, 1,019, 1,035, 1,212 | removed |
-| the buffer's room is zeroed, not prefetched | 1,054, 1,103, 1,146, 1,206 | 1,126, 1,068, 1,097, 1,089 | not committed |
+| entries' checksums are verified while their cells of the index are prefetched (48bb357) | 1,178, 1,238, 1,111, 1,114 | 1,241, 1,303, 1,134, 1,190 | kept |
+| the first read from a socket is short, so that more of a chunk is read without a copy (6763b68) | 1,299, 1,230, 1,086, 1,099 | 1,463, 1,019, 1,035, 1,212 | removed |
+| the free part of the log's buffer is zeroed instead of prefetched | 1,054, 1,103, 1,146, 1,206 | 1,126, 1,068, 1,097, 1,089 | not committed |
 | the chunk is prefetched too | 1,287, 1,123, 1,058, 1,177 | 1,348, 1,141, 1,234, 1,115 | not committed |
 | huge pages for the heap, and so the index | 965, 1,056, 1,174, 1,123 | 991, 1,304, 1,027, 1,062 | not committed |
 

@@ -21,8 +21,8 @@ its own. The halves share nothing but two queues, which cost no system call whil
 
 | what must hold | why it does |
 |---|---|
-| A read is judged by a clock reading that is later than its arrival. | Clients' requests, the clock and the lease are all still on the serving thread. The other thread can only make an answer late. |
-| A stuck serving thread is declared dead. | Only that thread renews the lease and answers pings. If the other is stuck, nothing leaves either. Tests stop each thread of a real node alone, and do the same in the simulator. |
+| A read's lease is checked against a clock reading that is later than the read's arrival. | Clients' requests, the clock and the lease are all still on the serving thread. The other thread can only make an answer late. |
+| A stuck serving thread is declared dead. | Only that thread renews the lease and answers pings. If the other thread is stuck, no message leaves the node either. Tests stop each thread of a real node alone, and do the same in the simulator. |
 | A backup knows of its own incarnation (its identity since it last joined) before any peer hears of it from this node. | The serving half's orders and messages share one queue. |
 | The [watcher](watcher.md)'s proof of an exit stays valid. | The watcher waits for the process, which ends only with its last thread. A panic on either thread ends both. |
 | Messages do not pile up. | Connections for bulk data are not read while the serving thread has yet to take one of their messages. |

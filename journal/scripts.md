@@ -29,12 +29,12 @@ Valkey's libraries. These are some of those that it could not stop:
 
 | script | ran for | why the hook does not help |
 |---|---|---|
-| `string.find(('a'):rep(220), '.-.-.-.-b')`, and two more patterns | over 3 s | one library call |
-| `table.sort` of 100,000 numbers, in a loop | over 3 s | 1,000 instructions are 200 sorts |
-| `a < b` on strings of 4 MB of zeros, in a loop | over 3 s | one instruction, which no library replaces |
-| `loadstring` of `a or a or ...` | over 3 s | the compiler is quadratic in such a chain, and has no hook |
-| a loop in an `xpcall` handler | over 3 s | hooks are off while an error from a hook is handled |
-| `s + 0` on a megabyte of spaces, in a loop | 253 ms | one instruction |
+| `string.find(('a'):rep(220), '.-.-.-.-b')`, and two more patterns | over 3 s | It is all one library call. |
+| `table.sort` of 100,000 numbers, in a loop | over 3 s | The 1,000 instructions between two hooks make 200 sorts. |
+| `a < b` on strings of 4 MB of zeros, in a loop | over 3 s | The comparison is one instruction, which no library can replace. |
+| `loadstring` of `a or a or ...` | over 3 s | The compiler takes quadratic time on such a chain, and has no hook. |
+| a loop in an `xpcall` handler | over 3 s | Hooks are off while an error from a hook is handled. |
+| `s + 0` on a megabyte of spaces, in a loop | 253 ms | The conversion to a number is one instruction. |
 
 Rewriting the libraries in Rust would mend the first two rows, and we had to write `cjson`, `cmsgpack`, `struct` and
 `bit` in any case. But the rows about single instructions and the compiler need changes to Lua's C source, and so a fork

@@ -120,9 +120,9 @@ recovery masters' means during a replay:
 |---|---|---|
 | the replay, s | 1.1 to 1.2 | 0.27 to 1.07 |
 | **the core was busy** | **95 to 96%** | **71 to 95%** |
-| of all time, withheld by the host | 22 to 23% | 12 to 25% |
+| the host withheld, as a share of all time | 22 to 23% | 12 to 25% |
 | the serving thread ran | 18 to 22% | 10 to 20% |
-| **it was ready, and waited for the core** | **57 to 62%** | **30 to 62%** |
+| **that thread was runnable, and waited for the core** | **57 to 62%** | **30 to 62%** |
 | received, sent, MB/s | 34 to 40, 34 to 41 | 29 to 91, 10 to 31 |
 | the disk was busy | 9% | 4 to 14% |
 

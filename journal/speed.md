@@ -81,17 +81,17 @@ writes](saved-reads.md), it put 4 to 5 ms into the reads' p99 too.
 | change | effect | commit |
 |---|---|---|
 | [busy polling](busy-polling.md) | a lone `GET` from 84 to 48 µs | 76f40b7 |
-| a backup writes small appends on its serving thread | writes' p50 / p99 from 177 / 1,381 to 84 / 300 | 2df4fc1 |
+| a backup writes small appends on its serving thread, and not on a worker | writes' p50 / p99 from 177 / 1,381 to 84 / 300 µs | 2df4fc1 |
 | prefetching across connections | nothing at 50 connections; 13.3 to 11.9 µs at 1,000 | ea93867 |
-| one loop for a short request, since the parser stalled on reloading its own state | from 10% of a pipelined `GET` to 2% | 95bb2a7 |
+| the parser reads a short request in one loop, since it stalled on reloading its own state | parsing fell from 10% of a pipelined `GET` to 2% | 95bb2a7 |
 | [io_uring](epoll-or-io-uring.md) | none | removed |
 | one append in flight at a time, for larger batches | within the noise, for throughput and latency | not committed |
-| huge pages for the log, taken on the serving thread | prefetching fell from 9% to 3% of a `GET`, but zeroing took 11% of a `SET`; no clear gain | not committed |
+| huge pages for the log, faulted in on the serving thread | prefetching fell from 9% to 3% of a `GET`, but zeroing took 11% of a `SET`; no clear gain | not committed |
 | [reads of the last saved value](saved-reads.md) | reads' p99 with `disk` from 4,400 µs and more to about 450 | 3c9f319 |
 | a turn's first replies go before its messages to peers | reads' p99 at the target load 103, 145, 98 against 191, 174, 118 | e140c7d |
 | [a second thread for sends](send-thread.md) | pipelined `GET`s from 1.5 to 2.2 times Valkey's, `SET`s from 0.78 to 0.8 | 9fd0b2e |
-| prefetches issued back to back, and ahead of a merge | not told from the noise, which was 10% between two copies of one program | 55b52ea, 35f486c |
-| huge pages for the log, [taken on another thread](replay.md) | with the two rows above, pipelined `SET`s from 0.74 to 1.05 of Valkey's | ec04b62 |
+| prefetches are issued back to back, and ahead of the cleaner's merges | could not be told from the noise, which was 10% between two copies of one program | 55b52ea, 35f486c |
+| huge pages for the log, [faulted in on another thread](replay.md) | with the two rows above, pipelined `SET`s from 0.74 to 1.05 of Valkey's | ec04b62 |
 | huge pages for the heap, and so the index | perhaps a tenth of a `SET`; it needs a setting of the C library's | not committed |
 | allowing the disks 100% garbage, not 20% | a `SET` from 2.1-2.7 to 1.3-2.3 µs; but garbage is time in a recovery | not committed |
 | higher thresholds for `malloc` to return memory | perhaps a tenth of a `SET`, but a setting that should not matter showed as much | not committed |

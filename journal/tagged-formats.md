@@ -72,7 +72,7 @@ Both faults are fixed (301c64d), and tested with real processes.
 We sent pipelined `SET`s of 100 bytes to one master among six nodes, with `--durability memory` and 48 connections with
 pipelines of 16. The rates are thousands a second, in ten alternating runs on a quiet machine.
 
-| | median | mean | range | encoding an append and decoding its answer | their bytes |
+| | median | mean | range | time to encode an append and decode its answer | bytes of the two messages |
 |---|---|---|---|---|---|
 | `postcard`, 0630e08 | 555 | 554 | 496 to 618 | 76 ns | 27 and 19 |
 | `minicbor`, 384319d | 565 | 553 | 470 to 609 | 119 ns | 37 and 25 |

@@ -57,8 +57,8 @@ synced after every 250 kB.
 
 | option | all keys back, ms | longest wait of other keys, ms | all in memory, ms |
 |---|---|---|---|
-| the replay pauses for up to 0.6 s while writes queue | 1,611, 1,584 | 873, 891 | 1,620, 1,591 |
-| also batches of 1 MB, and 32 recovery masters | 1,080, 720 | 902, 557 | 1,922, 934 |
+| the replay of the dead master's log pauses for up to 0.6 s while clients' writes are queueing | 1,611, 1,584 | 873, 891 | 1,620, 1,591 |
+| also a sync for each 1 MB, and 32 recovery masters | 1,080, 720 | 902, 557 | 1,922, 934 |
 | **kept**: the same, and once writes have queued, the pause is 0.55 s | 1,290, 748 | 1,126, 553 | 1,848, 915 |
 
 In each pair the first run was on a fresh virtual machine, whose memory is slow when it is first touched. The last

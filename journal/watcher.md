@@ -25,7 +25,7 @@ secret to every coordinator, and writes it to the node's data folder.
 | How is the exit seen? | a pidfd, which the node opens of itself | A pid can be reused. A pipe can be closed by a bug while the node serves. |
 | Can the [exit helper](freeze-first-version.md#the-bottlenecks-that-came-next), which delays the freeing of a dead node's memory, do it? | no | It shares the node's memory, so the OOM killer ends it too. It is still needed, or the kernel would free gigabytes before the pidfd fires. |
 | When does it connect? | after the exit | A thousand watchers would keep 3,000 idle connections open, to save two round trips. |
-| What if the active coordinator dies too? | standbys remember the last 4,096 reports | The watcher would have to keep calling, and systemd restarts a node only after its watcher has ended. |
+| What if the active coordinator dies too? | standby coordinators remember the last 4,096 reports | The watcher would have to keep calling, and systemd restarts a node only after its watcher has ended. |
 | What if no coordinator runs? | the node's next process brings the secret from the data folder | The watcher would again have to keep calling. A copied or old folder is harmless, because the secret is written only after the exit. |
 
 Only the chosen options were built. After a power cut there is no proof. A new boot id does not show that the old boot
