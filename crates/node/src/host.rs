@@ -1,6 +1,7 @@
 //! What commands see of the node, at one instant.
 
 use crate::Config;
+use crate::expiry::ExpiryClock;
 use crate::halves::BackupLink;
 use crate::traffic::Traffic;
 use scatterback_commands::{Access, Host, Writes};
@@ -19,7 +20,7 @@ pub struct NodeHost<'a> {
     pub backup: &'a mut BackupLink,
     pub no_log: &'a mut Log,
     pub traffic: &'a mut Traffic,
-    pub expiry_watermark_wanted_ms: &'a mut u64,
+    pub expiry: &'a mut ExpiryClock,
 }
 
 impl NodeHost<'_> {
@@ -104,11 +105,7 @@ impl Host for NodeHost<'_> {
     }
 
     fn reach_expiry_watermark(&mut self, wall_ms: u64) -> bool {
-        let is_reached = wall_ms <= self.map.expiry_watermark_ms;
-        if !is_reached {
-            *self.expiry_watermark_wanted_ms = wall_ms;
-        }
-        is_reached
+        self.expiry.reach_watermark(wall_ms, self.map)
     }
 
     fn count_request(&mut self, slot: Slot) {

@@ -1,122 +1,146 @@
-//! A clean stop: hand the slots over, if there is anyone to take them, and then sync and exit.
+//! A clean stop: the node hands its slots over, if there is anyone to take them, and then syncs its
+//! replicas and exits.
 
-use crate::Node;
 use scatterback_probes::Mutant;
-use scatterback_protocol::halves::BackupOrder;
 use scatterback_protocol::machine::Outbox;
-use scatterback_protocol::map::Duty;
 use scatterback_protocol::message::ToCoordinator;
-use scatterback_protocol::{Retry, Time};
+use scatterback_protocol::{Addr, LogId, Retry, Time, Timing};
 use std::time::Duration;
 
-/// A disk that takes longer than this to sync is not waited for.
+/// A disk that takes longer than this to sync is not waited for. It is not in the table of timeouts,
+/// since it has nothing to do with the network.
 const SYNC_TIMEOUT: Duration = Duration::from_secs(10);
 
-pub enum Leaving {
-    No,
-    /// It serves on while its slots move away, for as long as their number keeps changing.
+pub struct Leaving {
+    timing: Timing,
+    stage: Stage,
+}
+
+enum Stage {
+    Staying,
+    /// The node serves on while its slots move away, for as long as their number keeps changing.
     HandingOver {
         slots_kept: usize,
         progressed: Time,
         ask: Retry,
     },
-    /// It has stopped serving, and its backup is syncing what it has confirmed.
+    /// The node has stopped serving, and its backup is syncing what it has confirmed.
     Syncing {
         until: Time,
     },
 }
 
-impl Node {
-    /// Asked a second time, it does not wait for the slots.
-    pub(crate) fn stop(&mut self, now: Time) {
-        match (&self.leaving, &self.master) {
-            (Leaving::No, Some(master)) => {
-                tracing::info!(
-                    slots = master.slots_kept(),
-                    "stopping; handing over the slots first"
-                );
-                self.leaving = Leaving::HandingOver {
-                    slots_kept: master.slots_kept(),
+/// How far a master has come in giving its slots away.
+#[derive(Clone, Copy)]
+pub struct Handover {
+    pub log: LogId,
+    pub coordinator: Option<Addr>,
+    /// The map shows that the coordinator knows that this node is leaving.
+    pub is_heard: bool,
+    pub slots_kept: usize,
+    pub is_migrating: bool,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Next {
+    WaitUntil(Time),
+    /// The node has to drop its master and stop its backup.
+    StopServing,
+}
+
+impl Leaving {
+    pub fn new(timing: Timing) -> Leaving {
+        let stage = Stage::Staying;
+        Leaving { timing, stage }
+    }
+
+    pub fn has_begun(&self) -> bool {
+        !matches!(self.stage, Stage::Staying)
+    }
+
+    pub fn has_stopped_serving(&self) -> bool {
+        matches!(self.stage, Stage::Syncing { .. })
+    }
+
+    /// The operator wants the node to stop. Asked a second time, it does not wait for the slots.
+    /// `slots_kept` is None between incarnations.
+    pub fn begin(&mut self, now: Time, slots_kept: Option<usize>) -> Next {
+        match (&self.stage, slots_kept) {
+            (Stage::Staying, Some(slots_kept)) => {
+                tracing::info!(slots = slots_kept, "stopping; handing over the slots first");
+                self.stage = Stage::HandingOver {
+                    slots_kept,
                     progressed: now,
                     ask: Retry::default(),
                 };
+                Next::WaitUntil(now)
             }
-            (Leaving::Syncing { .. }, _) => {}
+            (&Stage::Syncing { until }, _) => Next::WaitUntil(until),
             _ => self.stop_serving(now),
         }
     }
 
-    pub(crate) fn leave(&mut self, now: Time, out: &mut Outbox) -> Time {
-        let timing = self.config.timing;
-        match (&mut self.leaving, &self.master) {
-            (Leaving::No, _) => Time::NEVER,
-            (
-                Leaving::HandingOver {
-                    slots_kept,
-                    progressed,
-                    ask,
-                },
-                Some(master),
-            ) => {
-                if std::mem::replace(slots_kept, master.slots_kept()) != master.slots_kept() {
-                    *progressed = now;
-                }
-                let is_heard = self
-                    .map
-                    .members
-                    .get(&master.member().id)
-                    .is_some_and(|me| me.duty != Duty::Full);
-                let timeout = match *slots_kept {
-                    _ if !is_heard => timing.failure_timeout,
-                    // Clients and heads need a moment to move on.
-                    0 => timing.silence(),
-                    _ => {
-                        if master.is_migrating_out() {
-                            timing.leaving_busy()
-                        } else {
-                            timing.leaving_idle()
-                        }
-                    }
+    /// `handover` is None if there is no master. `is_synced` says that the backup has stopped.
+    pub fn poll(
+        &mut self,
+        now: Time,
+        handover: Option<Handover>,
+        is_synced: bool,
+        out: &mut Outbox,
+    ) -> Next {
+        match &mut self.stage {
+            Stage::Staying => Next::WaitUntil(Time::NEVER),
+            Stage::HandingOver {
+                slots_kept,
+                progressed,
+                ask,
+            } => {
+                let Some(handover) = handover else {
+                    return self.stop_serving(now);
                 };
-                if now >= *progressed + timeout {
-                    self.stop_serving(now);
-                    return now;
+                if *slots_kept != handover.slots_kept {
+                    (*slots_kept, *progressed) = (handover.slots_kept, now);
                 }
-                if let Some(coordinator) = self
-                    .map
-                    .coordinator
-                    .as_ref()
-                    .filter(|_| !is_heard && ask.fire(now, timing.retry()))
+                let deadline = *progressed + timeout(handover, self.timing);
+                if now >= deadline {
+                    return self.stop_serving(now);
+                }
+                if let Some(coordinator) = handover.coordinator
+                    && !handover.is_heard
+                    && ask.fire(now, self.timing.retry())
                 {
-                    out.send(
-                        coordinator.addr,
-                        ToCoordinator::Leave {
-                            log: master.member().log,
-                        },
-                    );
+                    out.send(coordinator, ToCoordinator::Leave { log: handover.log });
                 }
-                *progressed + timeout
+                Next::WaitUntil(deadline)
             }
-            (Leaving::HandingOver { .. }, None) => {
-                self.stop_serving(now);
-                now
-            }
-            (&mut Leaving::Syncing { until }, _) => {
-                if self.backup.status(now).has_stopped || Mutant::StopWithoutCheckpointing.is_on() {
+            &mut Stage::Syncing { until } => {
+                if is_synced || Mutant::StopWithoutCheckpointing.is_on() {
                     out.exit = Some(Ok(()));
                 } else if now >= until {
                     out.exit = Some(Err("stopped before the disk had synced everything".into()));
                 }
-                until
+                Next::WaitUntil(until)
             }
         }
     }
 
-    fn stop_serving(&mut self, now: Time) {
-        self.leaving = Leaving::Syncing {
-            until: now + SYNC_TIMEOUT,
-        };
-        self.end_incarnation();
-        self.backup.order(now, BackupOrder::Stop);
+    fn stop_serving(&mut self, now: Time) -> Next {
+        let until = now + SYNC_TIMEOUT;
+        self.stage = Stage::Syncing { until };
+        Next::StopServing
+    }
+}
+
+/// How long a handover may go without progress.
+fn timeout(handover: Handover, timing: Timing) -> Duration {
+    if !handover.is_heard {
+        timing.failure_timeout
+    } else if handover.slots_kept == 0 {
+        // Clients and heads need a moment to move on.
+        timing.silence()
+    } else if handover.is_migrating {
+        timing.leaving_busy()
+    } else {
+        timing.leaving_idle()
     }
 }

@@ -3,12 +3,12 @@
 //! A move stops its slots until the target has heard from the giver. Both may answer the
 //! coordinator and yet not reach each other, so the giver first probes those that might take.
 
-use crate::Node;
+use crate::traffic::Traffic;
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::message::{SlotLoad, ToCoordinator};
 use scatterback_protocol::probes::Probes;
-use scatterback_protocol::{Addr, LogId, Time};
-use std::collections::BTreeMap;
+use scatterback_protocol::segment::Size;
+use scatterback_protocol::{Addr, LogId, Slot, Time};
 
 pub struct Offer {
     coordinator: Addr,
@@ -38,45 +38,33 @@ impl Offer {
         self.reached
             .extend(self.probes.answered(log).then_some(log));
     }
-}
 
-impl Node {
-    /// Sends it once all have answered, or have had their time.
-    pub(crate) fn finish_offer(&mut self, now: Time, out: &mut Outbox) -> Time {
-        let is_due = |offer: &mut Offer| offer.probes.due().is_none_or(|due| now >= due);
-        if let Some(Offer {
-            coordinator,
-            mut reached,
-            ..
-        }) = self.offer.take_if(is_due)
-            && let Some(master) = &mut self.master
-        {
-            // Slots cannot be migrated until their last writes are saved.
-            if !master.is_in_touch(now) {
-                reached.clear();
-            }
-            let rates: BTreeMap<_, _> = self.traffic.rates.iter().copied().collect();
-            let slots = master
-                .log()
-                .slot_sizes()
-                .into_iter()
-                .map(|(slot, size)| SlotLoad {
-                    slot,
-                    bytes: size.bytes,
-                    requests_per_second: rates.get(&slot).copied().unwrap_or(0),
-                });
-            out.send(
-                coordinator,
-                ToCoordinator::Loads {
-                    slots: slots.collect(),
-                    log: master.member().log,
-                    reached,
-                },
-            );
-        }
-        self.offer
-            .as_ref()
-            .and_then(|offer| offer.probes.due())
-            .unwrap_or(Time::NEVER)
+    /// When the targets have had their time to answer. None once they all have.
+    pub fn deadline(&self) -> Option<Time> {
+        self.probes.due()
+    }
+
+    pub fn is_ready(&self, now: Time) -> bool {
+        self.deadline().is_none_or(|deadline| now >= deadline)
+    }
+
+    /// Withdraws the offer from all targets.
+    pub fn reach_nobody(&mut self) {
+        self.reached.clear();
+    }
+
+    /// Tells the coordinator of the slots of this node's log.
+    pub fn send(self, log: LogId, sizes: Vec<(Slot, Size)>, traffic: &Traffic, out: &mut Outbox) {
+        let slots = sizes.into_iter().map(|(slot, size)| SlotLoad {
+            slot,
+            bytes: size.bytes,
+            requests_per_second: traffic.rate_of(slot),
+        });
+        let loads = ToCoordinator::Loads {
+            slots: slots.collect(),
+            log,
+            reached: self.reached,
+        };
+        out.send(self.coordinator, loads);
     }
 }

@@ -1,18 +1,20 @@
 //! How the node is doing, for the coordinator and for monitoring.
 
-use crate::Node;
-use crate::leaving::Leaving;
+use crate::expiry::ExpiryClock;
+use crate::traffic::Traffic;
 use scatterback_commands::{ClientStats, Command, CommandLatency};
 use scatterback_log::Usage;
 use scatterback_master::Master;
 use scatterback_protocol::Time;
 use scatterback_protocol::admin::Figures;
-use scatterback_protocol::halves::DiskStats;
+use scatterback_protocol::halves::{BackupStatus, DiskStats};
 use scatterback_protocol::health::Health;
+use scatterback_protocol::map::ClusterMap;
 use scatterback_protocol::room::SLOTS_REPORTED;
 
+/// What a node's own monitoring port shows.
 pub struct Report {
-    /// Both are None between incarnations.
+    /// This and `usage` are None between incarnations.
     pub figures: Option<Figures>,
     pub usage: Option<Usage>,
     pub is_stopping: bool,
@@ -21,23 +23,48 @@ pub struct Report {
     pub latencies: Vec<(&'static Command, CommandLatency)>,
 }
 
-impl Node {
-    pub fn report(&mut self, now: Time) -> Report {
-        Report {
-            figures: self
-                .master
-                .as_ref()
-                .map(|master| self.figures(master, &self.health(master, now), now)),
-            usage: self.master.as_mut().map(|master| master.log().usage()),
-            is_stopping: !matches!(self.leaving, Leaving::No),
-            disk: self.backup.status(now).disk,
-            clients: self.clients.stats(),
-            latencies: self.clients.latencies().by_command().collect(),
+/// What the figures of a node that has joined are taken from.
+pub struct Sources<'a> {
+    pub master: &'a Master,
+    pub backup: BackupStatus,
+    pub map: &'a ClusterMap,
+    pub traffic: &'a Traffic,
+    pub expiry: &'a ExpiryClock,
+}
+
+impl Sources<'_> {
+    /// What the coordinator acts on.
+    pub fn health(&self, now: Time) -> Health {
+        let (mut largest_slots, mut inherited_bytes) = ([0; SLOTS_REPORTED], 0);
+        for (slot, size) in self.master.slot_sizes() {
+            let bytes = size.memory_bytes();
+            if let Some(rank) = largest_slots.iter().position(|&other| other < bytes) {
+                largest_slots[rank..].rotate_right(1);
+                largest_slots[rank] = bytes;
+            }
+            if let Some(assignment) = self.map.assignment_of(slot)
+                && assignment.log == self.master.member().log
+                && !assignment.sources.is_empty()
+            {
+                inherited_bytes += bytes;
+            }
+        }
+        Health {
+            is_disk_low: self.backup.disk.is_disk_low,
+            requests_per_second: self.traffic.total_rate(),
+            hottest: self.traffic.hottest(),
+            wall_ms: self.expiry.wall_ms(),
+            awaits_expiry_watermark: self.expiry.awaits_watermark(self.map),
+            map_version: self.map.version,
+            largest_slots,
+            inherited_bytes,
+            ..self.master.health(now)
         }
     }
 
-    pub(crate) fn figures(&self, master: &Master, health: &Health, now: Time) -> Figures {
-        let disk = self.backup.status(now).disk;
+    /// What operators are shown.
+    pub fn figures(&self, health: &Health) -> Figures {
+        let (disk, [reads, writes]) = (self.backup.disk, self.traffic.latency());
         Figures {
             slots_served: health.slots_served,
             slots_waiting: health.slots_waiting,
@@ -48,49 +75,15 @@ impl Node {
             largest_slots: health.largest_slots,
             log_bytes: health.log_bytes,
             is_disk_low: health.is_disk_low,
-            requests_per_second: self.traffic.exact_rate,
+            requests_per_second: self.traffic.exact_rate(),
             hottest: health.hottest,
-            reads: self.traffic.latency[0],
-            writes: self.traffic.latency[1],
+            reads,
+            writes,
             replicas: disk.replicas as u64,
-            is_draining: self.backup.status(now).is_draining,
+            is_draining: self.backup.is_draining,
             disk_rate: disk.rate,
             sync_us: disk.syncs.recent.as_micros() as u64,
-            ..master.figures(&self.map)
-        }
-    }
-
-    pub(crate) fn health(&self, master: &Master, now: Time) -> Health {
-        let (mut largest_slots, mut inherited_bytes) = ([0; SLOTS_REPORTED], 0);
-        for (slot, size) in master.slot_sizes() {
-            let bytes = size.memory_bytes();
-            if let Some(rank) = largest_slots.iter().position(|&other| other < bytes) {
-                largest_slots[rank..].rotate_right(1);
-                largest_slots[rank] = bytes;
-            }
-            let assignment = self.map.assignment_of(slot);
-            if assignment.is_some_and(|it| it.log == master.member().log && !it.sources.is_empty())
-            {
-                inherited_bytes += bytes;
-            }
-        }
-        let disk = self.backup.status(now).disk;
-        Health {
-            is_disk_low: disk.is_disk_low,
-            requests_per_second: self.traffic.total_rate(),
-            hottest: self
-                .traffic
-                .rates
-                .iter()
-                .copied()
-                .max_by_key(|&(_, rate)| rate),
-            wall_ms: self.wall_ms,
-            awaits_expiry_watermark: (self.map.expiry_watermark_ms + 1..=self.wall_ms)
-                .contains(&self.expiry_watermark_wanted_ms),
-            map_version: self.map.version,
-            largest_slots,
-            inherited_bytes,
-            ..master.health(now)
+            ..self.master.figures(self.map)
         }
     }
 }

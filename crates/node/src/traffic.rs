@@ -11,11 +11,11 @@ pub struct Traffic {
     counted: u64,
     since: Time,
     /// Requests a second in the last whole window, for the slots that had any, in order.
-    pub rates: Vec<(Slot, u32)>,
+    rates: Vec<(Slot, u32)>,
     /// The same for all slots. It counts those whose own rates are rounded to zero.
-    pub exact_rate: u64,
+    exact_rate: u64,
     /// How long reads and writes took in that window, and in all the time before its end.
-    pub latency: [Histogram; 2],
+    latency: [Histogram; 2],
     latency_ever: [Histogram; 2],
 }
 
@@ -37,6 +37,26 @@ impl Traffic {
         self.counted += 1;
     }
 
+    pub fn rate_of(&self, slot: Slot) -> u32 {
+        let place = self.rates.binary_search_by_key(&slot, |&(slot, _)| slot);
+        place.map_or(0, |place| self.rates[place].1)
+    }
+
+    /// The slot with the highest rate, and that rate.
+    pub fn hottest(&self) -> Option<(Slot, u32)> {
+        self.rates.iter().copied().max_by_key(|&(_, rate)| rate)
+    }
+
+    pub fn exact_rate(&self) -> u64 {
+        self.exact_rate
+    }
+
+    /// How long reads, and writes, took in the last whole window.
+    pub fn latency(&self) -> [Histogram; 2] {
+        self.latency
+    }
+
+    /// The sum of the slots' rates.
     pub fn total_rate(&self) -> u64 {
         self.rates.iter().map(|(_, rate)| u64::from(*rate)).sum()
     }

@@ -1,4 +1,5 @@
-//! Probing a peer that the coordinator cannot reach. The fault may be the coordinator's own.
+//! Indirect probes: this node probes a peer that the coordinator cannot reach, and reports it if it
+//! is silent here too. The fault may be the coordinator's own.
 
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::message::ToCoordinator;
@@ -6,13 +7,13 @@ use scatterback_protocol::probes::Probes;
 use scatterback_protocol::{Addr, LogId, Time};
 
 #[derive(Default)]
-pub struct Checks {
+pub struct IndirectProbes {
     probes: Probes,
-    /// The one that asked last.
+    /// The coordinator that asked last.
     coordinator: Option<Addr>,
 }
 
-impl Checks {
+impl IndirectProbes {
     pub fn start(
         &mut self,
         log: LogId,

@@ -1,0 +1,107 @@
+//! The node's copy of the cluster map.
+//!
+//! Versions are applied in order, and none is skipped except by a whole map. The proof of a log's
+//! end relies on that: a master that knows of a backup's later incarnation also knows of its own
+//! death (rule: proof-of-end).
+
+use bytes::Bytes;
+use scatterback_protocol::ClusterId;
+use scatterback_protocol::map::{ClusterMap, MapChange, Member};
+use scatterback_protocol::message::{ToNode, decode, encode};
+
+#[derive(Default)]
+pub struct MapCopy {
+    map: ClusterMap,
+    /// Whose map this is, which can change only until the node has joined for the first time.
+    cluster: ClusterId,
+}
+
+/// The changes that lead from one version of the map to another, as they are sent.
+#[derive(Clone)]
+pub struct Update {
+    /// 0 if this is a whole map.
+    pub since: u64,
+    pub version: u64,
+    pub encoded: Bytes,
+}
+
+/// Why an update cannot be applied.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Rejection {
+    /// It is old, malformed, or from another cluster.
+    Useless,
+    /// Earlier changes have been missed, so a whole map is needed.
+    Gap,
+}
+
+impl Update {
+    pub fn whole(map: &ClusterMap) -> Update {
+        Update {
+            since: 0,
+            version: map.version,
+            encoded: encode(&map.to_changes()),
+        }
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.since == 0
+    }
+
+    pub fn to_message(&self) -> ToNode {
+        ToNode::Map {
+            since: self.since,
+            version: self.version,
+            changes: self.encoded.clone(),
+        }
+    }
+}
+
+impl MapCopy {
+    pub fn get(&self) -> &ClusterMap {
+        &self.map
+    }
+
+    /// The member of this name, whether it is alive or not.
+    pub fn entry_of(&self, name: &str) -> Option<&Member> {
+        let mut members = self.map.members.values();
+        members.find(|member| member.profile.name == name)
+    }
+
+    /// Decodes an update from the cluster `sender`, if it can be applied. `ours` is the cluster that
+    /// this node belongs to, if that is known.
+    pub fn check(
+        &mut self,
+        sender: ClusterId,
+        ours: ClusterId,
+        update: &Update,
+    ) -> Result<Vec<MapChange>, Rejection> {
+        if sender == ClusterId::UNKNOWN || ![sender, ClusterId::UNKNOWN].contains(&ours) {
+            return Err(Rejection::Useless);
+        }
+        if std::mem::replace(&mut self.cluster, sender) != sender {
+            self.map = ClusterMap::default();
+        }
+        if update.version <= self.map.version {
+            return Err(Rejection::Useless);
+        }
+        let changes = decode(&update.encoded).map_err(|_| Rejection::Useless)?;
+        if update.is_whole() {
+            self.map = ClusterMap::default();
+        } else if update.since != self.map.version {
+            return Err(Rejection::Gap);
+        }
+        Ok(changes)
+    }
+
+    /// Applies an update that has passed [`check`](Self::check).
+    pub fn apply(&mut self, update: &Update, changes: Vec<MapChange>) {
+        assert!(
+            update.since == self.map.version && update.version > self.map.version,
+            "maps are applied in order"
+        );
+        for change in changes {
+            self.map.apply(change);
+        }
+        self.map.version = update.version;
+    }
+}

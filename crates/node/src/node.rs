@@ -1,0 +1,594 @@
+//! The node as a whole: it routes inputs to its parts, and begins and ends incarnations.
+
+use crate::Config;
+use crate::expiry::ExpiryClock;
+use crate::gossip::{self, Gossip};
+use crate::halves::{BackupHalf, BackupLink};
+use crate::host::NodeHost;
+use crate::indirect_probes::IndirectProbes;
+use crate::joining::{Admission, Joining};
+use crate::leaving::{Handover, Leaving, Next};
+use crate::map::{MapCopy, Rejection, Update};
+use crate::offer::Offer;
+use crate::report::{Report, Sources};
+use crate::traffic::Traffic;
+use scatterback_backup::Backup;
+use scatterback_commands::{Clients, Peers};
+use scatterback_log::Log;
+use scatterback_master::{Master, Turn};
+use scatterback_probes::Mark;
+use scatterback_protocol::halves::BackupOrder;
+use scatterback_protocol::machine::{Input, Machine, Outbox};
+use scatterback_protocol::map::{Duty, Member};
+use scatterback_protocol::message::{Message, ToCoordinator, ToMaster, ToNode, encode};
+use scatterback_protocol::{Addr, Clock, ClusterId, LogId, NodeId, Time};
+
+/// One storage server, as a [`Machine`].
+pub struct Node {
+    config: Config,
+    rng: fastrand::Rng,
+    /// None between incarnations.
+    master: Option<Master>,
+    backup: BackupLink,
+    clients: Clients,
+    /// This stands in for the master's log between incarnations, when no slot is served.
+    no_log: Log,
+    map: MapCopy,
+    joining: Joining,
+    leaving: Leaving,
+    gossip: Gossip,
+    expiry: ExpiryClock,
+    indirect_probes: IndirectProbes,
+    offer: Option<Offer>,
+    traffic: Traffic,
+}
+
+impl Node {
+    /// A node that has yet to look at its disk and to join.
+    pub fn new(config: Config) -> Node {
+        let (timing, segment_bytes) = (config.timing, config.segment_bytes);
+        let memory_bytes = config.profile.memory_bytes as usize;
+        let mut rng = fastrand::Rng::with_seed(config.seed);
+        let joining = Joining::new(timing, &mut rng);
+        let backup = Backup::new(scatterback_backup::Config {
+            segment_bytes,
+            memory_bytes,
+            journal_bytes: config.journal_bytes,
+            seed: rng.u64(..),
+            disk_rate: config.disk_rate,
+            disk_seek: config.disk_seek,
+            durability: config.durability,
+            timing,
+            boot_id: config.boot_id,
+            scrub_interval: config.scrub_interval,
+        });
+        Node {
+            master: None,
+            backup: BackupLink::new(backup),
+            clients: Clients::new(config.clients.clone()),
+            no_log: Log::new(scatterback_log::Config {
+                memory_bytes,
+                segment_bytes,
+                hash_seed: [0; 2],
+            }),
+            map: MapCopy::default(),
+            joining,
+            leaving: Leaving::new(timing),
+            gossip: Gossip::new(timing),
+            expiry: ExpiryClock::default(),
+            indirect_probes: IndirectProbes::default(),
+            offer: None,
+            traffic: Traffic::new(),
+            rng,
+            config,
+        }
+    }
+
+    /// Leaves this as the node's serving half, and returns the other, which needs a driver of its
+    /// own. This must come before the first turn.
+    pub fn divide(&mut self) -> BackupHalf {
+        self.backup.split_off()
+    }
+
+    /// The master's log, for looking into its memory. None between incarnations.
+    pub fn log(&mut self) -> Option<&Log> {
+        self.master.as_mut().map(|master| &*master.log())
+    }
+
+    /// The client port, which the driver feeds and drains.
+    pub fn clients(&mut self) -> &mut Clients {
+        &mut self.clients
+    }
+
+    /// The figures for the node's monitoring port.
+    pub fn report(&mut self, now: Time) -> Report {
+        Report {
+            figures: self.sources(now).map(|it| it.figures(&it.health(now))),
+            usage: self.log().map(Log::usage),
+            is_stopping: self.leaving.has_begun(),
+            disk: self.backup.status(now).disk,
+            clients: self.clients.stats(),
+            latencies: self.clients.latencies().by_command().collect(),
+        }
+    }
+
+    // Messages.
+
+    fn receive(
+        &mut self,
+        now: Time,
+        from: Addr,
+        cluster: ClusterId,
+        message: Message,
+        out: &mut Outbox,
+    ) {
+        if !self.backup.is_loaded() || self.leaving.has_stopped_serving() {
+            return;
+        }
+        match message {
+            // A node needs these three before it knows which cluster it belongs to.
+            Message::Node(ToNode::JoinRefused(why)) => {
+                if self.master.is_none() && self.joining.refused(now, &why) {
+                    out.exit = Some(Err(format!("cannot join: {why}")));
+                }
+            }
+            // The node checks the level itself, since this may be meant for an earlier process.
+            Message::Node(ToNode::LevelRequired(level)) => {
+                if self.master.is_none()
+                    && let Err(why) = self.config.profile.feature_levels.admit(level)
+                {
+                    out.exit = Some(Err(format!("cannot join: {why}")));
+                }
+            }
+            Message::Node(ToNode::Map {
+                since,
+                version,
+                changes: encoded,
+            }) => {
+                let update = Update {
+                    since,
+                    version,
+                    encoded,
+                };
+                self.update_map(now, from, cluster, &update, out);
+            }
+            _ if cluster != self.cluster() || cluster == ClusterId::UNKNOWN => {}
+            Message::Node(message) => self.receive_own(now, from, message, out),
+            Message::Master(message) => self.receive_for_master(now, from, message, out),
+            Message::Backup(_) => {
+                let input = Input::Message {
+                    from,
+                    cluster,
+                    message,
+                };
+                self.backup.handle(now, input, out);
+            }
+            Message::PubSub(message) => {
+                if let Some((clients, mut peers)) = self.clients_and_peers(now, out) {
+                    clients.hear(from, message, &mut peers);
+                }
+            }
+            // A node to which this one relayed changes has missed earlier ones.
+            Message::Coordinator(ToCoordinator::WantMap { have }) => {
+                self.receive_own(now, from, ToNode::ShareMap { have }, out)
+            }
+            Message::Coordinator(_) | Message::Operator(_) => {}
+        }
+    }
+
+    fn receive_own(&mut self, now: Time, from: Addr, message: ToNode, out: &mut Outbox) {
+        let probe_deadline = now + self.config.timing.reachability();
+        match message {
+            ToNode::Ping {
+                node,
+                counter,
+                map_version,
+                growth_limit,
+                can_record,
+                grown_bytes_max,
+            } => {
+                self.backup
+                    .order(now, BackupOrder::RememberCounter(counter));
+                self.heard_coordinator(now, from, map_version, can_record, out);
+                self.answer_ping(now, from, node, out);
+                if let Some(master) = &mut self.master {
+                    master.limit_growth(grown_bytes_max, growth_limit);
+                }
+            }
+            ToNode::Check { log, addr } => {
+                self.indirect_probes
+                    .start(log, addr, from, probe_deadline, out)
+            }
+            ToNode::WantLoads { targets } => {
+                self.offer = Some(Offer::start(from, &targets, probe_deadline, out))
+            }
+            ToNode::Probe => {
+                if let Some(log) = self.incarnation() {
+                    out.send(from, ToNode::ProbeAnswered { log });
+                }
+            }
+            ToNode::ProbeAnswered { log } => {
+                self.indirect_probes.answered(log);
+                if let Some(master) = &mut self.master {
+                    master.probe_answered(log);
+                }
+                if let Some(offer) = &mut self.offer {
+                    offer.answered(log);
+                }
+            }
+            ToNode::ShareMap { have } => {
+                if self.master.is_some() {
+                    gossip::share_map(self.map.get(), from, have, out);
+                }
+            }
+            // The first is for the node's watcher, and `receive` has dealt with the others.
+            ToNode::ExitNoted
+            | ToNode::JoinRefused(_)
+            | ToNode::LevelRequired(_)
+            | ToNode::Map { .. } => {}
+        }
+    }
+
+    fn receive_for_master(&mut self, now: Time, from: Addr, message: ToMaster, out: &mut Outbox) {
+        match message {
+            ToMaster::MinOpenSegmentRaised { counter, .. } => self
+                .backup
+                .order(now, BackupOrder::RememberCounter(counter)),
+            ToMaster::Chunk(_) => self.backup.order(now, BackupOrder::GiveWayToReplay),
+            _ => {}
+        }
+        if let Some(master) = &mut self.master {
+            let map = self.map.get();
+            master.handle(from, message, &mut Turn { now, map, out });
+        }
+    }
+
+    fn disconnected(&mut self, now: Time, peer: Addr, refused: bool) {
+        if let Some(master) = &mut self.master {
+            master.disconnected(peer, now);
+            let coordinator = self.map.get().coordinator.as_ref();
+            if coordinator.is_some_and(|it| it.addr == peer) {
+                master.set_supervised_until(now);
+            }
+        }
+        if refused {
+            self.indirect_probes.refused(peer);
+        }
+    }
+
+    /// A coordinator whose map is older than this node's has been deposed, and does not count.
+    fn heard_coordinator(
+        &mut self,
+        now: Time,
+        coordinator: Addr,
+        map_version: u64,
+        can_record: bool,
+        out: &mut Outbox,
+    ) {
+        let have = self.map.get().version;
+        if map_version < have {
+            return;
+        }
+        let silent_at = self.gossip.heard_coordinator(now);
+        if let Some(master) = &mut self.master {
+            master.set_supervised_until(if can_record { silent_at } else { now });
+        }
+        if map_version > have {
+            out.send(coordinator, ToCoordinator::WantMap { have });
+        }
+    }
+
+    fn answer_ping(&self, now: Time, coordinator: Addr, node: NodeId, out: &mut Outbox) {
+        // This address may have been another node's. An answer in that node's name would keep it
+        // from joining at its new one.
+        let pinged = self.map.get().members.get(&node);
+        if pinged.is_some_and(|member| member.profile.name != self.config.profile.name) {
+            return;
+        }
+        let report = self.sources(now).map(|sources| {
+            let health = sources.health(now);
+            let figures = encode(&sources.figures(&health));
+            (Box::new((sources.master.member().log, health)), figures)
+        });
+        let (incarnation, figures) = report.unzip();
+        let pong = ToCoordinator::Pong {
+            node,
+            counter: self.backup.status(now).counter,
+            incarnation,
+            figures: figures.unwrap_or_default(),
+        };
+        out.send(coordinator, pong);
+    }
+
+    // The map, and incarnations.
+
+    fn update_map(
+        &mut self,
+        now: Time,
+        from: Addr,
+        cluster: ClusterId,
+        update: &Update,
+        out: &mut Outbox,
+    ) {
+        let changes = match self.map.check(cluster, self.backup.cluster(), update) {
+            Ok(changes) => changes,
+            Err(Rejection::Useless) => return,
+            Err(Rejection::Gap) => {
+                let have = self.map.get().version;
+                return out.send(from, ToCoordinator::WantMap { have });
+            }
+        };
+        if let Some(me) = self.incarnation() {
+            for other_side in gossip::other_sides(me, &changes, self.map.get()) {
+                out.send(other_side, update.to_message());
+            }
+        }
+        let earlier = self.entry().map(|member| member.log);
+        self.backup
+            .follow_map(update.is_whole(), update.version, &changes);
+        self.map.apply(update, changes);
+        self.backup
+            .order(now, BackupOrder::RememberCounter(update.version));
+
+        if self.master.is_some() {
+            self.end_incarnation_if_dead();
+        } else if let Some(entry) = self.entry().cloned() {
+            let is_formed = self.map.get().is_formed();
+            match self.joining.admission(&entry, earlier, is_formed) {
+                Admission::Pending => {}
+                Admission::Admitted => self.begin_incarnation(now, cluster, entry),
+                Admission::AlreadyDead => self.end_incarnation(),
+                Admission::NewPredecessor => self.joining.ask_again_at_once(),
+            }
+        }
+        if let Some(master) = &mut self.master {
+            let map = self.map.get();
+            master.follow_map(&mut Turn { now, map, out });
+        }
+    }
+
+    /// Asks to join while there is no incarnation, and for the map while the master has no lease.
+    /// Returns when to ask again.
+    fn stay_joined(&mut self, now: Time, out: &mut Outbox) -> Time {
+        if !self.backup.is_loaded() {
+            return Time::NEVER;
+        }
+        let due = self
+            .joining
+            .due(self.master.as_ref().map(Master::lease_until));
+        if now < due {
+            return due;
+        }
+        let coordinators = &self.config.coordinators;
+        let (request, again_at) = if self.master.is_some() {
+            let have = self.map.get().version;
+            let request = ToCoordinator::WantMap { have };
+            (request, self.joining.asked_for_map(now))
+        } else {
+            let request = ToCoordinator::Join {
+                profile: self.config.profile.clone(),
+                nonce: self.joining.nonce(),
+                replaces: self.entry().map(|member| member.log),
+                counter: self.backup.status(now).counter,
+                watch: Box::new(self.config.watch),
+            };
+            (request, self.joining.asked_to_join(now, coordinators))
+        };
+        for &coordinator in coordinators {
+            out.send(coordinator, request.clone());
+        }
+        again_at
+    }
+
+    fn begin_incarnation(&mut self, now: Time, cluster: ClusterId, me: Member) {
+        // A second master for one log would start it again from nothing.
+        assert!(
+            self.master.is_none() && me.up && me.nonce == self.joining.nonce(),
+            "each request to join begins at most one incarnation"
+        );
+        tracing::info!(node = %me.id, log = %me.log, "joined");
+        self.gossip.heard_coordinator(now);
+        let admit = BackupOrder::Admit {
+            cluster,
+            node: me.id,
+            incarnation: me.log,
+        };
+        self.backup.order(now, admit);
+        let config = scatterback_master::Config {
+            segment_bytes: self.config.segment_bytes,
+            timing: self.config.timing,
+            repair_delay: self.config.repair_delay,
+            seed: self.rng.u64(..),
+        };
+        self.master = Some(Master::new(config, me, now));
+    }
+
+    fn end_incarnation_if_dead(&mut self) {
+        let master = self.master.as_ref();
+        if master.is_some_and(|master| master.is_dead(self.map.get())) {
+            self.end_incarnation();
+        }
+    }
+
+    /// Drops the keys. As a backup the node keeps its replicas, which may be the last there are.
+    fn end_incarnation(&mut self) {
+        if let Some(master) = self.master.take() {
+            if !self.leaving.has_begun() {
+                Mark::ZombieRejoined.hit();
+                tracing::warn!(log = %master.member().log, "declared dead; dropping all keys and joining again");
+            }
+            self.clients.abandon_log();
+        }
+        self.joining = Joining::new(self.config.timing, &mut self.rng);
+    }
+
+    fn leave(&mut self, now: Time, out: &mut Outbox) -> Time {
+        let map = self.map.get();
+        let handover = self.master.as_ref().map(|master| Handover {
+            log: master.member().log,
+            coordinator: map.coordinator.as_ref().map(|it| it.addr),
+            is_heard: (map.members.get(&master.member().id))
+                .is_some_and(|me| me.duty != Duty::Full),
+            slots_kept: master.slots_kept(),
+            is_migrating: master.is_migrating_out(),
+        });
+        let is_synced = self.backup.status(now).has_stopped;
+        match self.leaving.poll(now, handover, is_synced, out) {
+            Next::WaitUntil(deadline) => deadline,
+            Next::StopServing => {
+                self.stop_serving(now);
+                now
+            }
+        }
+    }
+
+    fn stop_serving(&mut self, now: Time) {
+        self.end_incarnation();
+        self.backup.order(now, BackupOrder::Stop);
+    }
+
+    // Each turn's work.
+
+    /// Commands run between the two halves of the master's turn, so that they see the latest
+    /// confirmations and their writes leave at once.
+    fn serve(&mut self, clock: Clock, out: &mut Outbox) -> Time {
+        let (now, map) = (clock.now, self.map.get());
+        let clock = self.expiry.advance(clock, map);
+        let turn = &mut Turn { now, map, out };
+        let master = self.master.as_mut();
+        let replay = master.map_or(Time::NEVER, |master| master.prepare(turn));
+        let mut host = NodeHost {
+            now,
+            config: &self.config,
+            map,
+            master: self.master.as_mut(),
+            backup: &mut self.backup,
+            no_log: &mut self.no_log,
+            traffic: &mut self.traffic,
+            expiry: &mut self.expiry,
+        };
+        let commands = self.clients.serve(clock, &mut host);
+        let master = self.master.as_mut();
+        let replication = master.map_or(Time::NEVER, |master| master.finish(clock, turn));
+        let messages = self
+            .clients_and_peers(now, out)
+            .map_or(Time::NEVER, |(clients, mut peers)| clients.tell(&mut peers));
+        replay.min(commands).min(replication).min(messages)
+    }
+
+    fn poll_gossip(&mut self, now: Time, out: &mut Outbox) -> Time {
+        match self.master {
+            Some(_) => self.gossip.poll(now, self.map.get(), &mut self.rng, out),
+            None => Time::NEVER,
+        }
+    }
+
+    fn poll_offer(&mut self, now: Time, out: &mut Outbox) -> Time {
+        if let Some(mut offer) = self.offer.take_if(|offer| offer.is_ready(now))
+            && let Some(master) = &mut self.master
+        {
+            // Slots cannot be migrated until their last writes are saved.
+            if !master.is_in_touch(now) {
+                offer.reach_nobody();
+            }
+            let sizes = master.log().slot_sizes();
+            offer.send(master.member().log, sizes, &self.traffic, out);
+        }
+        let deadline = self.offer.as_ref().and_then(Offer::deadline);
+        deadline.unwrap_or(Time::NEVER)
+    }
+
+    // Views of the node.
+
+    fn incarnation(&self) -> Option<LogId> {
+        self.master.as_ref().map(|master| master.member().log)
+    }
+
+    /// This node's entry in the map, which may be about an earlier incarnation.
+    fn entry(&self) -> Option<&Member> {
+        self.map.entry_of(&self.config.profile.name)
+    }
+
+    fn sources(&self, now: Time) -> Option<Sources<'_>> {
+        Some(Sources {
+            master: self.master.as_ref()?,
+            backup: self.backup.status(now),
+            map: self.map.get(),
+            traffic: &self.traffic,
+            expiry: &self.expiry,
+        })
+    }
+
+    /// Between incarnations, published messages neither come nor go.
+    fn clients_and_peers<'a>(
+        &'a mut self,
+        now: Time,
+        out: &'a mut Outbox,
+    ) -> Option<(&'a mut Clients, Peers<'a>)> {
+        let peers = Peers {
+            now,
+            timing: self.config.timing,
+            map: self.map.get(),
+            myself: self.master.as_ref()?.member(),
+            out,
+        };
+        Some((&mut self.clients, peers))
+    }
+}
+
+impl Machine for Node {
+    fn handle(&mut self, now: Time, input: Input, out: &mut Outbox) {
+        match input {
+            Input::Message {
+                from,
+                cluster,
+                message,
+            } => self.receive(now, from, cluster, message, out),
+            Input::Disconnected { peer, refused } => {
+                self.backup.handle(now, input, out);
+                self.disconnected(now, peer, refused);
+            }
+            Input::Disk(_) => self.backup.handle(now, input, out),
+            Input::BackupStatus(status) => self.backup.note_status(*status),
+            Input::Pages(pages) => {
+                if let Some(master) = &mut self.master {
+                    master.log().page_pool(pages);
+                }
+            }
+            Input::Store(_) | Input::BackupOrder(_) => {}
+            Input::Stop => {
+                let slots_kept = self.master.as_ref().map(Master::slots_kept);
+                if self.leaving.begin(now, slots_kept) == Next::StopServing {
+                    self.stop_serving(now);
+                }
+            }
+        }
+        self.backup.send_orders(out);
+    }
+
+    fn poll(&mut self, clock: Clock, out: &mut Outbox) -> Time {
+        let (now, window) = (clock.now, self.config.timing.traffic_window());
+        self.end_incarnation_if_dead();
+        let serving = self.serve(clock, out);
+        let backup = self.backup.poll(now, self.map.get(), out);
+        self.traffic.poll(now, window, self.clients.latencies());
+        let membership = match self.leaving.has_begun() {
+            true => self.leave(now, out),
+            false => self.stay_joined(now, out),
+        };
+        let deadlines = [
+            serving,
+            backup,
+            membership,
+            self.indirect_probes.poll(now, out),
+            self.poll_gossip(now, out),
+            self.poll_offer(now, out),
+        ];
+        self.backup.send_orders(out);
+        deadlines.into_iter().fold(Time::NEVER, Time::min)
+    }
+
+    fn cluster(&self) -> ClusterId {
+        self.backup.cluster()
+    }
+}
