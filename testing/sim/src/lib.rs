@@ -13,6 +13,7 @@ pub mod clients;
 mod dice;
 mod failure;
 pub mod full_size;
+mod health;
 mod memory;
 mod nemesis;
 pub mod observer;
@@ -26,6 +27,7 @@ pub mod upgrade;
 pub mod world;
 
 pub use failure::{Failure, Promise};
+pub use operator::Operator;
 pub use run::{Summary, run_script, run_seed, storms};
 pub use setup::Setup;
 pub use sweep::{Findings, Sweep};

@@ -218,7 +218,7 @@ impl Nemesis {
                     member.duty == Duty::Draining && member.profile.peer_addr == peer_addr(node)
                 };
                 let cancel = world.observer.map.up().any(is_draining);
-                world.drain(node, cancel);
+                world.operator().drain(node, cancel);
             }
             Fault::Pause => self.pause(world, victim, duration),
             Fault::PauseEveryone => world

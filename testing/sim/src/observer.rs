@@ -130,8 +130,8 @@ impl Observer {
     pub fn is_known_limit(&self, lost: &IncompleteLog) -> bool {
         let mut heads = self.heads.get(&lost.log).into_iter().flatten();
         if lost.end_proven {
-            // (rule: end-recorded-first) its end was recorded when only two machines could hold it, and those were
-            // harmed.
+            // The end was recorded when only two machines could hold it, and those were harmed
+            // (rule: end-recorded-first).
             let Some(head) = heads.find(|head| lost.missing_segments == [head.open.segment]) else {
                 return false;
             };
@@ -141,7 +141,7 @@ impl Observer {
                 able.is_subset(&harmed) && up.intersection(&harmed).count() >= 2
             });
         }
-        // (rule: proof-of-end) one copy of a head proves nothing once its backup has restarted.
+        // One copy of a head proves nothing once its backup has restarted (rule: proof-of-end).
         heads
             .filter(|head| head.open.backups.len() == COPIES)
             .any(|head| {

@@ -2,283 +2,206 @@
 
 use crate::clients::{Command, Key, KeyKind, Request};
 use crate::failure::Promise;
-use crate::world::network::{OPERATOR, Packet, id_of};
-use crate::world::process::Place;
+use crate::health;
+use crate::memory::MemoryAudit;
+use crate::upgrade::{Builds, NEW};
+use crate::world::network::{OPERATOR, id_of};
 use crate::world::store::Store;
 use crate::world::{Id, World};
-use scatterback_protocol::ClusterId;
 use scatterback_protocol::admin::{AdminReply, AdminRequest, IncompleteLog, Status};
 use scatterback_protocol::map::Duty;
 use scatterback_protocol::message::ToCoordinator;
-use scatterback_protocol::slot::SLOT_COUNT;
-use std::time::Duration;
 
-/// In failure timeouts: how long each stage of a recovery may take, and how long a log must have
-/// been incomplete before it counts as lost.
-const RECOVERY_TIMEOUTS: u32 = 100;
+/// In failure timeouts: how long a log must have been incomplete before it counts as lost.
 const LOST_AFTER: u32 = 16;
+/// In failure timeouts: how long the sweeps may take to free what nobody needs.
+const SWEEP_TIMEOUTS: u32 = 100;
 
-impl World {
-    /// The active coordinator's answer, if it gives one.
+/// The operator stands outside the world, like the nemesis and the scripts, and lets time pass
+/// while it waits.
+pub struct Operator<'a> {
+    world: &'a mut World,
+}
+
+impl<'a> Operator<'a> {
+    pub(crate) fn new(world: &'a mut World) -> Operator<'a> {
+        Operator { world }
+    }
+
+    /// Returns the active coordinator's answer, if it gives one.
     pub fn ask(&mut self, request: &AdminRequest) -> Option<AdminReply> {
-        self.observer.admin_replies.clear();
-        self.tell(request);
-        self.run_for(self.timeout() / 4);
-        self.observer
-            .admin_replies
-            .drain(..)
-            .find(|reply| !matches!(reply, AdminReply::NotActive(_)))
+        self.world.observer.admin_replies.clear();
+        self.tell(request.clone());
+        self.world.run_for(self.world.timeout() / 4);
+        let mut replies = self.world.observer.admin_replies.drain(..);
+        replies.find(|reply| !matches!(reply, AdminReply::NotActive(_)))
     }
 
     /// Does not wait for an answer.
     pub fn drain(&mut self, node: Id, cancel: bool) {
-        self.tell(&AdminRequest::Drain {
-            node: self.processes[node].name.clone(),
-            cancel,
-        });
+        let node = self.world.processes[node].name.clone();
+        self.tell(AdminRequest::Drain { node, cancel });
     }
 
     pub fn status(&mut self) -> Option<Status> {
-        if let Some(AdminReply::Status(status)) = self.ask(&AdminRequest::Status) {
-            Some(*status)
-        } else {
-            None
+        match self.ask(&AdminRequest::Status)? {
+            AdminReply::Status(status) => Some(*status),
+            _ => None,
         }
+    }
+
+    pub fn raise_feature_level(&mut self) -> Option<AdminReply> {
+        self.ask(&AdminRequest::RaiseFeatureLevel(NEW.highest))
+    }
+
+    /// Replaces the old processes of a healthy cluster, and asks for the new level. It does not
+    /// wait for the nodes to hear of that level, so faults may strike while only some of them use
+    /// it.
+    pub fn finish_upgrade(&mut self) {
+        let is_old = |world: &World, id: Id| world.processes[id].feature_levels() != NEW;
+        if self.world.nodes().any(|node| is_old(self.world, node))
+            && self.raise_feature_level() == Some(AdminReply::Done)
+        {
+            Promise::Stability.fail("the feature level was raised while an old node was a member");
+        }
+        self.world.builds = Builds::New;
+        for id in self.world.everyone() {
+            if is_old(self.world, id) {
+                self.world.stop(id);
+            }
+        }
+        self.demand_recovery(false);
+        self.tell(AdminRequest::RaiseFeatureLevel(NEW.highest));
     }
 
     pub fn await_service(&mut self) {
         let is_formed = |world: &World| world.observer.map.is_formed();
-        if !self.run_until(self.recovery_timeout(), is_formed) {
+        let limit = self.world.recovery_timeout();
+        if !self.world.run_until(limit, is_formed) {
             Promise::Recovery.fail("the cluster did not form");
         }
     }
 
-    pub fn read_keys(&mut self, wanted: impl Fn(&Key) -> bool) {
-        let requests: Vec<_> = self
-            .keys(wanted)
-            .into_iter()
-            .map(|key| self.workload.read(key))
-            .collect();
-        let client = self.begin(&requests);
-        self.finish(client, self.recovery_timeout());
-    }
-
-    pub fn write_keys(&mut self, wanted: impl Fn(&Key) -> bool) {
-        let keys = self.keys(wanted).into_iter();
-        let requests: Vec<_> = keys
-            .map(|key| self.workload.write(key, &mut self.rng))
-            .collect();
-        let client = self.begin(&requests);
-        self.finish(client, self.recovery_timeout());
-    }
-
-    pub fn keys(&self, wanted: impl Fn(&Key) -> bool) -> Vec<usize> {
-        (0..self.workload.keys.len())
-            .filter(|&key| wanted(&self.workload.keys[key]))
-            .collect()
-    }
-
     /// Every key must be readable and writable, and the cluster as safe as a new one. Logs may stay
-    /// incomplete only if `may_have_lost`, or by rule: proof-of-end; accepting their loss must then finish the
-    /// job.
+    /// incomplete only if `may_have_lost`, or if their ends cannot be proven (rule: proof-of-end).
+    /// Accepting their loss must then finish the job.
     pub fn demand_recovery(&mut self, may_have_lost: bool) {
         self.await_health(may_have_lost);
-        self.read_keys(|_| true);
-        let crowded = self.setup.crowded;
+        self.world.read_keys(|_| true);
+        let crowded = self.world.setup.crowded;
         let is_ballast = |key: &Key| crowded && key.kind == KeyKind::Cold;
-        let deletions = self.keys(is_ballast).into_iter().map(|key| Request {
-            key,
-            command: Command::Delete,
-        });
-        self.begin(&deletions.collect::<Vec<_>>());
-        (0..self.clients.len())
-            .for_each(|client| drop(self.finish(client, self.recovery_timeout())));
-        self.write_keys(|key| !is_ballast(key));
+        self.begin_deleting(is_ballast);
+        self.world.finish_all(self.world.recovery_timeout());
+        self.world.write_keys(|key| !is_ballast(key));
         self.await_health(false);
     }
 
-    /// (rule: store-never-goes-back) restarted on a store that has lost writes, every coordinator must wait, and write
-    /// nothing to it. The true store is put back afterwards.
+    /// Deletes the hashes of a healthy cluster, and demands that soon no master holds anything live
+    /// but the keys that are left and their receipts.
+    pub fn demand_clean_memory(&mut self) {
+        let client = self.begin_deleting(|key| key.kind == KeyKind::Hash);
+        let timeout = self.world.timeout();
+        self.world.finish(client, timeout * SWEEP_TIMEOUTS);
+        let deadline = self.world.now + timeout * SWEEP_TIMEOUTS;
+        while let Err(complaint) = self.world.nodes().try_for_each(|it| self.audit_memory(it)) {
+            if self.world.now > deadline {
+                Promise::Limits.fail(complaint);
+            }
+            self.world.run_for(timeout / 2);
+        }
+    }
+
+    /// Coordinators that are restarted on a store that has lost writes must wait, and write nothing
+    /// to it (rule: store-never-goes-back). The true store is put back afterwards.
     pub fn demand_refusal_of(&mut self, old: Store) {
         self.demand_refusal_while(old, |_| {});
     }
 
     /// The same, with further faults that begin as the coordinators start.
     pub fn demand_refusal_while(&mut self, old: Store, faults: impl FnOnce(&mut World)) {
-        let counter = old.counter;
+        let (world, counter) = (&mut *self.world, old.counter);
         tracing::info!("the store goes back to counter {counter}");
-        self.coordinators().for_each(|id| self.kill(id));
-        let present = std::mem::replace(&mut self.store, old);
-        self.end_faults();
-        faults(self);
+        world.coordinators().for_each(|id| world.kill(id));
+        let present = std::mem::replace(&mut world.store, old);
+        world.end_faults();
+        faults(world);
         let was_written = |world: &World| world.store.counter != counter;
-        if self.run_until(self.recovery_timeout(), was_written) {
-            Promise::Stability.fail("a coordinator accepts an old store".to_string());
+        if world.run_until(world.recovery_timeout(), was_written) {
+            Promise::Stability.fail("a coordinator accepts an old store");
         }
-        self.store = present;
+        world.store = present;
     }
 
     fn await_health(&mut self, may_have_lost: bool) {
-        let (mut deadline, mut complete_at) = (self.now + self.recovery_timeout(), self.now);
+        let limit = self.world.recovery_timeout();
+        let (mut deadline, mut complete_at) = (self.world.now + limit, self.world.now);
         loop {
-            // One that was asked to stop may have taken its time.
-            self.everyone().for_each(|id| self.start(id));
-            let draining = self
-                .observer
-                .map
-                .up()
-                .filter(|member| member.duty == Duty::Draining);
-            for node in draining
-                .map(|member| id_of(member.profile.peer_addr))
-                .collect::<Vec<_>>()
-            {
-                self.drain(node, true);
-            }
+            self.call_everyone_back();
             let status = self.status();
-            let Err(complaint) = self.check_health(status.as_ref()) else {
+            let Err(complaint) = health::check(self.world, status.as_ref()) else {
                 return;
             };
             tracing::info!("not healthy yet: {complaint}");
             let incomplete = status.map(|status| status.incomplete).unwrap_or_default();
-            let is_excused = |lost: &IncompleteLog| {
-                may_have_lost || self.observer.is_known_limit(lost) || self.awaits_the_gone(lost)
-            };
+            let is_excused = |lost| may_have_lost || health::is_excused(self.world, lost);
             if incomplete.is_empty() {
-                complete_at = self.now;
-            } else if self.now - complete_at > self.timeout() * LOST_AFTER
+                complete_at = self.world.now;
+            } else if self.world.now - complete_at > self.world.timeout() * LOST_AFTER
                 && incomplete.iter().all(is_excused)
             {
                 self.accept_losses(&incomplete);
-                self.observer.known_limits_met += if may_have_lost {
-                    0
-                } else {
-                    incomplete.len() as u64
-                };
-                (deadline, complete_at) = (self.now + self.recovery_timeout(), self.now);
+                if !may_have_lost {
+                    self.world.observer.known_limits_met += incomplete.len() as u64;
+                }
+                (deadline, complete_at) = (self.world.now + limit, self.world.now);
             }
-            if self.now > deadline {
+            if self.world.now > deadline {
                 Promise::Recovery.fail(complaint);
             }
         }
     }
 
-    /// (rule: proof-of-end) once none of a head's backups has run without a break, all three must answer. If one
-    /// is gone for good, only an operator can end the wait.
-    fn awaits_the_gone(&self, lost: &IncompleteLog) -> bool {
-        let mut heads = self.observer.heads.get(&lost.log).into_iter().flatten();
-        !lost.end_proven
-            && heads.any(|head| {
-                let backups = self.observer.backups(head);
-                let has_ended = |&id: &Id| {
-                    self.processes[id].is_gone || self.observer.ended[id] >= head.opened_at
-                };
-                backups.iter().any(|&id| self.processes[id].is_gone)
-                    && backups.iter().all(has_ended)
-            })
-    }
-
-    fn check_health(&self, status: Option<&Status>) -> Result<(), String> {
-        let is_stopping = |place: &&Place| {
-            place
-                .process
-                .as_ref()
-                .is_none_or(|process| process.may_exit)
-        };
-        if let Some(place) = self
-            .processes
-            .iter()
-            .filter(|place| !place.is_gone)
-            .find(is_stopping)
-        {
-            return Err(format!("{} has yet to stop and start again", place.name));
+    /// Cancels all drains, and starts any process that has taken its time to stop.
+    fn call_everyone_back(&mut self) {
+        self.world.everyone().for_each(|id| self.world.start(id));
+        let members = self.world.observer.map.up();
+        let draining = members.filter(|member| member.duty == Duty::Draining);
+        for node in Vec::from_iter(draining.map(|member| id_of(member.profile.peer_addr))) {
+            self.drain(node, true);
         }
-        let status = status.ok_or("no coordinator answers")?;
-        if !status.incomplete.is_empty() {
-            let mut logs: Vec<_> = status.incomplete.iter().collect();
-            logs.sort_by_key(|lost| self.observer.is_known_limit(lost));
-            let IncompleteLog {
-                log,
-                end_proven,
-                missing_segments,
-                ..
-            } = logs[0];
-            let what = if *end_proven {
-                format!("lacks {missing_segments:?}")
-            } else {
-                "has no proven end".into()
-            };
-            return Err(format!("log {log} {what} ({} incomplete)", logs.len()));
-        }
-        if status.nodes.len() < self.setup.nodes || status.slots_served < SLOT_COUNT {
-            let healths = status.nodes.iter().filter_map(|node| node.health);
-            let free = healths.map(|it| it.capacity_bytes as i64 - it.live_bytes as i64);
-            let free: Vec<_> = free.collect();
-            let unfinished = self
-                .observer
-                .map
-                .assignments()
-                .filter(|it| !it.sources.is_empty());
-            let unfinished: Vec<_> = unfinished.take(3).collect();
-            return Err(format!(
-                "{} nodes serve {} slots, with {free:?} bytes free; unfinished: {unfinished:?}",
-                status.nodes.len(),
-                status.slots_served
-            ));
-        }
-        for node in &status.nodes {
-            if self.processes[id_of(node.member.profile.peer_addr)].is_gone && !node.member.up {
-                continue;
-            }
-            let is_well = node.health.is_some_and(|health| !health.is_copying());
-            if !node.member.up || node.member.duty != Duty::Full || !is_well {
-                return Err(format!(
-                    "{} is unwell: up {}, {:?}",
-                    node.member.profile.name, node.member.up, node.health
-                ));
-            }
-        }
-        if let Some(assignment) = self
-            .observer
-            .map
-            .assignments()
-            .find(|assignment| !assignment.sources.is_empty())
-        {
-            return Err(format!("sources are left: {assignment:?}"));
-        }
-        self.audit_replicas()
     }
 
     fn accept_losses(&mut self, incomplete: &[IncompleteLog]) {
         let is_lost = |key: &Key| {
-            incomplete
-                .iter()
-                .flat_map(|lost| &lost.slots)
-                .any(|slots| slots.contains(key.slot))
+            let mut ranges = incomplete.iter().flat_map(|lost| &lost.slots);
+            ranges.any(|slots| slots.contains(key.slot))
         };
-        self.read_keys(|key| !is_lost(key));
-        self.keys(is_lost)
-            .into_iter()
-            .for_each(|key| self.forfeit(key));
+        self.world.read_keys(|key| !is_lost(key));
+        for key in self.world.keys(is_lost) {
+            self.world.forfeit(key);
+        }
         for lost in incomplete {
             tracing::info!("the operator accepts the loss of {lost:?}");
-            self.observer.losses_accepted += 1;
+            self.world.observer.losses_accepted += 1;
             self.ask(&AdminRequest::AcceptLoss(lost.log));
         }
     }
 
-    pub(crate) fn tell(&mut self, request: &AdminRequest) {
-        for to in self.coordinators() {
-            let message = ToCoordinator::Admin(request.clone()).into();
-            self.transmit(Box::new(Packet {
-                from: OPERATOR,
-                to,
-                cluster: ClusterId::UNKNOWN,
-                message,
-            }));
-        }
+    /// Returns the client that deletes those keys.
+    fn begin_deleting(&mut self, wanted: impl Fn(&Key) -> bool) -> usize {
+        let (keys, command) = (self.world.keys(wanted).into_iter(), Command::Delete);
+        let deletions = Vec::from_iter(keys.map(|key| Request { key, command }));
+        self.world.begin(&deletions)
     }
 
-    fn recovery_timeout(&self) -> Duration {
-        self.timeout() * RECOVERY_TIMEOUTS
+    fn audit_memory(&mut self, node: Id) -> Result<(), String> {
+        let audit = MemoryAudit::new(self.world, node);
+        let log = self.world.log_in_memory(node);
+        log.map_or(Ok(()), |log| audit.check(log))
+    }
+
+    fn tell(&mut self, request: AdminRequest) {
+        let message = ToCoordinator::Admin(request).into();
+        self.world.tell_coordinators(OPERATOR, message);
     }
 }

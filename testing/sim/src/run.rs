@@ -41,8 +41,8 @@ pub fn run_script(setup: Setup, script: impl FnOnce(&mut World)) -> Result<Summa
     // A wrong answer is the worse news, and often the cause of whatever else went wrong.
     Failure::catch(|| world.check_history()).and(story)?;
     Ok(Summary {
-        fingerprint: world.fingerprint,
-        events: world.events,
+        fingerprint: world.agenda().fingerprint(),
+        events: world.agenda().events_happened(),
         simulated: Duration::from_nanos(world.now.0),
         deaths: world.observer.deaths.len() as u64,
         losses_accepted: world.observer.losses_accepted,
@@ -55,7 +55,7 @@ pub fn run_script(setup: Setup, script: impl FnOnce(&mut World)) -> Result<Summa
 pub fn storms(world: &mut World) {
     let mut nemesis = Nemesis::new(world);
     if !world.rng.one_in(16) {
-        world.await_service();
+        world.operator().await_service();
         world.write_keys(|key| key.kind == KeyKind::Cold);
     }
     let old_store = world.store.clone();
@@ -72,18 +72,20 @@ pub fn storms(world: &mut World) {
         let aftermath = world.rng.up_to(world.timeout());
         world.run_for(aftermath);
         world.end_load();
-        world.demand_recovery(nemesis.budget.is_exceeded());
+        world
+            .operator()
+            .demand_recovery(nemesis.budget.is_exceeded());
         if world.setup.mixed_builds && storms_left == 1 {
-            world.finish_upgrade();
+            world.operator().finish_upgrade();
         }
     }
     // Nodes learn the store's counter from heartbeats.
     if world.rng.one_in(16) && (1..world.store.counter).contains(&old_store.counter) {
         world.run_for(world.setup.timing.heartbeat() * 2);
-        world.demand_refusal_of(old_store);
+        world.operator().demand_refusal_of(old_store);
         world.end_faults();
     }
-    world.demand_clean_memory();
+    world.operator().demand_clean_memory();
 }
 
 pub(crate) fn add_clients(world: &mut World) {

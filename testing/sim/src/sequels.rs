@@ -19,7 +19,8 @@ pub type Sequel = (&'static str, Setup, fn(&mut World));
 const FAILOVER_TIMEOUTS: u32 = 10;
 const FILL_ROUNDS_MAX: u32 = 14;
 const FULL_PERCENT: RangeInclusive<u64> = 85..=90;
-/// With fewer nodes and larger slots, rule: room-for-failures may stop the filling this early.
+/// With fewer nodes and larger slots, the limit on growth may stop the filling this early
+/// (rule: room-for-failures).
 const SMALL_FULL_PERCENT_MIN: u64 = 75;
 
 pub fn of(seed: u64) -> Option<Sequel> {
@@ -37,8 +38,8 @@ pub fn of(seed: u64) -> Option<Sequel> {
 
 /// One or two servers, and all but one coordinator, may die for good.
 fn lasting_deaths(world: &mut World) {
-    world.await_service();
-    world.demand_recovery(false);
+    world.operator().await_service();
+    world.operator().demand_recovery(false);
     let spare = (world.setup.machines - COPIES - 1).min(2);
     let mut machines: Vec<_> = (0..world.setup.machines).collect();
     world.rng.shuffle(&mut machines);
@@ -67,20 +68,20 @@ fn lasting_deaths(world: &mut World) {
         demand_failover(world);
     }
     world.end_load();
-    world.demand_recovery(false);
-    world.demand_clean_memory();
+    world.operator().demand_recovery(false);
+    world.operator().demand_clean_memory();
 }
 
 /// After a storm in which whole racks fail too, one rack is gone for good.
 fn lost_rack(world: &mut World) {
-    world.await_service();
-    world.demand_recovery(false);
+    world.operator().await_service();
+    world.operator().demand_recovery(false);
     add_clients(world);
     let (mut nemesis, duration) = (Nemesis::new(world), world.timeout() * world.rng.u32(..16));
     nemesis.storm(world, duration);
     world.end_faults();
     world.end_load();
-    world.demand_recovery(false);
+    world.operator().demand_recovery(false);
 
     add_clients(world);
     let before = world.rng.up_to(world.timeout() * 4);
@@ -91,8 +92,8 @@ fn lost_rack(world: &mut World) {
     }
     demand_failover(world);
     world.end_load();
-    world.demand_recovery(false);
-    world.demand_clean_memory();
+    world.operator().demand_recovery(false);
+    world.operator().demand_clean_memory();
 }
 
 /// Every key must be read soon.
@@ -109,10 +110,10 @@ fn demand_failover(world: &mut World) {
         .for_each(|reader| drop(world.finish(reader, deadline - world.now)));
 }
 
-/// Every node is 85 to 90% full. Then comes a storm, or one node dies for good, for which rule: room-for-failures
-/// has kept room.
+/// Every node is 85 to 90% full. Then comes a storm, or one node dies for good, for which the
+/// cluster has kept room (rule: room-for-failures).
 fn full_cluster(world: &mut World) {
-    world.await_service();
+    world.operator().await_service();
     world.write_keys(|_| true);
     fill(world);
     add_clients(world);
@@ -130,11 +131,12 @@ fn full_cluster(world: &mut World) {
         world.end_faults();
     }
     world.end_load();
-    world.demand_recovery(false);
-    world.demand_clean_memory();
+    world.operator().demand_recovery(false);
+    world.operator().demand_clean_memory();
 }
 
-/// Adds cold keys until each node has its share, or rule: room-for-failures keeps the rest of its memory free.
+/// Adds cold keys until each node has its share, or must keep the rest of its memory free
+/// (rule: room-for-failures).
 fn fill(world: &mut World) {
     let percent = world.rng.u64(FULL_PERCENT);
     let mut tags = 0..;

@@ -2,13 +2,10 @@
 //!
 //! An old build is this one, capped at its lowest level.
 
-use crate::failure::Promise;
-use crate::world::{Id, World};
 use fastrand::Rng;
 use scatterback_protocol::FeatureLevels;
-use scatterback_protocol::admin::{AdminReply, AdminRequest};
 
-const NEW: FeatureLevels = FeatureLevels::OF_THIS_BUILD;
+pub(crate) const NEW: FeatureLevels = FeatureLevels::OF_THIS_BUILD;
 const OLD: FeatureLevels = FeatureLevels {
     highest: NEW.lowest,
     ..NEW
@@ -32,31 +29,5 @@ impl Builds {
             Builds::New => true,
         };
         if is_new { NEW } else { OLD }
-    }
-}
-
-impl World {
-    pub fn raise_feature_level(&mut self) -> Option<AdminReply> {
-        self.ask(&AdminRequest::RaiseFeatureLevel(NEW.highest))
-    }
-
-    /// Replaces the old processes of a healthy cluster, and asks for the new level. It does not
-    /// wait for the nodes to hear of that level, so faults may strike while only some of them use
-    /// it.
-    pub fn finish_upgrade(&mut self) {
-        let is_old = |world: &World, id: Id| world.processes[id].feature_levels != NEW;
-        if self.nodes().any(|node| is_old(self, node))
-            && self.raise_feature_level() == Some(AdminReply::Done)
-        {
-            Promise::Stability.fail("the feature level was raised while an old node was a member");
-        }
-        self.builds = Builds::New;
-        for id in self.everyone() {
-            if is_old(self, id) {
-                self.stop(id);
-            }
-        }
-        self.demand_recovery(false);
-        self.tell(&AdminRequest::RaiseFeatureLevel(NEW.highest));
     }
 }

@@ -1,39 +1,69 @@
-//! Time, and everything that happens in it.
+//! The world moves time, passes each event to the part that it concerns, and offers scripts their
+//! vocabulary. The parts own their state:
+//!
+//! | part | what it owns |
+//! |---|---|
+//! | `Agenda` | the events that are yet to happen |
+//! | [`Place`] | one node's or coordinator's disk, power and wall clock, and its [`Process`] |
+//! | `Network` | the messages between peers, and the obstacles in their way |
+//! | `Sockets` | the connections between clients and nodes |
+//! | [`Store`], `StoreLink` | the coordinators' records, and the failures of requests for them |
+//! | `Client`, `Listener` | one client's requests and replies |
+//! | [`Workload`], [`Observer`] | what the clients have seen, and what the peers have said |
 
+pub(crate) mod agenda;
+mod clock;
+pub(crate) mod context;
 pub mod costs;
 pub mod disk;
-mod faults;
 pub mod network;
+pub mod place;
 pub mod process;
+mod program;
 mod replication_thread;
+pub(crate) mod sockets;
 pub mod store;
+mod thread;
 
-use crate::clients::listeners::Listener;
-use crate::clients::socket::{Socket, SocketEvent};
-use crate::clients::{Client, Workload};
+use crate::audit::ReplicaAudit;
+use crate::clients::{Client, Habits, Key, Listener, Reply, Request, Role, Surroundings};
+use crate::clients::{TOTALS_CHANNEL, Workload};
 use crate::failure::Promise;
 use crate::observer::Observer;
+use crate::operator::Operator;
 use crate::setup::Setup;
 use crate::upgrade::Builds;
+use agenda::{Agenda, Event};
+use context::Context;
+use costs::Costs;
+use disk::{Disk, DiskTrouble};
 use fastrand::Rng;
-use network::{Network, Packet};
-use process::{Place, Process};
-use scatterback_protocol::disk::DiskLane;
+use network::{Fate, Network, OPERATOR, Packet, Tripwire, peer_addr};
+use place::{Exit, Place};
+use process::{Links, Process, Step};
+use scatterback_log::Log;
+use scatterback_protocol::disk::FileName;
 use scatterback_protocol::machine::Input;
-use scatterback_protocol::store::StoreRequest;
-use scatterback_protocol::{FeatureLevels, Time};
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use scatterback_protocol::message::{Lane, Message, ToCoordinator};
+use scatterback_protocol::takeover::{Read, ReadPart};
+use scatterback_protocol::{ClusterId, Time};
+use sockets::{Arrival, Caller, SocketEvent, Sockets};
 use std::ops::Range;
 use std::time::Duration;
-use store::Store;
+use store::{Store, StoreLink};
 
 /// Numbers the nodes from 0, and then the coordinators.
 pub type Id = usize;
 
+pub(crate) const WALL_ORIGIN_MS: u64 = 1_800_000_000_000;
+const FOREVER: Duration = Duration::from_secs(3600);
+/// In failure timeouts: how long each stage of a recovery may take.
+const RECOVERY_TIMEOUTS: u32 = 100;
+
+/// Scripts may look at and tamper with the public fields.
 pub struct World {
     pub setup: Setup,
-    pub costs: costs::Costs,
+    pub costs: Costs,
     pub now: Time,
     pub rng: Rng,
     pub processes: Vec<Place>,
@@ -42,104 +72,72 @@ pub struct World {
     pub observer: Observer,
     pub workload: Workload,
     /// The processes that ended because they were asked or allowed to.
-    pub exits: Vec<(Id, Result<(), String>)>,
-    pub events: u64,
-    /// Sums up the run so far, to show that a seed replays.
-    pub fingerprint: u64,
-    pub(crate) clients: Vec<Client>,
-    pub(crate) listeners: Vec<Listener>,
-    pub(crate) sockets: Vec<Socket>,
-    /// For each node, the sockets with which it has something to do.
-    pub(crate) open_sockets: Vec<Vec<Option<usize>>>,
-    network: Network,
-    queues: costs::Queues,
-    store_trouble: (u32, Time),
+    pub exits: Vec<(Id, Exit)>,
     agenda: Agenda,
-    /// The packet that [`run_until_sent`](Self::run_until_sent) was waiting for.
-    tripped: Option<Packet>,
+    network: Network,
+    sockets: Sockets,
+    store_link: StoreLink,
+    clients: Vec<Client>,
+    listeners: Vec<Listener>,
 }
 
 /// One run of a process, in which a node may have several incarnations. What is meant for it never
 /// reaches the next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Incarnation {
-    pub id: Id,
+    id: Id,
     starts: u32,
 }
 
-pub(crate) enum Event {
-    Turn(Id),
-    ReplicationTurn(Id),
-    Start(Id),
-    Input(Incarnation, Box<Input>),
-    Packet(Box<Packet>),
-    ObstacleEnds,
-    DiskJob(Incarnation, DiskLane),
-    Store(Option<Incarnation>, StoreRequest),
-    Socket(usize, SocketEvent),
-    Client(usize),
+/// Lends a [`Context`]. A method would borrow the part that is to use it too.
+macro_rules! context {
+    ($world:ident) => {
+        Context {
+            now: $world.now,
+            setup: &$world.setup,
+            costs: &$world.costs,
+            rng: &mut $world.rng,
+            agenda: &mut $world.agenda,
+            observer: &mut $world.observer,
+        }
+    };
 }
 
-/// Events by time, and then in the order in which they were scheduled.
-#[derive(Default)]
-struct Agenda {
-    times: BinaryHeap<Reverse<(Time, u32, u32)>>,
-    events: Vec<Option<Event>>,
-    free: Vec<u32>,
-    scheduled: u32,
+/// Lends [`Surroundings`] in the same way.
+macro_rules! surroundings {
+    ($world:ident) => {
+        Surroundings {
+            cx: context!($world),
+            sockets: &mut $world.sockets,
+            places: &$world.processes,
+            workload: &mut $world.workload,
+        }
+    };
 }
 
-type Tripwire<'a> = dyn FnMut(&Packet) -> bool + 'a;
-
-pub(crate) const WALL_ORIGIN_MS: u64 = 1_800_000_000_000;
-
-/// A hundred times what a run needs. More means that something spins or floods.
-const EVENTS_MAX: u64 = 20_000_000;
-
+/// Time, and who is in the world.
 impl World {
     /// All processes have just been started.
     pub fn new(setup: Setup) -> World {
-        let mut rng = Rng::with_seed(setup.seed);
-        let place = |name, machine| Place {
-            name,
-            machine,
-            disk: Default::default(),
-            has_power: true,
-            is_gone: false,
-            boot_id: 1,
-            wall_origin_ms: WALL_ORIGIN_MS,
-            starts: 0,
-            feature_levels: FeatureLevels::OF_THIS_BUILD,
-            exit_secret: None,
-            process: None,
-        };
-        let nodes = (0..setup.nodes).map(|id| place(format!("n{id}"), id % setup.machines));
-        let coordinators = (0..setup.coordinators)
-            .map(|index| place(format!("c{}", setup.nodes + index), setup.machines + index));
-        let processes: Vec<_> = nodes.chain(coordinators).collect();
+        let (mut rng, count) = (Rng::with_seed(setup.seed), setup.nodes + setup.coordinators);
         let mut world = World {
+            costs: Costs::default(),
             now: Time(0),
+            processes: (0..count).map(|id| Place::new(&setup, id)).collect(),
             builds: match setup.mixed_builds {
                 true => Builds::Mixed(Rng::with_seed(setup.seed.rotate_left(32))),
                 false => Builds::New,
             },
             store: Store::default(),
-            observer: Observer::new(processes.len()),
+            observer: Observer::new(count),
             workload: Workload::new(&setup, &mut rng),
             exits: Vec::new(),
-            events: 0,
-            fingerprint: 0,
+            agenda: Agenda::default(),
+            network: Network::default(),
+            sockets: Sockets::new(count),
+            store_link: StoreLink::default(),
             clients: Vec::new(),
             listeners: Vec::new(),
-            sockets: Vec::new(),
-            open_sockets: vec![Vec::new(); processes.len()],
-            network: Network::default(),
-            costs: Default::default(),
-            queues: Default::default(),
-            store_trouble: (0, Time(0)),
-            agenda: Agenda::default(),
-            tripped: None,
-            processes,
             rng,
             setup,
         };
@@ -155,7 +153,7 @@ impl World {
     pub fn run_until(&mut self, limit: Duration, mut done: impl FnMut(&World) -> bool) -> bool {
         let end = self.now + limit;
         while !done(self) {
-            if !self.next_event(end, &mut |_| false) {
+            if !self.next_event(end, &mut Tripwire::new(&mut |_| false)) {
                 return false;
             }
         }
@@ -168,14 +166,26 @@ impl World {
         limit: Duration,
         mut wanted: impl FnMut(&Packet) -> bool,
     ) -> Option<Packet> {
-        let end = self.now + limit;
-        while self.tripped.is_none() && self.next_event(end, &mut wanted) {}
-        self.tripped.take()
+        let (end, mut tripwire) = (self.now + limit, Tripwire::new(&mut wanted));
+        while self.next_event(end, &mut tripwire) {
+            if let Some(packet) = tripwire.take_packet() {
+                return Some(packet);
+            }
+        }
+        None
     }
 
     /// The failure timeout, in which all the simulator's times are reckoned.
     pub fn timeout(&self) -> Duration {
         self.setup.timing.failure_timeout
+    }
+
+    pub(crate) fn recovery_timeout(&self) -> Duration {
+        self.timeout() * RECOVERY_TIMEOUTS
+    }
+
+    pub(crate) fn agenda(&self) -> &Agenda {
+        &self.agenda
     }
 
     pub fn nodes(&self) -> Range<Id> {
@@ -199,93 +209,454 @@ impl World {
 
     pub fn in_rack(&self, rack: usize) -> Vec<Id> {
         let machines = self.machines_in(rack).into_iter();
-        machines
-            .flat_map(|machine| self.on_machine(machine))
-            .collect()
+        machines.flat_map(|it| self.on_machine(it)).collect()
     }
 
     pub fn on_machine(&self, machine: usize) -> Vec<Id> {
-        self.everyone()
-            .filter(|&id| self.processes[id].machine == machine)
-            .collect()
+        let is_there = |&id: &Id| self.processes[id].machine == machine;
+        self.everyone().filter(is_there).collect()
     }
 
     pub fn is_running(&self, id: Id) -> bool {
-        self.processes[id].process.is_some()
+        self.processes[id].is_running()
     }
 
-    pub(crate) fn incarnation(&self, id: Id) -> Incarnation {
-        Incarnation {
-            id,
-            starts: self.processes[id].starts,
-        }
+    /// None unless the node is running, and has joined.
+    pub fn log_in_memory(&mut self, node: Id) -> Option<&Log> {
+        self.process(node)?.log()
     }
 
-    pub(crate) fn process(&mut self, incarnation: Incarnation) -> Option<&mut Process> {
-        let place = &mut self.processes[incarnation.id];
-        place
-            .process
-            .as_mut()
-            .filter(|_| place.starts == incarnation.starts)
+    /// Each segment of each living log must be intact on three other machines, and no other replica
+    /// file may be left.
+    pub fn audit_replicas(&self) -> Result<(), String> {
+        ReplicaAudit::new(&self.setup, &self.processes).check(&self.observer)
     }
 
-    pub(crate) fn schedule(&mut self, delay: Duration, event: Event) {
-        let Agenda {
-            times,
-            events,
-            free,
-            scheduled,
-        } = &mut self.agenda;
-        let index = free.pop().unwrap_or_else(|| {
-            events.push(None);
-            events.len() as u32 - 1
-        });
-        events[index as usize] = Some(event);
-        *scheduled += 1;
-        times.push(Reverse((self.now + delay, *scheduled, index)));
+    pub fn operator(&mut self) -> Operator<'_> {
+        Operator::new(self)
     }
 
-    pub(crate) fn add_to_fingerprint(&mut self, value: u64) {
-        self.fingerprint =
-            (self.fingerprint.rotate_left(23) ^ value).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-    }
-
-    fn deliver_after(&mut self, delay: Duration, to: Incarnation, input: Input) {
-        self.schedule(delay, Event::Input(to, Box::new(input)));
+    fn process(&mut self, id: Id) -> Option<&mut Process> {
+        self.processes[id].process.as_mut()
     }
 
     /// Returns false, and moves to `end`, if nothing happens before that.
     fn next_event(&mut self, end: Time, tripwire: &mut Tripwire) -> bool {
-        let Some(&Reverse((at, order, index))) =
-            self.agenda.times.peek().filter(|next| next.0.0 <= end)
-        else {
-            self.now = end;
-            crate::trace::set_time(end);
-            return false;
-        };
-        self.agenda.times.pop();
-        self.agenda.free.push(index);
-        (self.now, self.events) = (at, self.events + 1);
-        crate::trace::set_time(at);
-        self.add_to_fingerprint(at.0 ^ u64::from(order) << 40);
-        if self.events > EVENTS_MAX {
-            Promise::Stability.fail("the cluster is busy without end");
-        }
-        match self.agenda.events[index as usize]
-            .take()
-            .expect("each event happens once")
-        {
-            Event::Turn(id) => self.turn(id, tripwire),
-            Event::ReplicationTurn(id) => self.replication_turn(id, tripwire),
+        let next = self.agenda.take_next(end);
+        self.now = next.as_ref().map_or(end, |&(at, _)| at);
+        crate::trace::set_time(self.now);
+        let Some((_, event)) = next else { return false };
+        let cx = &mut context!(self);
+        match event {
+            Event::Turn(id) => self.give_turn(id, tripwire, Place::turn),
+            Event::ReplicationTurn(id) => self.give_turn(id, tripwire, Place::replication_turn),
             Event::Start(id) => self.start(id),
-            Event::Input(incarnation, input) => self.deliver(incarnation, *input),
+            Event::Input(to, input) => self.processes[to.id].deliver(cx, to, *input),
             Event::Packet(packet) => self.packet_arrives(*packet),
-            Event::ObstacleEnds => self.obstacle_ends(),
-            Event::DiskJob(incarnation, lane) => self.finish_job(incarnation, lane),
-            Event::Store(asker, request) => self.store_executes(asker, request),
-            Event::Socket(socket, event) => self.socket_event(socket, event),
-            Event::Client(client) => self.client_wakes(client),
+            Event::ObstacleEnds => self.network.obstacle_ends(cx),
+            Event::DiskJob(owner, lane) => {
+                self.processes[owner.id].finish_job(cx, &mut self.workload.values, owner, lane)
+            }
+            Event::Store(asker, request) => {
+                let reply = self.store.execute(request);
+                if let Some(asker) = asker {
+                    self.store_link.reply(cx, asker, reply);
+                }
+            }
+            Event::Socket(socket, event) => self.socket_event_arrives(socket, event),
+            Event::Client(client) => self.clients[client].wake(&mut surroundings!(self)),
         }
         true
+    }
+
+    fn give_turn(
+        &mut self,
+        id: Id,
+        tripwire: &mut Tripwire,
+        turn: fn(&mut Place, &mut Context, &mut Links) -> Option<Exit>,
+    ) {
+        let mut links = Links {
+            network: &mut self.network,
+            sockets: &mut self.sockets,
+            store: &self.store_link,
+            tripwire,
+        };
+        if let Some(exit) = turn(&mut self.processes[id], &mut context!(self), &mut links) {
+            self.exits.push((id, exit));
+            self.kill(id);
+        }
+    }
+
+    fn packet_arrives(&mut self, packet: Packet) {
+        let (from, to) = (packet.from, packet.to);
+        if to == OPERATOR {
+            return self.observer.operator_receives(packet.message);
+        }
+        let place = &mut self.processes[to];
+        if let Some(process) = &mut place.process {
+            let input = Input::Message {
+                from: peer_addr(from),
+                cluster: packet.cluster,
+                message: packet.message,
+            };
+            process.deliver(&mut context!(self), input);
+        } else if place.has_power() && from != OPERATOR && packet.message.lane() == Lane::Urgent {
+            self.hint(from, to, true);
+        }
+    }
+
+    fn socket_event_arrives(&mut self, socket: usize, event: SocketEvent) {
+        let cx = &mut context!(self);
+        match self.sockets.arrive(cx, &self.processes, socket, event) {
+            Some(Arrival::AtNode(id)) => {
+                let process = self.processes[id].process.as_mut();
+                process.expect("its socket is open").wake(cx)
+            }
+            Some(Arrival::Replies(Caller::Client(client), bytes)) => {
+                self.clients[client].receive(&mut surroundings!(self), socket, &bytes)
+            }
+            Some(Arrival::Replies(Caller::Listener(listener), bytes)) => {
+                self.listeners[listener].receive(&mut surroundings!(self), &bytes)
+            }
+            Some(Arrival::ClosedBy(node, Caller::Client(client))) => {
+                self.clients[client].lose_socket(&mut surroundings!(self), node, socket)
+            }
+            Some(Arrival::ClosedBy(_, Caller::Listener(_))) | None => {}
+        }
+    }
+}
+
+/// What a script can do to processes, machines, disks, the store and the network.
+impl World {
+    /// Does nothing if the process is running, or is gone for good.
+    pub fn start(&mut self, id: Id) {
+        if self.is_running(id) || self.processes[id].is_gone() {
+            return;
+        }
+        let may_found_cluster = id >= self.setup.nodes && self.store.counter == 0;
+        let feature_levels = self.builds.choose(may_found_cluster);
+        self.processes[id].start(&mut context!(self), feature_levels);
+        for neighbour in self.on_machine(self.processes[id].machine) {
+            self.processes[neighbour].regain_power();
+        }
+    }
+
+    pub fn start_after(&mut self, id: Id, delay: Duration) {
+        self.agenda.add(self.now + delay, Event::Start(id));
+    }
+
+    /// Ends the process at once. Its kernel closes its connections, and keeps what it wrote.
+    pub fn kill(&mut self, id: Id) {
+        if !self.is_running(id) {
+            return;
+        }
+        tracing::info!("{} ends", self.processes[id].name);
+        let cx = &mut context!(self);
+        self.sockets.reset(cx, id);
+        self.processes[id].end_process(cx, &mut self.workload.values);
+        for peer in self.everyone() {
+            if self.network.are_connected(id, peer) {
+                self.hint(peer, id, false);
+            }
+        }
+        // The watcher's messages meet the same obstacles as the node's.
+        if let Some(secret) = self.processes[id].witness_exit(&self.setup) {
+            self.tell_coordinators(id, ToCoordinator::Exited { secret }.into());
+        }
+    }
+
+    pub fn stop(&mut self, id: Id) {
+        tracing::info!("{} is asked to stop", self.processes[id].name);
+        if let Some(process) = &mut self.processes[id].process {
+            process.may_exit = true;
+            process.deliver(&mut context!(self), Input::Stop);
+        }
+    }
+
+    /// Takes effect when the process next comes to that step.
+    pub fn pause(&mut self, id: Id, before: Step, duration: Duration) {
+        if let Some(process) = self.process(id) {
+            process.pause(before, duration);
+        }
+    }
+
+    pub fn resume(&mut self, id: Id) {
+        if let Some(process) = &mut self.processes[id].process {
+            process.resume(&mut context!(self));
+        }
+    }
+
+    /// Stalls only the serving thread, at once. A node that has no other is simply paused.
+    pub fn stall_serving_thread(&mut self, id: Id, duration: Duration) {
+        let until = self.now + duration;
+        if let Some(process) = self.process(id) {
+            process.serving_thread().set_busy_until(until);
+        }
+    }
+
+    /// Does nothing to a process that has no such thread.
+    pub fn stall_replication_thread(&mut self, id: Id, duration: Duration) {
+        let until = self.now + duration;
+        if let Some(thread) = self.process(id).and_then(Process::replication_thread) {
+            thread.set_busy_until(until);
+        }
+    }
+
+    /// The machine goes silent until one of its processes is started.
+    pub fn cut_power(&mut self, machine: usize) {
+        tracing::info!("m{machine} loses power");
+        let boot_id = self.rng.u64(..);
+        for id in self.on_machine(machine) {
+            self.sockets.forget(id);
+            self.processes[id].lose_power(&mut context!(self), &mut self.workload.values, boot_id);
+        }
+    }
+
+    /// The machine's processes crash, or it loses power. Nothing starts them again.
+    pub fn destroy(&mut self, machine: usize) {
+        tracing::info!("m{machine} is gone for good");
+        if self.rng.bool() {
+            self.cut_power(machine);
+        }
+        for id in self.on_machine(machine) {
+            self.wipe(id);
+            self.processes[id].abandon();
+        }
+    }
+
+    /// Puts the machine's wall clock this far from the true time.
+    pub fn set_wall_clock(&mut self, machine: usize, error_ms: i64) {
+        tracing::info!("m{machine}'s wall clock is now off by {error_ms} ms");
+        self.workload.lifetimes.note_clock_error(error_ms);
+        for id in self.on_machine(machine) {
+            self.processes[id].set_wall_clock(error_ms);
+        }
+    }
+
+    pub fn wipe(&mut self, node: Id) {
+        self.replace_disk(node, Disk::default());
+    }
+
+    pub fn copy_disk(&self, node: Id) -> Disk {
+        self.processes[node].disk.copy()
+    }
+
+    /// Kills the node first.
+    pub fn replace_disk(&mut self, node: Id, disk: Disk) {
+        self.kill(node);
+        self.processes[node].replace_disk(&mut context!(self), disk);
+    }
+
+    pub fn flip_bit(&mut self, node: Id, file: &FileName, offset: usize) {
+        self.processes[node].flip_bit(&mut context!(self), file, offset);
+    }
+
+    pub fn trouble_disk(&mut self, node: Id, trouble: DiskTrouble, duration: Duration) {
+        self.processes[node].trouble_disk(&mut context!(self), trouble, duration);
+    }
+
+    /// One request in `odds` fails, with or without effect.
+    pub fn trouble_store(&mut self, odds: u32, duration: Duration) {
+        tracing::info!("the store fails one request in {odds} for {duration:?}");
+        self.store_link.trouble(odds, self.now + duration);
+    }
+
+    pub fn obstruct(
+        &mut self,
+        fate: Fate,
+        duration: Duration,
+        catches: impl Fn(&Packet) -> bool + 'static,
+    ) {
+        self.obstruct_some(1, fate, duration, catches);
+    }
+
+    /// Only one in `odds` of those packets meets this fate.
+    pub fn obstruct_some(
+        &mut self,
+        odds: u32,
+        fate: Fate,
+        duration: Duration,
+        catches: impl Fn(&Packet) -> bool + 'static,
+    ) {
+        let cx = &mut context!(self);
+        self.network.obstruct(cx, odds, fate, duration, catches);
+    }
+
+    /// Until the network is healed, new owners get no answer to these requests for a dead log, not
+    /// even from their own backups.
+    pub fn lose_reads(&mut self, catches: impl Fn(&Read) -> bool + 'static) {
+        self.network.obstruct_reads(1, Fate::Lost, catches);
+    }
+
+    /// Until the network is healed, one in `odds` of the requests for a segment's entries meets
+    /// this fate. Directories and blocks come as usual, so keys are answered on demand for long.
+    pub fn hinder_replays(&mut self, odds: u32, fate: Fate) {
+        let is_replay = |read: &Read| matches!(read.part, ReadPart::Entries(_));
+        self.network.obstruct_reads(odds, fate, is_replay);
+    }
+
+    /// Cuts these processes off from all others, both ways. Clients still reach them.
+    pub fn isolate(&mut self, ids: &[Id], duration: Duration) {
+        let ids = ids.to_vec();
+        self.obstruct(Fate::Lost, duration, move |packet| {
+            ids.contains(&packet.from) != ids.contains(&packet.to)
+        });
+    }
+
+    /// Tells a process that its connection to a peer has failed, be that true or not.
+    pub fn hint(&mut self, told: Id, about: Id, refused: bool) {
+        let told = self.processes[told].incarnation();
+        self.network.hint(&mut context!(self), told, about, refused);
+    }
+
+    pub fn transmit(&mut self, packet: Box<Packet>) {
+        self.network.transmit(&mut context!(self), packet);
+    }
+
+    pub(crate) fn tell_coordinators(&mut self, from: Id, message: Message) {
+        for to in self.coordinators() {
+            self.transmit(Box::new(Packet {
+                from,
+                to,
+                cluster: ClusterId::UNKNOWN,
+                message: message.clone(),
+            }));
+        }
+    }
+
+    pub fn heal_network(&mut self) {
+        self.network.heal(&mut context!(self));
+    }
+
+    /// Ends every fault that can end. What was destroyed stays so.
+    pub fn end_faults(&mut self) {
+        tracing::info!("all faults end");
+        self.heal_network();
+        self.store_link.trouble(0, self.now);
+        for id in self.everyone() {
+            self.processes[id].end_faults(&mut context!(self));
+            self.start(id);
+        }
+    }
+}
+
+/// What a script can have clients do.
+impl World {
+    /// Adds a client that keeps making random requests.
+    pub fn add_load(&mut self, habits: Habits) {
+        self.add_client(habits, Role::Inventive, &[]);
+    }
+
+    /// Clients finish what they have begun, and begin nothing more.
+    pub fn end_load(&mut self) {
+        self.clients.iter_mut().for_each(Client::stop_inventing);
+    }
+
+    /// Adds a client that repeats each request, wherever it is sent, until it is answered.
+    pub fn begin(&mut self, requests: &[Request]) -> usize {
+        let habits = Habits::for_errands(self.timeout() * 2);
+        self.add_client(habits, Role::ErrandsOnly, requests)
+    }
+
+    /// The same, with a client that never gives up a connection for being slow.
+    pub fn begin_patiently(&mut self, requests: &[Request]) -> usize {
+        self.add_client(Habits::for_errands(FOREVER), Role::ErrandsOnly, requests)
+    }
+
+    /// Adds a client that sends one request to this node, and waits for as long as it takes.
+    pub fn begin_at(&mut self, node: Id, request: Request) -> usize {
+        self.add_client(Habits::for_errands(FOREVER), Role::Pinned(node), &[request])
+    }
+
+    /// Gives a client that is done another request, for the same connection.
+    pub fn go_on(&mut self, client: usize, request: Request) {
+        self.clients[client].add_errand(&mut context!(self), request);
+    }
+
+    pub fn is_done(&self, client: usize) -> bool {
+        self.clients[client].is_done()
+    }
+
+    pub fn last_reply(&self, client: usize) -> Option<&Reply> {
+        self.clients[client].last_reply()
+    }
+
+    /// Runs until the client is done, and returns its last reply.
+    pub fn finish(&mut self, client: usize, limit: Duration) -> Option<Reply> {
+        if !self.run_until(limit, |world| world.is_done(client)) {
+            Promise::Recovery.fail(self.clients[client].complaint(&self.workload.keys, limit));
+        }
+        self.last_reply(client).cloned()
+    }
+
+    /// Each client in turn gets this long.
+    pub(crate) fn finish_all(&mut self, limit: Duration) {
+        (0..self.clients.len()).for_each(|client| drop(self.finish(client, limit)));
+    }
+
+    pub fn keys(&self, wanted: impl Fn(&Key) -> bool) -> Vec<usize> {
+        let keys = &self.workload.keys;
+        (0..keys.len()).filter(|&key| wanted(&keys[key])).collect()
+    }
+
+    pub fn read_keys(&mut self, wanted: impl Fn(&Key) -> bool) {
+        let keys = self.keys(wanted).into_iter();
+        let client = self.begin(&Vec::from_iter(keys.map(|key| self.workload.read(key))));
+        self.finish(client, self.recovery_timeout());
+    }
+
+    pub fn write_keys(&mut self, wanted: impl Fn(&Key) -> bool) {
+        let keys = self.keys(wanted).into_iter();
+        let writes = Vec::from_iter(keys.map(|key| self.workload.write(key, &mut self.rng)));
+        let client = self.begin(&writes);
+        self.finish(client, self.recovery_timeout());
+    }
+
+    /// Stops checking this key, whose writes an operator has given up.
+    pub(crate) fn forfeit(&mut self, key: usize) {
+        for client in &self.clients {
+            client.forfeit(&mut surroundings!(self), key);
+        }
+        self.workload.keys[key].forfeited = true;
+    }
+
+    /// Hangs up on all clients, and checks all that they have seen.
+    pub fn check_history(&mut self) {
+        self.end_load();
+        for client in &mut self.clients {
+            client.quit(&mut surroundings!(self));
+        }
+        self.workload.check_history();
+    }
+
+    /// Connects to a node, and sends a command whose words are separated by spaces.
+    pub fn listen(&mut self, node: Id, command: &str) -> usize {
+        let index = self.listeners.len();
+        let listener = Listener::connect(&mut surroundings!(self), index, node);
+        self.listeners.push(listener);
+        self.say(index, command);
+        index
+    }
+
+    /// Adds a subscriber to what the workload's scripts publish.
+    pub fn listen_to_totals(&mut self, node: Id, by_pattern: bool) -> usize {
+        let prefix = if by_pattern { "P" } else { "" };
+        self.listen(node, &format!("{prefix}SUBSCRIBE {TOTALS_CHANNEL}"))
+    }
+
+    pub fn say(&mut self, listener: usize, command: &str) {
+        self.listeners[listener].say(&mut surroundings!(self), command);
+    }
+
+    /// The listener's replies and messages so far.
+    pub fn heard(&self, listener: usize) -> &[Reply] {
+        self.listeners[listener].heard()
+    }
+
+    fn add_client(&mut self, habits: Habits, role: Role, errands: &[Request]) -> usize {
+        let index = self.clients.len();
+        let client = Client::start(&mut surroundings!(self), index, habits, role, errands);
+        self.clients.push(client);
+        index
     }
 }

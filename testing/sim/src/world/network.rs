@@ -1,12 +1,16 @@
-//! Messages between peers: in order and soon, unless something is wrong.
+//! The network between peers. It owns the obstacles, and delivers messages in order and soon unless
+//! one of those catches them.
 
-use super::{Event, Id, World};
+use super::agenda::Event;
+use super::context::Context;
+use super::costs::Queue;
+use super::{Id, Incarnation};
 use crate::dice::Dice;
 use scatterback_protocol::machine::Input;
-use scatterback_protocol::message::ToBackup;
-use scatterback_protocol::message::{Lane, Message};
-use scatterback_protocol::takeover::{Read, ReadPart};
+use scatterback_protocol::message::{Lane, Message, ToBackup};
+use scatterback_protocol::takeover::Read;
 use scatterback_protocol::{Addr, ClusterId, Time};
+use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::time::Duration;
 
@@ -18,7 +22,7 @@ pub struct Packet {
     pub message: Message,
 }
 
-/// What happens to the packets that an [`Obstacle`] catches.
+/// What happens to the packets that an obstacle catches.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fate {
     Lost,
@@ -30,22 +34,29 @@ pub enum Fate {
     Repeated(Duration),
 }
 
-pub struct Obstacle {
-    pub catches: Box<dyn Fn(&Packet) -> bool>,
-    /// It lets all but one in so many of them through.
-    pub odds: u32,
-    pub fate: Fate,
-    pub until: Time,
+struct Obstacle {
+    catches: Box<dyn Fn(&Packet) -> bool>,
+    /// The obstacle lets all but one in so many of those packets through.
+    odds: u32,
+    fate: Fate,
+    until: Time,
     /// It catches what a process sends to itself too, which no fault of a real network does.
-    pub is_also_local: bool,
+    is_also_local: bool,
+}
+
+/// Stops the world just after a packet of some kind has left.
+pub(super) struct Tripwire<'a> {
+    wanted: &'a mut dyn FnMut(&Packet) -> bool,
+    tripped: Option<Packet>,
 }
 
 #[derive(Default)]
-pub struct Network {
-    pub obstacles: Vec<Obstacle>,
+pub(super) struct Network {
+    obstacles: Vec<Obstacle>,
     held: Vec<Packet>,
     /// By sender and receiver: when the last message of each lane arrives.
-    pub(super) last_arrival: [[[Time; 2]; IDS]; IDS],
+    last_arrival: [[[Time; 2]; IDS]; IDS],
+    links: BTreeMap<(Id, Lane), Queue>,
 }
 
 /// The sender of administrative requests, which is no process.
@@ -67,48 +78,51 @@ pub fn id_of(addr: Addr) -> Id {
     ip.octets()[3].into()
 }
 
-impl World {
-    pub fn obstruct(
-        &mut self,
-        fate: Fate,
-        duration: Duration,
-        catches: impl Fn(&Packet) -> bool + 'static,
-    ) {
-        self.obstruct_some(1, fate, duration, catches);
+impl<'a> Tripwire<'a> {
+    pub fn new(wanted: &'a mut dyn FnMut(&Packet) -> bool) -> Tripwire<'a> {
+        Tripwire {
+            wanted,
+            tripped: None,
+        }
     }
 
-    pub fn obstruct_some(
+    /// The packet that has tripped the wire, if one has.
+    pub fn take_packet(&mut self) -> Option<Packet> {
+        self.tripped.take()
+    }
+}
+
+impl Network {
+    pub fn obstruct(
         &mut self,
+        cx: &mut Context,
         odds: u32,
         fate: Fate,
         duration: Duration,
         catches: impl Fn(&Packet) -> bool + 'static,
     ) {
-        self.network.obstacles.push(Obstacle {
+        self.obstacles.push(Obstacle {
             catches: Box::new(catches),
             odds,
             fate,
-            until: self.now + duration,
+            until: cx.now + duration,
             is_also_local: false,
         });
-        self.schedule(duration, Event::ObstacleEnds);
+        cx.schedule(duration, Event::ObstacleEnds);
     }
 
-    /// Until the network is healed, new owners get no answer to these requests for a dead log, not
-    /// even from their own backups.
-    pub fn lose_reads(&mut self, catches: impl Fn(&Read) -> bool + 'static) {
-        self.obstruct_reads(1, Fate::Lost, catches);
-    }
-
-    /// Until the network is healed, one in `odds` of the requests for a segment's entries meets
-    /// this fate. Directories and blocks come as usual, so keys are answered on demand for long.
-    pub fn hinder_replays(&mut self, odds: u32, fate: Fate) {
-        self.obstruct_reads(odds, fate, |read| matches!(read.part, ReadPart::Entries(_)));
-    }
-
-    fn obstruct_reads(&mut self, odds: u32, fate: Fate, catches: impl Fn(&Read) -> bool + 'static) {
-        let catches = move |packet: &Packet| matches!(&packet.message, Message::Backup(ToBackup::Read(read)) if catches(read));
-        self.network.obstacles.push(Obstacle {
+    /// Catches requests for a dead log until the network is healed, even within one process.
+    pub fn obstruct_reads(
+        &mut self,
+        odds: u32,
+        fate: Fate,
+        catches: impl Fn(&Read) -> bool + 'static,
+    ) {
+        let catches = move |packet: &Packet| match &packet.message {
+            Message::Backup(ToBackup::Read(read)) => catches(read),
+            _ => false,
+        };
+        self.obstacles.push(Obstacle {
             catches: Box::new(catches),
             odds,
             fate,
@@ -117,102 +131,128 @@ impl World {
         });
     }
 
-    /// Cuts these processes off from all others, both ways. Clients still reach them.
-    pub fn isolate(&mut self, ids: &[Id], duration: Duration) {
-        let ids = ids.to_vec();
-        self.obstruct(Fate::Lost, duration, move |packet| {
-            ids.contains(&packet.from) != ids.contains(&packet.to)
-        });
+    pub fn heal(&mut self, cx: &mut Context) {
+        self.obstacles.clear();
+        self.obstacle_ends(cx);
     }
 
-    pub fn heal_network(&mut self) {
-        self.network.obstacles.clear();
-        self.obstacle_ends();
+    /// All held packets set out again, and may be held by another obstacle.
+    pub fn obstacle_ends(&mut self, cx: &mut Context) {
+        self.obstacles.retain(|obstacle| cx.now < obstacle.until);
+        for packet in std::mem::take(&mut self.held) {
+            self.transmit(cx, Box::new(packet));
+        }
     }
 
-    pub(super) fn obstacle_ends(&mut self) {
-        self.network
-            .obstacles
-            .retain(|obstacle| self.now < obstacle.until);
-        std::mem::take(&mut self.network.held)
-            .into_iter()
-            .for_each(|packet| self.transmit(Box::new(packet)));
+    /// Whether either has sent the other anything urgent, so that they have a connection.
+    pub fn are_connected(&self, one: Id, other: Id) -> bool {
+        let has_written = |from: Id, to: Id| self.last_arrival[from][to][0] > Time(0);
+        has_written(one, other) || has_written(other, one)
     }
 
-    pub fn transmit(&mut self, packet: Box<Packet>) {
-        if let Some(tap) = &mut self.observer.tap {
+    /// Sends a process's packet. Returns false if that has tripped the wire.
+    pub fn send_past(&mut self, cx: &mut Context, tripwire: &mut Tripwire, packet: Packet) -> bool {
+        cx.observer.process_sends(cx.now, &packet);
+        if (tripwire.wanted)(&packet) {
+            tripwire.tripped = Some(packet.clone());
+        }
+        self.transmit(cx, Box::new(packet));
+        tripwire.tripped.is_none()
+    }
+
+    pub fn transmit(&mut self, cx: &mut Context, packet: Box<Packet>) {
+        if let Some(tap) = &mut cx.observer.tap {
             tap(&packet.message);
         }
-        let latency = self.rng.up_to(self.setup.network_latency);
-        let latency = latency
-            + self
-                .queues
-                .link_time(packet.from, &packet.message, self.costs, self.now);
-        let is_local = packet.from == packet.to || packet.from.max(packet.to) == OPERATOR;
-        let mut obstacles = self
-            .network
-            .obstacles
-            .iter()
-            .filter(|obstacle| !is_local || obstacle.is_also_local);
-        let obstacle = obstacles
-            .find(|obstacle| (obstacle.catches)(&packet) && self.rng.one_in(obstacle.odds));
-        match obstacle.map(|obstacle| obstacle.fate) {
+        let lane = packet.message.lane();
+        let mut latency = cx.rng.up_to(cx.setup.network_latency);
+        if let Some(cost) = cx.costs.of_sending(&packet.message) {
+            let link = self.links.entry((packet.from, lane)).or_default();
+            latency += link.add(cost, cx.now);
+        }
+        match self.fate_of(cx, &packet) {
             Some(Fate::Lost) => return,
-            Some(Fate::Held) => return self.network.held.push(*packet),
+            Some(Fate::Held) => return self.held.push(*packet),
             Some(Fate::Delayed(most)) => {
-                let delay = self.rng.up_to(most);
-                return self.schedule(latency + delay, Event::Packet(packet));
+                let delay = cx.rng.up_to(most);
+                return cx.schedule(latency + delay, Event::Packet(packet));
             }
             Some(Fate::Repeated(most)) => {
-                let delay = self.rng.up_to(most);
-                self.schedule(latency + delay, Event::Packet(packet.clone()));
+                let delay = cx.rng.up_to(most);
+                cx.schedule(latency + delay, Event::Packet(packet.clone()));
             }
             None => {}
         }
-        let arrival =
-            &mut self.network.last_arrival[packet.from][packet.to][packet.message.lane() as usize];
-        *arrival = (self.now + latency).max(*arrival);
-        let delay = *arrival - self.now;
-        self.schedule(delay, Event::Packet(packet));
+        let arrival = &mut self.last_arrival[packet.from][packet.to][lane as usize];
+        *arrival = (cx.now + latency).max(*arrival);
+        cx.schedule(*arrival - cx.now, Event::Packet(packet));
     }
 
-    pub(super) fn packet_arrives(
-        &mut self,
-        Packet {
-            from,
-            to,
-            cluster,
-            message,
-        }: Packet,
-    ) {
-        if to == OPERATOR {
-            return self.observer.operator_receives(message);
-        }
-        if self.is_running(to) {
-            self.deliver(
-                self.incarnation(to),
-                Input::Message {
-                    from: peer_addr(from),
-                    cluster,
-                    message,
-                },
-            );
-        } else if self.processes[to].has_power && from != OPERATOR && message.lane() == Lane::Urgent
-        {
-            self.hint(from, to, true);
-        }
+    /// Tells a process that its connection to a peer has failed.
+    pub fn hint(&self, cx: &mut Context, told: Incarnation, about: Id, refused: bool) {
+        let (latency, peer) = (cx.rng.up_to(cx.setup.network_latency), peer_addr(about));
+        cx.deliver_after(latency, told, Input::Disconnected { peer, refused });
     }
 
-    /// Tells a process that its connection to a peer has failed, be that true or not.
-    pub fn hint(&mut self, told: Id, about: Id, refused: bool) {
-        let latency = self.rng.up_to(self.setup.network_latency);
-        self.deliver_after(
-            latency,
-            self.incarnation(told),
-            Input::Disconnected {
-                peer: peer_addr(about),
-                refused,
-            },
-        );
+    fn fate_of(&self, cx: &mut Context, packet: &Packet) -> Option<Fate> {
+        let is_local = packet.from == packet.to || packet.from.max(packet.to) == OPERATOR;
+        let mut obstacles = self.obstacles.iter();
+        let obstacle = obstacles.find(|it| {
+            (!is_local || it.is_also_local) && (it.catches)(packet) && cx.rng.one_in(it.odds)
+        });
+        obstacle.map(|it| it.fate)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::world::context::Bench;
+    use scatterback_protocol::LogId;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    /// Sends 20 numbered packets, and returns the numbers as they arrive.
+    fn arrivals(fate: Option<Fate>, to: Id) -> Vec<u64> {
+        let (mut bench, mut network) = (Bench::new(), Network::default());
+        if let Some(fate) = fate {
+            network.obstruct(&mut bench.context(), 1, fate, SECOND, |_| true);
+        }
+        for log in (0..20).map(LogId) {
+            let packet = Packet {
+                from: 0,
+                to,
+                cluster: ClusterId::UNKNOWN,
+                message: ToBackup::Retired { log }.into(),
+            };
+            network.transmit(&mut bench.context(), Box::new(packet));
+        }
+        let mut numbers = Vec::new();
+        while let Some(event) = bench.next_event() {
+            let Event::Packet(packet) = event else {
+                network.obstacle_ends(&mut bench.context());
+                continue;
+            };
+            if let Message::Backup(ToBackup::Retired { log }) = packet.message {
+                numbers.push(log.0);
+            }
+        }
+        numbers
+    }
+
+    #[test]
+    fn packets_meet_the_fate_of_their_obstacle() {
+        let in_order = Vec::from_iter(0..20);
+        assert_eq!(arrivals(None, 1), in_order);
+        assert_eq!(arrivals(Some(Fate::Held), 1), in_order);
+        assert_eq!(arrivals(Some(Fate::Lost), 1), []);
+        assert_eq!(arrivals(Some(Fate::Repeated(SECOND)), 1).len(), 40);
+        let delayed = arrivals(Some(Fate::Delayed(SECOND)), 1);
+        assert!(delayed.len() == 20 && !delayed.is_sorted());
+    }
+
+    #[test]
+    fn what_a_process_sends_to_itself_passes_an_obstacle() {
+        assert_eq!(arrivals(Some(Fate::Lost), 0).len(), 20);
     }
 }

@@ -1,8 +1,11 @@
 //! The coordinators' store: linearizable, but at times silent about what it did.
 
-use super::{Event, Incarnation, World};
+use super::Incarnation;
+use super::agenda::Event;
+use super::context::Context;
 use crate::dice::Dice;
 use bytes::Bytes;
+use scatterback_protocol::Time;
 use scatterback_protocol::machine::Input;
 use scatterback_protocol::store::{StoreReply, StoreRequest};
 
@@ -10,6 +13,14 @@ use scatterback_protocol::store::{StoreReply, StoreRequest};
 pub struct Store {
     pub counter: u64,
     records: Vec<Bytes>,
+}
+
+/// The way between the coordinators and the store. It owns the trouble that requests meet.
+#[derive(Default)]
+pub(super) struct StoreLink {
+    /// One request in so many fails, with or without effect.
+    failure_odds: u32,
+    fails_until: Time,
 }
 
 impl Store {
@@ -36,31 +47,28 @@ impl Store {
     }
 }
 
-impl World {
-    pub(super) fn ask_store(&mut self, asker: Incarnation, request: StoreRequest) {
-        let latency = self.rng.up_to(self.setup.store_latency);
-        let (odds, until) = self.store_trouble;
-        if self.now >= until || !self.rng.one_in(odds) {
-            return self.schedule(latency, Event::Store(Some(asker), request));
+impl StoreLink {
+    pub fn trouble(&mut self, odds: u32, until: Time) {
+        (self.failure_odds, self.fails_until) = (odds, until);
+    }
+
+    pub fn send(&self, cx: &mut Context, asker: Incarnation, request: StoreRequest) {
+        let latency = cx.rng.up_to(cx.setup.store_latency);
+        if cx.now >= self.fails_until || !cx.rng.one_in(self.failure_odds) {
+            return cx.schedule(latency, Event::Store(Some(asker), request));
         }
-        let timeout = self.timeout();
-        let noticed = self.rng.spread(timeout / 100..timeout * 2);
-        self.deliver_after(
-            noticed,
-            asker,
-            Input::Store(StoreReply::Failed("simulated".into())),
-        );
-        if self.rng.bool() {
-            let effect = self.rng.up_to(noticed * 3);
-            self.schedule(effect, Event::Store(None, request));
+        let timeout = cx.timeout();
+        let noticed = cx.rng.spread(timeout / 100..timeout * 2);
+        let failure = StoreReply::Failed("simulated".into());
+        cx.deliver_after(noticed, asker, Input::Store(failure));
+        if cx.rng.bool() {
+            let effect = cx.rng.up_to(noticed * 3);
+            cx.schedule(effect, Event::Store(None, request));
         }
     }
 
-    pub(super) fn store_executes(&mut self, asker: Option<Incarnation>, request: StoreRequest) {
-        let reply = self.store.execute(request);
-        if let Some(asker) = asker {
-            let latency = self.rng.up_to(self.setup.store_latency);
-            self.deliver_after(latency, asker, Input::Store(reply));
-        }
+    pub fn reply(&self, cx: &mut Context, asker: Incarnation, reply: StoreReply) {
+        let latency = cx.rng.up_to(cx.setup.store_latency);
+        cx.deliver_after(latency, asker, Input::Store(reply));
     }
 }

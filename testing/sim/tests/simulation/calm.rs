@@ -226,7 +226,7 @@ fn a_drained_node_keeps_neither_slots_nor_replicas() {
     play(6, |world| {
         world.add_traffic();
         let node = world.subject().master;
-        world.drain(node, false);
+        world.operator().drain(node, false);
         world.run_for(SECOND * 20);
         let log = world.observer.log_of(node).expect("it is a member");
         assert!(
@@ -264,7 +264,11 @@ fn a_rolling_restart_needs_no_recovery() {
         }
         assert!(world.exits.iter().all(|(_, result)| result.is_ok()));
         assert_eq!(
-            world.status().expect("a coordinator answers").recoveries,
+            world
+                .operator()
+                .status()
+                .expect("a coordinator answers")
+                .recoveries,
             []
         );
     });

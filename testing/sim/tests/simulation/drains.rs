@@ -15,7 +15,7 @@ fn files_that_wait_to_be_deleted_still_count() {
         world.add_traffic();
         let node = world.subject().backups[0];
         world.trouble_disk(node, DiskTrouble::Stuck(DiskLane::Background), SECOND * 15);
-        world.drain(node, false);
+        world.operator().drain(node, false);
         await_drained(world, node);
         demand_empty(world, node);
     });
@@ -31,17 +31,17 @@ fn a_master_that_has_not_heard_of_a_drain_cannot_undo_it() {
             .expect("there are others");
         // The master must hear of the drain to give up its replicas, and of the cancelling to start
         // again.
-        world.drain(node, false);
+        world.operator().drain(node, false);
         await_drained(world, node);
         world.obstruct(Fate::Lost, SECOND * 2, move |packet| {
             packet.to == node && is_map(packet)
         });
-        world.drain(node, true);
+        world.operator().drain(node, true);
         world.run_for(SECOND);
         world.obstruct(Fate::Lost, FOREVER, move |packet| {
             packet.to == subject.master && is_map(packet)
         });
-        world.drain(node, false);
+        world.operator().drain(node, false);
         await_drained(world, node);
         for _ in 0..10 {
             world.fill_heads(subject, 1);
@@ -54,14 +54,14 @@ fn a_master_that_has_not_heard_of_a_drain_cannot_undo_it() {
 fn a_node_that_has_not_heard_of_its_drain_is_not_drained() {
     play(6, |world| {
         let node = world.subject().master;
-        world.drain(node, false);
+        world.operator().drain(node, false);
         await_drained(world, node);
-        world.drain(node, true);
+        world.operator().drain(node, true);
         world.run_for(SECOND);
         world.obstruct(Fate::Lost, SECOND * 5, move |packet| {
             packet.to == node && is_map(packet)
         });
-        world.drain(node, false);
+        world.operator().drain(node, false);
         for _ in 0..10 {
             assert!(!is_drained(world, node));
         }
@@ -73,7 +73,7 @@ fn a_node_that_has_not_heard_of_its_drain_is_not_drained() {
 fn a_recovery_passes_a_drained_node_by() {
     play(7, |world| {
         let node = world.subject().master;
-        world.drain(node, false);
+        world.operator().drain(node, false);
         await_drained(world, node);
         let subject = world.subject();
         world.kill(subject.master);
@@ -93,7 +93,7 @@ fn a_move_goes_on_although_the_coordinators_died_having_told_only_one_side() {
                     && coordinators.contains(&packet.from)
                     && (packet.to == giver) != giver_is_told
             });
-            world.drain(giver, false);
+            world.operator().drain(giver, false);
             let is_moving = |world: &World| {
                 world
                     .observer
@@ -116,6 +116,7 @@ fn is_map(packet: &Packet) -> bool {
 
 fn is_drained(world: &mut World, node: Id) -> bool {
     let nodes = world
+        .operator()
         .status()
         .map(|status| status.nodes)
         .unwrap_or_default();
@@ -182,7 +183,7 @@ fn nodes_that_start_empty_get_slots_from_a_death_and_not_from_a_drain() {
                 .assignments()
                 .any(|assignment| world.observer.owner(assignment.slots.first) == Some(node))
         };
-        world.drain(0, false);
+        world.operator().drain(0, false);
         world.run_for(SECOND * 10);
         assert_eq!(
             world
@@ -194,6 +195,6 @@ fn nodes_that_start_empty_get_slots_from_a_death_and_not_from_a_drain() {
         world.kill(1);
         world.run_for(SECOND * 3);
         assert!((3..7).any(|node| owns_slots(world, node)));
-        world.drain(0, true);
+        world.operator().drain(0, true);
     });
 }

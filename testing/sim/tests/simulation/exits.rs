@@ -1,4 +1,5 @@
-//! A watcher's proof of an exit spares the wait for a lease, and nothing else does (rule: wait-out-the-lease).
+//! A watcher's proof of an exit spares the wait for a lease, and nothing else does
+//! (rule: wait-out-the-lease).
 
 use crate::races;
 use crate::stage::{FOREVER, SECOND, Stage, Subject, play_with};

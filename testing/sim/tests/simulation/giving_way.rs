@@ -81,7 +81,7 @@ fn a_late_chunk_of_a_migration_is_asked_for_ever_more_rarely() {
         };
         world.obstruct(Fate::Held, FOREVER, is_migrated_out);
         let migration_source = world.subject().master;
-        world.drain(migration_source, false);
+        world.operator().drain(migration_source, false);
         let assignment = chunk_asked(&world.await_sent(|packet| chunk_asked(packet).is_some()));
         let mut repeats = 0;
         world.run_until_sent(SECOND * 2, |packet| {
@@ -90,6 +90,6 @@ fn a_late_chunk_of_a_migration_is_asked_for_ever_more_rarely() {
         });
         assert!((5..=10).contains(&repeats), "{repeats}");
         world.heal_network();
-        world.drain(migration_source, true);
+        world.operator().drain(migration_source, true);
     });
 }

@@ -16,7 +16,11 @@ fn a_death_is_remembered_although_every_coordinator_dies_as_its_recovery_begins(
             world.start_after(coordinator, SECOND);
         }
         world.run_for(SECOND * 30);
-        let history = world.status().expect("a coordinator is active").history;
+        let history = world
+            .operator()
+            .status()
+            .expect("a coordinator is active")
+            .history;
         let events: Vec<_> = history.events.iter().map(|it| it.what.as_str()).collect();
         assert!(
             events.ends_with(&["Declared dead", "Became the active coordinator"]),

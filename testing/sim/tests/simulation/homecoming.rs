@@ -52,7 +52,7 @@ fn delays_are_shown_and_end_although_the_node_stays_away() {
         let victim = world.subject();
         world.kill(victim.master);
         assert!(world.run_until_sent(SECOND * 10, is_repair).is_none());
-        let status = world.status().expect("a coordinator answers");
+        let status = world.operator().status().expect("a coordinator answers");
         let mut figures = status.nodes.iter().filter_map(|node| node.health.as_ref());
         assert!(figures.any(|it| it.segments_delayed > 0));
         assert!(
@@ -62,7 +62,7 @@ fn delays_are_shown_and_end_although_the_node_stays_away() {
                 .any(|it| it.postponed.is_some() && it.copied.is_none())
         );
         world.run_for(SECOND * 10);
-        let status = world.status().expect("a coordinator answers");
+        let status = world.operator().status().expect("a coordinator answers");
         let mut figures = status.nodes.iter().filter_map(|node| node.health.as_ref());
         assert!(figures.all(|it| it.segments_short == 0));
         assert!(status.recoveries.iter().all(|it| it.copied.is_some()));
@@ -77,7 +77,7 @@ fn repair_does_not_wait_for_a_node_that_has_returned_without_its_disk() {
         world.wipe(victim);
         world.start_after(victim, SECOND);
         world.run_for(SECOND * 7);
-        let status = world.status().expect("a coordinator answers");
+        let status = world.operator().status().expect("a coordinator answers");
         let mut figures = status.nodes.iter().filter_map(|node| node.health.as_ref());
         assert!(figures.all(|it| it.segments_short == 0));
     });

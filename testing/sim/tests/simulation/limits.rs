@@ -160,7 +160,7 @@ pub fn small_memories(seed: u64) -> Setup {
     }
 }
 
-/// (rule: heads-go-first)
+/// A recovery keeps within the disk limit (rule: heads-go-first).
 pub fn recovery_on_slow_disks(world: &mut World) {
     let subject = world.subject();
     world.kill(subject.master);
@@ -186,7 +186,7 @@ pub fn recovery_on_slow_disks(world: &mut World) {
     }
 }
 
-/// (rule: garbage-is-bounded) what a recovery has to read does not grow with the writes.
+/// What a recovery has to read does not grow with the writes (rule: garbage-is-bounded).
 pub fn one_key_is_overwritten_for_long(world: &mut World) {
     let subject = world.subject();
     let on_disk = |world: &World| {
@@ -211,7 +211,7 @@ pub fn one_key_is_overwritten_for_long(world: &mut World) {
     }
 }
 
-/// (rule: room-for-failures)
+/// A full cluster still has room for the keys of two masters (rule: room-for-failures).
 pub fn cluster_is_filled_and_loses_two_masters(world: &mut World) {
     let cold = world.keys(|key| key.kind == KeyKind::Cold);
     let mut refused = 0;

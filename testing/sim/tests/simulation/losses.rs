@@ -26,7 +26,11 @@ fn stays_unavailable(world: &mut World, subject: Subject) {
             .is_some_and(|reply| reply.is_error("UNAVAILABLE")),
         "{reply:?}"
     );
-    let incomplete = world.status().expect("a coordinator answers").incomplete;
+    let incomplete = world
+        .operator()
+        .status()
+        .expect("a coordinator answers")
+        .incomplete;
     assert!(
         incomplete
             .iter()
@@ -59,7 +63,11 @@ fn the_loss_of_any_two_servers_costs_nothing() {
             world.wipe(first);
             world.run_for(SECOND * 3);
             assert_eq!(
-                world.status().expect("a coordinator answers").incomplete,
+                world
+                    .operator()
+                    .status()
+                    .expect("a coordinator answers")
+                    .incomplete,
                 []
             );
         });
@@ -87,7 +95,7 @@ fn a_destroyed_tail_stays_unavailable_until_the_operator_accepts_the_loss() {
             .for_each(|backup| world.wipe(backup));
         world.end_faults();
         stays_unavailable(world, subject);
-        world.demand_recovery(true);
+        world.operator().demand_recovery(true);
         assert!(world.observer.losses_accepted > 0);
     });
 }
@@ -170,10 +178,14 @@ fn one_confirmation_brings_all_back_after_a_power_cut() {
         world.cut_all_power();
         world.end_faults();
         stays_unavailable(world, subject);
-        let waiting = world.status().expect("a coordinator answers").incomplete;
+        let waiting = world
+            .operator()
+            .status()
+            .expect("a coordinator answers")
+            .incomplete;
         assert!(waiting.iter().all(|log| log.awaits_confirmation));
         let logs = waiting.iter().map(|log| log.log).collect();
-        world.ask(&AdminRequest::ConfirmDisks(logs));
+        world.operator().ask(&AdminRequest::ConfirmDisks(logs));
     });
 }
 
@@ -208,16 +220,17 @@ fn is_whole_or_unavailable(world: &mut World, subject: Subject) {
     world.run_for(SECOND * 10);
 
     if world
+        .operator()
         .status()
         .expect("a coordinator answers")
         .incomplete
         .is_empty()
     {
         // The log went on in a head elsewhere. If not, this finds a write missing.
-        return world.demand_recovery(false);
+        return world.operator().demand_recovery(false);
     }
     stays_unavailable(world, subject);
-    world.demand_recovery(true);
+    world.operator().demand_recovery(true);
 }
 
 #[test]
@@ -237,7 +250,7 @@ fn a_tail_held_only_in_memory_is_unproven_after_power_is_lost_everywhere() {
         world.cut_all_power();
         world.end_faults();
         stays_unavailable(world, subject);
-        world.demand_recovery(true);
+        world.operator().demand_recovery(true);
     });
 }
 
@@ -259,22 +272,23 @@ pub fn power_is_lost_after_a_clean_stop(world: &mut World) {
     world.cut_all_power();
     world.end_load();
     world.end_faults();
-    world.demand_recovery(false);
+    world.operator().demand_recovery(false);
 }
 
-/// (rule: store-never-goes-back) In every other world the nodes restart too, and have only their disks to go by.
+/// Coordinators refuse a store that has lost writes (rule: store-never-goes-back). In every other
+/// world the nodes restart too, and have only their disks to go by.
 pub fn store_goes_back(world: &mut World) {
     let old = world.store.clone();
     let subject = world.subject();
     world.kill(subject.master);
     world.start(subject.master);
-    world.demand_recovery(false);
+    world.operator().demand_recovery(false);
     world.run_for(SECOND * 10);
     if world.setup.seed.is_multiple_of(2) {
         world.nodes().for_each(|id| world.kill(id));
     }
-    world.demand_refusal_of(old);
-    world.demand_recovery(false);
+    world.operator().demand_refusal_of(old);
+    world.operator().demand_recovery(false);
 }
 
 #[test]
@@ -288,17 +302,17 @@ pub fn store_goes_back_and_an_empty_node_answers_first(world: &mut World) {
     let forgetful = world.subject().master;
     world.kill(forgetful);
     world.start(forgetful);
-    world.demand_recovery(false);
+    world.operator().demand_recovery(false);
     world.run_for(SECOND * 10);
     world.nodes().for_each(|id| world.kill(id));
     world.wipe(forgetful);
-    world.demand_refusal_while(old, |world| {
+    world.operator().demand_refusal_while(old, |world| {
         for id in world.nodes().filter(|&id| id != forgetful) {
             world.kill(id);
             world.start_after(id, SECOND);
         }
     });
-    world.demand_recovery(false);
+    world.operator().demand_recovery(false);
 }
 
 #[test]

@@ -68,7 +68,7 @@ fn segments_of_the_first_feature_level_have_no_directories_and_answer_all_the_sa
             let replicas = closed_replicas(world, subject.log);
             assert!(replicas.iter().all(|it| it.directory().is_empty()));
             if is_upgraded {
-                world.finish_upgrade();
+                world.operator().finish_upgrade();
             }
             let subject = world.subject();
             crash_without_replay(world, subject);
@@ -172,7 +172,7 @@ fn every_kind_of_request_comes_in_a_move(world: &mut World) {
         })) => *part != spared,
         message => matches!(message, Coordinator(ToCoordinator::CannotReplay { .. })),
     });
-    world.drain(subject.master, false);
+    world.operator().drain(subject.master, false);
     let owner = world.await_recovery_master(subject);
     world.run_for(SECOND / 100);
     let assignment = world
@@ -192,7 +192,7 @@ fn every_kind_of_request_comes_in_a_move(world: &mut World) {
     let message = ToMaster::Pull(pull).into();
     world.transmit(Box::new(Packet { message, ..packet }));
     use_every_kind(world, owner);
-    world.drain(subject.master, true);
+    world.operator().drain(subject.master, true);
 }
 
 fn write_every_kind(world: &mut World) -> Subject {
@@ -484,7 +484,7 @@ fn older_segment_is_lost_after_its_directory_has_come(world: &mut World) {
     expect_only_provable_keys(world, owner);
     expect(world, owner, "MGET @older @never", "[1 nil]");
     expect(world, owner, "HGET @hash f1", "1");
-    world.demand_recovery(true);
+    world.operator().demand_recovery(true);
 }
 
 fn segment_has_a_damaged_entry_within_a_matching_checksum(world: &mut World) {
@@ -511,7 +511,7 @@ fn segment_has_a_damaged_entry_within_a_matching_checksum(world: &mut World) {
     await_missing(world, damaged);
     expect_only_provable_keys(world, owner);
     expect(world, owner, "GET @older", "-UNAVAILABLE");
-    world.demand_recovery(true);
+    world.operator().demand_recovery(true);
     expect(
         world,
         owner,
@@ -571,7 +571,11 @@ fn expect_only_provable_keys(world: &mut World, owner: Id) {
 
 fn await_missing(world: &mut World, segment: SegmentId) {
     world.run_for(SECOND * 5);
-    let incomplete = world.status().expect("a coordinator answers").incomplete;
+    let incomplete = world
+        .operator()
+        .status()
+        .expect("a coordinator answers")
+        .incomplete;
     let missing = incomplete.iter().map(|log| &log.missing_segments[..]);
     assert_eq!(missing.collect::<Vec<_>>(), [[segment]]);
 }

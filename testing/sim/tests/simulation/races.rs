@@ -537,21 +537,21 @@ pub fn watched_slot_leaves_and_returns(world: &mut World) {
 /// The first master's log still has the deleted keys, as garbage of an earlier assignment.
 pub fn slot_moves_away_loses_keys_and_returns(world: &mut World) {
     let first = world.subject();
-    world.drain(first.master, false);
+    world.operator().drain(first.master, false);
     let mut owner = world.await_recovery_master(first);
     world
         .keys(|key| key.kind == KeyKind::Cold)
         .into_iter()
         .for_each(|key| world.delete(key));
-    world.drain(first.master, true);
+    world.operator().drain(first.master, true);
     world.run_for(SECOND);
     while owner != first.master {
         let subject = world.subject();
         world.fill_heads(subject, 8);
         world.run_for(SECOND);
-        world.drain(owner, false);
+        world.operator().drain(owner, false);
         let recovery_master = world.await_recovery_master(subject);
-        world.drain(owner, true);
+        world.operator().drain(owner, true);
         owner = recovery_master;
     }
     world.run_for(SECOND);
@@ -566,7 +566,7 @@ pub fn slot_is_migrated_with_an_unsaved_write_and_both_sides_die(world: &mut Wor
     let write = world.new_value(key);
     world.begin_at(master, write);
     world.run_for(SECOND / 100);
-    world.drain(master, false);
+    world.operator().drain(master, false);
     let slot = world.workload.keys[key].slot;
     world.run_until(SECOND * 2, |world| {
         world.observer.owner(slot) != Some(master)
@@ -657,7 +657,7 @@ pub fn power_is_lost_everywhere(world: &mut World) {
     }
     world.cut_all_power();
     world.end_faults();
-    world.demand_recovery(true);
+    world.operator().demand_recovery(true);
 }
 
 /// With too few machines a write can stay unsaved for long. That must not freeze a move of other
@@ -674,7 +674,7 @@ fn a_move_does_not_wait_for_an_unsaved_write_to_another_slot() {
         let write = world.new_value(key);
         world.begin_at(master, write);
         world.run_for(SECOND / 100);
-        world.drain(master, false);
+        world.operator().drain(master, false);
         world.run_for(SECOND);
         for other in others {
             let assignment_of = |key| {
@@ -697,7 +697,7 @@ fn a_move_does_not_wait_for_an_unsaved_write_to_another_slot() {
                 );
             }
         }
-        world.drain(master, true);
+        world.operator().drain(master, true);
     });
     assert!(moves_seen.get() > 0);
 }

@@ -20,7 +20,7 @@ pub fn four_racks(seed: u64) -> Setup {
 }
 
 fn total(world: &mut World, figure: fn(Figures) -> u64) -> u64 {
-    let status = world.status().expect("a coordinator is up");
+    let status = world.operator().status().expect("a coordinator is up");
     status
         .nodes
         .iter()
@@ -108,7 +108,7 @@ fn what_was_written_while_a_rack_was_away_is_spread_when_it_returns() {
             world.run_for(SECOND * 2);
             assert!(total(world, |it| it.segments_exposed) > 0);
             away.iter().for_each(|&id| world.start(id));
-            world.demand_recovery(false);
+            world.operator().demand_recovery(false);
             world.run_for(SECOND);
             assert_eq!(
                 total(world, |it| it.segments_exposed + it.segments_crowded),
@@ -140,7 +140,7 @@ fn a_master_that_cannot_reach_one_of_four_racks_goes_on_saving_writes() {
     );
 }
 
-/// (rule: room-for-failures)
+/// A full cluster still has room for the keys of a whole rack (rule: room-for-failures).
 #[test]
 fn a_cluster_that_is_filled_to_its_limit_has_room_for_a_rack() {
     let setup = |seed| Setup {

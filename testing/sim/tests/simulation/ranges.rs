@@ -61,12 +61,12 @@ fn a_node_whose_share_has_shrunk_gets_only_part_of_its_slots_back() {
     play_with(setup, |world| {
         // While three are away, the other five have a fifth each. A new coordinator takes that for
         // home.
-        (0..3).for_each(|node| world.drain(node, false));
+        (0..3).for_each(|node| world.operator().drain(node, false));
         await_rest(world);
         restart_coordinators(world);
-        world.drain(3, false);
+        world.operator().drain(3, false);
         await_rest(world);
-        (0..4).for_each(|node| world.drain(node, true));
+        (0..4).for_each(|node| world.operator().drain(node, true));
         assert!(!world.run_until(SECOND * 5, |world| slots_of(world, 3) > 2400));
         await_rest(world);
         (0..NODES).for_each(|node| assert!((1800..2300).contains(&slots_of(world, node))));

@@ -1,5 +1,5 @@
-//! Clusters that are nearly full. Slots cannot be divided, so a recovery needs room for each of them
-//! whole (rule: room-for-failures).
+//! Clusters that are nearly full. Slots cannot be divided, so a recovery needs room for each of
+//! them whole (rule: room-for-failures).
 
 use crate::limits::small_memories;
 use crate::stage::{FOREVER, SECOND, Stage, play_with};
@@ -51,7 +51,11 @@ fn grow_at_once(world: &mut World, key: usize) -> bool {
 /// Returns them in the order of the nodes' ids.
 fn healths(world: &mut World) -> Vec<Health> {
     world.run_for(SECOND * 2);
-    let mut nodes = world.status().expect("a coordinator answers").nodes;
+    let mut nodes = world
+        .operator()
+        .status()
+        .expect("a coordinator answers")
+        .nodes;
     nodes.sort_by_key(|node| node.member.profile.peer_addr);
     let healths = nodes.iter().filter_map(|node| node.health);
     healths
@@ -193,7 +197,7 @@ fn a_log_whose_tail_is_unreachable_is_divided_by_its_sizes() {
             shares.values().all(|&share| share < keys.len() * 2 / 3),
             "{shares:?}"
         );
-        let status = world.status().expect("a coordinator answers");
+        let status = world.operator().status().expect("a coordinator answers");
         let report = status.recoveries.iter().find(|it| it.log == subject.log);
         assert!(report.is_some_and(|it| it.proven.is_none() && it.log_bytes > 0));
     });

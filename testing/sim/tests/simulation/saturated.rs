@@ -132,6 +132,7 @@ fn saturated(script: impl Fn(&mut World)) {
 
 fn healths(world: &mut World) -> Vec<Figures> {
     world
+        .operator()
         .status()
         .expect("a coordinator answers")
         .nodes

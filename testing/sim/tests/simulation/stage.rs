@@ -43,12 +43,12 @@ pub fn try_play(
 ) -> Result<(), (u64, Failure)> {
     let run = |seed| {
         let result = run_script(setup(seed), |world| {
-            world.await_service();
-            world.demand_recovery(false);
+            world.operator().await_service();
+            world.operator().demand_recovery(false);
             script(world);
             world.end_load();
             world.end_faults();
-            world.demand_recovery(false);
+            world.operator().demand_recovery(false);
             if world.observer.known_limits_met > 0 {
                 Promise::Recovery.fail("a script must not lean on a known limit unawares");
             }

@@ -72,7 +72,7 @@ fn no_slots_are_moved_between_nodes_that_do_not_reach_each_other() {
         split(world, world.nodes().take(5).collect());
         world.add_traffic();
         world.run_for(SECOND * 3);
-        world.drain(0, false);
+        world.operator().drain(0, false);
         world.run_for(SECOND * 10);
         assert!(
             world
@@ -91,7 +91,7 @@ fn no_slots_are_moved_between_nodes_that_do_not_reach_each_other() {
 fn no_slots_are_moved_off_a_master_that_has_just_lost_its_backups() {
     play(6, |world| {
         let subject = world.subject();
-        world.drain(subject.master, false);
+        world.operator().drain(subject.master, false);
         world
             .await_sent(|packet| matches!(packet.message, Message::Node(ToNode::WantLoads { .. })));
         let side = world.nodes().filter(|node| !subject.backups.contains(node));
@@ -216,7 +216,7 @@ fn a_lost_chunk_is_soon_sent_again_when_a_source_is_read_a_second_time() {
         let recovery_master = world.subject_of(first.key).master;
         world.kill(recovery_master);
         world.run_for(SECOND * 2);
-        let status = world.status().expect("a coordinator answers");
+        let status = world.operator().status().expect("a coordinator answers");
         assert_eq!(
             status
                 .nodes
@@ -236,7 +236,7 @@ fn a_move_freezes_nothing_although_only_one_side_hears_of_it() {
 
 fn only_one_side_hears_of_a_move(giver_hears: bool, world: &mut World) {
     let (subject, coordinator) = (world.subject(), world.active_coordinator());
-    world.drain(subject.master, false);
+    world.operator().drain(subject.master, false);
     world.await_sent(|packet| matches!(packet.message, Message::Node(ToNode::WantLoads { .. })));
     world.obstruct(Fate::Lost, FOREVER, move |packet| {
         let is_deaf = (packet.to == subject.master) != giver_hears;
@@ -266,7 +266,7 @@ fn a_move_ends_although_its_two_sides_cannot_reach_each_other() {
     play(7, |world| {
         let subject = world.subject();
         world.add_traffic();
-        world.drain(subject.master, false);
+        world.operator().drain(subject.master, false);
         let target = world.await_recovery_master(subject);
         // In some worlds it has part of the slots by then, and has served them.
         let delay = world.rng.u32(..4);
@@ -289,7 +289,7 @@ fn a_recovery_ends_although_the_recovery_master_cannot_reach_the_dead_masters_mi
             matches!(packet.message, Message::Master(ToMaster::MigrationChunk(_)))
         };
         world.obstruct(Fate::Lost, FOREVER, block_migrations);
-        world.drain(migration_source.master, false);
+        world.operator().drain(migration_source.master, false);
         world.await_recovery_master(migration_source);
         let target = world.subject_of(migration_source.key);
         world.kill(target.master);

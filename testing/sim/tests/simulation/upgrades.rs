@@ -32,7 +32,9 @@ fn is_refused(reply: Option<AdminReply>, reason: &str) -> bool {
 fn a_new_cluster_starts_at_the_highest_level_which_cannot_be_lowered() {
     play(5, |world| {
         assert_eq!(world.observer.map.feature_level, HIGHEST);
-        let reply = world.ask(&AdminRequest::RaiseFeatureLevel(LOWEST));
+        let reply = world
+            .operator()
+            .ask(&AdminRequest::RaiseFeatureLevel(LOWEST));
         assert!(is_refused(reply, "cannot be lowered"));
     });
 }
@@ -43,16 +45,25 @@ fn an_old_node_holds_the_level_back_even_when_down_until_it_is_drained() {
         for id in world.everyone() {
             let builds = if id == 2 { Builds::Old } else { Builds::New };
             restart(world, id, builds);
-            world.demand_recovery(false);
+            world.operator().demand_recovery(false);
         }
-        assert!(is_refused(world.raise_feature_level(), "n2 supports"));
+        assert!(is_refused(
+            world.operator().raise_feature_level(),
+            "n2 supports"
+        ));
         world.kill(2);
         world.run_for(SECOND * 3);
-        assert!(is_refused(world.raise_feature_level(), "n2 supports"));
+        assert!(is_refused(
+            world.operator().raise_feature_level(),
+            "n2 supports"
+        ));
         assert_eq!(world.observer.map.feature_level, LOWEST);
-        world.drain(2, false);
+        world.operator().drain(2, false);
         world.run_for(SECOND);
-        assert_eq!(world.raise_feature_level(), Some(AdminReply::Done));
+        assert_eq!(
+            world.operator().raise_feature_level(),
+            Some(AdminReply::Done)
+        );
         assert_eq!(world.observer.map.feature_level, HIGHEST);
     });
 }
@@ -60,7 +71,7 @@ fn an_old_node_holds_the_level_back_even_when_down_until_it_is_drained() {
 #[test]
 fn old_builds_stop_with_a_reason_once_the_level_is_raised() {
     play_with(mixed, |world| {
-        world.finish_upgrade();
+        world.operator().finish_upgrade();
         world.add_traffic();
         world.run_for(SECOND);
         for id in [0, world.active_coordinator()] {

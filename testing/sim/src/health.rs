@@ -1,0 +1,89 @@
+//! Judges a cluster once its faults have stopped: whether it is as safe as a new one, and whether
+//! the design excuses a log that stays incomplete.
+
+use crate::world::network::id_of;
+use crate::world::place::Place;
+use crate::world::{Id, World};
+use scatterback_protocol::admin::{IncompleteLog, Status};
+use scatterback_protocol::map::Duty;
+use scatterback_protocol::slot::SLOT_COUNT;
+
+/// Returns the first thing that is wrong. `status` is the active coordinator's answer.
+pub(crate) fn check(world: &World, status: Option<&Status>) -> Result<(), String> {
+    let is_stopping =
+        |place: &&Place| !place.is_gone() && place.process.as_ref().is_none_or(|it| it.may_exit);
+    if let Some(place) = world.processes.iter().find(is_stopping) {
+        return Err(format!("{} has yet to stop and start again", place.name));
+    }
+    let status = status.ok_or("no coordinator answers")?;
+    if !status.incomplete.is_empty() {
+        let mut logs: Vec<_> = status.incomplete.iter().collect();
+        logs.sort_by_key(|lost| world.observer.is_known_limit(lost));
+        let IncompleteLog {
+            log,
+            end_proven,
+            missing_segments,
+            ..
+        } = logs[0];
+        let what = if *end_proven {
+            format!("lacks {missing_segments:?}")
+        } else {
+            "has no proven end".into()
+        };
+        return Err(format!("log {log} {what} ({} incomplete)", logs.len()));
+    }
+    if status.nodes.len() < world.setup.nodes || status.slots_served < SLOT_COUNT {
+        let healths = status.nodes.iter().filter_map(|node| node.health);
+        let free = healths.map(|it| it.capacity_bytes as i64 - it.live_bytes as i64);
+        let free: Vec<_> = free.collect();
+        let unfinished = world
+            .observer
+            .map
+            .assignments()
+            .filter(|it| !it.sources.is_empty());
+        let unfinished: Vec<_> = unfinished.take(3).collect();
+        return Err(format!(
+            "{} nodes serve {} slots, with {free:?} bytes free; unfinished: {unfinished:?}",
+            status.nodes.len(),
+            status.slots_served
+        ));
+    }
+    for node in &status.nodes {
+        if world.processes[id_of(node.member.profile.peer_addr)].is_gone() && !node.member.up {
+            continue;
+        }
+        let is_well = node.health.is_some_and(|health| !health.is_copying());
+        if !node.member.up || node.member.duty != Duty::Full || !is_well {
+            return Err(format!(
+                "{} is unwell: up {}, {:?}",
+                node.member.profile.name, node.member.up, node.health
+            ));
+        }
+    }
+    if let Some(assignment) = world
+        .observer
+        .map
+        .assignments()
+        .find(|assignment| !assignment.sources.is_empty())
+    {
+        return Err(format!("sources are left: {assignment:?}"));
+    }
+    world.audit_replicas()
+}
+
+pub(crate) fn is_excused(world: &World, lost: &IncompleteLog) -> bool {
+    world.observer.is_known_limit(lost) || awaits_the_gone(world, lost)
+}
+
+/// Once none of a head's backups has run without a break, all three must answer (rule:
+/// proof-of-end). If one is gone for good, only an operator can end the wait.
+fn awaits_the_gone(world: &World, lost: &IncompleteLog) -> bool {
+    let is_gone = |id: Id| world.processes[id].is_gone();
+    let mut heads = world.observer.heads.get(&lost.log).into_iter().flatten();
+    !lost.end_proven
+        && heads.any(|head| {
+            let backups = world.observer.backups(head);
+            let has_ended = |&id: &Id| is_gone(id) || world.observer.ended[id] >= head.opened_at;
+            backups.iter().any(|&id| is_gone(id)) && backups.iter().all(has_ended)
+        })
+}

@@ -1,0 +1,48 @@
+//! A process's monotonic clock, which has an origin and a rate of its own.
+
+use crate::dice::Dice;
+use fastrand::Rng;
+use scatterback_protocol::Time;
+
+#[derive(Clone, Copy)]
+pub(super) struct MonotonicClock {
+    origin: Time,
+    /// The clock gains one nanosecond in so many.
+    gain: u64,
+}
+
+impl MonotonicClock {
+    pub fn random(rng: &mut Rng) -> MonotonicClock {
+        MonotonicClock {
+            origin: Time(rng.u64(..1 << 50) * u64::from(rng.bool())),
+            gain: rng.pick(&[1_000, 10_000, 1_000_000_000]),
+        }
+    }
+
+    /// What the clock shows at this time of the world.
+    pub fn reading(self, now: Time) -> Time {
+        Time(self.origin.0 + now.0 + now.0 / self.gain)
+    }
+
+    /// The world's time at which the clock has reached `reading`.
+    pub fn when(self, reading: Time) -> Time {
+        let elapsed = reading.0.saturating_sub(self.origin.0);
+        Time(elapsed - elapsed / (self.gain + 1))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A process that woke early would ask for the same time again, and spin.
+    #[test]
+    fn a_process_never_wakes_before_its_clock_shows_the_time_that_it_asked_for() {
+        let rng = &mut Rng::with_seed(0);
+        for _ in 0..10_000 {
+            let clock = MonotonicClock::random(rng);
+            let wanted = Time(clock.origin.0 + rng.u64(..1 << 40));
+            assert!(clock.reading(clock.when(wanted)) >= wanted);
+        }
+    }
+}

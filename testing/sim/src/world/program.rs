@@ -1,0 +1,105 @@
+//! The real state machines, configured as a [`Setup`] says.
+
+use super::Id;
+use super::network::{client_addr, peer_addr};
+use crate::setup::Setup;
+use scatterback_coordinator::Coordinator;
+use scatterback_node::Node;
+use scatterback_protocol::FeatureLevels;
+use scatterback_protocol::exit::Watch;
+use scatterback_protocol::machine::Machine;
+use scatterback_protocol::map::Profile;
+use std::time::Duration;
+
+pub(super) enum Program {
+    Node(Box<Node>),
+    Coordinator(Box<Coordinator>),
+}
+
+/// What one start of a program is told, besides the setup that all share.
+pub(super) struct Launch {
+    pub id: Id,
+    pub name: String,
+    pub machine: usize,
+    pub feature_levels: FeatureLevels,
+    pub boot_id: u64,
+    pub watch: Watch,
+    pub seed: u64,
+}
+
+impl Program {
+    pub fn new(setup: &Setup, launch: Launch) -> Program {
+        match launch.id < setup.nodes {
+            true => Program::Node(Box::new(node(setup, launch))),
+            false => Program::Coordinator(Box::new(coordinator(setup, launch))),
+        }
+    }
+
+    pub fn machine(&mut self) -> &mut dyn Machine {
+        match self {
+            Program::Node(node) => node.as_mut(),
+            Program::Coordinator(coordinator) => coordinator.as_mut(),
+        }
+    }
+
+    pub fn node(&mut self) -> Option<&mut Node> {
+        match self {
+            Program::Node(node) => Some(node),
+            Program::Coordinator(_) => None,
+        }
+    }
+}
+
+fn coordinator(setup: &Setup, launch: Launch) -> Coordinator {
+    Coordinator::new(scatterback_coordinator::Config {
+        name: launch.name,
+        addr: peer_addr(launch.id),
+        initial_nodes: setup.nodes,
+        absorb: setup.absorb,
+        absorb_rack: setup.absorb_rack,
+        host_racks: Default::default(),
+        feature_levels: launch.feature_levels,
+        rebalance: setup.rebalance,
+        confirm_disks: setup.confirm_disks,
+        timing: setup.timing,
+        seed: launch.seed,
+    })
+}
+
+fn node(setup: &Setup, launch: Launch) -> Node {
+    let timing = setup.timing;
+    let receipts_kept = if setup.forgetful {
+        timing.failure_timeout * 2
+    } else {
+        Duration::from_secs(3600)
+    };
+    let coordinators = setup.nodes..setup.nodes + setup.coordinators;
+    Node::new(scatterback_node::Config {
+        profile: Profile {
+            name: launch.name,
+            machine: format!("m{}", launch.machine),
+            peer_addr: peer_addr(launch.id),
+            client_addr: client_addr(launch.id),
+            memory_bytes: setup.memory_bytes,
+            feature_levels: launch.feature_levels,
+            starts_empty: launch.id >= setup.masters,
+            rack: setup.rack_of(launch.machine).map(|rack| format!("r{rack}")),
+        },
+        coordinators: coordinators.map(peer_addr).collect(),
+        segment_bytes: setup.segment_bytes,
+        journal_bytes: 2 * setup.segment_bytes,
+        disk_rate: setup.disk_rate,
+        disk_seek: Default::default(),
+        durability: setup.durability,
+        timing,
+        boot_id: launch.boot_id,
+        seed: launch.seed,
+        watch: launch.watch,
+        scrub_interval: timing.failure_timeout * setup.scrub_timeouts,
+        repair_delay: timing.failure_timeout * setup.repair_timeouts,
+        clients: scatterback_commands::Config {
+            receipts_kept,
+            ..Default::default()
+        },
+    })
+}

@@ -1,0 +1,182 @@
+//! The connections between clients and nodes. Each carries bytes in order, until either side closes
+//! it.
+
+use super::agenda::Event;
+use super::context::Context;
+use super::place::Place;
+use super::thread::Thread;
+use super::{Id, Incarnation};
+use crate::dice::Dice;
+use scatterback_protocol::machine::{ClientId, ClientPort};
+use std::time::Duration;
+
+pub(crate) struct Sockets {
+    all: Vec<Socket>,
+    /// For each process, the sockets that it has open, by its own numbers for them.
+    open: Vec<Vec<Option<usize>>>,
+}
+
+struct Socket {
+    caller: Caller,
+    node: Incarnation,
+    /// It is the same each way and each time, which keeps the bytes in order.
+    latency: Duration,
+    is_accepted: bool,
+    unread: Vec<u8>,
+    is_closed_by_client: bool,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Caller {
+    Client(usize),
+    Listener(usize),
+}
+
+pub(crate) enum SocketEvent {
+    ToNode(Vec<u8>),
+    ToClient(Vec<u8>),
+    ClientCloses,
+    NodeCloses,
+}
+
+/// Who has to learn of an event on a socket.
+pub(crate) enum Arrival {
+    /// The node has something to read.
+    AtNode(Id),
+    Replies(Caller, Vec<u8>),
+    ClosedBy(Id, Caller),
+}
+
+impl Sockets {
+    pub fn new(processes: usize) -> Sockets {
+        Sockets {
+            all: Vec::new(),
+            open: vec![Vec::new(); processes],
+        }
+    }
+
+    /// The caller learns only from its first request whether anybody is there.
+    pub fn connect(&mut self, cx: &mut Context, caller: Caller, place: &Place) -> usize {
+        let (index, node) = (self.all.len(), place.incarnation());
+        self.all.push(Socket {
+            caller,
+            node,
+            latency: cx.rng.up_to(cx.setup.network_latency),
+            is_accepted: false,
+            unread: Vec::new(),
+            is_closed_by_client: false,
+        });
+        if place.is_running() {
+            let open = &mut self.open[node.id];
+            match open.iter_mut().find(|entry| entry.is_none()) {
+                Some(entry) => *entry = Some(index),
+                None => open.push(Some(index)),
+            }
+        }
+        index
+    }
+
+    pub fn send(&self, cx: &mut Context, socket: usize, event: SocketEvent) {
+        cx.schedule(self.all[socket].latency, Event::Socket(socket, event));
+    }
+
+    /// An event has reached the other end of its socket.
+    pub fn arrive(
+        &mut self,
+        cx: &mut Context,
+        places: &[Place],
+        index: usize,
+        event: SocketEvent,
+    ) -> Option<Arrival> {
+        let Socket { caller, node, .. } = self.all[index];
+        let place = &places[node.id];
+        let is_open = place.runs(node) && self.open[node.id].contains(&Some(index));
+        match event {
+            SocketEvent::ToClient(bytes) => return Some(Arrival::Replies(caller, bytes)),
+            SocketEvent::NodeCloses => return Some(Arrival::ClosedBy(node.id, caller)),
+            SocketEvent::ToNode(_) if !is_open && place.has_power() => {
+                self.send(cx, index, SocketEvent::NodeCloses);
+                return None;
+            }
+            _ if !is_open => return None,
+            SocketEvent::ToNode(bytes) => self.all[index].unread.extend(bytes),
+            SocketEvent::ClientCloses => self.all[index].is_closed_by_client = true,
+        }
+        Some(Arrival::AtNode(node.id))
+    }
+
+    /// Gives a node what has arrived, at times only a part of it, and wakes its thread for the rest.
+    pub fn read(
+        &mut self,
+        cx: &mut Context,
+        node: Id,
+        port: &mut impl ClientPort,
+        thread: &mut Thread,
+    ) {
+        let mut has_more = false;
+        for (number, entry) in self.open[node].iter_mut().enumerate() {
+            let Some(socket) = entry.map(|index| &mut self.all[index]) else {
+                continue;
+            };
+            let client = ClientId(number);
+            if !std::mem::replace(&mut socket.is_accepted, true) {
+                port.open(client);
+            }
+            if !socket.unread.is_empty() && port.wants_input(client) {
+                let length = match cx.rng.one_in(16) {
+                    true => cx.rng.usize(1..=socket.unread.len()),
+                    false => socket.unread.len(),
+                };
+                port.receive(client, socket.unread.drain(..length).as_slice());
+                has_more |= !socket.unread.is_empty() || socket.is_closed_by_client;
+            } else if socket.is_closed_by_client {
+                port.close(client);
+                *entry = None;
+            }
+        }
+        if has_more {
+            thread.wake(cx, cx.now);
+        }
+    }
+
+    /// Sends all of a node's replies, and wakes its thread if that lets it go on.
+    pub fn write(
+        &mut self,
+        cx: &mut Context,
+        node: Id,
+        port: &mut impl ClientPort,
+        thread: &mut Thread,
+    ) {
+        while let Some(client) = port.next_ready() {
+            let socket = self.open[node][client.0].expect("only an open connection can be ready");
+            let bytes = port.output(client).to_vec();
+            let wants_poll = port.advance(client, bytes.len());
+            let is_finished = port.is_finished(client);
+            if is_finished {
+                port.close(client);
+                self.open[node][client.0] = None;
+            }
+            if wants_poll || !self.all[socket].unread.is_empty() {
+                thread.wake(cx, cx.now);
+            }
+            if !bytes.is_empty() {
+                self.send(cx, socket, SocketEvent::ToClient(bytes));
+            }
+            if is_finished {
+                self.send(cx, socket, SocketEvent::NodeCloses);
+            }
+        }
+    }
+
+    /// The kernel closes the connections of a process that has ended.
+    pub fn reset(&mut self, cx: &mut Context, node: Id) {
+        for socket in std::mem::take(&mut self.open[node]).into_iter().flatten() {
+            self.send(cx, socket, SocketEvent::NodeCloses);
+        }
+    }
+
+    /// A machine that loses power tells its clients nothing.
+    pub fn forget(&mut self, node: Id) {
+        self.open[node].clear();
+    }
+}
