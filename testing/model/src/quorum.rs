@@ -1,4 +1,5 @@
-//! Five members of etcd crash, lose their disks and start again: rule: store-never-goes-back.
+//! Five members of etcd crash, lose their disks and start again, and must keep every commit
+//! (rule: store-never-goes-back).
 //!
 //! The members decide with the real [`decide`]. Raft is taken as given: any majority of the listed
 //! members that are running may commit, and its leader then has the best log among them. A commit

@@ -1,4 +1,5 @@
-//! Two coordinators race to end the same dead log, each with a different proof: rule: end-recorded-first.
+//! Two coordinators race to end the same dead log, each with a different proof, and must settle on
+//! one end (rule: end-recorded-first).
 //!
 //! Both ends are safe, as [`fencing`](crate::fencing) shows, but one is longer. Either coordinator
 //! may have been deposed without knowing it, and may stop for good at any step.

@@ -4,28 +4,30 @@
 //! leaves after the seal: what was received and not synced either vanishes, as if it had never
 //! come, or turns up on the disk, as if its confirmation had been lost.
 
-use super::{Fencing, Flaw, HEADS_MAX, HeadId, State};
+use super::coordinator::Coordinator;
+use super::master::Master;
+use super::{Fencing, Flaw, HEADS_MAX, HeadId};
 
 type Replicas = [Option<Replica>; HEADS_MAX];
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Backup {
-    pub named_in: [bool; HEADS_MAX],
+    named_in: [bool; HEADS_MAX],
     /// The most that it has ever confirmed, which is also what an intact disk holds.
     confirmed: Replicas,
     /// The replicas that this process opened.
     unbroken: [bool; HEADS_MAX],
     /// The Opens of heads below this one name an earlier incarnation.
     first_head_of_incarnation: HeadId,
-    pub has_restarted: bool,
-    /// In memory only.
-    pub sealed: bool,
-    /// Kept only until it has answered.
+    has_restarted: bool,
+    /// The seal is in memory only.
+    sealed: bool,
+    /// This is kept only until the backup has answered the seal.
     granted_since_watched: bool,
-    /// For each head.
-    pub answered_watched: [bool; HEADS_MAX],
+    /// For each head, whether the backup has answered the watched request.
+    answered_watched: [bool; HEADS_MAX],
     /// What the coordinator has from it, however long ago.
-    pub answer: Option<Answer>,
+    answer: Option<Answer>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -67,7 +69,46 @@ pub enum BackupStep {
     Seal(Replicas, Disk),
 }
 
+/// What a backup reads to tell which messages may have been sent to it.
+#[derive(Clone, Copy)]
+pub struct Peers<'a> {
+    pub model: &'a Fencing,
+    pub master: &'a Master,
+    pub coordinator: &'a Coordinator,
+}
+
 impl Backup {
+    pub fn new(named_in: [bool; HEADS_MAX]) -> Backup {
+        Backup {
+            named_in,
+            ..Backup::default()
+        }
+    }
+
+    pub fn is_named_in(&self, head: HeadId) -> bool {
+        self.named_in[usize::from(head)]
+    }
+
+    pub fn has_restarted(&self) -> bool {
+        self.has_restarted
+    }
+
+    pub fn is_sealed(&self) -> bool {
+        self.sealed
+    }
+
+    pub fn answer(&self) -> Option<&Answer> {
+        self.answer.as_ref()
+    }
+
+    pub fn has_answered_watched(&self, head: HeadId) -> bool {
+        self.answered_watched[usize::from(head)]
+    }
+
+    pub fn pass_old_grant_for_answer(&mut self, head: HeadId) {
+        self.answered_watched[usize::from(head)] = self.confirmed(head).is_some();
+    }
+
     pub fn takes_part(&self) -> bool {
         self.named_in.contains(&true)
     }
@@ -83,169 +124,149 @@ impl Backup {
     pub fn disk(&self) -> Disk {
         self.answer.map_or(Disk::Intact, |answer| answer.disk)
     }
-}
 
-impl Fencing {
-    pub(super) fn backup_steps(
-        &self,
-        state: &State,
-        backup: &Backup,
-        offer: &mut impl FnMut(BackupStep),
-    ) {
-        self.request_steps(state, backup, offer);
-        let restarted = state
-            .backups
-            .iter()
-            .filter(|backup| backup.has_restarted)
-            .count();
-        if (backup.has_restarted || restarted < self.restarting)
-            && self.restart_matters(state, backup)
-        {
+    pub fn steps(&self, peers: Peers, may_restart: bool, offer: &mut impl FnMut(BackupStep)) {
+        self.request_steps(peers, offer);
+        if may_restart && self.restart_matters(peers) {
             offer(BackupStep::Restart);
         }
         // One answer each is enough: a coordinator that asks again is one whose first Seal came
         // late.
-        if state.death.is_some() && backup.answer.is_none() {
+        if peers.coordinator.death().is_some() && self.answer.is_none() {
             let believed = |head: usize| {
-                backup.confirmed[head].filter(|_| self.believes(state, head as HeadId))
+                self.confirmed[head]
+                    .filter(|_| peers.coordinator.believes(peers.model, head as HeadId))
             };
-            self.seal_steps(
-                backup,
-                0,
-                std::array::from_fn(believed),
-                Disk::Intact,
-                offer,
-            );
+            self.seal_steps(peers, 0, std::array::from_fn(believed), Disk::Intact, offer);
         }
     }
 
-    pub(super) fn backup_takes(&self, backup: &mut Backup, state: &State, step: BackupStep) {
-        let now = state.master.watched.is_some() && backup.answer.is_none();
+    pub fn take(&mut self, peers: Peers, step: BackupStep) {
+        let now = peers.master.watched().is_some() && self.answer.is_none();
         match step {
             BackupStep::Open(head) => {
-                backup.confirmed[usize::from(head)].get_or_insert_default();
-                backup.unbroken[usize::from(head)] = true;
-                backup.granted_since_watched |= now && !self.has(Flaw::OpenIsNoGrant);
+                self.confirmed[usize::from(head)].get_or_insert_default();
+                self.unbroken[usize::from(head)] = true;
+                self.granted_since_watched |= now && !peers.model.has(Flaw::OpenIsNoGrant);
             }
             BackupStep::Append(head) => {
-                backup.confirmed[usize::from(head)]
+                self.confirmed[usize::from(head)]
                     .get_or_insert_default()
                     .length += 1;
-                backup.granted_since_watched = now;
+                self.granted_since_watched = now;
             }
             BackupStep::Close(head) => {
-                backup.confirmed[usize::from(head)]
+                self.confirmed[usize::from(head)]
                     .get_or_insert_default()
                     .closed = true
             }
             BackupStep::AnswerWatched => {
                 for head in
-                    (0..HEADS_MAX as HeadId).filter(|&head| Some(head) <= state.master.watched)
+                    (0..HEADS_MAX as HeadId).filter(|&head| Some(head) <= peers.master.watched())
                 {
-                    backup.answered_watched[usize::from(head)] |=
-                        self.usable(backup, head).is_some();
+                    self.answered_watched[usize::from(head)] |= self.usable(peers, head).is_some();
                 }
-                backup.granted_since_watched = now;
+                self.granted_since_watched = now;
             }
             BackupStep::Restart => {
-                backup.has_restarted = true;
-                backup.sealed = false;
-                backup.unbroken = [false; HEADS_MAX];
+                self.has_restarted = true;
+                self.sealed = false;
+                self.unbroken = [false; HEADS_MAX];
                 // Maps come in order, so a master that hears of a later incarnation has heard of
                 // its own death.
-                let may_be_named =
-                    state.death.is_none() || self.has(Flaw::NameIncarnationFromAfterDeath);
-                backup.first_head_of_incarnation = if may_be_named {
-                    state.master.current + 1
+                let may_be_named = peers.coordinator.death().is_none()
+                    || peers.model.has(Flaw::NameIncarnationFromAfterDeath);
+                self.first_head_of_incarnation = if may_be_named {
+                    peers.master.current() + 1
                 } else {
-                    self.heads.len() as HeadId
+                    peers.model.heads.len() as HeadId
                 };
                 // It cannot know what it granted before, so it counts its start as a grant.
-                backup.granted_since_watched = now && !self.has(Flaw::StartIsNoGrant);
+                self.granted_since_watched = now && !peers.model.has(Flaw::StartIsNoGrant);
             }
             BackupStep::Seal(replicas, disk) => {
                 let Backup {
                     unbroken,
                     granted_since_watched,
                     ..
-                } = *backup;
+                } = *self;
                 let is_read_only =
-                    |head: HeadId| backup.named_in[usize::from(head)] && !self.takes_writes(head);
-                let came_after_watched = now && state.min_open_segment.is_some_and(is_read_only);
-                backup.answer = Some(Answer {
+                    |head: HeadId| self.is_named_in(head) && !peers.model.takes_writes(head);
+                let came_after_watched = now
+                    && peers
+                        .coordinator
+                        .min_open_segment()
+                        .is_some_and(is_read_only);
+                self.answer = Some(Answer {
                     replicas,
                     unbroken,
                     granted_since_watched,
                     came_after_watched,
                     disk,
                 });
-                backup.sealed = true;
-                backup.granted_since_watched = false;
+                self.sealed = true;
+                self.granted_since_watched = false;
             }
         }
     }
 
     /// Once a backup has answered, all that a restart does is lift the seal. That is worth
     /// exploring only if it would then accept something, or a head still to come may name it.
-    fn restart_matters(&self, state: &State, backup: &Backup) -> bool {
-        let mut restarted = *backup;
-        self.backup_takes(&mut restarted, state, BackupStep::Restart);
-        let may_be_named = backup
+    fn restart_matters(&self, peers: Peers) -> bool {
+        let mut restarted = *self;
+        restarted.take(peers, BackupStep::Restart);
+        let may_be_named = self
             .named_in
             .iter()
             .skip(restarted.first_head_of_incarnation.into())
             .any(|&named| named);
-        let mut matters = backup.answer.is_none() || may_be_named;
-        self.request_steps(state, &restarted, &mut |_| matters = true);
+        let mut matters = self.answer.is_none() || may_be_named;
+        restarted.request_steps(peers, &mut |_| matters = true);
         matters
     }
 
-    fn request_steps(&self, state: &State, backup: &Backup, offer: &mut impl FnMut(BackupStep)) {
-        for head in state
+    fn request_steps(&self, peers: Peers, offer: &mut impl FnMut(BackupStep)) {
+        for head in peers
             .master
             .head_ids()
-            .filter(|&head| backup.named_in[usize::from(head)])
+            .filter(|&head| self.is_named_in(head))
         {
-            self.head_steps(state, backup, head, offer);
+            self.head_steps(peers, head, offer);
         }
     }
 
     /// What the backup accepts from the master for one head.
-    fn head_steps(
-        &self,
-        state: &State,
-        backup: &Backup,
-        head: HeadId,
-        offer: &mut impl FnMut(BackupStep),
-    ) {
-        let unbroken = backup.unbroken[usize::from(head)];
-        let unsealed_or = |flaw| !backup.sealed || self.has(flaw);
+    fn head_steps(&self, peers: Peers, head: HeadId, offer: &mut impl FnMut(BackupStep)) {
+        let unbroken = self.unbroken[usize::from(head)];
+        let unsealed_or = |flaw| !self.sealed || peers.model.has(flaw);
         let names_this_incarnation =
-            head >= backup.first_head_of_incarnation || self.has(Flaw::OpenInAnyIncarnation);
-        if !backup.sealed && !unbroken && names_this_incarnation {
+            head >= self.first_head_of_incarnation || peers.model.has(Flaw::OpenInAnyIncarnation);
+        if !self.sealed && !unbroken && names_this_incarnation {
             offer(BackupStep::Open(head));
         }
-        let Some(replica) = self.usable(backup, head) else {
+        let Some(replica) = self.usable(peers, head) else {
             return;
         };
         if unsealed_or(Flaw::ConfirmDataAfterSeal)
-            && self.sent_record(state, head, replica.length + 1)
+            && peers
+                .master
+                .sent_record(peers.model, head, replica.length + 1)
         {
             offer(BackupStep::Append(head));
         }
-        if unsealed_or(Flaw::ConfirmCloseAfterSeal) && self.sent_close(state, head) {
+        if unsealed_or(Flaw::ConfirmCloseAfterSeal) && peers.master.sent_close(peers.model, head) {
             offer(BackupStep::Close(head));
         }
-        if unsealed_or(Flaw::RenewAfterSeal) && state.master.watched >= Some(head) {
+        if unsealed_or(Flaw::RenewAfterSeal) && peers.master.watched() >= Some(head) {
             offer(BackupStep::AnswerWatched);
         }
     }
 
-    /// (rule: seal-survives-restart) only a replica that this process opened, so that a restart cannot undo a seal.
-    fn usable(&self, backup: &Backup, head: HeadId) -> Option<Replica> {
-        let is_own = backup.unbroken[usize::from(head)] || self.has(Flaw::ResumeAfterRestart);
-        backup
-            .confirmed(head)
+    /// A backup uses only a replica that this process opened, so that a restart cannot undo a seal
+    /// (rule: seal-survives-restart).
+    fn usable(&self, peers: Peers, head: HeadId) -> Option<Replica> {
+        let is_own = self.unbroken[usize::from(head)] || peers.model.has(Flaw::ResumeAfterRestart);
+        self.confirmed(head)
             .filter(|replica| is_own && !replica.closed)
     }
 
@@ -253,17 +274,17 @@ impl Fencing {
     /// goes back in time by itself, which covers old snapshots, torn files and lost ones alike.
     fn seal_steps(
         &self,
-        backup: &Backup,
+        peers: Peers,
         head: usize,
         mut found: Replicas,
         disk: Disk,
         offer: &mut impl FnMut(BackupStep),
     ) {
-        if head == self.heads.len() {
+        if head == peers.model.heads.len() {
             return offer(BackupStep::Seal(found, disk));
         }
-        self.seal_steps(backup, head + 1, found, disk, offer);
-        let Some(replica) = found[head].filter(|_| !backup.unbroken[head]) else {
+        self.seal_steps(peers, head + 1, found, disk, offer);
+        let Some(replica) = found[head].filter(|_| !self.unbroken[head]) else {
             return;
         };
         for length in 0..replica.length + u8::from(replica.closed) {
@@ -271,14 +292,14 @@ impl Fencing {
                 length,
                 closed: false,
             });
-            self.seal_steps(backup, head + 1, found, Disk::Old, offer);
+            self.seal_steps(peers, head + 1, found, Disk::Old, offer);
         }
         found[head] = None;
-        // (rule: end-recorded-first) the min open segment passes a head before any of its replicas is freed, so only a
-        // fault removes one.
-        let freed = replica.closed && self.has(Flaw::FreeAboveMinOpenSegment);
+        // The min open segment passes a head before any of its replicas is freed, so only a fault
+        // removes one (rule: end-recorded-first).
+        let freed = replica.closed && peers.model.has(Flaw::FreeAboveMinOpenSegment);
         self.seal_steps(
-            backup,
+            peers,
             head + 1,
             found,
             if freed { disk } else { disk.max(Disk::Emptied) },

@@ -1,18 +1,19 @@
 //! The master: it changes head, decides when a head counts, says OK, and holds a lease.
 
 use super::backup::Backup;
-use super::{Fencing, Flaw, HEADS_MAX, HeadId, State};
+use super::backups::Backups;
+use super::{Fencing, Flaw, HEADS_MAX, HeadId};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
 pub struct Master {
     heads: [Head; HEADS_MAX],
     /// The newest head for which an Open was sent. All earlier ones have ended.
-    pub current: HeadId,
+    current: HeadId,
     /// The writes up to this one got an OK.
-    pub saved: u8,
+    saved: u8,
     /// The newest head to whose backups the watched request went, once it has. It goes to those of
     /// the earlier heads too.
-    pub watched: Option<HeadId>,
+    watched: Option<HeadId>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
@@ -52,128 +53,132 @@ impl Master {
         self.heads[usize::from(head)].digest
     }
 
-    fn phase(&self, head: HeadId) -> Phase {
-        self.heads[usize::from(head)].phase
+    pub fn current(&self) -> HeadId {
+        self.current
     }
-}
 
-impl Fencing {
-    pub(super) fn master_steps(&self, state: &State, offer: &mut impl FnMut(MasterStep)) {
-        let master = &state.master;
-        if usize::from(master.current) + 1 < self.heads.len() {
+    pub fn saved(&self) -> u8 {
+        self.saved
+    }
+
+    pub fn watched(&self) -> Option<HeadId> {
+        self.watched
+    }
+
+    pub fn steps(
+        &self,
+        model: &Fencing,
+        backups: &Backups,
+        min_open_segment: Option<HeadId>,
+        offer: &mut impl FnMut(MasterStep),
+    ) {
+        if usize::from(self.current) + 1 < model.heads.len() {
             offer(MasterStep::ChangeHead);
         }
-        if master.phase(master.current) == Phase::Opening
-            && state
-                .backups_of(master.current)
-                .all(|backup| backup.confirmed(master.current).is_some())
+        if self.phase(self.current) == Phase::Opening
+            && backups
+                .of(self.current)
+                .all(|backup| backup.confirmed(self.current).is_some())
         {
             offer(MasterStep::SeeOpened);
         }
-        for head in master.head_ids() {
-            if master.phase(head) == Phase::Open && self.may_count(state, head) {
+        for head in self.head_ids() {
+            if self.phase(head) == Phase::Open
+                && (min_open_segment >= Some(head)
+                    || self.are_earlier_heads_closed(model, backups, head))
+            {
                 offer(MasterStep::Count(head));
             }
-            // (rule: fixed-backups) a head ends at its acknowledged length, and nothing more is asked of it.
-            let is_current = head == master.current;
-            if (is_current || self.has(Flaw::OkFromEndedHead)) && self.may_say_ok(state, head) {
+            // A head ends at its acknowledged length, and nothing more is asked of it
+            // (rule: fixed-backups).
+            let is_current = head == self.current;
+            if (is_current || model.has(Flaw::OkFromEndedHead))
+                && self.may_say_ok(model, backups, head)
+            {
                 offer(MasterStep::SayOk(head));
             }
-            if (is_current || self.has(Flaw::RenewEndedHead))
-                && self.watch_lease
-                && master.watched.is_none()
+            if (is_current || model.has(Flaw::RenewEndedHead))
+                && model.watch_lease
+                && self.watched.is_none()
             {
                 offer(MasterStep::SendWatched(head));
             }
         }
     }
 
-    pub(super) fn master_takes(&self, state: &mut State, step: MasterStep) {
-        let master = &mut state.master;
+    pub fn take(&mut self, step: MasterStep) {
         match step {
             MasterStep::ChangeHead => {
-                master.current += 1;
-                master.heads[usize::from(master.current)].digest = master.saved;
+                self.current += 1;
+                self.heads[usize::from(self.current)].digest = self.saved;
             }
-            MasterStep::SeeOpened => master.heads[usize::from(master.current)].phase = Phase::Open,
-            MasterStep::Count(head) => master.heads[usize::from(head)].phase = Phase::Counting,
-            MasterStep::SayOk(_) => master.saved += 1,
-            MasterStep::SendWatched(head) => {
-                master.watched = Some(head);
-                if self.has(Flaw::LeaseFromAnswer) {
-                    // The lease starts now, on the strength of grants made earlier.
-                    for backup in &mut state.backups {
-                        backup.answered_watched[usize::from(head)] =
-                            backup.confirmed(head).is_some();
-                    }
-                }
-            }
+            MasterStep::SeeOpened => self.heads[usize::from(self.current)].phase = Phase::Open,
+            MasterStep::Count(head) => self.heads[usize::from(head)].phase = Phase::Counting,
+            MasterStep::SayOk(_) => self.saved += 1,
+            MasterStep::SendWatched(head) => self.watched = Some(head),
         }
     }
 
     /// Whether the master holds, or can come to hold, a lease that starts with the watched request.
-    /// (rule: wait-out-the-lease) it needs an answer or a close from each backup of each head since one that counted.
-    pub(super) fn has_watched_lease(&self, state: &State) -> bool {
-        let Some(newest) = state.master.watched else {
+    /// It needs an answer or a close from each backup of each head since one that counted
+    /// (rule: wait-out-the-lease).
+    pub fn has_watched_lease(&self, model: &Fencing, backups: &Backups) -> bool {
+        let Some(newest) = self.watched else {
             return false;
         };
         let has_granted = |head: HeadId| {
-            self.all_backups(state, head, Flaw::LeaseFromTwo, |backup| {
-                backup.answered_watched[usize::from(head)]
-                    || (head < newest && backup.has_closed(head))
+            all_say(model, backups, head, Flaw::LeaseFromTwo, |backup| {
+                backup.has_answered_watched(head) || (head < newest && backup.has_closed(head))
             })
         };
         (0..=newest).any(|oldest| {
-            let counts = state.master.phase(oldest) == Phase::Counting
-                || self.has(Flaw::LeaseBeforeCounting);
+            let counts =
+                self.phase(oldest) == Phase::Counting || model.has(Flaw::LeaseBeforeCounting);
             let is_joint = oldest < newest;
             counts
                 && (oldest..=newest).all(|head| {
                     let is_left_out =
-                        self.has(Flaw::LeaseSkipsAbandonedHead) && oldest < head && head < newest;
-                    (has_granted(head) || is_left_out) && (!is_joint || self.takes_writes(head))
+                        model.has(Flaw::LeaseSkipsAbandonedHead) && oldest < head && head < newest;
+                    (has_granted(head) || is_left_out) && (!is_joint || model.takes_writes(head))
                 })
         })
     }
 
     /// The writes that the digest does not cover go to this head, even if an earlier one has some
     /// too.
-    pub(super) fn sent_record(&self, state: &State, head: HeadId, length: u8) -> bool {
-        self.takes_writes(head)
-            && (state.master.phase(head) != Phase::Opening || self.has(Flaw::DataBeforeOpen))
-            && state.master.digest(head) + length <= self.writes
+    pub fn sent_record(&self, model: &Fencing, head: HeadId, length: u8) -> bool {
+        model.takes_writes(head)
+            && (self.phase(head) != Phase::Opening || model.has(Flaw::DataBeforeOpen))
+            && self.digest(head) + length <= model.writes
     }
 
-    pub(super) fn sent_close(&self, state: &State, head: HeadId) -> bool {
-        (head + 1..=state.master.current).any(|later| {
-            state.master.phase(later) != Phase::Opening || self.has(Flaw::CloseBeforeOpen)
-        })
+    pub fn sent_close(&self, model: &Fencing, head: HeadId) -> bool {
+        (head + 1..=self.current)
+            .any(|later| self.phase(later) != Phase::Opening || model.has(Flaw::CloseBeforeOpen))
     }
 
     /// The real master asks only when it must. Here it always may.
-    pub(super) fn sent_raise_min_open_segment(&self, state: &State, head: HeadId) -> bool {
-        state.master.phase(head) != Phase::Opening || self.has(Flaw::MinOpenSegmentBeforeOpen)
+    pub fn sent_raise_min_open_segment(&self, model: &Fencing, head: HeadId) -> bool {
+        self.phase(head) != Phase::Opening || model.has(Flaw::MinOpenSegmentBeforeOpen)
     }
 
-    /// (rule: close-before-count) no earlier head may be provable any more.
-    fn may_count(&self, state: &State, head: HeadId) -> bool {
-        if state.min_open_segment >= Some(head) {
-            return true;
-        }
+    /// A head counts only once no earlier one can prove the end (rule: close-before-count). That
+    /// takes either these closes, or the min open segment.
+    fn are_earlier_heads_closed(&self, model: &Fencing, backups: &Backups, head: HeadId) -> bool {
         let Some(previous) = head.checked_sub(1) else {
-            return self.has(Flaw::FirstHeadNeedsNoMinOpenSegment);
+            return model.has(Flaw::FirstHeadNeedsNoMinOpenSegment);
         };
         // Two closes are too few: both could be undone by old disks.
-        if !self.takes_writes(previous) && !self.has(Flaw::CountAfterClosingReadOnlyHead) {
+        if !model.takes_writes(previous) && !model.has(Flaw::CountAfterClosingReadOnlyHead) {
             return false;
         }
-        let counted = |head| state.master.phase(head) == Phase::Counting;
+        let counted = |head| self.phase(head) == Phase::Counting;
         let closed = |head| {
-            self.all_backups(state, head, Flaw::CountAfterTwoCloses, |backup| {
+            all_say(model, backups, head, Flaw::CountAfterTwoCloses, |backup| {
                 backup.has_closed(head)
             })
         };
-        match self.flaw {
+        match model.flaw {
             Some(Flaw::CountAtOnce) => counted(previous),
             Some(Flaw::CountPastAbandonedHead) => {
                 (0..head).rfind(|&head| counted(head)).is_some_and(closed)
@@ -182,29 +187,32 @@ impl Fencing {
             _ => (0..head).any(|oldest| {
                 counted(oldest)
                     && (oldest..head)
-                        .all(|head| closed(head) && (self.takes_writes(head) || head == previous))
+                        .all(|head| closed(head) && (model.takes_writes(head) || head == previous))
             }),
         }
     }
 
-    fn may_say_ok(&self, state: &State, head: HeadId) -> bool {
-        let master = &state.master;
-        master.phase(head) == Phase::Counting
-            && self.all_backups(state, head, Flaw::OkAfterTwo, |backup| {
+    fn may_say_ok(&self, model: &Fencing, backups: &Backups, head: HeadId) -> bool {
+        self.phase(head) == Phase::Counting
+            && all_say(model, backups, head, Flaw::OkAfterTwo, |backup| {
                 backup
                     .confirmed(head)
-                    .is_some_and(|it| master.digest(head) + it.length > master.saved)
+                    .is_some_and(|it| self.digest(head) + it.length > self.saved)
             })
     }
 
-    fn all_backups(
-        &self,
-        state: &State,
-        head: HeadId,
-        two: Flaw,
-        said: impl Fn(&Backup) -> bool,
-    ) -> bool {
-        state.backups_of(head).filter(|backup| said(backup)).count() + usize::from(self.has(two))
-            >= self.heads[usize::from(head)].len()
+    fn phase(&self, head: HeadId) -> Phase {
+        self.heads[usize::from(head)].phase
     }
+}
+
+/// With the flaw `two`, the master does without one of the head's backups.
+fn all_say(
+    model: &Fencing,
+    backups: &Backups,
+    head: HeadId,
+    two: Flaw,
+    said: impl Fn(&Backup) -> bool,
+) -> bool {
+    backups.of(head).filter(|backup| !said(backup)).count() <= usize::from(model.has(two))
 }

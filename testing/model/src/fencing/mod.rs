@@ -12,6 +12,8 @@
 //! was sent.
 
 mod backup;
+mod backups;
+mod coordinator;
 mod flaw;
 mod master;
 mod proof;
@@ -19,10 +21,12 @@ mod watcher;
 
 pub use flaw::Flaw;
 
-use backup::{Backup, BackupStep, Disk};
+use backup::{BackupStep, Peers};
+use backups::Backups;
+use coordinator::{Coordinator, CoordinatorStep};
 use master::{Master, MasterStep};
+use proof::{End, Evidence};
 use stateright::{Model, Property};
-use std::hash::{Hash, Hasher};
 use watcher::{Watcher, WatcherStep};
 
 pub const WRITES_SURVIVE: &str = "every write that got an OK is within every provable end";
@@ -37,8 +41,8 @@ type HeadId = u8;
 /// The bounds of one search.
 #[derive(Clone, Copy, Debug)]
 pub struct Fencing {
-    /// The backups of each head that the master may open. One with only two takes no writes (rule
-    /// 9).
+    /// The backups of each head that the master may open. One with only two takes no writes
+    /// (rule: lease-without-writes).
     pub heads: &'static [&'static [usize]],
     pub writes: u8,
     pub watch_lease: bool,
@@ -51,27 +55,20 @@ pub struct Fencing {
     pub flaw: Option<Flaw>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
+/// Each party owns its part of the state, offers its own steps, and only reads the other parts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
 pub struct State {
     master: Master,
-    backups: [Backup; BACKUPS_MAX],
-    /// In the store.
-    min_open_segment: Option<HeadId>,
-    death: Option<Death>,
+    backups: Backups,
+    coordinator: Coordinator,
     watcher: Watcher,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Hash)]
-struct Death {
-    min_open_segment: Option<HeadId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Step {
     Master(MasterStep),
     Backup(usize, BackupStep),
-    RecordMinOpenSegment(HeadId),
-    DeclareDead,
+    Coordinator(CoordinatorStep),
     Watcher(WatcherStep),
 }
 
@@ -80,67 +77,56 @@ impl Model for Fencing {
     type Action = Step;
 
     fn init_states(&self) -> Vec<State> {
-        let mut state = State::default();
-        for (head, backups) in self.heads.iter().enumerate() {
-            for &backup in *backups {
-                state.backups[backup].named_in[head] = true;
-            }
-        }
-        vec![state]
+        vec![State {
+            backups: Backups::named_in(self.heads),
+            ..State::default()
+        }]
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
-        if !state.watcher.has_exited() {
-            self.master_steps(state, &mut |step| steps.push(Step::Master(step)));
+        let State {
+            master,
+            backups,
+            coordinator,
+            watcher,
+        } = state;
+        if !watcher.has_exited() {
+            let offer = &mut |step| steps.push(Step::Master(step));
+            master.steps(self, backups, coordinator.min_open_segment(), offer);
         }
-        self.watcher_steps(state, &mut |step| steps.push(Step::Watcher(step)));
-        for (index, backup) in state
-            .backups
-            .iter()
-            .enumerate()
-            .filter(|(_, backup)| backup.takes_part())
-        {
-            self.backup_steps(state, backup, &mut |step| {
-                steps.push(Step::Backup(index, step))
-            });
-        }
-        // (rule: close-before-count) a dead log's min open segment never moves.
-        if state.death.is_none() || self.has(Flaw::MinOpenSegmentMovesAfterDeath) {
-            let asked = |&head: &HeadId| {
-                Some(head) > state.min_open_segment && self.sent_raise_min_open_segment(state, head)
-            };
-            steps.extend(
-                state
-                    .master
-                    .head_ids()
-                    .filter(asked)
-                    .map(Step::RecordMinOpenSegment),
-            );
-        }
-        if state.death.is_none() {
-            steps.push(Step::DeclareDead);
-        }
+        watcher.steps(self, &mut |step| steps.push(Step::Watcher(step)));
+        let offer = &mut |index, step| steps.push(Step::Backup(index, step));
+        backups.steps(state.peers(self), offer);
+        let offer = &mut |step| steps.push(Step::Coordinator(step));
+        coordinator.steps(self, master, offer);
     }
 
     fn next_state(&self, before: &State, step: Step) -> Option<State> {
         let mut state = *before;
         match step {
-            Step::Master(step) => self.master_takes(&mut state, step),
-            Step::Backup(index, step) => self.backup_takes(&mut state.backups[index], before, step),
-            Step::RecordMinOpenSegment(head) => state.min_open_segment = Some(head),
-            Step::DeclareDead => state.declare_dead(),
-            Step::Watcher(step) => self.watcher_takes(&mut state, step),
+            Step::Master(step) => {
+                state.master.take(step);
+                if let MasterStep::SendWatched(head) = step
+                    && self.has(Flaw::LeaseFromAnswer)
+                {
+                    state.backups.pass_old_grants_for_answers(head);
+                }
+            }
+            Step::Backup(index, step) => state.backups.take(before.peers(self), index, step),
+            Step::Coordinator(step) => state.coordinator.take(step),
+            Step::Watcher(WatcherStep::Exit) => state.watcher.see_exit(),
+            Step::Watcher(WatcherStep::Report(report)) => {
+                state.coordinator.take_report(self, report)
+            }
         }
         (state != *before).then_some(state)
     }
 
     fn within_boundary(&self, state: &State) -> bool {
+        let is_past_saving = |head| state.backups.is_past_saving(head);
         self.has(Flaw::ThreeBadDisks)
             || self.confirm_disks
-            || !state
-                .master
-                .head_ids()
-                .any(|head| state.is_past_saving(head))
+            || !state.master.head_ids().any(is_past_saving)
     }
 
     /// Answers stay in the state while the master goes on, so these hold an end against all that
@@ -148,19 +134,18 @@ impl Model for Fencing {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::<Self>::always(WRITES_SURVIVE, |model, state| {
-                model
-                    .provable_ends(state)
-                    .all(|end| end.writes >= state.master.saved)
+                let mut ends = state.provable_ends(model);
+                ends.all(|end| end.writes >= state.master.saved())
             }),
             Property::<Self>::always(ONE_OWNER, |model, state| {
-                let waits = |end: proof::End| end.outwaits_watched && !state.watcher.waives_wait();
-                !model.has_watched_lease(state)
+                let waits = |end: End| end.outwaits_watched && !state.coordinator.waives_wait();
+                !state.master.has_watched_lease(model, &state.backups)
                     || state.watcher.has_exited()
-                    || model.provable_ends(state).all(waits)
+                    || state.provable_ends(model).all(waits)
             }),
             Property::<Self>::always(PROVABLE, |model, state| {
-                !state.owes_proof(model.confirm_disks)
-                    || model.provable_ends(state).next().is_some()
+                !state.backups.owe_proof(model.confirm_disks)
+                    || state.provable_ends(model).next().is_some()
             }),
         ]
     }
@@ -177,53 +162,15 @@ impl Fencing {
 }
 
 impl State {
-    fn declare_dead(&mut self) {
-        self.death.get_or_insert(Death {
-            min_open_segment: self.min_open_segment,
-        });
+    fn peers<'a>(&'a self, model: &'a Fencing) -> Peers<'a> {
+        Peers {
+            model,
+            master: &self.master,
+            coordinator: &self.coordinator,
+        }
     }
 
-    fn backups_of(&self, head: HeadId) -> impl Iterator<Item = &Backup> + Clone {
-        self.backups
-            .iter()
-            .filter(move |backup| backup.named_in[usize::from(head)])
-    }
-
-    /// The known limit: two old disks, and no sound one to contradict them, look like a shorter
-    /// log.
-    fn is_past_saving(&self, head: HeadId) -> bool {
-        let disks = self.backups_of(head).map(Backup::disk);
-        disks.clone().filter(|&disk| disk != Disk::Intact).count() == 3
-            && disks.filter(|&disk| disk == Disk::Old).count() >= 2
-    }
-
-    /// Either all backups but one ran without a break and have answered, or all have answered,
-    /// after any restarts, and at most one had a bad disk.
-    fn owes_proof(&self, confirm_disks: bool) -> bool {
-        let count = |which: fn(&Backup) -> bool| {
-            self.backups
-                .iter()
-                .filter(|backup| backup.takes_part() && which(backup))
-                .count()
-        };
-        let failed = count(|backup| !backup.sealed || backup.has_restarted);
-        let silent = count(|backup| !backup.sealed);
-        let bad_disks = count(|backup| backup.disk() != Disk::Intact);
-        let outdated = count(|backup| backup.answer.is_some() && !backup.sealed);
-        outdated == 0 && (failed <= 1 || (silent == 0 && bad_disks <= 1 && !confirm_disks))
-    }
-}
-
-/// States that differ only in the numbering of the backups hash alike, so only one of them is
-/// explored.
-impl Hash for State {
-    fn hash<H: Hasher>(&self, hasher: &mut H) {
-        let mut backups = self.backups;
-        backups.sort_unstable();
-        (self.master, self.min_open_segment, self.death, self.watcher).hash(hasher);
-        backups
-            .iter()
-            .filter(|backup| backup.takes_part())
-            .for_each(|backup| backup.hash(hasher));
+    fn provable_ends<'a>(&'a self, model: &'a Fencing) -> impl Iterator<Item = End> {
+        Evidence::new(model, &self.master, &self.backups, &self.coordinator).provable_ends()
     }
 }

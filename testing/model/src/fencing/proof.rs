@@ -1,7 +1,11 @@
-//! What a coordinator may conclude from the answers to its seals: rule: proof-of-end, and rule: wait-out-the-lease.
+//! What a coordinator may conclude from the answers to its seals: where the log ends
+//! (rule: proof-of-end), and when its lease does (rule: wait-out-the-lease).
 
 use super::backup::{Answer, Replica};
-use super::{Fencing, Flaw, HeadId, State};
+use super::backups::Backups;
+use super::coordinator::Coordinator;
+use super::master::Master;
+use super::{Fencing, Flaw, HeadId};
 
 pub struct End {
     /// The log consists of the writes up to this one.
@@ -10,48 +14,61 @@ pub struct End {
     pub outwaits_watched: bool,
 }
 
-impl Fencing {
+/// The answers that the coordinator has. The master is consulted only for its heads' digests, which
+/// those answers would carry.
+#[derive(Clone, Copy)]
+pub struct Evidence<'a> {
+    model: &'a Fencing,
+    master: &'a Master,
+    backups: &'a Backups,
+    coordinator: &'a Coordinator,
+}
+
+impl<'a> Evidence<'a> {
+    pub fn new(
+        model: &'a Fencing,
+        master: &'a Master,
+        backups: &'a Backups,
+        coordinator: &'a Coordinator,
+    ) -> Evidence<'a> {
+        Evidence {
+            model,
+            master,
+            backups,
+            coordinator,
+        }
+    }
+
     /// A coordinator may choose any of these.
-    pub(super) fn provable_ends(&self, state: &State) -> impl Iterator<Item = End> {
+    pub fn provable_ends(self) -> impl Iterator<Item = End> {
         // No head of a log without a min open segment has ever counted.
-        let empty = state.death.filter(|death| death.min_open_segment.is_none());
+        let empty = self
+            .coordinator
+            .death()
+            .filter(|death| death.min_open_segment.is_none());
         let empty = empty.map(|_| End {
             writes: 0,
             outwaits_watched: false,
         });
-        let proven = |head| {
-            [
-                Self::unbroken_proof(state, head),
-                self.restarted_proof(state, head),
-            ]
-        };
-        state
-            .master
+        let proven = move |head| [self.unbroken_proof(head), self.restarted_proof(head)];
+        self.master
             .head_ids()
             .flat_map(proven)
             .flatten()
             .chain(empty)
-            .chain(self.recorded_proof(state))
-    }
-
-    /// Replicas below the min open segment are struck from each answer as it comes in.
-    pub(super) fn believes(&self, state: &State, head: HeadId) -> bool {
-        let min_open_segment = state.death.and_then(|death| death.min_open_segment);
-        min_open_segment.is_some_and(|min_open_segment| {
-            head >= min_open_segment || self.has(Flaw::IgnoreMinOpenSegment)
-        })
+            .chain(self.recorded_proof())
     }
 
     /// A sealed backup that has run since it opened the head holds all that it confirmed, and will
     /// never confirm more, nor a close. So any one will do: take the shortest, and the earliest
     /// last grant.
-    fn unbroken_proof(state: &State, head: HeadId) -> Option<End> {
-        let witnesses = answers(state, head)
+    fn unbroken_proof(self, head: HeadId) -> Option<End> {
+        let witnesses = self
+            .answers(head)
             .filter(|answer| answer.unbroken[usize::from(head)])
             .filter_map(|answer| Some((answer, open_length(answer, head)?)));
         Some(End {
-            writes: state.master.digest(head)
-                + witnesses.clone().map(|(_, length)| length).min()?,
+            writes: self.master.digest(head) + witnesses.clone().map(|(_, length)| length).min()?,
             outwaits_watched: witnesses
                 .into_iter()
                 .all(|(answer, _)| answer.granted_since_watched),
@@ -61,35 +78,37 @@ impl Fencing {
     /// With a min open segment at a head that takes no writes, the store also records how far the
     /// log was saved. One seal stops that head's lease, whatever is on the disk, and then a whole
     /// lease is waited out.
-    fn recorded_proof(&self, state: &State) -> Option<End> {
-        let head = state
-            .death?
+    fn recorded_proof(self) -> Option<End> {
+        let head = self
+            .coordinator
+            .death()?
             .min_open_segment
-            .filter(|&head| !self.takes_writes(head))?;
-        let outwaits_watched = answers(state, head)
+            .filter(|&head| !self.model.takes_writes(head))?;
+        let outwaits_watched = self
+            .answers(head)
             .map(|answer| answer.came_after_watched)
             .min()?;
-        (!self.has(Flaw::ReadOnlyHeadNeedsBoth)).then_some(End {
-            writes: state.master.digest(head),
+        (!self.model.has(Flaw::ReadOnlyHeadNeedsBoth)).then_some(End {
+            writes: self.master.digest(head),
             outwaits_watched,
         })
     }
 
     /// Any of the disks may be old, so all three are heard, in case just one is sound.
-    fn restarted_proof(&self, state: &State, head: HeadId) -> Option<End> {
-        let (answers_min, open_min) = match self.flaw {
-            Some(Flaw::ReadOnlyHeadNeedsBoth) if !self.takes_writes(head) => (2, 2),
+    fn restarted_proof(self, head: HeadId) -> Option<End> {
+        let (answers_min, open_min) = match self.model.flaw {
+            Some(Flaw::ReadOnlyHeadNeedsBoth) if !self.model.takes_writes(head) => (2, 2),
             // It is empty, and only the min open segment lets a later head count, so no disk can be
             // too old.
-            _ if !self.takes_writes(head) => (1, 1),
-            _ if self.confirm_disks => return None,
+            _ if !self.model.takes_writes(head) => (1, 1),
+            _ if self.model.confirm_disks => return None,
             Some(Flaw::RestartedProvesAlone) => (1, 1),
-            Some(Flaw::ExitSparesProof) if state.watcher.waives_wait() => (1, 1),
+            Some(Flaw::ExitSparesProof) if self.coordinator.waives_wait() => (1, 1),
             Some(Flaw::TwoAnswersSuffice) => (2, 2),
             Some(Flaw::OneOpenSuffices) => (3, 1),
             _ => (3, 2),
         };
-        let answers = answers(state, head);
+        let answers = self.answers(head);
         let lengths = answers
             .clone()
             .filter_map(|answer| open_length(answer, head));
@@ -98,29 +117,34 @@ impl Fencing {
             .any(|answer| replica(answer, head).is_some_and(|replica| replica.closed));
         if answers.clone().count() < answers_min
             || lengths.clone().count() < open_min
-            || (closed && !self.has(Flaw::IgnoreClosed))
-            || (shows_later_data(state, head) && !self.has(Flaw::IgnoreLaterData))
+            || (closed && !self.model.has(Flaw::IgnoreClosed))
+            || (self.shows_later_data(head) && !self.model.has(Flaw::IgnoreLaterData))
         {
             return None;
         }
-        let length = if self.has(Flaw::ShortestOfRestarted) {
+        let length = if self.model.has(Flaw::ShortestOfRestarted) {
             lengths.min()
         } else {
             lengths.max()
         }?;
         Some(End {
-            writes: state.master.digest(head) + length,
+            writes: self.master.digest(head) + length,
             outwaits_watched: answers
                 .into_iter()
                 .any(|answer| answer.granted_since_watched),
         })
     }
-}
 
-fn answers(state: &State, head: HeadId) -> impl Iterator<Item = &Answer> + Clone {
-    state
-        .backups_of(head)
-        .filter_map(|backup| backup.answer.as_ref())
+    fn answers(self, head: HeadId) -> impl Iterator<Item = &'a Answer> + Clone {
+        self.backups.of(head).filter_map(|backup| backup.answer())
+    }
+
+    fn shows_later_data(self, head: HeadId) -> bool {
+        (head + 1..=self.master.current()).any(|later| {
+            self.answers(later)
+                .any(|answer| replica(answer, later).is_some_and(|it| it.length > 0))
+        })
+    }
 }
 
 fn replica(answer: &Answer, head: HeadId) -> Option<Replica> {
@@ -131,11 +155,4 @@ fn open_length(answer: &Answer, head: HeadId) -> Option<u8> {
     replica(answer, head)
         .filter(|replica| !replica.closed)
         .map(|replica| replica.length)
-}
-
-fn shows_later_data(state: &State, head: HeadId) -> bool {
-    (head + 1..=state.master.current).any(|later| {
-        answers(state, later)
-            .any(|answer| replica(answer, later).is_some_and(|replica| replica.length > 0))
-    })
 }

@@ -1,22 +1,27 @@
-//! The master's watcher, whose report of an exit spares new owners the wait for the lease (rule: wait-out-the-lease).
+//! The master's watcher, which knows whether the master's process has exited. Its report spares new
+//! owners the wait for the lease (rule: wait-out-the-lease).
 //!
 //! The node had an earlier process too. That one's secret was revealed long ago, and may arrive at
 //! any step. So may a refused connection, since a firewall can cause one.
 
-use super::{Fencing, Flaw, State};
+use super::{Fencing, Flaw};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
 pub struct Watcher {
     has_exited: bool,
-    /// The store says that the process has exited.
-    is_recorded: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum WatcherStep {
     /// The master takes no more steps and answers no client. What it has sent may still arrive.
     Exit,
-    SecretArrives(Secret),
+    Report(Report),
+}
+
+/// What reaches the coordinator.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Report {
+    Secret(Secret),
     ConnectionRefused,
 }
 
@@ -31,38 +36,28 @@ impl Watcher {
         self.has_exited
     }
 
-    pub fn waives_wait(self) -> bool {
-        self.is_recorded
+    pub fn see_exit(&mut self) {
+        self.has_exited = true;
     }
-}
 
-impl Fencing {
-    pub(super) fn watcher_steps(&self, state: &State, offer: &mut impl FnMut(WatcherStep)) {
-        if !self.watcher {
+    pub fn steps(self, model: &Fencing, offer: &mut impl FnMut(WatcherStep)) {
+        if !model.watcher {
             return;
         }
         offer(WatcherStep::Exit);
-        offer(WatcherStep::ConnectionRefused);
-        offer(WatcherStep::SecretArrives(Secret::Earlier));
-        if state.watcher.has_exited || self.has(Flaw::RevealOnSilence) {
-            offer(WatcherStep::SecretArrives(self.masters_secret()));
+        let mut report = |report| offer(WatcherStep::Report(report));
+        report(Report::ConnectionRefused);
+        report(Report::Secret(Secret::Earlier));
+        if self.has_exited || model.has(Flaw::RevealOnSilence) {
+            report(Report::Secret(Secret::of_master(model)));
         }
     }
+}
 
-    pub(super) fn watcher_takes(&self, state: &mut State, step: WatcherStep) {
-        let is_proof = match step {
-            WatcherStep::Exit => return state.watcher.has_exited = true,
-            WatcherStep::SecretArrives(secret) => secret == self.masters_secret(),
-            WatcherStep::ConnectionRefused => self.has(Flaw::RefusalProvesExit),
-        };
-        if is_proof {
-            state.declare_dead();
-            state.watcher.is_recorded = true;
-        }
-    }
-
-    fn masters_secret(&self) -> Secret {
-        match self.has(Flaw::SecretIsReused) {
+impl Secret {
+    /// The secret whose hash the master's process joined with.
+    pub fn of_master(model: &Fencing) -> Secret {
+        match model.has(Flaw::SecretIsReused) {
             true => Secret::Earlier,
             false => Secret::Later,
         }
