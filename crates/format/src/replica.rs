@@ -78,7 +78,8 @@ pub struct HeadHeader {
     pub boot_id: Option<u64>,
 }
 
-/// Written last in a copy, which is therefore invisible until it is complete (rule: digest-defines-log).
+/// This block is written last in a copy, which is therefore invisible until it is complete
+/// (rule: digest-defines-log).
 #[derive(Clone, Copy, Debug, Encode, Decode)]
 pub struct Closing(#[n(0)] pub SegmentInfo);
 
@@ -99,7 +100,8 @@ pub struct Watermark {
 pub struct Identity {
     #[n(0)]
     pub cluster: ClusterId,
-    /// The highest value of the store's counter that it has seen (rule: store-never-goes-back).
+    /// The highest value of the store's counter that the node has seen
+    /// (rule: store-never-goes-back).
     #[n(1)]
     pub counter: u64,
 }

@@ -1,4 +1,5 @@
-//! `scatterback confirm-disks`: an operator's word that no disk has gone back in time (rule: proof-of-end).
+//! `scatterback confirm-disks`: an operator's word that no disk has gone back in time
+//! (rule: proof-of-end).
 
 use crate::flags::Target;
 use anyhow::{bail, ensure};

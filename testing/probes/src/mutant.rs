@@ -1,22 +1,26 @@
 //! The deliberate bugs, and which of them is on.
 
 listed_enum! {
-    /// A deliberate bug. The rules are numbered as in `ARCHITECTURE.md`.
+    /// A deliberate bug. The rules that these break are in `docs/rules.md`.
     Mutant {
-        /// A reply is sent before the entries that it wrote or shows are saved.
+        /// A reply is sent before the entries that it wrote or shows are saved
+        /// (rule: only-saved-is-shown).
         ReplyBeforeSaved,
-        /// A reply waits for its own writes, but not for the entries that it read.
+        /// A reply waits for its own writes, but not for the entries that it read
+        /// (rule: only-saved-is-shown).
         ReadShowsUnsaved,
         /// A read is answered from what is saved, although its own connection has a write waiting.
         SavedReadPassesOwnWrite,
-        /// A read is answered from an entry that a write replaced while the slot was being
-        /// replayed.
+        /// A read is answered from an entry that a write replaced while the slot was being replayed
+        /// (rule: only-settled-keys-are-read).
         SavedReadTrustsReplay,
-        /// (rule: appended-is-never-refused) a request that was appended to a log that died is told that it had no effect.
+        /// A request that was appended to a log that died is told that it had no effect
+        /// (rule: appended-is-never-refused).
         RefuseAfterAppend,
-        /// (rule: only-settled-keys-are-read) a key is served during replay before it is final.
+        /// A key is served during replay before it is final (rule: only-settled-keys-are-read).
         ServeBeforeFinal,
-        /// A key is shown as expired without a tombstone, so a slower clock can revive it.
+        /// A key is shown as expired without a tombstone, so a slower clock can revive it
+        /// (rule: only-saved-is-shown).
         ExpiryWithoutWrite,
         /// The sweep deletes keys a day before they expire.
         ExpireEarly,
@@ -24,13 +28,15 @@ listed_enum! {
         KeepDeadPages,
         /// A dead node's slots wait until that node is back.
         AwaitTheDead,
-        /// A key that expired without a write is left to its next owner's own clock.
+        /// A key that expired without a write is left to its next owner's own clock
+        /// (rule: only-saved-is-shown).
         IgnoreExpiryWatermark,
         /// A `WATCH` passes although its slot has been with another owner.
         WatchOutlivesAssignment,
         /// A script takes a key that is not back yet for one that does not exist.
         ScriptCatchesHold,
-        /// A message goes out before the writes that it tells of are saved.
+        /// A message goes out before the writes that it tells of are saved
+        /// (rule: only-saved-is-shown).
         MessageBeforeSaved,
         /// A batch of messages that arrives twice is delivered twice.
         DeliverRepeats,
@@ -48,9 +54,9 @@ listed_enum! {
         TombstoneDroppedEarly,
         /// A tombstone is dropped while a recovery would still read its slot's sources.
         TombstoneDroppedWithSources,
-        /// A write is confirmed once two backups hold it.
+        /// A write is confirmed once two backups hold it (rule: three-copies).
         OkAfterTwoBackups,
-        /// A master answers reads although its lease has run out.
+        /// A master answers reads although its lease has run out (rule: one-owner).
         ReadWithoutLease,
         /// Half of the journal is overwritten before the files that it names are synced.
         ReuseDirtyJournal,
@@ -58,141 +64,170 @@ listed_enum! {
         ForgetRenaming,
         /// The journal's replay blanks a head's blocks again, and so undoes its close.
         ReplayBlanks,
-        /// A master goes on serving slots that it has migrated.
+        /// A master goes on serving slots that it has migrated (rule: one-owner).
         ServeWhileMigrating,
         /// A master migrates slots before its last writes to them are saved.
         MigrateBeforeSaved,
         /// A dead log's entries are served while the recovery master that handed them on has yet to
         /// migrate its own writes.
         SettledBeforeMigrated,
-        /// (rule: fixed-backups) a head ends with all that was sent to it, which then passes for saved.
+        /// A head ends with all that was sent to it, which then passes for saved
+        /// (rule: fixed-backups).
         KeepUnsavedTail,
-        /// (rule: close-before-count) a new head counts without waiting for closes or the min open segment.
+        /// A new head counts without waiting for closes or the min open segment
+        /// (rule: close-before-count).
         HeadCountsAtOnce,
-        /// (rule: close-before-count) closing the last head that counted is enough, although a later one was abandoned.
+        /// Closing the last head that counted is enough, although a later one was abandoned
+        /// (rule: close-before-count).
         CountPastAbandonedHead,
-        /// (rule: wait-out-the-lease) a head that does not count yet gives a lease without the old one's backups.
+        /// A head that does not count yet gives a lease without the old one's backups
+        /// (rule: wait-out-the-lease).
         LeaseFromNewHeadAlone,
-        /// (rule: close-before-count) the old head is closed before the new one is open.
+        /// The old head is closed before the new one is open (rule: close-before-count).
         CloseBeforeOpen,
-        /// (rule: close-before-count) a dead master is told that its min open segment was raised.
+        /// A dead master is told that its min open segment was raised (rule: close-before-count).
         RaiseDeadMinOpenSegment,
-        /// (rule: close-before-count) recovery believes a head below the min open segment.
+        /// Recovery believes a head below the min open segment (rule: close-before-count).
         IgnoreMinOpenSegment,
-        /// (rule: digest-defines-log) a replica is used although it does not match the digest.
+        /// A replica is used although it does not match the digest (rule: digest-defines-log).
         BelieveAnyReplica,
-        /// (rule: digest-defines-log) a log is replayed without the segments that cannot be found.
+        /// A log is replayed without the segments that cannot be found (rule: no-missing-writes).
         IgnoreMissingSegments,
-        /// (rule: digest-defines-log) a digest drops entries whose replacements are not saved yet.
+        /// A digest drops entries whose replacements are not saved yet (rule: digest-defines-log).
         PublishBeforeSaved,
-        /// (rule: proof-of-end) a restarted backup's open replica proves the end alone.
+        /// A restarted backup's open replica proves the end alone (rule: proof-of-end).
         TrustRestartedReplica,
-        /// (rule: proof-of-end) old disks are believed although their master had saved more.
+        /// Old disks are believed although their master had saved more (rule: proof-of-end).
         IgnoreDurableMark,
-        /// (rule: proof-of-end) restarted backups are believed without the confirmation that was asked for.
+        /// Restarted backups are believed without the confirmation that was asked for
+        /// (rule: proof-of-end).
         SkipConfirmation,
-        /// (rule: proof-of-end) a head is confirmed beyond its watermark, so that a cut can pass for its end.
+        /// A head is confirmed beyond its watermark, so that a cut can pass for its end
+        /// (rule: proof-of-end).
         LateWatermark,
-        /// (rule: proof-of-end) an unsynced head is believed after a reboot.
+        /// An unsynced head is believed after a reboot (rule: proof-of-end).
         TrustHeadAfterReboot,
-        /// (rule: proof-of-end) the newest head that can be found is the end, although it is closed.
+        /// The newest head that can be found is the end, although it is closed
+        /// (rule: proof-of-end).
         ClosedHeadIsEnd,
-        /// (rule: end-recorded-first) the end is recorded without being brought to three copies.
+        /// The end is recorded without being brought to three copies (rule: end-recorded-first).
         RecordEndUncopied,
-        /// (rule: end-recorded-first) a clean stop does not wait for its heads to be synced and marked.
+        /// A clean stop does not wait for its heads to be synced and marked
+        /// (rule: end-recorded-first).
         StopWithoutCheckpointing,
-        /// (rule: end-recorded-first) replicas are freed before the min open segment has passed them.
+        /// Replicas are freed before the min open segment has passed them
+        /// (rule: end-recorded-first).
         FreeAboveMinOpenSegment,
-        /// (rule: seal-survives-restart) a sealed log's heads stay open.
+        /// A sealed log's heads stay open (rule: seal-survives-restart).
         AppendAfterSeal,
-        /// (rule: seal-survives-restart) a backup takes appends for a head that an earlier process opened.
+        /// A backup takes appends for a head that an earlier process opened
+        /// (rule: seal-survives-restart).
         AppendAfterRestart,
-        /// (rule: seal-survives-restart) a backup takes an open that was meant for an earlier process.
+        /// A backup takes an open that was meant for an earlier process
+        /// (rule: seal-survives-restart).
         OpenFromEarlierIncarnation,
-        /// (rule: wait-out-the-lease) a new owner does not wait for the old lease to run out.
+        /// A new owner does not wait for the old lease to run out (rule: wait-out-the-lease).
         NoWaitForLease,
-        /// (rule: wait-out-the-lease) a refused connection is taken for proof that a process has exited.
+        /// A refused connection is taken for proof that a process has exited
+        /// (rule: wait-out-the-lease).
         RefusalProvesExit,
-        /// (rule: wait-out-the-lease) a watcher's report is applied to whichever process now has the node's address.
+        /// A watcher's report is applied to whichever process now has the node's address
+        /// (rule: wait-out-the-lease).
         ExitEndsSuccessor,
-        /// (rule: wait-out-the-lease) the exit of one source's master ends the wait for the others' leases too.
+        /// The exit of one source's master ends the wait for the others' leases too
+        /// (rule: wait-out-the-lease).
         ExitLiftsAllFences,
-        /// (rule: lease-without-writes) a head with fewer than three backups takes writes.
+        /// A head with fewer than three backups takes writes (rule: lease-without-writes).
         WriteWithFewBackups,
-        /// (rule: store-before-acting) a min open segment is confirmed before the store has it.
+        /// A min open segment is confirmed before the store has it (rule: store-before-acting).
         ActBeforeRecording,
-        /// (rule: store-never-goes-back) a coordinator works from a store that is behind what nodes have seen.
+        /// A coordinator works from a store that is behind what nodes have seen
+        /// (rule: store-never-goes-back).
         IgnoreOldStore,
-        /// (rule: store-never-goes-back) a coordinator that has just started takes over as soon as one node answers.
+        /// A coordinator that has just started takes over as soon as one node answers
+        /// (rule: store-never-goes-back).
         TrustStoreUnasked,
-        /// (rule: entries-carry-their-epoch) replay takes entries of any assignment.
+        /// Replay takes entries of any assignment (rule: entries-carry-their-epoch).
         ReplayOtherAssignments,
         /// A new owner does not number its writes above its sources'.
         ReuseSequenceNumbers,
         /// A recovery master's recovery masters read its log, but not its sources.
         ForgetEarlierSources,
-        /// Sources are dropped before the owner's log has copies of their entries.
+        /// Sources are dropped before the owner's log has copies of their entries
+        /// (rule: keep-while-needed).
         DropSourcesEarly,
         /// Earlier sources stay unread although the master that had them in memory has died.
         SkipSourcesForGood,
-        /// (rule: free-only-when-told) a backup frees a log because its map shows no master for it.
+        /// A backup frees a log because its map shows no master for it (rule: free-only-when-told).
         FreeWhenMapLacksLog,
-        /// (rule: free-only-when-told) a log is retired while it is still a source.
+        /// A log is retired while it is still a source (rule: free-only-when-told).
         RetireSources,
-        /// (rule: fixed-backups) two backups of a segment may be on one machine.
+        /// Two backups of a segment may be on one machine (rule: three-copies).
         BackupsShareMachine,
-        /// (rule: three-copies) a master chooses its backups without regard to racks.
+        /// A master chooses its backups without regard to racks.
         IgnoreRacks,
-        /// (rule: replicas-are-rechecked) a master counts on replicas whose backup has died since.
+        /// A master counts on replicas whose backup has died since (rule: replicas-are-rechecked).
         TrustDeadHolders,
-        /// (rule: replicas-are-rechecked) replicas are never read back until a recovery needs them.
+        /// Replicas are never read back until a recovery needs them (rule: replicas-are-rechecked).
         NoScrubbing,
-        /// (rule: replicas-are-rechecked) nobody replaces the lost replicas of a dead log.
+        /// Nobody replaces the lost replicas of a dead log (rule: replicas-are-rechecked).
         NoSourceRepair,
-        /// (rule: heads-go-first) the disk limit holds nothing back.
+        /// The disk limit holds nothing back (rule: heads-go-first).
         IgnoreDiskLimit,
-        /// (rule: garbage-is-bounded) garbage on disk is cleaned only when memory runs short.
+        /// Garbage on disk is cleaned only when memory runs short (rule: garbage-is-bounded).
         NoDiskCleaning,
-        /// (rule: room-for-failures) data grows until each master is full.
+        /// Data grows until each master is full (rule: room-for-failures).
         IgnoreGrowthLimit,
-        /// (rule: room-for-failures) the room that slots leave behind when they move is filled again.
+        /// The room that slots leave behind when they move is filled again
+        /// (rule: room-for-failures).
         LimitOnLiveBytes,
-        /// (rule: heads-go-first) copies give way to look-ups and replays even if memory is waiting for them.
+        /// Copies give way to look-ups and replays even if memory is waiting for them
+        /// (rule: heads-go-first).
         CopiesAlwaysGiveWay,
         /// An owner that hands slots on drops what clients wrote there, with what it had replayed.
         ShedOwnWrites,
         /// A slot's sources are replayed all at once, however short memory is.
         OlderSourcesNeverWait,
-        /// A segment whose directory has not come is taken not to hold the key.
+        /// A segment whose directory has not come is taken not to hold the key
+        /// (rule: only-settled-keys-are-read).
         LateDirectoryIsEmpty,
-        /// A look-up goes through the segments by their ids, and not by their newest entries.
+        /// A look-up goes through the segments by their ids, and not by their newest entries
+        /// (rule: newest-segment-first).
         SegmentsInOrderOfId,
         /// A look-up ends with the first entry that it finds, which may be the cleaner's copy of an
-        /// old value.
+        /// old value (rule: newest-segment-first).
         FirstHitWins,
-        /// A directory leaves out tombstones.
+        /// A directory leaves out tombstones (rule: every-entry-has-a-cell).
         NoCellForTombstone,
-        /// A look-up takes an entry of any slot epoch.
+        /// A look-up takes an entry of any slot epoch (rule: hits-match-key-and-epoch).
         HitOfAnyEpoch,
-        /// A directory is believed although it is damaged, or was built from other bytes.
+        /// A directory is believed although it is damaged, or was built from other bytes
+        /// (rule: digest-bounds-lookups).
         BelieveAnyDirectory,
-        /// A block is searched without being checked against the segment's checksum.
+        /// A block is searched without being checked against the segment's checksum
+        /// (rule: blocks-are-checked).
         UncheckedBlock,
-        /// A block that cannot be read is taken not to hold the key.
+        /// A block that cannot be read is taken not to hold the key (rule: blocks-are-checked).
         UnreadableIsAbsent,
-        /// A key counts as settled although the log had no room for its entry.
+        /// A key counts as settled although the log had no room for its entry
+        /// (rule: settled-with-its-entry).
         SettleWithoutEntry,
-        /// A head's directory lists all that its backup holds, and not only the recorded end.
+        /// A head's directory lists all that its backup holds, and not only the recorded end
+        /// (rule: digest-bounds-lookups).
         LookUpPastTheEnd,
-        /// A new owner answers for settled keys although its own lease has run out.
+        /// A new owner answers for settled keys although its own lease has run out
+        /// (rule: one-owner).
         RestoreWithoutLease,
-        /// The sweep expires a replayed entry, although a newer one may still be to come.
+        /// The sweep expires a replayed entry, although a newer one may still be to come
+        /// (rule: only-settled-keys-are-read).
         ExpireDuringReplay,
         /// Keys are listed and counted while some of them are not in memory yet.
         ScanDuringReplay,
-        /// The scrubber leaves a missing or wrong directory as it is.
+        /// The scrubber leaves a missing or wrong directory as it is
+        /// (rule: directories-are-scrubbed).
         NoDirectoryScrubbing,
-        /// Under `Durability::Disk`, a backup confirms a write before syncing it.
+        /// Under `Durability::Disk`, a backup confirms a write before syncing it
+        /// (rule: three-copies).
         HeldBeforeSync,
     }
 }

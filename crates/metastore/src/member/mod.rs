@@ -1,4 +1,5 @@
-//! Starts an etcd member so that an old, damaged or empty disk cannot outvote a commit (rule: store-never-goes-back).
+//! Starts an etcd member so that an old, damaged or empty disk cannot outvote a commit
+//! (rule: store-never-goes-back).
 //!
 //! Raft trusts every member to remember what it confirmed, and a member cannot tell whether its own
 //! disk has gone back in time. So it never simply starts again:

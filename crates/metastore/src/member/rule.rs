@@ -1,4 +1,4 @@
-//! When a member of etcd may vote under its old identity (rule: store-never-goes-back).
+//! Decides when a member of etcd may vote under its old identity (rule: store-never-goes-back).
 //!
 //! This is asked only while the other members have no quorum. The decision is a pure function, and
 //! the exhaustive model in `testing/model` runs this very code.

@@ -246,8 +246,8 @@ fn everything_restarts_while_two_store_machines_stay_away() {
     fixture.check_data();
 }
 
-/// If those machines ran nodes too, the logs whose heads they held wait for these nodes (rule: proof-of-end).
-/// Nothing waits for the two members.
+/// If those machines ran nodes too, the logs whose heads they held wait for these nodes
+/// (rule: proof-of-end). Nothing waits for the two members.
 #[test]
 fn after_a_restart_of_everything_only_the_nodes_of_two_store_machines_are_awaited() {
     let mut fixture = cluster_with_etcd();
