@@ -19,7 +19,7 @@ jobs:
     steps:
       - uses: actions/checkout@v4
         with:
-          # The tests of upgrades build the last release from the history.
+          # The tests of upgrades build the releases from the history.
           fetch-depth: 0
       - run: rustup toolchain install "$RUSTUP_TOOLCHAIN" --profile minimal --component rustfmt,clippy
       # Ubuntu 24.04 otherwise denies Chromium its sandbox, and the test of the web page needs Chromium.

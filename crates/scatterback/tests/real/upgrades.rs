@@ -6,8 +6,12 @@ use crate::traffic::Traffic;
 use redis::cluster::ClusterConnection;
 use redis::{RedisResult, Value};
 use scatterback::local::{self, Cluster, Process, Role, Settings};
+use scatterback_format::directory::Directory;
+use scatterback_format::replica::{Block, Header, Key};
 use scatterback_protocol::admin::NodeStatus;
-use scatterback_protocol::{FeatureLevel, FeatureLevels};
+use scatterback_protocol::message::decode;
+use scatterback_protocol::segment::Digest;
+use scatterback_protocol::{FeatureLevel, FeatureLevels, LogId};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -28,6 +32,64 @@ fn the_last_release_rolls_to_this_build_and_back() {
 #[test]
 fn a_build_with_a_lower_feature_level_rolls_to_this_one_and_back() {
     roll(Upgrade::start(PROGRAM, Some(LEVELS.lowest)));
+}
+
+/// The cluster stays at the lowest level until it runs this build, so that its masters then have
+/// segments without key directories.
+#[test]
+fn a_cluster_rolls_through_every_release_and_recovers_segments_that_predate_directories() {
+    let mut programs = release_script("build");
+    programs.push(PROGRAM.into());
+    let mut upgrade = Upgrade::start(&programs[0], Some(FeatureLevel::BASE));
+    let order = [Role::Coordinator, Role::Node]
+        .map(|role| upgrade.fixture.names(role))
+        .concat();
+    let (first, second) = order.split_at(order.len() - 3);
+    for program in &programs[1..] {
+        upgrade.new = program.clone();
+        upgrade.replace(first, Build::New);
+        // Two releases recover this node together.
+        upgrade.crash(&["node-4"]);
+        upgrade.replace(second, Build::New);
+    }
+
+    let (victim, log) = ("node-0", upgrade.log_of("node-0"));
+    eventually("the master has a closed segment", || {
+        let segments = closed_segments(&upgrade.fixture, log);
+        (segments.without_directory > 0)
+            .then_some(())
+            .ok_or(segments)
+    });
+    assert_eq!(upgrade.level(), FeatureLevel::BASE);
+    let (code, text) = upgrade.fixture.home.run("raise-feature-level", "");
+    assert_eq!((code, upgrade.level()), (0, LEVELS.highest), "{text}");
+
+    let (mut client, mut fillers) = (upgrade.fixture.stock_client(), 0..);
+    eventually("the master has a segment with a directory too", || {
+        for filler in fillers.by_ref().take(100) {
+            ask(&mut client, &format!("SET filler:{filler} {filler:01000}")).ok();
+        }
+        let segments = closed_segments(&upgrade.fixture, log);
+        (segments.with_directory > 0).then_some(()).ok_or(segments)
+    });
+
+    // While the coordinators are paused, no recovery changes the files that are counted.
+    let coordinators = upgrade.fixture.names(Role::Coordinator);
+    let cluster = &mut upgrade.fixture.cluster;
+    coordinators
+        .iter()
+        .for_each(|it| cluster.pause(it).unwrap());
+    cluster.kill(&[victim]).unwrap();
+    let segments = closed_segments(&upgrade.fixture, log);
+    println!("{victim} died with {segments:?}");
+    assert!(segments.without_directory > 0, "{segments:?}");
+    let cluster = &upgrade.fixture.cluster;
+    coordinators
+        .iter()
+        .for_each(|it| cluster.resume(it).unwrap());
+
+    upgrade.fixture.check_data();
+    upgrade.check();
 }
 
 /// The files of this build are tried too, which shows that they would serve as a release's.
@@ -65,6 +127,8 @@ struct Upgrade {
     traffic: Traffic,
     /// The processes as the old build started them.
     old: Vec<Process>,
+    /// The program of the new build.
+    new: String,
 }
 
 fn roll(mut upgrade: Upgrade) {
@@ -107,11 +171,7 @@ fn roll(mut upgrade: Upgrade) {
     }
 
     upgrade.fixture.check_data();
-    upgrade.traffic.check();
-    for process in &upgrade.old {
-        let log = fs::read_to_string(process.log_path()).unwrap();
-        assert!(!log.contains("refusing a peer"), "see {}", process.name);
-    }
+    upgrade.check();
 }
 
 impl Upgrade {
@@ -145,7 +205,23 @@ impl Upgrade {
             fixture,
             traffic,
             old,
+            new: PROGRAM.into(),
         }
+    }
+
+    /// Every answer that the clients got must be right, and no two builds may have fallen out.
+    fn check(self) {
+        self.traffic.check();
+        for process in &self.old {
+            let log = fs::read_to_string(process.log_path()).unwrap();
+            assert!(!log.contains("refusing a peer"), "see {}", process.name);
+        }
+    }
+
+    fn log_of(&mut self, name: &str) -> LogId {
+        let nodes = self.fixture.cluster.status().unwrap().nodes;
+        let node = nodes.iter().find(|it| it.member.profile.name == name);
+        node.unwrap().member.log
     }
 
     fn level(&mut self) -> FeatureLevel {
@@ -166,7 +242,7 @@ impl Upgrade {
         let old = self.old.iter().find(|it| it.name == name).unwrap();
         let mut argv = old.argv.clone();
         if build == Build::New {
-            argv[0] = PROGRAM.into();
+            argv[0] = self.new.clone();
             if let Some(at) = argv.iter().position(|word| word == CAP) {
                 argv.drain(at..at + 2);
             }
@@ -207,6 +283,48 @@ impl Upgrade {
             self.fixture.wait_until_ready();
         }
     }
+}
+
+/// The closed segments of a log that hold entries. One counts as being without a key directory
+/// only if it has replicas, and none of them has one.
+#[derive(Debug, Default)]
+struct ClosedSegments {
+    with_directory: usize,
+    without_directory: usize,
+}
+
+/// Reads the backups' files, and counts the segments that the log's newest digest names.
+fn closed_segments(fixture: &Fixture, log: LogId) -> ClosedSegments {
+    let folders = fixture.cluster.nodes().iter().map(|node| &node.data_dir);
+    let replicas: Vec<(Key, Header, Vec<u8>)> = folders
+        .flat_map(|folder| fs::read_dir(folder).unwrap().flatten())
+        .filter_map(|file| {
+            let key = Key::from_file_name(file.file_name().to_str()?).filter(|it| it.log == log)?;
+            let bytes = fs::read(file.path()).ok()?;
+            Some((key, Header::read_from(&bytes).ok()?, bytes))
+        })
+        .collect();
+    let digests = replicas.iter().filter_map(|(key, header, bytes)| {
+        let digest: Digest = decode(bytes.get(header.digest_range())?).ok()?;
+        Some((key.segment, digest))
+    });
+    let newest = digests.max_by_key(|(head, _)| *head);
+    let segments = newest.into_iter().flat_map(|(_, digest)| digest.segments);
+
+    let mut counts = ClosedSegments::default();
+    for segment in segments.filter(|it| it.length > 0) {
+        let copies = replicas.iter().filter(|it| it.0.segment == segment.id);
+        let has_directory = copies.filter_map(|(_, header, bytes)| {
+            let behind = bytes.get(header.records_start() + segment.length as usize..)?;
+            Some(Directory::parse(log, segment, &behind.to_vec().into()).is_some())
+        });
+        match has_directory.max() {
+            Some(true) => counts.with_directory += 1,
+            Some(false) => counts.without_directory += 1,
+            None => {}
+        }
+    }
+    counts
 }
 
 /// In an archive, each line is a command, a tab, and the reply that the release gave.
