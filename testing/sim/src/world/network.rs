@@ -245,7 +245,7 @@ mod tests {
         let in_order = Vec::from_iter(0..20);
         assert_eq!(arrivals(None, 1), in_order);
         assert_eq!(arrivals(Some(Fate::Held), 1), in_order);
-        assert_eq!(arrivals(Some(Fate::Lost), 1), []);
+        assert!(arrivals(Some(Fate::Lost), 1).is_empty());
         assert_eq!(arrivals(Some(Fate::Repeated(SECOND)), 1).len(), 40);
         let delayed = arrivals(Some(Fate::Delayed(SECOND)), 1);
         assert!(delayed.len() == 20 && !delayed.is_sorted());
