@@ -1,57 +1,37 @@
 //! The coordinator: it admits nodes, declares them dead, gives their slots to others and directs
 //! the recovery of their logs. It keeps nothing of its own, and no read or write passes through it.
 //!
-//! | file | concept |
+//! A [`Coordinator`] is either a standby or the active one. The active one is made of parts, each of
+//! which owns one concern and its state. `active` only routes inputs to them, in a fixed order.
+//!
+//! | module | what it owns |
 //! |---|---|
-//! | `state` | what is in the store |
-//! | `ledger` | writing to the store, before acting |
+//! | `store` | what is recorded, what has been proposed, and the invariants of every change |
 //! | `standby` | watching the active coordinator, and taking over |
-//! | `canvass` | asking the nodes whether the store has lost writes |
-//! | `active` | the active coordinator |
-//! | `membership` | joining, dying, min open segments |
-//! | `durable_marks`, `timeline` | how far each log has been saved, and when |
-//! | `detector`, `cut_off` | finding out who is dead, or as good as dead |
-//! | `exits` | deaths that a watcher has proven |
-//! | `assignment`, `partition` | new owners for a dead master's slots |
-//! | `recovery` | proving a dead log complete, and having it read |
-//! | `balance`, `shares`, `selection` | moving slots between live masters: when, how many, and which |
-//! | `homes` | whose slots they were, for when a node returns |
-//! | `expiry_watermark` | letting keys expire while writes are refused |
-//! | `growth` | keeping room for dead masters' data |
-//! | `feature_level` | when the cluster may begin to use newer formats |
-//! | `status`, `chronicle` | what operators see, and the history that is kept for them |
+//! | `membership` | joining, leaving, failure detection, and the records of live logs |
+//! | `recovery` | proving where a dead log ends, and finding its segments |
+//! | `assignment` | new owners for a dead master's slots |
+//! | `balance` | moving slots between live masters, and keeping room for failures |
+//! | `publisher` | sending the map to the nodes |
+//! | `operator` | the status and the history that operators see |
 
 mod active;
 mod assignment;
 mod balance;
-mod canvass;
-mod chronicle;
-mod cut_off;
-mod detector;
-mod durable_marks;
-mod exits;
-mod expiry_watermark;
-mod feature_level;
-mod growth;
-mod homecoming;
-mod homes;
-mod ledger;
 mod membership;
-mod outage;
-mod partition;
+mod operator;
+mod publisher;
 mod recovery;
-mod selection;
-mod shares;
 mod standby;
-mod state;
-mod status;
-mod timeline;
-mod unfiled;
+mod store;
+#[cfg(test)]
+mod testing;
+mod view;
 
-pub use state::Record;
+pub use store::Record;
 
 use active::Active;
-use exits::RecentExits;
+use membership::RecentExits;
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::admin::{AdminReply, AdminRequest, Status, StoreMember, StoreStatus};
 use scatterback_protocol::machine::{Input, Machine, Outbox};
@@ -69,7 +49,8 @@ pub struct Config {
     pub addr: Addr,
     /// Slots are first assigned when this many nodes have joined.
     pub initial_nodes: usize,
-    /// Data may grow only while the other nodes have room for this many of the largest (rule: room-for-failures).
+    /// Data may grow only while the other nodes have room for this many of the largest
+    /// (rule: room-for-failures).
     pub absorb: usize,
     /// And only while the other racks have room for any one rack's.
     pub absorb_rack: bool,
@@ -122,6 +103,13 @@ struct Turn<'a> {
     store_members: &'a [StoreMember],
     rng: &'a mut fastrand::Rng,
     out: &'a mut Outbox,
+}
+
+impl Turn<'_> {
+    /// Whether this tick is one of those that come once in the period.
+    fn is_due(&self, period: fn(Timing) -> Duration) -> bool {
+        self.ticks.is_multiple_of(self.config.ticks_in(period))
+    }
 }
 
 impl Config {
@@ -234,7 +222,7 @@ impl Coordinator {
         let highest_counter = self.highest_counter;
         match self.split(out) {
             (Role::Standby(standby), mut turn) => standby.handle(from, message, &mut turn),
-            (Role::Active(active), _) if active.ledger.is_behind(highest_counter) => {}
+            (Role::Active(active), _) if active.store().is_behind(highest_counter) => {}
             (Role::Active(active), mut turn) => active.handle(from, message, &mut turn),
         }
     }
@@ -244,10 +232,13 @@ impl Coordinator {
             (Role::Standby(standby), mut turn) => {
                 let won = standby.store_replied(reply, &mut turn);
                 let known = standby.known();
-                if let Some(ledger) = won {
-                    tracing::info!(counter = ledger.draft.counter, "now the active coordinator");
-                    let cluster = ledger.draft.cluster;
-                    self.role = Role::Active(Box::new(Active::new(ledger, &mut turn)));
+                if let Some(store) = won {
+                    tracing::info!(
+                        counter = store.draft().counter,
+                        "now the active coordinator"
+                    );
+                    let cluster = store.draft().cluster;
+                    self.role = Role::Active(Box::new(Active::new(store, &mut turn)));
                     self.cluster = cluster;
                     let exits = self.recent_exits.all();
                     if let (Role::Active(active), turn) = self.split(out) {
@@ -313,8 +304,8 @@ impl Machine for Coordinator {
             (self.ticks, self.tick_at) = (self.ticks + 1, clock.now + self.config.tick());
         }
         if let Role::Active(active) = &self.role {
-            self.highest_counter = self.highest_counter.max(active.ledger.committed.counter);
-            if active.ledger.is_behind(self.highest_counter) && !active.ledger.is_writing() {
+            self.highest_counter = self.highest_counter.max(active.store().committed().counter);
+            if active.store().is_behind(self.highest_counter) && !active.store().is_writing() {
                 self.step_down(true);
             }
         }

@@ -200,7 +200,7 @@ impl Timing {
         /// In an outage, how long after the last node returned the others are still waited for.
         outage = 96;
         /// How long a new coordinator waits for a majority of the nodes, which may be gone for good.
-        canvass = 64;
+        store_check = 64;
         /// How long a master may reach too few backups: long enough to try many heads.
         cut_off = 48;
         /// How long a verdict waits when many nodes are silent, or few witnesses support it.

@@ -1,9 +1,10 @@
-//! Keeping three copies of a dead log: of its end before that is recorded (rule: end-recorded-first), and of all its
-//! segments for as long as it is a source (rule: replicas-are-rechecked).
+//! Keeps three copies of a dead log: of its end before that is recorded
+//! (rule: end-recorded-first), and of all its segments for as long as it is a source
+//! (rule: replicas-are-rechecked).
 
-use super::View;
 use super::replica_map::{Answer, ReplicaMap};
 use crate::Turn;
+use crate::view::View;
 use bytes::Bytes;
 use scatterback_probes::Mark;
 use scatterback_protocol::copies::{BackupId, Transfers};

@@ -4,9 +4,9 @@
 //! so that a turn stays short however many segments there are, and it is repeated only when backups
 //! have said something new.
 
-use super::View;
 use super::replica_map::ReplicaMap;
 use crate::Turn;
+use crate::view::View;
 use bytes::Bytes;
 use scatterback_probes::Mutant;
 use scatterback_protocol::checksum::checksum;
@@ -113,8 +113,8 @@ impl Locator {
         let is_due = is_urgent
             || self.located.is_none()
             || turn.now >= self.walked_at + turn.config.timing.renewal() * beats as u32;
-        if self.walk.is_none() && is_due && self.revision != Some(replica_map.revision) {
-            (self.walk, self.revision) = (Some(Walk::default()), Some(replica_map.revision));
+        if self.walk.is_none() && is_due && self.revision != Some(replica_map.revision()) {
+            (self.walk, self.revision) = (Some(Walk::default()), Some(replica_map.revision()));
         }
         let Some(walk) = &mut self.walk else { return };
         let step = self.segments[walk.next..].iter().take(*work_left);

@@ -1,592 +1,320 @@
-//! The recovery of one dead log.
+//! The recoveries of all dead logs: which are needed, when they start, and when their logs retire.
 //!
-//! ```text
-//! seal, and take inventory -> prove the end -> read its digest -> three copies of the end
-//!   -> record the end -> locate every segment -> manifests to the new owners
-//! ```
-//!
-//! Only the end is recorded. The rest is worked out anew from what backups and owners say, so a new
-//! coordinator simply starts again, and a recovery that is stuck goes on by itself when a backup
-//! returns.
+//! | module | what it owns |
+//! |---|---|
+//! | [`dead_log`] | the steps of one log's recovery |
+//! | [`inventory_queue`] | backups' answers that wait to be taken in |
+//! | [`replica_map`] | sealing the log, and what each backup holds of it |
+//! | [`proof`] | the decision where the log ends |
+//! | [`digest`] | fetching the list of its segments |
+//! | [`copies`] | keeping three copies of its end and its segments |
+//! | [`locator`] | the manifest, which says who holds each segment |
+//! | [`recovery_masters`] | what the new owners have been told, and how far they have come |
 
 mod copies;
+mod dead_log;
+mod digest;
+mod inventory_queue;
 mod locator;
 mod proof;
 mod recovery_masters;
 mod replica_map;
 
+pub use dead_log::Recovery;
+
 use crate::Turn;
-use crate::detector::Detector;
-use crate::state::{End, LogRecord, Process, State};
-use crate::timeline::Timeline;
-use copies::Copies;
-use locator::Locator;
-use proof::Restarted;
-use recovery_masters::RecoveryMasters;
-use replica_map::ReplicaMap;
-use scatterback_probes::{Mark, Mutant};
-use scatterback_protocol::admin::{IncompleteLog, LossEstimate, RecoveryReport};
-use scatterback_protocol::map::Assignment;
-use scatterback_protocol::message::{ToBackup, ToCoordinator, ToMaster, decode};
-use scatterback_protocol::segment::{Digest, SegmentInfo, Size};
-use scatterback_protocol::takeover::{Progress, TakeoverReport};
-use scatterback_protocol::{Addr, AssignmentId, LogId, SegmentId, Slot, Time};
+use crate::membership::Detector;
+use crate::store::{Change, LogRecord, State, Store};
+use crate::view::View;
+use bytes::Bytes;
+use dead_log::Decision;
+use inventory_queue::InventoryQueue;
+use scatterback_probes::Mutant;
+use scatterback_protocol::admin::RecoveryReport;
+use scatterback_protocol::machine::Outbox;
+use scatterback_protocol::map::ClusterMap;
+use scatterback_protocol::message::{CopyReport, ToBackup};
+use scatterback_protocol::segment::Inventory;
+use scatterback_protocol::takeover::TakeoverReport;
+use scatterback_protocol::{Addr, LogId, SegmentId};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-/// So many of the segments that lack a copy are considered for repair, until the next walk.
-const SHORT_SEGMENTS_PER_TURN: usize = 256;
+const REPORTS_KEPT: usize = 32;
+/// A recovery asks every backup. When a whole cluster restarts, that is a million questions, which
+/// are put this many at a time so that the coordinator stays responsive.
+const SEALS_AWAITED_MAX: usize = 16_384;
+/// A turn takes in so many replicas, and locates so many segments. Each takes a few milliseconds.
+const SEGMENTS_PER_TURN: usize = 8192;
 
-/// What a recovery may know of the cluster.
-#[derive(Clone, Copy)]
-pub struct View<'a> {
-    pub state: &'a State,
-    pub detector: &'a Detector,
+#[derive(Default)]
+pub struct Recoveries {
+    /// One for each dead log that some slot needs.
+    running: BTreeMap<LogId, Recovery>,
+    /// Such logs whose recoveries have not begun.
+    queued: VecDeque<LogId>,
+    inventories: InventoryQueue,
+    /// The reports of the last few recoveries that have ended.
+    ended: VecDeque<RecoveryReport>,
+    ended_count: u64,
 }
 
-pub struct Recovery {
-    log: LogId,
-    declared: Time,
-    replica_map: ReplicaMap,
-    /// Something has been learned since the last poll.
-    has_news: bool,
-    digest: Option<HeadDigest>,
-    /// The head whose digest was last asked for, and when.
-    digest_asked: Option<(SegmentId, Time)>,
-    /// Until then, the dead master may hold a lease (rule: wait-out-the-lease).
-    fence: Option<Time>,
-    /// When its process was first known to have exited, which ends the fence.
-    exited: Option<Time>,
-    copies: Copies,
-    /// Exists once the end is recorded and its digest is known.
-    locator: Option<Locator>,
-    recovery_masters: RecoveryMasters,
-    /// An operator has just run `accept-loss`. It is good for one decision.
-    accepts_loss: bool,
-    restarted: Restarted,
-    /// When an owner last reported, the log was incomplete.
-    is_stuck: bool,
-    report: RecoveryReport,
-}
-
-struct HeadDigest {
-    head: SegmentId,
-    bytes: bytes::Bytes,
-    digest: Digest,
-}
-
-/// What a recovery wants written to the store.
-pub enum Decision {
-    Record(End),
-    /// An operator has given up the recorded end, whose replicas are all lost. Another is to be
-    /// found.
-    ForgetEnd,
-}
-
-impl Recovery {
-    pub fn new(log: LogId, view: View, turn: &Turn) -> Recovery {
-        let record = &view.state.logs[&log];
-        let node = view.state.map.members[&record.node].profile.name.clone();
-        Recovery {
-            log,
-            declared: turn.now,
-            replica_map: ReplicaMap::new(log, turn.now),
-            has_news: true,
-            digest: None,
-            digest_asked: None,
-            // Whoever recorded the end had sealed the log before, and that is all that is known.
-            fence: record.end.as_ref().map(|end| turn.now + end.lease),
-            exited: None,
-            copies: Copies::new(log),
-            locator: None,
-            recovery_masters: RecoveryMasters::new(log),
-            accepts_loss: false,
-            restarted: match turn.config.confirm_disks {
-                true => Restarted::Doubted,
-                false => Restarted::Believed,
-            },
-            is_stuck: false,
-            report: RecoveryReport {
-                log,
-                node,
-                declared_wall_ms: turn.wall_ms,
-                ..RecoveryReport::default()
-            },
-        }
+impl Recoveries {
+    pub fn get(&self, log: LogId) -> Option<&Recovery> {
+        self.running.get(&log)
     }
 
-    /// The log that a message is about, if it is for a recovery.
-    pub fn subject(message: &ToCoordinator) -> Option<LogId> {
-        match message {
-            ToCoordinator::Inventory(inventory) => Some(inventory.log),
-            ToCoordinator::Copy(report) => Some(report.log),
-            ToCoordinator::Digest { log, .. } => Some(*log),
-            ToCoordinator::Takeover(report) => Some(report.source),
-            _ => None,
-        }
+    pub fn running(&self) -> impl Iterator<Item = &Recovery> {
+        self.running.values()
     }
 
-    /// It is waiting for a backup to return, and is no reason to hold up other work.
-    pub fn is_stuck(&self) -> bool {
-        self.is_stuck
+    pub fn is_empty(&self) -> bool {
+        self.running.is_empty()
     }
 
-    /// A backup that has not answered within a heartbeat is probably not about to.
-    pub fn seals_awaited(&self, turn: &Turn) -> usize {
-        if turn.now < self.declared + turn.config.timing.heartbeat() {
-            self.replica_map.unanswered_count()
-        } else {
-            0
-        }
+    /// Whether the sizes of this dead log's slots are known.
+    pub fn has_digest(&self, log: LogId) -> bool {
+        self.get(log).is_some_and(Recovery::has_digest)
     }
 
-    pub fn holders(&self) -> impl Iterator<Item = Addr> {
-        self.replica_map
-            .answers()
-            .filter(|answer| answer.holds_any())
-            .map(|answer| answer.addr)
+    pub fn ended(&self) -> impl Iterator<Item = &RecoveryReport> {
+        self.ended.iter()
     }
 
-    pub fn has_replayed(&self, assignment: AssignmentId) -> bool {
-        self.recovery_masters.has_replayed(assignment)
+    pub fn ended_count(&self) -> u64 {
+        self.ended_count
     }
 
-    /// Says how much longer a new owner may put off copying, if that differs from its own plan. It is
-    /// wanted for at most so long after the death, and never once a segment is down to one copy.
-    pub fn postpone_copying(&mut self, wanted: Option<Duration>, turn: &Turn) -> Option<Duration> {
-        let located = self.locator.as_ref().and_then(Locator::located);
-        let is_sound = located.is_some_and(|it| {
-            it.missing.is_empty() && (it.lone == 0 || self.seals_awaited(turn) > 0)
-        });
-        let Some(delay) = wanted.filter(|&delay| is_sound && turn.now < self.declared + delay)
-        else {
-            return self.report.postponed.map(|_| Duration::ZERO);
-        };
-        self.report.postponed = Some(delay);
-        Some((self.declared + delay - turn.now).min(turn.config.timing.postponement()))
-    }
-
-    /// Also true of a log that never had a writable head. It is proven empty, and needs no digest.
-    pub fn has_digest(&self) -> bool {
-        self.digest.is_some() || self.locator.is_some()
-    }
-
-    pub fn size_of(&self, slot: Slot) -> Option<Size> {
-        self.digest.as_ref()?.size_of(slot)
-    }
-
-    pub fn accept_loss(&mut self) {
-        (self.accepts_loss, self.has_news) = (true, true);
-        self.confirm_disks();
-    }
-
-    pub fn confirm_disks(&mut self) {
-        (self.restarted, self.has_news) = (Restarted::Believed, true);
-    }
-
-    pub fn follow_map(&mut self, view: View, turn: &mut Turn) {
-        self.replica_map.follow_map(view, turn);
-        self.recovery_masters
-            .follow_map(self.dependents(view), &view.state.map);
-        let count = self.recovery_masters.count();
-        self.report.recovery_masters = self.report.recovery_masters.max(count);
-        self.has_news = true;
-    }
-
-    pub fn handle(&mut self, from: Addr, message: ToCoordinator, view: View, turn: &mut Turn) {
-        match message {
-            ToCoordinator::Inventory(inventory) => {
-                self.has_news |= self.replica_map.take(inventory, view, turn)
+    /// Queues the recoveries of the dead logs that some slot needs, and proposes to retire the other
+    /// dead logs (rule: free-only-when-told).
+    pub fn follow_map(&mut self, store: &mut Store, detector: &Detector, turn: &mut Turn) {
+        let view = View::new(store, detector);
+        let (needed, mut unneeded) = (needed_logs(&view.state.map), Vec::new());
+        self.queued.clear();
+        for (log, record) in view.state.dead_logs() {
+            if !needed.contains(&log) {
+                unneeded.extend(store.draft().logs.contains_key(&log).then_some(log));
+            } else if let Some(recovery) = self.running.get_mut(&log) {
+                recovery.follow_map(view, turn);
+            } else if record.has_min_open_segment() {
+                self.queued.push_back(log);
             }
-            ToCoordinator::Digest {
-                segment,
-                digest: Some(bytes),
-                ..
-            } if self.digest_asked.is_some_and(|(head, _)| head == segment) => {
-                if let Ok(digest) = decode(&bytes) {
-                    (self.digest, self.has_news) = (
-                        Some(HeadDigest {
-                            head: segment,
-                            bytes,
-                            digest,
-                        }),
-                        true,
-                    );
-                }
-            }
-            ToCoordinator::Copy(report) => {
-                self.has_news |= self.copies.reported(report, &mut self.replica_map, turn)
-            }
-            ToCoordinator::Takeover(report) => self.heard_from_owner(from, report, view, turn),
-            _ => {}
+        }
+        for log in unneeded {
+            store.propose(Change::Retire(log));
         }
     }
 
-    /// It decides nothing unless it `may_record`, which is when the log's record has no change
-    /// under way. It takes one from `work_left` for each segment that it looks at.
+    /// Starts as many of the queued recoveries as the coordinator can take the answers of. A great
+    /// many wait while `nodes_are_returning`, since each node that joins would be asked by them all.
+    pub fn start(&mut self, nodes_are_returning: bool, view: View, turn: &mut Turn) {
+        let backups = view.state.map.members.len();
+        let are_many = self.queued.len() * backups > SEALS_AWAITED_MAX;
+        let is_behind = self.inventories.len() >= SEALS_AWAITED_MAX / 4;
+        if self.queued.is_empty() || are_many && nodes_are_returning || is_behind {
+            return;
+        }
+        let mut awaited: usize = self.running().map(|it| it.seals_awaited(turn)).sum();
+        while let Some(log) = self.queued.pop_front_if(|_| awaited < SEALS_AWAITED_MAX) {
+            self.running
+                .entry(log)
+                .or_insert_with(|| Recovery::new(log, view, turn))
+                .follow_map(view, turn);
+            awaited += backups;
+        }
+    }
+
+    /// Takes every recovery a step further, and proposes the ends that they find. Returns whether
+    /// work is left for the next turn.
     pub fn poll(
         &mut self,
         is_tick: bool,
-        may_record: bool,
-        work_left: &mut usize,
-        view: View,
+        store: &mut Store,
+        detector: &Detector,
         turn: &mut Turn,
-    ) -> Option<Decision> {
-        if is_tick {
-            self.replica_map.ask_again(turn);
-        }
-        let record = &view.state.logs[&self.log];
-        if record.process == Process::Exited && self.exited.is_none() {
-            (self.exited, self.has_news) = (Some(turn.now), true);
-            self.recovery_masters.tell_all_again();
-        }
-        let is_locating = self
-            .locator
-            .as_ref()
-            .is_none_or(|it| it.is_walking() || it.located().is_none());
-        let has_work = record.end.is_some() && is_locating;
-        let mut to_record = None;
-        if may_record && (std::mem::take(&mut self.has_news) || is_tick || has_work) {
-            to_record = match &record.end {
-                // An operator who has accepted an unproven end has not seen which segments it
-                // lacks.
-                None => self
-                    .find_end(record, view, turn)
-                    .inspect(|_| self.accepts_loss = false)
-                    .map(Decision::Record),
-                Some(end) => self.use_end(end, work_left, view, turn),
+    ) -> bool {
+        self.take_in_inventories(View::new(store, detector), turn);
+        let mut work_left = SEGMENTS_PER_TURN;
+        for (&log, recovery) in &mut self.running {
+            let view = View::new(store, detector);
+            let record = &view.state.logs[&log];
+            let may_record = store.draft().logs.get(&log) == Some(record);
+            // A tick would ask again for answers that have come.
+            let is_tick = is_tick && !self.inventories.has_any_of(log);
+            let end = match recovery.poll(is_tick, may_record, &mut work_left, view, turn) {
+                Some(Decision::Record(end)) => Some(end),
+                Some(Decision::ForgetEnd) => None,
+                None => continue,
             };
+            assert!(
+                may_record,
+                "an end is proven against the record that it joins"
+            );
+            let record = LogRecord {
+                end,
+                ..record.clone()
+            };
+            store.propose(Change::Log(log, record));
         }
-        to_record
+        work_left == 0 || !self.inventories.is_empty()
     }
 
-    /// What is missing, once there has been time for the backups to answer.
-    pub fn incomplete(&self, view: View, turn: &Turn) -> Option<IncompleteLog> {
-        let record = &view.state.logs[&self.log];
-        let missing: Vec<SegmentInfo> = match (&self.locator, &record.end) {
-            (Some(_), _) => self.lost_segments(),
-            (None, Some(end)) => end
-                .head
-                .filter(|head| !self.replica_map.has_digest(head.id))
-                .into_iter()
-                .collect(),
-            (None, None) => Vec::new(),
-        };
-        let has_end = |restarted| {
-            record.end.is_some()
-                || proof::prove(&self.replica_map, record, restarted, turn.now).is_some()
-        };
-        let end_proven = has_end(self.restarted);
-        let is_needed = self.recovery_masters.progress() != Some(Progress::Replayed);
-        if end_proven && missing.is_empty()
-            || !is_needed
-            || turn.now < self.declared + turn.config.timing.failure_timeout
-        {
-            return None;
-        }
-        let silent = view
-            .state
-            .map
-            .members
-            .values()
-            .filter(|member| !self.replica_map.has_answered(member.id));
-        Some(IncompleteLog {
-            log: self.log,
-            node: self.report.node.clone(),
-            slots: self
-                .dependents(view)
-                .map(|assignment| assignment.slots)
-                .collect(),
-            end_proven,
-            awaits_confirmation: !end_proven && has_end(Restarted::Believed),
-            missing_segments: missing.iter().map(|segment| segment.id).collect(),
-            missing_bytes: missing
-                .iter()
-                .map(|segment| u64::from(segment.length))
-                .sum(),
-            silent_backups: silent.map(|member| member.profile.name.clone()).collect(),
-            loss: LossEstimate::default(),
-        })
-    }
-
-    /// What doing without the missing parts would cost, as far as the newest digest tells.
-    pub fn estimate_loss(&self, log: &IncompleteLog, timeline: Option<&Timeline>) -> LossEstimate {
-        let sizes = || self.digest.iter().flat_map(|it| &it.digest.slots);
-        let entries: u64 = sizes().map(|(_, size)| size.entries).sum();
-        let bytes: u64 = sizes().map(|(_, size)| size.bytes).sum();
-        let missing = u128::from(log.missing_bytes.min(bytes)) * u128::from(entries)
-            / u128::from(bytes.max(1));
-        let (mut first, mut last) = (
-            log.missing_segments.iter().min().copied(),
-            log.missing_segments.iter().max().copied(),
-        );
-        if !log.end_proven {
-            // The loss may begin in the newest head that is known, and goes on to the death.
-            let head = self.digest.as_ref().map(|it| it.head);
-            (first, last) = (head.map(|head| first.unwrap_or(head).min(head)), None);
-        }
-        let died_ms = self.report.declared_wall_ms;
-        LossEstimate {
-            entries: self.digest.is_some().then_some(entries),
-            missing_entries: self.digest.is_some().then_some(missing as u64),
-            stored_after_ms: first.and_then(|first| timeline?.last_before(first)),
-            stored_before_ms: last
-                .and_then(|last| timeline?.first_after(last))
-                .unwrap_or(died_ms),
-        }
-    }
-
-    pub fn report(&self) -> RecoveryReport {
-        self.report.clone()
-    }
-
-    /// The log has been retired.
-    pub fn conclude(self, now: Time) -> RecoveryReport {
-        let report = RecoveryReport {
-            copied: Some(now - self.declared),
-            ..self.report()
-        };
-        let ms = |phase: Option<Duration>| phase.map(|time| time.as_millis() as u64);
-        tracing::info!(
-            node = report.node,
-            log = report.log.0,
-            proven_ms = ms(report.proven),
-            fenced_ms = ms(report.fenced),
-            answering_ms = ms(report.answering),
-            replayed_ms = ms(report.replayed),
-            copied_ms = ms(report.copied),
-            log_bytes = report.log_bytes,
-            segments = report.segments,
-            backups_read = report.backups_read,
-            recovery_masters = report.recovery_masters,
-            "recovered"
-        );
-        report
-    }
-
-    /// (rule: end-recorded-first) an end is recorded only when it can no longer be lost.
-    fn find_end(&mut self, record: &LogRecord, view: View, turn: &mut Turn) -> Option<End> {
-        self.locator = None;
-        let lease = turn.config.timing.lease();
-        let proven = match proof::prove(&self.replica_map, record, self.restarted, turn.now) {
-            None if self.accepts_loss => proof::best_guess(&self.replica_map, turn.now, lease),
-            Some(newest) if turn.now >= self.declared + turn.config.timing.failure_timeout => Some(
-                proof::with_most_copies(&self.replica_map, record, self.restarted, newest),
-            ),
-            proven => proven,
-        };
-        let Some(proven) = proven else {
-            self.learn_sizes(turn);
-            self.fence = self.accepts_loss.then_some(turn.now + lease);
-            return self.accepts_loss.then_some(End {
-                head: None,
-                lease,
-                given_up: Vec::new(),
-            });
-        };
-        self.fence = Some(proven.fence);
-        let end = End {
-            head: proven.head,
-            lease: proven.lease,
-            given_up: Vec::new(),
-        };
-        let Some(head) = proven.head else {
-            return Some(end);
-        };
-        let digest = self.digest_of(head.id, turn)?.bytes.clone();
-        let is_safe = self.copies.replicate_end(
-            (head, digest),
-            &proven.backups,
-            self.declared,
-            &self.replica_map,
-            view,
-            turn,
-        );
-        (is_safe || Mutant::RecordEndUncopied.is_on()).then_some(end)
-    }
-
-    /// Locates the segments that a recorded end names, and tells the recovery masters.
-    fn use_end(
+    /// The store has recorded that the log is retired, so its backups may free it. Returns the
+    /// report of its recovery, if it had one.
+    pub fn retired(
         &mut self,
-        end: &End,
-        work_left: &mut usize,
-        view: View,
+        log: LogId,
+        map: &ClusterMap,
         turn: &mut Turn,
-    ) -> Option<Decision> {
-        if self.locator.is_none() {
-            let mut segments = Vec::from_iter(end.head);
-            if let Some(head) = end.head {
-                if self.accepts_loss && !self.replica_map.has_digest(head.id) {
-                    return Some(Decision::ForgetEnd);
-                }
-                segments.extend(&self.digest_of(head.id, turn)?.digest.segments);
-            }
-            segments.retain(|segment| segment.length > 0);
-            self.report.segments = segments.len();
-            self.report.log_bytes = segments.iter().map(|it| u64::from(it.length)).sum();
-            self.locator = Some(Locator::new(segments));
-        }
-        let is_early = turn.now < self.declared + turn.config.timing.failure_timeout;
-        let locator = self.locator.as_mut().expect("it has just been made");
-        let missing_before = locator.located().map(|located| located.missing.len());
-        locator.give_up(&end.given_up);
-        let is_urgent = is_early && missing_before != Some(0);
-        locator.poll(&self.replica_map, is_urgent, work_left, view, turn);
-        let located = self.locator.as_ref()?.located()?;
-        if missing_before.is_some_and(|before| before != located.missing.len()) {
-            self.recovery_masters.tell_all_again();
-        }
-        if std::mem::take(&mut self.accepts_loss) {
-            let lost = self.lost_segments().into_iter().map(|segment| segment.id);
-            let given_up: Vec<SegmentId> = end.given_up.iter().copied().chain(lost).collect();
-            if given_up != end.given_up {
-                Mark::LossAccepted.hit();
-                return Some(Decision::Record(End {
-                    given_up,
-                    ..end.clone()
-                }));
-            }
-        }
-        // A source is usually dropped within seconds, and repairing it meanwhile would only slow that
-        // down. But a segment with one copy cannot wait, once the backups have had time to answer.
-        let all_are_due = turn.now >= self.declared + turn.config.timing.source_repair_delay();
-        let lone_are_due = located.lone > 0 && self.seals_awaited(turn) == 0;
-        if (all_are_due || lone_are_due) && !Mutant::NoSourceRepair.is_on() {
-            let head = end
-                .head
-                .zip(self.digest.as_ref())
-                .map(|(head, digest)| (head, digest.bytes.clone()));
-            let due = if all_are_due {
-                located.short.len()
-            } else {
-                located.lone
-            };
-            let short = located.short[..due]
-                .iter()
-                .copied()
-                .take(SHORT_SEGMENTS_PER_TURN);
-            self.copies
-                .repair(head, short, &self.replica_map, view, turn);
-        }
-        if located.missing.is_empty() {
-            self.report.proven.get_or_insert(turn.now - self.declared);
-        } else if is_early && self.replica_map.unanswered_count() > 0 {
-            // Keys would be called unavailable although their backups are about to answer.
+    ) -> Option<RecoveryReport> {
+        let mut tell = |backup| turn.out.send(backup, ToBackup::Retired { log });
+        let Some(recovery) = self.running.remove(&log) else {
+            map.up().for_each(|member| tell(member.profile.peer_addr));
             return None;
-        }
-        let fence = self.fence?.min(self.exited.unwrap_or(Time::NEVER));
-        self.report.fenced = Some(fence - self.declared);
-        self.report.backups_read = self.report.backups_read.max(located.readers);
-        let size_of = |slot| self.digest.as_ref()?.size_of(slot);
-        self.recovery_masters.tell(located, fence, size_of, turn);
-        None
-    }
-
-    /// The end is slow to be proven, and the slots will soon be divided without it. The newest
-    /// digest that can be had gives nearly the same sizes. Nothing is served from it.
-    fn learn_sizes(&mut self, turn: &mut Turn) {
-        if turn.now >= self.declared + turn.config.timing.failure_timeout / 2
-            && let Some(guess) = proof::best_guess(&self.replica_map, turn.now, Duration::ZERO)
-            && let Some(known) = guess.head.and_then(|head| self.digest_of(head.id, turn))
-        {
-            let lengths = known.digest.segments.iter().map(|it| u64::from(it.length));
-            self.report.log_bytes = lengths.sum();
-        }
-    }
-
-    /// The segments that no backup holds, or that have damaged entries.
-    fn lost_segments(&self) -> Vec<SegmentInfo> {
-        let Some(locator) = &self.locator else {
-            return Vec::new();
         };
-        let missing = locator.located().into_iter().flat_map(|it| &it.missing);
-        // A holder may have returned since the last walk.
-        let missing = missing.filter(|&&it| self.replica_map.holders(it).next().is_none());
-        let damaged = self
-            .recovery_masters
-            .damaged()
-            .filter_map(|id| locator.find(id));
-        missing.copied().chain(damaged).collect()
+        recovery.holders().for_each(tell);
+        let report = recovery.conclude(turn.now);
+        self.ended_count += 1;
+        if self.ended.len() == REPORTS_KEPT {
+            self.ended.pop_front();
+        }
+        self.ended.push_back(report.clone());
+        Some(report)
     }
 
-    fn heard_from_owner(
+    /// A backup has said what it holds of a log.
+    pub fn queue_inventory(
+        &mut self,
+        backup: Addr,
+        inventory: Inventory,
+        committed: &State,
+        out: &mut Outbox,
+    ) {
+        if committed.is_retired(inventory.log) {
+            out.send(backup, ToBackup::Retired { log: inventory.log });
+        } else {
+            self.inventories.push(inventory);
+        }
+    }
+
+    pub fn has_queued_inventories(&self, log: LogId) -> bool {
+        self.inventories.has_any_of(log)
+    }
+
+    pub fn digest_arrived(&mut self, log: LogId, head: SegmentId, digest: Option<Bytes>) {
+        if let Some((recovery, bytes)) = self.running.get_mut(&log).zip(digest) {
+            recovery.digest_arrived(head, bytes);
+        }
+    }
+
+    pub fn copy_reported(&mut self, report: CopyReport, turn: &Turn) {
+        if let Some(recovery) = self.running.get_mut(&report.log) {
+            recovery.copy_reported(report, turn);
+        }
+    }
+
+    pub fn takeover_reported(
         &mut self,
         owner: Addr,
         report: TakeoverReport,
         view: View,
         turn: &mut Turn,
     ) {
-        let located = self.locator.as_ref().and_then(Locator::located);
-        let lacks_manifest = self
-            .recovery_masters
-            .heard(report, located.map(|it| it.checksum));
-        let (progress, took) = (self.recovery_masters.progress(), turn.now - self.declared);
-        if progress >= Some(Progress::Answering) {
-            self.report.answering.get_or_insert(took);
-        }
-        if progress == Some(Progress::Replayed) {
-            self.report.replayed.get_or_insert(took);
-        }
-        self.has_news |= self.locator.is_some();
-        let incomplete = self.incomplete(view, turn);
-        self.is_stuck = incomplete.is_some();
-        if let Some(incomplete) = incomplete.filter(|_| lacks_manifest && self.locator.is_none()) {
-            Mark::LogIncomplete.hit();
-            let what = match incomplete.end_proven {
-                true => "its last segment cannot be found",
-                false if incomplete.awaits_confirmation => "its end awaits `confirm-disks`",
-                false => "its end cannot be proven",
-            };
-            let (source, node) = (self.log, incomplete.node);
-            let why = format!(
-                "log {source} of dead master {node} is incomplete: {what}; see `scatterback status`"
-            );
-            turn.out.send(owner, ToMaster::Incomplete { source, why });
+        if let Some(recovery) = self.running.get_mut(&report.source) {
+            recovery.takeover_reported(owner, report, view, turn);
         }
     }
 
-    /// Asks all its holders at once: any of them may be slow.
-    fn digest_of(&mut self, head: SegmentId, turn: &mut Turn) -> Option<&HeadDigest> {
-        if self
-            .digest
-            .as_ref()
-            .is_some_and(|digest| digest.head == head)
-        {
-            return self.digest.as_ref();
+    /// See [`Recovery::postpone_copying`].
+    pub fn postpone_copying(
+        &mut self,
+        log: LogId,
+        wanted: Option<Duration>,
+        turn: &Turn,
+    ) -> Option<Duration> {
+        self.running.get_mut(&log)?.postpone_copying(wanted, turn)
+    }
+
+    pub fn confirm_disks(&mut self, logs: &[LogId]) {
+        tracing::warn!(?logs, "an operator confirms the disks that hold their ends");
+        for &log in logs {
+            self.running.entry(log).and_modify(Recovery::confirm_disks);
         }
-        if self.digest_asked.is_none_or(|(asked, at)| {
-            asked != head || turn.now >= at + turn.config.timing.renewal()
-        }) {
-            for (backup, _) in self
-                .replica_map
-                .replicas_of(head)
-                .filter(|(_, replica)| replica.has_digest)
-            {
-                self.digest_asked = Some((head, turn.now));
-                turn.out.send(
-                    backup.addr,
-                    ToBackup::ReadDigest {
-                        log: self.log,
-                        segment: head,
-                    },
-                );
+    }
+
+    /// Returns the name of the log's dead master, or why the operator is refused.
+    pub fn accept_loss(&mut self, log: LogId, view: View, turn: &Turn) -> Result<String, String> {
+        match self.running.get_mut(&log) {
+            Some(recovery) if recovery.incomplete(view, turn).is_some() => {
+                tracing::warn!(%log, "an operator accepts the loss of what is missing");
+                recovery.accept_loss();
+                Ok(recovery.report().node)
+            }
+            _ => Err(format!("log {log} is not incomplete")),
+        }
+    }
+
+    fn take_in_inventories(&mut self, view: View, turn: &Turn) {
+        let mut work_left = SEGMENTS_PER_TURN;
+        while work_left > 0
+            && let Some(inventory) = self.inventories.pop()
+        {
+            work_left = work_left.saturating_sub(1 + inventory.replicas.len());
+            if let Some(recovery) = self.running.get_mut(&inventory.log) {
+                recovery.take_inventory(inventory, view, turn);
             }
         }
-        None
-    }
-
-    /// The assignments that need this log, with or without a live owner.
-    fn dependents<'a>(&self, view: View<'a>) -> impl Iterator<Item = &'a Assignment> + use<'a> {
-        let log = self.log;
-        view.state.map.assignments().filter(move |assignment| {
-            assignment.log == log || assignment.sources.iter().any(|source| source.log == log)
-        })
     }
 }
 
-impl HeadDigest {
-    fn size_of(&self, slot: Slot) -> Option<Size> {
-        let slots = &self.digest.slots;
-        let found = slots.binary_search_by_key(&slot, |(slot, _)| *slot).ok()?;
-        Some(slots[found].1)
+/// The logs that must not be retired: all sources, and the dead logs that still own slots.
+fn needed_logs(map: &ClusterMap) -> BTreeSet<LogId> {
+    let mut needed = BTreeSet::new();
+    for assignment in map.assignments() {
+        if map.owner(assignment).is_none() {
+            needed.insert(assignment.log);
+        }
+        if !Mutant::RetireSources.is_on() {
+            needed.extend(assignment.sources.iter().map(|source| source.log));
+        }
+    }
+    needed
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::assignment::SourceDrops;
+    use crate::testing::{self, Driver, healthy};
+    use scatterback_protocol::NodeId;
+    use scatterback_protocol::map::Source;
+
+    #[test]
+    fn a_dead_log_is_recovered_until_no_slot_needs_it() {
+        let (mut store, mut driver, dead) = (testing::store(4), Driver::new(), LogId(1));
+        let (detector, mut recoveries) = (driver.detector(&store, healthy), Recoveries::default());
+        let mut is_kept = |store: &mut Store| {
+            testing::commit(store);
+            recoveries.follow_map(store, &detector, &mut driver.turn());
+            recoveries.start(false, View::new(store, &detector), &mut driver.turn());
+            recoveries.get(dead).is_some() && !store.draft().is_retired(dead)
+        };
+        testing::kill(&mut store, 1);
+        assert!(is_kept(&mut store));
+
+        let old = store.draft().map.assignments().next().unwrap().clone();
+        let source = Source {
+            log: dead,
+            epoch: old.epoch,
+            is_complete: false,
+        };
+        let epoch = store.next_epoch();
+        store.propose_assignment(old.slots, NodeId(2), epoch, vec![source]);
+        assert!(is_kept(&mut store));
+
+        let mut drops = SourceDrops::default();
+        drops.ask(LogId(2), epoch);
+        assert_eq!(drops.propose(&mut store), [NodeId(2)]);
+        assert!(!is_kept(&mut store));
     }
 }

@@ -6,7 +6,7 @@
 //! believed.
 
 use super::replica_map::{Answer, ReplicaMap};
-use crate::state::LogRecord;
+use crate::store::LogRecord;
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::segment::{
     Custody, DurableMark, OpenHead, ReadOnly, ReplicaState, SegmentInfo,
@@ -32,6 +32,7 @@ pub enum Restarted {
     Doubted,
 }
 
+/// Returns an end of the log, if the backups' answers so far prove one.
 pub fn prove(
     replica_map: &ReplicaMap,
     record: &LogRecord,
@@ -100,7 +101,7 @@ fn by_record(replica_map: &ReplicaMap, read_only: &ReadOnly, now: Time) -> Optio
     })
 }
 
-/// The newest first.
+/// The ends that open heads prove, the newest first.
 fn by_open_heads(
     replica_map: &ReplicaMap,
     record: &LogRecord,
@@ -160,7 +161,8 @@ fn by_unbroken_replica(
     let head = unbroken()
         .map(|(_, segment, _)| segment)
         .min_by_key(|segment| segment.length)?;
-    // A lease needs all three backups, so it ends with the earliest of their last grants (rule: wait-out-the-lease).
+    // A lease needs all three backups, so it ends with the earliest of their last grants
+    // (rule: wait-out-the-lease).
     let fence = unbroken().map(|(answer, ..)| answer.lease_until).min()?;
     Some(Proven {
         head: Some(head),
@@ -240,6 +242,114 @@ fn open_replicas(
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::testing::{self, Driver, healthy};
+    use crate::view::View;
+    use scatterback_protocol::LogId;
+    use scatterback_protocol::segment::{Inventory, Replica};
+
+    /// What one of the three backups of head 5 says of it.
+    #[derive(Clone, Copy, Debug)]
+    enum Says {
+        Open(Custody, u32),
+        Closed(u32),
+        HasNothing,
+        Silent,
+    }
+
+    /// The length of the end that is proven, given the log's min open segment and how much of the
+    /// head its durable mark covers.
+    fn proven(backups: [Says; 3], min_open: u32, mark: u32, restarted: Restarted) -> Option<u32> {
+        let (store, mut driver) = (testing::store(4), Driver::new());
+        let (detector, log, id) = (driver.detector(&store, healthy), LogId(4), SegmentId(5));
+        let mut replica_map = ReplicaMap::new(log, driver.now);
+        for (node, says) in (1..).zip(backups) {
+            let open = |custody| OpenHead {
+                backups: [1, 2, 3].map(NodeId).into(),
+                lease: Duration::ZERO,
+                custody,
+            };
+            let held = match says {
+                Says::Open(custody, length) => Some((ReplicaState::Open(open(custody)), length)),
+                Says::Closed(length) => Some((ReplicaState::Closed, length)),
+                Says::HasNothing => None,
+                Says::Silent => continue,
+            };
+            let replica = |(state, length)| Replica {
+                segment: SegmentInfo {
+                    id,
+                    length,
+                    ..SegmentInfo::default()
+                },
+                state,
+                has_digest: true,
+            };
+            let inventory = Inventory {
+                log,
+                backup: NodeId(node),
+                incarnation: LogId(node.into()),
+                stamp: 1,
+                sealed: Some(Duration::ZERO),
+                replicas: Vec::from_iter(held.map(replica)),
+            };
+            replica_map.take(inventory, View::new(&store, &detector), &driver.turn());
+        }
+        let record = LogRecord {
+            min_open_segment: SegmentId(min_open.into()),
+            durable_mark: DurableMark {
+                head: id,
+                length: mark,
+            },
+            ..store.committed().logs[&log].clone()
+        };
+        Some(
+            prove(&replica_map, &record, restarted, driver.now)?
+                .head?
+                .length,
+        )
+    }
+
+    #[test]
+    fn which_answers_prove_an_end() {
+        use Says::{Closed, HasNothing, Silent};
+        let unbroken = |length| Says::Open(Custody::Unbroken, length);
+        let restarted = |length| Says::Open(Custody::Restarted, length);
+        let rebooted = |length| Says::Open(Custody::Rebooted, length);
+        for (backups, expected) in [
+            // One backup that has run without a break is enough, and the shortest is taken.
+            ([unbroken(90), Silent, Silent], Some(90)),
+            ([unbroken(90), unbroken(70), restarted(50)], Some(70)),
+            // Otherwise all must answer, two must hold it open, and the longest is taken.
+            ([restarted(90), restarted(70), Silent], None),
+            ([restarted(90), restarted(70), HasNothing], Some(90)),
+            ([restarted(90), HasNothing, HasNothing], None),
+            // A head that was not synced proves nothing after a reboot.
+            ([restarted(90), rebooted(90), rebooted(90)], None),
+            // A close shows that the log may have gone on.
+            ([restarted(90), restarted(90), Closed(90)], None),
+            ([Closed(90), Closed(90), Closed(90)], None),
+        ] {
+            assert_eq!(
+                proven(backups, 1, 0, Restarted::Believed),
+                expected,
+                "{backups:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn the_stores_record_can_rule_an_end_out() {
+        use Restarted::{Believed, Doubted};
+        for (custody, min_open, mark, restarted, expected) in [
+            (Custody::Unbroken, 5, 0, Doubted, Some(90)),
+            (Custody::Unbroken, 6, 0, Believed, None),
+            (Custody::Restarted, 5, 90, Believed, Some(90)),
+            (Custody::Restarted, 5, 91, Believed, None),
+            (Custody::Restarted, 5, 90, Doubted, None),
+        ] {
+            let end = proven([Says::Open(custody, 90); 3], min_open, mark, restarted);
+            assert_eq!(end, expected, "{custody:?}, {min_open}, {mark}");
+        }
+    }
 
     fn chosen(replicas: &[(u32, u32)]) -> Option<(u32, u32)> {
         let segment = |&(length, checksum): &(u32, u32)| SegmentInfo {

@@ -1,7 +1,7 @@
 //! Sealing a dead log on every backup, and keeping track of what each holds of it.
 
-use super::View;
 use crate::Turn;
+use crate::view::View;
 use scatterback_protocol::message::ToBackup;
 use scatterback_protocol::segment::{Inventory, Replica, SegmentInfo};
 use scatterback_protocol::{Addr, LogId, NodeId, SegmentId, Time};
@@ -15,7 +15,7 @@ pub struct ReplicaMap {
     /// The incarnations that have been asked and have not answered, and when to ask again.
     unanswered: BTreeMap<LogId, (Addr, Time)>,
     /// Changes whenever the answers do.
-    pub revision: u64,
+    revision: u64,
     began: Time,
 }
 
@@ -46,6 +46,10 @@ impl ReplicaMap {
             revision: 0,
             began,
         }
+    }
+
+    pub fn revision(&self) -> u64 {
+        self.revision
     }
 
     pub fn answers(&self) -> impl Iterator<Item = &Answer> {
@@ -86,7 +90,7 @@ impl ReplicaMap {
             })
     }
 
-    /// The replicas that match (rule: digest-defines-log).
+    /// The replicas that match this length and checksum (rule: digest-defines-log).
     pub fn holders(&self, segment: SegmentInfo) -> impl Iterator<Item = (&Answer, &Replica)> {
         self.replicas_of(segment.id)
             .filter(move |(_, replica)| replica.covers(&segment))
@@ -123,7 +127,7 @@ impl ReplicaMap {
         self.ask_again(turn);
     }
 
-    /// The longer the silence, the less often.
+    /// Repeats the seal to the backups that have not answered, ever less often.
     pub fn ask_again(&mut self, turn: &mut Turn) {
         let timing = turn.config.timing;
         let pause = (turn.now - self.began).clamp(timing.retry(), timing.heartbeat());

@@ -1,4 +1,5 @@
-//! How far each master's data may grow, so that there is always room for dead masters' (rule: room-for-failures).
+//! How far each master's data may grow, so that there is always room for dead masters' data
+//! (rule: room-for-failures).
 //!
 //! The others have room for some masters' data when all the free memory, those masters' included,
 //! is at least those masters' capacity. So that much is held back, and each node holds back the
@@ -13,11 +14,11 @@
 //! that slots leave behind when they move would be filled again, although they take as much
 //! elsewhere. See `journal/full-memory.md`.
 
-use crate::Turn;
-use crate::active::Active;
-use scatterback_protocol::LogId;
+use crate::Config;
+use crate::view::View;
 use scatterback_protocol::health::Health;
 use scatterback_protocol::room::{self, Failure, SLOTS_REPORTED};
+use scatterback_protocol::{LogId, NodeId};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
@@ -43,32 +44,31 @@ pub struct Limit {
     pub grown_bytes_max: i64,
 }
 
-impl Active {
-    pub fn renew_reserve(&mut self, turn: &Turn) {
-        // Slots that have just moved may be in neither their old owner's figures nor their new one's.
-        if self.lacks_figures_of_movers() {
-            return;
-        }
-        // Without a reserve, a master's own clients may take the room that its replay needs.
-        let mut to_come = match turn.config.absorb > 0 || turn.config.absorb_rack {
-            true => self.bytes_to_come(),
-            false => BTreeMap::new(),
-        };
-        let version = self.ledger.committed.map.version;
-        // What a master has wholly replayed may have shrunk since.
-        to_come.retain(|&node, _| {
-            let health = self.detector.health(node);
-            health.is_some_and(|it| it.slots_waiting > 0 || it.map_version < version)
-        });
-        self.detector
-            .renew_reserve(&to_come, &self.ledger.committed, turn.config);
-    }
-}
-
 impl Reserve {
+    /// The reserve for the nodes that have reported. `incoming` is what takeovers have yet to bring
+    /// each of them.
+    pub fn of_cluster(view: View, incoming: &BTreeMap<NodeId, u64>, config: &Config) -> Reserve {
+        let map = &view.state.map;
+        let heard = map.up().filter_map(|member| {
+            let mut health = view.detector.health(member.id)?;
+            // What a master has wholly replayed is in its figures, and may have shrunk since.
+            if health.slots_waiting > 0 || health.map_version < map.version {
+                let incoming = incoming.get(&member.id).copied().unwrap_or(0);
+                health.live_bytes = health.live_bytes.saturating_add(incoming);
+            }
+            Some((&member.profile, (member.log, health)))
+        });
+        let (profiles, heard): (Vec<_>, Vec<_>) = heard.unzip();
+        let racks = match config.absorb_rack {
+            true => Vec::from_iter(room::places_by_rack(profiles.into_iter()).into_values()),
+            false => Vec::new(),
+        };
+        Reserve::new(heard, config.absorb, &racks)
+    }
+
     /// The reserve for any `absorb` of these nodes, or else for any one of these racks, each of
     /// which lists places in `nodes`.
-    pub fn new(nodes: Vec<(LogId, Health)>, absorb: usize, racks: &[Vec<usize>]) -> Reserve {
+    fn new(nodes: Vec<(LogId, Health)>, absorb: usize, racks: &[Vec<usize>]) -> Reserve {
         let (ids, mut healths): (Vec<LogId>, Vec<Health>) = nodes.iter().copied().unzip();
         let (mut kept_bytes, mut live_bytes_max) = (BTreeMap::new(), BTreeMap::new());
         // No limit could make room for the only rack.

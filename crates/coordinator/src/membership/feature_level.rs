@@ -1,14 +1,13 @@
 //! Raising the feature level, after which no build that lacks that level can take part.
 
-use crate::ledger::Ledger;
-use crate::state::Change;
+use crate::store::{Change, Store};
 use scatterback_protocol::map::{Duty, MapChange};
 use scatterback_protocol::{FeatureLevel, FeatureLevels};
 
 /// Joins are checked against the same draft, so no node can slip in while this is being recorded.
 /// A node that is down counts too, unless it was drained: its replicas may be needed again.
-pub fn raise(ledger: &mut Ledger, own: FeatureLevels, level: FeatureLevel) -> Result<(), String> {
-    let map = &ledger.draft.map;
+pub fn raise(store: &mut Store, own: FeatureLevels, level: FeatureLevel) -> Result<(), String> {
+    let map = &store.draft().map;
     if level == map.feature_level {
         return Ok(());
     } else if level < map.feature_level {
@@ -31,6 +30,6 @@ pub fn raise(ledger: &mut Ledger, own: FeatureLevels, level: FeatureLevel) -> Re
         ));
     }
     tracing::info!(%level, "an operator raises the feature level");
-    ledger.propose(Change::Map(MapChange::FeatureLevel(level)));
+    store.propose(Change::Map(MapChange::FeatureLevel(level)));
     Ok(())
 }

@@ -1,6 +1,6 @@
 //! Choosing which of a donor's slots to move, so that the map keeps few ranges.
 
-use crate::shares::MOVE_BYTES_MAX;
+use super::load::MOVE_BYTES_MAX;
 use scatterback_protocol::map::ClusterMap;
 use scatterback_protocol::message::SlotLoad;
 use scatterback_protocol::slot::SLOT_COUNT;
@@ -253,7 +253,7 @@ mod tests {
     }
 
     #[test]
-    fn slots_go_home_in_order_for_as_long_as_they_fit() {
+    fn slots_fail_back_in_order_for_as_long_as_they_fit() {
         assert_eq!(
             text(holdings(2).front(u64::MAX, u64::MAX)),
             ["0-99", "200-209"]
@@ -267,7 +267,7 @@ mod tests {
     }
 
     #[test]
-    fn empty_slots_go_home_to_a_full_node_all_at_once() {
+    fn empty_slots_fail_back_to_a_full_node_all_at_once() {
         let mut holdings = holdings(2);
         holdings.loads.retain(|slot, _| slot.index() >= 205);
         assert_eq!(text(holdings.front(u64::MAX, 0)), ["0-99", "200-204"]);

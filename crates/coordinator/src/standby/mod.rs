@@ -2,9 +2,9 @@
 //!
 //! That write makes every later write of the old one fail, so taking over wrongly costs only time.
 
-use crate::canvass::Canvass;
-use crate::ledger::Ledger;
-use crate::state::{Change, State};
+mod store_check;
+
+use crate::store::{Change, State, Store};
 use crate::{Ticks, Turn};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::admin::{AdminReply, StoreBehind};
@@ -12,8 +12,10 @@ use scatterback_protocol::map::{Leader, MapChange, Member};
 use scatterback_protocol::message::{ToCoordinator, ToNode};
 use scatterback_protocol::store::{StoreReply, StoreRequest};
 use scatterback_protocol::{Addr, AssignmentId, ClusterId, LogId, Time, Timing};
+use store_check::StoreCheck;
 
-const NODES_CANVASSED: usize = 8;
+/// A standby that wants to take over pings so many nodes at each tick.
+const NODES_SAMPLED: usize = 8;
 
 pub struct Standby {
     step: Step,
@@ -28,7 +30,7 @@ pub struct Standby {
     /// The active coordinator has told this one the store's counter so lately that, until this
     /// time, a takeover need not wait for the nodes to vouch for the store.
     trusts_store_until: Time,
-    canvass: Canvass,
+    store_check: StoreCheck,
     /// Set while the store is found to have lost writes.
     behind: Option<StoreBehind>,
 }
@@ -48,13 +50,13 @@ enum Step {
         heard: Ticks,
     },
     /// It is the standby that may be cut off. It takes over only when some node has answered it.
-    Canvassing {
+    AskingNodes {
         state: State,
         since: Ticks,
         was_answered: bool,
     },
     /// The write that names this coordinator is on its way.
-    Claiming(Box<Ledger>),
+    Claiming(Box<Store>),
 }
 
 impl Standby {
@@ -69,7 +71,7 @@ impl Standby {
             backoff,
             failed_loads: 0,
             trusts_store_until: Time(0),
-            canvass: Canvass::default(),
+            store_check: StoreCheck::default(),
             behind: None,
         }
     }
@@ -85,19 +87,19 @@ impl Standby {
     pub fn handle(&mut self, from: Addr, message: ToCoordinator, turn: &mut Turn) {
         match (message, &mut self.step) {
             (ToCoordinator::Admin(_), _) => turn.out.send(from, AdminReply::NotActive(self.leader)),
-            (ToCoordinator::Leading { .. }, Step::Watching { .. } | Step::Canvassing { .. })
+            (ToCoordinator::Leading { .. }, Step::Watching { .. } | Step::AskingNodes { .. })
                 if self.leader == Some(from) =>
             {
                 self.step = Step::Watching { heard: turn.ticks };
                 self.trusts_store_until = turn.now + turn.config.timing.store_trust();
-                self.canvass = Canvass::default();
+                self.store_check = StoreCheck::default();
             }
             (
                 ToCoordinator::Pong { .. } | ToCoordinator::Join { .. },
-                Step::Canvassing { was_answered, .. },
+                Step::AskingNodes { was_answered, .. },
             ) => {
                 *was_answered = true;
-                self.canvass.hear(from, turn.ticks);
+                self.store_check.hear(from, turn.ticks);
             }
             _ => {}
         }
@@ -126,7 +128,7 @@ impl Standby {
             !state.map.is_formed()
                 || Mutant::TrustStoreUnasked.is_on()
                 || turn.now < self.trusts_store_until
-                || self.canvass.is_over(nodes, turn.ticks, turn.config)
+                || self.store_check.is_over(nodes, turn.ticks, turn.config)
         };
         match &mut self.step {
             Step::Load { at, leader_is_gone } if turn.ticks >= *at => {
@@ -143,17 +145,12 @@ impl Standby {
                 };
                 return turn.now;
             }
-            Step::Watching { .. }
-                if is_tick
-                    && turn
-                        .ticks
-                        .is_multiple_of(turn.config.ticks_in(Timing::renewal)) =>
-            {
+            Step::Watching { .. } if is_tick && turn.is_due(Timing::renewal) => {
                 self.leader
                     .into_iter()
                     .for_each(|leader| turn.out.send(leader, ToCoordinator::Watching));
             }
-            Step::Canvassing { state, since, .. }
+            Step::AskingNodes { state, since, .. }
                 if state.counter < must_reach || turn.ticks - *since > timeout =>
             {
                 self.step = Step::Load {
@@ -162,28 +159,28 @@ impl Standby {
                 };
                 return turn.now;
             }
-            Step::Canvassing {
+            Step::AskingNodes {
                 state,
                 was_answered: true,
                 ..
             } if may_trust(state) => {
-                let ledger = claim(std::mem::take(state), turn);
-                self.step = Step::Claiming(Box::new(ledger));
+                let store = claim(std::mem::take(state), turn);
+                self.step = Step::Claiming(Box::new(store));
             }
-            Step::Canvassing { state, .. } if is_tick => canvass(state, self.leader, turn),
+            Step::AskingNodes { state, .. } if is_tick => ping_a_sample(state, self.leader, turn),
             _ => {}
         }
         Time::NEVER
     }
 
-    /// Returns the ledger once this coordinator is the active one.
-    pub fn store_replied(&mut self, reply: StoreReply, turn: &mut Turn) -> Option<Ledger> {
+    /// Returns its copy of the store once this coordinator is the active one.
+    pub fn store_replied(&mut self, reply: StoreReply, turn: &mut Turn) -> Option<Store> {
         let again = Step::Load {
             at: turn.ticks + 1,
             leader_is_gone: true,
         };
         match (std::mem::replace(&mut self.step, again), reply) {
-            (Step::Claiming(ledger), StoreReply::Appended) => return Some(*ledger),
+            (Step::Claiming(store), StoreReply::Appended) => return Some(*store),
             (Step::Loading { must_reach, .. }, StoreReply::Loaded { counter, .. })
                 if counter < must_reach =>
             {
@@ -196,7 +193,7 @@ impl Standby {
                         "the store has lost writes; waiting, because acting on it could lose data"
                     );
                 }
-                self.canvass = Canvass::default();
+                self.store_check = StoreCheck::default();
                 self.step = Step::Load {
                     at: turn.ticks + turn.config.ticks_in(Timing::heartbeat),
                     leader_is_gone: true,
@@ -211,7 +208,7 @@ impl Standby {
             }
             (Step::Loading { leader_is_gone, .. }, reply) => {
                 self.failed_loads += 1;
-                self.canvass = Canvass::default();
+                self.store_check = StoreCheck::default();
                 if self.failed_loads.is_power_of_two() {
                     tracing::warn!(?reply, times = self.failed_loads, "cannot read the store");
                 }
@@ -233,16 +230,16 @@ impl Standby {
         {
             turn.out.send(leader, ToCoordinator::Watching);
             self.step = Step::Watching { heard: turn.ticks };
-            self.canvass = Canvass::default();
+            self.store_check = StoreCheck::default();
         } else {
-            canvass(&state, leader, turn);
+            ping_a_sample(&state, leader, turn);
             if turn.now >= self.trusts_store_until {
                 let members = state.map.members.values();
                 members
-                    .filter(|member| !self.canvass.has_heard(member.profile.peer_addr))
+                    .filter(|member| !self.store_check.has_heard(member.profile.peer_addr))
                     .for_each(|member| ping(member, &state, turn));
             }
-            self.step = Step::Canvassing {
+            self.step = Step::AskingNodes {
                 was_answered: !state.map.is_formed(),
                 state,
                 since: turn.ticks,
@@ -251,10 +248,10 @@ impl Standby {
     }
 }
 
-fn canvass(state: &State, leader: Option<Addr>, turn: &mut Turn) {
+fn ping_a_sample(state: &State, leader: Option<Addr>, turn: &mut Turn) {
     for member in turn
         .rng
-        .choose_multiple(state.map.members.values(), NODES_CANVASSED)
+        .choose_multiple(state.map.members.values(), NODES_SAMPLED)
     {
         ping(member, state, turn);
     }
@@ -276,21 +273,21 @@ fn ping(member: &Member, state: &State, turn: &mut Turn) {
     turn.out.send(member.profile.peer_addr, ping);
 }
 
-fn claim(state: State, turn: &mut Turn) -> Ledger {
-    let mut ledger = Ledger::new(state);
-    if ledger.draft.cluster == ClusterId::UNKNOWN {
-        ledger.propose(Change::Found {
+fn claim(state: State, turn: &mut Turn) -> Store {
+    let mut store = Store::new(state);
+    if store.draft().cluster == ClusterId::UNKNOWN {
+        store.propose(Change::Found {
             cluster: ClusterId(turn.rng.u64(1..)),
             last_log: LogId(0),
             last_assignment: AssignmentId(0),
         });
         let level = turn.config.feature_levels.highest;
-        ledger.propose(Change::Map(MapChange::FeatureLevel(level)));
+        store.propose(Change::Map(MapChange::FeatureLevel(level)));
     }
-    ledger.propose(Change::Map(MapChange::Coordinator(Leader {
+    store.propose(Change::Map(MapChange::Coordinator(Leader {
         name: turn.config.name.clone(),
         addr: turn.config.addr,
     })));
-    ledger.write(turn.out);
-    ledger
+    store.write(turn.out);
+    store
 }

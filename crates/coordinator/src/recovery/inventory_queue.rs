@@ -1,23 +1,23 @@
-//! The backups' answers to seals that wait to be filed.
+//! The backups' answers to seals, while they wait to be entered in their logs' replica maps.
 //!
-//! After a restart of everything they list millions of replicas. One log's are filed before the
+//! After a restart of everything they list millions of replicas. One log's are entered before the
 //! next one's, because a recovery tries its proof again whenever it has been given more.
 
+use scatterback_protocol::LogId;
 use scatterback_protocol::segment::Inventory;
-use scatterback_protocol::{Addr, LogId};
 use std::collections::{BTreeMap, VecDeque};
 
 /// Beyond this an answer is dropped, and its backup will be asked again.
 const INVENTORIES_MAX: usize = 32_768;
 
 #[derive(Default)]
-pub struct Unfiled {
-    /// Each with its sender. No queue is empty.
-    by_log: BTreeMap<LogId, VecDeque<(Addr, Inventory)>>,
+pub struct InventoryQueue {
+    /// No queue is empty.
+    by_log: BTreeMap<LogId, VecDeque<Inventory>>,
     count: usize,
 }
 
-impl Unfiled {
+impl InventoryQueue {
     pub fn len(&self) -> usize {
         self.count
     }
@@ -30,15 +30,15 @@ impl Unfiled {
         self.by_log.contains_key(&log)
     }
 
-    pub fn add(&mut self, from: Addr, inventory: Inventory) {
+    pub fn push(&mut self, inventory: Inventory) {
         if self.count < INVENTORIES_MAX {
             let queue = self.by_log.entry(inventory.log).or_default();
-            queue.push_back((from, inventory));
+            queue.push_back(inventory);
             self.count += 1;
         }
     }
 
-    pub fn take_next(&mut self) -> Option<(Addr, Inventory)> {
+    pub fn pop(&mut self) -> Option<Inventory> {
         let mut queue = self.by_log.first_entry()?;
         let next = queue.get_mut().pop_front();
         if queue.get().is_empty() {

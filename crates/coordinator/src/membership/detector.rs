@@ -1,35 +1,28 @@
-//! Finding out who is dead.
+//! Pings the nodes, keeps their latest health reports, and finds out who is dead.
 //!
 //! A silent node is declared dead only when three things agree: another node has reported it, it
 //! does not answer the coordinator, and some *witnesses* do. So neither one bad link nor a
 //! coordinator that is itself cut off can kill anyone. A wrong verdict is safe, but costs a
-//! recovery.
+//! recovery. The decision itself is in [`verdict`].
 
-use crate::growth::Reserve;
-use crate::state::State;
-use crate::{Config, Ticks, Turn};
+use super::verdict::{self, Conditions, Evidence, Verdict};
+use crate::balance::Reserve;
+use crate::store::State;
+use crate::{Ticks, Turn};
 use bytes::Bytes;
 use scatterback_probes::Mark;
 use scatterback_protocol::admin::Figures;
 use scatterback_protocol::health::Health;
-use scatterback_protocol::map::{Member, Profile};
+use scatterback_protocol::map::Member;
 use scatterback_protocol::message::{ToNode, decode};
-use scatterback_protocol::{Addr, LogId, NodeId, Timing, room};
+use scatterback_protocol::{Addr, LogId, NodeId, Timing};
+use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet};
 
-/// Nodes that are pinged along with a suspect, to show that the coordinator itself is heard.
+/// So many nodes are pinged along with a suspect, to show that the coordinator itself is heard.
 const WITNESSES: usize = 5;
-/// Nodes that are asked to probe on one that only the coordinator misses.
+/// So many nodes are asked to probe one that only the coordinator misses.
 const SECOND_OPINIONS: usize = 2;
-/// When more machines than this fall silent together, and more than an eighth of all nodes,
-/// overload or the network is the likelier cause. One rack's machines are not counted, since those
-/// do fail together.
-const WAVE_MACHINES: usize = 4;
-/// When this many nodes have lately been slow to answer, the suspect may be just the slowest of
-/// them. It then gets so many times as long as they took.
-const SLOW_NODES: usize = 3;
-const SLOW_ALLOWANCE: Ticks = 4;
 
 pub struct Detector {
     /// One for each member that is up.
@@ -42,8 +35,8 @@ pub struct Detector {
     slow_answers: BTreeMap<NodeId, (Ticks, Ticks)>,
     /// Each ping tells its node how far it may grow. None until all nodes' figures have come.
     reserve: Option<Reserve>,
-    /// And whether the store answers.
-    pub can_record: bool,
+    /// Each ping also tells its node whether the store answers.
+    can_record: bool,
 }
 
 #[derive(Default)]
@@ -58,7 +51,7 @@ struct Contact {
     /// What came with `health` for operators to see. It is decoded only when one asks.
     figures: Bytes,
     /// It answers, but is no longer the master of `log`, or is not yet.
-    is_between_lives: bool,
+    is_rejoining: bool,
     /// It has been told how far it may grow.
     is_limited: bool,
 }
@@ -85,6 +78,20 @@ impl Detector {
         }
     }
 
+    pub fn set_reserve(&mut self, reserve: Reserve) {
+        self.reserve = Some(reserve);
+    }
+
+    pub fn set_can_record(&mut self, can_record: bool) {
+        self.can_record = can_record;
+    }
+
+    /// Whether every live member has reported its health, or is overdue with it.
+    pub fn has_all_healths(&self) -> bool {
+        let mut contacts = self.contacts.values();
+        contacts.all(|contact| contact.health.is_some() || contact.is_overdue)
+    }
+
     /// Whether some node is being probed, and so may be declared dead at any moment.
     pub fn has_suspects(&self) -> bool {
         !self.probes.is_empty()
@@ -104,13 +111,13 @@ impl Detector {
         known.map_or(0, |(reserve, it)| reserve.kept_for_large_slots(it.log))
     }
 
-    /// Slots may move to it: it takes writes, and has been told how far they may grow.
+    /// Whether slots may move to the node: it takes writes, and has been told how far they may grow.
     pub fn takes_slots(&self, node: NodeId) -> bool {
         let contact = self.contacts.get(&node);
         contact.is_some_and(|it| it.is_limited && it.health.is_some_and(|it| it.takes_writes))
     }
 
-    /// It has answered in this incarnation, and there is no reason to doubt it.
+    /// Whether the node has answered in this incarnation, and there is no reason to doubt it.
     pub fn is_responsive(&self, node: NodeId) -> bool {
         self.health(node).is_some() && !self.is_in_doubt(node)
     }
@@ -120,10 +127,11 @@ impl Detector {
             || self
                 .contacts
                 .get(&node)
-                .is_none_or(|contact| contact.is_overdue || contact.is_between_lives)
+                .is_none_or(|contact| contact.is_overdue || contact.is_rejoining)
     }
 
-    /// It has ignored pings for as long as any verdict waits, so only witnesses can be lacking.
+    /// Whether the node has ignored pings for as long as any verdict waits, so that only witnesses
+    /// can be lacking.
     pub fn is_long_silent(&self, node: NodeId, turn: &Turn) -> bool {
         let doubt = turn.config.ticks_in(Timing::doubt);
         let asked = self.contacts.get(&node).and_then(|contact| contact.asked);
@@ -179,7 +187,7 @@ impl Detector {
         }
         (contact.asked, contact.is_overdue, contact.last_answer) = (None, false, self.answers);
         contact.figures = figures;
-        (contact.health, contact.is_between_lives) =
+        (contact.health, contact.is_rejoining) =
             (incarnation.map(|(_, health)| health), incarnation.is_none());
         if self.probes.remove(&node).is_some() {
             Mark::SuspectWasAlive.hit();
@@ -211,8 +219,8 @@ impl Detector {
         }
     }
 
-    /// The heartbeat, spread evenly over the ticks. It catches a master that died with its head's
-    /// backups.
+    /// Sends the heartbeat, spread evenly over the ticks. It catches a master that died together
+    /// with its head's backups, so that nobody reports it.
     pub fn tick(&mut self, state: &State, turn: &mut Turn) {
         let (heartbeat, retry) = (
             turn.config.ticks_in(Timing::heartbeat),
@@ -258,47 +266,31 @@ impl Detector {
     }
 
     /// The logs whose masters are to be declared dead now.
-    pub fn verdicts(&mut self, state: &State, turn: &mut Turn) -> Vec<LogId> {
+    pub fn verdicts(&mut self, state: &State, turn: &Turn) -> Vec<LogId> {
         if self.probes.is_empty() {
             return Vec::new();
         }
         let silent = self.probes.iter().filter(|(_, probe)| !probe.was_refused);
         let silent = silent.map(|(node, _)| &state.map.members[node].profile);
-        let is_wave = machines_beyond_one_rack(silent) > WAVE_MACHINES.max(self.contacts.len() / 8);
-        let doubt = turn.config.ticks_in(Timing::doubt);
-        let timeout = self.timeout(turn);
-        let (mut dead, mut unsupported) = (Vec::new(), Vec::new());
-        for (&node, probe) in &self.probes {
-            let has_answered = |witness: &&NodeId| {
-                self.contacts
-                    .get(witness)
-                    .is_some_and(|contact| contact.last_answer > probe.answers_before)
-            };
-            let support = probe.witnesses.iter().filter(has_answered).count();
-            let age = turn.ticks - probe.since;
-            let is_supported = support * 2 > probe.witnesses.len();
-            let is_overdue = age > timeout && is_supported && !is_wave;
-            if (probe.was_refused || age >= doubt) && support > 0 || is_overdue {
-                dead.push(self.contacts[&node].log);
-            } else if age >= doubt {
-                unsupported.push(node);
+        let slow_answers = self.slow_answers.values().map(|(took, _)| *took);
+        let conditions = Conditions {
+            timeout: verdict::timeout(turn.config.ticks_in(Timing::probe), slow_answers.collect()),
+            timeout_max: turn.config.ticks_in(Timing::doubt),
+            is_wave: verdict::is_wave(silent, self.contacts.len()),
+        };
+        let (contacts, mut dead) = (&self.contacts, Vec::new());
+        self.probes.retain(|node, probe| {
+            match verdict::judge(probe.evidence(contacts, turn.ticks), conditions) {
+                Verdict::Dead => dead.push(contacts[node].log),
+                Verdict::Wait => {}
+                Verdict::Withheld => {
+                    Mark::VerdictWithheld.hit();
+                    return false;
+                }
             }
-        }
-        for node in unsupported {
-            Mark::VerdictWithheld.hit();
-            self.probes.remove(&node);
-        }
+            true
+        });
         dead
-    }
-
-    /// How long a suspect has to answer.
-    fn timeout(&self, turn: &Turn) -> Ticks {
-        let mut times: Vec<Ticks> = self.slow_answers.values().map(|(took, _)| *took).collect();
-        times.sort_unstable();
-        let slow = times.iter().nth_back(SLOW_NODES - 1).copied().unwrap_or(0);
-        turn.config
-            .ticks_in(Timing::probe)
-            .max(slow * SLOW_ALLOWANCE)
     }
 
     fn probe(&mut self, node: NodeId, state: &State, turn: &mut Turn) {
@@ -366,46 +358,23 @@ impl Detector {
         turn.out
             .send(state.map.members[&node].profile.peer_addr, ping);
     }
+}
 
-    /// `to_come` is what takeovers have yet to bring each node. While some node's figures are
-    /// lacking, the last limits stand. Repeating one allows nothing more.
-    pub fn renew_reserve(
-        &mut self,
-        to_come: &BTreeMap<NodeId, u64>,
-        state: &State,
-        config: &Config,
-    ) {
-        let mut contacts = self.contacts.values();
-        if !contacts.all(|contact| contact.health.is_some() || contact.is_overdue) {
-            return;
+impl Probe {
+    fn evidence(&self, contacts: &BTreeMap<NodeId, Contact>, ticks: Ticks) -> Evidence {
+        let witnesses = self.witnesses.iter().filter_map(|node| contacts.get(node));
+        let heard = witnesses.filter(|contact| contact.last_answer > self.answers_before);
+        Evidence {
+            age: ticks - self.since,
+            was_refused: self.was_refused,
+            witnesses: self.witnesses.len(),
+            witnesses_heard: heard.count(),
         }
-        let heard = self.contacts.iter().filter_map(|(node, contact)| {
-            let mut health = contact.health?;
-            let to_come = to_come.get(node).copied().unwrap_or(0);
-            health.live_bytes = health.live_bytes.saturating_add(to_come);
-            Some((&state.map.members[node].profile, (contact.log, health)))
-        });
-        let (profiles, heard): (Vec<_>, Vec<_>) = heard.unzip();
-        let racks = match config.absorb_rack {
-            true => room::places_by_rack(profiles.into_iter())
-                .into_values()
-                .collect(),
-            false => Vec::new(),
-        };
-        self.reserve = Some(Reserve::new(heard, config.absorb, &racks));
     }
 }
 
-/// How many machines these nodes are on, leaving out the rack that has the most of them.
-fn machines_beyond_one_rack<'a>(nodes: impl Iterator<Item = &'a Profile>) -> usize {
-    let machines: BTreeSet<_> = nodes.map(|node| (&node.rack, &node.machine)).collect();
-    let machines = Vec::from_iter(machines);
-    let racks = machines.chunk_by(|one, next| one.0 == next.0);
-    let named = racks.filter(|rack| rack[0].0.is_some());
-    machines.len() - named.map(<[_]>::len).max().unwrap_or(0)
-}
-
-/// They may live on under a deposed coordinator, each keeping the other in ignorance.
+/// Pings nodes that were declared dead. One may still follow a deposed coordinator, and would
+/// otherwise never learn of the new map.
 fn ping_the_dead(state: &State, turn: &mut Turn) {
     let heartbeat = turn.config.ticks_in(Timing::heartbeat);
     let is_due = |node: NodeId| (turn.ticks + u64::from(node.0)).is_multiple_of(heartbeat);
@@ -425,5 +394,27 @@ fn ping_the_dead(state: &State, turn: &mut Turn) {
             grown_bytes_max: None,
         };
         turn.out.send(dead.profile.peer_addr, ping);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{self, Driver, healthy};
+
+    #[test]
+    fn a_suspect_dies_only_if_it_stays_silent_while_witnesses_answer() {
+        for (answering, expected) in [(2..5, vec![LogId(1)]), (1..5, vec![]), (0..0, vec![])] {
+            let (store, mut driver) = (testing::store(4), Driver::new());
+            let (state, mut detector) = (store.committed(), driver.detector(&store, healthy));
+            detector.suspect(LogId(1), state, &mut driver.turn());
+            for node in answering {
+                let incarnation = Some((LogId(node.into()), healthy(NodeId(node))));
+                detector.ponged(NodeId(node), incarnation, Bytes::new(), &driver.turn());
+            }
+            assert_eq!(detector.verdicts(state, &driver.turn()), []);
+            driver.ticks += driver.config.ticks_in(Timing::probe) + 1;
+            assert_eq!(detector.verdicts(state, &driver.turn()), expected);
+        }
     }
 }

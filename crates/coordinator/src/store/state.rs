@@ -15,6 +15,7 @@ const FORMAT_VERSION: u8 = 3;
 
 #[derive(Clone, Debug, Default)]
 pub struct State {
+    /// How many writes the store has had.
     pub counter: u64,
     pub cluster: ClusterId,
     pub map: ClusterMap,
@@ -52,7 +53,8 @@ pub enum Process {
     /// Its watcher will reveal the secret that has this hash.
     #[n(1)]
     Watched(#[n(0)] ExitHash),
-    /// The secret has been revealed, so nobody need wait for the log's lease (rule: wait-out-the-lease).
+    /// The secret has been revealed, so nobody need wait for the log's lease
+    /// (rule: wait-out-the-lease).
     #[n(2)]
     Exited,
 }
@@ -120,6 +122,18 @@ impl Record {
 }
 
 impl LogRecord {
+    /// The record of a log that has just begun.
+    pub fn new(node: NodeId, process: Process) -> LogRecord {
+        LogRecord {
+            node,
+            min_open_segment: SegmentId(0),
+            read_only: None,
+            durable_mark: DurableMark::default(),
+            end: None,
+            process,
+        }
+    }
+
     /// A log without one has never saved or served anything. It needs no recovery, and cannot be a
     /// source.
     pub fn has_min_open_segment(&self) -> bool {

@@ -1,5 +1,6 @@
-//! Where slots belong. A node that returns gets back the very slots that it lost, so that a crash
-//! or a restart leaves the map with the ranges that it had. See `journal/slot-ranges.md`.
+//! Remembers the *preferred owner* of slots that a death or a departure has *displaced*. A node that
+//! returns gets back the very slots that it lost, so that a crash or a restart leaves the map with
+//! the ranges that it had. See `journal/slot-ranges.md`.
 //!
 //! This is only a hint, and is not stored. Without it a node is filled with whatever others can
 //! spare.
@@ -11,23 +12,23 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
-/// After this long away from home, slots belong where they are.
+/// After this long away from their preferred owner, slots belong where they are.
 const CLAIM_LASTS: Duration = Duration::from_secs(3600);
 
-/// Only a death or a departure makes a claim, and a move home ends it. So such moves come to an
+/// Only a death or a departure makes a claim, and a failback ends it. So failbacks come to an
 /// end.
 #[derive(Default)]
-pub struct Homes {
+pub struct PreferredOwners {
     claims: RangeMap<usize, Claim>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct Claim {
-    home: NodeId,
+    preferred: NodeId,
     until: Time,
 }
 
-impl Homes {
+impl PreferredOwners {
     pub fn follow_map(&mut self, map: &ClusterMap, now: Time) {
         let claims = std::mem::take(&mut self.claims).into_iter();
         self.claims = claims.filter(|(_, claim)| now < claim.until).collect();
@@ -47,7 +48,7 @@ impl Homes {
                     self.claims.insert(
                         gap,
                         Claim {
-                            home: assignment.node,
+                            preferred: assignment.node,
                             until: now + CLAIM_LASTS,
                         },
                     );
@@ -57,11 +58,11 @@ impl Homes {
         self.adopt(map);
     }
 
-    /// The parts of an assignment that belong elsewhere, and where.
-    pub fn guests(&self, assignment: &Assignment) -> impl Iterator<Item = (SlotRange, NodeId)> {
+    /// The parts of an assignment that have another preferred owner, each with that owner.
+    pub fn displaced(&self, assignment: &Assignment) -> impl Iterator<Item = (SlotRange, NodeId)> {
         let claims = self.claims.overlapping(indices(assignment.slots));
         claims
-            .filter(|(_, claim)| claim.home != assignment.node)
+            .filter(|(_, claim)| claim.preferred != assignment.node)
             .map(|(claimed, claim)| {
                 let (first, last) = (Slot::at(claimed.start), Slot::at(claimed.end - 1));
                 (
@@ -69,18 +70,18 @@ impl Homes {
                         first: first.max(assignment.slots.first),
                         last: last.min(assignment.slots.last),
                     },
-                    claim.home,
+                    claim.preferred,
                 )
             })
     }
 
     /// Ends a node's claims on these slots.
-    pub fn forget(&mut self, slots: SlotRange, home: NodeId) {
+    pub fn forget(&mut self, slots: SlotRange, preferred: NodeId) {
         let slots = indices(slots);
         let claims = self
             .claims
             .overlapping(&slots)
-            .filter(|(_, claim)| claim.home == home);
+            .filter(|(_, claim)| claim.preferred == preferred);
         for claimed in claims
             .map(|(claimed, _)| claimed.clone())
             .collect::<Vec<_>>()
@@ -93,15 +94,19 @@ impl Homes {
     /// A new node takes the place of one that is away.
     fn adopt(&mut self, map: &ClusterMap) {
         let staying = || map.up().filter(|member| member.duty == Duty::Full);
-        let homes: BTreeSet<NodeId> = self.claims.iter().map(|(_, claim)| claim.home).collect();
-        let absent = &homes - &staying().map(|member| member.id).collect();
+        let owners: BTreeSet<NodeId> = self
+            .claims
+            .iter()
+            .map(|(_, claim)| claim.preferred)
+            .collect();
+        let absent = &owners - &staying().map(|member| member.id).collect();
         if absent.is_empty() {
             return;
         }
         let placed: BTreeSet<NodeId> = map
             .assignments()
             .map(|assignment| assignment.node)
-            .chain(homes)
+            .chain(owners)
             .collect();
         let new =
             staying().filter(|member| !member.profile.starts_empty && !placed.contains(&member.id));
@@ -110,12 +115,12 @@ impl Homes {
                 .claims
                 .clone()
                 .into_iter()
-                .filter(|(_, claim)| claim.home == absent)
+                .filter(|(_, claim)| claim.preferred == absent)
             {
                 self.claims.insert(
                     slots,
                     Claim {
-                        home: new.id,
+                        preferred: new.id,
                         ..claim
                     },
                 );
@@ -131,14 +136,14 @@ fn indices(slots: SlotRange) -> Range<usize> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use scatterback_protocol::FeatureLevels;
-    use scatterback_protocol::map::{MapChange, Member, Profile};
+    use crate::testing::member;
+    use scatterback_protocol::map::{MapChange, Member};
     use scatterback_protocol::{AssignmentId, LogId};
 
     #[derive(Default)]
     struct Story {
         map: ClusterMap,
-        homes: Homes,
+        owners: PreferredOwners,
         now: Time,
     }
 
@@ -156,28 +161,7 @@ mod tests {
         }
 
         fn set(&mut self, node: u32, up: bool) {
-            let addr = ([127, 0, 0, 1], 1).into();
-            let (name, machine) = Default::default();
-            let profile = Profile {
-                feature_levels: FeatureLevels::OF_THIS_BUILD,
-                name,
-                machine,
-                peer_addr: addr,
-                client_addr: addr,
-                memory_bytes: 0,
-                starts_empty: false,
-                rack: None,
-            };
-            let (id, log) = (NodeId(node), LogId(node.into()));
-            self.apply(MapChange::Member(Member {
-                id,
-                profile,
-                nonce: 0,
-                log,
-                up,
-                duty: Duty::Full,
-                is_disk_low: false,
-            }));
+            self.apply(MapChange::Member(Member { up, ..member(node) }));
         }
 
         fn give(&mut self, node: u32, slots: Range<usize>) {
@@ -198,16 +182,16 @@ mod tests {
 
         fn apply(&mut self, change: MapChange) {
             self.map.apply(change);
-            self.homes.follow_map(&self.map, self.now);
+            self.owners.follow_map(&self.map, self.now);
         }
 
-        fn guests(&self) -> Vec<String> {
-            let guests = self
+        fn displaced(&self) -> Vec<String> {
+            let displaced = self
                 .map
                 .assignments()
-                .flat_map(|assignment| self.homes.guests(assignment));
-            guests
-                .map(|(slots, home)| format!("{slots} of {home}"))
+                .flat_map(|assignment| self.owners.displaced(assignment));
+            displaced
+                .map(|(slots, preferred)| format!("{slots} of {preferred}"))
                 .collect()
         }
     }
@@ -217,11 +201,11 @@ mod tests {
         let mut story = Story::new();
         story.set(2, false);
         story.give(3, 100..300);
-        assert_eq!(story.guests(), ["100-199 of 1", "200-299 of 2"]);
+        assert_eq!(story.displaced(), ["100-199 of 1", "200-299 of 2"]);
         story.set(1, true);
         story.give(1, 100..150);
         story.give(3, 100..150);
-        assert_eq!(story.guests(), ["150-199 of 1", "200-299 of 2"]);
+        assert_eq!(story.displaced(), ["150-199 of 1", "200-299 of 2"]);
     }
 
     #[test]
@@ -230,7 +214,7 @@ mod tests {
         story.set(4, true);
         story.set(5, true);
         story.set(1, true);
-        assert_eq!(story.guests(), ["100-199 of 4"]);
+        assert_eq!(story.displaced(), ["100-199 of 4"]);
     }
 
     #[test]
@@ -238,6 +222,6 @@ mod tests {
         let mut story = Story::new();
         story.now = story.now + CLAIM_LASTS;
         story.set(1, true);
-        assert!(story.guests().is_empty());
+        assert!(story.displaced().is_empty());
     }
 }

@@ -1,4 +1,5 @@
-//! How many nodes a coordinator must hear before it trusts the store (rule: store-never-goes-back).
+//! Decides when a standby has heard enough nodes to trust the store
+//! (rule: store-never-goes-back).
 //!
 //! Each node's answer carries the highest counter that it has seen, and so may show that the store
 //! has lost writes. That must be found out before taking over, because the new coordinator's own
@@ -10,12 +11,12 @@ use std::collections::BTreeSet;
 
 /// The nodes that have answered a standby.
 #[derive(Default)]
-pub struct Canvass {
+pub struct StoreCheck {
     answered: BTreeSet<Addr>,
     first_answer: Option<Ticks>,
 }
 
-impl Canvass {
+impl StoreCheck {
     pub fn hear(&mut self, node: Addr, ticks: Ticks) {
         self.answered.insert(node);
         self.first_answer.get_or_insert(ticks);
@@ -41,7 +42,33 @@ impl Canvass {
         } else if heard.len() > silent.len() {
             waited > config.ticks_in(Timing::probe)
         } else {
-            waited > config.ticks_in(Timing::canvass)
+            waited > config.ticks_in(Timing::store_check)
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{Driver, addr};
+
+    #[test]
+    fn the_fewer_nodes_answer_the_longer_the_others_get() {
+        let config = Driver::new().config;
+        let short = config.ticks_in(Timing::probe);
+        let long = config.ticks_in(Timing::store_check);
+        for (answers, waited, expected) in [
+            (0, long * 2, false),
+            (5, 0, true),
+            (3, short, false),
+            (3, short + 1, true),
+            (2, long, false),
+            (2, long + 1, true),
+        ] {
+            let mut check = StoreCheck::default();
+            (0..answers).for_each(|node| check.hear(addr(node), 0));
+            let is_over = check.is_over((0..5).map(addr), waited, &config);
+            assert_eq!(is_over, expected, "{answers} answers after {waited} ticks");
         }
     }
 }

@@ -1,30 +1,38 @@
-//! Writing to the store (rule: store-before-acting).
+//! The coordinator's copy of the store, and its writes to it (rule: store-before-acting).
 //!
 //! Decisions are checked against the *draft*, which includes all that has been proposed, so that
 //! they do not contradict each other. Only what is *committed* is ever acted on. Whatever is
 //! proposed while one write is under way goes together in the next.
 
-use crate::state::{Change, State};
+mod invariants;
+mod state;
+
+pub use state::{Change, End, LogRecord, Process, Record, State};
+
 use scatterback_probes::Mark;
 use scatterback_protocol::history::History;
 use scatterback_protocol::machine::Outbox;
+use scatterback_protocol::map::{Assignment, MapChange, Member, Source};
 use scatterback_protocol::store::StoreRequest;
+use scatterback_protocol::{AssignmentId, NodeId, SlotRange};
 
-/// Bounds what a standby has to load.
+/// Every so many records the whole state is written, which bounds what a standby has to load.
 const RECORDS_PER_SNAPSHOT: u64 = 64;
 
-pub struct Ledger {
-    pub committed: State,
-    pub draft: State,
+pub struct Store {
+    committed: State,
+    draft: State,
+    /// What the next write will hold: changes, and additions to the history.
     proposed: Vec<Change>,
     news: History,
+    /// The changes in the write that is under way.
     writing: Option<Vec<Change>>,
 }
 
-impl Ledger {
+impl Store {
     /// Nothing acts on the history, so only the draft keeps it.
-    pub fn new(state: State) -> Ledger {
-        Ledger {
+    pub fn new(state: State) -> Store {
+        Store {
             draft: state.clone(),
             committed: State {
                 history: Box::default(),
@@ -36,9 +44,47 @@ impl Ledger {
         }
     }
 
+    pub fn committed(&self) -> &State {
+        &self.committed
+    }
+
+    pub fn draft(&self) -> &State {
+        &self.draft
+    }
+
+    /// Applies the change to the draft. Panics if it breaks one of the [`invariants`].
     pub fn propose(&mut self, change: Change) {
+        invariants::check(&self.draft, &change);
         self.draft.apply(change.clone());
         self.proposed.push(change);
+    }
+
+    pub fn propose_member(&mut self, member: Member) {
+        self.propose(Change::Map(MapChange::Member(member)));
+    }
+
+    /// The slot epoch for a group of assignments, of which the first is proposed next.
+    pub fn next_epoch(&self) -> AssignmentId {
+        self.draft.last_assignment.next()
+    }
+
+    /// Gives the slots to the node's present log. The assignment is a new one, so its entries cannot
+    /// be mistaken for those of an earlier one (rule: entries-carry-their-epoch).
+    pub fn propose_assignment(
+        &mut self,
+        slots: SlotRange,
+        node: NodeId,
+        epoch: AssignmentId,
+        sources: Vec<Source>,
+    ) {
+        self.propose(Change::Map(MapChange::Assignment(Assignment {
+            id: self.draft.last_assignment.next(),
+            epoch,
+            slots,
+            node,
+            log: self.draft.map.members[&node].log,
+            sources,
+        })));
     }
 
     pub fn propose_news(&mut self, news: History) {
@@ -64,12 +110,17 @@ impl Ledger {
         counter > self.committed.counter
     }
 
+    /// Sends what has been proposed to the store, unless a write is under way.
     pub fn write(&mut self, out: &mut Outbox) {
         if self.is_writing() || self.proposed.is_empty() && self.news.is_empty() {
             return;
         }
         let changes = std::mem::take(&mut self.proposed);
         let news = std::mem::take(&mut self.news);
+        assert_eq!(
+            self.draft.counter, self.committed.counter,
+            "one write at a time"
+        );
         self.draft.counter += 1;
         if changes
             .iter()
@@ -109,5 +160,33 @@ impl Ledger {
         (self.committed.counter, self.committed.map.version) =
             (self.draft.counter, self.draft.map.version);
         changes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing;
+    use scatterback_protocol::LogId;
+
+    #[test]
+    fn what_is_proposed_during_a_write_waits_for_the_next() {
+        let (mut store, mut out) = (testing::store(4), Outbox::default());
+        let dead = |state: &State| Vec::from_iter(state.dead_logs().map(|(log, _)| log));
+        testing::kill(&mut store, 1);
+        store.write(&mut out);
+        testing::kill(&mut store, 2);
+        store.write(&mut out);
+        assert_eq!(out.store.len(), 1);
+        assert_eq!(dead(store.committed()), []);
+        assert_eq!(dead(store.draft()), [LogId(1), LogId(2)]);
+
+        store.commit();
+        assert_eq!(dead(store.committed()), [LogId(1)]);
+        store.write(&mut out);
+        assert!(matches!(
+            out.store[1],
+            StoreRequest::Append { expected: 2, .. }
+        ));
     }
 }

@@ -4,9 +4,10 @@
 //! It gets a write of its own at most once a heartbeat, and not while keys wait for a recovery.
 
 use crate::Turn;
-use crate::active::Active;
-use crate::recovery::View;
-use crate::state::{Change, State};
+use crate::membership::Detector;
+use crate::recovery::{Recoveries, Recovery};
+use crate::store::{Change, State, Store};
+use crate::view::View;
 use scatterback_protocol::admin::{RecoveryReport, StoreMember};
 use scatterback_protocol::history::{Event, History};
 use scatterback_protocol::map::{Duty, MapChange, Member};
@@ -21,23 +22,26 @@ const SUBJECTS_NAMED_MAX: usize = 4;
 /// A recovery that has not answered by then waits for something other than the store.
 const FREEZE_MS_MAX: u64 = 5000;
 
-pub const ROUTINE: bool = false;
-pub const TROUBLE: bool = true;
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Severity {
+    Routine,
+    Trouble,
+}
 
-pub struct Chronicle {
+pub struct EventLog {
     history: History,
     /// The recoveries that an earlier coordinator left unfinished, as it last recorded them.
     inherited: BTreeMap<LogId, RecoveryReport>,
-    /// Those of which an event has told already.
+    /// The incomplete logs of which an event has told already.
     incomplete: BTreeSet<LogId>,
-    /// Whether each is in the quorum, from when it was first seen there.
+    /// Whether each member of the store is in the quorum, from when it was first seen there.
     store_members: BTreeMap<Addr, bool>,
 }
 
-impl Chronicle {
-    pub fn new(history: History) -> Chronicle {
+impl EventLog {
+    pub fn new(history: History) -> EventLog {
         let unfinished = history.recoveries.iter().filter(|it| it.copied.is_none());
-        Chronicle {
+        EventLog {
             inherited: unfinished.map(|it| (it.log, it.clone())).collect(),
             incomplete: BTreeSet::new(),
             store_members: BTreeMap::new(),
@@ -45,7 +49,7 @@ impl Chronicle {
         }
     }
 
-    pub fn note(&mut self, what: &str, is_trouble: bool, subject: &str, wall_ms: u64) {
+    pub fn note(&mut self, what: &str, severity: Severity, subject: &str, wall_ms: u64) {
         let events = &mut self.history.events;
         let id = events.last().map_or(0, |last| last.id + 1);
         let is_recent = |it: &&mut Event| it.wall_ms.abs_diff(wall_ms) < GATHERING_MS;
@@ -64,13 +68,62 @@ impl Chronicle {
                     id,
                     wall_ms,
                     what: what.into(),
-                    is_trouble,
+                    is_trouble: severity == Severity::Trouble,
                     subjects: vec![subject.into()],
                     count: 1,
                 }],
                 recoveries: Vec::new(),
             }),
         }
+    }
+
+    /// Adds the news to the write that is about to be made, if one is.
+    pub fn add_to_next_write(&mut self, store: &mut Store, recoveries: &Recoveries, turn: &Turn) {
+        let changes = store.next_write();
+        if !changes.is_empty() {
+            self.observe(store.committed(), changes, turn.wall_ms);
+            self.follow(recoveries.running().map(Recovery::report));
+            self.propose_news(store);
+        }
+    }
+
+    /// Notes what no change to the store tells of. It is called once a heartbeat.
+    pub fn review(
+        &mut self,
+        store: &mut Store,
+        detector: &Detector,
+        recoveries: &Recoveries,
+        turn: &Turn,
+    ) {
+        let view = View::new(store, detector);
+        self.incomplete.retain(|log| !view.state.is_retired(*log));
+        for log in recoveries
+            .running()
+            .filter_map(|it| it.incomplete(view, turn))
+        {
+            if self.incomplete.insert(log.log) {
+                self.note(
+                    "Log is incomplete",
+                    Severity::Trouble,
+                    &log.node,
+                    turn.wall_ms,
+                );
+            }
+        }
+        let reports: Vec<_> = recoveries.running().map(Recovery::report).collect();
+        let is_frozen = reports.iter().any(|it| {
+            it.answering.is_none() && it.declared_wall_ms.abs_diff(turn.wall_ms) < FREEZE_MS_MAX
+        });
+        self.follow(reports);
+        self.close_retired(view.state, turn.wall_ms);
+        self.follow_store(turn.store_members, turn.wall_ms);
+        if !is_frozen && !detector.has_suspects() {
+            self.propose_news(store);
+        }
+    }
+
+    fn propose_news(&self, store: &mut Store) {
+        store.propose_news(self.history.news_for(&store.draft().history));
     }
 
     /// Takes note of changes that are about to be written, and that `before` does not have yet.
@@ -80,15 +133,15 @@ impl Chronicle {
                 Change::Map(MapChange::FeatureLevel(level)) if before.map.is_formed() => {
                     self.note(
                         "Feature level raised",
-                        ROUTINE,
+                        Severity::Routine,
                         &format!("to {level}"),
                         wall_ms,
                     );
                 }
                 Change::Map(MapChange::Member(member)) => {
                     let earlier = before.map.members.get(&member.id);
-                    if let Some((what, is_trouble)) = describe(earlier, member) {
-                        self.note(what, is_trouble, &member.profile.name, wall_ms);
+                    if let Some((what, severity)) = describe(earlier, member) {
+                        self.note(what, severity, &member.profile.name, wall_ms);
                     }
                 }
                 _ => {}
@@ -142,9 +195,9 @@ impl Chronicle {
 
     fn follow_store(&mut self, members: &[StoreMember], wall_ms: u64) {
         for StoreMember { addr, state, .. } in members {
-            let (what, is_trouble) = match (self.store_members.get(addr), state.is_in_quorum()) {
-                (Some(true), false) => ("Left the store's quorum", TROUBLE),
-                (Some(false), true) => ("Rejoined the store's quorum", ROUTINE),
+            let (what, severity) = match (self.store_members.get(addr), state.is_in_quorum()) {
+                (Some(true), false) => ("Left the store's quorum", Severity::Trouble),
+                (Some(false), true) => ("Rejoined the store's quorum", Severity::Routine),
                 (None, true) => {
                     self.store_members.insert(*addr, true);
                     continue;
@@ -152,70 +205,27 @@ impl Chronicle {
                 _ => continue,
             };
             self.store_members.insert(*addr, state.is_in_quorum());
-            self.note(what, is_trouble, &addr.to_string(), wall_ms);
+            self.note(what, severity, &addr.to_string(), wall_ms);
         }
     }
 }
 
-impl Active {
-    /// Adds the news to the write that is about to be made, if one is.
-    pub fn add_history_to_write(&mut self, turn: &Turn) {
-        let changes = self.ledger.next_write();
-        if !changes.is_empty() {
-            (self.chronicle).observe(&self.ledger.committed, changes, turn.wall_ms);
-            (self.chronicle).follow(self.recoveries.values().map(|it| it.report()));
-            self.propose_news();
-        }
-    }
-
-    /// Called once a heartbeat.
-    pub fn record_history(&mut self, turn: &Turn) {
-        let (state, chronicle) = (&self.ledger.committed, &mut self.chronicle);
-        let view = View {
-            state,
-            detector: &self.detector,
-        };
-        chronicle.incomplete.retain(|log| !state.is_retired(*log));
-        for log in self
-            .recoveries
-            .values()
-            .filter_map(|it| it.incomplete(view, turn))
-        {
-            if chronicle.incomplete.insert(log.log) {
-                chronicle.note("Log is incomplete", TROUBLE, &log.node, turn.wall_ms);
-            }
-        }
-        let reports: Vec<_> = self.recoveries.values().map(|it| it.report()).collect();
-        let is_frozen = reports.iter().any(|it| {
-            it.answering.is_none() && it.declared_wall_ms.abs_diff(turn.wall_ms) < FREEZE_MS_MAX
-        });
-        chronicle.follow(reports);
-        chronicle.close_retired(state, turn.wall_ms);
-        chronicle.follow_store(turn.store_members, turn.wall_ms);
-        if !is_frozen && !self.detector.has_suspects() {
-            self.propose_news();
-        }
-    }
-
-    fn propose_news(&mut self) {
-        let news = self.chronicle.history.news_for(&self.ledger.draft.history);
-        self.ledger.propose_news(news);
-    }
-}
-
-fn describe(earlier: Option<&Member>, now: &Member) -> Option<(&'static str, bool)> {
+fn describe(earlier: Option<&Member>, now: &Member) -> Option<(&'static str, Severity)> {
     let Some(earlier) = earlier else {
-        return Some(("Joined", ROUTINE));
+        return Some(("Joined", Severity::Routine));
     };
     Some(match now.duty {
-        _ if now.log != earlier.log && earlier.up => ("Restarted", earlier.duty == Duty::Full),
-        _ if now.log != earlier.log => ("Came back", ROUTINE),
-        Duty::Full if earlier.up && !now.up => ("Declared dead", TROUBLE),
-        _ if earlier.up && !now.up => ("Stopped", ROUTINE),
-        Duty::Full if earlier.duty == Duty::Draining => ("Drain cancelled", ROUTINE),
-        Duty::Draining if earlier.duty != Duty::Draining => ("Drain began", ROUTINE),
-        _ if now.is_disk_low && !earlier.is_disk_low => ("Disk nearly full", TROUBLE),
-        _ if earlier.is_disk_low && !now.is_disk_low => ("Disk has room again", ROUTINE),
+        _ if now.log != earlier.log && earlier.up => match earlier.duty {
+            Duty::Full => ("Restarted", Severity::Trouble),
+            Duty::Leaving | Duty::Draining => ("Restarted", Severity::Routine),
+        },
+        _ if now.log != earlier.log => ("Came back", Severity::Routine),
+        Duty::Full if earlier.up && !now.up => ("Declared dead", Severity::Trouble),
+        _ if earlier.up && !now.up => ("Stopped", Severity::Routine),
+        Duty::Full if earlier.duty == Duty::Draining => ("Drain cancelled", Severity::Routine),
+        Duty::Draining if earlier.duty != Duty::Draining => ("Drain began", Severity::Routine),
+        _ if now.is_disk_low && !earlier.is_disk_low => ("Disk nearly full", Severity::Trouble),
+        _ if earlier.is_disk_low && !now.is_disk_low => ("Disk has room again", Severity::Routine),
         _ => return None,
     })
 }
@@ -247,12 +257,13 @@ mod tests {
 
     #[test]
     fn a_thousand_deaths_are_one_event_but_a_node_that_flaps_has_its_own() {
-        let mut chronicle = Chronicle::new(History::default());
-        (0..1000).for_each(|node| chronicle.note("Died", TROUBLE, &format!("n{node}"), node));
-        chronicle.note("Back", ROUTINE, "n0", 1000);
-        chronicle.note("Died", TROUBLE, "n0", 1001);
-        chronicle.note("Died", TROUBLE, "n7", 60_000);
-        let events = chronicle.history.events.iter();
+        let mut event_log = EventLog::new(History::default());
+        (0..1000)
+            .for_each(|node| event_log.note("Died", Severity::Trouble, &format!("n{node}"), node));
+        event_log.note("Back", Severity::Routine, "n0", 1000);
+        event_log.note("Died", Severity::Trouble, "n0", 1001);
+        event_log.note("Died", Severity::Trouble, "n7", 60_000);
+        let events = event_log.history.events.iter();
         let events: Vec<_> = events.map(|it| (it.what.as_str(), it.count)).collect();
         assert_eq!(
             events,
@@ -262,18 +273,18 @@ mod tests {
 
     #[test]
     fn news_brings_the_stored_history_up_to_date_and_both_stay_bounded() {
-        let (mut chronicle, mut stored) = (Chronicle::new(History::default()), History::default());
+        let (mut event_log, mut stored) = (EventLog::new(History::default()), History::default());
         for step in 0..1000 {
-            chronicle.note("Died", TROUBLE, &format!("n{step}"), step * 3000);
-            chronicle.follow([RecoveryReport {
+            event_log.note("Died", Severity::Trouble, &format!("n{step}"), step * 3000);
+            event_log.follow([RecoveryReport {
                 log: LogId(step / 2),
                 segments: step as usize,
                 ..RecoveryReport::default()
             }]);
-            let news = chronicle.history.news_for(&stored);
+            let news = event_log.history.news_for(&stored);
             assert_eq!((news.events.len(), news.recoveries.len()), (1, 1));
             stored.merge(news);
-            assert_eq!(stored, chronicle.history);
+            assert_eq!(stored, event_log.history);
         }
         assert_eq!((stored.events.len(), stored.recoveries.len()), (128, 64));
     }
@@ -287,13 +298,13 @@ mod tests {
             replayed,
             ..RecoveryReport::default()
         };
-        let mut chronicle = Chronicle::new(History {
+        let mut event_log = EventLog::new(History {
             events: Vec::new(),
             recoveries: vec![report(1000, ms(20), None)],
         });
-        chronicle.follow([report(3000, ms(5), ms(700))]);
+        event_log.follow([report(3000, ms(5), ms(700))]);
         assert_eq!(
-            chronicle.history.recoveries,
+            event_log.history.recoveries,
             [report(1000, ms(20), ms(2700))]
         );
     }

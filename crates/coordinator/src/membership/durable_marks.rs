@@ -2,19 +2,18 @@
 //! whole.
 //!
 //! After a restart of all of a head's backups, their disks are the only witnesses of where the log
-//! ends (rule: proof-of-end), and three old ones would agree. So masters say how far they have got. That is too
-//! frequent for the store, which gets it once a heartbeat, and together with a master's death.
+//! ends, and three old ones would agree (rule: proof-of-end). So masters say how far they have got.
+//! That is too frequent for the store, which gets it once a heartbeat, and with a master's death.
 
-use crate::ledger::Ledger;
-use crate::state::Change;
-use crate::timeline::Timeline;
+use super::Timeline;
+use crate::store::{Change, Store};
 use scatterback_protocol::LogId;
 use scatterback_protocol::segment::DurableMark;
 use std::collections::BTreeMap;
 
 #[derive(Default)]
 pub struct DurableMarks {
-    /// Those that have been heard since they were last recorded.
+    /// The marks that have been heard since they were last recorded.
     unrecorded: BTreeMap<LogId, DurableMark>,
     timelines: BTreeMap<LogId, Timeline>,
 }
@@ -34,23 +33,23 @@ impl DurableMarks {
         self.timelines.get(&log)
     }
 
-    pub fn record(&mut self, log: LogId, ledger: &mut Ledger) {
+    pub fn record(&mut self, log: LogId, store: &mut Store) {
         if let Some(durable_mark) = self.unrecorded.remove(&log)
-            && ledger
-                .draft
+            && store
+                .draft()
                 .logs
                 .get(&log)
                 .is_some_and(|record| record.durable_mark < durable_mark)
         {
-            ledger.propose(Change::DurableMark(log, durable_mark));
+            store.propose(Change::DurableMark(log, durable_mark));
         }
     }
 
-    pub fn record_all(&mut self, ledger: &mut Ledger) {
+    pub fn record_all(&mut self, store: &mut Store) {
         self.timelines
-            .retain(|log, _| ledger.draft.logs.contains_key(log));
+            .retain(|log, _| store.draft().logs.contains_key(log));
         while let Some((&log, _)) = self.unrecorded.first_key_value() {
-            self.record(log, ledger);
+            self.record(log, store);
         }
     }
 }

@@ -1,0 +1,84 @@
+//! Turns a [partition] of one log's slots into new assignments.
+
+use super::partition::{self, Candidate, Fit, Runs};
+use super::sizes::{self, Estimator, FreeBytes};
+use crate::store::{State, Store};
+use scatterback_probes::Mutant;
+use scatterback_protocol::map::{Assignment, Source};
+use scatterback_protocol::segment::Size;
+use scatterback_protocol::{Slot, SlotRange};
+use std::collections::BTreeMap;
+
+/// Some assignments of one log, cut up among new owners.
+pub struct Division {
+    old: Vec<Assignment>,
+    /// Each of their slots, with its assignment's place in `old`.
+    slots: Vec<(usize, Slot)>,
+    sizes: Vec<Size>,
+    /// Ranges of `slots`, and who gets them.
+    runs: Runs,
+    fit: Fit,
+}
+
+impl Division {
+    pub fn new(old: Vec<Assignment>, candidates: Vec<Candidate>, estimator: Estimator) -> Division {
+        let slots_of = |(place, assignment): (usize, &Assignment)| {
+            assignment.slots.iter().map(move |slot| (place, slot))
+        };
+        let slots: Vec<_> = old.iter().enumerate().flat_map(slots_of).collect();
+        let average = estimator.average_slot();
+        let sizes: Vec<Size> = old
+            .iter()
+            .flat_map(|it| estimator.sizes(it, average))
+            .collect();
+        let (runs, fit) = partition::divide(&sizes, candidates);
+        let given: usize = runs.iter().map(|(run, _)| run.len()).sum();
+        assert_eq!(given, slots.len(), "every slot gets an owner");
+        Division {
+            old,
+            slots,
+            sizes,
+            runs,
+            fit,
+        }
+    }
+
+    pub fn fit(&self) -> Fit {
+        self.fit
+    }
+
+    /// Proposes the new assignments, and takes their memory from `free`. Each new owner gets one
+    /// slot epoch, with one assignment for each of its runs in each of the old assignments.
+    pub fn propose(self, free: &mut FreeBytes, store: &mut Store) {
+        let mut epochs = BTreeMap::new();
+        for (run, node) in self.runs {
+            free.take(
+                node,
+                sizes::memory_bytes(self.sizes[run.clone()].iter().copied()),
+            );
+            let epoch = *epochs.entry(node).or_insert(store.next_epoch());
+            for stretch in self.slots[run].chunk_by(|(one, _), (other, _)| one == other) {
+                let ((place, first), (_, last)) = (stretch[0], stretch[stretch.len() - 1]);
+                let sources = sources_after(&self.old[place], store.draft());
+                store.propose_assignment(SlotRange { first, last }, node, epoch, sources);
+            }
+        }
+    }
+}
+
+/// The sources of an assignment that follows this one, oldest first. A log without a min open
+/// segment has saved nothing, and is left out.
+fn sources_after(old: &Assignment, draft: &State) -> Vec<Source> {
+    let mut sources = old.sources.clone();
+    if Mutant::ForgetEarlierSources.is_on() {
+        sources.clear();
+    }
+    if draft.logs[&old.log].has_min_open_segment() {
+        sources.push(Source {
+            log: old.log,
+            epoch: old.epoch,
+            is_complete: false,
+        });
+    }
+    sources
+}

@@ -1,0 +1,292 @@
+//! New owners for *orphans*, the assignments whose master is dead, and for the assignments that
+//! their owner cannot replay. Either way the old owner's log becomes one more source.
+//!
+//! | module | what it owns |
+//! |---|---|
+//! | [`outage`] | whether orphans should wait for their own nodes to return |
+//! | [`handover`] | assignments that their owners cannot replay, and where those may go |
+//! | [`sizes`] | how much memory slots will need, and how much each node will have left |
+//! | [`partition`], [`division`] | cutting slots up among new owners, and proposing the result |
+//! | [`source_drops`] | the end of a takeover, when its owner has its own copies |
+
+mod division;
+mod handover;
+mod outage;
+mod partition;
+mod sizes;
+mod source_drops;
+
+pub use source_drops::SourceDrops;
+
+use crate::Turn;
+use crate::membership::{Detector, Membership};
+use crate::recovery::Recoveries;
+use crate::store::{State, Store};
+use crate::view::View;
+use division::Division;
+use handover::Complaints;
+use outage::OutageWatch;
+use partition::{Candidate, Fit};
+use scatterback_probes::Mutant;
+use scatterback_protocol::map::{Assignment, Duty, Member};
+use scatterback_protocol::{AssignmentId, LogId, NodeId, Time};
+use sizes::{Estimator, Forecast};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// With more dead logs than this, their orphans are looked at only once a tick.
+const ORPHANED_LOGS_PER_TURN_MAX: usize = 16;
+/// An owner complains of all its assignments, but gets the memory back of those that it hands on,
+/// and may then finish the others. So only this many of them go in one tick.
+const HANDOVERS_PER_OWNER_MAX: usize = 4;
+
+/// The other parts that the assigner reads.
+#[derive(Clone, Copy)]
+pub struct Inputs<'a> {
+    pub detector: &'a Detector,
+    pub recoveries: &'a Recoveries,
+    pub membership: &'a Membership,
+}
+
+#[derive(Default)]
+pub struct Assigner {
+    /// The dead logs that have orphans, and since when.
+    orphaned: BTreeMap<LogId, Time>,
+    outage: OutageWatch,
+    complaints: Complaints,
+    forecast: Forecast,
+}
+
+impl Assigner {
+    pub fn follow_map(&mut self, draft: &State, turn: &Turn) {
+        let map = &draft.map;
+        let orphans = map.assignments().filter(|it| map.owner(it).is_none());
+        let since = |log| self.orphaned.get(&log).copied().unwrap_or(turn.now);
+        self.orphaned = orphans.map(|it| (it.log, since(it.log))).collect();
+
+        let takeovers = map.assignments().filter(|it| !it.sources.is_empty());
+        let takeovers: BTreeSet<AssignmentId> = takeovers.map(|it| it.id).collect();
+        self.forecast.retain(&takeovers);
+        self.complaints.retain(&takeovers);
+        if self.orphaned.is_empty() {
+            self.outage.end_if(|watch| !watch.holds_slots_back(turn));
+        }
+    }
+
+    pub fn note_join(&mut self, turn: &Turn) {
+        self.outage.note_join(turn);
+    }
+
+    /// Whether most of the cluster went down, and a node has just joined again.
+    pub fn nodes_are_returning(&self, turn: &Turn) -> bool {
+        self.outage.nodes_are_returning(turn)
+    }
+
+    /// The master of `log` has said that it cannot replay this assignment.
+    pub fn note_complaint(&mut self, log: LogId, assignment: AssignmentId, turn: &Turn) {
+        self.complaints.note(log, assignment, turn);
+    }
+
+    /// Whether the assignment's owner cannot replay it, and it could not be handed on. Other moves
+    /// may make room for it, so they do not wait for it.
+    pub fn is_stranded(&self, assignment: AssignmentId, turn: &Turn) -> bool {
+        self.complaints.is_recent(assignment, turn)
+    }
+
+    /// What takeovers will add to the live bytes that each node last reported.
+    pub fn incoming_bytes(&mut self, draft: &State, inputs: Inputs) -> BTreeMap<NodeId, u64> {
+        self.forecast.incoming_bytes(Estimator::new(draft, inputs))
+    }
+
+    /// Proposes new owners for the orphans that have nothing more to wait for.
+    pub fn assign_orphans(
+        &mut self,
+        is_tick: bool,
+        store: &mut Store,
+        inputs: Inputs,
+        turn: &mut Turn,
+    ) {
+        if self.orphaned.is_empty() {
+            // An outage is over once every slot has an owner that answers. The next nodes to die
+            // must not be waited for.
+            let answers = |member: &Member| inputs.detector.is_responsive(member.id);
+            (self.outage).end_if(|_| is_tick && store.draft().map.up().all(answers));
+            return;
+        }
+        if self.orphaned.len() > ORPHANED_LOGS_PER_TURN_MAX && !is_tick {
+            return;
+        }
+        let dead_logs = self.orphaned.keys().copied();
+        let is_outage = (self.outage).review(dead_logs, store.draft(), inputs.detector, turn);
+        let orphans = self.ready_orphans(is_tick, is_outage, store, inputs, turn);
+        if orphans.is_empty() {
+            return;
+        }
+        let mut free = (self.forecast).free_bytes(Estimator::new(store.draft(), inputs));
+        for (log, orphans) in orphans {
+            let draft = store.draft();
+            let dead = &draft.map.members[&draft.logs[&log].node];
+            let nodes = eligible_nodes(dead, &orphans, is_outage, store, inputs);
+            if !nodes.is_empty() {
+                let candidates = free.candidates(nodes, turn.rng);
+                let division = divide_orphans(dead, orphans, candidates, draft, inputs);
+                division.propose(&mut free, store);
+                self.orphaned.remove(&log);
+            }
+        }
+    }
+
+    /// Hands on some of the assignments that were complained of since the last tick.
+    pub fn answer_complaints(&mut self, store: &mut Store, inputs: Inputs, turn: &mut Turn) {
+        let complaints = self.complaints.take_sample(turn.rng);
+        if complaints.is_empty() {
+            return;
+        }
+        let mut free = (self.forecast).free_bytes(Estimator::new(store.draft(), inputs));
+        let mut handed_on = BTreeMap::<LogId, usize>::new();
+        for (log, assignment) in complaints {
+            let count = handed_on.entry(log).or_default();
+            if *count < HANDOVERS_PER_OWNER_MAX
+                && let Some(division) = handover::plan(log, assignment, &free, store, inputs, turn)
+            {
+                *count += 1;
+                division.propose(&mut free, store);
+            }
+        }
+    }
+
+    /// The orphans that can be given away now, by their dead logs.
+    fn ready_orphans(
+        &self,
+        is_tick: bool,
+        is_outage: bool,
+        store: &Store,
+        inputs: Inputs,
+        turn: &Turn,
+    ) -> BTreeMap<LogId, Vec<Assignment>> {
+        let draft = store.draft();
+        let is_ready = |&(&log, &since): &(&LogId, &Time)| {
+            let death_is_recorded = store.committed().live_log(log).is_none();
+            let has_returned = || inputs.detector.is_responsive(draft.logs[&log].node);
+            if is_outage {
+                return death_is_recorded && has_returned();
+            }
+            // The sizes come with a digest. Without any the slots still need an owner, to say why
+            // they are unavailable.
+            let has_waited = is_tick && turn.now >= since + turn.config.timing.failure_timeout;
+            death_is_recorded
+                && (has_waited || Estimator::new(draft, inputs).knows_sizes(log))
+                && (!Mutant::AwaitTheDead.is_on() || has_returned())
+        };
+        let ready = self.orphaned.iter().filter(is_ready);
+        let mut orphans: BTreeMap<_, _> = ready.map(|(&log, _)| (log, Vec::new())).collect();
+        if !orphans.is_empty() {
+            for assignment in draft.map.assignments() {
+                if let Some(orphans) = orphans.get_mut(&assignment.log) {
+                    orphans.push(assignment.clone());
+                }
+            }
+        }
+        orphans
+    }
+}
+
+/// The nodes that may inherit these orphans of `dead`. In an outage, that is only the same node in
+/// its next incarnation.
+fn eligible_nodes(
+    dead: &Member,
+    orphans: &[Assignment],
+    is_outage: bool,
+    store: &Store,
+    inputs: Inputs,
+) -> Vec<NodeId> {
+    let mut eligible: Vec<&Member> = match is_outage {
+        true => Vec::from_iter(dead.up.then_some(dead)),
+        false => store.draft().map.up().collect(),
+    };
+    // A master that is migrating these slots still has them under their old assignment.
+    let sources = orphans.iter().flat_map(|assignment| &assignment.sources);
+    let sources: BTreeSet<LogId> = sources.map(|source| source.log).collect();
+    let view = View::new(store, inputs.detector);
+    eligible.retain(|member| view.is_available(member) && !sources.contains(&member.log));
+    let is_last_resort = |member: &&Member| {
+        // The dead node's neighbours may be just as dead, and not be missed yet.
+        let is_neighbour = member.profile.machine == dead.profile.machine && !dead.up;
+        is_neighbour || member.duty != Duty::Full || inputs.membership.may_be_cut_off(member.id)
+    };
+    if !eligible.iter().all(is_last_resort) {
+        eligible.retain(|member| !is_last_resort(member));
+    }
+    eligible.into_iter().map(|member| member.id).collect()
+}
+
+/// The rest of a dead node's rack may be just as dead, and not be missed yet. So it gets none of the
+/// slots, provided that the other racks have room for them.
+fn divide_orphans(
+    dead: &Member,
+    orphans: Vec<Assignment>,
+    candidates: Vec<Candidate>,
+    draft: &State,
+    inputs: Inputs,
+) -> Division {
+    let estimator = Estimator::new(draft, inputs);
+    let is_outside = |candidate: &&Candidate| {
+        let profile = &draft.map.members[&candidate.node].profile;
+        !profile.shares_rack_with(&dead.profile)
+    };
+    let outside: Vec<Candidate> = candidates.iter().filter(is_outside).copied().collect();
+    if !dead.up && !outside.is_empty() && outside.len() < candidates.len() {
+        let division = Division::new(orphans.clone(), outside, estimator);
+        if division.fit() == Fit::All {
+            return division;
+        }
+    }
+    Division::new(orphans, candidates, estimator)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{self, Driver, healthy};
+
+    /// The assignments with sources that there are a failure timeout after these of six nodes die.
+    fn after_deaths(nodes: &[u32]) -> Vec<Assignment> {
+        let (mut store, mut driver) = (testing::store(6), Driver::new());
+        nodes
+            .iter()
+            .for_each(|&node| testing::kill(&mut store, node));
+        testing::commit(&mut store);
+        let inputs = Inputs {
+            detector: &driver.detector(&store, healthy),
+            recoveries: &Recoveries::default(),
+            membership: &Membership::default(),
+        };
+        let mut assigner = Assigner::default();
+        assigner.follow_map(store.draft(), &driver.turn());
+        assigner.assign_orphans(true, &mut store, inputs, &mut driver.turn());
+        assert!(store.next_write().is_empty(), "they wait for a digest");
+
+        driver.now = driver.now + driver.config.timing.failure_timeout;
+        assigner.assign_orphans(true, &mut store, inputs, &mut driver.turn());
+        let assignments = store.draft().map.assignments().cloned();
+        assignments.filter(|it| !it.sources.is_empty()).collect()
+    }
+
+    #[test]
+    fn orphans_go_to_live_nodes_with_the_dead_log_as_their_source() {
+        let inherited = after_deaths(&[1]);
+        assert_eq!(
+            inherited.iter().map(|it| it.slots.count()).sum::<usize>(),
+            16_384 / 6
+        );
+        for assignment in inherited {
+            assert_ne!(assignment.node, NodeId(1));
+            assert!(matches!(assignment.sources[..], [source] if source.log == LogId(1)));
+        }
+    }
+
+    #[test]
+    fn orphans_wait_for_their_nodes_when_most_have_died() {
+        assert_ne!(after_deaths(&[1, 2, 3]), []);
+        assert_eq!(after_deaths(&[1, 2, 3, 4]), []);
+    }
+}

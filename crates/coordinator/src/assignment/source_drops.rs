@@ -1,0 +1,36 @@
+//! Ends takeovers. An owner that has stored its own copies asks to have its sources dropped.
+
+use crate::store::{Change, Store};
+use scatterback_protocol::map::{Assignment, MapChange};
+use scatterback_protocol::{AssignmentId, LogId, NodeId};
+use std::collections::BTreeSet;
+
+/// Each change of the map goes to every node, so these requests are gathered for a while.
+#[derive(Default)]
+pub struct SourceDrops {
+    asked: BTreeSet<(LogId, AssignmentId)>,
+}
+
+impl SourceDrops {
+    pub fn ask(&mut self, owner: LogId, assignment: AssignmentId) {
+        self.asked.insert((owner, assignment));
+    }
+
+    /// Proposes the drops that were asked for, and returns the live nodes that had a part in those
+    /// takeovers. Only a live owner's word counts: a dead one's log may end before the copies that
+    /// it spoke of.
+    pub fn propose(&mut self, store: &mut Store) -> Vec<NodeId> {
+        let (asked, map) = (std::mem::take(&mut self.asked), &store.draft().map);
+        let may_drop = |it: &&Assignment| {
+            !it.sources.is_empty() && asked.contains(&(it.log, it.id)) && map.owner(it).is_some()
+        };
+        let mut nodes = Vec::new();
+        for mut assignment in Vec::from_iter(map.assignments().filter(may_drop).cloned()) {
+            let sources = assignment.sources.drain(..);
+            nodes.extend(sources.filter_map(|it| Some(store.draft().live_log(it.log)?.node)));
+            nodes.push(assignment.node);
+            store.propose(Change::Map(MapChange::Assignment(assignment)));
+        }
+        nodes
+    }
+}

@@ -1,0 +1,416 @@
+//! Decides which slots should move between live masters: off nodes that are leaving, back to those
+//! that return (a *failback*), and from full or busy nodes to others.
+//!
+//! The coordinator knows only each node's totals. It picks a *donor* by those, asks it for the load
+//! of each slot and whom it reaches, and decides when that *offer* comes. A node takes one move at a
+//! time, and a move lasts until its entries have three new copies, so the disks' lowest priority
+//! sets the pace.
+//!
+//! | module | what it owns |
+//! |---|---|
+//! | [`survey`], [`freshness`] | each node's load, and whether its figures can be believed yet |
+//! | [`load`] | the decision whether a node should give slots away, and how many |
+//! | [`selection`] | the decision which slots those are |
+//! | [`preferred_owners`] | whose slots they were, for when a node returns |
+//! | [`failback`] | returning them before they have been copied |
+//! | [`reserve`] | how far each master may grow, so that there is room for dead masters' data |
+
+mod failback;
+mod freshness;
+mod load;
+mod preferred_owners;
+mod reserve;
+mod selection;
+mod survey;
+
+pub use reserve::Reserve;
+
+use crate::Turn;
+use crate::assignment::Assigner;
+use crate::membership::Detector;
+use crate::recovery::Recoveries;
+use crate::store::{State, Store};
+use crate::view::View;
+use failback::EarlyFailback;
+use freshness::Freshness;
+use load::{ClusterLoad, MOVE_BYTES_MAX, MOVES_PER_LEAVER_MAX, NodeLoad, Reason};
+use preferred_owners::PreferredOwners;
+use scatterback_probes::Mark;
+use scatterback_protocol::map::{Assignment, ClusterMap, Source};
+use scatterback_protocol::message::{SlotLoad, ToNode};
+use scatterback_protocol::{AssignmentId, LogId, NodeId, Penalties, SlotRange};
+use selection::Holdings;
+
+/// Balancing starts no move while this many are under way.
+const MOVES_MAX: usize = 16;
+
+/// The other parts that the balancer reads.
+#[derive(Clone, Copy)]
+pub struct Inputs<'a> {
+    pub detector: &'a Detector,
+    pub recoveries: &'a Recoveries,
+    pub assigner: &'a Assigner,
+}
+
+/// A donor's answer.
+#[derive(Clone, Copy)]
+pub struct Offer<'a> {
+    pub log: LogId,
+    pub loads: &'a [SlotLoad],
+    /// The logs of the possible targets that have just answered the donor.
+    pub reached: &'a [LogId],
+}
+
+#[derive(Default)]
+pub struct Balancer {
+    owners: PreferredOwners,
+    freshness: Freshness,
+    /// A donor that was asked, or had nothing to give, is left alone for a while.
+    resting: Penalties<NodeId>,
+}
+
+impl Balancer {
+    /// Returns the nodes whose figures do not yet show the end of their last move.
+    pub fn follow_map(
+        &mut self,
+        map: &ClusterMap,
+        detector: &Detector,
+        turn: &Turn,
+    ) -> Vec<NodeId> {
+        self.owners.follow_map(map, turn.now);
+        self.freshness.still_stale(detector)
+    }
+
+    /// The next write to the store ends moves in which these nodes had a part.
+    pub fn moves_end(&mut self, nodes: Vec<NodeId>, draft: &State) {
+        self.freshness.moves_end(nodes, draft.counter + 1);
+    }
+
+    pub fn lacks_figures_of_movers(&self, view: View) -> bool {
+        self.freshness.lacks_figures(view)
+    }
+
+    /// Asks the nodes that have most to give for their offers.
+    pub fn ask_donors(&mut self, store: &Store, inputs: Inputs, turn: &mut Turn) {
+        let Some(cluster) = self.survey(store, inputs, |_| true, turn) else {
+            return;
+        };
+        let rested = (cluster.nodes()).filter(|it| !self.resting.is_avoided(&it.node, turn.now));
+        let mut donors: Vec<_> = rested.filter(|it| cluster.reason(it).is_some()).collect();
+        donors.sort_by(|one, other| other.excess().total_cmp(&one.excess()));
+        let targets = cluster
+            .nodes()
+            .filter(|it| it.can_take && it.excess() < 0.0);
+        donors.truncate(targets.count().clamp(1, MOVES_MAX));
+        // All are told of the same targets, so there must be enough for the last that answers.
+        let leavers = donors.iter().filter(|donor| donor.is_leaving).count();
+        let count = MOVES_MAX.max(leavers * MOVES_PER_LEAVER_MAX);
+        let members = &store.draft().map.members;
+        let addr = |node: NodeId| members[&node].profile.peer_addr;
+        for donor in donors {
+            (self.resting).penalize(donor.node, turn.now, turn.config.timing.donor_rest());
+            let targets = cluster.likely_targets(donor, count).into_iter();
+            let targets = targets
+                .map(|node| (members[&node].log, addr(node)))
+                .collect();
+            turn.out
+                .send(addr(donor.node), ToNode::WantLoads { targets });
+        }
+    }
+
+    /// Proposes the moves that an offer allows.
+    pub fn consider(&mut self, offer: Offer, store: &mut Store, inputs: Inputs, turn: &Turn) {
+        // A log that has no min open segment yet cannot be a source.
+        let record = store.draft().live_log(offer.log);
+        let Some(node) = record
+            .filter(|it| it.has_min_open_segment())
+            .map(|it| it.node)
+        else {
+            return;
+        };
+        if self.fail_back_early(offer, store, inputs, turn) {
+            return;
+        }
+        // The donor's figures are those of before these moves, so only a leaver can go round again.
+        let is_reached = |target| offer.reached.contains(&target);
+        while let Some(cluster) = self.survey(store, inputs, is_reached, turn)
+            && let Some(donor) = cluster.of(node)
+            && let Some(reason) = cluster.reason(donor)
+        {
+            // Requests go before memory. Busy slots take their memory along, and while they stay
+            // they may grow faster than cold ones can be moved out of their way.
+            let is_hot =
+                matches!(reason, Reason::Memory | Reason::Requests) && cluster.is_too_busy(donor);
+            if is_hot && self.spread_requests(donor, offer, &cluster, store, turn) {
+                return;
+            }
+            match reason {
+                Reason::Failback(target) => {
+                    return self.fail_back(node, offer, target, store, turn);
+                }
+                Reason::Requests => return,
+                Reason::Leaving | Reason::Memory => {
+                    if !self.give_to_emptiest(donor, offer, &cluster, store) {
+                        return;
+                    }
+                }
+            }
+        }
+        // Another donor may have been quicker, which says nothing against this one.
+        self.resting.forgive(&node);
+    }
+
+    /// Says whether the copying of an assignment that has just been replayed should be put off.
+    pub fn plan_failback(
+        &self,
+        assignment: AssignmentId,
+        draft: &State,
+        inputs: Inputs,
+        turn: &Turn,
+    ) -> Option<failback::Plan> {
+        EarlyFailback::new(draft, inputs, &self.owners, turn.config).plan(assignment)
+    }
+
+    fn survey(
+        &self,
+        store: &Store,
+        inputs: Inputs,
+        is_reached: impl Fn(LogId) -> bool,
+        turn: &Turn,
+    ) -> Option<ClusterLoad> {
+        survey::survey(
+            store,
+            inputs,
+            &self.freshness,
+            &self.owners,
+            is_reached,
+            turn,
+        )
+    }
+
+    /// Returns whether the donor has uncopied slots whose preferred owner has returned.
+    fn fail_back_early(
+        &mut self,
+        offer: Offer,
+        store: &mut Store,
+        inputs: Inputs,
+        turn: &Turn,
+    ) -> bool {
+        let early = EarlyFailback::new(store.draft(), inputs, &self.owners, turn.config);
+        let Some((node, assignments)) = early.offered(offer) else {
+            return false;
+        };
+        let cluster = self.survey(store, inputs, |_| true, turn);
+        let Some(target) = cluster.as_ref().and_then(|cluster| cluster.of(node)) else {
+            return false;
+        };
+        // Slots that have no preferred owner any more are copied where they are.
+        for too_large in failback::propose(assignments, offer, target, store) {
+            self.owners.forget(too_large, node);
+        }
+        true
+    }
+
+    /// Moves slots back to their preferred owner. Busy slots go too, because they were spread well
+    /// enough before.
+    fn fail_back(
+        &mut self,
+        donor: NodeId,
+        offer: Offer,
+        target: NodeLoad,
+        store: &mut Store,
+        turn: &Turn,
+    ) {
+        let map = &store.draft().map;
+        let displaced = self.displaced(map, offer.log, |node| node == target.node);
+        let at_target = self.displaced(map, map.members[&target.node].log, |_| true);
+        let weight_max = target.failback_weight_max(!at_target.is_empty());
+        let holdings = Holdings::new(map, &displaced, offer.loads, target.node);
+        let ranges = holdings.front(weight_max, target.room());
+        if ranges.is_empty() {
+            // The slots do not fit, and other moves must not wait for them.
+            for slots in displaced {
+                self.owners.forget(slots, target.node);
+            }
+            return;
+        }
+        Mark::SlotsWentHome.hit();
+        self.resting.forgive(&donor);
+        self.freshness.requests_shift([donor, target.node], turn);
+        propose_move(offer.log, &ranges, target.node, store);
+    }
+
+    /// Evens memory out by one move. Returns whether anything moves.
+    fn give_to_emptiest(
+        &mut self,
+        donor: &NodeLoad,
+        offer: Offer,
+        cluster: &ClusterLoad,
+        store: &mut Store,
+    ) -> bool {
+        let targets = cluster
+            .nodes()
+            .filter(|it| it.can_take && it.node != donor.node);
+        let Some(target) = targets.min_by(|one, other| one.excess().total_cmp(&other.excess()))
+        else {
+            return false;
+        };
+        let (map, quota) = (&store.draft().map, cluster.quota(donor, target));
+        let edges =
+            |slots: &[SlotRange]| Holdings::new(map, slots, offer.loads, target.node).edges(quota);
+        // Displaced slots go first: they will move again anyway, and then leave no extra range.
+        let mut ranges = edges(&self.displaced(map, offer.log, |_| true));
+        if ranges.is_empty() {
+            ranges = edges(&movable_slots(map, offer.log));
+        }
+        if ranges.is_empty() {
+            return false;
+        }
+        self.resting.forgive(&donor.node);
+        propose_move(offer.log, &ranges, target.node, store);
+        true
+    }
+
+    /// Rates are slow to show the effect of a move, so a busy node gives to all the least busy at
+    /// once. Returns whether anything moves.
+    fn spread_requests(
+        &mut self,
+        donor: &NodeLoad,
+        offer: Offer,
+        cluster: &ClusterLoad,
+        store: &mut Store,
+        turn: &Turn,
+    ) -> bool {
+        let is_target = |it: &&NodeLoad| it.can_take && it.knows_requests && it.node != donor.node;
+        let mut targets: Vec<_> = cluster.nodes().filter(is_target).collect();
+        targets.sort_by(|one, other| one.requests.total_cmp(&other.requests));
+        let (mut left, hot) = (donor.requests, cluster.hot_slot());
+        let enough = cluster.mean_requests() + f64::from(hot);
+        for target in targets.into_iter().take(MOVES_MAX) {
+            if left <= enough {
+                break;
+            }
+            let map = &store.draft().map;
+            let holdings = Holdings::new(
+                map,
+                &movable_slots(map, offer.log),
+                offer.loads,
+                target.node,
+            );
+            let room = target.room().min(MOVE_BYTES_MAX);
+            let hottest = |most: f64| holdings.hottest(most as u32, hot / 2, room);
+            // The target is filled up to the mean. Failing that, it gets one slot that is busier
+            // still, if that brings the two nodes closer.
+            let half_way = (left - target.requests) / 2.0;
+            let mut slots = hottest(half_way.min(enough - target.requests));
+            if slots.is_empty() {
+                slots.extend(hottest(half_way).into_iter().take(1));
+            }
+            if !slots.is_empty() {
+                let rates = slots.iter().map(|it| f64::from(it.requests_per_second));
+                left -= rates.sum::<f64>();
+                self.freshness
+                    .requests_shift([donor.node, target.node], turn);
+                let range = |it: &SlotLoad| SlotRange {
+                    first: it.slot,
+                    last: it.slot,
+                };
+                let ranges: Vec<_> = slots.iter().map(range).collect();
+                propose_move(offer.log, &ranges, target.node, store);
+            }
+        }
+        left < donor.requests
+    }
+
+    /// Those of a log's movable slots whose preferred owner is another node, and `is_wanted`.
+    fn displaced(
+        &self,
+        map: &ClusterMap,
+        log: LogId,
+        is_wanted: impl Fn(NodeId) -> bool,
+    ) -> Vec<SlotRange> {
+        movable(map, log)
+            .flat_map(|assignment| self.owners.displaced(assignment))
+            .filter_map(|(slots, preferred)| is_wanted(preferred).then_some(slots))
+            .collect()
+    }
+}
+
+/// The assignments of this log that are not being taken over.
+fn movable(map: &ClusterMap, log: LogId) -> impl Iterator<Item = &Assignment> {
+    (map.assignments()).filter(move |it| it.log == log && it.sources.is_empty())
+}
+
+fn movable_slots(map: &ClusterMap, log: LogId) -> Vec<SlotRange> {
+    movable(map, log).map(|it| it.slots).collect()
+}
+
+/// Gives these slots of a donor's log to the target, with that log as their source.
+fn propose_move(donor: LogId, ranges: &[SlotRange], target: NodeId, store: &mut Store) {
+    Mark::SlotsMoved.hit();
+    let epoch = store.next_epoch();
+    for range in ranges {
+        let overlapping = (store.draft().map.assignments()).filter(|it| it.slots.overlaps(*range));
+        for old in Vec::from_iter(overlapping.cloned()) {
+            assert!(
+                old.log == donor && old.sources.is_empty(),
+                "a move's only source holds all that its slots have"
+            );
+            let slots = SlotRange {
+                first: old.slots.first.max(range.first),
+                last: old.slots.last.min(range.last),
+            };
+            tracing::debug!(%slots, from = %donor, to = %target, "moving");
+            let source = Source {
+                log: donor,
+                epoch: old.epoch,
+                is_complete: false,
+            };
+            store.propose_assignment(slots, target, epoch, vec![source]);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::membership::duty;
+    use crate::testing::{self, Driver, healthy};
+    use std::collections::{BTreeMap, BTreeSet};
+
+    /// The logs that get slots when the first of five nodes leaves, and reaches only these.
+    fn targets_of_a_leaver(reached: &[LogId]) -> BTreeSet<LogId> {
+        let (mut store, mut driver, log) = (testing::store(5), Driver::new(), LogId(1));
+        let mut detector = driver.detector(&store, healthy);
+        let view = View::new(&store, &detector);
+        detector.set_reserve(Reserve::of_cluster(view, &BTreeMap::new(), &driver.config));
+        for node in 1..=5 {
+            detector.ping(NodeId(node), store.committed(), &mut driver.turn());
+        }
+        duty::let_leave(log, &mut store);
+        let inputs = Inputs {
+            detector: &detector,
+            recoveries: &Recoveries::default(),
+            assigner: &Assigner::default(),
+        };
+        let offer = Offer {
+            log,
+            loads: &[],
+            reached,
+        };
+        Balancer::default().consider(offer, &mut store, inputs, &driver.turn());
+        let moving = store
+            .draft()
+            .map
+            .assignments()
+            .filter(|it| !it.sources.is_empty());
+        moving.map(|assignment| assignment.log).collect()
+    }
+
+    #[test]
+    fn slots_move_only_to_nodes_that_their_donor_reaches() {
+        for reached in [&[][..], &[LogId(3)], &[LogId(2), LogId(5)]] {
+            assert_eq!(Vec::from_iter(targets_of_a_leaver(reached)), reached);
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! Gathers the map, the health reports and the moves under way into one [`ClusterLoad`].
+
+use super::freshness::Freshness;
+use super::load::{ClusterLoad, Holders, NodeLoad};
+use super::preferred_owners::PreferredOwners;
+use super::selection::SLOT_WEIGHT;
+use super::{Inputs, MOVES_MAX};
+use crate::Turn;
+use crate::recovery::Recovery;
+use crate::store::Store;
+use crate::view::View;
+use scatterback_protocol::map::{ClusterMap, Duty};
+use scatterback_protocol::{LogId, NodeId};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Only nodes for whose logs `is_reached` holds can take slots. Returns None while no move is wanted
+/// or none could be finished.
+pub fn survey(
+    store: &Store,
+    inputs: Inputs,
+    freshness: &Freshness,
+    owners: &PreferredOwners,
+    is_reached: impl Fn(LogId) -> bool,
+    turn: &Turn,
+) -> Option<ClusterLoad> {
+    let (map, detector) = (&store.draft().map, inputs.detector);
+    if !turn.config.rebalance && map.up().all(|member| member.duty == Duty::Full) {
+        return None;
+    }
+    let (tally, view) = (Tally::of(map, inputs, turn), View::new(store, detector));
+    let any_starts_full = map
+        .up()
+        .any(|it| it.duty == Duty::Full && !it.profile.starts_empty);
+    let (mut nodes, mut live_bytes, mut all_answer) = (Vec::new(), 0.0, true);
+    for member in map.up() {
+        let health = detector.health(member.id);
+        let Some(health) = health.filter(|_| view.is_available(member)) else {
+            all_answer = false;
+            continue;
+        };
+        let slots = tally.slots.get(&member.log).copied().unwrap_or(0);
+        let is_leaving = member.duty != Duty::Full;
+        // The node's weight shows only the part of a stranded slot that has fitted. An even share
+        // may leave no room for the rest, so it gives other slots away until the replay can end.
+        let needs_room = tally.stranded_owners.contains(&member.log) && health.free_bytes() == 0;
+        let stays_empty = slots == 0 && member.profile.starts_empty && any_starts_full;
+        let wants_slots = !is_leaving && !needs_room && !stays_empty;
+        let moves =
+            tally.moves_of(member.log) + usize::from(freshness.is_stale(member.id, &health));
+        let weight = health.live_bytes.saturating_add(slots as u64 * SLOT_WEIGHT);
+        live_bytes += health.live_bytes as f64;
+        nodes.push(NodeLoad {
+            node: member.id,
+            weight: if slots == 0 { 0.0 } else { weight as f64 },
+            slots,
+            fair: if wants_slots {
+                health.capacity_bytes as f64
+            } else {
+                0.0
+            },
+            requests: health.requests_per_second as f64,
+            knows_requests: freshness.knows_requests(member.id, turn.now),
+            free_bytes: health.free_bytes(),
+            kept_bytes: detector.kept_bytes(member.id),
+            is_leaving,
+            moves,
+            can_take: wants_slots
+                && moves == 0
+                && detector.takes_slots(member.id)
+                && is_reached(member.log),
+            takes_writes: health.takes_writes,
+        });
+    }
+    let may_rebalance = turn.config.rebalance
+        && all_answer
+        && tally.moves.len() / 2 < MOVES_MAX
+        && inputs.recoveries.running().all(|it| tally.is_stalled(it));
+    ClusterLoad::new(nodes, live_bytes, may_rebalance, |nodes| {
+        holders(nodes, map, owners, inputs)
+    })
+}
+
+/// What one walk through the assignments shows.
+#[derive(Default)]
+struct Tally {
+    /// How many slots each log has.
+    slots: BTreeMap<LogId, usize>,
+    /// Each takeover's owner and source, in both orders. Stranded takeovers are left out.
+    moves: BTreeSet<(LogId, LogId)>,
+    stranded_sources: BTreeSet<LogId>,
+    stranded_owners: BTreeSet<LogId>,
+}
+
+impl Tally {
+    fn of(map: &ClusterMap, inputs: Inputs, turn: &Turn) -> Tally {
+        let mut tally = Tally::default();
+        for assignment in map.assignments() {
+            let owner = assignment.log;
+            let sources = assignment.sources.iter().map(|source| source.log);
+            *tally.slots.entry(owner).or_default() += assignment.slots.count();
+            if inputs.assigner.is_stranded(assignment.id, turn) {
+                tally.stranded_sources.extend(sources);
+                tally.stranded_owners.insert(owner);
+            } else {
+                (tally.moves).extend(sources.flat_map(|source| [(owner, source), (source, owner)]));
+            }
+        }
+        tally
+    }
+
+    fn moves_of(&self, log: LogId) -> usize {
+        let with_any = (log, LogId(0))..=(log, LogId(u64::MAX));
+        self.moves.range(with_any).count()
+    }
+
+    /// Whether the recovery waits for a backup or for room, so that balancing need not wait for it.
+    fn is_stalled(&self, recovery: &Recovery) -> bool {
+        let log = recovery.log();
+        recovery.is_stuck() || self.stranded_sources.contains(&log) && self.moves_of(log) == 0
+    }
+}
+
+/// The failbacks that are due. Other moves wait for these, so whatever could take long is left out:
+/// a preferred owner that cannot take its slots now, a holder that cannot give them, and all of them
+/// while a recovery runs.
+fn holders(
+    nodes: &[NodeLoad],
+    map: &ClusterMap,
+    owners: &PreferredOwners,
+    inputs: Inputs,
+) -> Holders {
+    let mut holders = Holders::new();
+    if !inputs.recoveries.is_empty() {
+        return holders;
+    }
+    let takes_writes = |node| (inputs.detector.health(node)).is_some_and(|it| it.takes_writes);
+    let open = nodes
+        .iter()
+        .filter(|it| !it.is_crowded() && it.takes_writes);
+    let open: BTreeSet<NodeId> = open.map(|it| it.node).collect();
+    for assignment in map.assignments().filter(|it| takes_writes(it.node)) {
+        let preferred = owners.displaced(assignment).map(|(_, owner)| owner);
+        for owner in preferred.filter(|owner| open.contains(owner)) {
+            holders.entry(owner).or_default().insert(assignment.node);
+        }
+    }
+    holders
+}

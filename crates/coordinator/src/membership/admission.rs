@@ -1,0 +1,141 @@
+//! Decides whether a node may join, and gives the first nodes their slots.
+
+use crate::store::Store;
+use scatterback_protocol::exit::Watch;
+use scatterback_protocol::map::{ClusterMap, Member, Profile};
+use scatterback_protocol::slot::SLOT_COUNT;
+use scatterback_protocol::{Addr, FeatureLevel, LogId, NodeId, Slot, SlotRange};
+
+pub struct JoinRequest {
+    pub profile: Profile,
+    /// A node repeats its request with the same nonce until it finds that nonce in the map.
+    pub nonce: u64,
+    /// The log that the node's name has in the latest map that the node has seen.
+    pub replaces: Option<LogId>,
+    pub watch: Watch,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Admission {
+    /// The node gets a new log under this id. Its earlier log, if it has one, is dead from then on.
+    Admit(NodeId),
+    /// The node was admitted already, and will get the map when the cluster forms.
+    Ignore,
+    /// The node was admitted already, or its request is out of date. The map tells it which.
+    SendMap,
+    /// The node's build lacks the feature level that is in force.
+    NeedsLevel(FeatureLevel),
+    /// A node of the same name seems to be running at this other address.
+    NameInUse(Addr),
+}
+
+/// `is_long_silent` says whether a member has ignored pings for as long as any verdict waits.
+pub fn decide(
+    map: &ClusterMap,
+    request: &JoinRequest,
+    is_long_silent: impl Fn(NodeId) -> bool,
+) -> Admission {
+    let profile = &request.profile;
+    if !profile.feature_levels.contains(map.feature_level) {
+        return Admission::NeedsLevel(map.feature_level);
+    }
+    let mut members = map.members.values();
+    let Some(known) = members.find(|member| member.profile.name == profile.name) else {
+        let last = map.members.keys().next_back().copied();
+        return Admission::Admit(last.unwrap_or(NodeId(0)).next());
+    };
+    let is_repeated = known.nonce == request.nonce;
+    // A request that was delayed must not end an incarnation that began after it was sent.
+    let is_out_of_date = request.replaces != Some(known.log);
+    let runs_elsewhere = known.up && known.profile.peer_addr != profile.peer_addr;
+    if is_repeated && !map.is_formed() {
+        Admission::Ignore
+    } else if is_repeated || is_out_of_date {
+        Admission::SendMap
+    } else if runs_elsewhere && !is_long_silent(known.id) {
+        Admission::NameInUse(known.profile.peer_addr)
+    } else {
+        // If all nodes come back at new addresses, no witness is left to have the old ones declared
+        // dead. The request itself then shows that the coordinator is not cut off.
+        Admission::Admit(known.id)
+    }
+}
+
+/// Divides all slots evenly among the members that want any, in the order of their addresses.
+pub fn form_cluster(store: &mut Store) {
+    let wanting = store.draft().map.up().filter(|it| !it.profile.starts_empty);
+    let mut masters: Vec<Member> = wanting.cloned().collect();
+    masters.sort_by_key(|member| member.profile.client_addr);
+    masters.truncate(SLOT_COUNT);
+    let boundary = |place: usize| place * SLOT_COUNT / masters.len();
+    for (place, master) in masters.iter().enumerate() {
+        let slots = SlotRange {
+            first: Slot::at(boundary(place)),
+            last: Slot::at(boundary(place + 1) - 1),
+        };
+        store.propose_assignment(slots, master.id, store.next_epoch(), Vec::new());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Admission::*;
+    use super::*;
+    use crate::testing::{self, addr, member};
+
+    /// A request in the name of one node, from the address of the same or another.
+    fn request(name: u32, from: u32, nonce: u64, replaces: Option<u64>) -> JoinRequest {
+        JoinRequest {
+            profile: Profile {
+                peer_addr: addr(from),
+                ..member(name).profile
+            },
+            nonce,
+            replaces: replaces.map(LogId),
+            watch: Watch::default(),
+        }
+    }
+
+    #[test]
+    fn who_may_join() {
+        let mut store = testing::store(4);
+        testing::kill(&mut store, 3);
+        let is_long_silent = |node| node == NodeId(4);
+        for (case, request, expected) in [
+            ("a new node", request(9, 9, 99, None), Admit(NodeId(5))),
+            ("a restart", request(1, 1, 99, Some(1)), Admit(NodeId(1))),
+            ("a repeated request", request(1, 1, 1, None), SendMap),
+            ("a restart with no map", request(1, 1, 99, None), SendMap),
+            ("a delayed request", request(2, 2, 99, Some(1)), SendMap),
+            ("a namesake", request(2, 9, 99, Some(2)), NameInUse(addr(2))),
+            (
+                "a dead node moves",
+                request(3, 9, 99, Some(3)),
+                Admit(NodeId(3)),
+            ),
+            (
+                "a silent node moves",
+                request(4, 9, 99, Some(4)),
+                Admit(NodeId(4)),
+            ),
+        ] {
+            let decided = decide(&store.draft().map, &request, is_long_silent);
+            assert_eq!(decided, expected, "{case}");
+        }
+    }
+
+    #[test]
+    fn a_node_waits_for_the_cluster_to_form_and_needs_its_feature_level() {
+        let mut map = ClusterMap::default();
+        map.members.insert(NodeId(1), member(1));
+        let mut request = request(1, 1, 1, None);
+        let levels = request.profile.feature_levels;
+        map.feature_level = levels.highest;
+        assert_eq!(decide(&map, &request, |_| false), Ignore);
+        request.profile.feature_levels.highest = levels.lowest;
+        assert_eq!(
+            decide(&map, &request, |_| false),
+            NeedsLevel(levels.highest)
+        );
+    }
+}

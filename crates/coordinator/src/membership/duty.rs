@@ -1,0 +1,74 @@
+//! Changes to a member's entry within one incarnation: it leaves, is drained, or its disk fills.
+
+use super::Detector;
+use crate::store::Store;
+use scatterback_protocol::map::{Duty, Member};
+use scatterback_protocol::{COPIES, LogId};
+use std::collections::BTreeSet;
+
+/// The master of this log is stopping, and wants its slots moved away first.
+pub fn let_leave(log: LogId, store: &mut Store) {
+    let member = store.draft().map.master_of(log);
+    if let Some(member) = member.filter(|it| it.duty == Duty::Full).cloned() {
+        tracing::info!(node = member.profile.name, "leaving");
+        let duty = Duty::Leaving;
+        store.propose_member(Member { duty, ..member });
+    }
+}
+
+/// Begins or cancels a drain. For a node that is down, a drain only records that the node is not
+/// expected back.
+pub fn drain(name: &str, cancel: bool, store: &mut Store) -> Result<(), String> {
+    let map = &store.draft().map;
+    let member = map.members.values().find(|it| it.profile.name == name);
+    let member = member.ok_or_else(|| format!("there is no node named {name}"))?;
+    let stays = |other: &&Member| other.duty == Duty::Full && other.id != member.id;
+    let machines = map.up().filter(stays).map(|other| &other.profile.machine);
+    let machines = BTreeSet::from_iter(machines).len();
+    if machines <= COPIES && member.up && !cancel {
+        return Err(format!(
+            "only {machines} machines would be left, and a write needs {}",
+            COPIES + 1
+        ));
+    }
+    let duty = if cancel { Duty::Full } else { Duty::Draining };
+    if member.duty != duty {
+        tracing::info!(node = name, ?duty, "an operator changes its duty");
+        let member = member.clone();
+        store.propose_member(Member { duty, ..member });
+    }
+    Ok(())
+}
+
+/// Notes in the map which disks are nearly full, so that masters place no replicas on them.
+pub fn note_low_disks(detector: &Detector, store: &mut Store) {
+    let changed = store.draft().map.up().filter_map(|member| {
+        store.committed().map.alive(member.id, member.log)?;
+        let is_disk_low = detector.health(member.id)?.is_disk_low;
+        (is_disk_low != member.is_disk_low).then(|| Member {
+            is_disk_low,
+            ..member.clone()
+        })
+    });
+    for member in Vec::from_iter(changed) {
+        store.propose_member(member);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing;
+
+    #[test]
+    fn a_drain_must_leave_four_machines_unless_its_node_is_down() {
+        let mut store = testing::store(5);
+        assert!(drain("node-9", false, &mut store).is_err());
+        assert!(drain("node-1", false, &mut store).is_ok());
+        assert!(drain("node-2", false, &mut store).is_err());
+        assert!(drain("node-1", true, &mut store).is_ok());
+        assert!(drain("node-2", false, &mut store).is_ok());
+        testing::kill(&mut store, 3);
+        assert!(drain("node-3", false, &mut store).is_ok());
+    }
+}

@@ -1,0 +1,190 @@
+//! Who is in the cluster: nodes join, leave and die, and their logs' records change while they live.
+//!
+//! | module | what it owns |
+//! |---|---|
+//! | [`admission`] | the decision whether a node may join |
+//! | [`detector`], [`verdict`] | pings and probes, and the decision that a silent node is dead |
+//! | [`cut_off`] | masters that answer the coordinator but reach too few backups |
+//! | [`exits`] | deaths that a watcher has proven |
+//! | [`duty`] | leaving, draining, and disks that are nearly full |
+//! | [`min_open_segment`] | the lowest segment that may be taken for a log's end |
+//! | [`durable_marks`], [`timeline`] | how far each log has been saved, and when |
+//! | [`expiry_watermark`] | letting keys expire while writes are refused |
+//! | [`feature_level`] | when the cluster may begin to use newer formats |
+
+pub mod admission;
+mod cut_off;
+mod detector;
+mod durable_marks;
+pub mod duty;
+mod exits;
+pub mod expiry_watermark;
+pub mod feature_level;
+pub mod min_open_segment;
+mod timeline;
+mod verdict;
+
+pub use detector::Detector;
+pub use exits::RecentExits;
+pub use timeline::Timeline;
+
+use crate::Turn;
+use crate::store::{Change, LogRecord, Process, Store};
+use crate::view::View;
+use admission::JoinRequest;
+use cut_off::CutOff;
+use durable_marks::DurableMarks;
+use exits::LateExits;
+use scatterback_probes::Mark;
+use scatterback_protocol::exit::ExitHash;
+use scatterback_protocol::map::{Duty, Member};
+use scatterback_protocol::segment::DurableMark;
+use scatterback_protocol::{Addr, FeatureLevel, LogId, NodeId};
+use std::collections::BTreeSet;
+
+/// Proposes the beginning and the end of each incarnation of a node.
+#[derive(Default)]
+pub struct Membership {
+    durable_marks: DurableMarks,
+    cut_off: CutOff,
+    late_exits: LateExits,
+}
+
+impl Membership {
+    /// Gives node `id` a new log. The cluster forms when enough nodes have been admitted.
+    pub fn admit(&mut self, id: NodeId, request: JoinRequest, store: &mut Store, turn: &Turn) {
+        let (log, mut profile) = (store.draft().last_log.next(), request.profile);
+        tracing::info!(node = profile.name, %log, "joining");
+        // An older build would lose the rack when it passed the map on.
+        if store.draft().map.feature_level < FeatureLevel::RACKS && profile.rack.take().is_some() {
+            tracing::warn!(
+                node = profile.name,
+                "its rack is ignored until it restarts at feature level {}",
+                FeatureLevel::RACKS
+            );
+        }
+        // The node's earlier log dies with the entry that this one replaces.
+        if let Some(earlier) = request.replaces {
+            self.durable_marks.record(earlier, store);
+        }
+        store.propose_member(Member {
+            id,
+            profile,
+            nonce: request.nonce,
+            log,
+            up: true,
+            duty: Duty::Full,
+            is_disk_low: false,
+        });
+        let watch = request.watch;
+        let process = watch.hash.map_or(Process::Unwatched, Process::Watched);
+        store.propose(Change::Log(log, LogRecord::new(id, process)));
+        let predecessor = watch.predecessor.iter().map(|secret| secret.hash());
+        self.record_exits(&predecessor.collect(), store, turn);
+
+        let map = &store.draft().map;
+        if !map.is_formed() && map.up().count() >= turn.config.initial_nodes {
+            admission::form_cluster(store);
+        }
+    }
+
+    /// Proposes the death of this log's master, together with its last durable mark. Does nothing
+    /// if the log is dead already.
+    pub fn declare_dead(&mut self, log: LogId, store: &mut Store) {
+        let Some(record) = store.draft().live_log(log) else {
+            return;
+        };
+        let member = store.draft().map.members[&record.node].clone();
+        tracing::warn!(node = member.profile.name, %log, "declaring it dead");
+        store.propose_member(Member {
+            up: false,
+            ..member
+        });
+        self.durable_marks.record(log, store);
+    }
+
+    pub fn declare_cut_off_masters(&mut self, store: &mut Store, detector: &Detector, turn: &Turn) {
+        for log in self.cut_off.verdicts(View::new(store, detector), turn) {
+            self.declare_dead(log, store);
+        }
+    }
+
+    /// Whether the node was declared dead for being cut off, and may still be cut off.
+    pub fn may_be_cut_off(&self, node: NodeId) -> bool {
+        self.cut_off.is_suspected(node)
+    }
+
+    /// Acts on watchers' proofs that these processes have exited.
+    pub fn record_exits(&mut self, exits: &BTreeSet<ExitHash>, store: &mut Store, turn: &Turn) {
+        for log in exits::logs_of(store.draft(), exits) {
+            Mark::ExitProven.hit();
+            tracing::info!(%log, "its watcher has proven that its master's process has exited");
+            if store.draft().live_log(log).is_some() {
+                self.record_exit(log, store);
+            } else {
+                self.late_exits.note(log, turn.ticks);
+            }
+        }
+    }
+
+    pub fn record_late_exits(&mut self, store: &mut Store, turn: &Turn) {
+        for log in self.late_exits.take_due(store.draft(), turn.ticks) {
+            self.record_exit(log, store);
+        }
+    }
+
+    /// Only mutants call this. It takes whichever process now has this address to have exited.
+    pub fn presume_exit(&mut self, addr: Addr, store: &mut Store) {
+        let is_there = |member: &&Member| member.profile.peer_addr == addr;
+        let found = store.draft().map.up().find(is_there).map(|it| it.log);
+        if let Some(log) = found {
+            self.record_exit(log, store);
+        }
+    }
+
+    pub fn heard_durable_mark(&mut self, log: LogId, mark: DurableMark, turn: &Turn) {
+        self.durable_marks.heard(log, mark, turn.wall_ms);
+    }
+
+    pub fn record_durable_marks(&mut self, store: &mut Store) {
+        self.durable_marks.record_all(store);
+    }
+
+    pub fn timeline(&self, log: LogId) -> Option<&Timeline> {
+        self.durable_marks.timeline(log)
+    }
+
+    fn record_exit(&mut self, log: LogId, store: &mut Store) {
+        self.declare_dead(log, store);
+        let record = LogRecord {
+            process: Process::Exited,
+            ..store.draft().logs[&log].clone()
+        };
+        store.propose(Change::Log(log, record));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{self, Driver};
+    use scatterback_protocol::SegmentId;
+
+    #[test]
+    fn a_death_is_recorded_with_the_highest_durable_mark_that_was_heard() {
+        let (mut store, mut driver) = (testing::store(4), Driver::new());
+        let (mut membership, log) = (Membership::default(), LogId(1));
+        let mark = |length| DurableMark {
+            head: SegmentId(1),
+            length,
+        };
+        membership.heard_durable_mark(log, mark(90), &driver.turn());
+        membership.heard_durable_mark(log, mark(50), &driver.turn());
+        membership.declare_dead(log, &mut store);
+        assert!(store.committed().live_log(log).is_some());
+
+        testing::commit(&mut store);
+        assert!(store.committed().live_log(log).is_none());
+        assert_eq!(store.committed().logs[&log].durable_mark, mark(90));
+    }
+}

@@ -1,0 +1,143 @@
+//! Decides whether a suspect that has not answered its probe is dead.
+//!
+//! A *witness* is another node that was pinged together with the suspect. Its answer shows that the
+//! coordinator itself is heard.
+
+use crate::Ticks;
+use scatterback_protocol::map::Profile;
+use std::collections::BTreeSet;
+
+/// When more machines than this fall silent together, and more than an eighth of all nodes,
+/// overload or the network is the likelier cause. One rack's machines are not counted, since those
+/// do fail together.
+const WAVE_MACHINES: usize = 4;
+/// When this many nodes have lately been slow to answer, the suspect may be just the slowest of
+/// them. It then gets [`SLOW_ALLOWANCE`] times as long as they took.
+const SLOW_NODES: usize = 3;
+const SLOW_ALLOWANCE: Ticks = 4;
+
+/// What is known of one suspect.
+#[derive(Clone, Copy, Debug)]
+pub struct Evidence {
+    /// How long ago the probe began.
+    pub age: Ticks,
+    /// Nothing listens at the suspect's address, although its machine answers.
+    pub was_refused: bool,
+    pub witnesses: usize,
+    pub witnesses_heard: usize,
+}
+
+/// What holds for all suspects at one moment.
+#[derive(Clone, Copy, Debug)]
+pub struct Conditions {
+    /// How long a suspect has to answer.
+    pub timeout: Ticks,
+    /// The longest that any verdict waits.
+    pub timeout_max: Ticks,
+    /// Many machines have fallen silent together.
+    pub is_wave: bool,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Verdict {
+    Dead,
+    Wait,
+    /// No witness has answered either, so it may be the coordinator that is cut off. The probe ends.
+    Withheld,
+}
+
+pub fn judge(evidence: Evidence, conditions: Conditions) -> Verdict {
+    let hears_any = evidence.witnesses_heard > 0;
+    let hears_most = evidence.witnesses_heard * 2 > evidence.witnesses;
+    let waited_longest = evidence.age >= conditions.timeout_max;
+
+    let port_is_closed = evidence.was_refused && hears_any;
+    let is_alone_in_silence =
+        evidence.age > conditions.timeout && hears_most && !conditions.is_wave;
+    if port_is_closed || is_alone_in_silence || waited_longest && hears_any {
+        Verdict::Dead
+    } else if waited_longest {
+        Verdict::Withheld
+    } else {
+        Verdict::Wait
+    }
+}
+
+/// How long a suspect has to answer, given how long the slow nodes have lately taken.
+pub fn timeout(usual: Ticks, mut slow_answers: Vec<Ticks>) -> Ticks {
+    slow_answers.sort_unstable();
+    let slow = slow_answers.iter().nth_back(SLOW_NODES - 1);
+    usual.max(slow.map_or(0, |took| took * SLOW_ALLOWANCE))
+}
+
+/// Whether so many of `node_count` nodes are silent that they have probably not all died.
+pub fn is_wave<'a>(silent: impl Iterator<Item = &'a Profile>, node_count: usize) -> bool {
+    let machines: BTreeSet<_> = silent.map(|node| (&node.rack, &node.machine)).collect();
+    let machines = Vec::from_iter(machines);
+    let racks = machines.chunk_by(|one, next| one.0 == next.0);
+    let named = racks.filter(|rack| rack[0].0.is_some());
+    let beyond_one_rack = machines.len() - named.map(<[_]>::len).max().unwrap_or(0);
+    beyond_one_rack > WAVE_MACHINES.max(node_count / 8)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Verdict::*;
+    use super::*;
+    use crate::testing::member;
+
+    #[test]
+    fn when_a_suspect_is_dead() {
+        for (case, age, was_refused, witnesses_heard, is_wave, expected) in [
+            ("it still has time", 4, false, 5, false, Wait),
+            ("its time is up", 5, false, 3, false, Dead),
+            ("most witnesses are silent", 5, false, 2, false, Wait),
+            ("many nodes are silent", 5, false, 5, true, Wait),
+            ("its port is closed", 0, true, 1, true, Dead),
+            ("all ports may be closed", 0, true, 0, false, Wait),
+            ("a wave does not pass", 40, false, 1, true, Dead),
+            ("nobody is heard", 40, true, 0, false, Withheld),
+        ] {
+            let evidence = Evidence {
+                age,
+                was_refused,
+                witnesses: 5,
+                witnesses_heard,
+            };
+            let conditions = Conditions {
+                timeout: 4,
+                timeout_max: 40,
+                is_wave,
+            };
+            assert_eq!(judge(evidence, conditions), expected, "{case}");
+        }
+    }
+
+    #[test]
+    fn a_suspect_gets_longer_once_three_nodes_are_slow() {
+        assert_eq!(timeout(4, vec![9, 9]), 4);
+        assert_eq!(timeout(4, vec![9, 2, 3, 9]), 12);
+    }
+
+    #[test]
+    fn one_rack_is_no_wave() {
+        for (silent, in_one_rack, nodes, expected) in [
+            (4, 0, 16, false),
+            (5, 0, 16, true),
+            (5, 0, 40, false),
+            (12, 8, 16, false),
+            (13, 8, 16, true),
+        ] {
+            let profile = |node| Profile {
+                rack: (node < in_one_rack).then(|| "a".into()),
+                ..member(node).profile
+            };
+            let profiles: Vec<_> = (0..silent).map(profile).collect();
+            assert_eq!(
+                is_wave(profiles.iter(), nodes),
+                expected,
+                "{silent} of {nodes}"
+            );
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! Assembles the answer to `scatterback status` from what the other parts know.
+
+use super::EventLog;
+use crate::membership::Membership;
+use crate::recovery::{Recoveries, Recovery};
+use crate::view::View;
+use crate::{Ticks, Turn};
+use scatterback_protocol::admin::{IncompleteLog, NodeStatus, RackStatus, Status, StoreStatus};
+use scatterback_protocol::health::Health;
+use scatterback_protocol::map::{Assignment, ClusterMap, Member, Source};
+use scatterback_protocol::{Addr, NodeId, Timing};
+use std::collections::BTreeMap;
+
+/// The parts that the status reads.
+#[derive(Clone, Copy)]
+pub struct Inputs<'a> {
+    pub view: View<'a>,
+    pub membership: &'a Membership,
+    pub recoveries: &'a Recoveries,
+    pub event_log: &'a EventLog,
+    pub standbys: &'a Standbys,
+}
+
+/// When each standby was last heard.
+#[derive(Default)]
+pub struct Standbys(BTreeMap<Addr, Ticks>);
+
+impl Standbys {
+    pub fn heard(&mut self, standby: Addr, turn: &Turn) {
+        self.0.insert(standby, turn.ticks);
+    }
+
+    fn heard_lately(&self, turn: &Turn) -> impl Iterator<Item = Addr> {
+        let since = (turn.ticks).saturating_sub(turn.config.ticks_in(Timing::heartbeat));
+        let lately = self.0.iter().filter(move |(_, heard)| **heard >= since);
+        lately.map(|(addr, _)| *addr)
+    }
+}
+
+pub fn status(inputs: Inputs, turn: &Turn) -> Status {
+    let (view, recoveries) = (inputs.view, inputs.recoveries);
+    let (map, nodes) = (&view.state.map, nodes(view));
+    let assignments: Vec<&Assignment> = map.assignments().collect();
+    let is_live = |source: &Source| view.state.live_log(source.log).is_some();
+    let moving = assignments
+        .iter()
+        .filter(|it| it.sources.iter().any(is_live));
+    let incomplete = recoveries.running().filter_map(|recovery| {
+        let log = recovery.incomplete(view, turn)?;
+        let loss = recovery.estimate_loss(&log, inputs.membership.timeline(log.log));
+        Some(IncompleteLog { loss, ..log })
+    });
+    let running = || recoveries.running().map(Recovery::report);
+    Status {
+        history: inputs.event_log.with(running()),
+        slots_moving: moving.map(|assignment| assignment.slots.count()).sum(),
+        ranges: assignments
+            .chunk_by(|one, next| one.log == next.log)
+            .count(),
+        assignments: assignments.len(),
+        feature_level: map.feature_level,
+        absorb: turn.config.absorb,
+        failure_timeout: turn.config.timing.failure_timeout,
+        coordinator: turn.config.name.clone(),
+        slots_served: nodes.iter().map(|node| node.slots_served).sum(),
+        incomplete: incomplete.collect(),
+        recoveries: recoveries.ended().cloned().chain(running()).collect(),
+        store: Box::new(StoreStatus {
+            members: turn.store_members.to_vec(),
+            behind: None,
+        }),
+        recoveries_ended: recoveries.ended_count(),
+        racks: Box::new(racks(map, inputs.standbys, turn)),
+        nodes,
+    }
+}
+
+fn nodes(View { state, detector }: View) -> Vec<NodeStatus> {
+    let map = &state.map;
+    // Each node's slots, and those of them that have a dead source.
+    let mut slots: BTreeMap<NodeId, (usize, usize)> = BTreeMap::new();
+    for assignment in map.assignments().filter(|it| map.owner(it).is_some()) {
+        let (all, inherited) = slots.entry(assignment.node).or_default();
+        *all += assignment.slots.count();
+        let is_dead = |source: &Source| state.live_log(source.log).is_none();
+        if assignment.sources.iter().any(is_dead) {
+            *inherited += assignment.slots.count();
+        }
+    }
+    let node = |member: &Member| {
+        let (slots, inherited) = slots.get(&member.id).copied().unwrap_or_default();
+        let health = detector.health(member.id);
+        let trusted = health.filter(|_| detector.is_responsive(member.id));
+        NodeStatus {
+            member: member.clone(),
+            slots,
+            slots_served: trusted.map_or(0, |health| slots_served(health, slots, inherited)),
+            health: detector.figures(member.id),
+        }
+    };
+    map.members.values().map(node).collect()
+}
+
+fn racks(map: &ClusterMap, standbys: &Standbys, turn: &Turn) -> RackStatus {
+    // A host that the settings do not list may also run a node, which names its rack.
+    let rack_at = |addr: Addr| {
+        let mut profiles = map.members.values().map(|member| &member.profile);
+        let of_a_node = || {
+            profiles
+                .find(|it| it.peer_addr.ip() == addr.ip())?
+                .rack
+                .clone()
+        };
+        let listed = turn.config.host_racks.get(&addr.ip());
+        listed.cloned().or_else(of_a_node)
+    };
+    let coordinators = [turn.config.addr]
+        .into_iter()
+        .chain(standbys.heard_lately(turn));
+    RackStatus {
+        is_absorbed: turn.config.absorb_rack,
+        coordinators: coordinators.map(rack_at).collect(),
+        store_members: turn
+            .store_members
+            .iter()
+            .map(|it| rack_at(it.addr))
+            .collect(),
+    }
+}
+
+/// Slots that have moved to a sound node since it was last heard are taken to be served.
+fn slots_served(health: Health, slots: usize, inherited: usize) -> usize {
+    let moved_in = slots.saturating_sub(health.slots_served + health.slots_waiting + inherited);
+    slots.min(health.slots_served + if health.takes_writes { moved_in } else { 0 })
+}

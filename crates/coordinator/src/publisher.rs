@@ -1,0 +1,80 @@
+//! Sends the committed cluster map to the nodes, whole or as a list of changes.
+
+use scatterback_protocol::LogId;
+use scatterback_protocol::machine::Outbox;
+use scatterback_protocol::map::{ClusterMap, MapChange};
+use scatterback_protocol::message::{ToNode, encode};
+use std::collections::BTreeSet;
+
+#[derive(Default)]
+pub struct Publisher {
+    /// The whole map as a message, and its version. Encoding it anew for each of a thousand nodes
+    /// would take so long that a standby would take over.
+    whole: Option<(u64, ToNode)>,
+}
+
+impl Publisher {
+    pub fn whole_map(&mut self, map: &ClusterMap) -> ToNode {
+        self.whole.take_if(|(version, _)| *version != map.version);
+        let (_, message) = self.whole.get_or_insert_with(|| {
+            let message = ToNode::Map {
+                since: 0,
+                version: map.version,
+                changes: encode(&map.to_changes()),
+            };
+            (map.version, message)
+        });
+        message.clone()
+    }
+
+    /// Tells every live member of the `changes` that led from version `since` to `map`. A member
+    /// whose own entry has changed may have just joined, so it gets the whole map.
+    pub fn publish(
+        &mut self,
+        map: &ClusterMap,
+        since: u64,
+        changes: &[MapChange],
+        out: &mut Outbox,
+    ) {
+        if !map.is_formed() {
+            return;
+        }
+        let changed_logs = changes.iter().filter_map(|change| match change {
+            MapChange::Member(member) => Some(member.log),
+            _ => None,
+        });
+        let newcomers: BTreeSet<LogId> = changed_logs.collect();
+        let update = ToNode::Map {
+            since,
+            version: map.version,
+            changes: encode(&changes),
+        };
+        for member in map.up() {
+            let message = if since == 0 || newcomers.contains(&member.log) {
+                self.whole_map(map)
+            } else {
+                update.clone()
+            };
+            out.send(member.profile.peer_addr, message);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{self, member};
+    use scatterback_protocol::message::Message;
+
+    #[test]
+    fn only_a_member_whose_entry_changed_gets_the_whole_map() {
+        let (store, mut out) = (testing::store(3), Outbox::default());
+        let changes = [MapChange::Member(member(2))];
+        Publisher::default().publish(&store.committed().map, 7, &changes, &mut out);
+        let since = out.messages.iter().map(|(_, message)| match message {
+            Message::Node(ToNode::Map { since, .. }) => *since,
+            other => panic!("{other:?}"),
+        });
+        assert_eq!(Vec::from_iter(since), [7, 0, 7]);
+    }
+}

@@ -1,0 +1,549 @@
+//! The recovery of one dead log.
+//!
+//! ```text
+//! seal, and take inventory -> prove the end -> read its digest -> three copies of the end
+//!   -> record the end -> locate every segment -> manifests to the new owners
+//! ```
+//!
+//! Only the end is recorded. The rest is worked out anew from what backups and owners say, so a new
+//! coordinator simply starts again, and a recovery that is stuck goes on by itself when a backup
+//! returns.
+
+use super::copies::Copies;
+use super::digest::DigestFetcher;
+use super::locator::Locator;
+use super::proof::{self, Restarted};
+use super::recovery_masters::RecoveryMasters;
+use super::replica_map::ReplicaMap;
+use crate::Turn;
+use crate::membership::Timeline;
+use crate::store::{End, LogRecord, Process};
+use crate::view::View;
+use bytes::Bytes;
+use scatterback_probes::{Mark, Mutant};
+use scatterback_protocol::admin::{IncompleteLog, LossEstimate, RecoveryReport};
+use scatterback_protocol::map::Assignment;
+use scatterback_protocol::message::{CopyReport, ToMaster};
+use scatterback_protocol::segment::{Inventory, SegmentInfo, Size};
+use scatterback_protocol::takeover::{Progress, TakeoverReport};
+use scatterback_protocol::{Addr, AssignmentId, LogId, SegmentId, Slot, Time};
+use std::time::Duration;
+
+/// So many of the segments that lack a copy are considered for repair, until the next walk.
+const SHORT_SEGMENTS_PER_TURN: usize = 256;
+
+pub struct Recovery {
+    log: LogId,
+    declared: Time,
+    replica_map: ReplicaMap,
+    /// Something has been learned since the last poll.
+    has_news: bool,
+    digests: DigestFetcher,
+    /// Until then, the dead master may hold a lease (rule: wait-out-the-lease).
+    fence: Option<Time>,
+    /// When its process was first known to have exited, which ends the fence.
+    exited: Option<Time>,
+    copies: Copies,
+    /// Exists once the end is recorded and its digest is known.
+    locator: Option<Locator>,
+    recovery_masters: RecoveryMasters,
+    /// An operator has just run `accept-loss`. It is good for one decision.
+    accepts_loss: bool,
+    restarted: Restarted,
+    /// When an owner last reported, the log was incomplete.
+    is_stuck: bool,
+    report: RecoveryReport,
+}
+
+/// What a recovery wants written to the store.
+pub enum Decision {
+    Record(End),
+    /// An operator has given up the recorded end, whose replicas are all lost. Another is to be
+    /// found.
+    ForgetEnd,
+}
+
+impl Recovery {
+    pub fn new(log: LogId, view: View, turn: &Turn) -> Recovery {
+        let record = &view.state.logs[&log];
+        assert!(
+            view.state.live_log(log).is_none() && record.has_min_open_segment(),
+            "a log is sealed only after its death and its min open segment are recorded"
+        );
+        let node = view.state.map.members[&record.node].profile.name.clone();
+        Recovery {
+            log,
+            declared: turn.now,
+            replica_map: ReplicaMap::new(log, turn.now),
+            has_news: true,
+            digests: DigestFetcher::new(log),
+            // Whoever recorded the end had sealed the log before, and that is all that is known.
+            fence: record.end.as_ref().map(|end| turn.now + end.lease),
+            exited: None,
+            copies: Copies::new(log),
+            locator: None,
+            recovery_masters: RecoveryMasters::new(log),
+            accepts_loss: false,
+            restarted: match turn.config.confirm_disks {
+                true => Restarted::Doubted,
+                false => Restarted::Believed,
+            },
+            is_stuck: false,
+            report: RecoveryReport {
+                log,
+                node,
+                declared_wall_ms: turn.wall_ms,
+                ..RecoveryReport::default()
+            },
+        }
+    }
+
+    pub fn log(&self) -> LogId {
+        self.log
+    }
+
+    /// Whether it waits for a backup to return, and so is no reason to hold up other work.
+    pub fn is_stuck(&self) -> bool {
+        self.is_stuck
+    }
+
+    /// A backup that has not answered within a heartbeat is probably not about to.
+    pub fn seals_awaited(&self, turn: &Turn) -> usize {
+        if turn.now < self.declared + turn.config.timing.heartbeat() {
+            self.replica_map.unanswered_count()
+        } else {
+            0
+        }
+    }
+
+    pub fn holders(&self) -> impl Iterator<Item = Addr> {
+        self.replica_map
+            .answers()
+            .filter(|answer| answer.holds_any())
+            .map(|answer| answer.addr)
+    }
+
+    pub fn has_replayed(&self, assignment: AssignmentId) -> bool {
+        self.recovery_masters.has_replayed(assignment)
+    }
+
+    /// Says how much longer a new owner may put off copying, if that differs from its own plan. It is
+    /// wanted for at most so long after the death, and never once a segment is down to one copy.
+    pub fn postpone_copying(&mut self, wanted: Option<Duration>, turn: &Turn) -> Option<Duration> {
+        let located = self.locator.as_ref().and_then(Locator::located);
+        let is_sound = located.is_some_and(|it| {
+            it.missing.is_empty() && (it.lone == 0 || self.seals_awaited(turn) > 0)
+        });
+        let Some(delay) = wanted.filter(|&delay| is_sound && turn.now < self.declared + delay)
+        else {
+            return self.report.postponed.map(|_| Duration::ZERO);
+        };
+        self.report.postponed = Some(delay);
+        Some((self.declared + delay - turn.now).min(turn.config.timing.postponement()))
+    }
+
+    /// Also true of a log that never had a writable head. It is proven empty, and needs no digest.
+    pub fn has_digest(&self) -> bool {
+        self.digests.latest().is_some() || self.locator.is_some()
+    }
+
+    pub fn size_of(&self, slot: Slot) -> Option<Size> {
+        self.digests.size_of(slot)
+    }
+
+    pub fn accept_loss(&mut self) {
+        (self.accepts_loss, self.has_news) = (true, true);
+        self.confirm_disks();
+    }
+
+    pub fn confirm_disks(&mut self) {
+        (self.restarted, self.has_news) = (Restarted::Believed, true);
+    }
+
+    pub fn follow_map(&mut self, view: View, turn: &mut Turn) {
+        self.replica_map.follow_map(view, turn);
+        self.recovery_masters
+            .follow_map(self.dependents(view), &view.state.map);
+        let count = self.recovery_masters.count();
+        self.report.recovery_masters = self.report.recovery_masters.max(count);
+        self.has_news = true;
+    }
+
+    pub fn take_inventory(&mut self, inventory: Inventory, view: View, turn: &Turn) {
+        self.has_news |= self.replica_map.take(inventory, view, turn);
+    }
+
+    pub fn digest_arrived(&mut self, head: SegmentId, bytes: Bytes) {
+        self.has_news |= self.digests.arrived(head, bytes);
+    }
+
+    pub fn copy_reported(&mut self, report: CopyReport, turn: &Turn) {
+        self.has_news |= self.copies.reported(report, &mut self.replica_map, turn);
+    }
+
+    /// A new owner has said how far it has come. If it waits in vain, it is told why.
+    pub fn takeover_reported(
+        &mut self,
+        owner: Addr,
+        report: TakeoverReport,
+        view: View,
+        turn: &mut Turn,
+    ) {
+        let located = self.locator.as_ref().and_then(Locator::located);
+        let lacks_manifest = self
+            .recovery_masters
+            .heard(report, located.map(|it| it.checksum));
+        let (progress, took) = (self.recovery_masters.progress(), turn.now - self.declared);
+        if progress >= Some(Progress::Answering) {
+            self.report.answering.get_or_insert(took);
+        }
+        if progress == Some(Progress::Replayed) {
+            self.report.replayed.get_or_insert(took);
+        }
+        self.has_news |= self.locator.is_some();
+        let incomplete = self.incomplete(view, turn);
+        self.is_stuck = incomplete.is_some();
+        if let Some(incomplete) = incomplete.filter(|_| lacks_manifest && self.locator.is_none()) {
+            Mark::LogIncomplete.hit();
+            let what = match incomplete.end_proven {
+                true => "its last segment cannot be found",
+                false if incomplete.awaits_confirmation => "its end awaits `confirm-disks`",
+                false => "its end cannot be proven",
+            };
+            let (source, node) = (self.log, incomplete.node);
+            let why = format!(
+                "log {source} of dead master {node} is incomplete: {what}; see `scatterback status`"
+            );
+            turn.out.send(owner, ToMaster::Incomplete { source, why });
+        }
+    }
+
+    /// It decides nothing unless it `may_record`, which is when the log's record has no change
+    /// under way. It takes one from `work_left` for each segment that it looks at.
+    pub fn poll(
+        &mut self,
+        is_tick: bool,
+        may_record: bool,
+        work_left: &mut usize,
+        view: View,
+        turn: &mut Turn,
+    ) -> Option<Decision> {
+        if is_tick {
+            self.replica_map.ask_again(turn);
+        }
+        let record = &view.state.logs[&self.log];
+        if record.process == Process::Exited && self.exited.is_none() {
+            (self.exited, self.has_news) = (Some(turn.now), true);
+            self.recovery_masters.tell_all_again();
+        }
+        let is_locating = self
+            .locator
+            .as_ref()
+            .is_none_or(|it| it.is_walking() || it.located().is_none());
+        let has_work = record.end.is_some() && is_locating;
+        let mut to_record = None;
+        if may_record && (std::mem::take(&mut self.has_news) || is_tick || has_work) {
+            to_record = match &record.end {
+                // An operator who has accepted an unproven end has not seen which segments it
+                // lacks.
+                None => self
+                    .find_end(record, view, turn)
+                    .inspect(|_| self.accepts_loss = false)
+                    .map(Decision::Record),
+                Some(end) => self.use_end(end, work_left, view, turn),
+            };
+        }
+        to_record
+    }
+
+    /// What is missing, once there has been time for the backups to answer.
+    pub fn incomplete(&self, view: View, turn: &Turn) -> Option<IncompleteLog> {
+        let record = &view.state.logs[&self.log];
+        let missing: Vec<SegmentInfo> = match (&self.locator, &record.end) {
+            (Some(_), _) => self.lost_segments(),
+            (None, Some(end)) => end
+                .head
+                .filter(|head| !self.replica_map.has_digest(head.id))
+                .into_iter()
+                .collect(),
+            (None, None) => Vec::new(),
+        };
+        let has_end = |restarted| {
+            record.end.is_some()
+                || proof::prove(&self.replica_map, record, restarted, turn.now).is_some()
+        };
+        let end_proven = has_end(self.restarted);
+        let is_needed = self.recovery_masters.progress() != Some(Progress::Replayed);
+        if end_proven && missing.is_empty()
+            || !is_needed
+            || turn.now < self.declared + turn.config.timing.failure_timeout
+        {
+            return None;
+        }
+        let silent = view
+            .state
+            .map
+            .members
+            .values()
+            .filter(|member| !self.replica_map.has_answered(member.id));
+        Some(IncompleteLog {
+            log: self.log,
+            node: self.report.node.clone(),
+            slots: self
+                .dependents(view)
+                .map(|assignment| assignment.slots)
+                .collect(),
+            end_proven,
+            awaits_confirmation: !end_proven && has_end(Restarted::Believed),
+            missing_segments: missing.iter().map(|segment| segment.id).collect(),
+            missing_bytes: missing
+                .iter()
+                .map(|segment| u64::from(segment.length))
+                .sum(),
+            silent_backups: silent.map(|member| member.profile.name.clone()).collect(),
+            loss: LossEstimate::default(),
+        })
+    }
+
+    /// What doing without the missing parts would cost, as far as the newest digest tells.
+    pub fn estimate_loss(&self, log: &IncompleteLog, timeline: Option<&Timeline>) -> LossEstimate {
+        let sizes = || {
+            self.digests
+                .latest()
+                .into_iter()
+                .flat_map(|it| &it.digest.slots)
+        };
+        let entries: u64 = sizes().map(|(_, size)| size.entries).sum();
+        let bytes: u64 = sizes().map(|(_, size)| size.bytes).sum();
+        let missing = u128::from(log.missing_bytes.min(bytes)) * u128::from(entries)
+            / u128::from(bytes.max(1));
+        let (mut first, mut last) = (
+            log.missing_segments.iter().min().copied(),
+            log.missing_segments.iter().max().copied(),
+        );
+        if !log.end_proven {
+            // The loss may begin in the newest head that is known, and goes on to the death.
+            let head = self.digests.latest().map(|it| it.head);
+            (first, last) = (head.map(|head| first.unwrap_or(head).min(head)), None);
+        }
+        let died_ms = self.report.declared_wall_ms;
+        LossEstimate {
+            entries: self.digests.latest().is_some().then_some(entries),
+            missing_entries: self.digests.latest().is_some().then_some(missing as u64),
+            stored_after_ms: first.and_then(|first| timeline?.last_before(first)),
+            stored_before_ms: last
+                .and_then(|last| timeline?.first_after(last))
+                .unwrap_or(died_ms),
+        }
+    }
+
+    pub fn report(&self) -> RecoveryReport {
+        self.report.clone()
+    }
+
+    /// The log has been retired.
+    pub fn conclude(self, now: Time) -> RecoveryReport {
+        let report = RecoveryReport {
+            copied: Some(now - self.declared),
+            ..self.report()
+        };
+        let ms = |phase: Option<Duration>| phase.map(|time| time.as_millis() as u64);
+        tracing::info!(
+            node = report.node,
+            log = report.log.0,
+            proven_ms = ms(report.proven),
+            fenced_ms = ms(report.fenced),
+            answering_ms = ms(report.answering),
+            replayed_ms = ms(report.replayed),
+            copied_ms = ms(report.copied),
+            log_bytes = report.log_bytes,
+            segments = report.segments,
+            backups_read = report.backups_read,
+            recovery_masters = report.recovery_masters,
+            "recovered"
+        );
+        report
+    }
+
+    /// Returns an end only when it can no longer be lost (rule: end-recorded-first).
+    fn find_end(&mut self, record: &LogRecord, view: View, turn: &mut Turn) -> Option<End> {
+        self.locator = None;
+        let lease = turn.config.timing.lease();
+        let proven = match proof::prove(&self.replica_map, record, self.restarted, turn.now) {
+            None if self.accepts_loss => proof::best_guess(&self.replica_map, turn.now, lease),
+            Some(newest) if turn.now >= self.declared + turn.config.timing.failure_timeout => Some(
+                proof::with_most_copies(&self.replica_map, record, self.restarted, newest),
+            ),
+            proven => proven,
+        };
+        let Some(proven) = proven else {
+            self.learn_sizes(turn);
+            self.fence = self.accepts_loss.then_some(turn.now + lease);
+            return self.accepts_loss.then_some(End {
+                head: None,
+                lease,
+                given_up: Vec::new(),
+            });
+        };
+        self.fence = Some(proven.fence);
+        let end = End {
+            head: proven.head,
+            lease: proven.lease,
+            given_up: Vec::new(),
+        };
+        let Some(head) = proven.head else {
+            return Some(end);
+        };
+        let digest = self
+            .digests
+            .fetch(head.id, &self.replica_map, turn)?
+            .bytes
+            .clone();
+        let is_safe = self.copies.replicate_end(
+            (head, digest),
+            &proven.backups,
+            self.declared,
+            &self.replica_map,
+            view,
+            turn,
+        );
+        (is_safe || Mutant::RecordEndUncopied.is_on()).then_some(end)
+    }
+
+    /// Locates the segments that a recorded end names, and tells the recovery masters.
+    fn use_end(
+        &mut self,
+        end: &End,
+        work_left: &mut usize,
+        view: View,
+        turn: &mut Turn,
+    ) -> Option<Decision> {
+        if self.locator.is_none() {
+            let mut segments = Vec::from_iter(end.head);
+            if let Some(head) = end.head {
+                if self.accepts_loss && !self.replica_map.has_digest(head.id) {
+                    return Some(Decision::ForgetEnd);
+                }
+                segments.extend(
+                    &self
+                        .digests
+                        .fetch(head.id, &self.replica_map, turn)?
+                        .digest
+                        .segments,
+                );
+            }
+            segments.retain(|segment| segment.length > 0);
+            self.report.segments = segments.len();
+            self.report.log_bytes = segments.iter().map(|it| u64::from(it.length)).sum();
+            self.locator = Some(Locator::new(segments));
+        }
+        let is_early = turn.now < self.declared + turn.config.timing.failure_timeout;
+        let locator = self.locator.as_mut().expect("it has just been made");
+        let missing_before = locator.located().map(|located| located.missing.len());
+        locator.give_up(&end.given_up);
+        let is_urgent = is_early && missing_before != Some(0);
+        locator.poll(&self.replica_map, is_urgent, work_left, view, turn);
+        let located = self.locator.as_ref()?.located()?;
+        if missing_before.is_some_and(|before| before != located.missing.len()) {
+            self.recovery_masters.tell_all_again();
+        }
+        if std::mem::take(&mut self.accepts_loss) {
+            let lost = self.lost_segments().into_iter().map(|segment| segment.id);
+            let given_up: Vec<SegmentId> = end.given_up.iter().copied().chain(lost).collect();
+            if given_up != end.given_up {
+                Mark::LossAccepted.hit();
+                return Some(Decision::Record(End {
+                    given_up,
+                    ..end.clone()
+                }));
+            }
+        }
+        self.repair(end, view, turn);
+        self.tell_recovery_masters(is_early, turn);
+        None
+    }
+
+    /// Has the segments that lack a copy copied again.
+    fn repair(&mut self, end: &End, view: View, turn: &mut Turn) {
+        let Some(located) = self.locator.as_ref().and_then(Locator::located) else {
+            return;
+        };
+        // A source is usually dropped within seconds, and repairing it meanwhile would only slow that
+        // down. But a segment with one copy cannot wait, once the backups have had time to answer.
+        let all_are_due = turn.now >= self.declared + turn.config.timing.source_repair_delay();
+        let lone_are_due = located.lone > 0 && self.seals_awaited(turn) == 0;
+        if (all_are_due || lone_are_due) && !Mutant::NoSourceRepair.is_on() {
+            let head = end
+                .head
+                .zip(self.digests.latest())
+                .map(|(head, digest)| (head, digest.bytes.clone()));
+            let due = if all_are_due {
+                located.short.len()
+            } else {
+                located.lone
+            };
+            let short = located.short[..due]
+                .iter()
+                .copied()
+                .take(SHORT_SEGMENTS_PER_TURN);
+            self.copies
+                .repair(head, short, &self.replica_map, view, turn);
+        }
+    }
+
+    /// Sends the manifest, with which the new owners may serve once the fence has passed.
+    fn tell_recovery_masters(&mut self, is_early: bool, turn: &mut Turn) {
+        let Some(located) = self.locator.as_ref().and_then(Locator::located) else {
+            return;
+        };
+        if located.missing.is_empty() {
+            self.report.proven.get_or_insert(turn.now - self.declared);
+        } else if is_early && self.replica_map.unanswered_count() > 0 {
+            // Keys would be called unavailable although their backups are about to answer.
+            return;
+        }
+        let Some(fence) = self.fence else { return };
+        let fence = fence.min(self.exited.unwrap_or(Time::NEVER));
+        self.report.fenced = Some(fence - self.declared);
+        self.report.backups_read = self.report.backups_read.max(located.readers);
+        let size_of = |slot| self.digests.size_of(slot);
+        self.recovery_masters.tell(located, fence, size_of, turn);
+    }
+
+    /// The end is slow to be proven, and the slots will soon be divided without it. The newest
+    /// digest that can be had gives nearly the same sizes. Nothing is served from it.
+    fn learn_sizes(&mut self, turn: &mut Turn) {
+        if turn.now >= self.declared + turn.config.timing.failure_timeout / 2
+            && let Some(guess) = proof::best_guess(&self.replica_map, turn.now, Duration::ZERO)
+            && let Some(known) = guess
+                .head
+                .and_then(|head| self.digests.fetch(head.id, &self.replica_map, turn))
+        {
+            let lengths = known.digest.segments.iter().map(|it| u64::from(it.length));
+            self.report.log_bytes = lengths.sum();
+        }
+    }
+
+    /// The segments that no backup holds, or that have damaged entries.
+    fn lost_segments(&self) -> Vec<SegmentInfo> {
+        let Some(locator) = &self.locator else {
+            return Vec::new();
+        };
+        let missing = locator.located().into_iter().flat_map(|it| &it.missing);
+        // A holder may have returned since the last walk.
+        let missing = missing.filter(|&&it| self.replica_map.holders(it).next().is_none());
+        let damaged = self
+            .recovery_masters
+            .damaged()
+            .filter_map(|id| locator.find(id));
+        missing.copied().chain(damaged).collect()
+    }
+
+    /// The assignments that need this log, with or without a live owner.
+    fn dependents<'a>(&self, view: View<'a>) -> impl Iterator<Item = &'a Assignment> + use<'a> {
+        let log = self.log;
+        view.state.map.assignments().filter(move |assignment| {
+            assignment.log == log || assignment.sources.iter().any(|source| source.log == log)
+        })
+    }
+}

@@ -1,0 +1,83 @@
+//! Fetches the digest of a dead log's head, which lists the log's segments and its slots' sizes.
+
+use super::replica_map::ReplicaMap;
+use crate::Turn;
+use bytes::Bytes;
+use scatterback_protocol::message::{ToBackup, decode};
+use scatterback_protocol::segment::{Digest, Size};
+use scatterback_protocol::{LogId, SegmentId, Slot, Time};
+
+pub struct DigestFetcher {
+    log: LogId,
+    /// The head whose digest was last asked for, and when.
+    asked: Option<(SegmentId, Time)>,
+    latest: Option<HeadDigest>,
+}
+
+pub struct HeadDigest {
+    pub head: SegmentId,
+    /// The digest as it is stored with each copy of the head.
+    pub bytes: Bytes,
+    pub digest: Digest,
+}
+
+impl DigestFetcher {
+    pub fn new(log: LogId) -> DigestFetcher {
+        DigestFetcher {
+            log,
+            asked: None,
+            latest: None,
+        }
+    }
+
+    /// The digest that arrived last. Until the end is proven, it may be that of an earlier head.
+    pub fn latest(&self) -> Option<&HeadDigest> {
+        self.latest.as_ref()
+    }
+
+    pub fn size_of(&self, slot: Slot) -> Option<Size> {
+        let slots = &self.latest()?.digest.slots;
+        let found = slots.binary_search_by_key(&slot, |(slot, _)| *slot).ok()?;
+        Some(slots[found].1)
+    }
+
+    /// Returns this head's digest, or else asks for it. All its holders are asked at once, because
+    /// any of them may be slow.
+    pub fn fetch(
+        &mut self,
+        head: SegmentId,
+        replica_map: &ReplicaMap,
+        turn: &mut Turn,
+    ) -> Option<&HeadDigest> {
+        if self.latest().is_some_and(|latest| latest.head == head) {
+            return self.latest();
+        }
+        let is_awaited =
+            |(asked, at)| asked == head && turn.now < at + turn.config.timing.renewal();
+        if !self.asked.is_some_and(is_awaited) {
+            let replicas = replica_map.replicas_of(head);
+            for (backup, _) in replicas.filter(|(_, replica)| replica.has_digest) {
+                self.asked = Some((head, turn.now));
+                let (log, segment) = (self.log, head);
+                turn.out
+                    .send(backup.addr, ToBackup::ReadDigest { log, segment });
+            }
+        }
+        None
+    }
+
+    /// Returns whether this is the digest that was asked for, and can be read.
+    pub fn arrived(&mut self, head: SegmentId, bytes: Bytes) -> bool {
+        if self.asked.is_some_and(|(asked, _)| asked == head)
+            && let Ok(digest) = decode(&bytes)
+        {
+            self.latest = Some(HeadDigest {
+                head,
+                bytes,
+                digest,
+            });
+            return true;
+        }
+        false
+    }
+}
