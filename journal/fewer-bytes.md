@@ -22,7 +22,7 @@ writes waited 50 ms at most (eada5cb).
 
 A dead master's log keeps its three replicas until its *recovery masters*, which took over its slots, have made their
 own copies. So those copies are not urgent. The coordinator tells each recovery master to wait, two seconds at a time,
-while all of these hold ([`homecoming.rs`](../crates/coordinator/src/homecoming.rs)):
+while all of these hold ([`balance/failback.rs`](../crates/coordinator/src/balance/failback.rs)):
 
 - Rebalancing is on, so that the slots would [go back to the node](slot-ranges.md).
 - The slots depend on a single dead log, and none of its segments is down to one replica.

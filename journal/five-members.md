@@ -72,7 +72,7 @@ coordinator used to take over once *one* node had told it that value, and its ow
 counter.
 
 A standby that has heard the active coordinator in the last 1.6 s still does that, so an ordinary takeover is no slower.
-Any other standby first asks all nodes ([`canvass.rs`](../crates/coordinator/src/canvass.rs)), which costs 0.15 s if one
+Any other standby first asks all nodes ([`standby/store_check.rs`](../crates/coordinator/src/standby/store_check.rs)), which costs 0.15 s if one
 is silent. If it finds that the store is behind, it waits rather than exits. So `status` can say what is wrong, and the
 coordinator goes on by itself when the right log is back.
 

@@ -40,7 +40,7 @@ except among 16 nodes when the coordinator changes at every tenth crash.
 
 ## What we chose
 
-We chose homes (2a1cbde, [`homes.rs`](../crates/coordinator/src/homes.rs)). The returning node had to be filled anyway,
+We chose homes (2a1cbde, [`balance/preferred_owners.rs`](../crates/coordinator/src/balance/preferred_owners.rs)). The returning node had to be filled anyway,
 so homes add no new kind of move, and recoveries choose their new owners just as before. Homes move more data only when
 crashes follow each other closely, because a node that inherits slots while it is empty does not keep them.
 
