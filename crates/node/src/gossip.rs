@@ -60,11 +60,14 @@ pub fn share_map(map: &ClusterMap, asker: Addr, have: u64, out: &mut Outbox) {
     }
 }
 
-/// The living masters to or from which these changes move the slots of the log `me`.
-pub fn other_sides(me: LogId, changes: &[MapChange], map: &ClusterMap) -> BTreeSet<Addr> {
+/// The logs to or from which these changes move the slots of the log `me`. A whole map repeats all
+/// assignments, so those that `known` has already are left out.
+pub fn other_sides(me: LogId, changes: &[MapChange], known: &ClusterMap) -> BTreeSet<LogId> {
     let mut logs = BTreeSet::new();
     for change in changes {
-        if let MapChange::Assignment(assignment) = change {
+        if let MapChange::Assignment(assignment) = change
+            && known.assignment_of(assignment.slots.first) != Some(assignment)
+        {
             let mut sources = assignment.sources.iter().map(|source| source.log);
             if assignment.log == me {
                 logs.extend(sources);
@@ -73,6 +76,13 @@ pub fn other_sides(me: LogId, changes: &[MapChange], map: &ClusterMap) -> BTreeS
             }
         }
     }
-    let masters = logs.into_iter().filter_map(|log| map.master_of(log));
-    masters.map(|member| member.profile.peer_addr).collect()
+    logs
+}
+
+/// Passes an update on to the living masters of these logs. `map` has to include the update, which
+/// may be the first to name them.
+pub fn relay(update: &Update, logs: BTreeSet<LogId>, map: &ClusterMap, out: &mut Outbox) {
+    for master in logs.into_iter().filter_map(|log| map.master_of(log)) {
+        out.send(master.profile.peer_addr, update.to_message());
+    }
 }

@@ -85,9 +85,7 @@ impl MapCopy {
             return Err(Rejection::Useless);
         }
         let changes = decode(&update.encoded).map_err(|_| Rejection::Useless)?;
-        if update.is_whole() {
-            self.map = ClusterMap::default();
-        } else if update.since != self.map.version {
+        if !update.is_whole() && update.since != self.map.version {
             return Err(Rejection::Gap);
         }
         Ok(changes)
@@ -95,10 +93,14 @@ impl MapCopy {
 
     /// Applies an update that has passed [`check`](Self::check).
     pub fn apply(&mut self, update: &Update, changes: Vec<MapChange>) {
+        let follows = update.is_whole() || update.since == self.map.version;
         assert!(
-            update.since == self.map.version && update.version > self.map.version,
+            follows && update.version > self.map.version,
             "maps are applied in order"
         );
+        if update.is_whole() {
+            self.map = ClusterMap::default();
+        }
         for change in changes {
             self.map.apply(change);
         }

@@ -318,15 +318,15 @@ impl Node {
                 return out.send(from, ToCoordinator::WantMap { have });
             }
         };
-        if let Some(me) = self.incarnation() {
-            for other_side in gossip::other_sides(me, &changes, self.map.get()) {
-                out.send(other_side, update.to_message());
-            }
-        }
-        let earlier = self.entry().map(|member| member.log);
+        let other_sides = (self.incarnation())
+            .map(|me| gossip::other_sides(me, &changes, self.map.get()))
+            .unwrap_or_default();
+        // A whole map may be the answer to a request to join, which is then repeated at once.
+        let earlier = self.entry().filter(|_| !update.is_whole()).map(|it| it.log);
         self.backup
             .follow_map(update.is_whole(), update.version, &changes);
         self.map.apply(update, changes);
+        gossip::relay(update, other_sides, self.map.get(), out);
         self.backup
             .order(now, BackupOrder::RememberCounter(update.version));
 

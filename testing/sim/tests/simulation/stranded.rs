@@ -234,6 +234,24 @@ fn a_move_freezes_nothing_although_only_one_side_hears_of_it() {
     play(7, |world| only_one_side_hears_of_a_move(false, world));
 }
 
+/// The side that hears of the move has missed the change itself, and gets the whole map instead.
+#[test]
+fn a_move_that_one_side_learns_from_a_whole_map_freezes_nothing() {
+    for giver_hears in [true, false] {
+        play(7, |world| {
+            let coordinator = world.active_coordinator();
+            world.obstruct(Fate::Lost, FOREVER, move |packet| {
+                let is_change = matches!(
+                    packet.message,
+                    Message::Node(ToNode::Map { since: 1.., .. })
+                );
+                packet.from == coordinator && is_change
+            });
+            only_one_side_hears_of_a_move(giver_hears, world);
+        });
+    }
+}
+
 fn only_one_side_hears_of_a_move(giver_hears: bool, world: &mut World) {
     let (subject, coordinator) = (world.subject(), world.active_coordinator());
     world.operator().drain(subject.master, false);
