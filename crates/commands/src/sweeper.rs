@@ -8,7 +8,7 @@ use crate::receipts;
 use crate::reply::Reply;
 use crate::request::{Call, Request, Tally};
 use crate::view::LOOKUP_WORK;
-use scatterback_log::{Kind, Log, RosterPlace};
+use scatterback_log::{Kind, Log, ReceiptCursor};
 use scatterback_probes::Mutant;
 use scatterback_protocol::{Slot, Time};
 use std::time::Duration;
@@ -29,7 +29,7 @@ pub struct Sweeper {
     receipts: ReceiptSweeper,
 }
 
-/// Works through the log's suspects: the collections that may be gone.
+/// Works through the paged collections whose keys may be gone.
 #[derive(Default)]
 struct PageSweeper {
     next_turn: Time,
@@ -37,11 +37,11 @@ struct PageSweeper {
     credit: usize,
 }
 
-/// Goes round the log's roster.
+/// Goes round the log's index of receipts.
 #[derive(Default)]
 struct ReceiptSweeper {
-    /// The last place that is done in this round.
-    done: Option<RosterPlace>,
+    /// The last position that is done in this round.
+    done: Option<ReceiptCursor>,
     next_turn: Time,
 }
 
@@ -53,8 +53,8 @@ impl Sweeper {
     }
 
     pub fn next_turn(&self, log: &mut Log) -> Time {
-        let pages = (!log.suspects().is_empty()).then_some(self.pages.next_turn);
-        let receipts = log.has_roster().then_some(self.receipts.next_turn);
+        let pages = (!log.orphan_candidates().is_empty()).then_some(self.pages.next_turn);
+        let receipts = log.has_receipts().then_some(self.receipts.next_turn);
         pages
             .into_iter()
             .chain(receipts)
@@ -66,7 +66,7 @@ impl Sweeper {
 impl PageSweeper {
     fn sweep(&mut self, context: &mut Context) {
         let earned = std::mem::take(&mut context.shared.pages_written) * CREDIT_PER_PAGE;
-        let mut next = context.host.log().suspects().first();
+        let mut next = context.host.log().orphan_candidates().first();
         self.credit = next.map_or(0, |_| self.credit.saturating_add(earned));
         if next.is_none() || context.clock.now < self.next_turn && self.credit < TURN_WORK {
             return;
@@ -74,18 +74,18 @@ impl PageSweeper {
         self.next_turn = context.clock.now + BETWEEN_TURNS;
         let allowed = self.credit.clamp(TURN_WORK, CREDIT_PER_TURN_MAX);
         let mut work = 0;
-        while let Some(suspect) = next.filter(|_| work < allowed) {
-            let is_unfinished = run(context, suspect.slot, &[], &mut work, |call| {
+        while let Some(candidate) = next.filter(|_| work < allowed) {
+            let is_unfinished = run(context, candidate.slot, &[], &mut work, |call| {
                 if Mutant::KeepDeadPages.is_on() {
                     return Ok(false);
                 }
-                scatterback_keyspace::sweep(&mut call.keys, suspect.collection)
+                scatterback_keyspace::sweep(&mut call.keys, candidate.collection)
             });
-            let suspects = context.host.log().suspects();
+            let candidates = context.host.log().orphan_candidates();
             next = match is_unfinished {
-                Some(true) => Some(suspect),
-                Some(false) => suspects.dismiss(suspect),
-                None => suspects.after_slot_of(suspect),
+                Some(true) => Some(candidate),
+                Some(false) => candidates.dismiss(candidate),
+                None => candidates.after_slot_of(candidate),
             };
         }
         self.credit = next.map_or(0, |_| self.credit.saturating_sub(work));
@@ -96,20 +96,20 @@ impl ReceiptSweeper {
     /// What fails is left for the next round.
     fn sweep(&mut self, context: &mut Context) {
         let now = context.clock.now;
-        if now < self.next_turn || !context.host.log().has_roster() {
+        if now < self.next_turn || !context.host.log().has_receipts() {
             return;
         }
         self.next_turn = now + BETWEEN_TURNS;
         let kept_ms = context.shared.config.receipts_kept.as_millis() as u64;
         let mut work = 0;
         while work < TURN_WORK {
-            let Some((place, keys)) = context.host.log().next_on_roster(self.done) else {
+            let Some((cursor, keys)) = context.host.log().next_receipts(self.done) else {
                 (self.done, self.next_turn) = (None, now + BETWEEN_ROUNDS);
                 break;
             };
             work += LOOKUP_WORK;
             for key in keys {
-                run(context, place.slot, &key, &mut work, |call| {
+                run(context, cursor.slot, &key, &mut work, |call| {
                     let (keys, key) = (&mut call.keys, call.args[0]);
                     match keys.get(key)? {
                         Some(value) if value.kind == Kind::Receipts => {
@@ -119,7 +119,7 @@ impl ReceiptSweeper {
                     }
                 });
             }
-            self.done = Some(place);
+            self.done = Some(cursor);
         }
     }
 }

@@ -125,11 +125,6 @@ impl Kind {
         matches!(self, Kind::String | Kind::Collection | Kind::Root)
     }
 
-    /// Whether `Log::next_on_roster` finds the entries of this kind.
-    pub fn is_on_roster(self) -> bool {
-        self == Kind::Receipts
-    }
-
     fn from_byte(byte: u8) -> Option<Kind> {
         use Kind::*;
         const ALL: [Kind; 8] = [

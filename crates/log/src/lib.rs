@@ -12,68 +12,44 @@
 //! wins. So an overwrite needs no tombstone, and a delete's is kept while the disk has a value for
 //! it to hide.
 //!
-//! | file | concept |
+//! [`Log`] is the only way in. It is made of parts, each with private state and tests of its own:
+//!
+//! | module | what it owns |
 //! |---|---|
-//! | `log` | slots and reads: start here |
-//! | `buffer`, `region` | where entries are |
-//! | `index`, `table` | finding a key's newest entry |
-//! | `append`, `unsaved` | writes, and their way to the backups |
-//! | `saved` | reading a key as it was before its unsaved writes |
-//! | `capture` | reading a whole slot as it was at one instant |
-//! | `replay`, `export` | entries that come from another master, or go to one |
-//! | `settled` | keys that were looked up ahead of a replay |
-//! | `shedding` | dropping what was replayed, when its slots are handed on |
-//! | `page_pool` | memory that another thread makes ready |
-//! | `revision` | changing which buffers are on disk |
-//! | `memory`, `overdraft` | what counts as full, and the exception after a crash |
-//! | `cleaner`, `victims` | when to clean, and what |
-//! | `compaction`, `merge` | cleaning memory alone, and the disk too |
-//! | `sweeper`, `survey` | expiry, and dropping tombstones |
-//! | `suspects`, `roster` | finding the hidden entries that commands clean up themselves |
-//! | `damage` | entries that go bad in memory |
-//! | `turn` | keeping background work short |
+//! | `log` | the parts, and the order in which they are called: start here |
+//! | `store` | the buffers and the index, and so which entries are live |
+//! | `tail` | the head, sequence numbers, and the records that are not saved yet |
+//! | `disk_log` | the size of the log on disk, and the revisions to it |
+//! | `memory` | what counts as full, and which writes are refused or held |
+//! | `replay` | entries that come from another master, and keys looked up ahead of them |
+//! | `cleaner` | compaction of memory, merging on disk, and the choice of victims |
+//! | `sweeper` | finding expired keys, and dropping tombstones |
+//! | `observers` | snapshots of a slot, orphaned collections, and the index of receipts |
+//! | `turn` | the time limit on one step of background work |
 
-mod append;
-mod buffer;
-mod capture;
+#![warn(missing_docs)]
+
 mod cleaner;
-mod compaction;
-mod damage;
-mod export;
-mod index;
+mod disk_log;
+#[cfg(test)]
+mod fixture;
 mod log;
 mod memory;
-mod merge;
-mod overdraft;
-mod page_pool;
-mod region;
+mod observers;
 mod replay;
-mod revision;
-mod roster;
-mod saved;
-mod settled;
-mod shedding;
-mod survey;
-mod suspects;
+mod store;
 mod sweeper;
-mod table;
+mod tail;
 mod turn;
-mod unsaved;
-mod victims;
 
-pub use append::AppendError;
-pub use buffer::BufferId;
-pub use capture::CaptureStep;
-pub use index::{SlotState, hidden_tag};
+pub use disk_log::{Revision, RevisionId, SideBuffer};
 pub use log::{Config, Log};
-pub use memory::Usage;
+pub use memory::{AppendError, Usage};
+pub use observers::{CaptureStep, OrphanCandidate, OrphanCandidates, ReceiptCursor};
 pub use replay::{ReplayError, ReplayNeeds, Unsettled};
-pub use revision::{Revision, RevisionId, SideBuffer};
-pub use roster::RosterPlace;
-pub use saved::Superseded;
 pub use scatterback_format::entry::{
     Corrupt, Entry, FORMAT_VERSION, KEY_BYTES_MAX, Kind, RawEntry, Write,
 };
 pub use scatterback_format::entry::{entries, whole_records};
-pub use suspects::{Suspect, Suspects};
-pub use unsaved::Appended;
+pub use store::{BufferId, SlotState, hidden_tag};
+pub use tail::{Appended, Superseded};

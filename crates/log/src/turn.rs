@@ -1,29 +1,18 @@
-//! Keeping background work short. It is metered in estimated nanoseconds, since the log has no
+//! Keeps background work short. It is metered in estimated nanoseconds, since the log has no
 //! clock, and it looks entries up in batches, since cache misses are most of its cost.
 
-use crate::Log;
-use crate::buffer::Location;
-use crate::damage::Verify;
-use crate::index::{Found, KeyHash};
+use crate::store::Lookup;
 
 /// So many entries' cache misses in the index overlap.
 pub const BATCH_ENTRIES: usize = 16;
 
 /// What is left of one turn.
-pub struct Turn {
+pub(crate) struct Turn {
     left_ns: usize,
 }
 
-/// An entry to be given to [`Log::find_live`], best after [`Log::prefetch_cells`].
-#[derive(Clone, Copy)]
-pub struct Lookup {
-    pub hash: KeyHash,
-    pub location: Location,
-    pub bytes: usize,
-}
-
 impl Turn {
-    /// Short enough to hide in a read's round trip.
+    /// This is short enough to hide in a read's round trip.
     const SHORTEST_NS: usize = 10_000;
     /// Two jobs may each take this, and the costs below are several times higher when memory is
     /// contended.
@@ -38,6 +27,14 @@ impl Turn {
         }
     }
 
+    pub fn shortest() -> Turn {
+        Turn::new(0, 1)
+    }
+
+    pub fn longest() -> Turn {
+        Turn::new(1, 1)
+    }
+
     pub fn is_over(&self) -> bool {
         self.left_ns == 0
     }
@@ -46,7 +43,7 @@ impl Turn {
         self.spend(entries * 50);
     }
 
-    /// What [`Log::start_lookup`] and [`Log::find_live`] cost for these entries.
+    /// What it costs to verify these entries, and to find out which are live.
     pub fn check(&mut self, batch: &[Lookup]) {
         self.look_up(batch.len());
         self.spend(batch.iter().map(|lookup| lookup.bytes / 16).sum());
@@ -61,40 +58,16 @@ impl Turn {
         self.spend(bytes / 2);
     }
 
+    /// Appending a small record.
+    pub fn append(&mut self) {
+        self.spend(300);
+    }
+
     pub fn release(&mut self, bytes: usize) {
         self.spend(bytes / 8);
     }
 
     pub fn spend(&mut self, ns: usize) {
         self.left_ns = self.left_ns.saturating_sub(ns);
-    }
-}
-
-impl Log {
-    /// Checks the entry even if it turns out to be dead, since a damaged key makes a live entry
-    /// look dead.
-    #[inline]
-    pub(crate) fn start_lookup(&self, location: Location) -> Lookup {
-        let entry = self.buffers.entry(location).verified();
-        Lookup {
-            hash: self.index.hash(entry.slot(), entry.key()),
-            location,
-            bytes: entry.len(),
-        }
-    }
-
-    /// All together: a prefetch stalls while its page is looked up, and only neighbours' stalls
-    /// overlap.
-    pub(crate) fn prefetch_cells(&self, batch: &[Lookup]) {
-        batch
-            .iter()
-            .for_each(|lookup| self.index.prefetch(lookup.hash));
-    }
-
-    /// An entry is live if the index refers to it, so no keys need comparing.
-    #[inline]
-    pub(crate) fn find_live(&self, lookup: Lookup) -> Option<Found> {
-        self.index
-            .find(lookup.hash, |location| location == lookup.location)
     }
 }

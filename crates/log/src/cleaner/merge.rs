@@ -1,0 +1,171 @@
+//! The job of replacing some buffers, in memory and on disk, by their live entries.
+//!
+//! The victims are merged by sequence number, so survivors are sorted by age. That keeps hot
+//! entries apart from cold ones, and lets a recovery read the newest first. Each victim's memory is
+//! given back from the front as its entries leave, so this too needs next to no memory of its own.
+
+use super::BATCH_BYTES;
+use crate::disk_log::DiskLog;
+use crate::store::{Buffer, Buffers, Handle, Lookup, Store};
+use crate::turn::{BATCH_ENTRIES, Turn};
+use scatterback_probes::Mark;
+use scatterback_protocol::Seq;
+
+pub(super) struct Merge {
+    victims: Vec<Handle>,
+    /// There is one for each victim that still has memory.
+    cursors: Vec<Cursor>,
+    survivors: Vec<Handle>,
+    /// What [`Buffers::clock`] was when the job began.
+    began_at: u64,
+    /// The memory that the victims held then.
+    held_bytes: usize,
+    /// Their garbage on disk, which the merge will remove.
+    gain_bytes: usize,
+}
+
+struct Cursor {
+    buffer: Handle,
+    offset: usize,
+    /// The number of the entry at `offset`, unless nothing is left to move.
+    seq: Option<Seq>,
+}
+
+impl Merge {
+    pub fn start(buffers: &mut Buffers, victims: Vec<Handle>) -> Merge {
+        for &victim in &victims {
+            buffers[victim].begin_merge();
+        }
+        let cursors = victims.iter().map(|&it| Cursor::at(buffers, it, 0));
+        Merge {
+            cursors: cursors.collect(),
+            survivors: Vec::new(),
+            began_at: buffers.clock(),
+            held_bytes: buffers.sum(&victims, |buffer| buffer.held().len()),
+            gain_bytes: buffers.sum(&victims, Buffer::disk_garbage),
+            victims,
+        }
+    }
+
+    /// How far [`Buffers::clock`] may have run if writes are not to make garbage faster than this
+    /// job removes it.
+    pub fn earned_clock(&self, buffers: &Buffers) -> u64 {
+        let left = buffers.sum(&self.victims, |buffer| buffer.held().len());
+        let earned = self.gain_bytes * (self.held_bytes - left) / self.held_bytes.max(1);
+        self.began_at + (earned + buffers.release_step_bytes()) as u64
+    }
+
+    /// Works until the turn is over, and returns whether it is time to call [`Self::finish`].
+    pub fn advance(&mut self, store: &mut Store, turn: &mut Turn) -> bool {
+        let mut batch = Vec::with_capacity(BATCH_ENTRIES);
+        while !turn.is_over() && !self.cursors.is_empty() {
+            if !self.release_passed(store.buffers_mut(), turn) {
+                self.read_oldest(store, &mut batch);
+                self.move_live(store, &batch, turn);
+                batch.clear();
+            }
+        }
+        if let Some(&open) = self.survivors.last() {
+            store.buffers_mut()[open].checksum();
+        }
+        self.cursors.is_empty()
+    }
+
+    pub fn finish(self, buffers: &mut Buffers, disk_log: &mut DiskLog) {
+        Mark::BuffersMerged.hit();
+        disk_log.offer_merge(buffers, self.survivors, self.victims);
+    }
+
+    /// Fills `batch` with the entries that have the lowest numbers among all the victims'.
+    fn read_oldest(&mut self, store: &Store, batch: &mut Vec<Lookup>) {
+        let (buffers, mut bytes) = (store.buffers(), 0);
+        while batch.len() < BATCH_ENTRIES && bytes < BATCH_BYTES {
+            let unfinished = self.cursors.iter_mut().filter(|it| it.seq.is_some());
+            let Some(oldest) = unfinished.min_by_key(|cursor| cursor.seq) else {
+                return;
+            };
+            let lookup = store.start_lookup(buffers.location(oldest.buffer, oldest.offset));
+            let next = oldest.offset + lookup.bytes;
+            bytes += lookup.bytes;
+            batch.push(lookup);
+            buffers[oldest.buffer].prefetch_after(oldest.offset..next);
+            *oldest = Cursor::at(buffers, oldest.buffer, next);
+        }
+    }
+
+    fn move_live(&mut self, store: &mut Store, batch: &[Lookup], turn: &mut Turn) {
+        store.prepare_lookups(batch);
+        turn.check(batch);
+        for &lookup in batch {
+            if let Some(found) = store.find_live(lookup) {
+                let buffers = store.buffers_mut();
+                let survivor = buffers.side_with_room(&mut self.survivors, lookup.bytes);
+                store.transfer(lookup.hash, found, survivor);
+                turn.copy_to_new(lookup.bytes);
+            }
+        }
+    }
+
+    /// Gives back one step of the memory that a cursor has passed, and returns whether there was
+    /// any.
+    fn release_passed(&mut self, buffers: &mut Buffers, turn: &mut Turn) -> bool {
+        let step = buffers.release_step_bytes();
+        let has_passed = |cursor: &Cursor| {
+            cursor.seq.is_none() || cursor.offset >= buffers[cursor.buffer].held().start + step
+        };
+        let Some(position) = self.cursors.iter().position(has_passed) else {
+            return false;
+        };
+        let victim = self.cursors[position].buffer;
+        let held = buffers[victim].held();
+        let start = held.end.min(held.start + step);
+        buffers.shrink(victim, start..held.end);
+        turn.release(start - held.start);
+        if start == held.end {
+            self.cursors.swap_remove(position);
+        }
+        true
+    }
+}
+
+impl Cursor {
+    #[inline]
+    fn at(buffers: &Buffers, handle: Handle, offset: usize) -> Cursor {
+        let buffer = &buffers[handle];
+        let has_more = offset < buffer.held().end && buffer.live_entries() > 0;
+        Cursor {
+            buffer: handle,
+            offset,
+            seq: has_more.then(|| buffer.entry(offset).seq()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::entries;
+    use crate::fixture::Fixture;
+
+    #[test]
+    fn the_survivors_are_the_live_entries_in_order_of_age() {
+        let mut it = Fixture::new();
+        let mut victims = Vec::new();
+        for keys in [b"abc", b"dbe"] {
+            keys.iter().for_each(|&key| it.set(&[key], &[key]));
+            victims.insert(0, it.close_head());
+        }
+        let mut job = Merge::start(it.store.buffers_mut(), victims);
+        while !job.advance(&mut it.store, &mut Turn::shortest()) {}
+        job.finish(it.store.buffers_mut(), &mut it.disk_log);
+
+        let revision = it.disk_log.take_revision().unwrap();
+        assert_eq!((revision.added.len(), revision.removed.len()), (1, 2));
+        let survivor = it.store.buffers().get(revision.added[0].buffer).unwrap();
+        let found = entries(survivor.replica_bytes().unwrap());
+        let keys: Vec<u8> = found.map(|it| *it.unwrap().bytes.last().unwrap()).collect();
+        assert_eq!(keys, b"acdbe");
+        assert_eq!(it.store.buffers().held_bytes(), survivor.live_bytes());
+        assert_eq!(it.value(b"b"), Some(&b"b"[..]));
+    }
+}

@@ -1,0 +1,188 @@
+//! Decides when to merge, and how hard (rule: garbage-is-bounded).
+
+use super::Candidates;
+use super::merge::Merge;
+use crate::disk_log::DiskLog;
+use crate::memory::{Backpressure, Memory};
+use crate::store::{BufferId, Buffers, Handle, Stage, Store};
+use crate::turn::Turn;
+use scatterback_probes::Mutant;
+use std::collections::BTreeSet;
+
+/// Merging starts when the garbage on disk is this share of the live entries. See
+/// `journal/cleaning.md`.
+const DISK_GARBAGE_PERCENT: usize = 20;
+/// More merges than this would only queue up behind each other on the backups' disks.
+const MERGES_PENDING_MAX: usize = 4;
+
+#[derive(Default)]
+pub(crate) struct Merger {
+    job: Option<Merge>,
+    /// Buffers that have lost all their replicas, and are to be merged for that reason alone.
+    rewrites: BTreeSet<BufferId>,
+    /// A tighter bound on the disk's garbage, while that keeps too many tombstones alive.
+    garbage_max_for_tombstones: Option<usize>,
+    /// A search for victims that finds none is not repeated in the same millisecond.
+    found_none_at_ms: Option<u64>,
+}
+
+/// How far merging is behind in one turn.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Backlog {
+    /// A write waits for memory, and compaction cannot help it.
+    is_last_resort: bool,
+    garbage: usize,
+    garbage_allowed: usize,
+}
+
+impl Backlog {
+    /// If there are no victims, buffers that are still open should be closed once they hold more
+    /// garbage than this.
+    pub fn open_garbage_max(self) -> Option<usize> {
+        match self.is_last_resort {
+            true => Some(0),
+            false => (self.excess() > 0).then_some(self.garbage_allowed / 2),
+        }
+    }
+
+    fn excess(self) -> usize {
+        match self.is_last_resort {
+            true => usize::MAX,
+            false => self.garbage.saturating_sub(self.garbage_allowed),
+        }
+    }
+}
+
+impl Merger {
+    pub fn request_rewrite(&mut self, buffer: BufferId) {
+        self.rewrites.insert(buffer);
+    }
+
+    /// A tombstone stays while a dead value of its key is on disk, and such tombstones now take
+    /// `needed_bytes`. Scales the garbage that the disk may have so that they would take a quarter
+    /// of the room.
+    pub fn allow_for_tombstones(&mut self, needed_bytes: usize, memory: &Memory, disk: &DiskLog) {
+        let scaled = (disk.garbage_bytes(memory) as u128 * (memory.room_bytes() / 4) as u128)
+            .checked_div(needed_bytes as u128);
+        self.garbage_max_for_tombstones = scaled.and_then(|bytes| bytes.try_into().ok());
+    }
+
+    /// The disk may have the least garbage of what three things allow: the time that a recovery
+    /// takes, the memory for the fingerprints of dead keys, and the memory for tombstones.
+    #[inline]
+    pub fn backlog(&self, memory: &Memory, disk_log: &DiskLog, is_last_resort: bool) -> Backlog {
+        let garbage = disk_log.garbage_bytes(memory);
+        let share = memory.store.entry_bytes / 100 * DISK_GARBAGE_PERCENT;
+        let mut allowed = share.max(2 * memory.limits.segment_bytes);
+        if Mutant::NoDiskCleaning.is_on() {
+            allowed = usize::MAX;
+        }
+        if memory.store.dead_key_bytes > memory.slack_bytes() / 3 && disk_log.merges_pending() == 0
+        {
+            allowed = allowed.min(garbage - garbage / 8);
+        }
+        Backlog {
+            is_last_resort,
+            garbage,
+            garbage_allowed: allowed.min(self.garbage_max_for_tombstones.unwrap_or(usize::MAX)),
+        }
+    }
+
+    /// Whether the caller should now call [`Self::choose_victims`].
+    pub fn wants_victims(&self, backlog: Backlog, disk_log: &DiskLog, wall_ms: u64) -> bool {
+        let may_search = backlog.is_last_resort || self.found_none_at_ms != Some(wall_ms);
+        self.job.is_none() && may_search && disk_log.merges_pending() < MERGES_PENDING_MAX
+    }
+
+    /// In order of urgency, the victims are buffers whose replicas are lost, small ones if there
+    /// are too many to keep track of, and those with the most garbage for their age.
+    pub fn choose_victims(
+        &mut self,
+        candidates: &Candidates,
+        backlog: Backlog,
+        disk_log: &DiskLog,
+    ) -> Vec<Handle> {
+        self.rewrites.retain(|&id| {
+            let buffer = candidates.buffers().get(id);
+            buffer.is_some_and(|buffer| buffer.stage() != Stage::Victim)
+        });
+        let most_garbage = || {
+            let average_share = match backlog.is_last_resort {
+                true => 0.0,
+                false => backlog.garbage as f64 / disk_log.planned_bytes() as f64,
+            };
+            (backlog.excess() > 0).then(|| candidates.most_disk_garbage(average_share))
+        };
+        (candidates.among(&self.rewrites))
+            .or_else(|| candidates.too_many_small())
+            .or_else(most_garbage)
+            .unwrap_or_default()
+    }
+
+    /// Returns whether there were any victims.
+    pub fn start(&mut self, buffers: &mut Buffers, victims: Vec<Handle>, wall_ms: u64) -> bool {
+        assert!(self.job.is_none());
+        if victims.is_empty() {
+            self.found_none_at_ms = Some(wall_ms);
+        } else {
+            self.job = Some(Merge::start(buffers, victims));
+        }
+        self.job.is_some()
+    }
+
+    /// Works on the job for one turn, and returns whether there was one. If even the longest turns
+    /// leave it far behind, it slows the writes.
+    #[inline]
+    pub fn advance(
+        &mut self,
+        store: &mut Store,
+        disk_log: &mut DiskLog,
+        backpressure: &mut Backpressure,
+        backlog: Backlog,
+    ) -> bool {
+        if self.job.is_none() {
+            return false;
+        }
+        let grace = store.buffers().segment_bytes();
+        let behind = backlog.excess().saturating_sub(grace);
+        let behind_max = backlog.garbage_allowed / 8 + 1;
+        let mut turn = Turn::new(behind, behind_max);
+        if let Some(job) = self.job.take_if(|job| job.advance(store, &mut turn)) {
+            job.finish(store.buffers_mut(), disk_log);
+        }
+        if behind > behind_max {
+            let buffers = store.buffers();
+            let earned = self.job.as_ref().map(|job| job.earned_clock(buffers));
+            backpressure.set_clock_max(earned.or(Some(buffers.clock())));
+        }
+        true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixture::Fixture;
+
+    #[test]
+    fn the_tightest_of_three_bounds_limits_the_garbage_on_disk() {
+        for (live, dead_keys, needed_tombstones, allowed) in [
+            (500_000, 0, 0, 100_000),
+            (1_000, 0, 0, 8_192),
+            (500_000, 200_000, 0, 70_000),
+            (500_000, 0, 1_000, 100_000),
+            (500_000, 0, 271_666, 40_000),
+        ] {
+            let (mut it, mut merger) = (Fixture::new(), Merger::default());
+            let mut memory = it.memory();
+            (memory.store.entry_bytes, memory.store.dead_key_bytes) = (live, dead_keys);
+            it.disk_log.note_appended(live + 80_000);
+            merger.allow_for_tombstones(needed_tombstones, &memory, &it.disk_log);
+            let backlog = merger.backlog(&memory, &it.disk_log, false);
+            assert_eq!(
+                (backlog.garbage, backlog.garbage_allowed),
+                (80_000, allowed)
+            );
+        }
+    }
+}

@@ -1,0 +1,702 @@
+//! The log as a whole. It owns the parts, and passes each one what it needs of the others.
+
+use crate::cleaner::{Candidates, Compactor, Merger};
+use crate::disk_log::{DiskLog, Revision, RevisionId};
+use crate::memory::{AppendError, Backpressure, Budget, Memory, Purpose, Record, Usage};
+use crate::observers::{CaptureStep, Observers, OrphanCandidates, ReceiptCursor};
+use crate::replay::{Replay, ReplayError, ReplayNeeds, Shedder, Target, Unsettled};
+use crate::store::{BufferId, ENTRY_BYTES_AVERAGE, SlotState, Store, damage};
+use crate::sweeper::Sweeper;
+use crate::tail::{Appended, Superseded, Tail};
+use scatterback_format::entry::{Encoded, Entry, Kind, Write};
+use scatterback_probes::{Mark, Mutant, Stopwatch};
+use scatterback_protocol::pages::{PageOrder, Pages};
+use scatterback_protocol::segment::Size;
+use scatterback_protocol::{AssignmentId, Seq, Slot, SlotRange};
+use std::ops::Range;
+
+/// What is fixed for the life of a [`Log`].
+#[derive(Clone, Copy, Debug)]
+pub struct Config {
+    /// The most that entries, garbage and index may take together.
+    pub memory_bytes: usize,
+    /// The size of a buffer, which is also that of the largest record.
+    pub segment_bytes: usize,
+    /// It must be unknown to clients, so that they cannot choose keys that collide.
+    pub hash_seed: [u64; 2],
+}
+
+/// All the data of one master. The [crate's documentation](crate) describes its parts.
+pub struct Log {
+    store: Store,
+    tail: Tail,
+    disk_log: DiskLog,
+    budget: Budget,
+    backpressure: Backpressure,
+    observers: Observers,
+    replay: Replay,
+    shedder: Shedder,
+    compactor: Compactor,
+    merger: Merger,
+    sweeper: Sweeper,
+    keys_expired: u64,
+}
+
+impl Log {
+    /// An empty log without slots. It takes memory only as it fills.
+    pub fn new(config: Config) -> Log {
+        Log {
+            store: Store::new(config),
+            tail: Tail::default(),
+            disk_log: DiskLog::new(config),
+            budget: Budget::new(config),
+            backpressure: Backpressure::default(),
+            observers: Observers::default(),
+            replay: Replay::new(config.memory_bytes),
+            shedder: Shedder::default(),
+            compactor: Compactor::default(),
+            merger: Merger::default(),
+            sweeper: Sweeper::default(),
+            keys_expired: 0,
+        }
+    }
+
+    // Slots.
+
+    /// Begins an assignment. Whatever the slots held under another one is dropped. Here and in
+    /// entries, an assignment goes by its slot epoch, which survives splitting and joining ranges.
+    pub fn adopt(&mut self, slots: SlotRange, assignment: AssignmentId, state: SlotState) {
+        for slot in slots.iter() {
+            if self.assignment(slot).is_some_and(|old| old != assignment) {
+                self.drop_slot(slot);
+            }
+            self.store.assign(slot, assignment, state);
+        }
+        self.sweeper.check_tombstones_again();
+    }
+
+    /// Changes the state of those of the slots that are adopted.
+    pub fn set_state(&mut self, slots: SlotRange, state: SlotState) {
+        for slot in slots.iter() {
+            if let Some(assignment) = self.assignment(slot) {
+                self.store.assign(slot, assignment, state);
+            }
+        }
+        self.sweeper.check_tombstones_again();
+    }
+
+    /// Turns the slots' entries into garbage. They need no tombstones, because their assignment
+    /// never returns (rule: entries-carry-their-epoch).
+    pub fn drop_slots(&mut self, slots: SlotRange) {
+        slots.iter().for_each(|slot| self.drop_slot(slot));
+    }
+
+    /// Returns `None` unless the slot is adopted.
+    pub fn assignment(&self, slot: Slot) -> Option<AssignmentId> {
+        self.store.index().assignment(slot)
+    }
+
+    fn drop_slot(&mut self, slot: Slot) {
+        self.observers.forget_slot(slot);
+        self.store.unassign(slot);
+    }
+
+    // Reading.
+
+    /// The key's newest entry, even if that is a tombstone, has expired or is not saved yet.
+    /// Its checksum is checked, which takes time in proportion to its size.
+    #[inline]
+    pub fn get(&self, slot: Slot, key: &[u8]) -> Option<Entry<'_>> {
+        self.store.get(slot, key).map(Encoded::decode)
+    }
+
+    /// As [`Self::get`], if the log ended with its last saved record.
+    pub fn get_saved(&self, slot: Slot, key: &[u8]) -> Result<Option<Entry<'_>>, Superseded> {
+        self.tail.get_saved(&self.store, slot, key)
+    }
+
+    /// Notes that a request whose reply waits for the log has read or written a value that expires
+    /// at this time.
+    pub fn note_expiry_seen(&mut self, at_ms: u64) {
+        self.tail.note_expiry_seen(at_ms);
+    }
+
+    /// Whether [`Self::get_saved`] may be used now. Such a read puts the requests that wait for
+    /// unsaved writes after itself, which is too late for one that saw a value that has expired
+    /// since.
+    pub fn may_read_saved(&self, wall_ms: u64) -> bool {
+        self.tail.may_read_saved(wall_ms)
+    }
+
+    /// Makes the next [`Self::get`] or [`Self::append`] of these keys faster.
+    pub fn prefetch(&self, keys: &[&[u8]]) {
+        self.store.prefetch(keys);
+    }
+
+    /// As [`Self::prefetch`], and then visits what is probably each key's entry, with the key's
+    /// position. Neither its key nor its checksum is compared, so it is good only for guessing what
+    /// to prefetch next.
+    pub fn peek<'a, 'k>(
+        &'a self,
+        keys: impl Iterator<Item = (Slot, &'k [u8])>,
+        visit: impl FnMut(usize, Entry<'a>),
+    ) {
+        self.store.peek(keys, visit);
+    }
+
+    /// Visits about `count` of the entries that [`Self::get`] would return, and says where to go
+    /// on. A scan starts at 0. It meets each key that is there all along exactly once, whatever
+    /// else changes.
+    pub fn scan<'a>(
+        &'a self,
+        slot: Slot,
+        cursor: u32,
+        count: usize,
+        mut visit: impl FnMut(Entry<'a>),
+    ) -> Option<u32> {
+        (self.store).scan(slot, cursor, count, |entry| visit(entry.decode()))
+    }
+
+    /// As [`Self::scan`], but an entry whose key has the [`crate::hidden_tag`] is not read, and is
+    /// visited as `None`. That takes next to no time.
+    pub fn scan_visible<'a>(
+        &'a self,
+        slot: Slot,
+        cursor: u32,
+        count: usize,
+        mut visit: impl FnMut(Option<Entry<'a>>),
+    ) -> Option<u32> {
+        (self.store).scan_visible(slot, cursor, count, |it| visit(it.map(Encoded::decode)))
+    }
+
+    /// As [`Self::scan`], but appends the entries to `out` in the form that [`Self::replay`] takes.
+    pub fn export(&self, slot: Slot, cursor: u32, count: usize, out: &mut Vec<u8>) -> Option<u32> {
+        (self.store).scan(slot, cursor, count, |it| out.extend_from_slice(it.bytes()))
+    }
+
+    /// The key's newest entry, in the form that [`Self::replay`] takes.
+    pub fn export_key(&self, slot: Slot, key: &[u8]) -> Option<&[u8]> {
+        self.store.get(slot, key).map(Encoded::bytes)
+    }
+
+    /// Takes the first step through a slot as it is now, or returns `None` if too many captures are
+    /// open. All of the slot must be in memory. What is given out may be shown only once
+    /// [`Self::last_seq`], as of this call, is saved.
+    pub fn begin_capture(&mut self, slot: Slot, wall_ms: u64) -> Option<CaptureStep> {
+        (self.observers.captures).begin(&self.store, slot, self.tail.last_seq(), wall_ms)
+    }
+
+    /// Returns `None` if the capture has been dropped, or the cursor has been used before.
+    pub fn continue_capture(
+        &mut self,
+        slot: Slot,
+        cursor: u64,
+        wall_ms: u64,
+    ) -> Option<CaptureStep> {
+        (self.observers.captures).resume(&self.store, slot, cursor, wall_ms)
+    }
+
+    /// The paged collections whose keys may be gone.
+    pub fn orphan_candidates(&mut self) -> &mut OrphanCandidates {
+        &mut self.observers.orphans
+    }
+
+    /// Whether [`Self::next_receipts`] may find anything.
+    pub fn has_receipts(&self) -> bool {
+        !self.observers.receipts.is_empty()
+    }
+
+    /// Takes one step in a walk through all entries of [`Kind::Receipts`], and returns the keys
+    /// that it found, which may be none.
+    pub fn next_receipts(
+        &mut self,
+        after: Option<ReceiptCursor>,
+    ) -> Option<(ReceiptCursor, Vec<Vec<u8>>)> {
+        self.observers.receipts.next(&self.store, after)
+    }
+
+    #[cfg(test)]
+    pub(crate) fn observers(&self) -> &Observers {
+        &self.observers
+    }
+
+    // Writing.
+
+    /// Appends one record, which survives a crash whole or not at all, and returns its last
+    /// sequence number. Of two writes to one key the later wins. The slot must have been adopted.
+    pub fn append(&mut self, slot: Slot, writes: &[Write]) -> Result<Seq, AppendError> {
+        self.append_record(slot, writes, Purpose::Ordinary)
+    }
+
+    /// As [`Self::append`], for a record that takes data away. It is not refused as growth,
+    /// although it may be larger than what it replaces.
+    pub fn append_removal(&mut self, slot: Slot, writes: &[Write]) -> Result<Seq, AppendError> {
+        self.append_record(slot, writes, Purpose::Exempt)
+    }
+
+    /// As [`Self::append`], for a request that says when it was first sent. See
+    /// [`Self::open_overdraft`].
+    pub fn append_sent_at(
+        &mut self,
+        slot: Slot,
+        writes: &[Write],
+        sent_ms: u64,
+    ) -> Result<Seq, AppendError> {
+        let outcome = self.append(slot, writes);
+        if outcome != Err(AppendError::OutOfMemory) || !self.budget.overdraft_applies_to(sent_ms) {
+            return outcome;
+        }
+        let replaced_bytes = self.store.replaced_bytes(slot, writes);
+        let growth = (self.budget.check_size(writes)?).saturating_sub(replaced_bytes);
+        if !self.budget.overdraft_covers(self.store.footprint(), growth) {
+            return outcome;
+        }
+        let seq = self.append_record(slot, writes, Purpose::Exempt)?;
+        self.budget.draw_overdraft(growth);
+        Ok(seq)
+    }
+
+    /// Says that this log has just inherited slots from a dead one. Writes that were first sent
+    /// before now may then go a little beyond the limit on growth.
+    pub fn open_overdraft(&mut self, wall_ms: u64) {
+        self.budget.open_overdraft(wall_ms);
+    }
+
+    /// The highest number that was given out, replayed or skipped.
+    pub fn last_seq(&self) -> Seq {
+        self.tail.last_seq()
+    }
+
+    /// Gives later appends higher numbers than this, so that they win over the entries of a source.
+    pub fn skip_past(&mut self, seq: Seq) {
+        self.tail.skip_past(seq);
+    }
+
+    /// The longest value that one entry may have.
+    pub fn value_bytes_max(&self) -> usize {
+        self.budget.limits().value_bytes_max
+    }
+
+    /// The most that the [`Write::encoded_bytes`] of one record may add up to.
+    pub fn record_bytes_max(&self) -> usize {
+        self.budget.limits().segment_bytes
+    }
+
+    fn append_record(
+        &mut self,
+        slot: Slot,
+        writes: &[Write],
+        purpose: Purpose,
+    ) -> Result<Seq, AppendError> {
+        let index = self.store.index();
+        let (assignment, slot_state) = (index.assignment(slot).zip(index.state(slot)))
+            .expect("only adopted slots are written to");
+        if writes.is_empty() {
+            return Ok(self.last_seq());
+        }
+        let record = Record {
+            bytes: self.budget.check_size(writes)?,
+            purpose: purpose.unless_deletion(writes),
+            slot_state,
+        };
+        let memory = self.memory();
+        if self.budget.is_nearly_full(&memory, record) {
+            self.sweeper.note_nearly_full();
+        }
+        let replaced_bytes = || self.store.replaced_bytes(slot, writes);
+        if self.budget.refuses(&memory, record, replaced_bytes)
+            || !self.tail.has_numbers_for(writes.len())
+        {
+            return Err(AppendError::OutOfMemory);
+        }
+        let claim = (record.bytes, self.budget.ceiling_for(record));
+        if !(self.backpressure).admits(claim, &memory, self.store.buffers(), &self.disk_log) {
+            return Err(AppendError::CleanerBehind);
+        }
+
+        let (store, observers) = (&mut self.store, &mut self.observers);
+        (self.tail).append(store, observers, (slot, assignment), (writes, record.bytes));
+        (self.budget).note_growth(memory.store.value_bytes(), store.footprint().value_bytes());
+        self.disk_log.note_appended(record.bytes);
+        for _ in writes.iter().filter(|write| write.kind == Kind::Tombstone) {
+            self.sweeper.note_tombstone_written();
+        }
+        Ok(self.last_seq())
+    }
+
+    // Replication.
+
+    /// The next records in order, from one buffer: as many as fit in `bytes_max`, but at least one.
+    pub fn take_appended(&mut self, bytes_max: usize) -> Option<Appended> {
+        self.tail.take_appended(self.store.buffers(), bytes_max)
+    }
+
+    /// Says that the backups hold everything up to the [`Appended`] with this `last_seq`.
+    pub fn mark_saved(&mut self, last_seq: Seq) {
+        self.tail.mark_saved(last_seq);
+    }
+
+    /// Whether `seq` is below every record that is not saved yet.
+    #[inline]
+    pub fn is_saved(&self, seq: Seq) -> bool {
+        self.tail.unsaved().is_saved(seq)
+    }
+
+    /// Whether the key's entry was written here, and is not saved yet. Its number alone cannot
+    /// tell, because a replayed entry was numbered by another log.
+    pub fn is_unsaved(&self, slot: Slot, key: &[u8]) -> bool {
+        let location = self.store.locate(slot, key);
+        location.is_some_and(|it| self.tail.unsaved().contains(self.store.buffers(), it))
+    }
+
+    /// Whether some write to these slots is not saved yet.
+    pub fn has_unsaved(&self, slots: SlotRange) -> bool {
+        (self.tail.unsaved()).has_write_to(self.store.buffers(), slots)
+    }
+
+    /// The size of all records that are not saved yet, whether they were taken or not.
+    pub fn unsaved_bytes(&self) -> usize {
+        self.tail.unsaved().bytes()
+    }
+
+    /// A buffer's bytes, for sending to backups. Returns `None` once cleaning has changed the
+    /// buffer, which is only after all of it was saved. The receiver must compare the bytes with a
+    /// checksum from an earlier time, or else see [`Self::checked_bytes`].
+    pub fn bytes(&self, buffer: BufferId, range: Range<usize>) -> Option<&[u8]> {
+        let buffer = self.store.buffers().get(buffer)?;
+        buffer.replica_bytes()?.get(range)
+    }
+
+    /// As [`Self::bytes`], for a range of whole records. Stops the process if one is damaged.
+    pub fn checked_bytes(&self, buffer: BufferId, range: Range<usize>) -> Option<&[u8]> {
+        self.bytes(buffer, range)
+            .inspect(|it| damage::verify_all(it))
+    }
+
+    /// The next change that the master is to make to the log on disk.
+    pub fn take_revision(&mut self) -> Option<Revision> {
+        self.disk_log.take_revision()
+    }
+
+    /// Says that a recovery would now read the revision's `added`, and no longer its `removed`.
+    pub fn revision_done(&mut self, id: RevisionId) {
+        if self.disk_log.finish(self.store.buffers_mut(), id) {
+            self.sweeper.check_tombstones_again();
+        }
+    }
+
+    /// Whether writes may come to wait for the pending revisions. Until a revision is done, the
+    /// garbage in its side buffers cannot be cleaned, and the log on disk does not shrink.
+    pub fn needs_revisions_done(&self) -> bool {
+        (self.disk_log).is_urgent(self.store.buffers(), &self.memory())
+    }
+
+    /// Asks for a buffer to be replaced on disk soon, because its replicas are lost.
+    pub fn rewrite(&mut self, buffer: BufferId) {
+        let Some(handle) = self.store.buffers().find(buffer) else {
+            return;
+        };
+        if self.tail.head() == Some(handle) {
+            self.tail.close_head(self.store.buffers_mut());
+        }
+        self.merger.request_rewrite(buffer);
+    }
+
+    // Replay.
+
+    /// Replays about `bytes_max` of `entries`, and returns how many bytes that was.
+    ///
+    /// An entry is kept, under its slot's present assignment, if it is newer than what the log has
+    /// for its key. Entries of slots that are not adopted are skipped.
+    pub fn replay(&mut self, entries: &[u8], bytes_max: usize) -> Result<usize, ReplayError> {
+        self.replay_only(entries, bytes_max, |_, _| true)
+    }
+
+    /// As [`Self::replay`], but skips the entries whose slot and slot epoch are not `wanted`.
+    pub fn replay_only(
+        &mut self,
+        entries: &[u8],
+        bytes_max: usize,
+        wanted: impl Fn(Slot, AssignmentId) -> bool,
+    ) -> Result<usize, ReplayError> {
+        let consumed = self.with_replay(|it, to| it.replay(to, entries, bytes_max, wanted))?;
+        if consumed > 0 {
+            self.sweeper.give_way_to_replay();
+        }
+        Ok(consumed)
+    }
+
+    /// Says that the sources have nothing newer for this key than `entry`, or than what the log
+    /// has.
+    pub fn settle(&mut self, slot: Slot, key: &[u8], entry: Option<Encoded>) {
+        self.with_replay(|replay, target| replay.settle(target, slot, key, entry));
+    }
+
+    /// The final entry of a key whose slot is being replayed (rule: only-settled-keys-are-read).
+    /// `logged` is what the log has for the key, and no unreplayed entry is above `final_above`.
+    pub fn settled<'a>(
+        &'a self,
+        (slot, key): (Slot, &[u8]),
+        logged: Option<Entry<'a>>,
+        final_above: Seq,
+    ) -> Result<Option<Entry<'a>>, Unsettled> {
+        if logged.is_some_and(|entry| entry.seq > final_above) {
+            return Ok(logged);
+        }
+        (self.replay).settled_entry(self.store.index().hash(slot, key), key, logged)
+    }
+
+    /// Must be called whenever the slots that are being replayed, or their sources, have changed.
+    pub fn forget_settled(&mut self) {
+        self.replay.forget_settled();
+    }
+
+    /// Whether a replay has shown a key to have been settled wrongly, since this was last asked.
+    pub fn take_contradiction(&mut self) -> bool {
+        self.replay.take_contradiction()
+    }
+
+    /// The sequence number of the key's newest entry.
+    pub fn seq_of(&self, slot: Slot, key: &[u8]) -> Option<Seq> {
+        self.store.get(slot, key).map(Encoded::seq)
+    }
+
+    /// Offers all that was replayed as revisions, and returns those that are not done yet. When
+    /// they are, this log on disk no longer needs the logs that were replayed.
+    pub fn finish_replay(&mut self) -> Vec<RevisionId> {
+        let pinned = self.sweeper.visiting();
+        (self.replay).finish(self.store.buffers_mut(), &mut self.disk_log, pinned)
+    }
+
+    /// As [`Self::finish_replay`], but later, so that buffers which held only dropped slots are
+    /// never copied.
+    pub fn finish_replay_once_dropped(&mut self) {
+        self.replay.defer_finish();
+    }
+
+    /// Over the next turns, drops these slots' entries whose numbers are not above `up_to`. They
+    /// must all be in the slots' other sources, and the slots must not be served here again.
+    pub fn shed(&mut self, slots: SlotRange, up_to: Seq) {
+        self.shedder.add(self.store.index(), slots, up_to);
+    }
+
+    /// Says that a replay will bring the slot to about so many entries. Only speed depends on it.
+    pub fn expect_entries(&mut self, slot: Slot, entries: u64) {
+        self.store.expect_entries(slot, entries);
+    }
+
+    /// Sets memory aside for the replays under way, in place of what was set aside before.
+    pub fn set_replay_needs(&mut self, needs: ReplayNeeds) {
+        self.budget.set_replay_needs(needs);
+    }
+
+    /// Whether a replay could add anything, once the cleaner has made room.
+    pub fn has_room_for_replay(&self) -> bool {
+        self.memory().unreclaimable_bytes() < self.budget.limits().replay_bytes_max()
+    }
+
+    /// Whether there would be room for all that is to come, even if none of it replaced anything.
+    pub fn has_room_for_all_replays(&self) -> bool {
+        self.budget.has_room_for_all_replays(&self.memory())
+    }
+
+    /// Lends the replay what it writes to, and afterwards tells the other parts what has arrived.
+    fn with_replay<T>(&mut self, action: impl FnOnce(&mut Replay, &mut Target) -> T) -> T {
+        let mut target = Target {
+            store: &mut self.store,
+            observers: &mut self.observers,
+            disk_log: &mut self.disk_log,
+            budget: &self.budget,
+            backpressure: &mut self.backpressure,
+        };
+        let result = action(&mut self.replay, &mut target);
+        let arrivals = self.replay.take_arrivals();
+        self.tail.skip_past(arrivals.highest_seq);
+        if arrivals.has_tombstone {
+            self.sweeper.note_tombstone_replayed();
+        }
+        result
+    }
+
+    // Memory.
+
+    /// The log's accounts as they are now. This takes constant time.
+    pub fn usage(&self) -> Usage {
+        let (memory, total) = (self.memory(), self.store.index().total());
+        Usage {
+            live_bytes: memory.store.live_bytes() as u64,
+            live_entry_bytes: total.bytes,
+            capacity_bytes: memory.limits.capacity_bytes as u64,
+            used_bytes: memory.used_bytes() as u64,
+            disk_bytes: self.disk_log.bytes() as u64,
+            keys: total.keys,
+            keys_expiring: total.keys_expiring,
+            keys_expired: self.keys_expired,
+        }
+    }
+
+    /// Counts expired keys too, until they are reclaimed.
+    pub fn key_count(&self, slot: Slot) -> u64 {
+        self.store.index().key_count(slot)
+    }
+
+    /// The slots that hold anything, in order.
+    pub fn slot_sizes(&self) -> Vec<(Slot, Size)> {
+        self.store.index().slot_sizes()
+    }
+
+    /// The part of [`Usage::live_bytes`] that tombstones take.
+    pub fn tombstone_bytes(&self) -> usize {
+        self.store.footprint().tombstone_bytes
+    }
+
+    /// What entries of this size will add to [`Usage::live_bytes`].
+    pub fn live_bytes_of(size: Size) -> u64 {
+        let index_bytes = size.entries.saturating_mul(ENTRY_BYTES_AVERAGE as u64);
+        size.bytes.saturating_add(index_bytes)
+    }
+
+    /// What replays have added to [`Usage::live_bytes`] since the log began.
+    pub fn replayed_bytes(&self) -> u64 {
+        self.replay.added_bytes()
+    }
+
+    /// What writes have added to values and index since the log began, less what they have taken
+    /// away. Replays and dropped slots do not count.
+    pub fn grown_bytes(&self) -> i64 {
+        self.budget.grown_bytes()
+    }
+
+    /// Refuses the writes that would take [`Self::grown_bytes`] above this (rule:
+    /// room-for-failures).
+    pub fn set_grown_bytes_max(&mut self, most: i64) {
+        self.budget.set_grown_bytes_max(most);
+    }
+
+    /// Sets the same limit, as what values and index would come to if no slots came or went.
+    pub fn set_growth_limit(&mut self, live_bytes_max: Option<u64>) {
+        (self.budget).set_value_bytes_max(self.store.footprint(), live_bytes_max);
+    }
+
+    /// Returns the memory that another thread should make ready and pass to [`Self::page_pool`],
+    /// given how much the log is still to grow by replay.
+    pub fn order_pages(&mut self, replay_bytes: u64) -> impl Iterator<Item = PageOrder> + use<> {
+        let memory = self.memory();
+        let pool = self.store.buffers_mut().page_pool();
+        pool.order(memory.store.buffer_bytes, memory.free_bytes(), replay_bytes)
+    }
+
+    /// Delivers one order of [`Self::order_pages`].
+    pub fn page_pool(&mut self, pages: Pages) {
+        self.store.buffers_mut().page_pool().deliver(pages);
+    }
+
+    #[inline]
+    fn memory(&self) -> Memory {
+        self.budget.memory(self.store.footprint())
+    }
+
+    // Background work.
+
+    /// Does one short turn of cleaning and expiry. Returns whether there is more to do at once.
+    /// An expiry is a write, so nothing expires unless the caller says that the log `may_append`.
+    pub fn maintain(&mut self, wall_ms: u64, may_append: bool) -> bool {
+        Stopwatch::CleanerTurn.time(|| {
+            self.backpressure.set_clock_max(None);
+            self.observers.captures.forget_idle(wall_ms);
+            if self.store.release_dropped() {
+                return true;
+            }
+            if self.replay.take_deferred_finish() {
+                self.finish_replay();
+            }
+            let is_shedding = self.shedder.advance(&mut self.store);
+            let write_waits = self.backpressure.take_write_waits();
+            let compacted = self.compaction_turn(wall_ms, write_waits);
+            let merged = self.merge_turn(wall_ms, write_waits && !compacted);
+            let wall_ms = wall_ms + u64::from(Mutant::ExpireEarly.is_on()) * 86_400_000;
+            let swept = self.sweep_turn(wall_ms, may_append, write_waits);
+            swept || compacted || merged || is_shedding
+        })
+    }
+
+    /// Returns whether a buffer is being compacted.
+    fn compaction_turn(&mut self, wall_ms: u64, write_waits: bool) -> bool {
+        let (memory, clock) = (self.memory(), self.store.buffers().clock());
+        let has_replayed = self.replay.take_activity();
+        let pressure = (self.compactor).begin_turn(&memory, clock, has_replayed, write_waits);
+        let Some(pressure) = pressure else {
+            return self.compactor.has_job();
+        };
+        if self.compactor.wants_victim(pressure, wall_ms) {
+            self.close_open_buffers(memory.slack_bytes() / 2);
+            let pinned = self.sweeper.visiting();
+            let victim = Candidates::new(self.store.buffers(), &self.tail, pinned, self.memory())
+                .most_memory_garbage(write_waits);
+            (self.compactor).start(self.store.buffers_mut(), victim, wall_ms);
+        }
+        self.compactor.advance(&mut self.store, pressure)
+    }
+
+    /// Merging `is_last_resort` if a write waits, and compaction cannot help it.
+    fn merge_turn(&mut self, wall_ms: u64, is_last_resort: bool) -> bool {
+        let backlog = (self.merger).backlog(&self.memory(), &self.disk_log, is_last_resort);
+        if self.merger.wants_victims(backlog, &self.disk_log, wall_ms) {
+            let (buffers, pinned) = (self.store.buffers(), self.sweeper.visiting());
+            let candidates = Candidates::new(buffers, &self.tail, pinned, self.memory());
+            let victims = (self.merger).choose_victims(&candidates, backlog, &self.disk_log);
+            if !(self.merger).start(self.store.buffers_mut(), victims, wall_ms) {
+                let garbage_max = backlog.open_garbage_max();
+                return garbage_max.is_some_and(|most| self.close_open_buffers(most));
+            }
+        }
+        let (store, disk_log) = (&mut self.store, &mut self.disk_log);
+        (self.merger).advance(store, disk_log, &mut self.backpressure, backlog)
+    }
+
+    /// The head and the replayed buffers are out of the cleaner's reach. Closes them if they hold
+    /// more than `garbage_max`, and returns whether they did.
+    fn close_open_buffers(&mut self, garbage_max: usize) -> bool {
+        let memory = self.memory();
+        let is_short = memory.shortfall(memory.slack_bytes() / 4 + memory.limits.segment_bytes) > 0;
+        let buffers = self.store.buffers_mut();
+        let closes_head =
+            (self.tail.head()).is_some_and(|it| buffers[it].disk_garbage() > garbage_max);
+        let offers_replayed = is_short && self.replay.garbage_bytes(buffers) > garbage_max;
+        if closes_head {
+            self.tail.close_head(buffers);
+        }
+        if offers_replayed {
+            Mark::ReplayOfferedEarly.hit();
+            (self.replay).offer(buffers, &mut self.disk_log, self.sweeper.visiting());
+        }
+        closes_head || offers_replayed
+    }
+
+    /// Returns whether there is more to sweep at once.
+    fn sweep_turn(&mut self, wall_ms: u64, may_append: bool, write_waits: bool) -> bool {
+        let (log, memory) = ((&self.store, &self.tail), self.memory());
+        let mut turn = self.sweeper.begin_turn(log, &memory, wall_ms, write_waits);
+        while let Some(turn) = &mut turn
+            && let Some((slot, key)) =
+                (self.sweeper).next_expired((&mut self.store, &self.tail), wall_ms, turn)
+        {
+            if may_append {
+                turn.append();
+            }
+            if may_append && self.append(slot, &[Write::tombstone(&key)]).is_ok() {
+                Mark::KeyExpiredUnread.hit();
+                self.keys_expired += 1;
+            } else {
+                self.sweeper.leave_expired();
+            }
+        }
+        if let Some(bytes) = self.sweeper.take_needed_bytes() {
+            (self.merger).allow_for_tombstones(bytes, &self.memory(), &self.disk_log);
+        }
+        turn.is_some_and(|turn| turn.is_over() || write_waits)
+    }
+}
+
+#[cfg(test)]
+mod tests;

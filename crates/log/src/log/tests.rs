@@ -1,0 +1,94 @@
+//! Every way to an entry notices damage to it. The tests that need no access to the log's memory are
+//! in the crate's `tests` directory.
+
+use super::*;
+use crate::store::damage::tests::assert_stops;
+use crate::whole_records;
+use scatterback_format::entry::SEQ_MAX;
+
+const VICTIM: Write = Write {
+    kind: Kind::Collection,
+    expires_at_ms: Some(1 << 20),
+    key: b"victim",
+    value: b"precious",
+};
+const FIRST_BUFFER: BufferId = BufferId(1);
+
+fn slot() -> Slot {
+    Slot::at(5)
+}
+
+fn set(log: &mut Log, key: &[u8]) {
+    let write = Write { key, ..VICTIM };
+    log.append(slot(), &[write]).unwrap();
+    while let Some(appended) = log.take_appended(usize::MAX) {
+        log.mark_saved(appended.last_seq);
+    }
+}
+
+/// A log whose first entry, the victim, has this bit flipped. Live and dead entries follow it.
+fn damaged_log(bit: usize) -> Log {
+    let mut log = Log::new(Config {
+        memory_bytes: 1 << 20,
+        segment_bytes: 4 << 10,
+        hash_seed: [1, 2],
+    });
+    log.adopt(SlotRange::ALL, AssignmentId(1), SlotState::Owned);
+    for key in [VICTIM.key, b"garbage", b"garbage", b"neighbour"] {
+        set(&mut log, key);
+    }
+    let buffer = log.store.buffers().find(FIRST_BUFFER).unwrap();
+    log.store.buffers_mut()[buffer].flip(bit);
+    log
+}
+
+/// Flips each bit of the victim in turn, and demands that `action` stops the process.
+fn each_flip_stops(action: fn(&mut Log)) {
+    for bit in 0..VICTIM.encoded_bytes() * 8 {
+        let mut log = damaged_log(bit);
+        assert_stops(bit, || action(&mut log));
+    }
+}
+
+fn merge_first_buffer(log: &mut Log) {
+    log.rewrite(FIRST_BUFFER);
+    while log.maintain(1, false) {}
+}
+
+#[test]
+fn a_damaged_entry_is_neither_read_nor_taken_for_absent() {
+    each_flip_stops(|log| _ = log.get(slot(), VICTIM.key));
+    each_flip_stops(|log| _ = log.get_saved(slot(), VICTIM.key));
+    each_flip_stops(|log| _ = log.scan(slot(), 0, usize::MAX, |_| ()));
+}
+
+#[test]
+fn a_damaged_entry_does_not_leave_the_master() {
+    each_flip_stops(|log| _ = log.export(slot(), 0, usize::MAX, &mut Vec::new()));
+    each_flip_stops(|log| _ = log.export_key(slot(), VICTIM.key));
+    each_flip_stops(|log| _ = log.checked_bytes(FIRST_BUFFER, 0..VICTIM.encoded_bytes()));
+}
+
+#[test]
+fn a_merge_neither_copies_nor_drops_a_damaged_entry() {
+    each_flip_stops(merge_first_buffer);
+}
+
+/// An overwrite does not read the old value, and so books it by a header that may be wrong.
+#[test]
+fn overwriting_a_damaged_entry_does_not_cost_its_neighbours() {
+    each_flip_stops(|log| {
+        set(log, VICTIM.key);
+        merge_first_buffer(log);
+    });
+}
+
+#[test]
+fn a_replayed_entry_does_not_win_over_a_damaged_one() {
+    each_flip_stops(|log| {
+        let mut newer = vec![0; VICTIM.encoded_bytes()];
+        VICTIM.encode(slot(), AssignmentId(1), SEQ_MAX, true, &mut newer);
+        assert_eq!(whole_records(&newer).0, newer.len());
+        _ = log.replay(&newer, usize::MAX);
+    });
+}

@@ -1,0 +1,303 @@
+//! Decides which writes are refused for want of memory.
+//!
+//! A full log refuses only growth: deletes, and overwrites that are no larger, are how it gets room
+//! again. Growth is bounded by the log's capacity, and by a limit that the coordinator sets so that
+//! the cluster can absorb a failure (rule: room-for-failures).
+//!
+//! A death can take a cluster over that limit at once. A client that does not know whether its
+//! write reached the dead master cannot take `-OOM` for an answer, and would ask again until its
+//! time is up. So a recovery master accepts such writes within a small *overdraft*.
+
+use super::{Footprint, Limits, Memory};
+use crate::{Config, ReplayNeeds, SlotState};
+use scatterback_format::entry::{KEY_BYTES_MAX, Kind, Write};
+
+/// The overdraft is one part in this many of the memory, but not above the maximum.
+const OVERDRAFT_PARTS: usize = 200;
+const OVERDRAFT_BYTES_MAX: usize = 16 << 20;
+
+/// Why a record was not appended. In every case nothing was written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AppendError {
+    /// The record would take the log beyond its capacity or its limit on growth.
+    #[error("there is no memory left for more data")]
+    OutOfMemory,
+    /// This is not a refusal: hold the write, and try again after [`crate::Log::maintain`].
+    #[error("the cleaner has yet to make room")]
+    CleanerBehind,
+    /// The record would not fit even in an empty log.
+    #[error("the key, the value or the transaction is too large")]
+    TooLarge,
+}
+
+/// What a record is for, which decides how much of the memory it may use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Purpose {
+    Ordinary,
+    /// It is not refused as growth, although it may be larger than what it replaces.
+    Exempt,
+    /// It only deletes, and may even use the reserve.
+    Deletion,
+}
+
+/// What the budget needs to know of a record.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Record {
+    pub bytes: usize,
+    pub purpose: Purpose,
+    pub slot_state: SlotState,
+}
+
+pub(crate) struct Budget {
+    limits: Limits,
+    replay_needs: ReplayNeeds,
+    grown_bytes: i64,
+    grown_bytes_max: i64,
+    /// The overdraft is for requests that were first sent up to this time.
+    overdraft_sent_ms_max: u64,
+    overdraft_bytes_left: usize,
+}
+
+impl Purpose {
+    /// Returns [`Purpose::Deletion`] if that is all that the writes do, and otherwise `self`.
+    #[inline]
+    pub fn unless_deletion(self, writes: &[Write]) -> Purpose {
+        let is_tombstone = |write: &Write| write.kind == Kind::Tombstone;
+        // A deletion stays one when it brings its receipt along.
+        let is_receipt =
+            |write: &Write| matches!(write.kind, Kind::Receipts | Kind::DedupWatermark);
+        let only_deletes = writes.iter().any(is_tombstone)
+            && writes.iter().all(|it| is_tombstone(it) || is_receipt(it));
+        if only_deletes {
+            Purpose::Deletion
+        } else {
+            self
+        }
+    }
+}
+
+impl Budget {
+    pub fn new(config: Config) -> Budget {
+        Budget {
+            limits: Limits::new(config),
+            replay_needs: ReplayNeeds::default(),
+            grown_bytes: 0,
+            grown_bytes_max: i64::MAX,
+            overdraft_sent_ms_max: 0,
+            overdraft_bytes_left: 0,
+        }
+    }
+
+    pub fn limits(&self) -> &Limits {
+        &self.limits
+    }
+
+    #[inline]
+    pub fn memory(&self, store: Footprint) -> Memory {
+        Memory {
+            limits: self.limits,
+            store,
+            directory_bytes: self.replay_needs.directory_bytes,
+        }
+    }
+
+    pub fn set_replay_needs(&mut self, needs: ReplayNeeds) {
+        self.replay_needs = needs;
+    }
+
+    /// Whether there would be room for all that is still to be replayed, even if none of it
+    /// replaced anything.
+    pub fn has_room_for_all_replays(&self, memory: &Memory) -> bool {
+        let reserved = self.replay_needs.reserved_bytes;
+        memory.unreclaimable_bytes().saturating_add(reserved) <= self.limits.capacity_bytes
+    }
+
+    pub fn grown_bytes(&self) -> i64 {
+        self.grown_bytes
+    }
+
+    /// A record has changed [`Footprint::value_bytes`] from `before` to `after`.
+    #[inline]
+    pub fn note_growth(&mut self, before: usize, after: usize) {
+        self.grown_bytes += after as i64 - before as i64;
+    }
+
+    pub fn set_grown_bytes_max(&mut self, most: i64) {
+        self.grown_bytes_max = most;
+    }
+
+    /// Sets the limit as what [`Footprint::value_bytes`] would come to if no slots came or went.
+    pub fn set_value_bytes_max(&mut self, store: Footprint, most: Option<u64>) {
+        let moved_bytes = store.value_bytes() as i64 - self.grown_bytes;
+        let most = most.and_then(|bytes| i64::try_from(bytes).ok());
+        self.grown_bytes_max = most.map_or(i64::MAX, |most| most.saturating_sub(moved_bytes));
+    }
+
+    /// Returns the size of the record, unless no log of this configuration could take it.
+    #[inline]
+    pub fn check_size(&self, writes: &[Write]) -> Result<usize, AppendError> {
+        let bytes = writes.iter().map(Write::encoded_bytes).sum();
+        let is_too_large = |write: &Write| {
+            write.key.len() > KEY_BYTES_MAX || write.value.len() > self.limits.value_bytes_max
+        };
+        if bytes > self.limits.segment_bytes || writes.iter().any(is_too_large) {
+            return Err(AppendError::TooLarge);
+        }
+        Ok(bytes)
+    }
+
+    /// How much of the memory may be in use once the record is appended.
+    #[inline]
+    pub fn ceiling_for(&self, record: Record) -> usize {
+        match record.purpose {
+            Purpose::Deletion => self.limits.memory_bytes,
+            Purpose::Ordinary | Purpose::Exempt => self.limits.ceiling_bytes,
+        }
+    }
+
+    /// Whether the record would take the values to within 3% of their limit.
+    #[inline]
+    pub fn is_nearly_full(&self, memory: &Memory, record: Record) -> bool {
+        let limit = self.value_bytes_limit(memory, record.slot_state);
+        memory.store.value_bytes() + record.bytes > limit - limit / 32
+    }
+
+    /// Whether the record must be refused. `replaced_bytes` gives the size of the values that it
+    /// would replace. That takes lookups, so it is called only at the limit.
+    #[inline]
+    pub fn refuses(
+        &self,
+        memory: &Memory,
+        record: Record,
+        replaced_bytes: impl FnOnce() -> usize,
+    ) -> bool {
+        let limit = self.value_bytes_limit(memory, record.slot_state);
+        let grows_beyond_limit = record.purpose == Purpose::Ordinary
+            && memory.store.value_bytes() + record.bytes > limit
+            && record.bytes > replaced_bytes();
+        let could_never_fit =
+            memory.unreclaimable_bytes() + record.bytes > self.ceiling_for(record);
+        grows_beyond_limit || could_never_fit
+    }
+
+    /// Opens the overdraft, in full, to the requests that were first sent up to `wall_ms`.
+    pub fn open_overdraft(&mut self, wall_ms: u64) {
+        self.overdraft_sent_ms_max = wall_ms;
+        self.overdraft_bytes_left = self.overdraft_bytes();
+    }
+
+    pub fn overdraft_applies_to(&self, sent_ms: u64) -> bool {
+        sent_ms <= self.overdraft_sent_ms_max
+    }
+
+    pub fn overdraft_covers(&self, store: Footprint, growth: usize) -> bool {
+        let needed = (store.live_bytes() + growth).saturating_add(self.replay_needs.reserved_bytes);
+        growth <= self.overdraft_bytes_left
+            && needed <= self.limits.capacity_bytes + self.overdraft_bytes()
+    }
+
+    pub fn draw_overdraft(&mut self, growth: usize) {
+        self.overdraft_bytes_left -= growth;
+    }
+
+    fn overdraft_bytes(&self) -> usize {
+        (self.limits.memory_bytes / OVERDRAFT_PARTS).min(OVERDRAFT_BYTES_MAX)
+    }
+
+    /// How far a write to a slot in this state may take [`Footprint::value_bytes`].
+    #[inline]
+    fn value_bytes_limit(&self, memory: &Memory, state: SlotState) -> usize {
+        // Tombstones cannot be dropped while their slot has a source, and the next owner's replay
+        // would need room for them too.
+        let tombstones = memory.store.tombstone_bytes;
+        let reserved = match state {
+            SlotState::Replaying => tombstones.saturating_add(self.replay_needs.reserved_bytes),
+            SlotState::Replayed => tombstones,
+            SlotState::Owned => 0,
+        };
+        let capacity = self.limits.capacity_bytes.saturating_sub(reserved);
+        let allowance = self.grown_bytes_max.saturating_sub(self.grown_bytes) as isize;
+        capacity.min(memory.store.value_bytes().saturating_add_signed(allowance))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use Purpose::{Deletion, Exempt, Ordinary};
+    use SlotState::{Owned, Replayed, Replaying};
+
+    /// Its capacity is 950,000 bytes, its ceiling 995,000, and its overdraft 5,000.
+    fn budget() -> Budget {
+        Budget::new(Config {
+            memory_bytes: 1_000_000,
+            segment_bytes: 4_000,
+            hash_seed: [1, 2],
+        })
+    }
+
+    fn holding(value_bytes: usize, tombstone_bytes: usize) -> Footprint {
+        Footprint {
+            entry_bytes: value_bytes + tombstone_bytes,
+            tombstone_bytes,
+            ..Footprint::default()
+        }
+    }
+
+    fn refuses(budget: &Budget, store: Footprint, how: (Purpose, SlotState, usize)) -> bool {
+        let (purpose, slot_state, replaced_bytes) = how;
+        let record = Record {
+            bytes: 100,
+            purpose,
+            slot_state,
+        };
+        budget.refuses(&budget.memory(store), record, || replaced_bytes)
+    }
+
+    #[test]
+    fn a_full_log_refuses_only_growth() {
+        let mut budget = budget();
+        budget.set_replay_needs(ReplayNeeds {
+            reserved_bytes: 50_000,
+            directory_bytes: 0,
+        });
+        for (values, tombstones, how, is_refused) in [
+            (949_900, 0, (Ordinary, Owned, 0), false),
+            (949_901, 0, (Ordinary, Owned, 0), true),
+            (950_000, 0, (Ordinary, Owned, 99), true),
+            (950_000, 0, (Ordinary, Owned, 100), false),
+            (950_000, 0, (Exempt, Owned, 0), false),
+            (995_000, 0, (Exempt, Owned, 0), true),
+            (995_000, 0, (Deletion, Owned, 0), false),
+            (1_000_000, 0, (Deletion, Owned, 0), true),
+            (940_000, 10_000, (Ordinary, Owned, 0), false),
+            (940_000, 10_000, (Ordinary, Replayed, 0), true),
+            (900_000, 0, (Ordinary, Replayed, 0), false),
+            (900_000, 0, (Ordinary, Replaying, 0), true),
+        ] {
+            let found = refuses(&budget, holding(values, tombstones), how);
+            assert_eq!(found, is_refused, "{values} {tombstones} {how:?}");
+        }
+    }
+
+    #[test]
+    fn the_limit_on_growth_counts_writes_and_not_the_slots_that_arrive() {
+        let mut budget = budget();
+        budget.set_grown_bytes_max(150);
+        assert!(!refuses(&budget, holding(500_000, 0), (Ordinary, Owned, 0)));
+        budget.note_growth(0, 100);
+        assert!(refuses(&budget, holding(100, 0), (Ordinary, Owned, 0)));
+    }
+
+    #[test]
+    fn the_overdraft_is_for_earlier_requests_and_runs_out() {
+        let mut budget = budget();
+        assert!(!budget.overdraft_covers(holding(0, 0), 1));
+        budget.open_overdraft(7);
+        assert!(budget.overdraft_applies_to(7) && !budget.overdraft_applies_to(8));
+        assert!(budget.overdraft_covers(holding(950_000, 0), 5_000));
+        assert!(!budget.overdraft_covers(holding(950_001, 0), 5_000));
+        budget.draw_overdraft(4_999);
+        assert!(!budget.overdraft_covers(holding(0, 0), 2));
+    }
+}

@@ -1,0 +1,39 @@
+//! The parts that must see every entry that is written or replayed, on behalf of the commands.
+
+mod capture;
+mod orphans;
+mod receipts;
+
+pub use capture::CaptureStep;
+pub use orphans::{OrphanCandidate, OrphanCandidates};
+pub use receipts::ReceiptCursor;
+
+use crate::store::{KeyHash, Observer};
+use capture::Captures;
+use receipts::ReceiptIndex;
+use scatterback_format::entry::Encoded;
+use scatterback_protocol::Slot;
+
+/// Passes each event on to all of them. They know nothing of each other.
+#[derive(Default)]
+pub(crate) struct Observers {
+    pub captures: Captures,
+    pub orphans: OrphanCandidates,
+    pub receipts: ReceiptIndex,
+}
+
+impl Observers {
+    pub fn forget_slot(&mut self, slot: Slot) {
+        self.orphans.forget_slot(slot);
+        self.captures.forget_slot(slot);
+    }
+}
+
+impl Observer for Observers {
+    #[inline]
+    fn observe(&mut self, hash: KeyHash, old: Option<Encoded>, new: Encoded) {
+        self.receipts.observe(hash, old, new);
+        self.orphans.observe(hash, old, new);
+        self.captures.observe(hash, old, new);
+    }
+}

@@ -1,0 +1,140 @@
+//! The paged collections that may be orphans: pages that no key refers to any more.
+//!
+//! A collection's pages become garbage when its key is deleted, replaced or expires, and none of
+//! those touches a page. The log sees every such event, since it sees each [`Kind::Root`] that is
+//! replaced. It notes the collection as a candidate, which the `keyspace` crate then checks against
+//! the collection's [`Kind::Anchor`]. So no live collection is ever visited to find the dead ones.
+//!
+//! The notes are in memory only. An anchor that is new to this log is therefore a candidate too: it
+//! may have been replayed after the last owner died with the work half done.
+
+use crate::store::{KeyHash, Observer};
+use scatterback_format::entry::{Encoded, Entry, Kind};
+use scatterback_protocol::Slot;
+use std::collections::BTreeSet;
+
+/// A paged collection that may have lost its key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct OrphanCandidate {
+    reason: Reason,
+    /// The slot that its pages are stored in.
+    pub slot: Slot,
+    /// The id that the keys of its pages and of its anchor contain.
+    pub collection: u64,
+}
+
+/// The reasons are in order of urgency, so that garbage does not wait behind all that a recovery has brought.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Reason {
+    RootReplaced,
+    AnchorIsNew,
+}
+
+/// The queue of collections to check, the most urgent first.
+#[derive(Default)]
+pub struct OrphanCandidates(BTreeSet<OrphanCandidate>);
+
+impl OrphanCandidates {
+    /// Whether there is nothing to check.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// The most urgent candidate. It stays in the queue until it is dismissed.
+    pub fn first(&self) -> Option<OrphanCandidate> {
+        self.0.first().copied()
+    }
+
+    /// The next candidate, passing over the others in this one's slot.
+    pub fn after_slot_of(&self, candidate: OrphanCandidate) -> Option<OrphanCandidate> {
+        use std::ops::Bound::{Excluded, Unbounded};
+        let last = OrphanCandidate {
+            collection: u64::MAX,
+            ..candidate
+        };
+        self.0.range((Excluded(last), Unbounded)).next().copied()
+    }
+
+    /// The collection is alive, or all its pages are deleted. Returns the next candidate.
+    pub fn dismiss(&mut self, candidate: OrphanCandidate) -> Option<OrphanCandidate> {
+        for reason in [Reason::RootReplaced, Reason::AnchorIsNew] {
+            self.0.remove(&OrphanCandidate {
+                reason,
+                ..candidate
+            });
+        }
+        self.0.range(candidate..).next().copied()
+    }
+
+    /// Notes that `new` has taken the place of `old`.
+    fn note(&mut self, old: Option<Entry>, new: Entry) {
+        let root_of = |entry: Entry| {
+            let id = entry.value.first_chunk().copied();
+            id.filter(|_| entry.kind == Kind::Root)
+        };
+        let mut candidate = |reason, id| {
+            self.0.insert(OrphanCandidate {
+                reason,
+                slot: new.slot,
+                collection: u64::from_le_bytes(id),
+            });
+        };
+        if let Some(id) = old.and_then(root_of).filter(|&id| Some(id) != root_of(new)) {
+            candidate(Reason::RootReplaced, id);
+        }
+        if new.kind == Kind::Anchor
+            && old.is_none_or(|old| old.kind != Kind::Anchor)
+            && let Some(&id) = new.key.last_chunk()
+        {
+            candidate(Reason::AnchorIsNew, id);
+        }
+    }
+
+    pub(super) fn forget_slot(&mut self, slot: Slot) {
+        for reason in [Reason::RootReplaced, Reason::AnchorIsNew] {
+            let [first, last] = [0, u64::MAX].map(|collection| OrphanCandidate {
+                reason,
+                slot,
+                collection,
+            });
+            self.0.extract_if(first..=last, |_| true).for_each(drop);
+        }
+    }
+}
+
+impl Observer for OrphanCandidates {
+    #[inline]
+    fn observe(&mut self, _: KeyHash, old: Option<Encoded>, new: Encoded) {
+        if new.kind() == Kind::Anchor || old.is_some_and(|old| old.kind() == Kind::Root) {
+            self.note(old.map(Encoded::decode), new.decode());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Write;
+    use crate::fixture::{Fixture, string};
+
+    #[test]
+    fn a_collection_is_a_candidate_when_its_root_goes_or_its_anchor_arrives() {
+        let mut it = Fixture::new();
+        let [first, second] = [1, 2].map(u64::to_le_bytes);
+        let write = |kind, key, value| Write {
+            kind,
+            ..string(key, value)
+        };
+        it.write(write(Kind::Root, b"key", &second));
+        it.write(write(Kind::Root, b"key", &second));
+        assert!(it.observers.orphans.is_empty());
+
+        it.write(write(Kind::Anchor, &first, b"other"));
+        it.write(Write::tombstone(b"key"));
+        let orphans = &mut it.observers.orphans;
+        let urgent = orphans.first().unwrap();
+        let next = orphans.dismiss(urgent).unwrap();
+        assert_eq!((urgent.collection, next.collection), (2, 1));
+        assert_eq!(orphans.dismiss(next), None);
+    }
+}

@@ -1,0 +1,309 @@
+//! One buffer: a segment of the log in memory, with the accounts that the cleaner goes by.
+//!
+//! ```text
+//! Head --close--+            +--> Compacting --> Closed
+//!               +--> Closed -+
+//! Side --join---+            +--> Victim --> removed
+//! ```
+
+use super::damage::{self, Verify};
+use super::region::{Region, prefetch};
+use scatterback_format::entry::{Encoded, Kind};
+use scatterback_protocol::{Seq, checksum};
+use std::ops::Range;
+
+const PREFETCH_BYTES: usize = 1024;
+
+/// Names a buffer. No id is used twice in one log, and later buffers have higher ids.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct BufferId(pub u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stage {
+    /// Clients' writes are appended to it.
+    Head,
+    /// It takes replayed entries or a merge's survivors, and is not in the log on disk until its
+    /// revision is done.
+    Side,
+    /// Nothing more is added. Once its last record is saved, the cleaner may choose it.
+    Closed,
+    /// Its entries are sliding towards its front.
+    Compacting,
+    /// A merge is moving its entries out, or has. It stays on disk until its revision is done.
+    Victim,
+}
+
+pub struct Buffer {
+    id: BufferId,
+    stage: Stage,
+    region: Region,
+    held: Range<usize>,
+    disk_bytes: usize,
+    matches_disk: bool,
+    live_bytes: usize,
+    live_entries: usize,
+    live_tombstones: usize,
+    highest_seq: Seq,
+    first_expiry_ms: u64,
+    dead_keys: Vec<u32>,
+    written_at: u64,
+    compacted_at: u64,
+    compactions: u32,
+    /// The checksum of the first so many bytes.
+    summed: (usize, u32),
+}
+
+impl Buffer {
+    pub(super) fn new(id: BufferId, stage: Stage, region: Region, clock: u64) -> Buffer {
+        Buffer {
+            id,
+            stage,
+            region,
+            held: 0..0,
+            disk_bytes: 0,
+            matches_disk: true,
+            live_bytes: 0,
+            live_entries: 0,
+            live_tombstones: 0,
+            highest_seq: Seq(0),
+            first_expiry_ms: u64::MAX,
+            dead_keys: Vec::new(),
+            written_at: clock,
+            compacted_at: clock,
+            compactions: 0,
+            summed: (0, 0),
+        }
+    }
+
+    pub fn id(&self) -> BufferId {
+        self.id
+    }
+
+    pub fn stage(&self) -> Stage {
+        self.stage
+    }
+
+    /// Whether the cleaner is moving its entries, so that it cannot be walked.
+    pub fn is_being_cleaned(&self) -> bool {
+        matches!(self.stage, Stage::Compacting | Stage::Victim)
+    }
+
+    /// The offsets whose memory has not been given back.
+    pub fn held(&self) -> Range<usize> {
+        self.held.clone()
+    }
+
+    /// The length of its replicas, which compaction leaves alone.
+    pub fn disk_bytes(&self) -> usize {
+        self.disk_bytes
+    }
+
+    pub fn live_bytes(&self) -> usize {
+        self.live_bytes
+    }
+
+    /// Unlike [`Self::live_bytes`], this does not rest on the lengths in headers, which may be
+    /// damaged. So it is what tells the cleaner that nothing is left.
+    pub fn live_entries(&self) -> usize {
+        self.live_entries
+    }
+
+    pub fn has_live_tombstones(&self) -> bool {
+        self.live_tombstones > 0
+    }
+
+    pub fn memory_garbage(&self) -> usize {
+        self.held.len() - self.live_bytes
+    }
+
+    pub fn disk_garbage(&self) -> usize {
+        self.disk_bytes - self.live_bytes
+    }
+
+    pub fn highest_seq(&self) -> Seq {
+        self.highest_seq
+    }
+
+    /// None of its live entries expires before this time.
+    pub fn first_expiry_ms(&self) -> u64 {
+        self.first_expiry_ms
+    }
+
+    /// The fingerprints of the keys whose overwritten or deleted values its replicas hold.
+    pub fn dead_keys(&self) -> &[u32] {
+        &self.dead_keys
+    }
+
+    /// What [`super::Buffers::clock`] was when it was last written to.
+    pub fn written_at(&self) -> u64 {
+        self.written_at
+    }
+
+    /// What [`super::Buffers::clock`] was when it was last written to or compacted.
+    pub fn compacted_at(&self) -> u64 {
+        self.compacted_at
+    }
+
+    /// How many compactions have finished. Each moves its entries.
+    pub fn compactions(&self) -> u32 {
+        self.compactions
+    }
+
+    /// What its replicas hold, or `None` once cleaning has moved its entries.
+    pub fn replica_bytes(&self) -> Option<&[u8]> {
+        self.matches_disk.then(|| &self.region[..self.held.end])
+    }
+
+    /// The entry's checksum is not checked: see [`Verify`].
+    #[inline]
+    pub fn entry(&self, offset: usize) -> Encoded<'_> {
+        Encoded::parse(&self.region[offset..self.held.end]).unwrap_or_else(|_| damage::stop())
+    }
+
+    /// Reads only what was added since the last call, which is best done while that is in the
+    /// cache.
+    pub fn checksum(&mut self) -> u32 {
+        let (length, sum) = self.summed;
+        let bytes = self.replica_bytes().expect("a side buffer is not cleaned");
+        self.summed = (bytes.len(), checksum::extend(sum, &bytes[length..]));
+        self.summed.1
+    }
+
+    /// Helps a walk that has just passed these bytes. The processor's own guesses stop at each
+    /// page's end, and lose track of walks that take turns.
+    #[inline]
+    pub fn prefetch_after(&self, passed: Range<usize>) {
+        let ahead = self.region.get(passed.start + PREFETCH_BYTES..);
+        let ahead = ahead.unwrap_or_default().iter();
+        ahead
+            .take(passed.len().min(PREFETCH_BYTES))
+            .step_by(64)
+            .for_each(prefetch);
+    }
+
+    /// Starts loading the place of these bytes, counted from its end, if writing there would miss
+    /// the cache.
+    #[inline]
+    pub fn prefetch_room(&self, bytes: Range<usize>) {
+        self.region
+            .prefetch_fresh(self.held.end + bytes.start..self.held.end + bytes.end);
+    }
+
+    pub fn close_head(&mut self) {
+        self.change_stage(Stage::Head, Stage::Closed);
+        self.region.trim(self.held.end);
+    }
+
+    /// Nothing more will be added to this side buffer. Returns its checksum.
+    pub fn finish_side(&mut self) -> u32 {
+        assert_eq!(self.stage, Stage::Side);
+        let checksum = self.checksum();
+        self.region.trim(self.held.end);
+        checksum
+    }
+
+    /// This side buffer is now part of the log on disk.
+    pub fn join_disk_log(&mut self) {
+        self.change_stage(Stage::Side, Stage::Closed);
+    }
+
+    pub fn begin_compaction(&mut self) {
+        self.change_stage(Stage::Closed, Stage::Compacting);
+        self.matches_disk = false;
+    }
+
+    pub fn end_compaction(&mut self, clock: u64) {
+        self.change_stage(Stage::Compacting, Stage::Closed);
+        self.compacted_at = clock;
+        self.compactions += 1;
+    }
+
+    pub fn begin_merge(&mut self) {
+        self.change_stage(Stage::Closed, Stage::Victim);
+        self.matches_disk = false;
+    }
+
+    /// A walk through all its entries has found this.
+    pub fn set_first_expiry_ms(&mut self, at_ms: u64) {
+        self.first_expiry_ms = at_ms;
+    }
+
+    #[cfg(test)]
+    pub fn flip(&mut self, bit: usize) {
+        self.region[bit / 8] ^= 1 << (bit % 8);
+    }
+
+    /// The memory from `offset` on, untouched.
+    pub(super) fn bytes_at(&self, offset: usize) -> &[u8] {
+        &self.region[offset..]
+    }
+
+    /// Adds a live entry of `bytes`, which `fill` writes, and returns its offset.
+    #[inline]
+    pub(super) fn push(&mut self, bytes: usize, clock: u64, fill: impl FnOnce(&mut [u8])) -> usize {
+        assert!(matches!(self.stage, Stage::Head | Stage::Side));
+        let offset = self.held.end;
+        self.prefetch_after(offset..offset + bytes);
+        fill(self.region.fresh(offset..offset + bytes));
+        self.held.end += bytes;
+        let entry = self.entry(offset);
+        let (seq, kind, expiry) = (entry.seq(), entry.kind(), entry.expires_at_ms());
+        self.highest_seq = self.highest_seq.max(seq);
+        self.first_expiry_ms = self.first_expiry_ms.min(expiry.unwrap_or(u64::MAX));
+        self.live_tombstones += usize::from(kind == Kind::Tombstone);
+        self.live_bytes += bytes;
+        self.live_entries += 1;
+        self.disk_bytes += bytes;
+        (self.written_at, self.compacted_at) = (clock, clock);
+        offset
+    }
+
+    /// Counts the entry at `offset` as garbage. If it is a value, `dead_key` is noted. Returns how
+    /// much memory that note took.
+    #[inline]
+    pub(super) fn mark_dead(&mut self, offset: usize, dead_key: Option<u32>) -> usize {
+        let entry = self.entry(offset);
+        let (bytes, kind) = (entry.len(), entry.kind());
+        // The key of a value that passed for a tombstone would not be noted, and so the value could
+        // return after a crash.
+        if kind == Kind::Tombstone {
+            entry.verified();
+        }
+        self.live_bytes = (self.live_bytes.checked_sub(bytes)).unwrap_or_else(|| damage::stop());
+        self.live_entries -= 1;
+        let before = self.dead_key_bytes();
+        if kind == Kind::Tombstone {
+            self.live_tombstones -= 1;
+        } else if let Some(fingerprint) = dead_key {
+            if self.dead_keys.len() == self.dead_keys.capacity() {
+                self.dead_keys.reserve_exact(self.dead_keys.len() / 4 + 4);
+            }
+            self.dead_keys.push(fingerprint);
+        }
+        self.dead_key_bytes() - before
+    }
+
+    pub(super) fn dead_key_bytes(&self) -> usize {
+        self.dead_keys.capacity() * size_of::<u32>()
+    }
+
+    /// Moves an entry towards the front, over garbage.
+    #[inline]
+    pub(super) fn slide(&mut self, entry: Range<usize>, to: usize) {
+        assert!(self.stage == Stage::Compacting && to <= entry.start);
+        self.region.copy_within(entry, to);
+    }
+
+    /// Gives back all memory outside `keep`, and returns how much that was.
+    pub(super) fn shrink(&mut self, keep: Range<usize>) -> usize {
+        self.region.shrink(self.held(), keep.clone());
+        let freed = self.held.len() - keep.len();
+        self.held = keep;
+        freed
+    }
+
+    fn change_stage(&mut self, from: Stage, to: Stage) {
+        assert_eq!(self.stage, from, "{:?} cannot become {to:?}", self.id);
+        self.stage = to;
+    }
+}

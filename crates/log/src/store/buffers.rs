@@ -1,0 +1,279 @@
+//! All buffers of one log, and the compact locations by which the index refers into them.
+
+use super::buffer::{Buffer, BufferId, Stage};
+use super::page_pool::PagePool;
+use super::region::Region;
+use scatterback_format::entry::Encoded;
+use std::collections::BTreeMap;
+use std::ops::{Index, IndexMut, Range};
+
+const HANDLE_IS_STALE: &str = "no handle outlives its buffer";
+
+/// A buffer's place in [`Buffers`]. Places are reused, so that they fit in few bits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Handle(usize);
+
+/// A handle and an offset, packed into [`Buffers::location_bits`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Location(pub(super) u64);
+
+pub struct Buffers {
+    places: Vec<Option<Buffer>>,
+    vacant: Vec<Handle>,
+    handles: BTreeMap<BufferId, Handle>,
+    next_id: BufferId,
+    segment_bytes: usize,
+    offset_bits: u32,
+    handle_bits: u32,
+    held_bytes: usize,
+    dead_key_bytes: usize,
+    page_pool: PagePool,
+    clock: u64,
+}
+
+impl Buffers {
+    pub fn new(memory_bytes: usize, segment_bytes: usize) -> Buffers {
+        // Compacted buffers are smaller than a segment, so there can be several times as many.
+        let handles = 4 * (memory_bytes / segment_bytes) + 1024;
+        Buffers {
+            places: Vec::new(),
+            vacant: Vec::new(),
+            handles: BTreeMap::new(),
+            next_id: BufferId(1),
+            segment_bytes,
+            offset_bits: segment_bytes.next_power_of_two().ilog2(),
+            handle_bits: handles.next_power_of_two().ilog2(),
+            held_bytes: 0,
+            dead_key_bytes: 0,
+            page_pool: PagePool::new(segment_bytes),
+            clock: 0,
+        }
+    }
+
+    pub fn segment_bytes(&self) -> usize {
+        self.segment_bytes
+    }
+
+    /// The cleaner gives memory back in steps of this size.
+    pub fn release_step_bytes(&self) -> usize {
+        self.segment_bytes.div_ceil(32)
+    }
+
+    /// The memory that the entries of all buffers take, garbage included.
+    pub fn held_bytes(&self) -> usize {
+        self.held_bytes
+    }
+
+    /// The memory that all lists of [`Buffer::dead_keys`] take.
+    pub fn dead_key_bytes(&self) -> usize {
+        self.dead_key_bytes
+    }
+
+    /// The bytes ever appended to a head. This is the cleaner's measure of time.
+    pub fn clock(&self) -> u64 {
+        self.clock
+    }
+
+    pub fn advance_clock(&mut self, appended_bytes: usize) {
+        self.clock += appended_bytes as u64;
+    }
+
+    pub fn page_pool(&mut self) -> &mut PagePool {
+        &mut self.page_pool
+    }
+
+    pub fn count(&self) -> usize {
+        self.handles.len()
+    }
+
+    pub fn spare_handles(&self) -> usize {
+        (1 << self.handle_bits) - self.count()
+    }
+
+    /// A range that holds the id of every buffer that has been opened so far.
+    pub fn ids(&self) -> Range<BufferId> {
+        BufferId(0)..self.next_id
+    }
+
+    pub fn find(&self, id: BufferId) -> Option<Handle> {
+        self.handles.get(&id).copied()
+    }
+
+    pub fn get(&self, id: BufferId) -> Option<&Buffer> {
+        Some(&self[self.find(id)?])
+    }
+
+    /// The oldest buffer among these ids. A walk that goes by ids survives buffers coming and
+    /// going.
+    pub fn first_of(&self, ids: Range<BufferId>) -> Option<Handle> {
+        self.handles.range(ids).next().map(|(_, &handle)| handle)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (Handle, &Buffer)> {
+        (0..)
+            .zip(&self.places)
+            .filter_map(|(place, buffer)| Some((Handle(place), buffer.as_ref()?)))
+    }
+
+    /// Adds up some measure of these buffers.
+    pub fn sum(&self, handles: &[Handle], measure: impl Fn(&Buffer) -> usize) -> usize {
+        handles.iter().map(|&handle| measure(&self[handle])).sum()
+    }
+
+    /// An entry from a log with larger segments gets a buffer to itself.
+    pub fn open(&mut self, stage: Stage, first_entry_bytes: usize) -> Handle {
+        assert!(self.spare_handles() > 0);
+        let handle = self.vacant.pop().unwrap_or_else(|| {
+            self.places.push(None);
+            Handle(self.places.len() - 1)
+        });
+        let id = self.next_id;
+        self.next_id.0 += 1;
+        self.handles.insert(id, handle);
+        let bytes = self.segment_bytes.max(first_entry_bytes);
+        let pages = self.page_pool.take(bytes);
+        let region = pages.map_or_else(|| Region::new(bytes), Region::from);
+        self.places[handle.0] = Some(Buffer::new(id, stage, region, self.clock));
+        handle
+    }
+
+    #[inline]
+    pub fn has_room(&self, handle: Handle, bytes: usize) -> bool {
+        self[handle].held().end + bytes <= self.segment_bytes
+    }
+
+    /// Returns the last of `sides` if it has room, and otherwise opens a new last one.
+    #[inline]
+    pub fn side_with_room(&mut self, sides: &mut Vec<Handle>, bytes: usize) -> Handle {
+        if let Some(&last) = sides.last() {
+            if self.has_room(last, bytes) {
+                return last;
+            }
+            self[last].finish_side();
+        }
+        *sides.push_mut(self.open(Stage::Side, bytes))
+    }
+
+    /// Gives back all of a buffer's memory outside `keep`.
+    pub fn shrink(&mut self, handle: Handle, keep: Range<usize>) {
+        self.held_bytes -= self[handle].shrink(keep);
+    }
+
+    /// The buffer has left the log on disk, or will never join it.
+    pub fn remove(&mut self, handle: Handle) {
+        let buffer = self.places[handle.0].take().expect(HANDLE_IS_STALE);
+        assert!(buffer.live_entries() == 0 && buffer.held().is_empty());
+        self.dead_key_bytes -= buffer.dead_key_bytes();
+        self.handles.remove(&buffer.id());
+        self.vacant.push(handle);
+    }
+
+    #[inline]
+    pub fn location(&self, handle: Handle, offset: usize) -> Location {
+        Location((handle.0 as u64) << self.offset_bits | offset as u64)
+    }
+
+    #[inline]
+    pub fn unpack(&self, Location(packed): Location) -> (Handle, usize) {
+        (
+            Handle((packed >> self.offset_bits) as usize),
+            (packed & ((1 << self.offset_bits) - 1)) as usize,
+        )
+    }
+
+    pub(super) fn location_bits(&self) -> u32 {
+        self.offset_bits + self.handle_bits
+    }
+
+    #[inline]
+    pub(super) fn entry(&self, location: Location) -> Encoded<'_> {
+        let (handle, offset) = self.unpack(location);
+        self[handle].entry(offset)
+    }
+
+    /// The memory from an entry on, untouched.
+    pub(super) fn bytes_at(&self, location: Location) -> &[u8] {
+        let (handle, offset) = self.unpack(location);
+        self[handle].bytes_at(offset)
+    }
+
+    /// Adds a live entry of `bytes`, which `fill` writes.
+    #[inline]
+    pub(super) fn push(
+        &mut self,
+        handle: Handle,
+        bytes: usize,
+        fill: impl FnOnce(&mut [u8]),
+    ) -> Location {
+        self.held_bytes += bytes;
+        let clock = self.clock;
+        let offset = self[handle].push(bytes, clock, fill);
+        self.location(handle, offset)
+    }
+
+    /// Adds a live copy of an entry to another buffer, and counts the original as garbage.
+    #[inline]
+    pub(super) fn transfer(&mut self, from: Location, to: Handle) -> Location {
+        let (source, offset) = self.unpack(from);
+        let Ok([Some(source), Some(target)]) = self.places.get_disjoint_mut([source.0, to.0])
+        else {
+            unreachable!("an entry moves between two buffers that exist");
+        };
+        let entry = source.entry(offset);
+        self.held_bytes += entry.len();
+        let copy_at = target.push(entry.len(), self.clock, |out| {
+            entry.copy_to(entry.assignment(), out)
+        });
+        source.mark_dead(offset, None);
+        self.location(to, copy_at)
+    }
+
+    /// The index no longer refers to this entry. `dead_key` is the fingerprint of its key, if a
+    /// tombstone may have to hide it.
+    #[inline]
+    pub(super) fn mark_dead(&mut self, location: Location, dead_key: Option<u32>) {
+        let (handle, offset) = self.unpack(location);
+        self.dead_key_bytes += self[handle].mark_dead(offset, dead_key);
+    }
+}
+
+impl Index<Handle> for Buffers {
+    type Output = Buffer;
+
+    #[inline]
+    fn index(&self, handle: Handle) -> &Buffer {
+        self.places[handle.0].as_ref().expect(HANDLE_IS_STALE)
+    }
+}
+
+impl IndexMut<Handle> for Buffers {
+    #[inline]
+    fn index_mut(&mut self, handle: Handle) -> &mut Buffer {
+        self.places[handle.0].as_mut().expect(HANDLE_IS_STALE)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_handle_is_used_again_and_an_id_never() {
+        let mut buffers = Buffers::new(1 << 20, 4 << 10);
+        let first = buffers.open(Stage::Side, 1);
+        let first_id = buffers[first].id();
+        buffers.remove(first);
+        let second = buffers.open(Stage::Side, 1);
+        assert_eq!(second, first);
+        assert!(buffers[second].id() > first_id && buffers.find(first_id).is_none());
+        assert_eq!(buffers.first_of(buffers.ids()), Some(second));
+    }
+
+    #[test]
+    #[should_panic(expected = "cannot become Victim")]
+    fn a_buffer_that_is_not_on_disk_yet_cannot_be_merged() {
+        let mut buffers = Buffers::new(1 << 20, 4 << 10);
+        let side = buffers.open(Stage::Side, 1);
+        buffers[side].begin_merge();
+    }
+}

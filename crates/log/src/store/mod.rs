@@ -1,0 +1,383 @@
+//! The entries in memory: the buffers that hold them, and the index that finds them.
+//!
+//! An entry is *live* while the index refers to it, and garbage afterwards. Each buffer counts its
+//! live entries, so the index and the buffers must change together. [`Store`] owns both, and lends
+//! the index out only for reading.
+
+mod buffer;
+mod buffers;
+pub(crate) mod damage;
+mod index;
+mod page_pool;
+mod region;
+mod table;
+
+pub use buffer::BufferId;
+pub(crate) use buffer::{Buffer, Stage};
+pub(crate) use buffers::{Buffers, Handle, Location};
+pub(crate) use index::{ENTRY_BYTES_AVERAGE, Found, Index, KeyHash, Tally};
+pub use index::{SlotState, hidden_tag};
+
+use crate::Config;
+use crate::memory::Footprint;
+use crate::turn::Turn;
+use damage::Verify;
+use region::prefetch;
+use scatterback_format::entry::{Encoded, Entry, Kind, Write};
+use scatterback_protocol::{AssignmentId, Slot};
+use std::ops::Range;
+use table::Table;
+
+const PREFETCH_KEYS: usize = 16;
+const CACHE_LINE_BYTES: usize = 64;
+
+pub(crate) struct Store {
+    buffers: Buffers,
+    index: Index,
+    /// The index tables of dropped slots. Their entries still count as live in their buffers.
+    dropped: Vec<Table>,
+}
+
+/// Is told of each entry that is about to become the newest of its key.
+pub(crate) trait Observer {
+    fn observe(&mut self, hash: KeyHash, old: Option<Encoded>, new: Encoded);
+}
+
+/// An entry that a walk through a buffer has met, and that may be live or garbage.
+/// [`Store::find_live`] tells which.
+#[derive(Clone, Copy)]
+pub(crate) struct Lookup {
+    pub hash: KeyHash,
+    pub location: Location,
+    pub bytes: usize,
+}
+
+impl Store {
+    pub fn new(config: Config) -> Store {
+        let buffers = Buffers::new(config.memory_bytes, config.segment_bytes);
+        Store {
+            index: Index::new(config.hash_seed, buffers.location_bits()),
+            buffers,
+            dropped: Vec::new(),
+        }
+    }
+
+    #[inline]
+    pub fn index(&self) -> &Index {
+        &self.index
+    }
+
+    #[inline]
+    pub fn buffers(&self) -> &Buffers {
+        &self.buffers
+    }
+
+    /// The methods that make an entry live or dead are private to this module, so the borrower
+    /// cannot put the buffers at odds with the index.
+    #[inline]
+    pub fn buffers_mut(&mut self) -> &mut Buffers {
+        &mut self.buffers
+    }
+
+    #[inline]
+    pub fn footprint(&self) -> Footprint {
+        let total = self.index.total();
+        Footprint {
+            entry_bytes: total.bytes as usize,
+            tombstone_bytes: total.tombstone_memory_bytes(),
+            index_bytes: self.index.memory_bytes(),
+            index_average_bytes: self.index.average_bytes(),
+            buffer_bytes: self.buffers.held_bytes(),
+            dead_key_bytes: self.buffers.dead_key_bytes(),
+            tombstones_must_stay: !self.index.all_owned(),
+        }
+    }
+
+    // Slots.
+
+    pub fn assign(&mut self, slot: Slot, assignment: AssignmentId, state: SlotState) {
+        self.index.assign(slot, assignment, state);
+    }
+
+    /// Forgets the slot at once. Its entries become garbage in [`Self::release_dropped`].
+    pub fn unassign(&mut self, slot: Slot) {
+        self.dropped.extend(self.index.unassign(slot));
+    }
+
+    /// Counts some entries of dropped slots as garbage, and returns whether there were any. No
+    /// cleaning may be done until this returns false.
+    pub fn release_dropped(&mut self) -> bool {
+        let had_dropped = !self.dropped.is_empty();
+        let mut turn = Turn::shortest();
+        while let Some(table) = self.dropped.pop_if(|_| !turn.is_over()) {
+            for (_, location) in table.iter_from(None) {
+                self.buffers.mark_dead(location, None);
+                turn.look_up(1);
+            }
+            turn.look_up(1);
+        }
+        had_dropped
+    }
+
+    /// Prepares the index for a replay that will bring the slot to about so many entries.
+    pub fn expect_entries(&mut self, slot: Slot, entries: u64) {
+        if entries > 0 && self.index.assignment(slot).is_some() {
+            let entries = entries.try_into().unwrap_or(u32::MAX);
+            self.index.expect(slot, entries);
+        }
+    }
+
+    // Reading.
+
+    /// The entry's checksum is not checked: see [`Verify`].
+    #[inline]
+    pub fn entry(&self, location: Location) -> Encoded<'_> {
+        self.buffers.entry(location)
+    }
+
+    #[inline]
+    pub fn find(&self, hash: KeyHash, key: &[u8]) -> Option<Found> {
+        self.index.find(hash, |location| {
+            let entry = self.entry(location);
+            // Another key with the same hash is rare, and may be this key with a flipped bit.
+            entry.key() == key || entry.verified().key() == key
+        })
+    }
+
+    /// Where the key's newest entry is.
+    #[inline]
+    pub fn locate(&self, slot: Slot, key: &[u8]) -> Option<Location> {
+        Some(self.find(self.index.hash(slot, key), key)?.location)
+    }
+
+    /// The key's newest entry, with its checksum checked.
+    #[inline]
+    pub fn get(&self, slot: Slot, key: &[u8]) -> Option<Encoded<'_>> {
+        Some(self.entry(self.locate(slot, key)?).verified())
+    }
+
+    /// Visits about `count` of the slot's live entries from the hash `cursor` on, and returns the
+    /// hash to go on from.
+    pub fn scan<'a>(
+        &'a self,
+        slot: Slot,
+        cursor: u32,
+        count: usize,
+        mut visit: impl FnMut(Encoded<'a>),
+    ) -> Option<u32> {
+        self.index.scan(slot, cursor, count, |_, location| {
+            visit(self.entry(location).verified())
+        })
+    }
+
+    /// As [`Self::scan`], but an entry with a hidden key is not read, and is visited as `None`.
+    pub fn scan_visible<'a>(
+        &'a self,
+        slot: Slot,
+        cursor: u32,
+        count: usize,
+        mut visit: impl FnMut(Option<Encoded<'a>>),
+    ) -> Option<u32> {
+        let hidden_bit = self.index.hidden_bit();
+        self.index.scan(slot, cursor, count, |hash, location| {
+            visit((hash & hidden_bit == 0).then(|| self.entry(location).verified()))
+        })
+    }
+
+    /// The size of the values that these writes would turn into garbage.
+    pub fn replaced_bytes(&self, slot: Slot, writes: &[Write]) -> usize {
+        let locate = |write: &Write| self.locate(slot, write.key);
+        let mut replaced: Vec<_> = writes.iter().filter_map(locate).collect();
+        replaced.sort_unstable_by_key(|location| location.0);
+        replaced.dedup();
+        let entries = replaced.into_iter().map(|location| self.entry(location));
+        entries
+            .filter(|entry| entry.kind() != Kind::Tombstone)
+            .map(|entry| entry.len())
+            .sum()
+    }
+
+    /// A lookup is a chain of cache misses. This takes each step for all the keys, so that their
+    /// misses overlap.
+    pub fn prefetch(&self, keys: &[&[u8]]) {
+        for keys in keys.chunks(PREFETCH_KEYS) {
+            let hashes: [_; PREFETCH_KEYS] = std::array::from_fn(|at| {
+                keys.get(at).map(|key| self.index.hash(Slot::of(key), key))
+            });
+            for &hash in hashes.iter().flatten() {
+                self.index.prefetch(hash);
+            }
+            let entries = hashes.map(|hash| Some(self.buffers.bytes_at(self.guess(hash?)?)));
+            // Three cache lines are all of a small entry.
+            for line in 0..3 {
+                let starts = entries.iter().flatten();
+                starts
+                    .filter_map(|bytes| bytes.get(line * CACHE_LINE_BYTES))
+                    .for_each(prefetch);
+            }
+        }
+    }
+
+    /// As [`Self::prefetch`], and then visits what is probably each key's entry.
+    pub fn peek<'a, 'k>(
+        &'a self,
+        keys: impl Iterator<Item = (Slot, &'k [u8])>,
+        mut visit: impl FnMut(usize, Entry<'a>),
+    ) {
+        let hashes: Vec<_> = keys.map(|(slot, key)| self.index.hash(slot, key)).collect();
+        hashes.iter().for_each(|&hash| self.index.prefetch(hash));
+        let locate = |(position, &hash)| Some((position, self.guess(hash)?));
+        let mut found = Vec::with_capacity(hashes.len());
+        found.extend(hashes.iter().enumerate().filter_map(locate));
+        let lines = |bytes: &'a [u8]| bytes.iter().step_by(CACHE_LINE_BYTES);
+        for &(_, location) in &found {
+            let bytes = self.buffers.bytes_at(location);
+            lines(bytes).take(4).for_each(prefetch);
+        }
+        for &(_, location) in &found {
+            let bytes = self.entry(location).bytes();
+            lines(bytes).take(12).skip(4).for_each(prefetch);
+        }
+        for (position, location) in found {
+            visit(position, self.entry(location).decode());
+        }
+    }
+
+    /// The first entry with this hash, whatever its key.
+    #[inline]
+    fn guess(&self, hash: KeyHash) -> Option<Location> {
+        Some(self.index.find(hash, |_| true)?.location)
+    }
+
+    // Writing.
+
+    /// Adds an entry of `bytes`, which `fill` writes, to the end of a buffer. The caller must pass
+    /// it to [`Self::link`]. These are two steps so that a prefetch of the index has time to work.
+    #[inline]
+    pub fn push(&mut self, buffer: Handle, bytes: usize, fill: impl FnOnce(&mut [u8])) -> Location {
+        self.buffers.push(buffer, bytes, fill)
+    }
+
+    /// Makes the entry at `location` the newest of its key, in place of `old`.
+    #[inline]
+    pub fn link(
+        &mut self,
+        hash: KeyHash,
+        old: Option<Found>,
+        location: Location,
+        observer: &mut impl Observer,
+    ) {
+        let new_entry = self.buffers.entry(location);
+        let new = Tally::of(new_entry);
+        let Some(old) = old else {
+            observer.observe(hash, None, new_entry);
+            return self.index.insert(hash, location, new);
+        };
+        let old_entry = self.buffers.entry(old.location);
+        // A recovery picks the entry with the highest number, and so must agree with the index.
+        assert!(
+            old_entry.seq() < new_entry.seq() || old_entry.verified().seq() < new_entry.seq(),
+            "an entry replaces only an older one"
+        );
+        observer.observe(hash, Some(old_entry), new_entry);
+        let replaced = Tally::of(old_entry);
+        self.buffers
+            .mark_dead(old.location, Some(hash.fingerprint()));
+        self.index.replace(hash, old, replaced, location, new);
+    }
+
+    // Cleaning.
+
+    /// Checks the entry even if it turns out to be garbage, since a damaged key makes a live entry
+    /// look dead.
+    #[inline]
+    pub fn start_lookup(&self, location: Location) -> Lookup {
+        let entry = self.entry(location).verified();
+        Lookup {
+            hash: self.index.hash(entry.slot(), entry.key()),
+            location,
+            bytes: entry.len(),
+        }
+    }
+
+    /// Prepares a batch for [`Self::find_live`]. A prefetch stalls while its page is looked up, and
+    /// only the stalls of neighbouring prefetches overlap.
+    pub fn prepare_lookups(&self, batch: &[Lookup]) {
+        assert!(
+            self.dropped.is_empty(),
+            "the entries of a dropped slot would pass for garbage while they count as live"
+        );
+        for lookup in batch {
+            self.index.prefetch(lookup.hash);
+        }
+    }
+
+    /// An entry is live if the index refers to it, so no keys need comparing.
+    #[inline]
+    pub fn find_live(&self, lookup: Lookup) -> Option<Found> {
+        let is_same = |location| location == lookup.location;
+        self.index.find(lookup.hash, is_same)
+    }
+
+    /// Moves a live entry to the end of another buffer.
+    #[inline]
+    pub fn transfer(&mut self, hash: KeyHash, found: Found, to: Handle) {
+        let location = self.buffers.transfer(found.location, to);
+        self.index.relocate(hash, found, location);
+    }
+
+    /// Moves a live entry, which is at `from` in its buffer, over the garbage in front of it.
+    #[inline]
+    pub fn slide(&mut self, hash: KeyHash, found: Found, from: Range<usize>, to: usize) {
+        let (buffer, _) = self.buffers.unpack(found.location);
+        self.buffers[buffer].slide(from, to);
+        let location = self.buffers.location(buffer, to);
+        self.index.relocate(hash, found, location);
+    }
+
+    /// Turns a live entry into garbage, and leaves its key without any.
+    pub fn remove(&mut self, hash: KeyHash, found: Found) {
+        let entry = Tally::of(self.entry(found.location));
+        self.index.remove(hash, found, entry);
+        self.buffers.mark_dead(found.location, None);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::fixture::{Fixture, SLOT};
+
+    #[test]
+    fn an_overwrite_turns_the_old_value_into_garbage_and_notes_its_key() {
+        let mut it = Fixture::new();
+        it.set(b"key", b"old");
+        it.set(b"key", b"new");
+        assert_eq!(it.value(b"key"), Some(&b"new"[..]));
+        let fingerprint = it.store.index().hash(SLOT, b"key").fingerprint();
+        let head = &it.store.buffers()[it.tail.head().unwrap()];
+        assert_eq!(head.live_entries(), 1);
+        assert_eq!(head.memory_garbage(), head.live_bytes());
+        assert_eq!(head.dead_keys(), [fingerprint]);
+    }
+
+    #[test]
+    fn a_dropped_slot_is_gone_at_once_and_becomes_garbage_later() {
+        let mut it = Fixture::new();
+        it.set(b"key", b"value");
+        let head = it.tail.head().unwrap();
+        it.store.unassign(SLOT);
+        assert_eq!(it.value(b"key"), None);
+        assert_eq!(it.store.buffers()[head].live_entries(), 1);
+        assert!(it.store.release_dropped() && !it.store.release_dropped());
+        assert_eq!(it.store.buffers()[head].live_entries(), 0);
+    }
+
+    #[test]
+    #[should_panic(expected = "would pass for garbage")]
+    fn nothing_is_cleaned_before_dropped_slots_are_released() {
+        let mut it = Fixture::new();
+        it.set(b"key", b"value");
+        it.store.unassign(SLOT);
+        it.store.prepare_lookups(&[]);
+    }
+}

@@ -1,0 +1,215 @@
+//! A small hash table of locations, kept in the order of their hashes.
+//!
+//! A cell is eight bytes: as much of the key's hash as fits, above a location. A hash's *home*
+//! grows with the hash, and each cell lies at its home or is pushed to the right by smaller ones.
+//! The order gives three things: a table may have any size, so it grows in small steps and stays
+//! full; it is rebuilt or split in one pass that reads no keys; and a hash is a cursor that
+//! survives both.
+
+use super::buffers::Location;
+use super::region::prefetch;
+use scatterback_probes::Stopwatch;
+
+/// Sorts last, so that one comparison ends a probe.
+const EMPTY: u64 = u64::MAX;
+/// Cells past the last home, for those pushed off the end.
+const OVERFLOW_CELLS: usize = 4;
+
+pub struct Table {
+    cells: Vec<u64>,
+    /// How many of the cells a hash can be at home in. The rest are overflow.
+    homes: u32,
+    count: u32,
+    /// All hashes here begin with the same so many bits.
+    depth: u32,
+    location_bits: u32,
+}
+
+impl Table {
+    pub fn new(location_bits: u32) -> Table {
+        Table {
+            cells: Vec::new(),
+            homes: 0,
+            count: 0,
+            depth: 0,
+            location_bits: location_bits.max(32),
+        }
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        size_of::<Table>() + self.cells.capacity() * size_of::<u64>()
+    }
+
+    #[inline]
+    pub fn prefetch(&self, hash: u32) {
+        let home = self.home(self.tag(hash));
+        // A probe often runs on into the next cache line.
+        [home, home + 7]
+            .into_iter()
+            .filter_map(|at| self.cells.get(at))
+            .for_each(prefetch);
+    }
+
+    /// The position and location of the first cell that may have this hash and that `accept`s.
+    #[inline]
+    pub fn find(
+        &self,
+        hash: u32,
+        mut accept: impl FnMut(Location) -> bool,
+    ) -> Option<(usize, Location)> {
+        let tag = self.tag(hash);
+        let start = self.lower_bound(tag);
+        let cells = (start..).zip(&self.cells[start..]);
+        cells
+            .take_while(|&(_, &cell)| cell != EMPTY && self.tag_of(cell) == tag)
+            .map(|(position, &cell)| (position, self.location_of(cell)))
+            .find(|&(_, location)| accept(location))
+    }
+
+    pub fn replace(&mut self, position: usize, location: Location) {
+        self.cells[position] = self.tag_of(self.cells[position]) | location.0;
+    }
+
+    /// While its share of the `expected` hashes is still to come, it grows sooner and in larger
+    /// steps. Growing to that size at once would have all tables do so in the same turn.
+    #[inline]
+    pub fn insert(&mut self, hash: u32, location: Location, expected: u32) {
+        let share = expected >> self.depth;
+        let is_early = self.homes < share.saturating_add(share / 4);
+        if self.count
+            >= if is_early {
+                self.homes / 2
+            } else {
+                self.homes - self.homes / 8
+            }
+        {
+            let room = share.min(self.count * 4).max(self.count);
+            let count = self.count;
+            *self = Stopwatch::IndexGrowth.time(|| Table {
+                count,
+                ..self.rebuilt(self.depth, &self.cells, room)
+            });
+        }
+        let tag = self.tag(hash);
+        let mut carried = tag | location.0;
+        self.count += 1;
+        let start = self.lower_bound(tag);
+        for cell in &mut self.cells[start..] {
+            carried = std::mem::replace(cell, carried);
+            if carried == EMPTY {
+                return;
+            }
+        }
+        self.overflow(carried);
+    }
+
+    pub fn remove(&mut self, mut position: usize) {
+        while let Some(&next) = self.cells.get(position + 1)
+            && next != EMPTY
+            && self.home(self.tag_of(next)) <= position
+        {
+            self.cells[position] = next;
+            position += 1;
+        }
+        self.cells[position] = EMPTY;
+        self.count -= 1;
+        if self.count + 2 < self.homes * 3 / 5 {
+            *self = self.rebuilt(self.depth, &self.cells, self.count);
+        }
+    }
+
+    /// Moves the upper half of this table's range of hashes to a new table.
+    pub fn split(&mut self) -> Table {
+        let is_upper = |&cell: &u64| cell != EMPTY && cell << self.depth >> 63 == 1;
+        let middle = self
+            .cells
+            .iter()
+            .position(is_upper)
+            .unwrap_or(self.cells.len());
+        let (lower, upper) = self.cells.split_at(middle);
+        let lower_count = lower.iter().filter(|&&cell| cell != EMPTY).count() as u32;
+        let upper = self.rebuilt(self.depth + 1, upper, self.count - lower_count);
+        *self = self.rebuilt(self.depth + 1, lower, lower_count);
+        upper
+    }
+
+    /// Whether a split would leave enough bits of hash to spread cells over homes.
+    pub fn can_split(&self) -> bool {
+        self.depth + self.location_bits < 56
+    }
+
+    /// The hashes, as far as they are kept, and locations in order: from `hash` on, or all.
+    pub fn iter_from(&self, hash: Option<u32>) -> impl Iterator<Item = (u32, Location)> {
+        let start = hash.map_or(0, |hash| self.lower_bound(self.tag(hash)));
+        let cells = self.cells[start..].iter().filter(|&&cell| cell != EMPTY);
+        cells.map(|&cell| ((self.tag_of(cell) >> 32) as u32, self.location_of(cell)))
+    }
+
+    /// The lowest hash above this table's range, in which `hash` lies.
+    pub fn end(&self, hash: u32) -> Option<u32> {
+        (hash | u32::MAX >> self.depth).checked_add(1)
+    }
+
+    /// A table of the occupied `cells`, which `count` of them make about two thirds full.
+    fn rebuilt(&self, depth: u32, cells: &[u64], count: u32) -> Table {
+        // Tables fill at the same rate, so they differ in size by chance, or all would grow at
+        // once.
+        let chance = cells
+            .iter()
+            .take(8)
+            .fold(0, |sum, cell| sum ^ (cell >> self.location_bits)) as u32
+            % 16;
+        let homes = count + count * (22 + chance) / 64 + 2;
+        let mut table = Table {
+            cells: vec![EMPTY; homes as usize + OVERFLOW_CELLS],
+            homes,
+            count,
+            depth,
+            ..*self
+        };
+        let mut next = 0;
+        for &cell in cells.iter().filter(|&&cell| cell != EMPTY) {
+            next = next.max(table.home(table.tag_of(cell)));
+            match table.cells.get_mut(next) {
+                Some(place) => *place = cell,
+                None => table.overflow(cell),
+            }
+            next += 1;
+        }
+        table
+    }
+
+    #[cold]
+    fn overflow(&mut self, cell: u64) {
+        self.cells.reserve_exact(OVERFLOW_CELLS);
+        self.cells.push(cell);
+        self.cells
+            .resize(self.cells.len() + OVERFLOW_CELLS - 1, EMPTY);
+    }
+
+    #[inline]
+    fn lower_bound(&self, tag: u64) -> usize {
+        let home = self.home(tag);
+        home + self.cells[home..]
+            .iter()
+            .take_while(|&&cell| cell < tag)
+            .count()
+    }
+
+    fn home(&self, tag: u64) -> usize {
+        (((tag << self.depth >> 32) * u64::from(self.homes)) >> 32) as usize
+    }
+
+    /// As much of a hash as a cell has room for, in its place there.
+    fn tag(&self, hash: u32) -> u64 {
+        self.tag_of(u64::from(hash) << 32)
+    }
+
+    fn tag_of(&self, cell: u64) -> u64 {
+        cell >> self.location_bits << self.location_bits
+    }
+
+    fn location_of(&self, cell: u64) -> Location {
+        Location(cell ^ self.tag_of(cell))
+    }
+}

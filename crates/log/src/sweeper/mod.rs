@@ -1,0 +1,323 @@
+//! Walks the buffers to find expired keys that nobody reads, and to drop tombstones that hide
+//! nothing.
+//!
+//! Both only turn live entries into garbage, so the cleaner need not know about either. An expiry
+//! is a write, so that a slower clock on the next owner cannot revive the key. The sweeper
+//! therefore hands expired keys to its caller, who appends the tombstones.
+
+mod credit;
+mod dead_keys;
+mod walk;
+
+use crate::memory::Memory;
+use crate::store::{Handle, Lookup, SlotState, Store, Tally};
+use crate::tail::Tail;
+use crate::turn::Turn;
+use credit::Credit;
+use dead_keys::DeadKeyFilter;
+use scatterback_format::entry::Kind;
+use scatterback_probes::{Mark, Mutant};
+use scatterback_protocol::Slot;
+use walk::{Step, Walk, Wanted};
+
+const SWEEP_INTERVAL_MS: u64 = 100;
+
+#[derive(Default)]
+pub(crate) struct Sweeper {
+    sweep: Option<Sweep>,
+    /// How many sweeps there have been, which salts the next filter.
+    sweeps: u64,
+    started_at_ms: u64,
+    credit: Credit,
+    /// Whether a tombstone may have become droppable since the last filter was begun.
+    should_check_tombstones: bool,
+    /// What the tombstones took after they were last checked. Well beyond that, the next sweep
+    /// starts early.
+    tombstone_bytes_left: usize,
+    /// See [`Self::take_needed_bytes`].
+    needed_bytes: Option<usize>,
+}
+
+struct Sweep {
+    walk: Walk,
+    /// Without a filter, the sweep looks only for expired keys.
+    filter: Option<DeadKeyFilter>,
+    /// What the tombstones take that were met so far and still hide a value on disk.
+    needed_bytes: usize,
+}
+
+/// What becomes of a live tombstone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Verdict {
+    /// A recovery would read the slot's sources too, for which the filter does not speak.
+    KeepForSource,
+    /// It is not saved, or is newer than the filter.
+    CheckAgain,
+    /// The disk may hold a value of its key, which only a merge can remove.
+    Needed,
+    Drop,
+}
+
+impl Sweeper {
+    /// The buffer whose entries must stay where they are.
+    pub fn visiting(&self) -> Option<Handle> {
+        self.sweep.as_ref()?.walk.visiting()
+    }
+
+    /// A slot has changed its state, or a buffer has left the disk.
+    pub fn check_tombstones_again(&mut self) {
+        self.should_check_tombstones = true;
+    }
+
+    pub fn note_tombstone_written(&mut self) {
+        self.should_check_tombstones = true;
+        self.credit.earn_for_sign();
+    }
+
+    /// A replayed tombstone has an old number but hides a value that has just died, so the filter
+    /// would wrongly clear it.
+    pub fn note_tombstone_replayed(&mut self) {
+        self.should_check_tombstones = true;
+        if let Some(sweep) = &mut self.sweep {
+            sweep.filter = None;
+        }
+    }
+
+    /// Some of what fills the log may have expired.
+    pub fn note_nearly_full(&mut self) {
+        self.credit.earn_for_sign();
+    }
+
+    pub fn give_way_to_replay(&mut self) {
+        self.credit.give_way_to_replay();
+    }
+
+    /// What the tombstones take that only a merge can set free, if that has been found out since
+    /// the last call.
+    pub fn take_needed_bytes(&mut self) -> Option<usize> {
+        self.needed_bytes.take()
+    }
+
+    /// Returns the turn to pass to [`Self::next_expired`], or `None` if no sweep is due.
+    #[inline]
+    pub fn begin_turn(
+        &mut self,
+        (store, tail): (&Store, &Tail),
+        memory: &Memory,
+        wall_ms: u64,
+        write_waits: bool,
+    ) -> Option<Turn> {
+        self.credit.earn_for_turn(wall_ms, write_waits);
+        let tombstone_bytes = memory.store.tombstone_bytes;
+        // Tombstones take room from the cleaner, and a recovery has to read them.
+        let tolerated = (memory.room_bytes() / 4)
+            .min(memory.store.live_bytes() / 16 + memory.limits.segment_bytes);
+        if self.sweep.is_none() {
+            let are_piling_up = tombstone_bytes > self.tombstone_bytes_left + tolerated / 2;
+            let is_due = wall_ms.abs_diff(self.started_at_ms) >= SWEEP_INTERVAL_MS;
+            if is_due || are_piling_up && self.should_check_tombstones {
+                self.sweep = self.start_sweep(store, tail, wall_ms);
+            }
+        }
+        let sweep = self.sweep.as_mut()?;
+        let mut turn = Turn::new(tombstone_bytes.saturating_sub(tolerated), tolerated);
+        if let Some(filter) = &mut sweep.filter {
+            filter.advance(store.buffers(), &mut turn);
+        }
+        Some(turn)
+    }
+
+    /// Sweeps on, dropping tombstones, up to the next key that has expired. The caller must delete
+    /// it or call [`Self::leave_expired`], and must go on calling this until it returns `None`.
+    pub fn next_expired(
+        &mut self,
+        (store, tail): (&mut Store, &Tail),
+        wall_ms: u64,
+        turn: &mut Turn,
+    ) -> Option<(Slot, Vec<u8>)> {
+        loop {
+            let sweep = self.sweep.as_mut()?;
+            if let Some(lookup) = sweep.walk.next_found(store.buffers_mut()) {
+                let entry = store.entry(lookup.location);
+                let slot = lookup.hash.slot;
+                if entry.kind() == Kind::Tombstone {
+                    self.check_tombstone(store, tail, lookup);
+                } else if store.find_live(lookup).is_some() {
+                    // A newer entry may still be to come, which the tombstone would hide.
+                    let is_replaying = store.index().state(slot) == Some(SlotState::Replaying);
+                    if !is_replaying || Mutant::ExpireDuringReplay.is_on() {
+                        return Some((slot, entry.key().to_vec()));
+                    }
+                    sweep.walk.leave_expired();
+                }
+                continue;
+            }
+            if turn.is_over() || self.credit.is_spent() {
+                return None;
+            }
+            let wanted = Wanted {
+                expired_before_ms: wall_ms,
+                tombstones: sweep.filter.is_some(),
+            };
+            match sweep.walk.step(store, wanted, turn) {
+                Step::Read(entries) => self.credit.spend(entries),
+                Step::MissedTombstones => self.should_check_tombstones = true,
+                Step::Finished => {
+                    if wanted.tombstones {
+                        self.tombstone_bytes_left = store.footprint().tombstone_bytes;
+                        self.needed_bytes = Some(sweep.needed_bytes);
+                    }
+                    self.sweep = None;
+                }
+            }
+        }
+    }
+
+    /// The key that [`Self::next_expired`] last returned could not be deleted.
+    pub fn leave_expired(&mut self) {
+        let sweep = self.sweep.as_mut().expect("a key was just found");
+        sweep.walk.leave_expired();
+    }
+
+    /// Returns `None` if there is nothing to look for.
+    fn start_sweep(&mut self, store: &Store, tail: &Tail, wall_ms: u64) -> Option<Sweep> {
+        self.started_at_ms = wall_ms;
+        let has_tombstones = store.index().total().tombstones > 0;
+        if !has_tombstones {
+            (self.tombstone_bytes_left, self.needed_bytes) = (0, Some(0));
+        }
+        let (buffers, checks) = (
+            store.buffers(),
+            has_tombstones && self.should_check_tombstones,
+        );
+        if !checks
+            && buffers
+                .iter()
+                .all(|(_, it)| it.first_expiry_ms() >= wall_ms)
+        {
+            return None;
+        }
+        self.should_check_tombstones = false;
+        self.sweeps += 1;
+        Some(Sweep {
+            walk: Walk::new(buffers),
+            filter: checks.then(|| DeadKeyFilter::new(buffers, tail.last_seq(), self.sweeps)),
+            needed_bytes: 0,
+        })
+    }
+
+    fn check_tombstone(&mut self, store: &mut Store, tail: &Tail, lookup: Lookup) {
+        let sweep = self.sweep.as_mut().expect("a tombstone was just found");
+        let (Some(filter), Some(found)) = (&sweep.filter, store.find_live(lookup)) else {
+            return;
+        };
+        let entry = store.entry(lookup.location);
+        let is_covered = filter.covers(entry.seq()) && tail.unsaved().is_saved(entry.seq());
+        let may_hide_value = filter.may_hold(lookup.hash.fingerprint());
+        match Verdict::of(
+            store.index().state(lookup.hash.slot),
+            is_covered,
+            may_hide_value,
+        ) {
+            Verdict::KeepForSource => Mark::TombstoneKeptForSource.hit(),
+            Verdict::CheckAgain => self.should_check_tombstones = true,
+            Verdict::Needed => sweep.needed_bytes += Tally::of(entry).tombstone_memory_bytes(),
+            Verdict::Drop => {
+                Mark::TombstoneDropped.hit();
+                store.remove(lookup.hash, found);
+                self.credit.earn_for_sign();
+            }
+        }
+    }
+}
+
+impl Verdict {
+    fn of(state: Option<SlotState>, is_covered: bool, may_hide_value: bool) -> Verdict {
+        let has_source = match state {
+            Some(SlotState::Owned) => false,
+            Some(SlotState::Replayed) => !Mutant::TombstoneDroppedWithSources.is_on(),
+            Some(SlotState::Replaying) | None => true,
+        };
+        if has_source {
+            Verdict::KeepForSource
+        } else if !is_covered {
+            Verdict::CheckAgain
+        } else if may_hide_value && !Mutant::TombstoneDroppedEarly.is_on() {
+            Verdict::Needed
+        } else {
+            Verdict::Drop
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Write;
+    use crate::fixture::{ASSIGNMENT, Fixture, SLOT, string};
+    use SlotState::{Owned, Replayed, Replaying};
+
+    /// Runs a whole sweep, and returns the expired keys, which it leaves in place.
+    fn sweep(sweeper: &mut Sweeper, it: &mut Fixture, wall_ms: u64) -> Vec<Vec<u8>> {
+        let mut expired = Vec::new();
+        while let Some(mut turn) =
+            sweeper.begin_turn((&it.store, &it.tail), &it.memory(), wall_ms, false)
+        {
+            while let Some((_, key)) =
+                sweeper.next_expired((&mut it.store, &it.tail), wall_ms, &mut turn)
+            {
+                expired.push(key);
+                sweeper.leave_expired();
+            }
+        }
+        expired
+    }
+
+    #[test]
+    fn a_tombstone_is_dropped_only_when_nothing_speaks_against_it() {
+        for (state, is_covered, may_hide_value, verdict) in [
+            (Owned, true, false, Verdict::Drop),
+            (Owned, true, true, Verdict::Needed),
+            (Owned, false, false, Verdict::CheckAgain),
+            (Replayed, true, false, Verdict::KeepForSource),
+            (Replaying, true, false, Verdict::KeepForSource),
+        ] {
+            assert_eq!(
+                Verdict::of(Some(state), is_covered, may_hide_value),
+                verdict
+            );
+        }
+    }
+
+    #[test]
+    fn a_tombstone_stays_while_the_disk_holds_a_value_of_its_key() {
+        let (mut it, mut sweeper) = (Fixture::new(), Sweeper::default());
+        it.set(b"deleted", b"value");
+        it.write(Write::tombstone(b"deleted"));
+        it.write(Write::tombstone(b"never set"));
+        sweeper.note_tombstone_written();
+        sweep(&mut sweeper, &mut it, 1000);
+        assert!(it.value(b"deleted").is_some() && it.value(b"never set").is_none());
+        let left = it.store.footprint().tombstone_bytes;
+        assert_eq!(sweeper.take_needed_bytes(), Some(left));
+    }
+
+    #[test]
+    fn an_expired_key_is_offered_until_it_is_deleted_but_not_during_a_replay() {
+        let (mut it, mut sweeper) = (Fixture::new(), Sweeper::default());
+        for (key, at_ms) in [(b"soon", 1500), (b"late", 9000)] {
+            it.write(Write {
+                expires_at_ms: Some(at_ms),
+                ..string(key, b"value")
+            });
+        }
+        assert!(sweep(&mut sweeper, &mut it, 1000).is_empty());
+        assert_eq!(sweep(&mut sweeper, &mut it, 2000), [b"soon"]);
+        it.store.assign(SLOT, ASSIGNMENT, Replaying);
+        assert!(sweep(&mut sweeper, &mut it, 3000).is_empty());
+        it.store.assign(SLOT, ASSIGNMENT, Owned);
+        assert_eq!(sweep(&mut sweeper, &mut it, 4000), [b"soon"]);
+        it.write(Write::tombstone(b"soon"));
+        assert!(sweep(&mut sweeper, &mut it, 5000).is_empty());
+    }
+}

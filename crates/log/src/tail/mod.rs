@@ -1,0 +1,199 @@
+//! The end of the log: the head buffer, the sequence numbers, and the records that the backups do
+//! not hold yet.
+
+mod expiries;
+mod undo;
+mod unsaved;
+
+pub use undo::Superseded;
+pub use unsaved::Appended;
+
+use crate::store::{Buffers, Handle, Observer, Stage, Store};
+use expiries::ExpiriesSeen;
+use scatterback_format::entry::{Entry, SEQ_MAX, Write};
+use scatterback_protocol::{AssignmentId, Seq, Slot};
+use undo::UndoLog;
+use unsaved::{Run, Unsaved};
+
+#[derive(Default)]
+pub(crate) struct Tail {
+    head: Option<Handle>,
+    last_seq: Seq,
+    unsaved: Unsaved,
+    undo: UndoLog,
+    expiries_seen: ExpiriesSeen,
+}
+
+impl Tail {
+    pub fn head(&self) -> Option<Handle> {
+        self.head
+    }
+
+    pub fn last_seq(&self) -> Seq {
+        self.last_seq
+    }
+
+    pub fn unsaved(&self) -> &Unsaved {
+        &self.unsaved
+    }
+
+    /// Whether so many more entries can be numbered.
+    pub fn has_numbers_for(&self, entries: usize) -> bool {
+        self.last_seq.0 + entries as u64 <= SEQ_MAX.0
+    }
+
+    pub fn skip_past(&mut self, seq: Seq) {
+        self.last_seq = self.last_seq.max(seq.min(SEQ_MAX));
+    }
+
+    /// Numbers the writes, which take `bytes` together, and adds them to the head as one record.
+    #[inline]
+    pub fn append(
+        &mut self,
+        store: &mut Store,
+        observer: &mut impl Observer,
+        (slot, assignment): (Slot, AssignmentId),
+        (writes, bytes): (&[Write], usize),
+    ) {
+        let head = self.head_with_room(store.buffers_mut(), bytes);
+        let (start, first_seq) = (store.buffers()[head].held().end, self.last_seq.next());
+        for (number, write) in (1..).zip(writes) {
+            let (seq, ends_record) = (self.last_seq.next(), number == writes.len());
+            self.last_seq = seq;
+            let hash = store.index().hash(slot, write.key);
+            store.index().prefetch(hash);
+            let location = store.push(head, write.encoded_bytes(), |out| {
+                write.encode(slot, assignment, seq, ends_record, out)
+            });
+            let old = store.find(hash, write.key);
+            let replaced = old.map(|old| old.location);
+            self.undo.note(store, slot, (seq, location), replaced);
+            store.link(hash, old, location, observer);
+        }
+        store.buffers_mut().advance_clock(bytes);
+        self.unsaved.push(Run {
+            buffer: head,
+            range: start..start + bytes,
+            first_seq,
+            last_seq: self.last_seq,
+        });
+    }
+
+    /// The next append opens another head, and the cleaner may choose this one once it is saved.
+    pub fn close_head(&mut self, buffers: &mut Buffers) {
+        if let Some(head) = self.head.take() {
+            buffers[head].close_head();
+        }
+    }
+
+    pub fn take_appended(&mut self, buffers: &Buffers, bytes_max: usize) -> Option<Appended> {
+        self.unsaved.take(buffers, bytes_max)
+    }
+
+    pub fn mark_saved(&mut self, last_seq: Seq) {
+        self.unsaved.mark_saved(last_seq);
+        self.undo.forget_through(last_seq);
+        self.expiries_seen.forget_through(last_seq);
+    }
+
+    /// The entry that the key would have if the log ended with its last saved record.
+    pub fn get_saved<'a>(
+        &self,
+        store: &'a Store,
+        slot: Slot,
+        key: &[u8],
+    ) -> Result<Option<Entry<'a>>, Superseded> {
+        match store.locate(slot, key) {
+            Some(newest) => self.undo.last_saved(store, newest),
+            None => Ok(None),
+        }
+    }
+
+    pub fn note_expiry_seen(&mut self, at_ms: u64) {
+        if !self.unsaved.is_saved(self.last_seq) {
+            self.expiries_seen.add(self.last_seq, at_ms);
+        }
+    }
+
+    pub fn may_read_saved(&self, wall_ms: u64) -> bool {
+        let earliest = self.expiries_seen.earliest_ms();
+        earliest.is_none_or(|at_ms| wall_ms < at_ms)
+    }
+
+    #[inline]
+    fn head_with_room(&mut self, buffers: &mut Buffers, bytes: usize) -> Handle {
+        match self.head {
+            Some(head) if buffers.has_room(head, bytes) => head,
+            _ => {
+                self.close_head(buffers);
+                *self.head.insert(buffers.open(Stage::Head, bytes))
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::SlotState;
+    use crate::fixture::{ASSIGNMENT, Fixture, SLOT, string};
+
+    fn saved(it: &Fixture) -> Result<Option<&[u8]>, Superseded> {
+        let entry = it.tail.get_saved(&it.store, SLOT, b"key")?;
+        Ok(entry.map(|entry| entry.value))
+    }
+
+    #[test]
+    fn records_leave_whole_and_in_order() {
+        let mut it = Fixture::new();
+        it.append(&[string(b"a", b"1"), string(b"b", b"2")]);
+        it.append(&[string(b"c", b"3")]);
+        let first = it.tail.take_appended(it.store.buffers(), 1).unwrap();
+        let second = it.tail.take_appended(it.store.buffers(), 1).unwrap();
+        assert_eq!((first.last_seq, second.last_seq), (Seq(2), Seq(3)));
+        assert_eq!(first.range.end, second.range.start);
+
+        it.tail.mark_saved(first.last_seq);
+        let unsaved = it.tail.unsaved();
+        assert!(unsaved.is_saved(Seq(2)) && !unsaved.is_saved(Seq(3)));
+        assert_eq!(unsaved.bytes(), second.range.len());
+    }
+
+    #[test]
+    #[should_panic(expected = "was never sent")]
+    fn a_record_cannot_be_saved_before_it_is_taken() {
+        let mut it = Fixture::new();
+        it.append(&[string(b"key", b"value")]);
+        it.tail.mark_saved(Seq(1));
+    }
+
+    #[test]
+    fn a_saved_read_steps_back_over_unsaved_writes() {
+        let mut it = Fixture::new();
+        it.append(&[string(b"key", b"first")]);
+        assert_eq!(saved(&it), Ok(None));
+        it.save();
+        it.append(&[string(b"key", b"second")]);
+        it.append(&[string(b"key", b"third")]);
+        assert_eq!(saved(&it), Ok(Some(&b"first"[..])));
+        it.save();
+        assert_eq!(saved(&it), Ok(Some(&b"third"[..])));
+    }
+
+    #[test]
+    fn a_saved_read_fails_if_the_old_value_has_moved_or_may_not_have_arrived() {
+        let mut it = Fixture::new();
+        it.set(b"key", b"old");
+        let closed = it.close_head();
+        it.append(&[string(b"key", b"new")]);
+        it.store.buffers_mut()[closed].begin_compaction();
+        assert_eq!(saved(&it), Err(Superseded));
+        it.store.buffers_mut()[closed].end_compaction(0);
+        assert_eq!(saved(&it), Err(Superseded));
+
+        let mut it = Fixture::new();
+        it.store.assign(SLOT, ASSIGNMENT, SlotState::Replaying);
+        it.append(&[string(b"key", b"new")]);
+        assert_eq!(saved(&it), Err(Superseded));
+    }
+}

@@ -1,0 +1,110 @@
+//! An undo log, for reading a key as it was before its unsaved writes.
+//!
+//! Nobody has been told of an unsaved write, so a reader may be put before it, and need not wait.
+//! Each such write therefore notes what it replaced. That entry is garbage, and the cleaner is not
+//! kept from moving it: the note only serves to tell whether it has.
+
+use crate::store::damage::Verify;
+use crate::store::{BufferId, Location, SlotState, Store};
+use scatterback_format::entry::Entry;
+use scatterback_probes::Mutant;
+use scatterback_protocol::{Seq, Slot};
+use std::collections::VecDeque;
+
+/// A key that was written more often than this since its last saved write is not worth the search.
+const STEPS_BACK_MAX: usize = 256;
+
+/// The key's last saved entry is no longer to be found.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Superseded;
+
+/// It has one note for each unsaved entry, in order.
+#[derive(Default)]
+pub(super) struct UndoLog(VecDeque<Replacement>);
+
+/// An unsaved entry, and what its key had before.
+struct Replacement {
+    seq: Seq,
+    location: Location,
+    before: Before,
+}
+
+#[derive(Clone, Copy)]
+enum Before {
+    Nothing,
+    Entry {
+        location: Location,
+        buffer: BufferId,
+        compactions: u32,
+    },
+    /// The slot was being replayed, so the true predecessor may not have arrived.
+    Unknown,
+}
+
+impl UndoLog {
+    /// Notes that the entry that was just appended takes the place of `old`.
+    #[inline]
+    pub fn note(
+        &mut self,
+        store: &Store,
+        slot: Slot,
+        (seq, location): (Seq, Location),
+        old: Option<Location>,
+    ) {
+        let is_replaying = store.index().state(slot) == Some(SlotState::Replaying);
+        let before = match old {
+            _ if is_replaying && !Mutant::SavedReadTrustsReplay.is_on() => Before::Unknown,
+            None => Before::Nothing,
+            Some(location) => {
+                let buffer = &store.buffers()[store.buffers().unpack(location).0];
+                Before::Entry {
+                    location,
+                    buffer: buffer.id(),
+                    compactions: buffer.compactions(),
+                }
+            }
+        };
+        self.0.push_back(Replacement {
+            seq,
+            location,
+            before,
+        });
+    }
+
+    pub fn forget_through(&mut self, saved: Seq) {
+        self.0.drain(..self.0.partition_point(|it| it.seq <= saved));
+    }
+
+    /// Steps back from a key's newest entry, at `location`, to the last that is saved.
+    pub fn last_saved<'a>(
+        &self,
+        store: &'a Store,
+        mut location: Location,
+    ) -> Result<Option<Entry<'a>>, Superseded> {
+        let is_unmoved = |buffer, compactions| {
+            let buffer = store.buffers().get(buffer);
+            buffer.is_some_and(|it| it.compactions() == compactions && !it.is_being_cleaned())
+        };
+        for _ in 0..STEPS_BACK_MAX {
+            let entry = store.entry(location).verified();
+            match self.before(entry.seq(), location) {
+                None => return Ok(Some(entry.decode())),
+                Some(Before::Nothing) => return Ok(None),
+                Some(Before::Entry {
+                    location: earlier,
+                    buffer,
+                    compactions,
+                }) if is_unmoved(buffer, compactions) => location = earlier,
+                Some(_) => break,
+            }
+        }
+        Err(Superseded)
+    }
+
+    /// Returns `None` if the entry is saved. Its number alone cannot tell, because a replayed entry
+    /// was numbered by another log.
+    fn before(&self, seq: Seq, location: Location) -> Option<Before> {
+        let found = &self.0[self.0.binary_search_by_key(&seq, |it| it.seq).ok()?];
+        (found.location == location).then_some(found.before)
+    }
+}
