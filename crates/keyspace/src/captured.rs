@@ -47,7 +47,7 @@ impl CapturedPages {
                     id: StreamId::decode(item.name),
                     fields: Item::decode_all(item.value).collect(),
                 });
-                Contents::Stream(entries.collect(), History::decode(collection.note()))
+                Contents::Stream(entries.collect(), History::decode(collection.metadata()))
             }
             _ if items.peek().is_none() => return Ok(None),
             Type::Hash => Contents::Hash(items.collect()),

@@ -8,14 +8,20 @@ use crate::stream::{History, Stream, StreamEntry};
 use crate::view::View;
 use scatterback_log::Kind;
 
+/// A key's whole value, in a form that does not depend on how it is stored.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Contents<'v> {
+    /// Bitmaps and counters are strings too.
     String(&'v [u8]),
+    /// The fields with their values, in no particular order.
     Hash(Vec<Item<'v>>),
+    /// The members, in no particular order.
     Set(Vec<&'v [u8]>),
+    /// The elements, from left to right.
     List(Vec<&'v [u8]>),
     /// Read in the order of ranks, and written in any.
     SortedSet(Vec<(&'v [u8], f64)>),
+    /// The entries by ascending id, and what the stream remembers of those that are gone.
     Stream(Vec<StreamEntry<'v>>, History),
 }
 

@@ -3,6 +3,8 @@
 
 use std::ops::Range;
 
+/// One element of a collection.
+///
 /// | type | name | value |
 /// |---|---|---|
 /// | hash | the field | its value |
@@ -11,7 +13,9 @@ use std::ops::Range;
 /// | stream | the entry's id | its fields, stored as items |
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Item<'v> {
+    /// What identifies the item, except in a list, where names may repeat.
     pub name: &'v [u8],
+    /// It is empty for the types that have only names.
     pub value: &'v [u8],
 }
 

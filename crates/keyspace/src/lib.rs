@@ -18,6 +18,8 @@
 //! | `contents` | reading and writing a whole value of any type |
 //! | `captured` | the same from a copy of a slot's entries, away from the log |
 
+#![warn(missing_docs)]
+
 pub mod captured;
 pub mod collection;
 pub mod contents;

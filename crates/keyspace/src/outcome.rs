@@ -5,8 +5,10 @@ use scatterback_protocol::Slot;
 use std::borrow::Cow;
 use std::time::Duration;
 
+/// What a command, or a step of one, returns. A command's reply is written as a side effect.
 pub type Outcome<T = ()> = Result<T, Stop>;
 
+/// Why a command did not run to its end.
 #[derive(Debug)]
 pub enum Stop {
     /// The command ran, and this is its answer. The rest of its transaction goes on.
@@ -21,8 +23,10 @@ pub enum Stop {
     Blocked(Box<Blocked>),
 }
 
+/// What a blocking command waits for.
 #[derive(Clone, Debug)]
 pub struct Blocked {
+    /// A write to any of these keys makes it run again.
     pub keys: Vec<Vec<u8>>,
     /// None means for ever.
     pub timeout: Option<Duration>,
@@ -30,6 +34,7 @@ pub struct Blocked {
     pub last_ids: Vec<StreamId>,
 }
 
+/// What a held request waits for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Cause {
     /// The slot, or the key within it, cannot be served yet.
@@ -46,28 +51,40 @@ pub enum Cause {
     NoSlot,
 }
 
+/// An option is unknown, or is not allowed with another.
 pub const SYNTAX: Stop = error("ERR syntax error");
+/// An argument or a stored value should have been a 64-bit integer.
 pub const NOT_AN_INTEGER: Stop = error("ERR value is not an integer or out of range");
+/// An argument or a stored value should have been a decimal number.
 pub const NOT_A_FLOAT: Stop = error("ERR value is not a valid float");
+/// The key has another type than the command works on.
 pub const WRONG_TYPE: Stop =
     error("WRONGTYPE Operation against a key holding the wrong kind of value");
+/// The keys of one request are in several slots.
 pub const CROSS_SLOT: Stop = error("CROSSSLOT Keys in request don't hash to the same slot");
+/// The node has no lease, or has not joined.
 pub const NO_MAP: Stop = refused("TRYAGAIN this node has no current map of the cluster");
+/// The request is beyond the limit on one request's work, or on one record's size.
 pub const TOO_MUCH: Stop = refused("ERR the request reads or writes too much at once");
+/// A value has passed its checksum, but is not in the format of its type.
 pub const CORRUPT: Stop = refused("ERR the stored value cannot be decoded");
 
+/// Makes a [`Stop::Error`]. The text begins with the error's code, and has no leading `-`.
 pub const fn error(text: &'static str) -> Stop {
     Stop::Error(Cow::Borrowed(text))
 }
 
+/// Makes a [`Stop::Refused`], with a text as for [`error`].
 pub const fn refused(text: &'static str) -> Stop {
     Stop::Refused(Cow::Borrowed(text))
 }
 
+/// As [`error`], for a text that is made at run time.
 pub fn error_from(text: String) -> Stop {
     Stop::Error(Cow::Owned(text))
 }
 
+/// The error for too few or too many arguments, in Redis's words.
 pub fn wrong_arity(command: &str) -> Stop {
     error_from(format!(
         "ERR wrong number of arguments for '{command}' command"

@@ -21,10 +21,13 @@ const ROUNDS_MAX: usize = 16;
 /// The item that a request names.
 #[derive(Clone, Copy)]
 pub struct Wanted<'v> {
+    /// The key of the collection.
     pub key: &'v [u8],
+    /// The field or the member within it.
     pub name: &'v [u8],
     /// In a sorted set, the request needs the member's rank or moves it.
     pub needs_rank: bool,
+    /// The score that the request gives to the member, if it is known beforehand.
     pub new_score: Option<f64>,
 }
 

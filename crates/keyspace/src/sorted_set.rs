@@ -8,6 +8,7 @@ use crate::view::View;
 
 const SIGN: u64 = 1 << 63;
 
+/// A [`Collection`] that is ranked by score, and in which members can also be found by name.
 pub struct SortedSet<'a, 'log> {
     /// For all that needs no scores.
     pub items: Collection<'a, 'log>,
@@ -21,7 +22,9 @@ pub struct Score([u8; 8]);
 /// A place between members, in an order by scores or by names.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Cut<T> {
+    /// Just before all members with this score or name.
     Below(T),
+    /// Just after all members with this score or name.
     Above(T),
 }
 
@@ -31,10 +34,12 @@ impl Score {
         Score(Score::sort_head(score).to_be_bytes())
     }
 
+    /// The score of an item of a sorted set.
     pub fn of(item: Item) -> f64 {
         Score::decode(item.value)
     }
 
+    /// The item for a member with this score.
     pub fn item<'v>(&'v self, name: &'v [u8]) -> Item<'v> {
         let zeros = u64::from_be_bytes(self.0).trailing_zeros() as usize / 8;
         let value = &self.0[..8 - zeros];
@@ -66,11 +71,13 @@ impl Score {
 }
 
 impl<'a: 'log, 'log> SortedSet<'a, 'log> {
+    /// A missing key is an empty set, and a key of another type is an error.
     #[inline]
     pub fn open(keys: &mut View<'a, 'log>, key: &'a [u8]) -> Outcome<Self> {
         Collection::open(keys, key, Type::SortedSet).map(|items| SortedSet { items })
     }
 
+    /// Returns `None` if the set has no such member.
     #[inline]
     pub fn score(&self, keys: &mut View<'a, 'log>, member: &[u8]) -> Outcome<Option<f64>> {
         Ok(self.items.get(keys, member)?.map(Score::decode))
@@ -101,6 +108,7 @@ impl<'a: 'log, 'log> SortedSet<'a, 'log> {
         with_items(members, |items| self.items.put_all(keys, &items))
     }
 
+    /// Makes these its only members. Of several with one name, the last one's score counts.
     pub fn replace_all(&mut self, keys: &mut View<'a, 'log>, members: &[(&[u8], f64)]) -> Outcome {
         with_items(members, |items| self.items.replace_all(keys, items))
     }
@@ -153,7 +161,8 @@ impl<'a: 'log, 'log> SortedSet<'a, 'log> {
     }
 }
 
-fn with_items<T>(members: &[(&[u8], f64)], body: impl FnOnce(Vec<Item>) -> T) -> T {
+/// Calls `body` with these members and scores as items, which borrow their encoded scores.
+pub fn with_items<T>(members: &[(&[u8], f64)], body: impl FnOnce(Vec<Item>) -> T) -> T {
     let scores: Vec<_> = members
         .iter()
         .map(|&(_, score)| Score::new(score))

@@ -8,44 +8,58 @@ use crate::view::View;
 use std::fmt;
 use std::ops::{Range, RangeInclusive};
 
-pub(crate) const NOTE_BYTES: usize = 40;
+pub(crate) const METADATA_BYTES: usize = 40;
 
+/// A [`Collection`] that is ranked by id, with a [`History`] as its metadata.
 pub struct Stream<'a, 'log> {
     /// For all that needs no ids.
     pub items: Collection<'a, 'log>,
 }
 
+/// An entry's id, which clients write as `ms-seq`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct StreamId {
+    /// Usually the Unix time in milliseconds at which the entry was added.
     pub ms: u64,
+    /// It orders the entries that share their `ms`.
     pub seq: u64,
 }
 
 /// What a stream remembers of entries that may be gone.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct History {
+    /// The highest id ever given out. A new entry's must be higher.
     pub last_id: StreamId,
+    /// The highest id that `XDEL` has removed.
     pub max_deleted_id: StreamId,
+    /// How many entries were ever added, whether they remain or not.
     pub entries_added: u64,
 }
 
+/// What one `XADD` has added.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct StreamEntry<'v> {
+    /// It is unique within the stream.
     pub id: StreamId,
+    /// The fields with their values, in the order in which they were given.
     pub fields: Vec<Item<'v>>,
 }
 
 impl StreamId {
+    /// The lower end of every range. No entry has this id.
     pub const MIN: StreamId = StreamId { ms: 0, seq: 0 };
+    /// The upper end of every range.
     pub const MAX: StreamId = StreamId {
         ms: u64::MAX,
         seq: u64::MAX,
     };
 
+    /// The lowest id above this one, unless this is [`Self::MAX`].
     pub fn next(self) -> Option<StreamId> {
         self.number().checked_add(1).map(StreamId::of_number)
     }
 
+    /// The highest id below this one, unless this is [`Self::MIN`].
     pub fn previous(self) -> Option<StreamId> {
         self.number().checked_sub(1).map(StreamId::of_number)
     }
@@ -71,11 +85,13 @@ impl StreamId {
 }
 
 impl History {
-    pub(crate) fn decode(note: &[u8]) -> History {
+    pub(crate) fn decode(metadata: &[u8]) -> History {
         History {
-            last_id: StreamId::decode(note),
-            max_deleted_id: StreamId::decode(&note[16..]),
-            entries_added: note.last_chunk().map_or(0, |&it| u64::from_be_bytes(it)),
+            last_id: StreamId::decode(metadata),
+            max_deleted_id: StreamId::decode(&metadata[16..]),
+            entries_added: metadata
+                .last_chunk()
+                .map_or(0, |&it| u64::from_be_bytes(it)),
         }
     }
 }
@@ -87,19 +103,21 @@ impl fmt::Display for StreamId {
 }
 
 impl<'a: 'log, 'log> Stream<'a, 'log> {
+    /// A missing key is an empty stream, and a key of another type is an error.
     pub fn open(keys: &mut View<'a, 'log>, key: &'a [u8]) -> Outcome<Self> {
         Collection::open(keys, key, Type::Stream).map(|items| Stream { items })
     }
 
+    /// It is all zeros for a stream that does not exist.
     pub fn history(&self) -> History {
-        History::decode(self.items.note())
+        History::decode(self.items.metadata())
     }
 
     /// This creates the stream if it does not exist.
     pub fn set_history(&mut self, keys: &mut View<'a, 'log>, history: History) {
         let ids = [history.last_id.encode(), history.max_deleted_id.encode()];
-        let note = [ids.as_flattened(), &history.entries_added.to_be_bytes()].concat();
-        self.items.set_note(keys, &note);
+        let metadata = [ids.as_flattened(), &history.entries_added.to_be_bytes()].concat();
+        self.items.set_metadata(keys, &metadata);
     }
 
     /// The entries' ids must ascend from above the last one's.
@@ -159,6 +177,7 @@ impl<'a: 'log, 'log> Stream<'a, 'log> {
         Ok(start..end?.max(start))
     }
 
+    /// The entries with these ranks, as far as there are any.
     pub fn entries(
         &self,
         keys: &mut View<'a, 'log>,

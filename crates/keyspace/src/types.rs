@@ -5,13 +5,18 @@ use crate::stream;
 use crate::tree::Tree;
 use scatterback_log::Kind;
 
-/// The numbers are stored.
+/// The type of a collection. The numbers are stored, so they must never change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Type {
+    /// Fields with values, found by name.
     Hash = 0,
+    /// Members without values, found by name.
     Set = 1,
+    /// Elements that are found by their positions alone.
     List = 2,
+    /// Members with scores, found by name and ranked by score.
     SortedSet = 3,
+    /// Entries that are ranked by their ids.
     Stream = 4,
 }
 
@@ -81,11 +86,11 @@ impl Type {
         self == Type::Hash
     }
 
-    /// The note of a new collection. Every note of the type is as long. A collection with a note
-    /// lives on when it has no items.
-    pub(crate) fn blank_note(self) -> &'static [u8] {
+    /// The metadata of a new collection. Its length is fixed for the type. A collection with
+    /// metadata lives on when it has no items.
+    pub(crate) fn blank_metadata(self) -> &'static [u8] {
         match self {
-            Type::Stream => &[0; stream::NOTE_BYTES],
+            Type::Stream => &[0; stream::METADATA_BYTES],
             _ => &[],
         }
     }

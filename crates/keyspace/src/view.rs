@@ -41,6 +41,7 @@ pub fn check_work(entry: &Entry) -> usize {
 
 /// What is written lives for `'a`, and what is read only for `'log`, since appending may move it.
 pub struct View<'a: 'log, 'log> {
+    /// The Unix time in milliseconds by which the whole request judges expiry.
     pub wall_ms: u64,
     slot: Slot,
     seed: u64,
@@ -49,6 +50,7 @@ pub struct View<'a: 'log, 'log> {
     final_above: Option<Seq>,
     /// It shows the keys as they were before all unsaved writes.
     pub is_of_saved: bool,
+    /// Guesses from [`crate::read_ahead`], which may spare the request a descent through a tree.
     pub hints: &'a [Hint],
     arena: &'a Bump,
     effects: Effects<'a>,
@@ -64,27 +66,36 @@ pub struct Effects<'a> {
     pub only_expiries: Option<u64>,
     /// Whether all that it has written takes items out of collections, or deletes keys.
     pub only_removes: bool,
-    /// Of the unsaved entries that it has read.
+    /// The highest number among the unsaved entries that it has read.
     pub newest_seen: Seq,
     /// When the first of the values that it has read or written expires.
     pub first_expiry_ms: Option<u64>,
     /// The keys that were not settled, and have to be fetched.
     pub awaited: ArenaVec<'a, &'a [u8]>,
+    /// What it has cost so far, in bytes copied.
     pub work: usize,
-    /// How many of the keys that it looked up were there, were not, and had expired.
+    /// How many of the keys that it looked up were there.
     pub hits: u32,
+    /// How many of them were not there.
     pub misses: u32,
+    /// How many of those were not there because they had just expired.
     pub expired: u32,
 }
 
+/// What a key holds, as it is stored.
 #[derive(Clone, Copy)]
 pub struct Value<'v> {
+    /// Tells a string from a collection, and a client's key from a hidden entry.
     pub kind: Kind,
+    /// The Unix time in milliseconds at which the key expires, if it does.
     pub expires_at_ms: Option<u64>,
+    /// The string itself, or the header of a collection.
     pub bytes: &'v [u8],
 }
 
 impl<'a, 'log> View<'a, 'log> {
+    /// `final_above` is given while the slot is being replayed: no entry that is still to come has
+    /// a higher number. `seed` must be unknown to clients. Writes are kept in `arena`.
     pub fn new(
         log: &'log Log,
         slot: Slot,
@@ -226,6 +237,7 @@ impl<'a, 'log> View<'a, 'log> {
         Ok(())
     }
 
+    /// As [`Self::get`], but a key of another type is an error.
     pub fn string(&mut self, key: &'a [u8]) -> Outcome<Option<Value<'log>>> {
         match self.get(key)? {
             Some(value) if value.kind != Kind::String => Err(WRONG_TYPE),
@@ -273,6 +285,7 @@ impl<'a, 'log> View<'a, 'log> {
         self.put(key, value.kind, expires_at_ms, bytes);
     }
 
+    /// Writes a tombstone, whether the key exists or not.
     pub fn delete(&mut self, key: &'a [u8]) {
         self.put(key, Kind::Tombstone, None, &[]);
     }
@@ -292,6 +305,7 @@ impl<'a, 'log> View<'a, 'log> {
         Ok(arena.alloc_slice_fill_iter(args.iter().map(|arg| &*arena.alloc_slice_copy(arg))))
     }
 
+    /// As [`Self::keep`], for the concatenation of these parts.
     pub fn join(&mut self, parts: &[&[u8]]) -> &'a [u8] {
         let mut joined =
             ArenaVec::with_capacity_in(parts.iter().map(|part| part.len()).sum(), self.arena);
@@ -342,10 +356,12 @@ impl<'a, 'log> View<'a, 'log> {
         }
     }
 
+    /// How much more work the request may do before it is refused.
     pub fn work_left(&self) -> usize {
         REQUEST_WORK_MAX.saturating_sub(self.effects.work)
     }
 
+    /// Refuses the request if a value of this size could not be stored.
     pub fn check_value_size(&self, bytes: usize) -> Outcome {
         let most = self.value_bytes_max();
         if bytes <= most {
@@ -369,22 +385,27 @@ impl<'a, 'log> View<'a, 'log> {
         self.log.record_bytes_max()
     }
 
+    /// The slot that all its keys are in.
     pub fn slot(&self) -> Slot {
         self.slot
     }
 
+    /// The epoch of the slot, which changes when the slot comes back from another owner.
     pub fn assignment(&self) -> Option<AssignmentId> {
         self.log.assignment(self.slot)
     }
 
+    /// Whether a key with this time of expiry has expired.
     pub fn is_past(&self, expires_at_ms: Option<u64>) -> bool {
         expires_at_ms.is_some_and(|at| at <= self.wall_ms)
     }
 
+    /// The longest value that one entry of the log may have.
     pub fn value_bytes_max(&self) -> usize {
         self.log.value_bytes_max()
     }
 
+    /// Ends the view, so that its writes can be appended to the log that it borrowed.
     pub fn into_effects(self) -> Effects<'a> {
         self.effects
     }

@@ -47,9 +47,6 @@ pub use log::{Config, Log};
 pub use memory::{AppendError, Usage};
 pub use observers::{CaptureStep, OrphanCandidate, OrphanCandidates, ReceiptCursor};
 pub use replay::{ReplayError, ReplayNeeds, Unsettled};
-pub use scatterback_format::entry::{
-    Corrupt, Entry, FORMAT_VERSION, KEY_BYTES_MAX, Kind, RawEntry, Write,
-};
-pub use scatterback_format::entry::{entries, whole_records};
+pub use scatterback_format::entry::{Entry, Kind, Write, entries, whole_records};
 pub use store::{BufferId, SlotState, hidden_tag};
 pub use tail::{Appended, Superseded};

@@ -1,41 +1,29 @@
 //! The container under hashes, sets, lists, sorted sets and streams.
 //!
 //! A small collection is one entry of the log. One that outgrows `WHOLE_BYTES_MAX` is moved into
-//! a `Tree` of pages for each order that its type needs, and its key keeps only a header:
-//!
-//! ```text
-//! Kind::Collection:  type, note, items
-//! Kind::Root:        id (8 bytes), type, note, number of items, their bytes, number of pages
-//! ```
-//!
-//! The *note* is what a type keeps besides its items. The key's entry is written on every change,
-//! so watching the key is enough to notice any.
+//! a `Tree` of pages for each order that its type needs, and its key keeps only a header. The key's
+//! entry is written on every change, so watching the key is enough to notice any.
 
-use crate::item::{Item, Varint};
+mod cost;
+mod header;
+mod names;
+
+use crate::item::Item;
 use crate::order::{Order, SortKey};
 use crate::outcome::{CORRUPT, Outcome, WRONG_TYPE};
 use crate::pages::{Page, Pages};
 use crate::tree::{self, Edit, Leaf, Path, Target, Tree};
 use crate::view::{Value, View};
-use scatterback_log::{Entry, Kind};
+use cost::{BUILD_WORK, EDIT_IN_BYTES_BUILT, EDIT_WORK, HASH_BYTE_WORK, OPEN_WORK, Size};
+use header::{Header, Paged, Shape};
+use names::find;
+use scatterback_log::Entry;
 use scatterback_probes::{Mark, Mutant};
 use std::ops::Range;
 
 pub use crate::types::Type;
 
 const WHOLE_BYTES_MAX: usize = 2048;
-/// What sorting an item and building a tree around it costs, in bytes copied.
-const BUILD_WORK: usize = 192;
-/// A change to one item costs about as much as building a collection anew costs for this many
-/// bytes.
-const EDIT_IN_BYTES_BUILT: u64 = 256;
-/// Fewer changes than this are always made one by one.
-const BATCH_MIN: u64 = 16;
-/// What any command on a collection costs, however little it finds there.
-const OPEN_WORK: usize = 1024;
-/// What an edit costs besides its pages, and what hashing a byte costs, in bytes copied.
-const EDIT_WORK: usize = 512;
-const HASH_BYTE_WORK: usize = 2;
 
 /// The collection at one key, for the length of one command. Two that are open on the same key do
 /// not see each other's changes, so only one of them may be used once either has changed.
@@ -44,25 +32,10 @@ pub struct Collection<'a, 'log> {
     of: Type,
     exists: bool,
     expires_at_ms: Option<u64>,
-    note: &'log [u8],
+    metadata: &'log [u8],
     shape: Shape<'log>,
 }
 
-#[derive(Clone, Copy)]
-enum Shape<'log> {
-    /// The items, in the order of the type's first tree.
-    Whole(&'log [u8]),
-    Paged(Paged),
-}
-
-#[derive(Clone, Copy)]
-struct Paged {
-    pages: Pages,
-    items: u64,
-    item_bytes: u64,
-}
-
-// Reading.
 impl<'a: 'log, 'log> Collection<'a, 'log> {
     /// A missing key is an empty collection.
     #[inline]
@@ -93,23 +66,27 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
             of,
             exists: false,
             expires_at_ms,
-            note: of.blank_note(),
+            metadata: of.blank_metadata(),
             shape: Shape::Whole(&[]),
         }
     }
 
+    /// The type that it was opened as, or that its key was found to have.
     pub fn type_of(&self) -> Type {
         self.of
     }
 
+    /// Whether its key exists. Only a stream can exist without items.
     pub fn exists(&self) -> bool {
         self.exists
     }
 
+    /// Whether its items are in pages, and not in the entry of its key.
     pub fn is_paged(&self) -> bool {
         matches!(self.shape, Shape::Paged(_))
     }
 
+    /// The number of items. A small collection counts them anew for each call.
     pub fn len(&self) -> u64 {
         match self.shape {
             Shape::Whole(items) => Item::walk(items).count() as u64,
@@ -117,6 +94,7 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
         }
     }
 
+    /// Whether it has no items. Unlike [`Self::len`], this takes constant time.
     pub fn is_empty(&self) -> bool {
         matches!(self.shape, Shape::Whole([]))
     }
@@ -193,6 +171,7 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
         Ok(found)
     }
 
+    /// The item with this rank. The first has rank 0.
     pub fn at(&self, keys: &mut View<'a, 'log>, rank: u64) -> Outcome<Option<Item<'log>>> {
         let leaf = self.leaf(keys, Target::Rank(rank))?;
         Ok(Item::decode_all(leaf.items).nth((rank - leaf.first_rank) as usize))
@@ -215,6 +194,7 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
         Ok(found)
     }
 
+    /// Every item, in the order of ranks. That may be more work than one request is allowed.
     pub fn all(&self, keys: &mut View<'a, 'log>) -> Outcome<Vec<Item<'log>>> {
         self.range(keys, 0..u64::MAX)
     }
@@ -266,8 +246,8 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
         Ok(leaf.first_rank + below.count() as u64)
     }
 
-    pub(crate) fn note(&self) -> &'log [u8] {
-        self.note
+    pub(crate) fn metadata(&self) -> &'log [u8] {
+        self.metadata
     }
 
     fn item_bytes(&self) -> u64 {
@@ -294,8 +274,8 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
         }
     }
 
-    #[inline]
     /// Its items if they are in its key's entry, and otherwise the id of its pages.
+    #[inline]
     pub(crate) fn items_or_id(&self) -> Result<&'log [u8], u64> {
         match self.shape {
             Shape::Whole(items) => Ok(items),
@@ -304,38 +284,21 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
     }
 
     pub(crate) fn decode(key: &'a [u8], of: Type, value: Value<'log>) -> Option<Self> {
-        let (id, mut rest) = match value.kind {
-            Kind::Root => value
-                .bytes
-                .split_first_chunk()
-                .map(|(id, rest)| (Some(*id), rest))?,
-            _ => (None, value.bytes),
-        };
-        let note = &rest.split_off(..1 + of.blank_note().len())?[1..];
-        let shape = match id.map(u64::from_le_bytes) {
-            None => Shape::Whole(rest),
-            Some(id) => Shape::Paged(Paged {
-                items: Varint::read(&mut rest)?,
-                item_bytes: Varint::read(&mut rest)?,
-                pages: Pages {
-                    id,
-                    next: Varint::read(&mut rest)?,
-                },
-            }),
-        };
+        let Header {
+            metadata, shape, ..
+        } = Header::decode(of, value.kind, value.bytes)?;
         Some(Collection {
             key,
             of,
             exists: true,
             expires_at_ms: value.expires_at_ms,
-            note,
+            metadata,
             shape,
         })
     }
-}
 
-// Changing.
-impl<'a: 'log, 'log> Collection<'a, 'log> {
+    // Changing.
+
     /// Adds a named item, or replaces the one of that name. Returns whether the name is new.
     pub fn put(&mut self, keys: &mut View<'a, 'log>, item: Item) -> Outcome<bool> {
         Ok(self
@@ -355,10 +318,11 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
     /// As [`Self::put`] for each in turn. Returns how many names were new.
     pub fn put_all(&mut self, keys: &mut View<'a, 'log>, items: &[Item]) -> Outcome<u64> {
         let before = self.len();
-        if self.is_cheaper_to_rebuild(keys, items.len() as u64, before) {
+        if self.size(keys).is_cheaper_to_rebuild(items.len()) {
             let old: Vec<Item> = self.all(keys)?;
             let mut all = [&old, items].concat();
-            merge_namesakes(keys, &mut all)?;
+            keys.charge(names::remove_duplicates_work(&all))?;
+            names::remove_duplicates(&mut all);
             if self.of.is_touched_by_any_put() || all != old {
                 self.rebuild(keys, all)?;
             }
@@ -374,7 +338,7 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
     /// Returns how many of the names were there.
     pub fn remove_all(&mut self, keys: &mut View<'a, 'log>, names: &[&[u8]]) -> Outcome<u64> {
         let before = self.len();
-        if self.is_cheaper_to_rebuild(keys, names.len() as u64, before) {
+        if self.size(keys).is_cheaper_to_rebuild(names.len()) {
             // The names are sorted, and then searched for each item.
             keys.charge(names.len() * 2 * BUILD_WORK)?;
             let (mut names, mut kept) = (names.to_vec(), self.all(keys)?);
@@ -415,7 +379,7 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
         }
         let removed = ranks.end - ranks.start;
         keys.removing(|keys| {
-            if self.is_cheaper_to_keep(keys, len - removed) {
+            if self.size(keys).is_cheaper_to_keep(len - removed) {
                 let mut kept = self.range(keys, 0..ranks.start)?;
                 kept.append(&mut self.range(keys, ranks.end..len)?);
                 return self.rebuild(keys, kept);
@@ -439,7 +403,7 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
 
     /// Removes the items with other ranks than these.
     pub fn keep_range(&mut self, keys: &mut View<'a, 'log>, ranks: Range<u64>) -> Outcome {
-        if self.exists && self.is_cheaper_to_keep(keys, ranks.end - ranks.start) {
+        if self.exists && self.size(keys).is_cheaper_to_keep(ranks.end - ranks.start) {
             let kept = self.range(keys, ranks)?;
             return keys.removing(|keys| self.rebuild(keys, kept));
         }
@@ -450,7 +414,7 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
     /// Removes the items with these ranks, which are all different.
     pub fn remove_each(&mut self, keys: &mut View<'a, 'log>, mut ranks: Vec<u64>) -> Outcome {
         ranks.sort_unstable();
-        if self.is_cheaper_to_rebuild(keys, ranks.len() as u64, self.len()) {
+        if self.size(keys).is_cheaper_to_rebuild(ranks.len()) {
             let (mut kept, mut rank) = (self.all(keys)?, 0..);
             kept.retain(|_| {
                 rank.next()
@@ -466,7 +430,8 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
     /// are left to the sweeper.
     pub fn replace_all(&mut self, keys: &mut View<'a, 'log>, mut items: Vec<Item>) -> Outcome {
         if self.of.trees().iter().any(|tree| tree.order == Order::Hash) {
-            merge_namesakes(keys, &mut items)?;
+            keys.charge(names::remove_duplicates_work(&items))?;
+            names::remove_duplicates(&mut items);
         }
         self.rebuild(keys, items)
     }
@@ -484,13 +449,13 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
         }
     }
 
-    pub(crate) fn set_note(&mut self, keys: &mut View<'a, 'log>, note: &[u8]) {
-        assert_eq!(note.len(), self.note.len());
-        self.note = keys.keep(note);
+    pub(crate) fn set_metadata(&mut self, keys: &mut View<'a, 'log>, metadata: &[u8]) {
+        assert_eq!(metadata.len(), self.metadata.len());
+        self.metadata = keys.keep(metadata);
         self.store(keys);
     }
 
-    /// As [`Self::replace_all`], for items without namesakes.
+    /// As [`Self::replace_all`], for items whose names all differ.
     fn rebuild(&mut self, keys: &mut View<'a, 'log>, mut items: Vec<Item>) -> Outcome {
         let bytes: usize = items.iter().map(|item| item.encoded_bytes()).sum();
         keys.check_record_size(bytes * self.of.trees().len())?;
@@ -533,7 +498,7 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
         if ranked.order == Order::Hash {
             let only_leaf = self.edit(keys, ranked, path, edit)?;
             return self
-                .settle(keys, only_leaf)
+                .finish_change(keys, only_leaf)
                 .map(|()| old.map(|it| it.value));
         }
         if self.is_paged() {
@@ -547,7 +512,7 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
         if let Some(new) = new {
             only_leaf = self.edit_sorted(keys, new, Some(&encoded))?;
         }
-        self.settle(keys, only_leaf)
+        self.finish_change(keys, only_leaf)
             .map(|()| old.map(|it| it.value))
     }
 
@@ -604,7 +569,7 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
             gain: new.len() as i64 - removed as i64,
         };
         let only_leaf = self.edit(keys, tree, path, edit)?;
-        self.settle(keys, only_leaf).map(|()| removed)
+        self.finish_change(keys, only_leaf).map(|()| removed)
     }
 
     /// Removes a name from the second tree, if there is one.
@@ -621,7 +586,7 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
     }
 
     /// Changes one tree. Returns its items if they are now in one leaf. The caller must call
-    /// [`Self::settle`] after its last edit.
+    /// [`Self::finish_change`] after its last edit.
     fn edit(
         &mut self,
         keys: &mut View<'a, 'log>,
@@ -646,7 +611,11 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
     }
 
     /// Ends a change: gives the collection the shape that suits its size, and writes its key.
-    fn settle(&mut self, keys: &mut View<'a, 'log>, only_leaf: Option<&'log [u8]>) -> Outcome {
+    fn finish_change(
+        &mut self,
+        keys: &mut View<'a, 'log>,
+        only_leaf: Option<&'log [u8]>,
+    ) -> Outcome {
         match only_leaf {
             Some(items) if !self.is_paged() || items.len() <= whole_bytes_max(keys) / 2 => {
                 self.set_whole(keys, items)
@@ -680,80 +649,30 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
     }
 
     fn store(&mut self, keys: &mut View<'a, 'log>) {
-        self.exists = !self.is_empty() || !self.note.is_empty();
-        let (kind, parts): (_, &[&[u8]]) = match self.shape {
-            _ if !self.exists => {
-                self.expires_at_ms = None;
-                return keys.delete(self.key);
-            }
-            Shape::Whole(items) => (Kind::Collection, &[&[self.of as u8], self.note, items]),
-            Shape::Paged(paged) => (
-                Kind::Root,
-                &[
-                    &paged.pages.id.to_le_bytes(),
-                    &[self.of as u8],
-                    self.note,
-                    &Varint::new(paged.items),
-                    &Varint::new(paged.item_bytes),
-                    &Varint::new(paged.pages.next),
-                ],
-            ),
+        self.exists = !self.is_empty() || !self.metadata.is_empty();
+        if !self.exists {
+            self.expires_at_ms = None;
+            return keys.delete(self.key);
+        }
+        let header = Header {
+            of: self.of,
+            metadata: self.metadata,
+            shape: self.shape,
         };
-        let value = keys.join(parts);
+        let (kind, value) = header.encode(|parts| keys.join(parts));
         keys.put(self.key, kind, self.expires_at_ms, value);
     }
 
-    /// Whether to build the collection anew from `kept` neighbouring items, in place of removing
-    /// the others. With one tree an edit removes a whole leaf's items, and with two only one item.
-    fn is_cheaper_to_keep(&self, keys: &View, kept: u64) -> bool {
-        let (len, removed) = (self.len().max(1), self.len().saturating_sub(kept));
-        let edits = match self.of.trees() {
-            [tree] => removed * (self.item_bytes() / len) / tree.leaf_bytes_max as u64,
-            _ => removed,
-        };
-        kept == 0 || self.is_cheaper_to_rebuild(keys, edits, kept)
-    }
-
-    /// Whether to build the collection anew from `kept` of its items, in place of so many edits.
-    fn is_cheaper_to_rebuild(&self, keys: &View, edits: u64, kept: u64) -> bool {
-        let kept_bytes = kept * (self.item_bytes() / self.len().max(1)).max(16);
-        let fits_a_record =
-            kept_bytes * 2 * self.of.trees().len() as u64 <= keys.record_bytes_max() as u64;
-        edits >= BATCH_MIN && kept_bytes <= edits * EDIT_IN_BYTES_BUILT && fits_a_record
+    fn size(&self, keys: &View) -> Size {
+        Size {
+            of: self.of,
+            items: self.len(),
+            item_bytes: self.item_bytes(),
+            record_bytes_max: keys.record_bytes_max(),
+        }
     }
 }
 
 fn whole_bytes_max(keys: &View) -> usize {
     WHOLE_BYTES_MAX.min(keys.value_bytes_max() / 8)
-}
-
-#[inline]
-fn find<'v>(items: &'v [u8], name: &[u8]) -> Option<(Range<usize>, Item<'v>)> {
-    // Names often begin alike, and comparing their last bytes first saves a call.
-    Item::walk(items).find(|(_, item)| item.name.last() == name.last() && item.name == name)
-}
-
-/// Leaves one item of each name, in the first one's place and with the last one's value.
-fn merge_namesakes(keys: &mut View, items: &mut Vec<Item>) -> Outcome {
-    keys.charge(
-        items
-            .iter()
-            .map(|it| BUILD_WORK + HASH_BYTE_WORK * it.name.len())
-            .sum(),
-    )?;
-    let hash = |(index, &item)| (Order::Hash.key(item).head, index);
-    let mut sorted: Vec<(u64, usize)> = items.iter().enumerate().map(hash).collect();
-    sorted.sort_unstable();
-    let mut is_repeat = vec![false; items.len()];
-    for alike in sorted.chunk_by(|a, b| a.0 == b.0) {
-        for (position, &(_, later)) in alike.iter().enumerate() {
-            let is_namesake = |&&(_, first): &&(u64, usize)| items[first].name == items[later].name;
-            if let Some(&(_, first)) = alike[..position].iter().find(is_namesake) {
-                (items[first].value, is_repeat[later]) = (items[later].value, true);
-            }
-        }
-    }
-    let mut is_repeat = is_repeat.into_iter();
-    items.retain(|_| is_repeat.next() == Some(false));
-    Ok(())
 }

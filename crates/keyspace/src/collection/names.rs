@@ -1,0 +1,57 @@
+//! Finding items by name, and removing duplicate names.
+
+use super::cost::{BUILD_WORK, HASH_BYTE_WORK};
+use crate::item::Item;
+use crate::order::Order;
+use std::ops::Range;
+
+/// The item with this name among the encoded `items`, and where it lies.
+#[inline]
+pub fn find<'v>(items: &'v [u8], name: &[u8]) -> Option<(Range<usize>, Item<'v>)> {
+    // Names often begin alike, and comparing their last bytes first saves a call.
+    Item::walk(items).find(|(_, item)| item.name.last() == name.last() && item.name == name)
+}
+
+/// What [`remove_duplicates`] costs for these items.
+pub fn remove_duplicates_work(items: &[Item]) -> usize {
+    let work = |item: &Item| BUILD_WORK + HASH_BYTE_WORK * item.name.len();
+    items.iter().map(work).sum()
+}
+
+/// Leaves one item of each name, in the first one's place and with the last one's value.
+pub fn remove_duplicates(items: &mut Vec<Item>) {
+    let hash = |(index, &item)| (Order::Hash.key(item).head, index);
+    let mut sorted: Vec<(u64, usize)> = items.iter().enumerate().map(hash).collect();
+    sorted.sort_unstable();
+    let mut is_repeat = vec![false; items.len()];
+    for alike in sorted.chunk_by(|a, b| a.0 == b.0) {
+        for (position, &(_, later)) in alike.iter().enumerate() {
+            let has_same_name =
+                |&&(_, first): &&(u64, usize)| items[first].name == items[later].name;
+            if let Some(&(_, first)) = alike[..position].iter().find(has_same_name) {
+                (items[first].value, is_repeat[later]) = (items[later].value, true);
+            }
+        }
+    }
+    let mut is_repeat = is_repeat.into_iter();
+    items.retain(|_| is_repeat.next() == Some(false));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_repeated_name_keeps_its_first_place_and_its_last_value() {
+        let item = |pair: &'static [u8; 2]| Item {
+            name: &pair[..1],
+            value: &pair[1..],
+        };
+        let mut items = [b"b1", b"a2", b"b3", b"c4", b"b5"].map(item).to_vec();
+        remove_duplicates(&mut items);
+        assert_eq!(items, [b"b5", b"a2", b"c4"].map(item));
+        let encoded = Item::encode_all(items);
+        assert_eq!(find(&encoded, b"a"), Some((4..8, item(b"a2"))));
+        assert_eq!(find(&encoded, b"d"), None);
+    }
+}
