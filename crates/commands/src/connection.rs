@@ -1,7 +1,6 @@
 //! One client: runs its requests in order, and decides how long one of them may be held.
 
 use crate::blocking::Wait;
-use crate::clients::{Config, Shared};
 use crate::families::auth::{UNAUTHENTICATED_BYTES_MAX, UNAUTHENTICATED_REQUESTS_MAX};
 use crate::families::channels::ANNOUNCING_MAX;
 use crate::families::client::Inquiry;
@@ -9,12 +8,13 @@ use crate::families::slowlog;
 use crate::families::transactions::{self, Transaction};
 use crate::host::{Access, Conditions, Host};
 use crate::input::Input;
-use crate::lookahead::{self, REHEARSAL_WORK};
+use crate::lookahead::{self, DRY_RUN_WORK};
 use crate::outcome::{Cause, Outcome, Stop, refused};
 use crate::output::Output;
 use crate::parser::Parsed;
 use crate::pubsub::Subscribed;
 use crate::request::{Request, Tally};
+use crate::shared::{Config, Shared};
 use crate::table::Command;
 use crate::users::Role;
 use crate::watches::Watched;
@@ -134,6 +134,12 @@ impl Session {
             role: config.users.is_empty().then_some(Role::Admin),
             ..Session::default()
         }
+    }
+
+    /// Ends its watches and subscriptions.
+    pub fn unregister(&mut self, shared: &mut Shared) {
+        self.watched.clear(&mut shared.watches);
+        (shared.pubsub).unsubscribe_all(&mut self.subscribed, self.origin.client);
     }
 }
 
@@ -311,7 +317,7 @@ impl Connection {
         context.arena.reset();
         if let Some(upcoming) = self
             .input
-            .upcoming(&mut context.shared.scout, context.arena)
+            .upcoming(&mut context.shared.lookahead_parser, context.arena)
         {
             context.host.log().prefetch(upcoming.keys);
             read_ahead(
@@ -348,9 +354,9 @@ impl Connection {
         if !matches!(context.host.access(slot), Access::Restoring { .. }) {
             return 0;
         }
-        // The last rehearsal did not get as far as that key, and so will not have for the others.
+        // The last dry run did not get as far as that key, and so will not have for the others.
         if held.began_fetch {
-            self.input.rehearse_again();
+            self.input.restart_dry_runs();
         }
         let mut request = Request {
             args: &[],
@@ -364,14 +370,14 @@ impl Connection {
             scope: None,
             tally: Tally::default(),
         };
-        while request.tally.work < REHEARSAL_WORK
+        while request.tally.work < DRY_RUN_WORK
             && let Some((args, length)) = self
                 .input
-                .next_to_rehearse(&mut request.shared.scout, request.arena)
+                .next_for_dry_run(&mut request.shared.lookahead_parser, request.arena)
         {
             request.tally.work += REQUEST_WORK + length;
-            let finding = lookahead::rehearse(&mut request, args);
-            self.input.note_rehearsed(length, finding);
+            let finding = lookahead::dry_run(&mut request, args);
+            self.input.note_dry_run(length, finding);
         }
         request.tally.work
     }

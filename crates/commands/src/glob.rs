@@ -10,10 +10,12 @@ pub struct Budget {
 }
 
 impl Budget {
+    /// A budget that allows this much work, counted in bytes copied.
     pub fn new(limit: usize) -> Budget {
         Budget { spent: 0, limit }
     }
 
+    /// The work done so far, which the caller charges to its request.
     pub fn spent(&self) -> usize {
         self.spent
     }

@@ -6,16 +6,19 @@ use scatterback_protocol::{Addr, Seq, Slot};
 
 /// The node, at the instant of one poll.
 pub trait Host {
+    /// The log that holds the keys of all slots that this node serves.
     fn log(&mut self) -> &mut Log;
 
     /// None while this node may not serve a map: it has no lease, or has not joined.
     fn map(&self) -> Option<&ClusterMap>;
 
+    /// This node's entry in the map, once it has joined.
     fn myself(&self) -> Option<&Member>;
 
     /// Already accounts for the lease, at this poll's time.
     fn access(&self, slot: Slot) -> Access<'_>;
 
+    /// Whether a write may be appended now.
     fn writes(&self) -> Writes;
 
     /// Whether this wall time has passed for every later owner of any slot, whatever its clock
@@ -36,26 +39,32 @@ pub trait Host {
     /// The lines of `INFO`'s "scatterback" section.
     fn info(&self) -> Vec<(&'static str, String)>;
 
+    /// The limit on this node's disk traffic, in bytes a second.
     fn disk_rate(&self) -> u64;
 
+    /// Changes that limit for as long as the process runs.
     fn set_disk_rate(&mut self, bytes_per_second: u64);
 }
 
 /// What a request for a slot is to do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Access<'a> {
+    /// The slot is served, and all of it is in memory.
     Open,
     /// Not all of the slot is in memory. A request is held until the keys that it reads are settled:
     /// those whose entries are above `final_above` are, and others are [fetched](Host::fetch). One
     /// that needs the whole slot waits for the replay, or gets `-UNAVAILABLE` if that is `blocked`.
     Restoring {
+        /// No entry that is still to be replayed has a higher sequence number than this.
         final_above: Seq,
         /// Changes whenever more keys may be settled.
         progress: u64,
+        /// Why the replay cannot finish at present, if it cannot.
         blocked: Option<&'a str>,
     },
     /// Hold the request.
     Wait,
+    /// Answer `-UNAVAILABLE`, with this reason.
     Unavailable(&'a str),
     /// To this client address.
     Moved(Addr),
@@ -64,6 +73,7 @@ pub enum Access<'a> {
 /// Whether the log takes writes, to any slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Writes {
+    /// Writes are appended.
     Open,
     /// Hold writes: they will go on soon.
     Backlogged,

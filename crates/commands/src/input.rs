@@ -3,7 +3,7 @@
 use crate::arguments::Args;
 use crate::arguments::Keyword;
 use crate::families::once::PREFIX_ARGS;
-use crate::lookahead::{Finding, Rehearsals};
+use crate::lookahead::{DryRuns, Finding};
 use crate::parser::{Malformed, Parsed, Parser};
 use crate::score::parse_double;
 use bumpalo::Bump;
@@ -34,7 +34,7 @@ pub struct Input {
     /// The keys of the requests before this offset have been given out by `upcoming`.
     previewed: usize,
     /// Few connections ever need it.
-    rehearsals: Option<Box<Rehearsals>>,
+    dry_runs: Option<Box<DryRuns>>,
     /// The stream had reached each offset by that time. Kept only from when a request is held.
     arrivals: VecDeque<(usize, Time)>,
 }
@@ -88,7 +88,11 @@ impl Input {
 
     /// What the next few requests will probably look up, if there are several and they were not
     /// given out before. The front request must have been parsed.
-    pub fn upcoming<'a>(&'a mut self, scout: &mut Parser, arena: &'a Bump) -> Option<Upcoming<'a>> {
+    pub fn upcoming<'a>(
+        &'a mut self,
+        lookahead_parser: &mut Parser,
+        arena: &'a Bump,
+    ) -> Option<Upcoming<'a>> {
         if self.offset < self.previewed || self.parser.extent() == self.len() {
             return None;
         }
@@ -97,7 +101,7 @@ impl Input {
         let window = self.len().min(AHEAD_BYTES_MAX);
         let mut rest = &mut self.bytes[self.start..][..window];
         for _ in 0..PREVIEW_REQUESTS {
-            let Some((length, words)) = scout_request(rest, scout) else {
+            let Some((length, words)) = scout_request(rest, lookahead_parser) else {
                 break;
             };
             let request;
@@ -114,31 +118,31 @@ impl Input {
         })
     }
 
-    /// Makes `next_to_rehearse` begin with the front request again.
-    pub fn rehearse_again(&mut self) {
-        self.rehearsals
+    /// Makes `next_for_dry_run` begin with the front request again.
+    pub fn restart_dry_runs(&mut self) {
+        self.dry_runs
             .get_or_insert_default()
             .begin_again(self.offset);
     }
 
     /// Whether the requests behind the front one are known to be for recovering slots too.
     pub fn all_are_affected(&self) -> bool {
-        let rehearsals = self.rehearsals.as_ref();
-        rehearsals.is_some_and(|it| it.all_are_affected(self.offset))
+        let dry_runs = self.dry_runs.as_ref();
+        dry_runs.is_some_and(|it| it.all_are_affected(self.offset))
     }
 
-    /// This is what came of the request that `next_to_rehearse` gave out.
-    pub fn note_rehearsed(&mut self, length: usize, finding: Finding) {
-        let rehearsals = self.rehearsals.get_or_insert_default();
-        let start = rehearsals.next(self.offset);
-        rehearsals.note(start..start + length, finding);
+    /// This is what came of the request that `next_for_dry_run` gave out.
+    pub fn note_dry_run(&mut self, length: usize, finding: Finding) {
+        let dry_runs = self.dry_runs.get_or_insert_default();
+        let start = dry_runs.next(self.offset);
+        dry_runs.note(start..start + length, finding);
     }
 
-    /// The next whole request that is to be rehearsed, and its length. The front request
+    /// The next whole request that needs a dry run, and its length. The front request
     /// must have been parsed.
-    pub fn next_to_rehearse<'a>(
+    pub fn next_for_dry_run<'a>(
         &mut self,
-        scout: &mut Parser,
+        lookahead_parser: &mut Parser,
         arena: &'a Bump,
     ) -> Option<(Args<'a>, usize)> {
         let copy = |request: &[u8], parser: &Parser| -> Args<'a> {
@@ -146,26 +150,26 @@ impl Input {
             let args = arguments.map(|range| &*arena.alloc_slice_copy(&request[range.clone()]));
             arena.alloc_slice_fill_iter(args)
         };
-        let ahead = self.rehearsals.get_or_insert_default().next(self.offset) - self.offset;
+        let ahead = self.dry_runs.get_or_insert_default().next(self.offset) - self.offset;
         let rest = self.bytes.get_mut(self.start + ahead..)?;
         let (args, length) = if ahead == 0 {
             (copy(rest, &self.parser), self.parser.extent())
         } else {
-            let is_whole =
-                rest.starts_with(b"*") && matches!(scout.parse(rest), Ok(Parsed::Request));
-            let args = is_whole.then(|| copy(rest, scout));
-            let length = scout.finish();
+            let is_whole = rest.starts_with(b"*")
+                && matches!(lookahead_parser.parse(rest), Ok(Parsed::Request));
+            let args = is_whole.then(|| copy(rest, lookahead_parser));
+            let length = lookahead_parser.finish();
             (args?, length)
         };
         Some((args, length))
     }
 
     /// What is probably the key, if there is just one small request.
-    pub fn lone_key(&mut self, scout: &mut Parser) -> Option<&[u8]> {
+    pub fn lone_key(&mut self, lookahead_parser: &mut Parser) -> Option<&[u8]> {
         let bytes =
             Some(&mut self.bytes[self.start..]).filter(|bytes| bytes.len() <= LONE_BYTES_MAX)?;
         let (_, [_, key, ..]) =
-            scout_request(bytes, scout).filter(|(length, _)| *length == bytes.len())?;
+            scout_request(bytes, lookahead_parser).filter(|(length, _)| *length == bytes.len())?;
         Some(&bytes[key?])
     }
 
@@ -236,17 +240,21 @@ impl Input {
 type Words<T> = [Option<T>; 4];
 
 /// The length of the first request, if it is whole, and where some of its words probably are.
-fn scout_request(bytes: &mut [u8], scout: &mut Parser) -> Option<(usize, Words<Range<usize>>)> {
+fn scout_request(
+    bytes: &mut [u8],
+    lookahead_parser: &mut Parser,
+) -> Option<(usize, Words<Range<usize>>)> {
     // Parsing a typed line would change it.
-    let is_whole = bytes.starts_with(b"*") && matches!(scout.parse(bytes), Ok(Parsed::Request));
-    let arguments = scout.arguments();
+    let is_whole =
+        bytes.starts_with(b"*") && matches!(lookahead_parser.parse(bytes), Ok(Parsed::Request));
+    let arguments = lookahead_parser.arguments();
     let is_wrapped = arguments
         .first()
         .is_some_and(|name| bytes[name.clone()].eq_ignore_ascii_case(b"once"));
     let name = if is_wrapped { PREFIX_ARGS } else { 0 };
     let last = arguments.len().saturating_sub(1);
     let words = [name, name + 1, name + 2, last].map(|it| arguments.get(it).cloned());
-    let length = scout.finish();
+    let length = lookahead_parser.finish();
     is_whole.then_some((length, words))
 }
 

@@ -14,6 +14,7 @@ use std::time::Duration;
 /// While nothing is being saved, further requests go untimed.
 const GATED_RUNS_MAX: usize = 1 << 16;
 
+/// A histogram for each command, and the requests that are not timed yet.
 #[derive(Default)]
 pub struct Latencies {
     /// Their replies go out at the end of this turn.
@@ -24,10 +25,12 @@ pub struct Latencies {
     commands: BTreeMap<usize, CommandLatency>,
 }
 
-/// Since the process started.
+/// The times of one command's requests since the process started.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct CommandLatency {
+    /// How many requests took how long.
     pub histogram: Histogram,
+    /// The sum of their times, from which the mean follows.
     pub total: Duration,
 }
 

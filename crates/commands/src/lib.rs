@@ -9,16 +9,19 @@
 //! - A request has no effect, or is appended as one record. Once appended it gets its result or a
 //!   closed connection, never a reply that denies its effect (rule: appended-is-never-refused).
 //! - A reply stays in the connection's `Output` until all that it shows is saved.
-//! - While a slot is replayed, a request may look only at entries that are final (rule: only-settled-keys-are-read).
+//! - While a slot is replayed, a request may look only at entries that are final (rule:
+//!   only-settled-keys-are-read).
 //!
 //! | file | concept |
 //! |---|---|
 //! | `host` | what the port needs from its node |
 //! | `clients` | all connections, and whose turn it is |
+//! | `shared` | the configuration, and what commands share among connections |
 //! | `connection` | one of them, and how long its request may be held |
 //! | `input` | from bytes to requests |
 //! | `output` | from replies to bytes, once they are saved |
 //! | `request` | running one request on a `View` of the `keyspace` crate |
+//! | `lookahead` | dry runs of queued requests, to fetch their keys early in a recovery |
 //! | `blocking` | requests that wait for a key to be written |
 //! | `table`, `families` | the commands |
 //! | `receipts`, `sweeper` | data that takes hidden entries, and cleaning those up |
@@ -28,6 +31,8 @@
 //! | `latency` | how long requests take, for the metrics |
 //! | `watches`, `users` | what `WATCH` and `AUTH` check |
 //! | `arguments`, `decimal`, `score`, `glob` | Redis's numbers and patterns |
+
+#![warn(missing_docs)]
 
 mod arguments;
 mod blocking;
@@ -47,6 +52,7 @@ mod receipts;
 mod request;
 mod score;
 mod script_cache;
+mod shared;
 mod stats;
 mod sweeper;
 mod table;
@@ -56,11 +62,12 @@ mod watches;
 use scatterback_keyspace::{outcome, view};
 use scatterback_resp::{parser, reply};
 
-pub use clients::{ClientStats, Clients, Config};
+pub use clients::{ClientStats, Clients};
 pub use families::dump::to_rdb;
 pub use families::server::REDIS_VERSION;
 pub use host::{Access, Host, Writes};
 pub use latency::{CommandLatency, Latencies};
 pub use pubsub::Peers;
+pub use shared::Config;
 pub use table::{Command, reference};
 pub use users::{PasswordHash, Role, User, role_of};

@@ -2,7 +2,7 @@
 //!
 //! A request that meets a key which is not back yet is held until that key has been fetched. If the
 //! requests behind it then met their own keys one by one, a pipeline would take a round trip to a
-//! backup for each. So they are *rehearsed*: run without effect, only to learn what they will wait
+//! backup for each. So each gets a *dry run*, which has no effect and only shows what it will wait
 //! for.
 
 use crate::arguments::{Args, Keyword};
@@ -15,25 +15,25 @@ use crate::table::{Command, Run};
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-/// About a millisecond's rehearsing. It goes on when the held request is next tried.
-pub const REHEARSAL_WORK: usize = 1 << 20;
+/// About a millisecond of dry runs. They go on when the held request is next tried.
+pub const DRY_RUN_WORK: usize = 1 << 20;
 
-/// Which of a connection's requests are to be rehearsed. They go by their offsets in its stream.
+/// Which of a connection's requests need a dry run. They go by their offsets in its stream.
 ///
 /// A request on a large collection learns of one page after another, and so needs several passes.
 /// Each pass leaves out the requests that had all their keys in an earlier one.
 #[derive(Default)]
-pub struct Rehearsals {
+pub struct DryRuns {
     /// How far the present pass has come, and how far any has.
     passed: usize,
     seen: usize,
-    /// The requests that lacked a key when they were last rehearsed.
+    /// The requests that lacked a key in their last dry run.
     lacking: BTreeSet<usize>,
     /// The last request that was not for a recovering slot.
     last_unaffected: usize,
 }
 
-/// What a rehearsal has found.
+/// What a dry run has found.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Finding {
     LacksKeys,
@@ -42,7 +42,7 @@ pub enum Finding {
     Unaffected,
 }
 
-impl Rehearsals {
+impl DryRuns {
     /// Begins another pass with the front request.
     pub fn begin_again(&mut self, front: usize) {
         self.lacking = self.lacking.split_off(&front);
@@ -68,7 +68,7 @@ impl Rehearsals {
         }
     }
 
-    /// Whether the front request has been rehearsed, and all that have been behind it are for
+    /// Whether the front request has had a dry run, and all that have been behind it are for
     /// recovering slots too.
     pub fn all_are_affected(&self, front: usize) -> bool {
         self.seen > front && self.last_unaffected <= front
@@ -76,7 +76,7 @@ impl Rehearsals {
 }
 
 /// Starts fetching the keys for which this request would be held. Its reply is dropped.
-pub fn rehearse<'a>(request: &mut Request<'a>, mut args: Args<'a>) -> Finding {
+pub fn dry_run<'a>(request: &mut Request<'a>, mut args: Args<'a>) -> Finding {
     let mut client = None;
     if args.len() > PREFIX_ARGS && Keyword::new(args[0]).as_str() == "once" {
         (client, args) = (Some(args[1]), &args[PREFIX_ARGS..]);
@@ -120,24 +120,24 @@ mod tests {
 
     #[test]
     fn a_pass_leaves_out_the_requests_that_had_all_their_keys() {
-        let mut rehearsals = Rehearsals::default();
+        let mut dry_runs = DryRuns::default();
         for (start, finding) in [
             (0, LacksKeys),
             (10, HasKeys),
             (20, LacksKeys),
             (30, Unaffected),
         ] {
-            assert_eq!(rehearsals.next(0), start);
-            rehearsals.note(start..start + 10, finding);
+            assert_eq!(dry_runs.next(0), start);
+            dry_runs.note(start..start + 10, finding);
         }
-        rehearsals.begin_again(10);
+        dry_runs.begin_again(10);
         for start in [10, 20, 40] {
-            assert_eq!(rehearsals.next(10), start);
-            rehearsals.note(start..start + 10, HasKeys);
+            assert_eq!(dry_runs.next(10), start);
+            dry_runs.note(start..start + 10, HasKeys);
         }
-        assert_eq!(rehearsals.next(70), 70);
+        assert_eq!(dry_runs.next(70), 70);
         assert_eq!(
-            [20, 40, 70].map(|front| rehearsals.all_are_affected(front)),
+            [20, 40, 70].map(|front| dry_runs.all_are_affected(front)),
             [false, true, false]
         );
     }

@@ -2,13 +2,13 @@
 
 use crate::arguments::{Args, Keyword};
 use crate::blocking::{self, Attempt};
-use crate::clients::Shared;
 use crate::connection::Session;
 use crate::families::{auth, channels, transactions};
 use crate::host::{Access, Host, Writes};
 use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, refused};
 use crate::pubsub::Publication;
 use crate::reply::Reply;
+use crate::shared::Shared;
 use crate::table::{Command, Run};
 use crate::users::Role;
 use crate::view::{Effects, FRESH_BYTE_WORK, REQUEST_WORK_MAX, STEP_WORK, View};

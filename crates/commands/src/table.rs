@@ -16,6 +16,7 @@ use std::borrow::Cow;
 use std::fmt::Write;
 use std::sync::LazyLock;
 
+/// One row of the table: what a command looks like, who may send it, and the function that runs it.
 #[derive(Clone, Copy)]
 pub struct Command {
     /// Begins with the name.
@@ -29,12 +30,15 @@ pub struct Command {
     pub flags: &'static [&'static str],
     /// The number of arguments, the name among them. If negative, there may be more than that many.
     pub arity: i8,
+    /// Which of its arguments are keys, and so decide its slot.
     pub keys: Keys,
+    /// Whether it may change data.
     pub writes: bool,
     /// Where its timeout is, if it may block.
     pub timeout: Option<Timeout>,
     /// How the proxy runs it when its keys are in several slots.
     pub split: Option<Split>,
+    /// The function that runs it.
     pub run: Run,
     needs: Needs,
 }
@@ -353,10 +357,12 @@ pub fn reference() -> String {
 }
 
 impl Command {
+    /// Every command, in the order of [`Self::number`].
     pub fn all() -> impl Iterator<Item = &'static Command> {
         COMMANDS.iter()
     }
 
+    /// Looks a command up, whatever the case of its name.
     pub fn named(name: &[u8]) -> Option<&'static Command> {
         let (commands, name) = (&*BY_NAME, Keyword::new(name).as_number());
         commands
@@ -399,10 +405,12 @@ impl Command {
         count == needed || self.arity < 0 && count > needed
     }
 
+    /// The first word of its usage, in lower case.
     pub fn name(&self) -> Keyword {
         Keyword::new(self.usage.split(' ').next().unwrap_or_default().as_bytes())
     }
 
+    /// The keys among these arguments, of which the first is the command's name.
     pub fn keys_in<'a>(&self, args: Args<'a>) -> impl Iterator<Item = &'a [u8]> {
         self.keys.of(args)
     }
@@ -470,6 +478,7 @@ impl Command {
         }
     }
 
+    /// The same command, as one that may wait for a key.
     pub const fn blocking(self, timeout: Timeout) -> Command {
         Command {
             timeout: Some(timeout),
@@ -501,12 +510,8 @@ pub fn common_slot(mut slots: impl Iterator<Item = Slot>) -> Outcome<Option<Slot
     }
 }
 
-const fn read(
-    arity: i8,
-    keys: Keys,
-    run: fn(&mut Call) -> Outcome,
-    usage: &'static str,
-) -> Command {
+/// A command that any user may send, and that has none of the optional properties.
+const fn command(arity: i8, keys: Keys, run: Run, usage: &'static str) -> Command {
     Command {
         usage,
         family: "",
@@ -517,9 +522,18 @@ const fn read(
         writes: false,
         timeout: None,
         split: None,
-        run: Run::Keys(run),
+        run,
         needs: Needs::User,
     }
+}
+
+const fn read(
+    arity: i8,
+    keys: Keys,
+    run: fn(&mut Call) -> Outcome,
+    usage: &'static str,
+) -> Command {
+    command(arity, keys, Run::Keys(run), usage)
 }
 
 const fn write(
@@ -532,19 +546,7 @@ const fn write(
 }
 
 const fn server(arity: i8, run: fn(&mut Request) -> Outcome, usage: &'static str) -> Command {
-    Command {
-        usage,
-        family: "",
-        number: 0,
-        flags: &[],
-        arity,
-        keys: Keys::None,
-        writes: false,
-        timeout: None,
-        split: None,
-        run: Run::Server(run),
-        needs: Needs::User,
-    }
+    command(arity, Keys::None, Run::Server(run), usage)
 }
 
 const fn control(
@@ -553,17 +555,5 @@ const fn control(
     run: fn(&mut Request) -> Outcome,
     usage: &'static str,
 ) -> Command {
-    Command {
-        usage,
-        family: "",
-        number: 0,
-        flags: &[],
-        arity,
-        keys,
-        writes: false,
-        timeout: None,
-        split: None,
-        run: Run::Control(run),
-        needs: Needs::User,
-    }
+    command(arity, keys, Run::Control(run), usage)
 }

@@ -3,18 +3,25 @@
 use sha2::{Digest, Sha256};
 use subtle::ConstantTimeEq;
 
+/// An account that a client can name in `AUTH` or `HELLO`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct User {
+    /// What the client gives as its user name.
     pub name: String,
+    /// What its connections may do.
     pub role: Role,
+    /// The hash of its password, which is itself kept nowhere.
     pub password: PasswordHash,
 }
 
-/// Each may do all that the one before it may.
+/// What a user may do. Each role may do all that the one before it may.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Role {
+    /// It may run the commands that change no data.
     ReadOnly,
+    /// It may also change data.
     ReadWrite,
+    /// It may also run the commands that affect the node or other clients.
     Admin,
 }
 
@@ -24,8 +31,10 @@ pub enum Role {
 pub struct PasswordHash(pub [u8; 32]);
 
 impl Role {
+    /// Every role, from the weakest to the strongest.
     pub const ALL: [Role; 3] = [Role::ReadOnly, Role::ReadWrite, Role::Admin];
 
+    /// How the role is written in the file of users.
     pub fn name(self) -> &'static str {
         match self {
             Role::ReadOnly => "read-only",
@@ -36,6 +45,7 @@ impl Role {
 }
 
 impl PasswordHash {
+    /// Hashes a password as a client sends it.
     pub fn of(password: &[u8]) -> PasswordHash {
         PasswordHash(Sha256::digest(password).into())
     }

@@ -8,7 +8,7 @@ use crate::request::Call;
 use crate::score::parse_double;
 use scatterback_keyspace::Item;
 use scatterback_keyspace::collection::{Collection, Type};
-use scatterback_keyspace::sorted_set::Score;
+use scatterback_keyspace::sorted_set::{self, Score};
 use std::collections::BTreeMap;
 
 /// What finding a member in a map, or sorting it, costs in bytes copied.
@@ -163,22 +163,15 @@ fn of_sorted_sets(call: &mut Call, operation: Operation, usage: Use) -> Outcome 
         return reply_with_count(call, sources, limit);
     }
     let members = combine(call, operation, sources, aggregate)?;
-    let scores: Vec<_> = members
-        .iter()
-        .map(|&(_, score)| Score::new(score))
-        .collect();
-    let items = members
-        .iter()
-        .zip(&scores)
-        .map(|((name, _), score)| score.item(name));
-    let mut items: Vec<_> = items.collect();
-    if usage == Use::Store {
-        return collections::store(call, call.args[1], Type::SortedSet, items);
-    }
-    call.keys
-        .charge(members.iter().map(|member| member_work(member.0)).sum())?;
-    items.sort_unstable_by_key(|item| (item.value, item.name));
-    sorted_sets::reply_with_members(call, &items, with_scores)
+    sorted_set::with_items(&members, |mut items| {
+        if usage == Use::Store {
+            return collections::store(call, call.args[1], Type::SortedSet, items);
+        }
+        call.keys
+            .charge(members.iter().map(|member| member_work(member.0)).sum())?;
+        items.sort_unstable_by_key(|item| (item.value, item.name));
+        sorted_sets::reply_with_members(call, &items, with_scores)
+    })
 }
 
 fn parse_limit(argument: &[u8]) -> Outcome<u64> {

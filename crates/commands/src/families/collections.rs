@@ -2,6 +2,7 @@
 
 use super::scans::{Scan, Subject};
 use crate::arguments::{Args, Keyword, integer, parse_integer};
+use crate::blocking;
 use crate::outcome::{Outcome, SYNTAX, Stop, error, error_from};
 use crate::request::Call;
 use scatterback_keyspace::Item;
@@ -25,6 +26,10 @@ pub struct MultiPop<'a> {
     pub end: End,
     pub count: u64,
 }
+
+/// Pops from the first key that has items, and replies with them. Returns false, without a reply, if
+/// none has any.
+type PopMany = for<'a> fn(&mut Call<'a, '_>, &MultiPop<'a>) -> Outcome<bool>;
 
 /// The collection at the command's first argument.
 #[inline]
@@ -124,8 +129,31 @@ impl End {
 }
 
 impl<'a> MultiPop<'a> {
+    /// Runs `LMPOP` or `ZMPOP`.
+    pub fn run(call: &mut Call<'a, '_>, end_names: [&str; 2], pop_many: PopMany) -> Outcome {
+        let pop = MultiPop::parse(&call.args[1..], end_names)?;
+        if !pop_many(call, &pop)? {
+            call.reply.null_array();
+        }
+        Ok(())
+    }
+
+    /// Runs `BLMPOP` or `BZMPOP`, whose first argument is the timeout.
+    pub fn run_blocking(
+        call: &mut Call<'a, '_>,
+        end_names: [&str; 2],
+        pop_many: PopMany,
+    ) -> Outcome {
+        let pop = MultiPop::parse(&call.args[2..], end_names)?;
+        let timeout = blocking::timeout_in_seconds(call, call.args[1])?;
+        if !pop_many(call, &pop)? {
+            blocking::block(call, pop.keys, timeout, Vec::new())?;
+        }
+        Ok(())
+    }
+
     /// `args` begin with the number of keys.
-    pub fn parse(args: Args<'a>, end_names: [&str; 2]) -> Outcome<MultiPop<'a>> {
+    fn parse(args: Args<'a>, end_names: [&str; 2]) -> Outcome<MultiPop<'a>> {
         let count = at_least(1, args[0], "ERR numkeys should be greater than 0")?;
         let Some((keys, [end, options @ ..])) = args[1..].split_at_checked(count as usize) else {
             return Err(SYNTAX);
@@ -150,7 +178,7 @@ pub fn first_filled<'a, 'log>(
     of: Type,
 ) -> Outcome<Option<(&'a [u8], Collection<'a, 'log>)>> {
     for &key in keys {
-        let collection = crate::blocking::open(call, key, of)?;
+        let collection = blocking::open(call, key, of)?;
         if !collection.is_empty() {
             return Ok(Some((key, collection)));
         }

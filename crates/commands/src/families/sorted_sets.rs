@@ -101,20 +101,11 @@ pub fn bzpopmax(call: &mut Call) -> Outcome {
 }
 
 pub fn zmpop(call: &mut Call) -> Outcome {
-    let pop = MultiPop::parse(&call.args[1..], ENDS)?;
-    if !pop_many(call, &pop)? {
-        call.reply.null_array();
-    }
-    Ok(())
+    MultiPop::run(call, ENDS, pop_many)
 }
 
 pub fn bzmpop(call: &mut Call) -> Outcome {
-    let pop = MultiPop::parse(&call.args[2..], ENDS)?;
-    let timeout = blocking::timeout_in_seconds(call, call.args[1])?;
-    if !pop_many(call, &pop)? {
-        blocking::block(call, pop.keys, timeout, Vec::new())?;
-    }
-    Ok(())
+    MultiPop::run_blocking(call, ENDS, pop_many)
 }
 
 #[inline]

@@ -2,13 +2,13 @@
 
 use super::once::PREFIX_ARGS;
 use crate::arguments::{Args, Keyword};
-use crate::clients::Shared;
 use crate::connection::Session;
-use crate::lookahead::{self, REHEARSAL_WORK};
+use crate::lookahead::{self, DRY_RUN_WORK};
 use crate::outcome::{Outcome, Stop, error, error_from};
 use crate::parser::REQUEST_BYTES_MAX;
 use crate::receipts::{self, RequestId};
 use crate::request::{Call, Request};
+use crate::shared::Shared;
 use crate::table::{Command, Run, common_slot};
 use scatterback_probes::Mark;
 use scatterback_protocol::Slot;
@@ -112,7 +112,7 @@ pub fn execute(request: &mut Request, id: Option<RequestId>) -> Outcome {
         .ok_or(error("ERR EXEC without MULTI"))?;
     let outcome = transaction.run(request, id);
     if request.tally.began_fetch {
-        transaction.rehearse(request);
+        transaction.dry_run(request);
     }
     match outcome {
         Err(Stop::Held(..)) => request.session.transaction = Some(transaction),
@@ -168,12 +168,12 @@ impl Transaction {
         self.bytes
     }
 
-    fn rehearse(&self, request: &mut Request) {
-        let (arena, work_max) = (request.arena, request.tally.work + REHEARSAL_WORK);
+    fn dry_run(&self, request: &mut Request) {
+        let (arena, work_max) = (request.arena, request.tally.work + DRY_RUN_WORK);
         for queued in &self.queued {
             if request.tally.work < work_max {
                 let args = queued.args.iter().map(|arg| &*arena.alloc_slice_copy(arg));
-                lookahead::rehearse(request, arena.alloc_slice_fill_iter(args));
+                lookahead::dry_run(request, arena.alloc_slice_fill_iter(args));
             }
         }
     }

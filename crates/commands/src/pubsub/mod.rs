@@ -72,10 +72,15 @@ pub struct PubSub {
 
 /// This node's place in the cluster, at one instant.
 pub struct Peers<'a> {
+    /// The time of this poll.
     pub now: Time,
+    /// The cluster's timeouts, which say when a message is sent again.
     pub timing: Timing,
+    /// It gives the other nodes' addresses, and the owner of each channel's slot.
     pub map: &'a ClusterMap,
+    /// This node's entry in the map.
     pub myself: &'a Member,
+    /// Takes the messages for other nodes.
     pub out: &'a mut Outbox,
 }
 

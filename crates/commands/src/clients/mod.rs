@@ -1,79 +1,48 @@
-//! All of a node's client connections, and whose turn it is.
+//! All of a node's client connections, and the loop that serves them.
 
-use crate::blocking::{self, Waiters};
-use crate::connection::{Connection, Context, Hold, Origin, Session, Step};
+mod connections;
+mod queue;
+mod scheduler;
+
+use crate::blocking;
+use crate::connection::{Connection, Context, Origin, Session, Step};
 use crate::families::client::{self, Action, Inquiry};
-use crate::families::cluster::MapReplies;
-use crate::families::slowlog::Slowlog;
 use crate::host::{Access, Conditions, Host};
 use crate::latency::Latencies;
-use crate::next_map::{EncodedMap, MapWaiters};
+use crate::next_map::MapWaiters;
 use crate::output::Output;
-use crate::parser::Parser;
-use crate::pubsub::{Peers, PubSub, Scope};
-use crate::script_cache::ScriptCache;
-use crate::stats::Stats;
+use crate::pubsub::{Peers, Scope};
+use crate::shared::{Config, Shared};
 use crate::sweeper::Sweeper;
 use crate::users::User;
-use crate::watches::Watches;
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
-use scatterback_keyspace::read_ahead::Hint;
-use scatterback_lua::Sandbox;
+use connections::{Connections, Visible};
 use scatterback_probes::Mark;
 use scatterback_protocol::machine::{ClientId, ClientPort};
 use scatterback_protocol::pubsub::PubSubMessage;
-use scatterback_protocol::{Addr, Clock, Seq, Slot, Time};
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use scatterback_protocol::{Addr, Clock, Slot, Time};
+use scheduler::Scheduler;
 use std::time::Duration;
 
 /// Work is counted in bytes copied, since there is no clock (see `view`). These allow about 70
 /// small requests in a connection's turn, and 600 in one call to `serve`.
 const TURN_WORK: usize = 256 << 10;
 const SERVE_WORK: usize = 2 << 20;
-/// A connection that has had the node to itself for this long may have several turns in one call.
-const SOLITUDE: Duration = Duration::from_millis(20);
 /// The keys of this many connections are prefetched together.
-const PREVIEW_CONNECTIONS: usize = 16;
-/// A connection is closed when a reply has waited this long to be saved.
-const UNSAVED_MAX: Duration = Duration::from_secs(10);
+const PREFETCH_CONNECTIONS: usize = 16;
 /// A connection that has not authenticated is closed after one to two of these.
 const UNAUTHENTICATED_TIMEOUT: Duration = Duration::from_secs(10);
-/// What an empty buffer keeps for next time: much while memory is plentiful, and little otherwise.
-const SPARE_BYTES_PLENTY: usize = 256 << 10;
-const SPARE_BYTES_SCARCE: usize = 1 << 10;
 const ARENA_SPARE_BYTES: usize = 4 << 20;
 
-#[derive(Clone, Debug)]
-pub struct Config {
-    /// Whether clients may use `FLUSHALL` and `FLUSHDB`.
-    pub allow_flush: bool,
-    /// For all connections' buffers together. Beyond it, the connection that holds most is closed.
-    pub buffer_bytes_max: usize,
-    /// How long after it was first sent a request in `ONCE` can be retried.
-    pub receipts_kept: Duration,
-    /// Without any, every connection is an admin's.
-    pub users: Vec<User>,
-}
-
+/// A node's client port. The driver passes bytes through [`ClientPort`], and the node calls
+/// [`Self::serve`] to run the requests.
 pub struct Clients {
-    /// By [`ClientId`].
-    seats: Vec<Option<Box<Seat>>>,
-    /// Those that may have a request to run. This queue and the next may name a client that has
-    /// gone, so an item counts only if its seat's flag is set.
-    runnable: VecDeque<ClientId>,
-    /// Those that the driver should look at.
-    ready: VecDeque<ClientId>,
-    /// Those whose front request has to wait. It has had no effect so far.
-    held: BTreeMap<ClientId, Hold>,
+    connections: Connections,
+    scheduler: Scheduler,
     map_waiters: MapWaiters,
-    /// The connections with a reply kept back, by what the first such reply waits for.
-    gated: BTreeSet<(Seq, ClientId)>,
-    /// No reply will have been kept back for too long before this.
-    overdue_at: Time,
+    /// When to look again for connections that have not authenticated.
     unauthenticated_due: Time,
-    /// Who had the last turn, and since when nobody else has had one.
-    last_served: (ClientId, Time),
     /// The time of the last call to `serve`.
     now: Time,
     /// The version of the map that sharded subscriptions were last checked against.
@@ -84,81 +53,33 @@ pub struct Clients {
     arena: Bump,
 }
 
-/// What commands share among connections.
-#[derive(Default)]
-pub struct Shared {
-    pub config: Config,
-    pub watches: Watches,
-    pub waiters: Waiters,
-    pub map_replies: MapReplies,
-    pub encoded_map: EncodedMap,
-    /// Parses ahead in any connection, to find keys to prefetch.
-    pub scout: Parser,
-    /// What was last found by reading ahead.
-    pub hints: Vec<Hint>,
-    pub slowlog: Slowlog,
-    pub pubsub: PubSub,
-    pub scripts: ScriptCache,
-    /// Made for the first script, and taken while one runs.
-    pub sandbox: Option<Sandbox>,
-    pub stats: Stats,
-    pub latencies: Latencies,
-    pub started_at: Option<Time>,
-    pub connections: usize,
-    pub connections_ever: u64,
-    pub connections_held: usize,
-    pub requests: u64,
-    pub buffer_bytes: usize,
-    /// Since the sweeper last looked.
-    pub pages_written: usize,
-}
-
+/// The port's counters, for a node's metrics.
 #[derive(Clone, Copy, Debug)]
 pub struct ClientStats {
+    /// How many connections are open.
     pub connections: usize,
+    /// How many of them have a request that waits for a slot, the backups or the cleaner.
     pub connections_held: usize,
+    /// How many requests were answered since the node started, errors included.
     pub requests: u64,
+    /// How many of those entered the slow log.
     pub slow_requests: u64,
+    /// The memory that counts against [`Config::buffer_bytes_max`].
     pub buffer_bytes: usize,
-}
-
-/// A connection, and how it is entered in the books of [`Clients`].
-#[derive(Default)]
-struct Seat {
-    connection: Connection,
-    is_runnable: bool,
-    is_ready: bool,
-    gated_at: Option<Seq>,
-    footprint: usize,
-}
-
-impl Default for Config {
-    fn default() -> Config {
-        Config {
-            allow_flush: false,
-            buffer_bytes_max: 256 << 20,
-            receipts_kept: Duration::from_secs(600),
-            users: Vec::new(),
-        }
-    }
 }
 
 impl Clients {
+    /// A port without connections.
     pub fn new(config: Config) -> Clients {
         Clients {
-            seats: Vec::new(),
-            runnable: VecDeque::new(),
-            ready: VecDeque::new(),
-            held: BTreeMap::new(),
+            connections: Connections::new(config.buffer_bytes_max),
+            scheduler: Scheduler::default(),
             map_waiters: MapWaiters::default(),
-            gated: BTreeSet::new(),
-            overdue_at: Time::NEVER,
             unauthenticated_due: if config.users.is_empty() {
                 Time::NEVER
             } else {
                 Time(0)
             },
-            last_served: (ClientId(0), Time(0)),
             now: Time(0),
             shards_checked: None,
             shared: Shared {
@@ -177,13 +98,16 @@ impl Clients {
         self.shared.started_at.get_or_insert(clock.now);
         self.release_saved(host);
         self.end_moved_shards(host);
-        self.close_overdue(clock.now);
+        for client in self.connections.take_overdue(clock.now) {
+            self.abort(client);
+        }
         if self.unauthenticated_due <= clock.now {
             self.close_unauthenticated(clock.now);
         }
-        let mut wake = self
-            .retry_held(clock.now, host)
-            .min(self.unauthenticated_due);
+        let conditions_of = |slot| Conditions::of(slot, host);
+        let mut wake = self.scheduler.retry_held(clock.now, conditions_of);
+        wake = wake.min(self.unauthenticated_due);
+        self.shared.connections_held = self.scheduler.held().len();
         for client in self.map_waiters.take_due(clock.now, host) {
             self.schedule(client);
         }
@@ -208,11 +132,11 @@ impl Clients {
         if self.arena.allocated_bytes() > ARENA_SPARE_BYTES {
             self.arena = Bump::new();
         }
-        if self.runnable.is_empty()
+        if self.scheduler.runnable().len() == 0
             && !self.shared.waiters.has_offers()
             && !self.shared.pubsub.has_deliveries()
         {
-            wake.min(self.overdue_at)
+            wake.min(self.connections.overdue_at())
         } else {
             clock.now
         }
@@ -234,10 +158,12 @@ impl Clients {
         }
     }
 
+    /// How long the answered requests took, by command.
     pub fn latencies(&self) -> &Latencies {
         &self.shared.latencies
     }
 
+    /// The counters as they are now.
     pub fn stats(&self) -> ClientStats {
         let Shared {
             connections,
@@ -258,16 +184,13 @@ impl Clients {
 
     /// The log is dead and about to be replaced, so what it has not saved will never be known.
     pub fn abandon_log(&mut self) {
-        for client in (0..self.seats.len()).map(ClientId) {
-            let Some(seat) = self.seat_mut(client) else {
-                continue;
-            };
-            seat.connection.session.watched.spoil();
-            if seat.connection.is_in_doubt() {
+        self.abort_each(|connection| {
+            connection.session.watched.spoil();
+            if connection.is_in_doubt() {
                 Mark::ReplyAbandoned.hit();
-                self.abort(client);
             }
-        }
+            connection.is_in_doubt()
+        });
         self.sweeper = Sweeper::default();
         self.shared.pubsub.abandon_log();
         self.shared.latencies.abandon_unsaved();
@@ -275,7 +198,9 @@ impl Clients {
 
     fn release_saved(&mut self, host: &mut dyn Host) {
         let log = host.log();
-        while let Some(&(_, client)) = self.gated.first().filter(|(seq, _)| log.is_saved(*seq)) {
+        while let Some((seq, client)) = self.connections.first_gated()
+            && log.is_saved(seq)
+        {
             self.update(client, |connection| connection.output.release_saved(log));
         }
         self.shared.pubsub.release_saved(log);
@@ -288,10 +213,11 @@ impl Clients {
             return false;
         }
         let is_subscribing = |client: &ClientId| {
-            self.connection(*client)
+            self.connections
+                .get(*client)
                 .is_some_and(|it| it.session.subscribing_since.is_some())
         };
-        let waiting: Vec<_> = self.held.keys().copied().filter(is_subscribing).collect();
+        let waiting: Vec<_> = self.scheduler.held().filter(is_subscribing).collect();
         waiting.iter().for_each(|&client| self.schedule(client));
         !waiting.is_empty()
     }
@@ -333,33 +259,24 @@ impl Clients {
             );
         }
         for (client, name) in ended {
-            let Some(Some(seat)) = self.seats.get_mut(client.0) else {
+            let Some(connection) = self.connections.get_mut(client) else {
                 continue;
             };
-            let subscribed = &mut seat.connection.session.subscribed;
+            let subscribed = &mut connection.session.subscribed;
             self.shared
                 .pubsub
                 .unsubscribe(subscribed, client, Scope::Shard, &name);
-            self.update(
-                client,
-                |Connection {
-                     session, output, ..
-                 }| {
-                    output.reply.begin();
-                    session.subscribed.confirm(
-                        "unsubscribe",
-                        Scope::Shard,
-                        Some(&name),
-                        &mut output.reply,
-                    );
-                },
-            );
+            self.update(client, |connection| {
+                let (session, reply) = (&connection.session, &mut connection.output.reply);
+                reply.begin();
+                (session.subscribed).confirm("unsubscribe", Scope::Shard, Some(&name), reply);
+            });
         }
     }
 
     /// Answers `CLIENT LIST`, `INFO`, `KILL` or `UNBLOCK`, and returns the work done.
     fn answer_inquiry(&mut self, asker: ClientId, inquiry: &Inquiry, host: &dyn Host) -> usize {
-        let connections = self.seats.iter().flatten().map(|seat| &seat.connection);
+        let connections = self.connections.iter();
         let connections =
             connections.filter(|it| !it.is_finished() && inquiry.selects(&it.session, self.now));
         let own_addr = host.myself().map(|member| member.profile.client_addr);
@@ -370,7 +287,8 @@ impl Clients {
             if inquiry.action == Action::List {
                 lines += &client::describe(
                     connection,
-                    self.held.contains_key(&client) || connection.session.wait.is_some(),
+                    self.scheduler.held_until(client).is_some()
+                        || connection.session.wait.is_some(),
                     own_addr,
                     self.now,
                 );
@@ -391,25 +309,7 @@ impl Clients {
                 _ => self.abort(client),
             }
         }
-        self.seats.len() * 64 + lines.len() * 8
-    }
-
-    fn close_overdue(&mut self, now: Time) {
-        if now < self.overdue_at {
-            return;
-        }
-        self.overdue_at = Time::NEVER;
-        for (_, client) in self.gated.clone() {
-            let gate = self
-                .connection(client)
-                .and_then(|connection| connection.output.first_gate());
-            let overdue_at = gate.map_or(Time::NEVER, |gate| gate.since + UNSAVED_MAX);
-            if overdue_at <= now {
-                self.abort(client);
-            } else {
-                self.overdue_at = self.overdue_at.min(overdue_at);
-            }
-        }
+        self.connections.ids().len() * 64 + lines.len() * 8
     }
 
     /// Closes the connections of every user that is gone, or has another role or password now.
@@ -420,74 +320,43 @@ impl Clients {
         );
         let mut changed = std::mem::replace(&mut self.shared.config.users, users);
         changed.retain(|user| !self.shared.config.users.contains(user));
-        for client in (0..self.seats.len()).map(ClientId) {
-            let Some(seat) = self.seat_mut(client) else {
-                continue;
-            };
-            let name = &seat.connection.session.user;
-            if changed.iter().any(|user| user.name.as_bytes() == name) {
-                self.abort(client);
-            }
-        }
+        self.abort_each(|Connection { session, .. }| {
+            changed
+                .iter()
+                .any(|user| user.name.as_bytes() == session.user)
+        });
     }
 
     /// Closes the connections that had not authenticated at the last call either. Otherwise
-    /// unauthenticated clients could take every seat, and keep it.
+    /// unauthenticated clients could use up the limit on connections for ever.
     fn close_unauthenticated(&mut self, now: Time) {
         self.unauthenticated_due = now + UNAUTHENTICATED_TIMEOUT;
-        for client in (0..self.seats.len()).map(ClientId) {
-            let Some(seat) = self.seat_mut(client) else {
-                continue;
-            };
-            let session = &mut seat.connection.session;
-            if session.role.is_none()
+        self.abort_each(|Connection { session, .. }| {
+            session.role.is_none()
                 && std::mem::replace(&mut session.was_seen_as_unauthenticated, true)
-            {
-                self.abort(client);
-            }
-        }
-    }
-
-    /// Makes runnable the held requests that may fare differently now, and says when the next one
-    /// will.
-    fn retry_held(&mut self, now: Time, host: &dyn Host) -> Time {
-        let mut wake = Time::NEVER;
-        let mut due = Vec::new();
-        for (&client, hold) in &self.held {
-            if hold.until <= now || hold.conditions != Conditions::of(hold.slot, host) {
-                due.push(client);
-            } else {
-                wake = wake.min(hold.until);
-            }
-        }
-        due.into_iter().for_each(|client| self.schedule(client));
-        self.shared.connections_held = self.held.len();
-        wake
+        });
     }
 
     /// Nobody hears an answer until this returns, so a flood gets only one turn while there are
     /// others. Returns when the first request that was held is to be run again.
     fn take_turns(&mut self, clock: Clock, host: &mut dyn Host) -> Time {
-        let (waiting, mut work, mut wake) = (self.runnable.len(), 0, Time::NEVER);
+        let (waiting, mut work, mut wake) = (self.scheduler.runnable().len(), 0, Time::NEVER);
         for turn in 0.. {
             wake = wake.min(self.resume_blocked(clock, host, &mut work));
-            if work >= SERVE_WORK || turn >= waiting && clock.now < self.last_served.1 + SOLITUDE {
+            let is_round_over = turn >= waiting && !self.scheduler.has_lone_client(clock.now);
+            if work >= SERVE_WORK || is_round_over {
                 break;
             }
-            if turn % PREVIEW_CONNECTIONS == 0 && self.runnable.len() > 1 {
+            if turn % PREFETCH_CONNECTIONS == 0 && self.scheduler.runnable().len() > 1 {
                 self.prefetch_first_keys(host);
             }
-            let Some(client) = self.runnable.pop_front() else {
+            let Some((client, is_runnable)) = self.scheduler.next(clock.now) else {
                 break;
             };
-            if client != self.last_served.0 {
-                self.last_served = (client, clock.now);
+            if is_runnable {
+                work += self.run_requests(client, TURN_WORK, clock, host);
             }
-            work += self.take_turn(client, clock, host);
-            wake = self
-                .held
-                .get(&client)
-                .map_or(wake, |hold| wake.min(hold.until));
+            wake = wake.min(self.scheduler.held_until(client).unwrap_or(Time::NEVER));
         }
         wake
     }
@@ -501,12 +370,9 @@ impl Clients {
             && self.shared.waiters.has_offers()
             && let Some(client) = self.shared.waiters.next_offer(host.log())
         {
-            self.held.remove(&client);
+            self.scheduler.end_hold(client);
             *work += self.run_requests(client, 0, clock, host);
-            wake = self
-                .held
-                .get(&client)
-                .map_or(wake, |hold| wake.min(hold.until));
+            wake = wake.min(self.scheduler.held_until(client).unwrap_or(Time::NEVER));
         }
         wake
     }
@@ -514,27 +380,15 @@ impl Clients {
     /// Lone requests on many connections miss the cache just as a pipeline does.
     fn prefetch_first_keys(&mut self, host: &mut dyn Host) {
         self.arena.reset();
-        let mut keys = ArenaVec::with_capacity_in(PREVIEW_CONNECTIONS, &self.arena);
-        for client in self.runnable.iter().take(PREVIEW_CONNECTIONS) {
-            let Some(Some(seat)) = self.seats.get_mut(client.0) else {
+        let mut keys = ArenaVec::with_capacity_in(PREFETCH_CONNECTIONS, &self.arena);
+        for client in self.scheduler.runnable().take(PREFETCH_CONNECTIONS) {
+            let Some(connection) = self.connections.get_mut(client) else {
                 continue;
             };
-            let key = seat.connection.input.lone_key(&mut self.shared.scout);
+            let key = connection.input.lone_key(&mut self.shared.lookahead_parser);
             keys.extend(key.map(|key| &*self.arena.alloc_slice_copy(key)));
         }
         host.log().prefetch(&keys);
-    }
-
-    /// Runs a connection's requests until it is idle, held or out of time, and returns the work
-    /// done.
-    fn take_turn(&mut self, client: ClientId, clock: Clock, host: &mut dyn Host) -> usize {
-        match self
-            .seat_mut(client)
-            .map(|seat| std::mem::take(&mut seat.is_runnable))
-        {
-            Some(true) => self.run_requests(client, TURN_WORK, clock, host),
-            _ => 0,
-        }
     }
 
     /// Runs one request, and more while they have done less than `work_max` and unblocked nobody.
@@ -545,10 +399,10 @@ impl Clients {
         clock: Clock,
         host: &mut dyn Host,
     ) -> usize {
-        let Some(Some(seat)) = self.seats.get_mut(client.0) else {
+        let Some(connection) = self.connections.get_mut(client) else {
             return 0;
         };
-        let before = Visible::of(&seat.connection);
+        let before = Visible::of(connection);
         let mut context = Context {
             clock,
             host,
@@ -557,15 +411,15 @@ impl Clients {
         };
         let mut work = 0;
         loop {
-            let was_blocked = seat.connection.session.wait.is_some();
-            let step = seat.connection.step(&mut context);
+            let was_blocked = connection.session.wait.is_some();
+            let step = connection.step(&mut context);
             let waiters = &mut context.shared.waiters;
-            match &seat.connection.session.wait {
+            match &connection.session.wait {
                 Some(wait) => waiters.add(client, wait),
                 None if was_blocked => waiters.remove(client),
                 None => {}
             }
-            let may_go_on = !waiters.has_offers() && seat.connection.session.inquiry.is_none();
+            let may_go_on = !waiters.has_offers() && connection.session.inquiry.is_none();
             match step {
                 Step::Worked(more) if work + more < work_max && may_go_on => work += more,
                 Step::Worked(more) => {
@@ -584,89 +438,50 @@ impl Clients {
                 }
                 Step::Held(hold) => {
                     work += hold.work;
-                    self.held.insert(client, hold);
+                    self.scheduler.hold(client, hold);
                     break;
                 }
             }
         }
-        self.update_books(client, before);
+        self.note_change(client, before);
         let inquiry = self
-            .seat_mut(client)
-            .and_then(|it| it.connection.session.inquiry.take());
+            .connections
+            .get_mut(client)
+            .and_then(|it| it.session.inquiry.take());
         work + inquiry.map_or(0, |inquiry| self.answer_inquiry(client, &inquiry, host))
     }
 
     fn schedule(&mut self, client: ClientId) {
-        self.held.remove(&client);
-        if self
-            .seat_mut(client)
-            .is_some_and(|seat| !std::mem::replace(&mut seat.is_runnable, true))
-        {
-            self.runnable.push_back(client);
+        if self.connections.get(client).is_some() {
+            self.scheduler.schedule(client);
         }
     }
 
     fn abort(&mut self, client: ClientId) {
-        self.held.remove(&client);
+        self.scheduler.end_hold(client);
         self.shared.waiters.remove(client);
         self.update(client, Connection::abort);
     }
 
-    /// Changes a connection and the books together. Returns whether that gave it room to go on.
+    /// Changes a connection, and returns whether that gave it room to go on.
     fn update(&mut self, client: ClientId, change: impl FnOnce(&mut Connection)) -> bool {
-        let Some(seat) = self.seat_mut(client) else {
+        let Some(connection) = self.connections.get_mut(client) else {
             return false;
         };
-        let (before, had_room) = (
-            Visible::of(&seat.connection),
-            seat.connection.output.has_room(),
-        );
-        change(&mut seat.connection);
-        let got_room = !had_room && seat.connection.output.has_room();
+        let (before, had_room) = (Visible::of(connection), connection.output.has_room());
+        change(connection);
+        let got_room = !had_room && connection.output.has_room();
         if got_room {
-            self.schedule(client);
+            self.scheduler.schedule(client);
         }
-        self.update_books(client, before);
+        self.note_change(client, before);
         got_room
     }
 
-    /// Brings the books up to date with a connection that has changed.
-    fn update_books(&mut self, client: ClientId, before: Visible) {
-        let Some(Some(seat)) = self.seats.get_mut(client.0) else {
-            return;
-        };
-        if Visible::of(&seat.connection).is_news(before)
-            && !std::mem::replace(&mut seat.is_ready, true)
-        {
-            self.ready.push_back(client);
-        }
-
-        let gate = seat.connection.output.first_gate();
-        if gate.map(|gate| gate.seq) != seat.gated_at {
-            if let Some(seq) = seat.gated_at.take() {
-                self.gated.remove(&(seq, client));
-            }
-            if let Some(gate) = gate {
-                seat.gated_at = Some(gate.seq);
-                self.gated.insert((gate.seq, client));
-                self.overdue_at = self.overdue_at.min(gate.since + UNSAVED_MAX);
-            }
-        }
-
-        let (total, most) = (
-            &mut self.shared.buffer_bytes,
-            self.shared.config.buffer_bytes_max,
-        );
-        let spare_bytes = if *total < most / 16 {
-            SPARE_BYTES_PLENTY
-        } else {
-            SPARE_BYTES_SCARCE
-        };
-        seat.connection.input.trim(spare_bytes);
-        seat.connection.output.trim(spare_bytes);
-        let before = std::mem::replace(&mut seat.footprint, seat.connection.footprint());
-        *total = *total + seat.footprint - before;
-        if *total > most && seat.footprint > before {
+    fn note_change(&mut self, client: ClientId, before: Visible) {
+        let is_over_limit = self.connections.note_change(client, before);
+        self.shared.buffer_bytes = self.connections.buffer_bytes();
+        if is_over_limit {
             self.evict_largest();
         }
     }
@@ -674,42 +489,32 @@ impl Clients {
     /// The buffers are over their limit. Even released replies go, or a client that never reads
     /// could keep them.
     fn evict_largest(&mut self) {
-        let footprint = |seat: &Option<Box<Seat>>| seat.as_ref().map_or(0, |seat| seat.footprint);
-        let largest = self
-            .seats
-            .iter_mut()
-            .enumerate()
-            .max_by_key(|(_, seat)| footprint(seat));
-        let Some((index, Some(seat))) = largest else {
-            return;
-        };
-        seat.connection
-            .session
-            .watched
-            .clear(&mut self.shared.watches);
-        let subscribed = &mut seat.connection.session.subscribed;
-        self.shared
-            .pubsub
-            .unsubscribe_all(subscribed, ClientId(index));
-        seat.connection.output = Output::default();
-        self.abort(ClientId(index));
+        if let Some(client) = self.connections.largest()
+            && let Some(connection) = self.connections.get_mut(client)
+        {
+            connection.session.unregister(&mut self.shared);
+            connection.output = Output::default();
+            self.abort(client);
+        }
     }
 
-    fn connection(&self, client: ClientId) -> Option<&Connection> {
-        Some(&self.seats.get(client.0)?.as_ref()?.connection)
-    }
-
-    fn seat_mut(&mut self, client: ClientId) -> Option<&mut Seat> {
-        self.seats.get_mut(client.0)?.as_deref_mut()
+    /// Aborts the connections that `should_end`.
+    fn abort_each(&mut self, mut should_end: impl FnMut(&mut Connection) -> bool) {
+        for client in self.connections.ids() {
+            if self
+                .connections
+                .get_mut(client)
+                .is_some_and(&mut should_end)
+            {
+                self.abort(client);
+            }
+        }
     }
 }
 
 impl ClientPort for Clients {
     fn open(&mut self, client: ClientId) {
         self.close(client);
-        if self.seats.len() <= client.0 {
-            self.seats.resize_with(client.0 + 1, || None);
-        }
         self.shared.connections += 1;
         self.shared.connections_ever += 1;
         let origin = Origin {
@@ -718,22 +523,20 @@ impl ClientPort for Clients {
             opened_at: self.now,
         };
         let session = Session::new(self.shared.connections_ever, origin, &self.shared.config);
-        self.seats[client.0]
-            .insert(Box::default())
-            .connection
-            .session = session;
+        self.connections.open(client, session);
     }
 
     fn set_address(&mut self, client: ClientId, addr: Addr) {
-        if let Some(seat) = self.seat_mut(client) {
-            seat.connection.session.origin.addr = Some(addr);
+        if let Some(connection) = self.connections.get_mut(client) {
+            connection.session.origin.addr = Some(addr);
         }
     }
 
     fn receive(&mut self, client: ClientId, bytes: &[u8]) {
         self.shared.stats.input_bytes += bytes.len() as u64;
         if self
-            .connection(client)
+            .connections
+            .get(client)
             .is_some_and(|connection| !connection.session.quitting)
         {
             self.update(client, |connection| connection.input.push(bytes));
@@ -742,42 +545,29 @@ impl ClientPort for Clients {
     }
 
     fn close(&mut self, client: ClientId) {
-        let Some(mut seat) = self.seats.get_mut(client.0).and_then(Option::take) else {
+        let Some(mut connection) = self.connections.close(client) else {
             return;
         };
-        seat.connection
-            .session
-            .watched
-            .clear(&mut self.shared.watches);
-        let subscribed = &mut seat.connection.session.subscribed;
-        self.shared.pubsub.unsubscribe_all(subscribed, client);
-        self.held.remove(&client);
+        connection.session.unregister(&mut self.shared);
+        self.scheduler.forget(client);
         self.shared.waiters.remove(client);
-        if let Some(seq) = seat.gated_at {
-            self.gated.remove(&(seq, client));
-        }
         self.shared.connections -= 1;
-        self.shared.buffer_bytes -= seat.footprint;
+        self.shared.buffer_bytes = self.connections.buffer_bytes();
     }
 
     fn wants_input(&self, client: ClientId) -> bool {
-        self.connection(client).is_some_and(Connection::wants_input)
+        self.connections
+            .get(client)
+            .is_some_and(Connection::wants_input)
     }
 
     fn next_ready(&mut self) -> Option<ClientId> {
-        loop {
-            let client = self.ready.pop_front()?;
-            if self
-                .seat_mut(client)
-                .is_some_and(|seat| std::mem::take(&mut seat.is_ready))
-            {
-                return Some(client);
-            }
-        }
+        self.connections.next_ready()
     }
 
     fn output(&self, client: ClientId) -> &[u8] {
-        self.connection(client)
+        self.connections
+            .get(client)
             .map_or(&[], |connection| connection.output.released())
     }
 
@@ -787,31 +577,8 @@ impl ClientPort for Clients {
     }
 
     fn is_finished(&self, client: ClientId) -> bool {
-        self.connection(client).is_some_and(Connection::is_finished)
-    }
-}
-
-/// What the driver can see of a connection.
-#[derive(Clone, Copy)]
-struct Visible {
-    released_bytes: usize,
-    wants_input: bool,
-    is_finished: bool,
-}
-
-impl Visible {
-    fn of(connection: &Connection) -> Visible {
-        Visible {
-            released_bytes: connection.output.released().len(),
-            wants_input: connection.wants_input(),
-            is_finished: connection.is_finished(),
-        }
-    }
-
-    /// Whether the driver has anything new to do.
-    fn is_news(self, before: Visible) -> bool {
-        self.released_bytes > before.released_bytes
-            || self.wants_input && !before.wants_input
-            || self.is_finished && !before.is_finished
+        self.connections
+            .get(client)
+            .is_some_and(Connection::is_finished)
     }
 }

@@ -1,0 +1,107 @@
+//! Whose turn it is: the connections that may have a request to run, and those whose front request
+//! has to wait.
+
+use super::queue::ClientQueue;
+use crate::connection::Hold;
+use crate::host::Conditions;
+use scatterback_protocol::machine::ClientId;
+use scatterback_protocol::{Slot, Time};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// A connection that has had the node to itself for this long may have several turns in one round.
+const ALONE_AFTER: Duration = Duration::from_millis(20);
+
+#[derive(Default)]
+pub struct Scheduler {
+    runnable: ClientQueue,
+    /// A held request has had no effect so far.
+    held: BTreeMap<ClientId, Hold>,
+    /// Who had the last turn, and since when nobody else has had one.
+    last_served: (ClientId, Time),
+}
+
+impl Scheduler {
+    /// The connections in line. Some of them may have been closed.
+    pub fn runnable(&self) -> impl ExactSizeIterator<Item = ClientId> {
+        self.runnable.items()
+    }
+
+    pub fn held(&self) -> impl ExactSizeIterator<Item = ClientId> {
+        self.held.keys().copied()
+    }
+
+    /// When the client's request is to be run again at the latest, if it is held.
+    pub fn held_until(&self, client: ClientId) -> Option<Time> {
+        Some(self.held.get(&client)?.until)
+    }
+
+    /// Whether only one connection has had turns lately.
+    pub fn has_lone_client(&self, now: Time) -> bool {
+        now >= self.last_served.1 + ALONE_AFTER
+    }
+
+    /// Puts the client in line, and ends its hold if it has one.
+    #[inline]
+    pub fn schedule(&mut self, client: ClientId) {
+        self.end_hold(client);
+        self.runnable.push(client);
+    }
+
+    pub fn hold(&mut self, client: ClientId, hold: Hold) {
+        self.held.insert(client, hold);
+    }
+
+    #[inline]
+    pub fn end_hold(&mut self, client: ClientId) {
+        self.held.remove(&client);
+    }
+
+    /// The client's connection is closed.
+    pub fn forget(&mut self, client: ClientId) {
+        self.end_hold(client);
+        self.runnable.remove(client);
+    }
+
+    /// The next client in line, and whether it is still to be run.
+    #[inline]
+    pub fn next(&mut self, now: Time) -> Option<(ClientId, bool)> {
+        let (client, is_runnable) = self.runnable.pop()?;
+        if client != self.last_served.0 {
+            self.last_served = (client, now);
+        }
+        Some((client, is_runnable))
+    }
+
+    /// Schedules the held requests that may fare differently now, and says when the next one will.
+    pub fn retry_held(&mut self, now: Time, conditions_of: impl Fn(Slot) -> Conditions) -> Time {
+        let mut wake = Time::NEVER;
+        self.held.retain(|&client, hold| {
+            let is_due = hold.until <= now || hold.conditions != conditions_of(hold.slot);
+            match is_due {
+                true => self.runnable.push(client),
+                false => wake = wake.min(hold.until),
+            }
+            !is_due
+        });
+        wake
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_client_is_alone_only_after_a_while_without_others() {
+        let mut scheduler = Scheduler::default();
+        let mut serve = |client, now| {
+            scheduler.schedule(ClientId(client));
+            assert_eq!(scheduler.next(now), Some((ClientId(client), true)));
+            scheduler.has_lone_client(now)
+        };
+        let later = Time(0) + ALONE_AFTER;
+        assert!(!serve(1, Time(0)) && serve(1, later));
+        assert!(!serve(2, later) && !serve(1, later + ALONE_AFTER));
+    }
+}

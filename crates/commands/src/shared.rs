@@ -1,0 +1,71 @@
+//! The port's configuration, and the state that commands share among connections.
+
+use crate::blocking::Waiters;
+use crate::families::cluster::MapReplies;
+use crate::families::slowlog::Slowlog;
+use crate::latency::Latencies;
+use crate::next_map::EncodedMap;
+use crate::parser::Parser;
+use crate::pubsub::PubSub;
+use crate::script_cache::ScriptCache;
+use crate::stats::Stats;
+use crate::users::User;
+use crate::watches::Watches;
+use scatterback_keyspace::read_ahead::Hint;
+use scatterback_lua::Sandbox;
+use scatterback_protocol::Time;
+use std::time::Duration;
+
+/// What an operator can set about the client port.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Whether clients may use `FLUSHALL` and `FLUSHDB`.
+    pub allow_flush: bool,
+    /// The limit for all connections' buffers together. Beyond it, the connection that holds most
+    /// is closed.
+    pub buffer_bytes_max: usize,
+    /// How long after it was first sent a request in `ONCE` can be retried.
+    pub receipts_kept: Duration,
+    /// If there are no users, every connection is an admin's.
+    pub users: Vec<User>,
+}
+
+/// What commands share among connections.
+#[derive(Default)]
+pub struct Shared {
+    pub config: Config,
+    pub watches: Watches,
+    pub waiters: Waiters,
+    pub map_replies: MapReplies,
+    pub encoded_map: EncodedMap,
+    /// Parses ahead in any connection, to find keys to prefetch.
+    pub lookahead_parser: Parser,
+    /// What was last found by reading ahead.
+    pub hints: Vec<Hint>,
+    pub slowlog: Slowlog,
+    pub pubsub: PubSub,
+    pub scripts: ScriptCache,
+    /// It is made for the first script, and taken while one runs.
+    pub sandbox: Option<Sandbox>,
+    pub stats: Stats,
+    pub latencies: Latencies,
+    pub started_at: Option<Time>,
+    pub connections: usize,
+    pub connections_ever: u64,
+    pub connections_held: usize,
+    pub requests: u64,
+    pub buffer_bytes: usize,
+    /// How many pages of collections were written since the sweeper last looked.
+    pub pages_written: usize,
+}
+
+impl Default for Config {
+    fn default() -> Config {
+        Config {
+            allow_flush: false,
+            buffer_bytes_max: 256 << 20,
+            receipts_kept: Duration::from_secs(600),
+            users: Vec::new(),
+        }
+    }
+}
