@@ -42,7 +42,7 @@ were allowed. In two runs afterwards it reached 151.0 and 150.7 MiB.
 A death can take a cluster over its limit at once. A client whose write was under way at that moment cannot accept
 `-OOM`, which means "no effect", since its first attempt may have taken effect. So a recovery master still takes
 [`ONCE`](exactly-once.md) requests that were first sent before it took the slot over, up to 0.5% of its memory and at
-most 16 MiB ([`overdraft.rs`](../crates/log/src/overdraft.rs)). Beyond that, and on a master that is over its capacity,
+most 16 MiB ([`budget.rs`](../crates/log/src/memory/budget.rs)). Beyond that, and on a master that is over its capacity,
 such requests still wait for room.
 
 ## Slots that fitted, and were never replayed
@@ -54,7 +54,7 @@ replay [hands the slots on](handing-slots-on.md), and becomes one more source.
 |---|---|
 | A slot had two sources. The older one's values filled the memory before the newer one's tombstones came. | When memory is short, the newer source is read first. An entry that replaces a larger one is always taken. |
 | Tombstones piled up during a long replay, and clients were allowed to grow as if those took no room. | They count while their slot has a source. |
-| Each owner that had handed slots on kept what it had replayed, until the last one finished. Those duplicates filled the cluster. | It keeps only what clients wrote ([`shedding.rs`](../crates/log/src/shedding.rs)). |
+| Each owner that had handed slots on kept what it had replayed, until the last one finished. Those duplicates filled the cluster. | It keeps only what clients wrote ([`shedder.rs`](../crates/log/src/replay/shedder.rs)). |
 | The only empty node was a source of the slots and could not take them, and the balancer waited for the recovery. | The balancer does not wait for slots that cannot be handed on. |
 
 Of 18,000 simulator seeds before these changes, 7 failed for lack of memory. Afterwards none failed, of 4,000 ordinary
