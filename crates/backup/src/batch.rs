@@ -144,3 +144,40 @@ impl Share {
         (!self.is_large && (bytes <= journal::WRITE_BYTES_MAX || self.is_new)).then_some(writes)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::head;
+    use Outcome::{SyncFailed, WriteFailed, Written};
+    use scatterback_protocol::disk::DiskValue;
+
+    #[test]
+    fn only_a_failed_sync_of_its_own_file_makes_a_head_doubtful() {
+        // Whether the write worked, whether the sync did, and whether that was the journal's.
+        let cases = [
+            ([true, true], false, Written),
+            ([false, true], false, WriteFailed),
+            ([true, false], true, WriteFailed),
+            ([true, false], false, SyncFailed),
+            ([false, false], false, SyncFailed),
+        ];
+        for (worked, is_journalled, expected) in cases {
+            let share = Share {
+                key: head(1),
+                writes: 0..1,
+                syncs: 1..2,
+                is_new: false,
+                is_large: false,
+                achieves: None,
+            };
+            let batch = Batch {
+                journal_record: is_journalled.then_some(1..2),
+                ..Batch::default()
+            };
+            let results = worked.map(|it| it.then_some(DiskValue::Done));
+            let results = results.map(|it| it.ok_or(std::io::ErrorKind::Other));
+            assert_eq!(batch.outcome(&share, &results), expected, "{worked:?}");
+        }
+    }
+}

@@ -298,3 +298,45 @@ impl Catalog {
         stored.expect("a file that is in use is in the catalog")
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{CLUSTER, LOG, catalog_of, head, head_header, open, segment};
+    use scatterback_protocol::segment::Custody;
+
+    #[test]
+    fn a_free_spares_what_was_asked_for_after_the_inventory_that_it_answers() {
+        let (mut catalog, both) = (catalog_of(&[head(1), head(2)]), [1, 2].map(SegmentId));
+        let first = catalog.next_stamp();
+        catalog.mark_wanted(head(2));
+        assert_eq!(catalog.freeable(LOG, &both, Some(first)), [head(1)]);
+        assert_eq!(catalog.freeable(LOG, &both, None).len(), 2);
+        let second = catalog.next_stamp();
+        assert_eq!(catalog.freeable(LOG, &both, Some(second)).len(), 2);
+    }
+
+    #[test]
+    fn neither_an_unfinished_nor_a_damaged_file_holds_anything() {
+        let (mut catalog, wanted) = (Catalog::default(), segment(b"abc"));
+        catalog.begin(head(1), head_header(head(1), None));
+        assert_eq!(catalog.holding(LOG, &wanted, false), None);
+        catalog.advance(head(1), wanted, ReplicaState::Closed);
+        assert_eq!(catalog.holding(LOG, &wanted, true), Some(head(1)));
+        assert!(catalog.mark_damaged(head(1)) && !catalog.mark_damaged(head(1)));
+        assert_eq!(catalog.holding(LOG, &wanted, false), None);
+    }
+
+    #[test]
+    fn a_file_with_the_segments_directory_is_preferred_to_a_longer_head() {
+        let (mut catalog, wanted) = (Catalog::default(), segment(b"abc"));
+        catalog.begin(head(1), head_header(head(1), None));
+        catalog.advance(head(1), segment(b"abcdef"), open(Custody::Unbroken));
+        let copy = Key::copy(LOG, wanted, false);
+        catalog.begin(copy, Header::new(CLUSTER, copy, b"", None));
+        let end = catalog.advance(copy, wanted, ReplicaState::Copy) + 3;
+        catalog.grow(copy, end + 40);
+        let place = catalog.place_of(LOG, &wanted).unwrap();
+        assert_eq!((place.file, place.directory), (copy, end..end + 40));
+    }
+}

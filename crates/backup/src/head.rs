@@ -243,3 +243,54 @@ fn fit(received: SegmentInfo, is_closing: bool, append: &Append) -> Fit {
         Fit::Gap
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{DIGEST, LOG, PEER, head, head_header, segment};
+
+    /// An append of `records`, with which the head is to consist of `all`.
+    fn append(all: &[u8], records: &'static [u8]) -> Append {
+        Append {
+            log: LOG,
+            segment: segment(all),
+            ticket: 0,
+            records: records.into(),
+            is_partial: false,
+        }
+    }
+
+    #[test]
+    fn an_append_is_taken_only_if_it_goes_on_exactly_from_what_has_come() {
+        let cases = [
+            ("the next", append(b"abcd", b"cd"), false, Fit::Follows(2)),
+            ("a renewal", append(b"ab", b""), false, Fit::Renewal),
+            ("a repeat", append(b"a", b"a"), false, Fit::Renewal),
+            ("after a close", append(b"abcd", b"cd"), true, Fit::Renewal),
+            ("after a lost one", append(b"abcd", b"d"), false, Fit::Gap),
+            (
+                "a renewal after that",
+                append(b"abcd", b""),
+                false,
+                Fit::Gap,
+            ),
+            ("a damaged one", append(b"abcd", b"cx"), false, Fit::Gap),
+            ("another history", append(b"xxcd", b"cd"), false, Fit::Gap),
+        ];
+        for (name, append, is_closing, expected) in cases {
+            assert_eq!(fit(segment(b"ab"), is_closing, &append), expected, "{name}");
+        }
+    }
+
+    #[test]
+    fn a_head_is_not_closed_within_a_record_that_has_only_partly_come() {
+        let mut head = Head::create(PEER, &head_header(head(1), None), DIGEST.into(), None);
+        head.receive(&append(b"ab", b"ab"));
+        head.receive(&Append {
+            is_partial: true,
+            ..append(b"abcd", b"cd")
+        });
+        assert!(!head.close(segment(b"abcd")));
+        assert!(head.close(segment(b"ab")));
+    }
+}

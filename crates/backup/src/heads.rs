@@ -419,3 +419,46 @@ fn assert_unsealed(key: Key, seals: &Seals) {
         "a sealed log gets no confirmation and no lease"
     );
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{DIGEST, LEASE, LOG};
+    use scatterback_protocol::NodeId;
+
+    #[test]
+    fn a_head_is_opened_only_if_that_cannot_be_a_repeat_and_its_log_is_not_sealed() {
+        let open = Open {
+            log: LOG,
+            segment: SegmentId(5),
+            incarnation: LogId(20),
+            backups: vec![NodeId(1); COPIES],
+            lease: LEASE,
+            ticket: 0,
+            digest: DIGEST.into(),
+        };
+        let joined = |incarnation, earlier| Membership::new(NodeId(1), LogId(incarnation), earlier);
+        let usual = Standing {
+            me: joined(20, None),
+            highest_asked: SegmentId(4),
+            is_sealed: false,
+            has_file: false,
+            replicas: 0,
+        };
+        let (restarted, rejoined) = (joined(21, None), joined(21, Some(usual.me)));
+        #[rustfmt::skip]
+        let cases = [
+            ("the usual case", usual, true),
+            ("a sealed log", Standing { is_sealed: true, ..usual }, false),
+            ("a file exists", Standing { has_file: true, ..usual }, false),
+            ("asked before", Standing { highest_asked: SegmentId(5), ..usual }, false),
+            ("meant for an earlier process", Standing { me: restarted, ..usual }, false),
+            ("meant for this process before it rejoined", Standing { me: rejoined, ..usual }, true),
+        ];
+        for (name, standing, expected) in cases {
+            assert_eq!(may_open(&open, standing), expected, "{name}");
+        }
+        let backups = vec![NodeId(1); COPIES + 1];
+        assert!(!may_open(&Open { backups, ..open }, usual));
+    }
+}

@@ -99,3 +99,50 @@ pub fn take(
         replicas: replicas.cloned().collect(),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{LOG, at, catalog_of, head};
+    use scatterback_format::replica::Key;
+    use scatterback_protocol::{NodeId, SegmentId};
+
+    const PAUSE: Duration = Duration::from_millis(100);
+
+    #[test]
+    fn each_pause_brings_the_next_log_or_all_of_them_while_draining() {
+        let catalog = catalog_of(&[1, 2].map(|log| Key::head(LogId(log), SegmentId(1))));
+        let mut inventories = Inventories::new(PAUSE);
+        let mut sent = |ms, is_draining| {
+            inventories.go_round(at(ms), &catalog, is_draining);
+            Vec::from_iter(std::iter::from_fn(|| Some(inventories.take_due(at(ms))?.0)))
+        };
+        assert_eq!(sent(0, false), [1]);
+        assert!(sent(99, false).is_empty());
+        assert_eq!(sent(100, false), [2]);
+        assert_eq!(sent(200, false), [1]);
+        assert_eq!(sent(300, true), [1, 2]);
+    }
+
+    #[test]
+    fn a_log_is_announced_again_while_it_has_damage() {
+        let (mut catalog, mut inventories) = (catalog_of(&[head(1)]), Inventories::new(PAUSE));
+        inventories.sent(at(0), LOG, &catalog);
+        assert_eq!(inventories.take_due(at(100)), None);
+        catalog.mark_damaged(head(1));
+        inventories.sent(at(0), LOG, &catalog);
+        assert_eq!(inventories.take_due(at(100)), Some(LOG));
+    }
+
+    #[test]
+    fn a_sealed_inventory_says_how_long_the_last_lease_may_last() {
+        let (mut catalog, mut seals) = (catalog_of(&[head(1), head(2)]), Seals::default());
+        let me = Membership::new(NodeId(1), LogId(1), None);
+        catalog.set_lease(head(1), at(300));
+        catalog.set_lease(head(2), at(200));
+        assert_eq!(take(at(0), LOG, me, &seals, &mut catalog).sealed, None);
+        seals.seal(LOG);
+        let inventory = take(at(200), LOG, me, &seals, &mut catalog);
+        assert_eq!((inventory.sealed, inventory.stamp), (Some(PAUSE), 2));
+    }
+}

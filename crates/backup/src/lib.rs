@@ -23,6 +23,8 @@ mod batch;
 mod catalog;
 mod dead_logs;
 mod directories;
+#[cfg(test)]
+mod fixtures;
 mod head;
 mod heads;
 mod housekeeping;

@@ -45,3 +45,25 @@ impl ExpiryClock {
         map.expiry_watermark_ms < self.wanted_ms && self.wanted_ms <= self.wall_ms
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::map_of;
+    use scatterback_protocol::Time;
+    use scatterback_protocol::map::MapChange;
+
+    #[test]
+    fn a_slow_clock_is_pulled_up_to_the_watermark_and_a_later_expiry_waits_for_it() {
+        let map = |wall_ms| map_of([MapChange::ExpiryWatermark { wall_ms }]);
+        let (mut expiry, now) = (ExpiryClock::default(), Time(0));
+        assert_eq!(
+            expiry.advance(Clock { now, wall_ms: 5 }, &map(10)).wall_ms,
+            10
+        );
+        assert!(expiry.reach_watermark(10, &map(10)) && !expiry.awaits_watermark(&map(10)));
+        expiry.advance(Clock { now, wall_ms: 30 }, &map(10));
+        assert!(!expiry.reach_watermark(20, &map(10)) && expiry.awaits_watermark(&map(10)));
+        assert!(!expiry.awaits_watermark(&map(20)));
+    }
+}

@@ -86,3 +86,38 @@ pub fn relay(update: &Update, logs: BTreeSet<LogId>, map: &ClusterMap, out: &mut
         out.send(master.profile.peer_addr, update.to_message());
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{map_of, member, moved};
+
+    #[test]
+    fn each_side_of_a_move_tells_the_other_once() {
+        let (unaware, aware) = (map_of([]), map_of([moved(1, 2)]));
+        let cases: [(_, _, &[_]); 4] = [
+            (1, &unaware, &[LogId(2)]),
+            (2, &unaware, &[LogId(1)]),
+            (3, &unaware, &[]),
+            (1, &aware, &[]),
+        ];
+        for (me, known, expected) in cases {
+            let found = other_sides(LogId(me), &[moved(1, 2)], known);
+            assert_eq!(Vec::from_iter(found), expected, "{me}");
+        }
+    }
+
+    #[test]
+    fn other_nodes_are_asked_only_once_the_coordinator_is_silent() {
+        let (mut gossip, map) = (
+            Gossip::new(Timing::default()),
+            map_of([MapChange::Member(member(1))]),
+        );
+        let (rng, out) = (&mut fastrand::Rng::with_seed(1), &mut Outbox::default());
+        let silent_at = gossip.heard_coordinator(Time(0));
+        assert_eq!(gossip.poll(Time(0), &map, rng, out), silent_at);
+        assert!(out.messages.is_empty());
+        gossip.poll(silent_at, &map, rng, out);
+        assert_eq!(out.messages.len(), 1);
+    }
+}

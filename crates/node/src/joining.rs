@@ -102,3 +102,44 @@ impl Joining {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::member;
+    use Admission::{Admitted, AlreadyDead, NewPredecessor, Pending};
+
+    fn joining() -> Joining {
+        Joining::new(Timing::default(), &mut fastrand::Rng::with_seed(1))
+    }
+
+    #[test]
+    fn only_a_living_entry_with_its_own_nonce_admits_a_node() {
+        // Whether the entry has the nonce, is up, and was known, and whether the cluster has formed.
+        let cases = [
+            (true, true, false, true, Admitted),
+            (true, true, true, false, Pending),
+            (true, false, false, true, AlreadyDead),
+            (false, true, false, true, NewPredecessor),
+            (false, true, true, true, Pending),
+            (false, false, true, true, Pending),
+        ];
+        for (row, (is_mine, up, was_known, is_formed, expected)) in cases.into_iter().enumerate() {
+            let nonce = if is_mine { joining().nonce() } else { 0 };
+            let entry = Member {
+                nonce,
+                up,
+                ..member(1)
+            };
+            let found = joining().admission(&entry, was_known.then_some(entry.log), is_formed);
+            assert_eq!(found, expected, "row {row}");
+        }
+    }
+
+    #[test]
+    fn a_node_gives_up_only_after_being_refused_for_a_while() {
+        let (mut joining, timeout) = (joining(), Timing::default().join_refusal());
+        assert!(!joining.refused(Time(0), "no") && !joining.refused(Time(0) + timeout, "no"));
+        assert!(joining.refused(Time(1) + timeout, "no"));
+    }
+}

@@ -144,3 +144,58 @@ fn timeout(handover: Handover, timing: Timing) -> Duration {
         timing.leaving_idle()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::addr;
+
+    fn handover(is_heard: bool, slots_kept: usize, is_migrating: bool) -> Handover {
+        Handover {
+            log: LogId(1),
+            coordinator: Some(addr(1)),
+            is_heard,
+            slots_kept,
+            is_migrating,
+        }
+    }
+
+    #[test]
+    fn a_handover_is_waited_for_longest_while_slots_are_on_their_way() {
+        let timing = Timing::default();
+        let cases = [
+            (handover(false, 9, true), timing.failure_timeout),
+            (handover(true, 9, false), timing.leaving_idle()),
+            (handover(true, 9, true), timing.leaving_busy()),
+            (handover(true, 0, true), timing.silence()),
+        ];
+        for (handover, expected) in cases {
+            assert_eq!(timeout(handover, timing), expected);
+        }
+    }
+
+    #[test]
+    fn a_node_serves_on_while_its_slots_keep_leaving() {
+        let (mut leaving, out) = (Leaving::new(Timing::default()), &mut Outbox::default());
+        let idle = Timing::default().leaving_idle();
+        leaving.begin(Time(0), Some(9));
+        let mut poll = |now| leaving.poll(now, Some(handover(true, 8, false)), false, out);
+        assert_eq!(poll(Time(0) + idle), Next::WaitUntil(Time(0) + idle * 2));
+        assert_eq!(poll(Time(0) + idle * 2), Next::StopServing);
+    }
+
+    #[test]
+    fn a_second_request_skips_the_handover_but_the_exit_is_clean_only_once_all_is_synced() {
+        for (waited, is_synced, is_clean) in [
+            (Duration::ZERO, false, None),
+            (Duration::ZERO, true, Some(true)),
+            (SYNC_TIMEOUT, false, Some(false)),
+        ] {
+            let (mut leaving, mut out) = (Leaving::new(Timing::default()), Outbox::default());
+            leaving.begin(Time(0), Some(9));
+            assert_eq!(leaving.begin(Time(0), Some(9)), Next::StopServing);
+            leaving.poll(Time(0) + waited, None, is_synced, &mut out);
+            assert_eq!(out.exit.map(|exit| exit.is_ok()), is_clean);
+        }
+    }
+}

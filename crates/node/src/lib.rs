@@ -19,6 +19,8 @@
 //! | `report`, `traffic` | figures for the coordinator and for operators |
 
 mod expiry;
+#[cfg(test)]
+mod fixtures;
 mod gossip;
 mod halves;
 mod host;

@@ -107,3 +107,47 @@ impl MapCopy {
         self.map.version = update.version;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::member;
+    use Rejection::{Gap, Useless};
+
+    const OURS: ClusterId = ClusterId(1);
+
+    /// An update that adds the member whose number is the new version.
+    fn update(since: u64, version: u16) -> Update {
+        Update {
+            since,
+            version: version.into(),
+            encoded: encode(&vec![MapChange::Member(member(version))]),
+        }
+    }
+
+    fn offer(map: &mut MapCopy, sender: ClusterId, update: &Update) -> Result<(), Rejection> {
+        let changes = map.check(sender, OURS, update)?;
+        map.apply(update, changes);
+        Ok(())
+    }
+
+    #[test]
+    fn only_the_next_changes_or_a_newer_whole_map_are_applied() {
+        // The last column is how many members the map has afterwards.
+        let cases = [
+            (OURS, update(5, 6), Ok(()), 2),
+            (OURS, update(0, 9), Ok(()), 1),
+            (OURS, update(6, 7), Err(Gap), 1),
+            (OURS, update(4, 7), Err(Gap), 1),
+            (OURS, update(0, 5), Err(Useless), 1),
+            (ClusterId(2), update(0, 9), Err(Useless), 1),
+            (ClusterId::UNKNOWN, update(0, 9), Err(Useless), 1),
+        ];
+        for (sender, next, expected, members) in cases {
+            let mut map = MapCopy::default();
+            offer(&mut map, OURS, &update(0, 5)).unwrap();
+            assert_eq!(offer(&mut map, sender, &next), expected, "{}", next.version);
+            assert_eq!(map.get().members.len(), members);
+        }
+    }
+}

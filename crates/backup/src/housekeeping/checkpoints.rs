@@ -129,3 +129,63 @@ fn watermark(
         is_final: !is_open,
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{at, catalog_of, head, open, segment};
+    use Custody::{Rebooted, Restarted, Unbroken};
+    use Durability::{Disk, Memory};
+
+    #[test]
+    fn which_files_get_a_watermark_and_whether_it_is_final() {
+        let cases = [
+            (open(Unbroken), true, Disk, None),
+            (open(Unbroken), true, Memory, Some(false)),
+            (open(Unbroken), false, Disk, Some(true)),
+            (open(Restarted), false, Memory, Some(true)),
+            (open(Rebooted), false, Memory, None),
+            (ReplicaState::Closed, false, Memory, None),
+            (ReplicaState::Damaged, false, Disk, None),
+        ];
+        for (state, is_open, durability, is_final) in cases {
+            let replica = Replica {
+                segment: segment(b"abc"),
+                state,
+                has_digest: true,
+            };
+            let found = watermark(Some(&replica), is_open, durability).map(|it| it.is_final);
+            assert_eq!(found, is_final, "{replica:?} {is_open} {durability:?}");
+        }
+    }
+
+    #[test]
+    fn a_file_is_pending_until_its_checkpoint_ends_and_a_failed_folder_sync_is_repeated() {
+        let catalog = catalog_of(&[head(1)]);
+        let mut checkpoints = Checkpoints::new(Disk, Timing::default());
+        checkpoints.request(head(1));
+        checkpoints.request_folder_sync();
+        assert!(checkpoints.begin(at(0), &catalog, |_| false).syncs_folder);
+        assert!(checkpoints.is_pending(head(1)));
+        checkpoints.end(false);
+        assert!(!checkpoints.is_pending(head(1)));
+        assert!(checkpoints.begin(at(0), &catalog, |_| false).syncs_folder);
+    }
+
+    #[test]
+    fn only_open_heads_that_the_journal_covers_wait_long() {
+        let timing = Timing::default();
+        let cases = [
+            (Disk, true, timing.idle_checkpoint()),
+            (Disk, false, timing.checkpoint()),
+            (Memory, true, timing.checkpoint()),
+        ];
+        for (durability, is_open, wait) in cases {
+            let mut checkpoints = Checkpoints::new(durability, timing);
+            checkpoints.begin(at(9), &Catalog::default(), |_| is_open);
+            assert_eq!(checkpoints.due(|_| is_open), Time::NEVER);
+            checkpoints.request(head(1));
+            assert_eq!(checkpoints.due(|_| is_open), at(9) + wait);
+        }
+    }
+}

@@ -70,3 +70,32 @@ impl Deletions {
         self.failed.extend(retry_at.map(|at| (at, key)));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{at, head};
+
+    #[test]
+    fn a_job_takes_more_files_when_they_are_small_or_piling_up() {
+        for (files, bytes, taken) in [(20, 8 << 20, 1), (20, 0, 16), (300, 8 << 20, 3)] {
+            let mut deletions = Deletions::default();
+            (0..files).for_each(|segment| deletions.add(head(segment), bytes));
+            assert_eq!(deletions.take(|_| true).len(), taken);
+            assert_eq!(deletions.files_left(), files as usize);
+        }
+    }
+
+    #[test]
+    fn a_failed_deletion_is_tried_again_unless_the_file_was_written_anew() {
+        let mut deletions = Deletions::default();
+        (1..=2).for_each(|segment| deletions.add(head(segment), 0));
+        for key in deletions.take(|_| true) {
+            deletions.done(key, Some(at(10)));
+        }
+        deletions.retry_failed(at(9), |_| true);
+        assert!(!deletions.has_waiting());
+        deletions.retry_failed(at(10), |key| key != head(1));
+        assert_eq!(deletions.take(|_| true), [head(2)]);
+    }
+}

@@ -54,3 +54,28 @@ impl IdentityFile {
         self.saved = None;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::at;
+
+    #[test]
+    fn a_change_is_saved_once_a_pause_and_the_file_is_made_again_after_a_failure() {
+        let creates = |file: &mut IdentityFile, ms| {
+            let ops = file.save(at(ms), Duration::from_millis(10))?;
+            Some(matches!(ops[0], DiskOp::Create(_)))
+        };
+        let mut file = IdentityFile::default();
+        assert_eq!(creates(&mut file, 0), None);
+        file.remember_counter(2);
+        assert_eq!(creates(&mut file, 0), Some(true));
+        file.remember_counter(3);
+        assert_eq!(creates(&mut file, 9), None);
+        assert_eq!(creates(&mut file, 10), Some(false));
+        file.remember_counter(1);
+        assert_eq!(creates(&mut file, 20), None);
+        file.save_failed();
+        assert_eq!(creates(&mut file, 20), Some(true));
+    }
+}

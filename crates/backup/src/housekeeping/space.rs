@@ -75,3 +75,25 @@ impl Space {
         (self.is_disk_low, self.takes_copies) = (is_disk_low, free >= HEADS_ONLY_BELOW_SEGMENTS);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_disk_that_was_low_needs_more_room_to_be_roomy_again() {
+        let mut space = Space::new(1);
+        let steps = [
+            (32, false, true),
+            (31, true, true),
+            (15, true, false),
+            (39, true, true),
+            (40, false, true),
+        ];
+        for (free, is_low, takes_copies) in steps {
+            space.measured(free);
+            let found = (space.is_disk_low(), space.takes_copies());
+            assert_eq!(found, (is_low, takes_copies), "{free}");
+        }
+    }
+}

@@ -124,3 +124,95 @@ fn has_its_records(header: &Header, segment: SegmentInfo, file: &[u8]) -> bool {
         file.get(header.records_start()..header.records_start() + segment.length as usize);
     records.is_some_and(|records| checksum(records) == segment.checksum)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{CLUSTER, DIGEST, head, head_header, open, segment};
+    use Custody::{Rebooted, Restarted};
+    use ReplicaState::{Closed, Copy};
+
+    const BOOT: u64 = 1;
+    const RECORDS: &[u8] = b"abc";
+
+    fn file(header: &Header, closing: Option<Closing>, watermark: Option<Watermark>) -> Vec<u8> {
+        let closing = closing.map_or(vec![0; Closing::PLACE.len()], |it| it.to_bytes());
+        let watermark = watermark.map_or(vec![0; Watermark::PLACE.len()], |it| it.to_bytes());
+        [
+            &header.to_bytes()[..],
+            &closing,
+            &watermark,
+            DIGEST,
+            RECORDS,
+        ]
+        .concat()
+    }
+
+    fn flipped(mut file: Vec<u8>, byte: usize) -> Vec<u8> {
+        file[byte] ^= 1;
+        file
+    }
+
+    /// The length and state that a whole file is found to have, or None if it is damaged.
+    fn worth(file: &[u8]) -> Option<(u32, ReplicaState)> {
+        match identify(head(1), file, true, CLUSTER, BOOT) {
+            Contents::Holds(_, segment, state) => Some((segment.length, state)),
+            Contents::Damaged => None,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    /// The records here are no entries, so an unclosed head is found to have none.
+    #[test]
+    fn what_a_file_that_is_found_at_start_up_is_worth() {
+        let synced = head_header(head(1), None);
+        let this_boot = head_header(head(1), Some(BOOT));
+        let last_boot = head_header(head(1), Some(BOOT + 1));
+        let copy = Header::new(CLUSTER, head(1), DIGEST, None);
+        let misnamed = head_header(head(2), None);
+        let foreign = Header::new(ClusterId(99), head(1), DIGEST, None);
+        let closing = Some(Closing(segment(RECORDS)));
+        let mark = |bytes, is_final| {
+            let segment = segment(bytes);
+            Some(Watermark { segment, is_final })
+        };
+        let closed = file(&synced, closing, None);
+        let bad_header = flipped(closed.clone(), 9);
+        let bad_closing = flipped(closed.clone(), Closing::PLACE.start);
+        let bad_digest = flipped(closed.clone(), synced.digest_range().start);
+        let bad_records = flipped(closed.clone(), synced.records_start());
+        let (restarted, rebooted) = (Some((0, open(Restarted))), Some((0, open(Rebooted))));
+        #[rustfmt::skip]
+        let cases = [
+            ("a closed head", closed, Some((3, Closed))),
+            ("a complete copy", file(&copy, closing, None), Some((3, Copy))),
+            ("an incomplete copy", file(&copy, None, None), None),
+            ("another segment's file", file(&misnamed, closing, None), None),
+            ("another cluster's file", file(&foreign, closing, None), None),
+            ("a damaged header", bad_header, None),
+            ("a damaged digest", bad_digest, None),
+            ("damaged records", bad_records, None),
+            ("a head that may have been closed", bad_closing, Some((0, Copy))),
+            ("a head that lost its end", file(&synced, None, mark(b"abcd", false)), Some((0, Copy))),
+            ("a synced head", file(&synced, None, None), restarted.clone()),
+            ("an unsynced head", file(&this_boot, None, None), restarted.clone()),
+            ("the same after a reboot", file(&last_boot, None, mark(b"", false)), rebooted),
+            ("the same after a clean stop", file(&last_boot, None, mark(b"", true)), restarted),
+        ];
+        for (name, file, expected) in cases {
+            assert_eq!(worth(&file), expected, "{name}");
+        }
+    }
+
+    #[test]
+    fn only_an_unclosed_head_has_to_be_read_whole() {
+        let header = head_header(head(1), None);
+        let from_blocks = |closing| {
+            let blocks = &file(&header, closing, None)[..header.digest_range().start];
+            identify(head(1), blocks, false, CLUSTER, BOOT)
+        };
+        assert_eq!(from_blocks(None), Contents::NeedsWholeFile);
+        let closed = from_blocks(Some(Closing(segment(RECORDS))));
+        assert!(matches!(closed, Contents::Holds(_, _, Closed)));
+    }
+}

@@ -383,3 +383,98 @@ impl Job {
         ops
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{CLUSTER, LOG, PEER, at, results, segment};
+    use scatterback_protocol::SegmentId;
+    use scatterback_protocol::message::Message;
+    use scatterback_protocol::segment::SegmentInfo;
+    use std::time::Duration;
+
+    const RECORDS: &[u8] = b"abcdef";
+
+    fn order(id: u64, purpose: Purpose) -> CopyOrder {
+        let id = SegmentId(id);
+        CopyOrder {
+            log: LOG,
+            segment: SegmentInfo {
+                id,
+                ..segment(RECORDS)
+            },
+            from: Origin::Master(PEER),
+            purpose,
+            digest: Bytes::new(),
+            is_urgent: false,
+            skips_rests: false,
+        }
+    }
+
+    fn started(orders: &[CopyOrder]) -> (Copies, Catalog) {
+        let (mut copies, mut catalog) = (Copies::new(Timing::default()), Catalog::default());
+        orders.iter().for_each(|it| copies.order(at(0), PEER, it));
+        copies.start(at(0), CLUSTER, &mut catalog, |_| false);
+        (copies, catalog)
+    }
+
+    fn fetches(copies: &mut Copies, now: Time) -> Vec<Fetch> {
+        let mut out = Outbox::default();
+        copies.fetch(now, 4, &mut out);
+        let fetches = out.messages.into_iter().map(|(_, message)| match message {
+            Message::Master(ToMaster::Fetch(fetch)) => fetch,
+            other => panic!("{other:?}"),
+        });
+        fetches.collect()
+    }
+
+    /// Copies a segment from an origin that has these bytes, to a disk that fails these operations.
+    fn outcome(origin: &'static [u8], fails: impl Fn(&DiskOp) -> bool) -> CopyOutcome {
+        let (mut copies, catalog) = started(&[order(1, Purpose::Repair)]);
+        let (scheduler, out) = (
+            &mut Scheduler::new(0, Duration::ZERO),
+            &mut Outbox::default(),
+        );
+        loop {
+            for fetch in fetches(&mut copies, at(0)) {
+                let bytes = Some(origin[fetch.range().unwrap()].into());
+                let directories = &mut Directories::default();
+                if let Some(ended) = copies.fetched(PEER, fetch, bytes, directories, out) {
+                    return ended.outcome;
+                }
+            }
+            copies.write(at(0), &catalog, scheduler, out);
+            let results = results(&out.disk.pop().unwrap().ops, &fails);
+            if let Some(ended) = copies.written(at(0), &results, scheduler) {
+                return ended.outcome;
+            }
+        }
+    }
+
+    #[test]
+    fn a_copy_is_held_only_if_its_bytes_are_right_and_its_name_is_synced() {
+        assert_eq!(outcome(RECORDS, |_| false), CopyOutcome::Held);
+        assert_eq!(outcome(b"Abcdef", |_| false), CopyOutcome::CannotFetch);
+        let folder_fails = |op: &DiskOp| matches!(op, DiskOp::SyncFolder);
+        assert_eq!(outcome(RECORDS, folder_fails), CopyOutcome::CannotStore);
+    }
+
+    #[test]
+    fn a_move_does_not_wait_behind_all_that_a_cleaner_has_queued() {
+        let mut orders: Vec<_> = (1..=5).map(|id| order(id, Purpose::Merged)).collect();
+        orders.push(order(6, Purpose::Replayed));
+        let fetches = fetches(&mut started(&orders).0, at(0));
+        let asked: Vec<_> = fetches.iter().map(|it| it.segment.id.0).collect();
+        assert_eq!(asked, [1, 2, 6]);
+    }
+
+    #[test]
+    fn during_a_replay_only_the_end_of_a_dead_log_is_fetched_at_once() {
+        let (mut copies, _) = started(&[order(1, Purpose::Repair), order(2, Purpose::End)]);
+        copies.give_way_to_replay(at(0));
+        let mut asked = |now| Vec::from_iter(fetches(&mut copies, now).iter().map(|it| it.purpose));
+        assert_eq!(asked(at(0)), [Purpose::End]);
+        let later = at(0) + Timing::default().fetch_trickle();
+        assert_eq!(asked(later), [Purpose::Repair]);
+    }
+}

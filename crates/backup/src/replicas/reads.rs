@@ -312,3 +312,30 @@ fn digest_message(log: LogId, segment: SegmentId, digest: Option<Bytes>) -> ToCo
         digest,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{DIGEST, LOG, PEER, at, catalog_of, head};
+    use scatterback_protocol::message::Message;
+    use std::time::Duration;
+
+    #[test]
+    fn a_digest_is_read_once_for_repeated_requests_and_a_bad_one_has_its_file_scrubbed() {
+        for (bytes, is_sound) in [(DIGEST, true), (b"DIGEST", false)] {
+            let (catalog, mut reads) = (catalog_of(&[head(1)]), Reads::default());
+            let (scheduler, out) = (
+                &mut Scheduler::new(0, Duration::ZERO),
+                &mut Outbox::default(),
+            );
+            for _ in 0..2 {
+                reads.serve_digest(&catalog, PEER, (LOG, SegmentId(1)), out);
+                reads.poll(at(0), false, scheduler, out);
+            }
+            reads.done(vec![Ok(DiskValue::Bytes(bytes.into()))], &catalog, out);
+            let answer = digest_message(LOG, SegmentId(1), is_sound.then_some(bytes.into()));
+            assert_eq!(out.messages, [(PEER, Message::from(answer))]);
+            assert_eq!(reads.is_idle(), is_sound);
+        }
+    }
+}

@@ -137,3 +137,24 @@ impl Scrubber {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{at, catalog_of, head, segment};
+
+    #[test]
+    fn replicas_are_spread_over_the_interval_until_damage_is_found() {
+        let (mut catalog, timing) = (catalog_of(&[head(1), head(2)]), Timing::default());
+        let (mut scrubber, mut reads) = (Scrubber::new(at(8000) - at(0), timing), Reads::default());
+        assert_eq!(scrubber.poll(at(0), 0, &catalog, &mut reads), at(4000));
+        assert!(reads.is_idle());
+        assert_eq!(scrubber.poll(at(4000), 0, &catalog, &mut reads), at(8000));
+        assert!(!reads.is_idle());
+
+        let (file, directories) = ((head(1), segment(b"")), &mut Directories::default());
+        assert!(scrubber.finds_damage(at(4000), file, Ok(vec![]), &mut catalog, directories));
+        let next = scrubber.poll(at(4000), 0, &catalog, &mut reads);
+        assert_eq!(next, at(4000) + timing.scrub_pause());
+    }
+}

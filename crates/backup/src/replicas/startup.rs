@@ -151,3 +151,32 @@ impl Startup {
         Step::Wait
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::at;
+    use crate::replicas::reads::ReadFailed;
+
+    #[test]
+    fn no_file_is_read_until_the_journal_has_been_read_and_made_anew() {
+        let mut startup = Startup::new(Durability::Disk, Duration::from_millis(10));
+        let journal = &mut Journal::new(1024, 1);
+        let files = || Some(vec![(journal::FILE.into(), 64)]);
+        let step = startup.listed(at(0), files(), journal);
+        assert!(matches!(step, Step::ReadJournal(64)));
+        startup.journal_read(at(0), Err(ReadFailed), journal);
+        startup.disk_is_idle();
+        assert_eq!(startup.listing_due(), at(10));
+
+        let step = startup.listed(at(10), files(), journal);
+        assert!(matches!(step, Step::ReadJournal(64)));
+        let step = startup.journal_read(at(10), Ok(vec![0; 64]), journal);
+        assert!(matches!(step, Step::Write(_)) && startup.is_writing());
+        startup.written(at(11), true, journal);
+        let step = startup.listed(at(11), files(), journal);
+        assert!(matches!(step, Step::ReadFiles(_)) && !startup.is_loaded());
+        startup.disk_is_idle();
+        assert!(startup.is_loaded());
+    }
+}
