@@ -52,7 +52,7 @@ master's keys waited until its whole log had been replayed.
 
 ## Moving slots
 
-- [moving-slots.md](moving-slots.md): why a move is a recovery whose source is alive, and the balancer's faults
+- [moving-slots.md](moving-slots.md): why a move is a recovery whose source is alive, and the balancer's bugs
 - [slot-ranges.md](slot-ranges.md): giving a returning node its own slots back, so that the map stays small
 - [fewer-bytes.md](fewer-bytes.md): making a node that returns within seconds cost three times its data, not nine
 - [saturated-disks.md](saturated-disks.md): why the balancer did not come to rest on a slow disk
@@ -117,3 +117,4 @@ master's keys waited until its whole log had been replayed.
 - [audit.md](audit.md): the promises, checked from outside
 - [changed-fault-tests.md](changed-fault-tests.md): what we do when a fault test fails, and the review of every change
   to one
+- [cold-read.md](cold-read.md): what a reader who had never seen the code could not explain back from the documents

@@ -3,10 +3,11 @@
 **Summary.** Our own tests share our blind spots. So auditors who read only the manuals listed every promise in them,
 and wrote a load generator, a fault injector and a checker of their own. They recorded what clients sent and got back
 while nodes failed under load, and checked the record against each promise. The audit of the first version found that
-rolled-back disks and a wrong clock could lose data. In six full runs against the second version, which has the present
-recovery, no acknowledged write was lost and no read was stale, but the audit found a reserve of memory that could be
-overrun, long stalls on hard disks, and one way in which an expired value could be seen. Those are fixed. **The last
-run, at 52733cd, kept all 33 promises.**
+rolled-back disks and a wrong clock could lose data. In six full runs against the present design, which this entry calls
+the second version, no acknowledged write was lost and no read was stale, but the audit found that clients could fill
+the memory that is kept free for recoveries, that hard disks caused long stalls, and that an expired value could be seen
+in one case. Those are fixed. **The last run, at 52733cd, kept all 33 promises that the auditor had drawn from the
+manuals.**
 
 ## The audit of the second version
 

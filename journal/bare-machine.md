@@ -2,9 +2,9 @@
 
 **Summary.** The README's two commands had run only where everything was installed already, and the systemd units in
 `deploy/` had run only under a stand-in for systemd. So we ran the commands on minimal Debian 12 and 13, and followed
-the operations manual on seven containers with a real systemd. The commands needed no change. systemd showed four
-faults, of which the worst was that a node with a read-only data folder joined the cluster and looked healthy. All four
-are fixed.
+the operations manual on seven containers with a real systemd. The commands needed no change. systemd showed four bugs,
+of which the worst was that a node with a read-only data folder joined the cluster and looked healthy. All four are
+fixed.
 
 ## The README's commands
 

@@ -1,10 +1,10 @@
 # When a fault test fails, or is changed
 
 **Summary.** A fault test that is changed after it has failed may have been wrong, or it may have been loosened until it
-passes. So when such a test fails, we fix the system, and do not change its limits, timing, workload or seed, or run it
-again until it passes. If the test itself is wrong, we replace it with one that is as strict, and someone who did not
-write the change reviews it. Those reviews have covered about ninety changes. More than a dozen were weaker than they
-needed to be, and one of them hid a bug, so the practice has earned its cost.
+passes. So when such a test fails, we fix the system. We do not change the test's limits, timing, workload or seed, and
+we do not rerun it until it passes. If the test itself is wrong, we replace it with one that is as strict, and someone
+who did not write the change reviews it. Those reviews have covered about ninety changes. More than a dozen were weaker
+than they needed to be, and one of them hid a bug, so the practice has earned its cost.
 
 ## How a change is reviewed
 

@@ -2,10 +2,10 @@
 
 **Summary.** Our simulator can repeat any failure, but it runs none of the real sockets, files and threads.
 `scatterback-bench chaos` does: it kills, pauses and partitions real processes and damages their disks, under a load
-whose every answer it checks. In 102 clean runs with 6,186 faults it saw no wrong answer. Three other runs failed on a
-saturated disk, and one of them found a panic. To learn what the test can see, we planted six bugs in the real program.
-It caught four of them as it stood, a fifth only after we had strengthened it, and missed the sixth in its one run, so
-it does not replace the simulator.
+whose every answer it checks. In 102 clean runs with 6,186 faults it saw no wrong answer. Three other runs, on a
+saturated disk, saw no wrong answer either, but failed because the cluster did not heal within 30 s. One of them found a
+panic. To learn what the test can see, we planted six bugs in the real program. It caught four of them as it stood, a
+fifth only after we had strengthened it, and missed the sixth in its one run, so it does not replace the simulator.
 
 ## Staying within the promises
 

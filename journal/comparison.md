@@ -32,7 +32,8 @@ scatterback-bench compare freeze --valkey target/tools/valkey-server
 Each run starts a fresh cluster and loads one master. No write is sent with `ONCE`, our wrapper for exactly-once writes.
 
 - **`freeze`** starts 21 masters, of which one holds 3 GB in values of 0.5 to 2 kB. After 5 s of skewed traffic at
-  15,000 requests a second, that master gets SIGKILL. *Recent* keys are those written in the 5 s. The clock stops when
+  15,000 requests a second, that master gets SIGKILL. *Recent* keys, which the older table times
+  separately, are those written in the 5 s. The clock stops when
   [the probes of `bench recovery`](measuring-the-freeze.md) have answered. Then all 2.9 million values are read, and a
   wrong one fails the run.
 - **`loss`** starts six masters. One gets 5,000 writes a second, each to a new key, from a second before the fault to a
@@ -68,7 +69,7 @@ These points are unfair to us:
 - Valkey writes nothing to disk here, so a power cut would lose everything. It answers a `SET` before any replica has
   it.
 - Valkey's node timeout is 0.5 s here, far below its default. `--node-timeout 15000` shows the default.
-- Eight million keys suit Valkey's hash tables: it took 69 bytes a key, and 87 with five million. We took 35 and 36.
+- Eight million keys suit Valkey's hash tables: it took 69 bytes a key, and 87 with five million. We took 35 and 36 in those runs, and take 37 in the table below.
 - All our backups share one real disk, which hurts the baseline most.
 
 Some limits affect all three. The runs use one machine and loopback. `redis-benchmark` gives latencies in steps of 8 µs,
@@ -94,14 +95,18 @@ three runs in order.
 | pipelined `SET`s, thousands a second | `speed` | 545, 521, 545 | 363, 342, 363 | 479, 399, 413 |
 | the same, Valkey without replicas | `speed --replicas 0` | | | 631, 521, 571 |
 
-Our figures for `freeze` are three runs at dd9e0f3, on a rented machine whose host withheld processor time
-in the second. They use the probes of cold and absent keys, whereas the other systems' columns used the earlier probes.
-At 9c362b3 our recent keys took 0.28 to 0.30 s, and every key 1.63 s.
+Our figures for `freeze` are three runs at dd9e0f3, on a rented machine whose host withheld processor time in the
+second. They use the probes of cold and absent keys, whereas the other systems' columns were timed with earlier probes,
+of recently written keys and of all keys. The first row is therefore not quite like for like, but neither of those
+systems answers one kind of key sooner than another. At 9c362b3 our recent keys took 0.28 to 0.30 s, and every key 1.63
+s.
 
-The rest of the table is three runs of each system in turn at 9c362b3, on 32 quiet cores, so our figures there predate
-the [replication thread](replication-thread.md). Our pipelined `SET`s are lower there than in the older table below, so
-we then ran the old and new code alternately. They made 631, 665, 749 and 665 thousand a second at 452c9f5, and 666,
-705, 666 and 571 at 109db1a, so the difference is noise.
+The baseline and Valkey have the same three figures for a lone `GET`. That is how they were first recorded, and the
+steps of 8 µs make it possible, but we have not ruled out a mistake in copying. The rest of the table is three runs of
+each system in turn at 9c362b3, on 32 quiet cores, so our figures there predate the [replication
+thread](replication-thread.md). Our pipelined `SET`s are lower there than in the older table below, so we then ran the
+old and new code alternately. They made 631, 665, 749 and 665 thousand a second at 452c9f5, and 666, 705, 666 and 571 at
+109db1a, so the difference is noise.
 
 This was the table before:
 

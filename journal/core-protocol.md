@@ -60,8 +60,9 @@ doubts.
 ## The coordinator counts ticks
 
 The coordinator measures a node's silence in ticks of its own timer, and a tick counts once however late it comes. A
-coordinator that was paused therefore wakes with nobody overdue. A death also needs another node's report, and answers
-from other nodes that show the coordinator itself to be connected.
+coordinator that was paused therefore wakes with nobody overdue. A verdict on a silent node also needs answers from
+other nodes, which show that the coordinator itself is connected. At first it needed another node's report too. Now the
+coordinator's own pings can raise the suspicion, and a [watcher](watcher.md)'s proof of an exit needs no verdict at all.
 
 ## Messages were serde enums
 

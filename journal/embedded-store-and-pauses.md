@@ -4,12 +4,12 @@
 of etcd. A coordinator that is paused inside a write keeps the file's write lock. No standby can then record its
 takeover, and no failed master is recovered for as long as the pause lasts. In a test, 11 of 12 pauses locked the others
 out. So each coordinator runs SQLite in a child process, which finishes its write whatever happens to its parent. Then
-none of 12 pauses did, and an append takes 239 µs instead of 157.
+none of 12 pauses did, and a write to the file (an *append*) takes 239 µs instead of 157.
 
 ## The measurement
 
 We foresaw this problem, and then measured it. We paused a process that appends without rest, and tried to append from
-another. The machine was shared, with a load of about 11, and its disk syncs very quickly.
+another. The machine was shared, with a load average of about 11, and its disk syncs very quickly.
 
 | where SQLite runs | others locked out | append, p50 / p99 |
 |---|---|---|

@@ -3,11 +3,12 @@
 **Summary.** *This was the first design. [five-members.md](five-members.md) has replaced its rule for restarting
 members, its timeouts, and its remedy for two empty members.* The coordinators keep their decisions in etcd. Raft
 assumes that a member keeps its disk, so a member that returns with an old or empty disk can outvote a commit: in our
-test, plain etcd then served 5 records of 10. We wrote a wrapper, `store-member`, that decides how each member starts.
-We also made appends safe to repeat, so that the client can ask another member without waiting, and a leader's failure
-cost about 0.4 s.
+test, plain etcd then lost 5 of 10 committed records. We wrote a wrapper, `store-member`, that decides how each member
+starts. We also made a coordinator's writes to etcd, its *appends*, safe to repeat, so that it can ask another member
+without waiting, and a leader's failure cost about 0.4 s.
 
-All figures are from etcd 3.4.23 with an election timeout of 250 ms, on a shared machine with a load of about 11.
+All figures are from etcd 3.4.23 with an election timeout of 250 ms, on a shared machine with a load average of about
+11.
 
 ## Failover
 

@@ -3,9 +3,10 @@
 **Summary.** Six of seven stock Redis clients send an `INCR` again when its reply is lost, and so count twice. Our
 `ONCE` command wraps a write, and saves its reply in the same log record, as RAMCloud's RIFL does. A repeat then gets
 the saved reply, which we call a *receipt*. The hard part is dropping old receipts, because a server that finds none
-must tell a new request from one that it has forgotten. We keep one entry for each client and slot, and a time up to
-which the slot has forgotten (3d95575). No server's clock matters to its safety. A `SET` within `ONCE` appends 184 bytes
-instead of 132.
+must tell a new request from one that it has forgotten. Each request carries the time of its first attempt, by the
+client's clock. We keep one entry for each client and slot, and for each slot the latest such time among the receipts
+that it has dropped (3d95575). A request without a receipt runs if it is later than that, and otherwise gets
+`-FORGOTTEN`. No server's clock matters to its safety. A `SET` within `ONCE` appends 184 bytes instead of 132.
 
 ## The options
 

@@ -3,9 +3,9 @@
 **Summary.** A read that finds its key expired must record that with a write, because the key's next owner may have a
 slower clock and would bring the key back. So while a cluster refused writes, for lack of machines or of disk, such a
 read got `-TRYAGAIN`, although we had promised that reads go on. Now the cluster map carries an *expiry watermark*, a
-wall time that no node's clock may be before. A key that expired before it needs no write. Our first version trusted two
-clocks, and lost 139 keys of 139 in an audit when both were on one machine. The watermark now follows the slowest clock
-of all nodes.
+time that every node's clock has passed. A key that expired before it needs no write. At first two clocks could advance
+it, the master's and the coordinator's. In an audit both ran on one machine whose clock was set ahead, and all 139 test
+keys expired early. The watermark now follows the slowest clock of all nodes.
 
 ## The options
 
@@ -28,9 +28,9 @@ advance, in its answers to the coordinator's pings, and that takes a few tenths 
 meanwhile. But that holds up every request behind it, and for seconds if a clock is wrong. A cluster that takes writes
 never moves the watermark.
 
-## The first version lost data
+## The first attempt lost data
 
-A watermark in the future expires keys on every node, and cannot be taken back. We knew that, so the first version
+A watermark in the future expires keys on every node, and cannot be taken back. We knew that, so the first attempt
 (dcce667) moved it only as far as the earlier of two clocks, the master's and the coordinator's. But in the layout that
 our own manual sets up, those two can be on one machine. The audit made that machine's clock a day fast for a second,
 and 139 keys of 139 on *other* machines were gone.

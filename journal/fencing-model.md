@@ -5,8 +5,9 @@ is lost, and must *fence* it, so that it answers nothing once a new owner does. 
 rather than checked. We also wanted three shortcuts for speed: to time the wait for the old master's lease from its last
 renewal, to end the log at the *shortest* trustworthy replica, and to send data to a new segment before the old one is
 closed. `testing/model` tries every interleaving of messages and faults within small bounds, in up to 42,486,021 states.
-**All three shortcuts are safe, and so are two disks that have gone back in time.** The model also showed that the rules
-rested on one assumption which nobody had written down.
+**All three shortcuts are safe, and two disks that have gone back in time lose nothing if the third is sound.** The
+model also showed that the rules rested on an assumption which nobody had written down: a master that hears of a
+backup's restart has also heard of its own earlier death.
 
 ## Terms
 

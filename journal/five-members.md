@@ -8,7 +8,7 @@ restarts beside a quorum joins under a new identity. Without a quorum, the three
 after waiting 5 s for any that are silent. An exhaustive model checks that very code. A failover of etcd also takes
 about 0.19 s now, instead of 0.4 s.
 
-All figures are from etcd 3.4.23, on one machine of 32 cores, at a load of 60 to 100 from other work.
+All figures are from etcd 3.4.23, on one machine of 32 cores, at a load average of 60 to 100 from other work.
 
 ## The problem
 

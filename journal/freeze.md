@@ -1,12 +1,14 @@
 # The freeze: how long a crash makes keys wait
 
 **Summary.** The *freeze* is the time from a fault until the dead master's keys answer again, including the time to
-detect the fault. After a crash, any key now answers in **10 to 150 ms**, and a burst of thousands of keys in 45 to
-370 ms, whatever the size of the master: 6 GB take hardly longer than 3 GB. On hard disks the freeze is about 1 s, and
-in the first version it was up to 4 s. A machine that falls silent adds about 350 ms, because its silence must first be
-noticed. None of these runs had a wrong answer or declared a healthy node dead. **Our time limits were missed** in about
-a third of the runs on a rented machine that was short of processor time, in a few runs on our own machine, and with
-large values on a busy disk.
+detect the fault. When a master's process is killed on a machine with processor time to spare, a request for an
+arbitrary one of its keys is answered after **10 to 150 ms**, and a burst of thousands of requests after 45 to 370 ms,
+whatever the size of the master: 6 GB take hardly longer than 3 GB. In the first version, which replayed the log before
+it served most keys, that took up to 4 s. On hard disks the freeze is now about 1 s. A machine that falls silent adds
+about 350 ms, because its silence must first be noticed. No run of the 24 workloads below had a wrong answer or declared
+a healthy node dead. Each workload also has time limits, and **those were missed** in about a third of the runs on a
+rented machine that was short of processor time, where the worst freeze was 5 s. They were also missed in a few runs on
+our own machine, and with large values on a busy disk.
 
 [on-demand.md](on-demand.md) has the design, and [freeze-first-version.md](freeze-first-version.md) the earlier figures.
 
@@ -26,41 +28,42 @@ In this example, one master of 3 GB among 21 is killed.
 An independent load generator made the faults and checked every answer. [workloads.md](workloads.md) describes each
 workload. Each disk was limited to 100 MB/s.
 
-*Sample* is the time until 100 cold and absent keys have answered, and *every key* is the time until a burst of
-thousands has been read and written. Times are in ms, and bold ones are over the limit in parentheses. A run also fails
-on limits that are not shown here; [data/freeze-runs.txt](data/freeze-runs.txt) has all figures.
+*Sample* is the time until 100 keys have answered that are *cold* (not written lately) or do not exist, and *every key*
+is the time until a burst of thousands has been read and written. Times are in ms, and bold ones are over the limit in
+parentheses. A run also fails on limits that are not shown here; [data/freeze-runs.txt](data/freeze-runs.txt) has all
+figures.
 
 Each workload ran five times. The runs before the semicolon were on our own machine with 32 cores, at 98ff907 and
-52733cd, and builds at low priority overlapped some of the first. The three after the semicolon were on a slower rented
-machine with 32 cores, at 4746727 and twice at 98ff907. Its host withheld processor time in all three, and most in the
-first. Rows without a semicolon ran at 4746727 on five virtual machines of 8 cores.
+52733cd, and builds at low priority overlapped some of the runs that are listed first. The three after the semicolon
+were on a slower rented machine with 32 cores, at 4746727 and twice at 98ff907. Its host withheld processor time in all
+three, and most in the first. Rows without a semicolon ran at 4746727 on five virtual machines of 8 cores.
 
-| workload | passed | sample (limit) | every key (limit) | longest wait of other keys (limit) |
-|---|---|---|---|---|
-| first | 3 of 5 | 13, 10; 17, 18, 18 (40) | 81, 44; 110, 117, 128 (160) | 27, 11; 46, **53**, **55** (50) |
-| deep | 5 of 5 | 45, 91; 99, 88, 87 (100) | 131, 143; 183, 187, 183 (200) | 50, 57; 59, 70, 64 (100) |
-| cold | 2 of 5 | 81, 95; 77, **110**, **114** (100) | 161, 156; 167, 167, 180 (200) | 52, 76; 57, 63, 53 (100) |
-| huge | 4 of 5 | 77, 73; 96, 92, 98 (160) | 140, 139; 184, 193, 191 (300) | 77, **222**; 65, 61, 70 (100) |
-| few | 5 of 5 | 59, 59, 45, 54, 68 (100) | 274, 374, 371, 330, 304 (600) | 28, 40, 63, 32, 19 (100) |
-| straggler | 4 of 5 | 73, 66; 122, 79, 64 (150) | 179, 140; **252**, 189, 194 (220) | 47, 29; 40, 62, 54 (100) |
-| crash | 3 of 5 | 71, 54; **153**, 105, 117 (120) | 142, 109; 233, 206, 198 (250) | 76, 89; **186**, **152**, 134 (150) |
-| churn | 4 of 5 |  | 50, 58; 134, 82, **183** (150) | 37, 48; 2,788, 65, 89 |
-| second-crash | 3 of 5 |  | 52, 52; 82, 109, 63 (250) | 44, 17; **198**, **115**, 23 (100) |
-| tiny-keys | 5 of 5 |  | 156, 131; 144, 168, 156 (450) | 77, 56; 52, 84, 74 (150) |
-| blackout | 5 of 5 |  | 633, 1,178; 872, 986, 732 (1,500) | 141, 616; 96, 72, 39 |
-| spinning | 5 of 5 |  | 712, 847; 1,070, 1,002, 976 (2,000) | 409, 307; 301, 421, 338 |
-| zombie | 5 of 5 |  | 428, 421, 450, 454, 406 (480) | 30, 27, 30, 38, 26 (100) |
-| refused | 5 of 5 |  | 310, 292, 328, 317, 309 (600) | 17, 22, 38, 28, 38 |
-| two-at-once | 5 of 5 |  | 392, 393; 408, 406, 397 (550) | 272, 22; 26, 53, 57 (500) |
-| game-day | 4 of 5 |  | 442, 427; **731**, 483, 458 (520) | 59, 48; **165**, 66, 66 (150) |
-| silent | 4 of 5 |  | 464, 496; **610**, 570, 567 (600) | 114, 112; **193**, 148, 131 (150) |
-| thousand | 2 of 5 |  | 470, 475; **4,942**, **1,138**, **795** (600) | 139, 181; **4,692**, **641**, **281** (200) |
-| limping | 2 of 5 |  | 268, 263; 294, 270, 268 | 29, 51; **104**, 37, 39 (100) |
-| slow-and-busy | 0 of 5 |  | **625**, **530**; **1,593**, **1,272**, **503** (500) | **540**, 490; **1,197**, **1,123**, 323 (500) |
-| flood | 3 of 5 |  | 411, 508; **5,062**, 482, 1,092 (1,500) | 269, 403; **5,176**, **1,443**, 499 (1,000) |
-| storm | 5 of 5 |  | 437, 432, 434, 445, 425 (600) | 48, 46, 123, 61, 32 (200) |
-| sidecar | 5 of 5 |  | 442, 488; 427, 436, 439 (600) | 50, 53; 36, 38, 28 (150) |
-| leaderboard | 5 of 5 |  | 170, 238; 186, 209, 281 (400) | 40, 37; 72, 57, 42 (150) |
+| workload | nodes; fault | passed | sample (limit) | every key (limit) | longest wait of other keys (limit) |
+|---|---|---|---|---|---|
+| first | 8; kill, 48 MB | 3 of 5 | 13, 10; 17, 18, 18 (40) | 81, 44; 110, 117, 128 (160) | 27, 11; 46, **53**, **55** (50) |
+| deep | 21; kill, 3 GB | 5 of 5 | 45, 91; 99, 88, 87 (100) | 131, 143; 183, 187, 183 (200) | 50, 57; 59, 70, 64 (100) |
+| cold | 21; kill, 3 GB | 2 of 5 | 81, 95; 77, **110**, **114** (100) | 161, 156; 167, 167, 180 (200) | 52, 76; 57, 63, 53 (100) |
+| huge | 21; kill, 6 GB | 4 of 5 | 77, 73; 96, 92, 98 (160) | 140, 139; 184, 193, 191 (300) | 77, **222**; 65, 61, 70 (100) |
+| few | 5; kill, 1.5 GB | 5 of 5 | 59, 59, 45, 54, 68 (100) | 274, 374, 371, 330, 304 (600) | 28, 40, 63, 32, 19 (100) |
+| straggler | 40; kill, 1.5 GB, slow disks | 4 of 5 | 73, 66; 122, 79, 64 (150) | 179, 140; **252**, 189, 194 (220) | 47, 29; 40, 62, 54 (100) |
+| crash | 100; kill, 1 GB | 3 of 5 | 71, 54; **153**, 105, 117 (120) | 142, 109; 233, 206, 198 (250) | 76, 89; **186**, **152**, 134 (150) |
+| churn | 20; kill after heavy overwriting | 4 of 5 |  | 50, 58; 134, 82, **183** (150) | 37, 48; 2,788, 65, 89 |
+| second-crash | 24; two kills in a row | 3 of 5 |  | 52, 52; 82, 109, 63 (250) | 44, 17; **198**, **115**, 23 (100) |
+| tiny-keys | 21; kill, 30 million keys | 5 of 5 |  | 156, 131; 144, 168, 156 (450) | 77, 56; 52, 84, 74 (150) |
+| blackout | 12; all killed and restarted | 5 of 5 |  | 633, 1,178; 872, 986, 732 (1,500) | 141, 616; 96, 72, 39 |
+| spinning | 21; kill, 3 GB, hard disks | 5 of 5 |  | 712, 847; 1,070, 1,002, 976 (2,000) | 409, 307; 301, 421, 338 |
+| zombie | 12; cut off, paused | 5 of 5 |  | 428, 421, 450, 454, 406 (480) | 30, 27, 30, 38, 26 (100) |
+| refused | 12; connections reset | 5 of 5 |  | 310, 292, 328, 317, 309 (600) | 17, 22, 38, 28, 38 |
+| two-at-once | 24; two failures at once | 5 of 5 |  | 392, 393; 408, 406, 397 (550) | 272, 22; 26, 53, 57 (500) |
+| game-day | 48; four fall silent | 4 of 5 |  | 442, 427; **731**, 483, 458 (520) | 59, 48; **165**, 66, 66 (150) |
+| silent | 100; silence, 1 GB | 4 of 5 |  | 464, 496; **610**, 570, 567 (600) | 114, 112; **193**, 148, 131 (150) |
+| thousand | 1,000; kill, silence | 2 of 5 |  | 470, 475; **4,942**, **1,138**, **795** (600) | 139, 181; **4,692**, **641**, **281** (200) |
+| limping | 20; backups slow, paused, killed | 2 of 5 |  | 268, 263; 294, 270, 268 | 29, 51; **104**, 37, 39 (100) |
+| slow-and-busy | 40; kill, 900 MB, busy disks | 0 of 5 |  | **625**, **530**; **1,593**, **1,272**, **503** (500) | **540**, 490; **1,197**, **1,123**, 323 (500) |
+| flood | 800; failures on a saturated disk | 3 of 5 |  | 411, 508; **5,062**, 482, 1,092 (1,500) | 269, 403; **5,176**, **1,443**, 499 (1,000) |
+| storm | 7; a fault every 10 s | 5 of 5 |  | 437, 432, 434, 445, 425 (600) | 48, 46, 123, 61, 32 (200) |
+| sidecar | 12; kill, silence, through the proxy | 5 of 5 |  | 442, 488; 427, 436, 439 (600) | 50, 53; 36, 38, 28 (150) |
+| leaderboard | 12; kill, 1 GB | 5 of 5 |  | 170, 238; 186, 209, 281 (400) | 40, 37; 72, 57, 42 (150) |
 
 ## What the misses come from
 

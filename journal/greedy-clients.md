@@ -3,8 +3,8 @@
 **Summary.** One thread serves all clients of a node, and nobody gets an answer until the present turn of its event loop
 ends. So a lone reader waits for the turns that its neighbours cause. Since ea93867 a connection may run only 70
 requests in a turn while other clients are active, and large replies leave in smaller parts. Beside a flood of `SET`s, a
-lone `GET`'s median fell from 772 and 841 µs to 295 and 282 µs, where it takes about 30 µs alone. A neighbour that
-writes values of 1 MB still costs it about 1.4 ms at p99.
+lone `GET`'s median fell from about 800 µs to about 290 µs, in two runs each, where it takes about 30 µs alone. A
+neighbour that writes values of 1 MB still costs it about 1.4 ms at p99.
 
 ## The change
 

@@ -2,10 +2,11 @@
 
 **Summary.** When a master dies or gives slots away, another master takes them over and pulls their data. A reading of
 the code found four ways in which such slots stayed unavailable for good, although every node still answered the
-coordinator. In two of them the new owner could not finish: it had run out of memory, or could not reach the old owner.
-The coordinator now *hands such slots on* to a third master, as an ordinary move whose data comes from all earlier
-owners. That needed no new mechanism. In a stress run that forced 6,016 handovers of recoveries and 1,488 of moves, the
-system failed no simulator seed.
+coordinator. Two were a master that reached no backup and a backup that was asked in vain, and had simple fixes. In the
+other two the new owner could not finish: it had run out of memory, or could not reach the old owner. The coordinator
+now *hands such slots on* to a third master, as an ordinary move whose data comes from all earlier owners. That needed
+no new mechanism. In a stress run that forced 6,016 handovers of recoveries and 1,488 of moves, the system failed no
+simulator seed.
 
 ## The problem
 
@@ -49,8 +50,8 @@ of its progress reports. Of 8,000 seeds, 6,016 then handed on a recovery, and 1,
 bug in the simulator: it sent one kind of message so often that the odds for aiming faults overflowed. With that fixed,
 it passes too.
 
-None of the four faults had been tried on real processes when they were fixed. [The audit](audit.md) later tried
-recovery masters that run out of memory, and broken links.
+None of the four cases had been tried on real processes when they were fixed. [The audit](audit.md) later tried recovery
+masters that run out of memory, and broken links.
 
 ## Smaller bugs from the same reading
 

@@ -3,9 +3,9 @@
 **Summary.** A backup (a node that stores masters' logs on its disk) takes appends for about three masters at a time,
 each in the file of that master's open segment, or *head*. Syncing three files for every batch made writes take 500 to
 800 ms at p99 with 100 nodes on one disk. A backup now writes all small appends to one shared journal as well, and syncs
-only that, which brought the p99 to 94 and 116 ms. Later the journal's writes became direct and asynchronous, so that a
-write takes 1.7 times a bare sync at the median. The journal also caused a bug in the first release that could lose
-acknowledged writes, which the last section describes.
+only that, which brought the p99 to 94 and 116 ms in two runs. Later the journal's writes became direct and
+asynchronous, so that a write takes 1.7 times a bare sync at the median. The journal also caused a bug in the first
+release that could lose acknowledged writes, which the last section describes.
 
 ## The problem
 

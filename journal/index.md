@@ -1,10 +1,10 @@
 # The index of keys, and the pages under the log
 
-**Summary.** A master finds each key's entry in its log through an index. A key may cost 40 bytes beyond its name and
-value, and the entry's header takes 23 of those. A slot may hold eight million keys or one, must be scanned and dropped
-by itself, and must never make the serving thread pause to resize. So each slot has small tables of 8-byte cells, sorted
-by hash (79b05c0). A key then costs 35 bytes, against 71 in Valkey. We also tried huge pages under the log, and they
-made a recovery's replay slower.
+**Summary.** A master finds each key's entry in its log through an index. Our budget was 40 bytes for each key beyond
+its name and value, and the entry's header takes 23 of those. A slot may hold eight million keys or one. It must be
+possible to scan or drop one slot without touching the others, and resizing must never make the serving thread pause. So
+each slot has small tables of 8-byte cells, sorted by hash (79b05c0). A key then costs 35 bytes, against 71 in Valkey.
+We also tried keeping the log in the kernel's huge pages, which made a recovery's replay slower.
 
 ## Why not a library's hash table
 

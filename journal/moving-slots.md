@@ -24,7 +24,7 @@ in two runs each.
 | awaited keys out of turn (a4fdc90) | 4.4, 5.1 | 25, 32 | 54, 86 |
 | every key in its turn (af7328c) | 3.9, 16 | 923, 3,955 | 1,270, 4,782 |
 
-## Faults of the balancer
+## Bugs in the balancer
 
 1. **It never came to rest.** In 3 of 1,500 simulator seeds, nodes that could not be evened out traded single slots for
    ever. Now a move must be a real step: at least an eighth of the tolerated imbalance, and less than the difference
@@ -46,12 +46,12 @@ in two runs each.
    since eight more runs without the fix had passed too.
 
 `status` was wrong too. It called moving slots "not served", and so reported a failure during every rebalancing
-(a4fdc90). [saturated-disks.md](saturated-disks.md) has further faults that only a slow disk showed.
+(a4fdc90). [saturated-disks.md](saturated-disks.md) has further bugs that only a slow disk showed.
 
-## Faults of drains and of half-announced moves
+## Bugs in drains and in half-announced moves
 
 One run of the test suite failed with "node-6 was said to be empty, and has 10 replicas". We then [ran the suite in a
-loop](changed-fault-tests.md#tests-that-failed-now-and-then), and found these three faults. Each has a script in
+loop](changed-fault-tests.md#tests-that-failed-now-and-then), and found these three bugs. Each has a script in
 [`drains.rs`](../testing/sim/tests/simulation/drains.rs) that fails without its fix.
 
 - **`drain` called a node empty that still had files.** A backup's count of its replicas left out the files that were

@@ -2,10 +2,11 @@
 
 **Summary.** A master's data is stored as a log, in segments on other nodes' disks, and after a crash other masters must
 replay that log. Only recently written keys used to answer early. All others, and keys that do not exist, waited for the
-whole replay: 1.7 s for 3 GB among 21 nodes, and ten minutes after a power cut of a full cluster. Now each segment is
-stored with a small *key directory*, which says which keys may be in it, and where. A new owner loads the directories,
-which are about 1% of the data. It then answers any key with at most a small read from a disk, while the replay goes on
-in the background. For those 3 GB, a burst of thousands of keys was answered 160 ms after the kill.
+whole replay. That takes 1.7 s for 3 GB among 21 nodes, and it would take ten minutes when a full cluster restarts after
+a power cut. Now each segment is stored with a small *key directory*, which says which keys may be in it, and where. A
+new owner loads the directories, which are about 1% of the data. It then answers any key with at most a small read from
+a disk, while the replay goes on in the background. For those 3 GB, a burst of thousands of keys was answered 160 ms
+after the kill.
 
 A [watcher](watcher.md) process removes the wait for the dead master's lease. [freeze.md](freeze.md) has the measured
 results, and [full-size.md](full-size.md) has those of a model of 400 and 1,000 full servers.

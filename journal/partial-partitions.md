@@ -2,14 +2,14 @@
 
 **Summary.** In a partial partition every node answers the coordinator, so nobody looks dead, but some nodes cannot
 reach each other. An audit cut clusters into some twenty such shapes under load. No answer was wrong, and no healthy
-master was declared dead, but four faults kept keys unavailable until the links were mended. All four are fixed. The
-worst was that the balancer moved slots across the gap, so a master now probes the possible new owners before it gives
-slots away. That costs one round trip for each move.
+master was declared dead, but four bugs kept keys unavailable until the links were mended. All four are fixed. The worst
+was that the balancer moved slots across the gap, so a master now probes the possible new owners before it gives slots
+away. That costs one round trip for each move.
 
-## The four faults
+## The four bugs
 
 A master needs three backups for the segment that it is appending to, its *head*, and it serves reads under a lease from
-those backups. The last column names the simulator's script for each fault. See also [the audit](audit.md).
+those backups. The last column names the simulator's script for each bug. See also [the audit](audit.md).
 
 | what happened | what we did | script |
 |---|---|---|
@@ -31,7 +31,7 @@ We weighed three designs, and built only the last.
 ## What we got wrong
 
 - Our first script for the two nodes passed without the fix. Both nodes died together, so neither was there to answer
-  for the other's log. The fault needs one of them to have rejoined already.
+  for the other's log. The bug needs one of them to have rejoined already.
 - A reviewer found that **a master did not settle for a lone backup** once only three machines were left. With a link
   down too, it went back to the silent node, and lost its reads for five seconds at a time. The first fix, to keep a
   lone backup once the master had one, failed the same script. The two nodes that reached each other still counted as

@@ -1,13 +1,14 @@
 # The proxy
 
-**Summary.** With their default settings, stock cluster clients take from 5 s to for ever to leave a silent master, and
-they repeat writes whose replies were lost. Our sidecar proxy shows the cluster as one plain Redis server, and sends
-each write inside `ONCE`, our wrapper for exactly-once requests, until it has the reply. Behind it, five stock clients
-with every default waited at most 33 ms for a killed master and 410 ms for a paused or silent one, with no error and
-with exact counts. The proxy adds 1.2 to 1.4 loopback round trips to a lone `GET`, and its one thread passes as many
-pipelined `GET`s as a node serves. Writes cost more: scattered `SET`s reach half of a node's direct rate, and take 1.6
-to 1.8 times the log bytes. The main decision was how to keep a pipeline's order through retries. Each client has one
-request under way for each slot, and the writes that queue behind it go together as a transaction.
+**Summary.** With their default settings, stock cluster clients take from 5 s to over a minute to leave a silent master,
+if they leave it at all, and they repeat writes whose replies were lost. Our sidecar proxy shows the cluster as one
+plain Redis server, and sends each write inside `ONCE`, our wrapper for exactly-once requests, until it has the reply.
+Behind it, five stock clients with every default waited at most 33 ms for a killed master and 410 ms for a paused or
+silent one, with no error and with exact counts. The proxy adds 1.2 to 1.4 loopback round trips to a lone `GET`, and its
+one thread passes as many pipelined `GET`s as a node serves. Writes cost more: `SET`s that are spread over many slots
+reach half of a node's direct rate, and take 1.6 to 1.8 times the log bytes. The main decision was how to keep a
+pipeline's order through retries. Each client has one request under way for each slot, and the writes that queue behind
+it go together as a transaction.
 
 [stock-clients.md](stock-clients.md) has the clients' behaviour without the proxy. Much software has no cluster client
 at all. [docs/proxy.md](../docs/proxy.md) says what the proxy promises.

@@ -5,7 +5,7 @@ loss of a whole rack takes every copy of some segments. So a node may name its r
 each segment's three backups in as many racks as it can. With 60 nodes in six racks under load, we killed a rack of ten
 together with the active coordinator. Nothing was lost in any run, and after a kill every probed key had answered within
 2 s, or within 504 ms on a quiet machine. When the rack fell silent instead, one run of three on an overloaded machine
-missed the 2 s.
+took longer than 2 s, which is our aim for any failure.
 
 ## The problem
 

@@ -1,9 +1,11 @@
 # Why the balancer did not come to rest on a saturated disk
 
-**Summary.** With ten nodes on one slow disk, the balancer was still moving hot slots after 120 s, and the benchmark of
-operations failed every time. The cause was five separate faults of the system, such as moves queueing behind the log
-cleaner's copies, and one fault of the benchmark's check. No one fix was enough. With all of them, the step passes in 22
-to 41 s on a disk of 3,000 writes a second, where it had passed in 0 runs of 8. At 1,500 writes a second it still fails.
+**Summary.** The *balancer* is the part of the coordinator that moves slots between masters to even out their load. One
+of our benchmarks makes some slots hot, and passes if the balancer has spread them and stopped within 120 s. With ten
+nodes on one slow disk, it failed every time. The cause was five separate bugs in the system, such as moves queueing
+behind the log cleaner's copies, and one bug in the benchmark's check. No one fix was enough. With all of them, the
+balancer stops after 22 to 41 s on a disk of 3,000 writes a second, where the benchmark had passed in 0 runs of 8. At
+1,500 writes a second it still fails.
 
 ## The problem
 

@@ -2,9 +2,10 @@
 
 **Summary.** Pipelined `GET`s ran at 1.2 to 1.6 times Valkey's rate, against an aim of 2, and half of the serving
 thread's time was in the `send` system call. A send needs nothing of the node's state, so a second thread can make it.
-That took pipelined `GET`s from 1.5 to 2.2 times Valkey's rate. The hard part was deciding when to use that thread,
-because waking it takes longer than a send, and our first two rules made things worse. It gives more requests for each
-node and not more for each core, so it is used only while the computer has cores to spare.
+That raised pipelined `GET`s to 2.2 times Valkey's rate, where they had reached 1.5 times without it. The hard part was
+deciding when to use that thread, because waking it takes longer than a send, and our first two rules made things worse.
+It gives more requests for each node and not more for each core, so it is used only while the computer has cores to
+spare.
 
 ## The problem
 

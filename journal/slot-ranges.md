@@ -2,9 +2,9 @@
 
 **Summary.** Every client parses the map of slot ranges at each failover, and every node gets it. Each crash cut that
 map further, because the dead master's slots went to several others, and the node that came back was filled with
-whatever the others could spare. Sixteen nodes reached 300 ranges. We compared four remedies in a model, and chose to
-remember whose slots were lost and to send them *home* when that node returns. On real processes, 100 crashes of 16
-nodes then left 65 ranges instead of 225, where a run without crashes left 59.
+whatever the others could spare. The map of sixteen nodes grew to hundreds of ranges. We compared four remedies in a
+model, and chose to remember whose slots were lost and to send them *home* when that node returns. On real processes,
+100 crashes of 16 nodes then left 65 ranges instead of 225, where a run without crashes left 59.
 
 ## The options
 

@@ -1,11 +1,11 @@
 # Speed: where the time goes, and the aims that we miss
 
 **Summary.** This entry compares one master's speed with Valkey 9's, and lists every optimization that we tried. A lone
-`GET` takes 0.33 to 0.55 of Valkey's time. Pipelined `GET`s reach 1.8 to 2.8 times its rate, and pipelined `SET`s about
-the same rate, although each of ours waits for three copies on other nodes. Nearly all of the time is spent in the
-kernel, so the gains came from not sleeping between requests and from a second thread for sends, and both need spare
-cores. We miss the aims for a lone `SET` that is synced to disk, for the p99 of reads under load, and for reads beside
-large values.
+`GET` takes 0.33 to 0.55 of Valkey's time. Pipelined `GET`s reach 1.8 to 2.8 times its rate, and pipelined `SET`s run
+about as fast as Valkey's, although each of ours waits for three copies on other nodes. Nearly all of the time is spent
+in the kernel, so the gains came from not sleeping between requests and from a second thread for sends, and both need
+spare cores. We miss the aims for a lone `SET` that is synced to disk, for the p99 of reads under load, and for reads
+beside large values.
 
 The aims are in the tables, and the misses are in bold. Everything ran over loopback in virtual machines of 32 cores,
 where a send costs a node about 8 µs, 3 of them for waking the client. Some machines had Intel processors and some AMD.

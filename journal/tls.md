@@ -3,8 +3,8 @@
 **Summary.** In a recovery, every node that holds a part of the dead master's log connects to every new owner at once,
 and each TLS handshake runs on a thread that also serves requests. So we feared that TLS would lengthen the time for
 which keys are unavailable. We gave the nodes Ed25519 keys, whose handshakes take about a third of the CPU time of
-P-256's. With 21 nodes, TLS then did not change that time. With 100 nodes on 32 cores it added 70 and 105 ms, and
-doubled the worst wait for other keys. A read costs about 25 µs more.
+P-256's. With 21 nodes, TLS then did not change that time. With 100 nodes on 32 cores it added 70 and 105 ms in two
+runs, and doubled the worst wait for other keys. A read costs about 25 µs more.
 
 ## Handshakes
 

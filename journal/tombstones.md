@@ -4,7 +4,8 @@
 long as a recovery could read an older value of its key from disk. If it is dropped too soon, the deleted key returns.
 If it is kept too long, tombstones eat the room that the log's cleaner needs. We built two rules for dropping them, and
 chose the one that keeps a 4-byte fingerprint of each dead value that is still on disk. With many deletes and skewed
-keys, it writes each byte 2.78 times where the simpler rule wrote it 6.50 times.
+keys, it writes each byte 2.78 times where the other rule, which keeps only one sequence number for each buffer, wrote
+it 6.50 times.
 
 ## The problem
 

@@ -3,10 +3,11 @@
 **Summary.** Three mechanisms keep a failure from disturbing clients: a master replaces a backup that is late (a backup
 is a node that keeps part of the master's log on its disk), background copies are paced so that they do not slow client
 writes, and lost replicas are rebuilt only after a delay. We ran them under overload, on shared disks and on seven slow
-machines. No answer was wrong, overload no longer feeds itself, and 800 nodes survive a bulk import. Pacing starved the
-copies on noisy machines, so the copies that matter most now skip it (346b630). **Three aims are still missed**: a dead
-master's keys should answer within 2 s on seven one-core machines (the worst was 3.4 s), they should all be
-back in 0.5 s when values are large, and the p99 of writes should at most double while copies are made.
+machines. No answer was wrong, the cluster's reactions to overload no longer make the overload worse, and 800 nodes
+survive a bulk import. Pacing starved the copies on noisy machines, so the copies that matter most now skip it
+(346b630). **Three aims are still missed**: requests for a dead master's keys should be quick again within 2 s on seven
+one-core machines (the worst was 3.4 s), they should all be back in 0.5 s when values are large, and the p99 of writes
+should at most double while copies are made.
 
 Figures are from one quiet machine with 32 cores and one disk, unless a section says otherwise. The builds that we
 measured were the steps towards 346b630 and cdd6022, before those were merged with [the work on full
