@@ -20,7 +20,7 @@ the simulator and the benchmarks from 258e71f up to its own time, and found that
 
 The reviewers also read the system's latest changes, because those have had the least testing. What they found is in the
 entries on [exactly-once writes](exactly-once.md#what-went-wrong), [the send
-thread](send-thread.md#bugs-that-a-review-found), [the balancer](moving-slots.md#faults-of-the-balancer), [partial
+thread](send-thread.md#bugs-that-a-review-found), [the balancer](moving-slots.md#bugs-in-the-balancer), [partial
 partitions](partial-partitions.md#what-we-got-wrong) and [formats](tagged-formats.md#what-it-uncovered).
 
 ## Tests that failed now and then
@@ -30,7 +30,7 @@ nine virtual machines of 2, 4 and 8 cores, with up to 32 tests at once, with bus
 disks. We raised no limit, and added no retry.
 
 Most failures were the system's, and led to fixes of [drains and
-moves](moving-slots.md#faults-of-drains-and-of-half-announced-moves), of [etcd's members](etcd.md#two-empty-members) and
+moves](moving-slots.md#bugs-in-drains-and-in-half-announced-moves), of [etcd's members](etcd.md#two-empty-members) and
 of [the balancer on a slow disk](saturated-disks.md). These were faults of the tests and tools themselves:
 
 | what failed | how often | cause | change |
