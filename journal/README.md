@@ -6,7 +6,7 @@ summary that needs no other file. Long tables of runs are in [data/](data).
 
 An entry describes the code at the commits that it names, and says so at the top if a later decision has replaced it.
 [ARCHITECTURE.md](../ARCHITECTURE.md) describes the present design, and [docs/rules.md](../docs/rules.md) has the rules
-that entries cite as "(rule: name)". *The first version* is the design up to commit 39f1c40, in which most of a dead
+that entries cite as "(rule: one-owner)". *The first version* is the design up to commit 39f1c40, in which most of a dead
 master's keys waited until its whole log had been replayed.
 
 ## Where to start
