@@ -10,7 +10,7 @@ use scatterback_master::{Master, Service};
 use scatterback_probes::{Mutant, Stopwatch};
 use scatterback_protocol::halves::BackupOrder;
 use scatterback_protocol::map::{ClusterMap, Member};
-use scatterback_protocol::{Slot, Time};
+use scatterback_protocol::{Addr, Slot, Time};
 
 pub struct NodeHost<'a> {
     pub now: Time,
@@ -21,6 +21,15 @@ pub struct NodeHost<'a> {
     pub no_log: &'a mut Log,
     pub traffic: &'a mut Traffic,
     pub expiry: &'a mut ExpiryClock,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Lease {
+    Held,
+    /// A change of head may still bring it back in a moment.
+    JustLapsed,
+    /// This node may have been declared dead.
+    Lost,
 }
 
 impl NodeHost<'_> {
@@ -56,39 +65,19 @@ impl Host for NodeHost<'_> {
         let Some(master) = self.master.as_deref() else {
             return self.send_elsewhere(slot);
         };
-        let is_just_late = || self.now < master.lease_until() + self.config.timing.stall();
-        let has_lease = |service: Service| {
-            let is_restoring = matches!(service, Service::Restoring { .. });
-            master.has_lease(self.now) || is_restoring && Mutant::RestoreWithoutLease.is_on()
+        let lease = if master.has_lease(self.now) {
+            Lease::Held
+        } else if self.now < master.lease_until() + self.config.timing.stall() {
+            Lease::JustLapsed
+        } else {
+            Lease::Lost
         };
-        match master.service(slot, self.now) {
-            None => match self
-                .map
-                .assignment_of(slot)
-                .and_then(|assignment| self.map.owner(assignment))
-            {
-                Some(owner) => Access::Moved(owner.profile.client_addr),
-                // Its master is dead, and the coordinator is about to name another.
-                None if is_just_late() => Access::Wait,
-                None => self.send_elsewhere(slot),
-            },
-            Some(service) if has_lease(service) => match service {
-                Service::Open => Access::Open,
-                Service::Restoring {
-                    final_above,
-                    progress,
-                    blocked,
-                } => Access::Restoring {
-                    final_above,
-                    progress,
-                    blocked,
-                },
-                Service::Frozen => Access::Wait,
-                Service::Unavailable(why) => Access::Unavailable(why),
-            },
-            Some(_) if is_just_late() => Access::Wait,
-            Some(_) => self.send_elsewhere(slot),
-        }
+        let owner = || {
+            let owner = self.map.owner(self.map.assignment_of(slot)?)?;
+            Some(owner.profile.client_addr)
+        };
+        let access = decide_access(master.service(slot, self.now), lease, owner);
+        access.unwrap_or_else(|| self.send_elsewhere(slot))
     }
 
     fn writes(&self) -> Writes {
@@ -179,5 +168,72 @@ impl Host for NodeHost<'_> {
     fn set_disk_rate(&mut self, bytes_per_second: u64) {
         self.backup
             .order(self.now, BackupOrder::SetDiskRate(bytes_per_second));
+    }
+}
+
+/// Decides what becomes of a request. `service` is None unless the slot is this master's, and
+/// `owner` gives the address of the slot's living master. Nothing is answered without a lease
+/// (rule: one-owner). None means that any other node knows better.
+fn decide_access(
+    service: Option<Service<'_>>,
+    lease: Lease,
+    owner: impl FnOnce() -> Option<Addr>,
+) -> Option<Access<'_>> {
+    let wait = (lease != Lease::Lost).then_some(Access::Wait);
+    let Some(service) = service else {
+        // If the owner is dead, the coordinator is about to name another.
+        return owner().map(Access::Moved).or(wait);
+    };
+    let is_restoring = matches!(service, Service::Restoring { .. });
+    if lease != Lease::Held && !(is_restoring && Mutant::RestoreWithoutLease.is_on()) {
+        return wait;
+    }
+    Some(match service {
+        Service::Open => Access::Open,
+        Service::Restoring {
+            final_above,
+            progress,
+            blocked,
+        } => Access::Restoring {
+            final_above,
+            progress,
+            blocked,
+        },
+        Service::Frozen => Access::Wait,
+        Service::Unavailable(why) => Access::Unavailable(why),
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::addr;
+    use Lease::{Held, JustLapsed, Lost};
+
+    #[test]
+    fn a_slot_is_served_only_under_a_lease() {
+        let (open, lost) = (Some(Service::Open), Some(Service::Unavailable("lost")));
+        let cases = [
+            (open, Held, None, "open"),
+            (open, JustLapsed, None, "wait"),
+            (open, Lost, None, "elsewhere"),
+            (lost, Held, None, "unavailable"),
+            (lost, Lost, None, "elsewhere"),
+            (Some(Service::Frozen), Held, None, "wait"),
+            (None, Held, Some(addr(2)), "moved"),
+            (None, Lost, Some(addr(2)), "moved"),
+            (None, Held, None, "wait"),
+            (None, Lost, None, "elsewhere"),
+        ];
+        for (row, (service, lease, owner, expected)) in cases.into_iter().enumerate() {
+            let found = match decide_access(service, lease, || owner) {
+                Some(Access::Open | Access::Restoring { .. }) => "open",
+                Some(Access::Wait) => "wait",
+                Some(Access::Unavailable(_)) => "unavailable",
+                Some(Access::Moved(_)) => "moved",
+                None => "elsewhere",
+            };
+            assert_eq!(found, expected, "row {row}");
+        }
     }
 }
