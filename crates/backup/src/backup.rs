@@ -135,9 +135,8 @@ impl Backup {
         assert!(self.is_loaded(), "no inventory may leave out a replica");
         self.membership = Some(Membership::new(node, incarnation, self.membership));
         self.identity.set_cluster(cluster);
-        // Masters count a replica only for one incarnation (rule: replicas-are-rechecked). They need
-        // a moment to hear of this one from the coordinator.
-        let heard_at = now + self.config.timing.retry();
+        // Masters count a replica only for one incarnation (rule: replicas-are-rechecked).
+        let heard_at = now + self.config.timing.first_inventory();
         self.inventories.announce_all(&self.catalog, heard_at);
     }
 

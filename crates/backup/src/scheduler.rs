@@ -1,5 +1,5 @@
-//! The disk scheduler (rule: heads-go-first): it decides whose job goes next, and charges each job to the disk
-//! limit.
+//! The disk scheduler (rule: heads-go-first): it decides whose job goes next, and charges each job
+//! to the disk limit.
 //!
 //! The scheduler keeps a model of the disk, on which a job takes its bytes divided by the rate,
 //! plus its seeks. Whether the page cache could have served the job makes no difference. A job may

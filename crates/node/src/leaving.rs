@@ -134,10 +134,9 @@ impl Leaving {
 /// How long a handover may go without progress.
 fn timeout(handover: Handover, timing: Timing) -> Duration {
     if !handover.is_heard {
-        timing.failure_timeout
+        timing.leaving_unheard()
     } else if handover.slots_kept == 0 {
-        // Clients and heads need a moment to move on.
-        timing.silence()
+        timing.leaving_empty()
     } else if handover.is_migrating {
         timing.leaving_busy()
     } else {
@@ -164,10 +163,10 @@ mod tests {
     fn a_handover_is_waited_for_longest_while_slots_are_on_their_way() {
         let timing = Timing::default();
         let cases = [
-            (handover(false, 9, true), timing.failure_timeout),
+            (handover(false, 9, true), timing.leaving_unheard()),
             (handover(true, 9, false), timing.leaving_idle()),
             (handover(true, 9, true), timing.leaving_busy()),
-            (handover(true, 0, true), timing.silence()),
+            (handover(true, 0, true), timing.leaving_empty()),
         ];
         for (handover, expected) in cases {
             assert_eq!(timeout(handover, timing), expected);

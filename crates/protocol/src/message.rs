@@ -86,7 +86,7 @@ pub enum ToNode {
         #[n(5)]
         grown_bytes_max: Option<(LogId, i64)>,
     },
-    /// The coordinator cannot reach this peer, and wants a second opinion.
+    /// The coordinator cannot reach this peer, and wants this node to probe it.
     #[n(2)]
     Check {
         #[n(0)]

@@ -175,6 +175,8 @@ impl Timing {
         fetch = 4;
         /// Between such requests while the node has a part in a replay.
         fetch_trickle = 2;
+        /// How long copies give way to a replay after the last sign of one.
+        giving_way = 7;
         /// How long an order to copy stands without being repeated.
         copy_order_kept = 32;
         /// Between the syncs of all heads' files. Without the journal, this bounds how long a saved
@@ -185,6 +187,8 @@ impl Timing {
         /// Between writes of the identity file. A slightly old counter in it still exposes a store
         /// that was rolled back.
         identity = 128;
+        /// Before a backup that has joined lists its replicas, so that masters have heard of it.
+        first_inventory = 2;
         /// Between the inventories that a backup sends unasked.
         inventory = 16;
         /// Between measurements of the free space, while that is low.
@@ -217,7 +221,11 @@ impl Timing {
         joining = 4;
         /// Between its requests to other nodes for the map, while it hears no coordinator.
         gossip = 16;
-        /// How long a node that is stopping waits for its next slots to be asked for.
+        /// How long a node that is stopping waits for the map to show that the coordinator knows.
+        leaving_unheard = 7;
+        /// How long it stays once it has no slots, so that clients and heads can move on.
+        leaving_empty = 4;
+        /// How long it waits for its next slots to be asked for.
         leaving_idle = 48;
         /// And for those that have been asked for to be copied.
         leaving_busy = 640;

@@ -99,7 +99,7 @@ impl Copies {
     /// This node has work to do for a recovery, from which copies would take the processor and the
     /// network.
     pub fn give_way_to_replay(&mut self, now: Time) {
-        self.replay_until = now + self.timing.failure_timeout;
+        self.replay_until = now + self.timing.giving_way();
     }
 
     /// Queues a copy, or renews the order of one that is under way.
