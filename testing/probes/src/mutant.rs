@@ -188,6 +188,8 @@ listed_enum! {
         ShedOwnWrites,
         /// A slot's sources are replayed all at once, however short memory is.
         OlderSourcesNeverWait,
+        /// A dead log's segments are replayed as they come, however short memory is.
+        OlderSegmentsNeverWait,
         /// A segment whose directory has not come is taken not to hold the key
         /// (rule: only-settled-keys-are-read).
         LateDirectoryIsEmpty,

@@ -497,7 +497,12 @@ impl Log {
 
     /// Whether there would be room for all that is to come, even if none of it replaced anything.
     pub fn has_room_for_all_replays(&self) -> bool {
-        self.budget.has_room_for_all_replays(&self.memory())
+        self.has_room_beside_replays(0)
+    }
+
+    /// Whether there would also be room for so many bytes more.
+    pub fn has_room_beside_replays(&self, bytes: usize) -> bool {
+        self.budget.has_room_beside_replays(bytes, &self.memory())
     }
 
     /// Lends the replay what it writes to, and afterwards tells the other parts what has arrived.

@@ -105,10 +105,10 @@ impl Budget {
         self.replay_needs = needs;
     }
 
-    /// Whether there would be room for all that is still to be replayed, even if none of it
-    /// replaced anything.
-    pub fn has_room_for_all_replays(&self, memory: &Memory) -> bool {
-        let reserved = self.replay_needs.reserved_bytes;
+    /// Whether there would be room for so many bytes and for all that is still to be replayed, even
+    /// if none of that replaced anything.
+    pub fn has_room_beside_replays(&self, bytes: usize, memory: &Memory) -> bool {
+        let reserved = self.replay_needs.reserved_bytes.saturating_add(bytes);
         memory.unreclaimable_bytes().saturating_add(reserved) <= self.limits.capacity_bytes
     }
 

@@ -48,6 +48,8 @@ pub struct DeadLog {
     chunks: Schedule,
     /// The chunks that have come and are not replayed yet, each with its segment's position.
     waiting: VecDeque<(usize, Chunk)>,
+    /// Memory is short, so a chunk waits until all newer segments have been replayed.
+    is_in_order: bool,
     tally: Tally,
     loss: String,
     pace: Pace,
@@ -92,6 +94,7 @@ struct Tally {
     lost: usize,
     directory_bytes: usize,
     waiting_bytes: usize,
+    replayed_bytes: usize,
 }
 
 impl DeadLog {
@@ -138,6 +141,7 @@ impl DeadLog {
             ),
             chunks,
             waiting: VecDeque::new(),
+            is_in_order: false,
             tally: Tally {
                 unknown: count,
                 ..Tally::default()
@@ -270,12 +274,13 @@ impl DeadLog {
         self.pace.directory_came(now);
     }
 
-    /// Without `has_room` the chunk is dropped, and asked for again later.
+    /// Without `has_room` the chunk is dropped, and asked for again later, unless the others are
+    /// waiting for it.
     pub fn take_chunk(&mut self, from: Addr, chunk: Chunk, has_room: bool, now: Time) {
         let Some((position, backup)) = self.locate(chunk.segment, from) else {
             return;
         };
-        if !has_room {
+        if !has_room && self.next_in_order() != Some(position) {
             self.chunks.refused(position, backup, now);
         } else if !self.chunks.is_done(position) {
             self.chunks.answered(position, backup, now);
@@ -359,10 +364,43 @@ impl DeadLog {
         Some((self.backups.addrs[holders[turn]], segment.info))
     }
 
+    /// How many bytes of entries have been replayed, those that newer ones replace included.
+    pub fn bytes_replayed(&self) -> usize {
+        self.tally.replayed_bytes
+    }
+
+    /// Says whether segments must be replayed from the newest to the oldest.
+    pub fn set_in_order(&mut self, is_in_order: bool) {
+        self.is_in_order = is_in_order;
+    }
+
+    /// Whether the chunks that have come are waiting for one that is not on its way.
+    pub fn lacks_next_chunk(&self) -> bool {
+        let next = self.next_in_order();
+        next.is_some_and(|position| !self.chunks.is_done(position)) && self.bytes_expected() == 0
+    }
+
+    /// While the order matters, the newest segment that is left to replay and can be had.
+    fn next_in_order(&self) -> Option<usize> {
+        let is_wanted = |&position: &usize| {
+            let segment = &self.segments[position];
+            !matches!(segment.stage, Stage::Replayed) && !segment.is_lost()
+        };
+        let mut unreplayed = self.first_unreplayed..self.segments.len();
+        self.is_in_order.then(|| unreplayed.find(is_wanted))?
+    }
+
+    fn take_next_chunk(&mut self) -> Option<(usize, Chunk)> {
+        let last = self.next_in_order().unwrap_or(usize::MAX);
+        let is_due = |&(position, _): &(usize, Chunk)| position <= last;
+        let place = self.waiting.iter().position(is_due)?;
+        self.waiting.remove(place)
+    }
+
     /// Replays the chunks that have come, as far as the budget allows.
     pub fn replay(&mut self, log: &mut Log, budget: &mut Budget) -> Result<(), ReplayError> {
         while budget.bytes > 0
-            && let Some((position, mut chunk)) = self.waiting.pop_front()
+            && let Some((position, mut chunk)) = self.take_next_chunk()
         {
             let wanted = |slot, epoch| self.wants(slot, epoch);
             let outcome = log.replay_only(&chunk.entries, budget.bytes, wanted);
@@ -376,6 +414,7 @@ impl DeadLog {
             let consumed = outcome.unwrap_or(0);
             chunk.entries.advance(consumed);
             self.tally.waiting_bytes -= consumed;
+            self.tally.replayed_bytes += consumed;
             budget.spend_bytes(consumed);
             if !chunk.entries.is_empty() {
                 self.waiting.push_front((position, chunk));

@@ -397,6 +397,8 @@ impl Takeovers {
             let window = if deferred.contains(ticket) {
                 &mut 0
             } else {
+                // Chunks that wait for a newer one may have filled the window.
+                window = window.max(usize::from(dead_log.lacks_next_chunk()));
                 &mut window
             };
             dead_log.note_unsaved(log.unsaved_bytes());
@@ -433,6 +435,18 @@ impl Takeovers {
         deferred
     }
 
+    /// Likewise an older segment has values that a newer one replaces or deletes. All that has been
+    /// replayed so far may be such values. So once there might be no room for those as well as for
+    /// what is to come, each log is replayed from its newest segment to its oldest.
+    fn order_segments(&mut self, log: &Log, budget: &Budget) {
+        let after_this_turn =
+            |it: &DeadLog| it.bytes_replayed() + it.bytes_waiting().min(budget.bytes);
+        let replayed = self.dead_logs.values().map(after_this_turn).sum();
+        let is_short =
+            !log.has_room_beside_replays(replayed) && !Mutant::OlderSegmentsNeverWait.is_on();
+        (self.dead_logs.values_mut()).for_each(|it| it.set_in_order(is_short));
+    }
+
     fn note_fences(&mut self, log: &Log) {
         (self.assignments.values_mut()).for_each(|it| it.note_fences(log));
     }
@@ -448,6 +462,7 @@ impl Takeovers {
     }
 
     fn replay_chunks(&mut self, log: &mut Log, budget: &mut Budget) {
+        self.order_segments(log, budget);
         let bytes_before = budget.bytes;
         let mut migrations = self.assignments.values_mut().flat_map(Takeover::migrations);
         let mut dead_logs = self.dead_logs.values_mut();

@@ -89,6 +89,12 @@ fn script(mutant: Mutant) -> Option<Script> {
         StopWithoutCheckpointing => {
             return Some((losses::in_memory, losses::power_is_lost_after_a_clean_stop));
         }
+        OlderSegmentsNeverWait => {
+            return Some((
+                room::one_small_slot,
+                room::deletions_are_slow_to_be_replayed,
+            ));
+        }
         OlderSourcesNeverWait => {
             return Some((
                 room::one_small_slot,

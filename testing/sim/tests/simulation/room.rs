@@ -5,6 +5,7 @@ use crate::limits::small_memories;
 use crate::stage::{FOREVER, SECOND, Stage, play_with};
 use scatterback_protocol::health::Health;
 use scatterback_protocol::message::{Message, ToCoordinator, ToMaster};
+use scatterback_protocol::takeover::ReadPart;
 use scatterback_protocol::{Slot, room};
 use scatterback_sim::clients::{Command, KeyKind, Reply, Request};
 use scatterback_sim::world::Id;
@@ -328,6 +329,47 @@ pub fn slot_is_refilled_between_two_deaths(world: &mut World) {
     }
     world.heal_network();
     shrink(world, second.iter().copied());
+}
+
+#[test]
+fn a_slot_that_fits_is_replayed_although_its_deleted_values_come_first() {
+    play_with(one_small_slot, deletions_are_slow_to_be_replayed);
+}
+
+/// One slot fills its master. Some of its values are deleted and others take their room, and the
+/// segments with the deletions are the last to reach the recovery master.
+pub fn deletions_are_slow_to_be_replayed(world: &mut World) {
+    let cold = world.keys(|key| key.kind == KeyKind::Cold);
+    let fill = |world: &mut World, keys: &[usize]| {
+        keys.iter().take_while(|&&key| grow(world, key)).count()
+    };
+    let filled = fill(world, &cold);
+    let subject = world.subject_of(cold[0]);
+    let head = |world: &World| {
+        world
+            .observer
+            .head(subject.log)
+            .expect("it has one")
+            .open
+            .segment
+    };
+    let first = head(world);
+    shrink(world, cold[..16].iter().copied());
+    let with_deletions = first..=head(world);
+    assert!(fill(world, &cold[filled..]) >= 12);
+
+    world.lose_reads(move |read| {
+        matches!(read.part, ReadPart::Entries(_)) && with_deletions.contains(&read.segment.id)
+    });
+    world.kill(subject.master);
+    world.run_for(SECOND * 2);
+    world.heal_network();
+    let is_restored =
+        |world: &World| (world.observer.map.assignments()).all(|it| it.sources.is_empty());
+    if !world.run_until(SECOND * 20, is_restored) {
+        Promise::Recovery.fail("a slot that fitted its master fits no other");
+    }
+    shrink(world, cold);
 }
 
 #[test]
