@@ -8,8 +8,10 @@
 //! | `slots`, `slot_set` | which slots are served |
 //! | `takeover` | pulling inherited slots from their sources |
 //! | `migrating` | being such a source, while slots move away |
+//! | `overload` | noticing that writes are slow to be saved |
 
 mod migrating;
+mod overload;
 mod replication;
 mod slot_set;
 mod slots;
@@ -44,6 +46,7 @@ pub struct Master {
     slots: slots::Slots,
     migrating: migrating::MigrationsOut,
     takeovers: takeover::Takeovers,
+    overload: overload::Overload,
     /// Beyond this, writes are held until the backups catch up.
     unsaved_bytes_max: usize,
     /// A backup or the coordinator has said that this log is dead, perhaps before the map does.
@@ -80,6 +83,7 @@ impl Master {
             replication: replication::Replication::new(config, &me, rng, now),
             slots: Default::default(),
             migrating: Default::default(),
+            overload: Default::default(),
             takeovers: takeover::Takeovers::new(
                 me.log,
                 memory_bytes,
@@ -155,6 +159,11 @@ impl Master {
         self.replication.is_in_touch(now)
     }
 
+    /// Whether its writes have lately been slow to be saved.
+    pub fn is_overloaded(&self, now: Time) -> bool {
+        self.overload.is_on(now) && !Mutant::MoveWhileOverloaded.is_on()
+    }
+
     /// False while too many disks are nearly full. Their last room is for the heads that keep reads
     /// going.
     pub fn has_disk_room(&self) -> bool {
@@ -193,6 +202,7 @@ impl Master {
             tombstone_bytes: self.log.tombstone_bytes() as u64,
             log_bytes: usage.disk_bytes,
             is_cut_off,
+            is_overloaded: self.is_overloaded(now),
             ..Health::default()
         }
     }
@@ -301,6 +311,8 @@ impl Master {
             self.log.open_overdraft(clock.wall_ms);
         }
         let has_more = self.log.maintain(clock.wall_ms, may_append);
+        let is_saved = |seq| self.log.is_saved(seq);
+        (self.overload).follow(self.log.last_seq(), is_saved, turn.now, self.timing);
 
         let deadline = self
             .replication

@@ -16,7 +16,7 @@ use scatterback_backup::Backup;
 use scatterback_commands::{Clients, Peers};
 use scatterback_log::Log;
 use scatterback_master::{Master, Turn};
-use scatterback_probes::Mark;
+use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::halves::BackupOrder;
 use scatterback_protocol::machine::{Input, Machine, Outbox};
 use scatterback_protocol::map::{Duty, Member};
@@ -200,7 +200,16 @@ impl Node {
                     .start(log, addr, from, probe_deadline, out)
             }
             ToNode::WantLoads { targets } => {
-                self.offer = Some(Offer::start(from, &targets, probe_deadline, out))
+                let may_keep_slots = self.may_keep_slots() && !Mutant::MoveWhileOverloaded.is_on();
+                let master = self.master.as_mut().filter(|_| may_keep_slots);
+                let last_write = master.map(|master| master.log().last_seq());
+                self.offer = Some(Offer::start(
+                    from,
+                    &targets,
+                    last_write,
+                    probe_deadline,
+                    out,
+                ))
             }
             ToNode::Probe => {
                 if let Some(log) = self.incarnation() {
@@ -484,11 +493,17 @@ impl Node {
     }
 
     fn poll_offer(&mut self, now: Time, out: &mut Outbox) -> Time {
+        if let (Some(offer), Some(master)) = (&mut self.offer, &mut self.master) {
+            let log = master.log();
+            offer.follow_log(|seq| log.is_saved(seq));
+        }
         if let Some(mut offer) = self.offer.take_if(|offer| offer.is_ready(now))
+            && let may_keep_slots = self.may_keep_slots()
             && let Some(master) = &mut self.master
         {
             // Slots cannot be migrated until their last writes are saved.
-            if !master.is_in_touch(now) {
+            let is_slow = offer.awaits_a_write() || master.is_overloaded(now);
+            if !master.is_in_touch(now) || is_slow && may_keep_slots {
                 offer.reach_nobody();
             }
             let sizes = master.log().slot_sizes();
@@ -502,6 +517,11 @@ impl Node {
 
     fn incarnation(&self) -> Option<LogId> {
         self.master.as_ref().map(|master| master.member().log)
+    }
+
+    /// False while the node is leaving or being drained, when its slots must move at any cost.
+    fn may_keep_slots(&self) -> bool {
+        self.entry().is_some_and(|member| member.duty == Duty::Full)
     }
 
     /// This node's entry in the map, which may be about an earlier incarnation.

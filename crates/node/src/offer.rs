@@ -2,24 +2,31 @@
 //!
 //! A move stops its slots until the target has heard from the giver. Both may answer the
 //! coordinator and yet not reach each other, so the giver first probes those that might take.
+//!
+//! The slots also stop until the giver has saved their last writes. So a giver that could as well
+//! keep them first sees that the writes it has now are saved in good time.
 
 use crate::traffic::Traffic;
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::message::{SlotLoad, ToCoordinator};
 use scatterback_protocol::probes::Probes;
 use scatterback_protocol::segment::Size;
-use scatterback_protocol::{Addr, LogId, Slot, Time};
+use scatterback_protocol::{Addr, LogId, Seq, Slot, Time};
 
 pub struct Offer {
     coordinator: Addr,
     probes: Probes,
     reached: Vec<LogId>,
+    /// The write that must be saved before the offer is made.
+    awaited_write: Option<Seq>,
+    deadline: Time,
 }
 
 impl Offer {
     pub fn start(
         coordinator: Addr,
         targets: &[(LogId, Addr)],
+        awaited_write: Option<Seq>,
         deadline: Time,
         out: &mut Outbox,
     ) -> Offer {
@@ -31,6 +38,8 @@ impl Offer {
             coordinator,
             probes,
             reached: Vec::new(),
+            awaited_write,
+            deadline,
         }
     }
 
@@ -39,9 +48,18 @@ impl Offer {
             .extend(self.probes.answered(log).then_some(log));
     }
 
-    /// When the targets have had their time to answer. None once they all have.
+    /// Stops waiting for the write, if that is saved now.
+    pub fn follow_log(&mut self, is_saved: impl Fn(Seq) -> bool) {
+        self.awaited_write.take_if(|seq| is_saved(*seq));
+    }
+
+    pub fn awaits_a_write(&self) -> bool {
+        self.awaited_write.is_some()
+    }
+
+    /// When the targets and the write have had their time. None once nothing is awaited.
     pub fn deadline(&self) -> Option<Time> {
-        self.probes.due()
+        (self.probes.due()).or(self.awaited_write.map(|_| self.deadline))
     }
 
     pub fn is_ready(&self, now: Time) -> bool {

@@ -22,6 +22,9 @@ pub struct Health {
     /// Too few backups answer it, although the map has enough.
     #[n(4)]
     pub is_cut_off: bool,
+    /// Its writes have lately been slow to be saved.
+    #[cbor(n(18), default)]
+    pub is_overloaded: bool,
     /// Memory that live entries and the index need, and how much of that there is room for.
     #[n(5)]
     pub live_bytes: u64,

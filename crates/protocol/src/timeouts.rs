@@ -231,6 +231,10 @@ impl Timing {
         leaving_busy = 640;
         /// How long the balancer leaves a node alone that it has asked for slots.
         donor_rest = 16;
+        /// A master whose write stays unsaved for this long is overloaded.
+        slow_write = 5;
+        /// How long it counts as overloaded afterwards. The coordinator hears of it within this.
+        overload = 32;
     }
 
     // Requests in general.

@@ -190,6 +190,8 @@ listed_enum! {
         OlderSourcesNeverWait,
         /// A dead log's segments are replayed as they come, however short memory is.
         OlderSegmentsNeverWait,
+        /// Slots are rebalanced however slowly their masters' writes are saved.
+        MoveWhileOverloaded,
         /// A segment whose directory has not come is taken not to hold the key
         /// (rule: only-settled-keys-are-read).
         LateDirectoryIsEmpty,

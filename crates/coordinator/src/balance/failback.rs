@@ -102,7 +102,9 @@ impl<'a> EarlyFailback<'a> {
             .filter(|it| it.log == target.log);
         let sources = owned.filter_map(|it| Some(it.sources.last()?.log));
         let donors = sources.filter(|&log| self.draft.live_log(log).is_some());
+        let health = self.inputs.detector.health(target.id);
         target.up
+            && health.is_some_and(|it| !it.is_overloaded)
             && self.inputs.detector.takes_slots(target.id)
             && BTreeSet::from_iter(donors).len() < DONORS_MAX
     }

@@ -45,6 +45,8 @@ pub struct NodeLoad {
     /// A node that takes no writes may be cut off from some others, and a move to one of those would
     /// freeze the slots.
     pub takes_writes: bool,
+    /// Its writes are slow to be saved, and a move would wait for those.
+    pub is_overloaded: bool,
 }
 
 /// All the nodes that answer, at one moment.
@@ -126,12 +128,16 @@ impl ClusterLoad {
         if masters == 0.0 || nodes.len() <= COPIES {
             return None;
         }
+        let any_must_give = nodes
+            .iter()
+            .any(|load| load.is_leaving && load.weight != 0.0);
         for load in &mut nodes {
             load.fair *= weight_per_capacity;
+            // An overloaded node takes slots only from one that cannot keep them.
+            load.can_take &= any_must_give || !load.is_overloaded;
         }
-        let has_left = |load: &NodeLoad| !load.is_leaving || load.weight == 0.0;
         Some(ClusterLoad {
-            may_rebalance: may_rebalance && nodes.iter().all(has_left),
+            may_rebalance: may_rebalance && !any_must_give,
             holders: holders(&nodes),
             nodes,
             mean_requests,
@@ -157,7 +163,7 @@ impl ClusterLoad {
             return (donor.weight > 0.0 && donor.moves < MOVES_PER_LEAVER_MAX)
                 .then_some(Reason::Leaving);
         }
-        if !self.may_rebalance || donor.moves > 0 || !donor.takes_writes {
+        if !self.may_rebalance || donor.moves > 0 || !donor.takes_writes || donor.is_overloaded {
             return None;
         }
         if let Some(owner) = self.preferred_owner_awaiting(donor) {
@@ -332,6 +338,10 @@ mod tests {
         );
         assert_eq!(reason(|donor, _| donor.is_leaving = true, false), "leaving");
         assert_eq!(reason(|donor, _| donor.weight = 600.0, true), "failback");
+        let overloaded_leaver = |donor: &mut NodeLoad, _: &mut NodeLoad| {
+            (donor.is_leaving, donor.is_overloaded) = (true, true);
+        };
+        assert_eq!(reason(overloaded_leaver, false), "leaving");
     }
 
     #[test]
@@ -340,6 +350,8 @@ mod tests {
         assert_eq!(reason(|donor, _| donor.takes_writes = false, true), "none");
         assert_eq!(reason(|_, other| other.can_take = false, true), "none");
         assert_eq!(reason(|_, other| other.is_leaving = true, true), "none");
+        assert_eq!(reason(|donor, _| donor.is_overloaded = true, true), "none");
+        assert_eq!(reason(|_, other| other.is_overloaded = true, true), "none");
         let stale_rate = |donor: &mut NodeLoad, _: &mut NodeLoad| {
             (donor.requests, donor.knows_requests) = (2000.0, false);
         };

@@ -69,6 +69,7 @@ pub fn survey(
                 && detector.takes_slots(member.id)
                 && is_reached(member.log),
             takes_writes: health.takes_writes,
+            is_overloaded: health.is_overloaded,
         });
     }
     let may_rebalance = turn.config.rebalance

@@ -95,6 +95,12 @@ fn script(mutant: Mutant) -> Option<Script> {
                 room::deletions_are_slow_to_be_replayed,
             ));
         }
+        MoveWhileOverloaded => {
+            return Some((
+                crate::overload::rebalancing,
+                crate::overload::slots_are_due_to_move,
+            ));
+        }
         OlderSourcesNeverWait => {
             return Some((
                 room::one_small_slot,

@@ -1,11 +1,12 @@
 //! A cluster that is offered more than its disks or processors can do slows its writers, goes on
 //! reading, declares no live node dead, still recovers a real death, and soon is itself again.
 
-use crate::stage::{SECOND, Stage, play_with};
-use scatterback_protocol::message::{Message, ToBackup};
+use crate::stage::{FOREVER, SECOND, Stage, play_with};
+use scatterback_protocol::message::{Message, ToBackup, ToNode};
 use scatterback_sim::clients::{Command, KeyKind, Request};
 use scatterback_sim::world::costs::Costs;
-use scatterback_sim::{Setup, World};
+use scatterback_sim::world::network::Fate;
+use scatterback_sim::{Promise, Setup, World};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -129,4 +130,62 @@ fn an_overloaded_cluster_recovers_a_real_death() {
         assert_eq!(world.observer.deaths, [victim.log]);
         world.costs = Costs::default();
     });
+}
+
+pub fn rebalancing(seed: u64) -> Setup {
+    Setup {
+        rebalance: true,
+        hot_keys: 64,
+        cold_keys: 200,
+        slots_used: 200,
+        ..setup(seed)
+    }
+}
+
+#[test]
+fn an_overloaded_cluster_puts_off_rebalancing_and_reads_on() {
+    play_with(rebalancing, slots_are_due_to_move);
+}
+
+/// A master has restarted, and the balancer gets its first chance to give it its slots back just as
+/// the overload begins, or in the midst of it.
+pub fn slots_are_due_to_move(world: &mut World) {
+    let owner = |world: &World, key: usize| world.observer.owner(world.workload.keys[key].slot);
+    let mut keys = world.keys(|key| key.kind == KeyKind::Cold);
+    let hot = world.keys(|key| key.kind == KeyKind::String)[0];
+    let victim = world.subject_of(hot);
+    keys.retain(|&key| owner(world, key) == Some(victim.master));
+    world.obstruct(Fate::Lost, FOREVER, |packet| {
+        matches!(packet.message, Message::Node(ToNode::WantLoads { .. }))
+    });
+    world.kill(victim.master);
+    world.run_for(SECOND * 2);
+    world.start(victim.master);
+    world.run_for(SECOND * 10);
+    let is_back = |world: &World, key| owner(world, key) == Some(victim.master);
+    assert!(!is_back(world, hot));
+
+    // The balancer asks once in a heartbeat, so the burst is timed from one of its requests.
+    world.await_sent(|packet| matches!(packet.message, Message::Node(ToNode::WantLoads { .. })));
+    world.run_for(world.setup.timing.donor_rest() - MS * 50);
+    world.costs = slow_disks();
+    let (began, writers) = (world.now, burst(world, 10));
+    let balancer_waits = SECOND * 2 * (world.setup.seed % 2) as u32;
+    for &key in keys.iter().cycle() {
+        if writers.iter().all(|&writer| world.is_done(writer)) {
+            break;
+        }
+        if world.now >= began + balancer_waits {
+            world.heal_network();
+        }
+        let took = time_of(world, world.workload.read(key));
+        if took > MS * 100 {
+            Promise::Limits.fail(format!("a read took {took:?}"));
+        }
+        assert!(world.now - began < SECOND * 120);
+        world.run_for(MS * 5);
+    }
+    world.costs = Costs::default();
+    assert!(world.run_until(SECOND * 20, |world| is_back(world, hot)));
+    assert_eq!(world.observer.deaths, [victim.log]);
 }
