@@ -60,6 +60,22 @@ replay [hands the slots on](handing-slots-on.md), and becomes one more source.
 Of 18,000 simulator seeds before these changes, 7 failed for lack of memory. Afterwards none failed, of 4,000 ordinary
 seeds and 1,000 that fill a whole cluster. Any change reshuffles the seeds, so each cause also has a test of its own.
 
+A sweep of 204,000 seeds on 8b5a952 found one more cause, in seed 3002680. One slot took 124,713 bytes of a master whose
+replays may use 127,468. Segments were replayed in the order in which they arrived, and three newer ones with
+tombstones came last. The values that those delete filled the memory first, the replay stopped at the next entry, and no
+other node had more room. With a higher limit, the same replay peaked at 129,520 bytes and ended at 125,931.
+
+| option | verdict |
+|---|---|
+| let a replay use more of the memory | The seed passes, but the cleaner loses its room to work, and a few more deletions would fail again. |
+| skip the entries that do not fit, and read their segments again later | An owner that really is too small would read the log twice. Not built. |
+| **replay from the newest segment to the oldest, once memory might not hold both the rest and all that has been replayed so far** | chosen. The seed passes on 8b5a952 with this change alone. |
+
+In that order, a value that was replaced or deleted takes memory only if its successor is in the same segment. The price is that one slow
+backup then holds up the whole replay, though not the answers to single keys. We have not measured that. It happens only at an owner
+whose memory will be left with less room than the replay has brought. The test is
+`a_slot_that_fits_is_replayed_although_its_deleted_values_come_first`.
+
 ## The coordinator was flooded with complaints
 
 An owner that was a little too full complained about every range of slots that it was taking over, and each complaint

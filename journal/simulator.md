@@ -177,8 +177,8 @@ These later sweeps ran on about 100 cores, in ten minutes each.
 | 1b5d1a9 | 96,000 | none | 8, of the same kinds |
 | 8b5a952 | 204,000 | none | 1 |
 
-The last failure is seed 3002680, and it is **not fixed**. One slot nearly fills a node, and its replay needs a little
-more room than any node has, so the slot stays unrestored.
+The last failure is seed 3002680. One slot nearly filled a node, and its replay ran out of memory because deleted values
+arrived before their tombstones. That [has been fixed since](full-memory.md#slots-that-fitted-and-were-never-replayed).
 
 Some of the unproven ends were the first excused case above, reached through a bit that was flipped before the head was
 opened. The simulator does not excuse that way of reaching it, so it will report such a seed now and then.

@@ -27,8 +27,8 @@ Seven nodes with disks of 10 MB/s ran on a virtual machine of eight cores. For 2
 | heads abandoned; false deaths | 14, 13; none | 10, 14; none |
 
 The long reads came while slots were moving. A move waits until the old owner has saved the slot's last writes, and the
-balancer does not know that this takes seconds under overload. An owner with a backlog could decline to give slots away,
-but then a master that is hot with writes would never be relieved. We left the behaviour as it is.
+balancer does not know that this takes seconds under overload. Since these runs, overloaded masters
+[put off rebalancing](moves-under-overload.md).
 
 A node of 107 MB that was killed, and returned after 3 s, made the cluster write 3.6 and 3.7 times its data.
 
