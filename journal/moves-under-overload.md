@@ -3,7 +3,7 @@
 **Summary.** When slots move from one master to another, their keys cannot be read until the old master has saved its
 last writes to them on its backups. On overloaded disks that takes seconds, so rebalancing made reads wait in a cluster
 that otherwise went on reading. Now a master whose writes are slow to be saved takes no part in moves that can be put off.
-In a simulated overload, the longest read fell from 6 to 12 s to under 1 ms. **A move can still wait** if the overload
+In a simulated overload, the longest read fell from over 5 s to under 1 ms. **A move can still wait** if the overload
 begins in the instant after its old master has agreed to it, or if that master is being drained or stopped.
 
 ## The problem

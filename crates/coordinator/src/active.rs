@@ -1,5 +1,5 @@
-//! The active coordinator. It routes each input to the part that it concerns, and polls the parts in
-//! a fixed order. Beyond the store, the parts hold only what they can learn again by asking.
+//! The active coordinator. It routes each input to the part that it concerns, and polls the parts
+//! in a fixed order. Beyond the store, the parts hold only what they can learn again by asking.
 
 use crate::Turn;
 use crate::assignment::{self, Assigner, SourceDrops};
@@ -222,8 +222,8 @@ impl Active {
     fn follow_map(&mut self, turn: &mut Turn) {
         let state = self.store.committed();
         self.detector.follow_map(state, turn);
-        // The next move of these nodes waits for fresh figures, which the heartbeat would be slow to
-        // bring.
+        // The next move of these nodes waits for fresh figures, which the heartbeat would be slow
+        // to bring.
         for node in self.balancer.follow_map(&state.map, &self.detector, turn) {
             self.detector.ping(node, state, turn);
         }

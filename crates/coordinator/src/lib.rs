@@ -1,8 +1,8 @@
 //! The coordinator: it admits nodes, declares them dead, gives their slots to others and directs
 //! the recovery of their logs. It keeps nothing of its own, and no read or write passes through it.
 //!
-//! A [`Coordinator`] is either a standby or the active one. The active one is made of parts, each of
-//! which owns one concern and its state. `active` only routes inputs to them, in a fixed order.
+//! A [`Coordinator`] is either a standby or the active one. The active one is made of parts, each
+//! of which owns one concern and its state. `active` only routes inputs to them, in a fixed order.
 //!
 //! | module | what it owns |
 //! |---|---|

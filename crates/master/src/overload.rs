@@ -1,7 +1,8 @@
 //! Notices that this master's writes are slow to be saved.
 //!
 //! A move stops its slots, for reads too, until the old owner has saved their last writes. So an
-//! overloaded master takes no part in moves that can be put off. See `journal/moves-under-overload.md`.
+//! overloaded master takes no part in moves that can be put off. See
+//! `journal/moves-under-overload.md`.
 
 use scatterback_protocol::{Seq, Time, Timing};
 

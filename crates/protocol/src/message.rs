@@ -202,7 +202,7 @@ pub enum ToMaster {
         #[n(1)]
         why: String,
     },
-    /// The assignment's slots may soon go home, so copying them can wait for so much longer.
+    /// The assignment's slots may soon fail back, so copying them can wait for so much longer.
     #[n(16)]
     Postpone {
         #[n(0)]

@@ -155,7 +155,7 @@ impl Timing {
         returned_inventory = 48;
         /// How long after a master's death its slots stay uncopied, in case it returns.
         copy_delay = 300;
-        /// The same once it has returned, and its slots are going home.
+        /// The same once it has returned, and its slots are failing back.
         copy_delay_once_back = 1200;
         /// How long a new owner waits on one word from the coordinator that copying can wait.
         postponement = 40;
@@ -231,6 +231,9 @@ impl Timing {
         leaving_busy = 640;
         /// How long the balancer leaves a node alone that it has asked for slots.
         donor_rest = 16;
+        /// How long after a move the request rates may not show it: two traffic windows and a
+        /// heartbeat.
+        rates_after_move = 96;
         /// A master whose write stays unsaved for this long is overloaded.
         slow_write = 5;
         /// How long it counts as overloaded afterwards. The coordinator hears of it within this.

@@ -1,5 +1,5 @@
-//! Hands on an assignment whose owner cannot replay it, because the owner is out of memory or cannot
-//! reach a live source. Others take over, and the old owner migrates to them what it has.
+//! Hands on an assignment whose owner cannot replay it, because the owner is out of memory or
+//! cannot reach a live source. Others take over, and the old owner migrates to them what it has.
 
 use super::Inputs;
 use super::division::Division;

@@ -219,8 +219,8 @@ fn eligible_nodes(
     eligible.into_iter().map(|member| member.id).collect()
 }
 
-/// The rest of a dead node's rack may be just as dead, and not be missed yet. So it gets none of the
-/// slots, provided that the other racks have room for them.
+/// The rest of a dead node's rack may be just as dead, and not be missed yet. So it gets none of
+/// the slots, provided that the other racks have room for them.
 fn divide_orphans(
     dead: &Member,
     orphans: Vec<Assignment>,

@@ -1,7 +1,7 @@
 //! Telling an *outage*, in which most of the cluster goes down together, from a few deaths.
 //!
-//! After an outage the nodes are probably starting again. Their slots must not all land on the first
-//! few to return, so each node's slots wait for it. After a few deaths nothing must wait.
+//! After an outage the nodes are probably starting again. Their slots must not all land on the
+//! first few to return, so each node's slots wait for it. After a few deaths nothing must wait.
 
 use crate::Turn;
 use crate::membership::Detector;

@@ -78,7 +78,8 @@ impl<'a> EarlyFailback<'a> {
         })
     }
 
-    /// One preferred owner that the offer's master reaches, and the assignments that could go to it.
+    /// One preferred owner that the offer's master reaches, and the assignments that could go to
+    /// it.
     pub fn offered(&self, offer: Offer) -> Option<(NodeId, Vec<Assignment>)> {
         let owned = self
             .draft
@@ -157,7 +158,7 @@ pub fn propose(
             too_large.extend((moved_bytes == 0).then_some(old.slots));
             continue;
         }
-        Mark::SlotsWentHomeUncopied.hit();
+        Mark::SlotsFailedBackUncopied.hit();
         let recovery_master = Source {
             log: old.log,
             epoch: old.epoch,

@@ -23,8 +23,7 @@ impl Freshness {
 
     /// A move between these nodes has begun that will change their request rates.
     pub fn requests_shift(&mut self, nodes: [NodeId; 2], turn: &Turn) {
-        let timing = turn.config.timing;
-        let until = turn.now + timing.traffic_window() * 2 + timing.heartbeat();
+        let until = turn.now + turn.config.timing.rates_after_move();
         (self.requests_stale_until).extend(nodes.map(|node| (node, until)));
     }
 

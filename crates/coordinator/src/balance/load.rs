@@ -42,8 +42,8 @@ pub struct NodeLoad {
     pub moves: usize,
     /// A move to it could start now.
     pub can_take: bool,
-    /// A node that takes no writes may be cut off from some others, and a move to one of those would
-    /// freeze the slots.
+    /// A node that takes no writes may be cut off from some others, and a move to one of those
+    /// would freeze the slots.
     pub takes_writes: bool,
     /// Its writes are slow to be saved, and a move would wait for those.
     pub is_overloaded: bool,
@@ -173,8 +173,8 @@ impl ClusterLoad {
         let is_wanting = |load: &NodeLoad| {
             load.can_take && load.excess() < 0.0 && (is_uneven(load) || is_uneven(donor))
         };
-        // Slots that are failing back will even memory out, and any other move would only have to be
-        // undone.
+        // Slots that are failing back will even memory out, and any other move would only have to
+        // be undone.
         if self.holders.is_empty()
             && !self.is_nearly_empty
             && donor.excess() > 0.0
@@ -186,8 +186,8 @@ impl ClusterLoad {
         }
     }
 
-    /// The nodes that the donor may be told to give to: the preferred owners of its displaced slots,
-    /// the `count` emptiest, and the least busy.
+    /// The nodes that the donor may be told to give to: the preferred owners of its displaced
+    /// slots, the `count` emptiest, and the least busy.
     pub fn likely_targets(&self, donor: &NodeLoad, count: usize) -> BTreeSet<NodeId> {
         let lowest = |figure: fn(&NodeLoad) -> f64| {
             let mut others: Vec<_> = self

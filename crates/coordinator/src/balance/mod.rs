@@ -2,8 +2,8 @@
 //! that return (a *failback*), and from full or busy nodes to others.
 //!
 //! The coordinator knows only each node's totals. It picks a *donor* by those, asks it for the load
-//! of each slot and whom it reaches, and decides when that *offer* comes. A node takes one move at a
-//! time, and a move lasts until its entries have three new copies, so the disks' lowest priority
+//! of each slot and whom it reaches, and decides when that *offer* comes. A node takes one move at
+//! a time, and a move lasts until its entries have three new copies, so the disks' lowest priority
 //! sets the pace.
 //!
 //! | module | what it owns |
@@ -234,7 +234,7 @@ impl Balancer {
             }
             return;
         }
-        Mark::SlotsWentHome.hit();
+        Mark::SlotsFailedBack.hit();
         self.resting.forgive(&donor);
         self.freshness.requests_shift([donor, target.node], turn);
         propose_move(offer.log, &ranges, target.node, store);

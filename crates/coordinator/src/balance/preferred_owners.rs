@@ -1,6 +1,6 @@
-//! Remembers the *preferred owner* of slots that a death or a departure has *displaced*. A node that
-//! returns gets back the very slots that it lost, so that a crash or a restart leaves the map with
-//! the ranges that it had. See `journal/slot-ranges.md`.
+//! Remembers the *preferred owner* of slots that a death or a departure has *displaced*. A node
+//! that returns gets back the very slots that it lost, so that a crash or a restart leaves the map
+//! with the ranges that it had. See `journal/slot-ranges.md`.
 //!
 //! This is only a hint, and is not stored. Without it a node is filled with whatever others can
 //! spare.

@@ -13,8 +13,8 @@ use scatterback_protocol::map::{ClusterMap, Duty};
 use scatterback_protocol::{LogId, NodeId};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// Only nodes for whose logs `is_reached` holds can take slots. Returns None while no move is wanted
-/// or none could be finished.
+/// Only nodes for whose logs `is_reached` holds can take slots. Returns None while no move is
+/// wanted or none could be finished.
 pub fn survey(
     store: &Store,
     inputs: Inputs,
@@ -122,8 +122,8 @@ impl Tally {
 }
 
 /// The failbacks that are due. Other moves wait for these, so whatever could take long is left out:
-/// a preferred owner that cannot take its slots now, a holder that cannot give them, and all of them
-/// while a recovery runs.
+/// a preferred owner that cannot take its slots now, a holder that cannot give them, and all of
+/// them while a recovery runs.
 fn holders(
     nodes: &[NodeLoad],
     map: &ClusterMap,

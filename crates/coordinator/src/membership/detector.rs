@@ -111,7 +111,8 @@ impl Detector {
         known.map_or(0, |(reserve, it)| reserve.kept_for_large_slots(it.log))
     }
 
-    /// Whether slots may move to the node: it takes writes, and has been told how far they may grow.
+    /// Whether slots may move to the node: it takes writes, and has been told how far they may
+    /// grow.
     pub fn takes_slots(&self, node: NodeId) -> bool {
         let contact = self.contacts.get(&node);
         contact.is_some_and(|it| it.is_limited && it.health.is_some_and(|it| it.takes_writes))

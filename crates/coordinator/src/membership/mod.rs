@@ -1,4 +1,5 @@
-//! Who is in the cluster: nodes join, leave and die, and their logs' records change while they live.
+//! Who is in the cluster: nodes join, leave and die, and their logs' records change while they
+//! live.
 //!
 //! | module | what it owns |
 //! |---|---|

@@ -42,7 +42,8 @@ pub struct Conditions {
 pub enum Verdict {
     Dead,
     Wait,
-    /// No witness has answered either, so it may be the coordinator that is cut off. The probe ends.
+    /// No witness has answered either, so it may be the coordinator that is cut off. The probe
+    /// ends.
     Withheld,
 }
 

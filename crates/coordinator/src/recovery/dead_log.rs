@@ -127,8 +127,8 @@ impl Recovery {
         self.recovery_masters.has_replayed(assignment)
     }
 
-    /// Says how much longer a new owner may put off copying, if that differs from its own plan. It is
-    /// wanted for at most so long after the death, and never once a segment is down to one copy.
+    /// Says how much longer a new owner may put off copying, if that differs from its own plan. It
+    /// is wanted for at most so long after the death, and never once a segment is down to one copy.
     pub fn postpone_copying(&mut self, wanted: Option<Duration>, turn: &Turn) -> Option<Duration> {
         let located = self.locator.as_ref().and_then(Locator::located);
         let is_sound = located.is_some_and(|it| {
@@ -468,8 +468,9 @@ impl Recovery {
         let Some(located) = self.locator.as_ref().and_then(Locator::located) else {
             return;
         };
-        // A source is usually dropped within seconds, and repairing it meanwhile would only slow that
-        // down. But a segment with one copy cannot wait, once the backups have had time to answer.
+        // A source is usually dropped within seconds, and repairing it meanwhile would only slow
+        // that down. But a segment with one copy cannot wait, once the backups have had time to
+        // answer.
         let all_are_due = turn.now >= self.declared + turn.config.timing.source_repair_delay();
         let lone_are_due = located.lone > 0 && self.seals_awaited(turn) == 0;
         if (all_are_due || lone_are_due) && !Mutant::NoSourceRepair.is_on() {

@@ -85,8 +85,8 @@ impl Recoveries {
         self.ended_count
     }
 
-    /// Queues the recoveries of the dead logs that some slot needs, and proposes to retire the other
-    /// dead logs (rule: free-only-when-told).
+    /// Queues the recoveries of the dead logs that some slot needs, and proposes to retire the
+    /// other dead logs (rule: free-only-when-told).
     pub fn follow_map(&mut self, store: &mut Store, detector: &Detector, turn: &mut Turn) {
         let view = View::new(store, detector);
         let (needed, mut unneeded) = (needed_logs(&view.state.map), Vec::new());
@@ -106,7 +106,8 @@ impl Recoveries {
     }
 
     /// Starts as many of the queued recoveries as the coordinator can take the answers of. A great
-    /// many wait while `nodes_are_returning`, since each node that joins would be asked by them all.
+    /// many wait while `nodes_are_returning`, since each node that joins would be asked by them
+    /// all.
     pub fn start(&mut self, nodes_are_returning: bool, view: View, turn: &mut Turn) {
         let backups = view.state.map.members.len();
         let are_many = self.queued.len() * backups > SEALS_AWAITED_MAX;

@@ -85,7 +85,8 @@ impl RecoveryMasters {
         let Some(heard) = self.assignments.get_mut(&report.assignment) else {
             return false;
         };
-        // An owner that was skipping this log goes back to waiting when it has to read it after all.
+        // An owner that was skipping this log goes back to waiting when it has to read it after
+        // all.
         heard.progress = match report.progress {
             Progress::Waiting => Progress::Waiting,
             progress => heard.progress.max(progress),

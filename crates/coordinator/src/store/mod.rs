@@ -68,8 +68,8 @@ impl Store {
         self.draft.last_assignment.next()
     }
 
-    /// Gives the slots to the node's present log. The assignment is a new one, so its entries cannot
-    /// be mistaken for those of an earlier one (rule: entries-carry-their-epoch).
+    /// Gives the slots to the node's present log. The assignment is a new one, so its entries
+    /// cannot be mistaken for those of an earlier one (rule: entries-carry-their-epoch).
     pub fn propose_assignment(
         &mut self,
         slots: SlotRange,

@@ -109,9 +109,13 @@ pub struct Record {
 impl Record {
     pub fn read(bytes: &[u8]) -> Result<Record, String> {
         match bytes.split_first() {
-            Some((&FORMAT_VERSION, rest)) => decode(rest).map_err(|error| match error.is_unknown_variant() {
-                true => format!("the store has a record of a higher feature level: run a later build ({error})"),
-                false => format!("the store is damaged: {error}"),
+            Some((&FORMAT_VERSION, rest)) => decode(rest).map_err(|error| {
+                if error.is_unknown_variant() {
+                    let advice = "run a later build";
+                    format!("the store has a record of a higher feature level: {advice} ({error})")
+                } else {
+                    format!("the store is damaged: {error}")
+                }
             }),
             Some((version, _)) => Err(format!(
                 "the store is in format {version}, and this build reads format {FORMAT_VERSION}"

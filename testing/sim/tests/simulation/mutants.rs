@@ -115,8 +115,8 @@ fn script(mutant: Mutant) -> Option<Script> {
         }
         SkipSourcesForGood => {
             return Some((
-                crate::homecoming::setup,
-                crate::homecoming::recovery_master_dies_while_sending_slots_home,
+                crate::failback::setup,
+                crate::failback::recovery_master_dies_while_sending_slots_home,
             ));
         }
         IgnoreDurableMark => losses::all_three_disks_of_a_head_go_back,
