@@ -93,14 +93,14 @@ We made two attempts to speed up reads:
 ## After a crash
 
 After a crash the new owner [fetches pages from the backups on demand](on-demand.md), while it replays the dead master's
-log. A request that lacks a page is held, and runs again when the page has come. The requests behind it are *rehearsed*,
+log. A request that lacks a page is held, and runs again when the page has come. The requests behind it get a *dry run*,
 which means that they are run without effect to learn which pages they will need. A rank is a chain of nine dependent
 reads at first, and of four once the upper branches are back. A command that needs many pages asks for all of one level
 at once (`View::gather`).
 
 We killed a master that had 1 GB and a set of a million, under 20,000 requests a second, on the quiet machine. No answer
 was wrong, all keys were back in 543 ms, and the slowest request took 774 ms. The aim is 400 ms for both. We first tried
-two remedies on a set of half that size, twice each on a busy machine: rehearsing six times as many requests, and
+two remedies on a set of half that size, twice each on a busy machine: dry runs for six times as many requests, and
 fetching all the siblings of a missing branch. Neither helped ([the runs](data/collections.txt)), so neither was
 committed.
 
@@ -115,7 +115,7 @@ others.
 | as it was | 608, 2,874, 3,634, 3,106 | 3,060, 4,482, 4,535, 4,749 |
 | the replay runs in short turns whenever a look-up is under way (not committed) | 682, 2,337, 4,045, 3,605 | 3,463, 6,880, 8,934, 8,328 |
 | and the replay gets at least 300 MB/s (09ef75c) | 556, 2,010, 2,281, 2,203 | 2,126, 2,646, 2,868, 3,021 |
-| and requests that had all their pages are not rehearsed again (368cbd8) | 567, 1,415, 1,957, 2,507 | 2,231, 2,385, 2,578, 3,218 |
+| and requests that had all their pages get no further dry run (368cbd8) | 567, 1,415, 1,957, 2,507 | 2,231, 2,385, 2,578, 3,218 |
 | and a held request is not refused while only recovering keys are behind it (3e2cafa) | 454, 1,302, 1,669, 1,152 | 2,303, 2,786, 3,709, 2,930 |
 
 Favouring the look-ups alone made things worse, which we had not expected. [freeze.md](freeze.md) has the results on 32

@@ -22,7 +22,7 @@ to know when it may go.
   of its values. Tombstones below the least of those numbers may go. When too many are left, the cleaner takes the
   buffer that holds them up. This costs 8 bytes a buffer.
 - **A fingerprint for each dead value** (ec0de07, and again 05ee14e). Each buffer keeps a 4-byte fingerprint of the key
-  of each of its dead values, until the buffer's segments are off the disk. The code calls these *graves*. A *survey*
+  of each of its dead values, until the buffer's segments are off the disk. Each sweep first
   gathers them into a Bloom filter, and tombstones whose keys are not in the filter may go.
 
 The table has the write amplification of a log that is 90% live, from `measure churn 64 512 90 ...`. Each delete is
@@ -46,8 +46,8 @@ room, [the bound on the disk's garbage](cleaning.md) is lowered in proportion, s
 
 We saw two traps on paper:
 
-- A replayed tombstone has an old sequence number, but it makes new dead values. So replaying one discards the survey
-  that is under way.
+- A replayed tombstone has an old sequence number, but it makes new dead values. So replaying one discards the filter
+  of the sweep that is under way.
 - A replayed value may lose to a client's write that is not saved yet. So a replay ends by publishing a new list of the
   log's segments even if it kept nothing, and the earlier owner's log is kept until that write is saved.
 

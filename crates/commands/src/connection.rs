@@ -1,4 +1,4 @@
-//! One client: runs its requests in order, and decides how long one of them may be held.
+//! One client: runs its requests in order, and keeps each reply back until it may be sent.
 
 use crate::blocking::Wait;
 use crate::families::auth::{UNAUTHENTICATED_BYTES_MAX, UNAUTHENTICATED_REQUESTS_MAX};
@@ -6,6 +6,7 @@ use crate::families::channels::ANNOUNCING_MAX;
 use crate::families::client::Inquiry;
 use crate::families::slowlog;
 use crate::families::transactions::{self, Transaction};
+use crate::hold::Situation;
 use crate::host::{Access, Conditions, Host};
 use crate::input::Input;
 use crate::lookahead::{self, DRY_RUN_WORK};
@@ -23,29 +24,17 @@ use scatterback_keyspace::read_ahead::read_ahead;
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::machine::ClientId;
 use scatterback_protocol::{Addr, Clock, Slot, Time};
-use std::time::Duration;
 
 /// What parsing and answering a request costs, in bytes copied.
 const REQUEST_WORK: usize = 1024;
-/// How long a request waits for its slot before it gets `-TRYAGAIN`. Most clients send all requests
-/// for a node over one connection, so it waits only briefly once others, perhaps for healthy keys,
-/// are behind it.
-const HOLD_AHEAD_OF_OTHERS: Duration = Duration::from_millis(100);
-const HOLD_ALONE: Duration = Duration::from_secs(2);
-/// Waiting for the backups or the cleaner is backpressure, which a refusal would only turn into
-/// retries.
-const HOLD_FOR_BACKLOG: Duration = Duration::from_secs(30);
-/// Nothing announces that the cleaner has made room.
-const RETRY_FOR_CLEANER: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
 pub struct Connection {
     pub input: Input,
     pub output: Output,
     pub session: Session,
-    /// The last hold was given up. Requests that have waited behind it are then not held in their
-    /// turn.
-    shedding: bool,
+    /// Whether the last request that could not be served was refused rather than held.
+    gave_up_hold: bool,
     /// It is to be closed without waiting for its replies to be sent.
     aborted: bool,
 }
@@ -186,32 +175,45 @@ impl Connection {
         if let Err(Stop::Held(slot, Cause::NotReady)) = outcome {
             work += self.look_ahead(slot, tally, context);
         }
-        match outcome {
-            Ok(()) => {}
-            Err(Stop::Error(text)) => self.output.reply.error(&text),
-            Err(Stop::Refused(text)) => self.refuse(&text, context),
-            Err(Stop::Unfinished) => {
-                self.session.began.get_or_insert(context.clock.now);
-                return Step::Worked(work);
+        if let Err(stop) = outcome
+            && let Some(step) = self.wait_or_answer(stop, work, context)
+        {
+            return step;
+        }
+        if self.aborted {
+            return Step::Idle;
+        }
+        self.count(tally.command, has_run.then_some(work), context);
+        Step::Worked(work + self.finish(tally, work, context))
+    }
+
+    /// Returns what the front request is to wait for, or else writes its error as its reply.
+    fn wait_or_answer(&mut self, stop: Stop, work: usize, context: &mut Context) -> Option<Step> {
+        let now = context.clock.now;
+        match stop {
+            Stop::Error(text) => self.output.reply.error(&text),
+            Stop::Refused(text) => self.refuse(&text, context),
+            Stop::Unfinished => {
+                self.session.began.get_or_insert(now);
+                return Some(Step::Worked(work));
             }
-            Err(Stop::Blocked(_)) => {
+            Stop::Blocked(_) => {
                 // Waiting for a key makes no request slow, and uses up none of its time to be held.
                 self.session.began = None;
                 self.input.forget_arrivals();
-                return Step::Blocked(work);
+                return Some(Step::Blocked(work));
             }
-            Err(Stop::Held(_, Cause::SameMap)) => return Step::AwaitsMap,
-            Err(Stop::Held(slot, cause)) => match self.hold_until(cause, context.clock.now) {
+            Stop::Held(_, Cause::SameMap) => return Some(Step::AwaitsMap),
+            Stop::Held(slot, cause) => match self.hold_until(cause, now) {
                 Some(until) => {
                     Mark::RequestHeld.hit();
-                    self.session.began.get_or_insert(context.clock.now);
-                    let conditions = Conditions::of(slot, context.host);
-                    return Step::Held(Hold {
+                    self.session.began.get_or_insert(now);
+                    return Some(Step::Held(Hold {
                         slot,
-                        conditions,
+                        conditions: Conditions::of(slot, context.host),
                         until,
                         work,
-                    });
+                    }));
                 }
                 None if cause != Cause::NotReady => {
                     self.refuse("TRYAGAIN writes are backed up", context)
@@ -219,9 +221,13 @@ impl Connection {
                 None => self.refuse(&format!("TRYAGAIN slot {slot} is not ready yet"), context),
             },
         }
-        if self.aborted {
-            return Step::Idle;
-        }
+        None
+    }
+
+    /// The front request has its reply. Keeps that back until what it shows is saved, and removes
+    /// the request from the input. Returns the work of removing it.
+    #[inline]
+    fn finish(&mut self, tally: Tally, work: usize, context: &mut Context) -> usize {
         if !context.host.log().is_saved(tally.shown) && !Mutant::ReplyBeforeSaved.is_on() {
             self.output.gate(tally.shown, context.clock.now);
         }
@@ -239,9 +245,8 @@ impl Connection {
                 .slowlog
                 .consider(args, &self.session, began, context.clock);
         }
-        self.count(tally.command, has_run.then_some(work), context);
         (self.session.requests, self.session.wait) = (self.session.requests + 1, None);
-        Step::Worked(work + self.input.pop())
+        self.input.pop()
     }
 
     /// Counts a request that has been answered, with its work unless it was refused.
@@ -401,25 +406,18 @@ impl Connection {
         if cause == Cause::Announcing {
             return Some(self.session.subscribing_since.unwrap_or(now) + ANNOUNCING_MAX);
         }
-        let waiting = self.input.waiting(now);
-        let until = match (cause, waiting.next) {
-            (Cause::Backlog | Cause::Cleaner, _) => waiting.front + HOLD_FOR_BACKLOG,
-            _ if self.session.no_hold => now,
-            // A refusal would help no healthy key, and would send the request to the back of the line.
-            _ if self.input.all_are_affected() => waiting.front + HOLD_ALONE,
-            _ if self.shedding && waiting.front + HOLD_AHEAD_OF_OTHERS <= now => now,
-            (_, Some(next)) => (next + HOLD_AHEAD_OF_OTHERS).min(waiting.front + HOLD_ALONE),
-            (_, None) => waiting.front + HOLD_ALONE,
+        let situation = Situation {
+            cause,
+            waiting: self.input.waiting(now),
+            prefers_refusal: self.session.no_hold,
+            all_are_affected: self.input.all_are_affected(),
+            follows_refusal: self.gave_up_hold,
         };
-        self.shedding = until <= now;
-        if self.shedding {
+        let retry_at = situation.retry_at(now);
+        self.gave_up_hold = retry_at.is_none();
+        if self.gave_up_hold {
             Mark::HoldGivenUp.hit();
         }
-        let retry = if cause == Cause::Cleaner {
-            now + RETRY_FOR_CLEANER
-        } else {
-            until
-        };
-        (!self.shedding).then_some(retry)
+        retry_at
     }
 }

@@ -51,9 +51,10 @@ pub trait Host {
 pub enum Access<'a> {
     /// The slot is served, and all of it is in memory.
     Open,
-    /// Not all of the slot is in memory. A request is held until the keys that it reads are settled:
-    /// those whose entries are above `final_above` are, and others are [fetched](Host::fetch). One
-    /// that needs the whole slot waits for the replay, or gets `-UNAVAILABLE` if that is `blocked`.
+    /// Not all of the slot is in memory. A request is held until the keys that it reads are
+    /// settled: those whose entries are above `final_above` are, and others are
+    /// [fetched](Host::fetch). One that needs the whole slot waits for the replay, or gets
+    /// `-UNAVAILABLE` if that is `blocked`.
     Restoring {
         /// No entry that is still to be replayed has a higher sequence number than this.
         final_above: Seq,

@@ -2,7 +2,8 @@
 //! that releases its reply. That includes being held and waiting for the backups.
 //!
 //! Reading a clock would be a large part of a pipelined `GET`. So requests that share a command, a
-//! start and a fate are only counted, and the clock is read once for all of them, at the turn's end.
+//! start and a fate are only counted, and the clock is read once for all of them, at the turn's
+//! end.
 
 use crate::table::{Command, Keys};
 use scatterback_probes::Stopwatch;

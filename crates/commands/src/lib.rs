@@ -17,7 +17,7 @@
 //! | `host` | what the port needs from its node |
 //! | `clients` | all connections, and whose turn it is |
 //! | `shared` | the configuration, and what commands share among connections |
-//! | `connection` | one of them, and how long its request may be held |
+//! | `connection`, `hold` | one of them, and how long its request may be held |
 //! | `input` | from bytes to requests |
 //! | `output` | from replies to bytes, once they are saved |
 //! | `request` | running one request on a `View` of the `keyspace` crate |
@@ -41,6 +41,7 @@ mod connection;
 mod decimal;
 mod families;
 pub mod glob;
+mod hold;
 mod host;
 mod input;
 mod latency;

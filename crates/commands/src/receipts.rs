@@ -3,7 +3,8 @@
 //!
 //! ```text
 //! hidden 'r' client  -> Receipts: that client's unacknowledged replies in this slot
-//! hidden 'h'         -> Dedup watermark:  the latest sending time in any receipts that this slot has dropped
+//! hidden 'h'         -> Dedup watermark:  the latest sending time in any receipts that this slot
+//! has dropped
 //! ```
 //!
 //! Receipts lie in their slot, so they follow it through recovery like any key. Those of a quiet
@@ -58,7 +59,8 @@ pub fn run_once<'a, 'log>(
     call.first_sent_ms = Some(id.sent_ms);
     if call.slot.is_none() {
         body(call)?;
-        // Without keys, only a message can be an effect. The receipt then lies in its channel's slot.
+        // Without keys, only a message can be an effect. The receipt then lies in its channel's
+        // slot.
         let needed = call.publications.first().map(|it| Slot::of(it.channel()));
         return needed.map_or(Ok(()), |slot| Err(Stop::Held(slot, Cause::NoSlot)));
     }

@@ -7,8 +7,8 @@
 //! ```
 //!
 //! Pages are named by the collection's id, so deleting, renaming, overwriting or expiring its key
-//! touches none of them. The log then reports the collection as a possible orphan, and [`sweep`] frees the
-//! pages if the anchor's key no longer refers to them.
+//! touches none of them. The log then reports the collection as a possible orphan, and [`sweep`]
+//! frees the pages if the anchor's key no longer refers to them.
 
 use crate::item::Varint;
 use crate::outcome::{Outcome, Stop};

@@ -361,9 +361,9 @@ impl Clients {
         wake
     }
 
-    /// Runs the requests that were blocked for keys which have just been written. They go before all
-    /// others, so that no later request takes what they have waited for. Returns when the first that
-    /// was held is to be run again.
+    /// Runs the requests that were blocked for keys which have just been written. They go before
+    /// all others, so that no later request takes what they have waited for. Returns when the first
+    /// that was held is to be run again.
     fn resume_blocked(&mut self, clock: Clock, host: &mut dyn Host, work: &mut usize) -> Time {
         let mut wake = Time::NEVER;
         while *work < SERVE_WORK

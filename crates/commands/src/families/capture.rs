@@ -9,8 +9,9 @@ use scatterback_protocol::Slot;
 /// A step looks at several entries even if it returns none.
 const STEP_WORK: usize = 64 * LOOKUP_WORK;
 
-/// The key only names the slot. Cursor 0 begins a capture, and ends one in the reply. The reply also
-/// has the bytes that the node keeps for this reader, and some entries in the format of the log.
+/// The key only names the slot. Cursor 0 begins a capture, and ends one in the reply. The reply
+/// also has the bytes that the node keeps for this reader, and some entries in the format of the
+/// log.
 pub fn capture(request: &mut Request) -> Outcome {
     let (slot, wall_ms) = (Slot::of(request.args[1]), request.clock.wall_ms);
     let step = match Scan::cursor(request.args[2])? {

@@ -70,7 +70,8 @@ pub fn cluster(request: &mut Request) -> Outcome {
     Ok(())
 }
 
-/// The slots that clients are told to look for here, in order. Within `INSLOTS`, those that it names.
+/// The slots that clients are told to look for here, in order. Within `INSLOTS`, those that it
+/// names.
 pub fn my_slots(request: &mut Request) -> Outcome<Vec<SlotRange>> {
     if let Some(slots) = request.scope {
         return Ok(vec![slots]);

@@ -27,8 +27,8 @@ pub struct MultiPop<'a> {
     pub count: u64,
 }
 
-/// Pops from the first key that has items, and replies with them. Returns false, without a reply, if
-/// none has any.
+/// Pops from the first key that has items, and replies with them. Returns false, without a reply,
+/// if none has any.
 type PopMany = for<'a> fn(&mut Call<'a, '_>, &MultiPop<'a>) -> Outcome<bool>;
 
 /// The collection at the command's first argument.

@@ -22,7 +22,8 @@ pub fn once(request: &mut Request) -> Outcome {
     }
     transactions::forbid_in_transaction(request)?;
     let (id, slot) = (parse_id(request)?, command.slot(args)?);
-    // A script may name no key, and a command whose number of keys is malformed reports that itself.
+    // A script may name no key, and a command whose number of keys is malformed reports that
+    // itself.
     let may_lack_keys = command.writes || command.keys.are_movable();
     let (Run::Keys(run), true) = (command.run, slot.is_some() || may_lack_keys) else {
         return Err(NOT_WRAPPABLE);

@@ -85,7 +85,8 @@ impl Directory {
         }
     }
 
-    /// The nodes with subscribers to a channel. None unless this node has been its home for a while.
+    /// The nodes with subscribers to a channel. None unless this node has been its home for a
+    /// while.
     pub fn audience(&self, channel: ChannelId, peers: &Peers) -> Option<Vec<NodeId>> {
         let has_slot = |ranges: &Vec<SlotRange>| {
             let after = ranges.partition_point(|range| range.last < channel.slot);

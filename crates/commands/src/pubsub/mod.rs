@@ -174,7 +174,8 @@ impl PubSub {
     }
 
     /// This node has been declared dead. The writes that unsaved messages tell of may never have
-    /// happened, and the others could arrive after those that their publishers sent elsewhere since.
+    /// happened, and the others could arrive after those that their publishers sent elsewhere
+    /// since.
     pub fn abandon_log(&mut self) {
         self.forwarder = Forwarder::default();
         let abandoned = std::mem::take(&mut self.unsaved).into_values();

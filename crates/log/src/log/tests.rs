@@ -1,5 +1,5 @@
-//! Every way to an entry notices damage to it. The tests that need no access to the log's memory are
-//! in the crate's `tests` directory.
+//! Every way to an entry notices damage to it. The tests that need no access to the log's memory
+//! are in the crate's `tests` directory.
 
 use super::*;
 use crate::store::damage::tests::assert_stops;

@@ -23,7 +23,8 @@ pub struct OrphanCandidate {
     pub collection: u64,
 }
 
-/// The reasons are in order of urgency, so that garbage does not wait behind all that a recovery has brought.
+/// The reasons are in order of urgency, so that garbage does not wait behind all that a recovery
+/// has brought.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Reason {
     RootReplaced,

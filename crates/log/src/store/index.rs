@@ -19,8 +19,8 @@ const ENTRIES_PER_TABLE: u64 = 1024;
 pub const ENTRY_BYTES_AVERAGE: usize = 11;
 const SHARD_BYTES_AVERAGE: usize = 160;
 
-/// The prefix of every key that the server makes for itself, such as a page's. This hash tag belongs
-/// to another slot than the one that the entry is stored in, so no client can name it.
+/// The prefix of every key that the server makes for itself, such as a page's. This hash tag
+/// belongs to another slot than the one that the entry is stored in, so no client can name it.
 #[inline]
 pub fn hidden_tag(slot: Slot) -> [u8; 3] {
     const SLOT_OF_A: usize = 15_495;
@@ -417,7 +417,8 @@ impl Tally {
 }
 
 impl KeyHash {
-    /// Stands for the key once its value is dead. Two keys that share one only keep a tombstone for longer.
+    /// Stands for the key once its value is dead. Two keys that share one only keep a tombstone for
+    /// longer.
     pub fn fingerprint(self) -> u32 {
         self.hash ^ self.slot.index() as u32
     }
