@@ -128,9 +128,6 @@ impl Connections {
     /// them.
     pub fn take_overdue(&mut self, now: Time) -> Vec<ClientId> {
         let mut overdue = Vec::new();
-        if now < self.overdue_at {
-            return overdue;
-        }
         self.overdue_at = Time::NEVER;
         for &(_, client) in &self.gated {
             let gate = self.get(client).and_then(|it| it.output.first_gate());

@@ -98,8 +98,10 @@ impl Clients {
         self.shared.started_at.get_or_insert(clock.now);
         self.release_saved(host);
         self.end_moved_shards(host);
-        for client in self.connections.take_overdue(clock.now) {
-            self.abort(client);
+        if self.connections.overdue_at() <= clock.now {
+            for client in self.connections.take_overdue(clock.now) {
+                self.abort(client);
+            }
         }
         if self.unauthenticated_due <= clock.now {
             self.close_unauthenticated(clock.now);
@@ -451,6 +453,7 @@ impl Clients {
         work + inquiry.map_or(0, |inquiry| self.answer_inquiry(client, &inquiry, host))
     }
 
+    #[inline]
     fn schedule(&mut self, client: ClientId) {
         if self.connections.get(client).is_some() {
             self.scheduler.schedule(client);

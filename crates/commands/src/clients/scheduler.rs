@@ -74,8 +74,12 @@ impl Scheduler {
     }
 
     /// Schedules the held requests that may fare differently now, and says when the next one will.
+    #[inline]
     pub fn retry_held(&mut self, now: Time, conditions_of: impl Fn(Slot) -> Conditions) -> Time {
         let mut wake = Time::NEVER;
+        if self.held.is_empty() {
+            return wake;
+        }
         self.held.retain(|&client, hold| {
             let is_due = hold.until <= now || hold.conditions != conditions_of(hold.slot);
             match is_due {
