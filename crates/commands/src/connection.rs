@@ -135,6 +135,7 @@ impl Session {
 impl Connection {
     /// Runs the front request, if there is one and there is room for its reply.
     pub fn step(&mut self, context: &mut Context) -> Step {
+        self.output.throttle(context.host.log().unsaved_bytes());
         if self.session.quitting || !self.output.has_room() {
             return Step::Idle;
         }
@@ -229,7 +230,8 @@ impl Connection {
     #[inline]
     fn finish(&mut self, tally: Tally, work: usize, context: &mut Context) -> usize {
         if !context.host.log().is_saved(tally.shown) && !Mutant::ReplyBeforeSaved.is_on() {
-            self.output.gate(tally.shown, context.clock.now);
+            self.output
+                .gate(tally.shown, tally.appended_bytes, context.clock.now);
         }
         // A command that is only queued is timed with its `EXEC`.
         if let Some(command) = tally.command.filter(|_| self.session.transaction.is_none()) {

@@ -9,6 +9,12 @@ use std::collections::VecDeque;
 /// whole pipeline before they read anything.
 const UNSENT_BYTES_MAX: usize = 8 << 20;
 const GATES_MAX: usize = 4096;
+/// The log is saved in order, so a write waits for all that is unsaved before it. This much keeps
+/// the backups busy, and more would only lengthen that wait.
+const LONG_BACKLOG_BYTES: usize = 5 << 18;
+/// How much of a long backlog one connection may have written before it waits for its own writes.
+/// A bulk loader then delays other clients' writes by about one trip to the backups.
+const BACKLOG_SHARE_BYTES: usize = 64 << 10;
 /// Nothing makes publishers wait, so a subscriber that is this far behind is closed, as in Redis.
 const FLOODED_BYTES: usize = 32 << 20;
 
@@ -21,6 +27,10 @@ pub struct Output {
     sent: usize,
     /// In the order of both their offsets and their numbers.
     gates: VecDeque<Gate>,
+    /// What the connection's requests have appended to the log, and is not saved yet.
+    unsaved_bytes: usize,
+    /// It has its share of a long backlog, and runs nothing until some of that is saved.
+    is_throttled: bool,
 }
 
 /// Nothing from `offset` on may be sent until `seq` is saved.
@@ -29,19 +39,29 @@ pub struct Gate {
     offset: usize,
     pub seq: Seq,
     pub since: Time,
+    /// What the request appended to the log.
+    appended_bytes: usize,
 }
 
 impl Output {
     /// Keeps back the reply just written, and so all later ones.
-    pub fn gate(&mut self, seq: Seq, now: Time) {
+    pub fn gate(&mut self, seq: Seq, appended_bytes: usize, now: Time) {
         if self.gates.back().is_none_or(|last| last.seq < seq) {
+            self.unsaved_bytes += appended_bytes;
             let offset = self.offset + self.reply.bytes.len() - self.reply.written().len();
             self.gates.push_back(Gate {
                 offset,
                 seq,
                 since: now,
+                appended_bytes,
             });
         }
+    }
+
+    /// Takes away the room for further replies if this connection has its share of the backlog.
+    pub fn throttle(&mut self, backlog_bytes: usize) {
+        self.is_throttled =
+            self.unsaved_bytes >= BACKLOG_SHARE_BYTES && backlog_bytes >= LONG_BACKLOG_BYTES;
     }
 
     pub fn first_gate(&self) -> Option<Gate> {
@@ -54,17 +74,17 @@ impl Output {
     }
 
     pub fn release_saved(&mut self, log: &Log) {
-        while self
-            .gates
-            .pop_front_if(|gate| log.is_saved(gate.seq))
-            .is_some()
-        {}
+        while let Some(gate) = self.gates.pop_front_if(|gate| log.is_saved(gate.seq)) {
+            self.unsaved_bytes -= gate.appended_bytes;
+            self.is_throttled = false;
+        }
     }
 
     /// Drops the replies that are kept back, and keeps those that the driver may send.
     pub fn discard_gated(&mut self) {
         self.reply.bytes.truncate(self.released_end());
         self.gates.clear();
+        (self.unsaved_bytes, self.is_throttled) = (0, false);
         // All that is left may have been sent already, and an empty buffer must start at 0.
         self.advance(0);
     }
@@ -95,7 +115,7 @@ impl Output {
     }
 
     pub fn has_room(&self) -> bool {
-        self.len() < UNSENT_BYTES_MAX && self.gates.len() < GATES_MAX
+        self.len() < UNSENT_BYTES_MAX && self.gates.len() < GATES_MAX && !self.is_throttled
     }
 
     pub fn footprint(&self) -> usize {
@@ -132,6 +152,7 @@ mod tests {
             offset: output.len(),
             seq: Seq(1),
             since: Time(0),
+            appended_bytes: 0,
         });
         output.reply.error("longer, and never saved");
         output.advance(output.released().len());

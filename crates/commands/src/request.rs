@@ -39,6 +39,7 @@ pub struct Request<'a> {
 pub struct Tally {
     /// The newest entry that it wrote or read. The reply may not be sent until that is saved.
     pub shown: Seq,
+    pub appended_bytes: usize,
     pub work: usize,
     /// What it ran, or wrapped in `ONCE`.
     pub command: Option<&'static Command>,
@@ -357,6 +358,7 @@ impl<'a> Request<'a> {
             Writes::Refused(why) => return Err(Stop::Refused(format!("TRYAGAIN {why}").into())),
         }
         let log = self.host.log();
+        let unsaved_before = log.unsaved_bytes();
         let is_removal = effects.only_removes && writes.iter().any(|it| it.kind != Kind::Receipts);
         let appended = match first_sent_ms {
             _ if is_removal => log.append_removal(slot, writes),
@@ -374,6 +376,7 @@ impl<'a> Request<'a> {
                 Stop::Refused(format!("ERR key, value or request too large: {limits}").into())
             }
         })?;
+        self.tally.appended_bytes += self.host.log().unsaved_bytes() - unsaved_before;
         self.shared.watches.note(writes);
         self.shared.waiters.note(writes);
         self.shared.pages_written += writes.iter().filter(|it| it.kind == Kind::Page).count();

@@ -219,7 +219,7 @@ mod tests {
                 it.output.reply.begin();
                 it.output.reply.null();
                 if client == 0 {
-                    it.output.gate(Seq(7), Time(0));
+                    it.output.gate(Seq(7), 0, Time(0));
                 }
             });
         }

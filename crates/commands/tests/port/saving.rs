@@ -1,6 +1,6 @@
 //! No reply shows what is not saved, and none denies what was appended.
 
-use crate::rig::{Rig, addr, catching};
+use crate::rig::{Rig, addr, catching, encode};
 use scatterback_commands::{Access, Writes};
 use scatterback_probes::Mutant;
 
@@ -222,4 +222,22 @@ fn a_capture_is_shown_only_once_its_instant_is_saved() {
         assert_eq!(rig.read(0), "+OK");
         assert!(rig.ask("CAPTURE k 7").starts_with("-NOCAPTURE"));
     });
+}
+
+#[test]
+fn a_bulk_loader_leaves_room_in_the_backlog_for_other_writers() {
+    let (mut rig, value) = (Rig::new(), "v".repeat(100_000));
+    for key in 0..40 {
+        rig.send_bytes(0, &encode(&["SET", &key.to_string(), &value]));
+    }
+    assert!(
+        rig.host.log.unsaved_bytes() > 1 << 20,
+        "the backups are kept busy"
+    );
+
+    rig.send(1, "SET a 1; SET b 2");
+    (0..16).for_each(|_| assert!(rig.save_one_record()));
+    assert_eq!(rig.read(1), "+OK +OK");
+    rig.save();
+    assert_eq!(rig.read(0), ["+OK"; 40].join(" "));
 }
