@@ -295,7 +295,9 @@ impl Head {
             [_, Some(second)] if writes_wait => {
                 let others = self.links.iter().filter(|link| link.held >= oldest.held);
                 let their_lag = others.map(|link| link.lag.get(now, self.timing)).max();
-                second + patience.with_one_late(their_lag.unwrap_or_default(), now)
+                // A new head would need about as long again for the same bytes.
+                let resending = second - oldest.sent_at;
+                second + resending + patience.with_one_late(their_lag.unwrap_or_default(), now)
             }
             [Some(first), _] => first + patience.with_two_late(now),
             [None, _] => oldest.sent_at.max(self.progressed) + patience.with_all_late(now),
