@@ -201,9 +201,9 @@ impl Backup {
                 let step = self.startup.written(now, succeeded, &mut self.journal);
                 self.take_step(now, step, out);
             }
-            DiskLane::Head => {
+            DiskLane::Head | DiskLane::LargeWrites => {
                 let (heads, mut cx) = self.heads(now);
-                for key in heads.batch_done(&done.results, &mut cx, out) {
+                for key in heads.batch_done(&done, &mut cx, out) {
                     self.mark_damaged(key);
                 }
             }
@@ -243,7 +243,7 @@ impl Backup {
             .set_stored(map.feature_level >= FeatureLevel::KEY_DIRECTORIES);
         let (journal, scheduler) = (&mut self.journal, &mut self.scheduler);
         let deadlines = [
-            self.heads.start_batch(now, journal, scheduler, out),
+            self.heads.start_batches(now, journal, scheduler, out),
             self.dead_logs.poll(scheduler, now, out),
             self.poll_reads(now, out),
             self.fetch_copies(now, out),

@@ -1,4 +1,4 @@
-//! One job of the disk's head lane: what has come for several heads, written and then synced
+//! One disk job for heads: what has come for several heads, written and then synced
 //! together.
 
 use crate::journal::{self, Journal};
@@ -56,8 +56,8 @@ impl Achievement {
 }
 
 impl Batch {
-    /// Small writes share one record of the journal. The others' files are synced themselves.
-    pub fn add_syncs(&mut self, ops: &mut Vec<DiskOp>, journal: &mut Journal) {
+    /// Makes the small writes last through one record of the journal, if that has room.
+    pub fn add_journal_record(&mut self, ops: &mut Vec<DiskOp>, journal: &mut Journal) {
         let (mut small, mut writes) = (Vec::new(), Vec::new());
         for share in &mut self.shares {
             if let Some(more) = share.for_journal(ops) {
@@ -73,6 +73,10 @@ impl Batch {
                 .for_each(|share| share.syncs = range.clone());
             self.journal_record = Some(range);
         }
+    }
+
+    /// Syncs the files of the shares that are not in the journal.
+    pub fn add_syncs(&mut self, ops: &mut Vec<DiskOp>) {
         for share in self
             .shares
             .iter_mut()

@@ -113,6 +113,13 @@ impl Head {
         !self.unwritten.is_empty()
     }
 
+    /// Whether more than `small_bytes` of records wait for the disk, or the rest of a large record.
+    /// That is never so before the digest is held.
+    pub fn has_large_write(&self, small_bytes: usize) -> bool {
+        let waiting = self.held.map(|held| (self.received.length - held) as usize);
+        waiting.is_some_and(|bytes| bytes > small_bytes || self.is_split)
+    }
+
     /// Queues an append's records for the disk, if they follow the earlier ones.
     pub fn receive(&mut self, append: &Append) -> Fit {
         let fit = fit(self.received, self.closing.is_some(), append);

@@ -10,14 +10,14 @@ use crate::catalog::Catalog;
 use crate::directories::Directories;
 use crate::head::{Fit, Head};
 use crate::housekeeping::Checkpoints;
-use crate::journal::Journal;
+use crate::journal::{self, Journal};
 use crate::membership::Membership;
 use crate::scheduler::Scheduler;
 use crate::seals::Seals;
 use crate::spares::{self, Spares};
 use scatterback_format::replica::{HeadHeader, Header, Key};
 use scatterback_probes::{Mark, Mutant};
-use scatterback_protocol::disk::{DiskClass, DiskLane, DiskResult, Durability};
+use scatterback_protocol::disk::{DiskClass, DiskDone, DiskLane, Durability};
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::message::{Append, Open, ToCoordinator, ToMaster};
 use scatterback_protocol::segment::{ReplicaState, SegmentInfo};
@@ -34,15 +34,32 @@ pub struct Heads {
     boot_id: u64,
     timing: Timing,
     open: BTreeMap<Key, Watched>,
-    /// The job on the disk's head lane.
-    writing: Option<Batch>,
-    /// The next batch starts after this head, so that a busy one cannot crowd out the rest.
-    last_served: Option<Key>,
+    /// A head with more than this to write uses the lane for large writes.
+    small_bytes: usize,
+    small_writes: Lane,
+    large_writes: Lane,
     /// For each log, the highest head that this process has been asked to open.
     highest: BTreeMap<LogId, SegmentId>,
     /// The last few heads whose close this process has confirmed. It may confirm those again, but
     /// not one that it finds closed on the disk, since a seal may have come between.
     closed: VecDeque<Key>,
+}
+
+/// One of the two disk lanes that write heads. A head is in at most one batch at a time, so its
+/// writes stay in order.
+#[derive(Default)]
+struct Lane {
+    /// The job that the disk has.
+    batch: Option<Batch>,
+    /// The next batch starts after this head, so that a busy one cannot crowd out the rest.
+    last_served: Option<Key>,
+}
+
+impl Lane {
+    fn has(&self, key: Key) -> bool {
+        let mut shares = self.batch.iter().flat_map(|batch| &batch.shares);
+        shares.any(|share| share.key == key)
+    }
 }
 
 struct Watched {
@@ -71,8 +88,9 @@ impl Heads {
             boot_id: config.boot_id,
             timing: config.timing,
             open: BTreeMap::new(),
-            writing: None,
-            last_served: None,
+            small_bytes: journal::WRITE_BYTES_MAX.min(config.segment_bytes / 8),
+            small_writes: Lane::default(),
+            large_writes: Lane::default(),
             highest: BTreeMap::new(),
             closed: VecDeque::new(),
         }
@@ -83,12 +101,11 @@ impl Heads {
     }
 
     pub fn is_writing(&self) -> bool {
-        self.writing.is_some()
+        self.small_writes.batch.is_some() || self.large_writes.batch.is_some()
     }
 
     pub fn is_in_batch(&self, key: Key) -> bool {
-        let mut shares = self.writing.iter().flat_map(|batch| &batch.shares);
-        shares.any(|share| share.key == key)
+        self.small_writes.has(key) || self.large_writes.has(key)
     }
 
     pub fn open(
@@ -229,55 +246,83 @@ impl Heads {
         reports.fold(Time::NEVER, Time::min)
     }
 
-    /// Starts one batch with what has arrived for all heads while the last was being written.
-    /// Returns when to be called again.
-    pub fn start_batch(
+    /// Starts a batch on each lane that is free, with what has arrived while its last one was being
+    /// written. Returns when to be called again.
+    pub fn start_batches(
         &mut self,
         now: Time,
         journal: &mut Journal,
         scheduler: &mut Scheduler,
         out: &mut Outbox,
     ) -> Time {
-        if self.is_writing() || !self.open.values().any(|it| it.head.has_unwritten()) {
+        let small = self.start_batch(now, DiskLane::Head, Some(journal), scheduler, out);
+        small.min(self.start_batch(now, DiskLane::LargeWrites, None, scheduler, out))
+    }
+
+    /// Only one lane is given the journal, whose records must be written in order.
+    fn start_batch(
+        &mut self,
+        now: Time,
+        name: DiskLane,
+        journal: Option<&mut Journal>,
+        scheduler: &mut Scheduler,
+        out: &mut Outbox,
+    ) -> Time {
+        let (lane, other) = match name {
+            DiskLane::LargeWrites => (&mut self.large_writes, &self.small_writes),
+            _ => (&mut self.small_writes, &self.large_writes),
+        };
+        // A disk with seeks has one arm, which a second lane would only pull back and forth.
+        let has_two_lanes = scheduler.seek_bytes() == 0;
+        let is_due = |key: Key, head: &Head| {
+            let is_large = || has_two_lanes && head.has_large_write(self.small_bytes);
+            head.has_unwritten() && is_large() == (name == DiskLane::LargeWrites) && !other.has(key)
+        };
+        if lane.batch.is_some() || !self.open.iter().any(|(&key, it)| is_due(key, &it.head)) {
             return Time::NEVER;
         }
         if let Err(later) = scheduler.admit(now, DiskClass::Head) {
             return later;
         }
         let heads = self.open.iter_mut();
-        let mut waiting: Vec<_> = heads.filter(|(_, it)| it.head.has_unwritten()).collect();
-        let served = waiting.partition_point(|(key, _)| Some(**key) <= self.last_served);
+        let mut waiting: Vec<_> = heads.filter(|(key, it)| is_due(**key, &it.head)).collect();
+        let served = waiting.partition_point(|(key, _)| Some(**key) <= lane.last_served);
         waiting.rotate_left(served);
 
         let (mut batch, mut ops) = (Batch::default(), Vec::new());
         let mut room = scheduler.batch_bytes();
         for (&key, Watched { head, .. }) in waiting {
             batch.shares.push(head.take_share(&mut room, &mut ops));
-            self.last_served = Some(key);
+            lane.last_served = Some(key);
             room = room.saturating_sub(scheduler.seek_bytes());
             if room == 0 {
                 break;
             }
         }
         if self.durability == Durability::Disk && !Mutant::HeldBeforeSync.is_on() {
-            batch.add_syncs(&mut ops, journal);
+            if let Some(journal) = journal {
+                batch.add_journal_record(&mut ops, journal);
+            }
+            batch.add_syncs(&mut ops);
             if !Mutant::LateWatermark.is_on() {
                 batch.add_watermarks(&mut ops);
             }
         }
-        self.writing = Some(batch);
-        scheduler.start(now, DiskClass::Head, DiskLane::Head, ops, out);
+        if name == DiskLane::Head && other.batch.is_some() {
+            Mark::SmallWritePassedLarge.hit();
+        }
+        lane.batch = Some(batch);
+        scheduler.start(now, DiskClass::Head, name, ops, out);
         Time::NEVER
     }
 
-    /// Confirms what the batch has achieved. Returns the files that cannot be believed any more.
-    pub fn batch_done(
-        &mut self,
-        results: &[DiskResult],
-        cx: &mut Context,
-        out: &mut Outbox,
-    ) -> Vec<Key> {
-        let batch = self.writing.take().expect("the head lane had a job");
+    /// Confirms what a batch has achieved. Returns the files that cannot be believed any more.
+    pub fn batch_done(&mut self, done: &DiskDone, cx: &mut Context, out: &mut Outbox) -> Vec<Key> {
+        let lane = match done.lane {
+            DiskLane::LargeWrites => &mut self.large_writes,
+            _ => &mut self.small_writes,
+        };
+        let (batch, results) = (lane.batch.take().expect("it had a job"), &done.results);
         if let Some(record) = batch.journal_record.clone() {
             cx.journal
                 .appended(results[record].iter().all(Result::is_ok));

@@ -43,6 +43,8 @@ impl DiskClass {
 pub enum DiskLane {
     /// Writes to heads, which clients are waiting for.
     Head,
+    /// The large ones among those. They have their own lane, so that small ones need not wait.
+    LargeWrites,
     /// Directories and blocks of dead logs, which clients are waiting for.
     Lookup,
     /// Whole segments of dead logs.

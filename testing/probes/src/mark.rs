@@ -29,6 +29,7 @@ listed_enum! {
         ReplayOfferedEarly,
         ReplayedEntryShed,
         HeadAbandoned,
+        SmallWritePassedLarge,
         JournalFull,
         JournalReplayed,
         SlotsMoved,

@@ -381,6 +381,7 @@ impl Nemesis {
                 let slow = Slow(self.rng.pick(&[10, 100, 1000]));
                 let stuck = Stuck(self.rng.pick(&[
                     DiskLane::Head,
+                    DiskLane::LargeWrites,
                     DiskLane::Lookup,
                     DiskLane::Replay,
                     DiskLane::Read,
