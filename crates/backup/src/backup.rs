@@ -3,6 +3,7 @@
 use crate::catalog::Catalog;
 use crate::dead_logs::DeadLogs;
 use crate::directories::Directories;
+use crate::head::DiskState;
 use crate::heads::{self, Heads};
 use crate::housekeeping::{self, Checkpoints, Housekeeping, IdentityFile};
 use crate::inventory::{self, Inventories};
@@ -609,7 +610,10 @@ impl Backup {
         let cx = heads::Context {
             now,
             cluster: self.identity.get().cluster,
-            is_disk_low: self.housekeeping.space().is_disk_low(),
+            disk: DiskState {
+                is_low: self.housekeeping.space().is_disk_low(),
+                write_rate: self.scheduler.write_rate(now),
+            },
             seals: &self.seals,
             catalog: &mut self.catalog,
             directories: &mut self.directories,

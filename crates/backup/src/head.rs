@@ -32,6 +32,13 @@ pub struct Head {
     closing: Option<SegmentInfo>,
 }
 
+/// What each answer says of the backup's disk.
+#[derive(Clone, Copy, Default)]
+pub struct DiskState {
+    pub is_low: bool,
+    pub write_rate: Option<u32>,
+}
+
 /// One operation, and what is achieved once it and all before it are held.
 struct Step {
     op: DiskOp,
@@ -160,13 +167,14 @@ impl Head {
         self.held = Some(bytes);
     }
 
-    pub fn acknowledge(&self, is_disk_low: bool, out: &mut Outbox) {
+    pub fn acknowledge(&self, disk: DiskState, out: &mut Outbox) {
         let ack = ToMaster::Ack {
             log: self.key.log,
             segment: self.key.segment,
             ticket: self.ticket,
             held: self.held,
-            is_disk_low,
+            is_disk_low: disk.is_low,
+            write_rate: disk.write_rate,
         };
         out.send(self.master, ack);
     }

@@ -8,7 +8,7 @@ use crate::Config;
 use crate::batch::{Achievement, Batch, Outcome};
 use crate::catalog::Catalog;
 use crate::directories::Directories;
-use crate::head::{Fit, Head};
+use crate::head::{DiskState, Fit, Head};
 use crate::housekeeping::Checkpoints;
 use crate::journal::{self, Journal};
 use crate::membership::Membership;
@@ -72,7 +72,7 @@ struct Watched {
 pub struct Context<'a> {
     pub now: Time,
     pub cluster: ClusterId,
-    pub is_disk_low: bool,
+    pub disk: DiskState,
     pub seals: &'a Seals,
     pub catalog: &'a mut Catalog,
     pub directories: &'a mut Directories,
@@ -118,7 +118,7 @@ impl Heads {
     ) {
         let key = Key::head(open.log, open.segment);
         if let Some(Watched { head, .. }) = self.open.get(&key) {
-            return head.acknowledge(cx.is_disk_low, out);
+            return head.acknowledge(cx.disk, out);
         }
         let highest = self.highest.entry(key.log).or_default();
         let standing = Standing {
@@ -140,8 +140,7 @@ impl Heads {
         let spare = cx.spares.take().map(spares::file_name);
         self.watch(key, Head::create(master, &header, open.digest, spare));
         cx.catalog.begin(key, header);
-        self.grant(key, open.ticket, cx)
-            .acknowledge(cx.is_disk_low, out);
+        self.grant(key, open.ticket, cx).acknowledge(cx.disk, out);
     }
 
     pub fn append(&mut self, master: Addr, append: Append, cx: &mut Context, out: &mut Outbox) {
@@ -159,9 +158,7 @@ impl Heads {
                 self.grant(key, append.ticket, cx);
             }
             // A renewal must not wait for the disk.
-            Fit::Renewal => self
-                .grant(key, append.ticket, cx)
-                .acknowledge(cx.is_disk_low, out),
+            Fit::Renewal => self.grant(key, append.ticket, cx).acknowledge(cx.disk, out),
             Fit::Gap => {
                 Mark::AppendOutOfOrder.hit();
                 self.refuse(master, key, cx.seals, out);
@@ -376,7 +373,7 @@ impl Heads {
                 cx.catalog.advance(key, segment, state);
                 cx.checkpoints.request(key);
                 head.hold(bytes);
-                head.acknowledge(cx.is_disk_low, out);
+                head.acknowledge(cx.disk, out);
             }
             Achievement::Closed(segment) => {
                 let records_start = cx.catalog.advance(key, segment, ReplicaState::Closed);

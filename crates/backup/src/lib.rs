@@ -37,6 +37,7 @@ mod scheduler;
 mod seals;
 mod spares;
 mod syncs;
+mod throughput;
 
 pub use backup::Backup;
 pub use journal::JOURNAL_BYTES_MAX;

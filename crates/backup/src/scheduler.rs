@@ -16,9 +16,11 @@
 
 use crate::pace::Pace;
 use crate::syncs::Syncs;
+use crate::throughput::Throughput;
 use scatterback_probes::Mutant;
 use scatterback_protocol::Time;
-use scatterback_protocol::disk::{DiskClass, DiskJob, DiskLane, DiskOp, FileName, SECTOR_BYTES};
+use scatterback_protocol::disk::{DiskClass, DiskJob, DiskLane, DiskOp, FileName};
+use scatterback_protocol::disk::{SECTOR_BYTES, USUAL_WRITE_RATE};
 use scatterback_protocol::halves::Charged;
 use scatterback_protocol::machine::Outbox;
 use std::time::Duration;
@@ -55,6 +57,7 @@ pub struct Scheduler {
     /// The seconds of the disk's time that the heads owe to the classes that wait.
     heads_owe: f64,
     syncs: Syncs,
+    throughput: Throughput,
     pace: Pace,
 }
 
@@ -80,6 +83,7 @@ impl Scheduler {
             virtual_time: Duration::ZERO,
             heads_owe: 0.0,
             syncs: Syncs::default(),
+            throughput: Throughput::default(),
             pace: Pace::default(),
         }
     }
@@ -98,6 +102,15 @@ impl Scheduler {
 
     pub fn syncs(&self) -> Syncs {
         self.syncs
+    }
+
+    /// The lower of the limit and of what the disk has shown, if that is less than is usual.
+    pub fn write_rate(&self, now: Time) -> Option<u32> {
+        let limit = (self.rate > 0).then_some(self.rate);
+        let lowest = limit.into_iter().chain(self.throughput.rate(now)).min()?;
+        u32::try_from(lowest)
+            .ok()
+            .filter(|&it| it < USUAL_WRITE_RATE)
     }
 
     /// Work that is under way is finished at the higher rate. One chunk at a mistyped rate could
@@ -199,6 +212,7 @@ impl Scheduler {
         self.share_out(class, transfer, seeking);
         match lane {
             DiskLane::Head => self.syncs.begin(now),
+            DiskLane::LargeWrites => self.throughput.begin(now, bytes),
             DiskLane::Background => self.pace.background_starts(now),
             _ => {}
         }
@@ -223,8 +237,10 @@ impl Scheduler {
 
     /// A job on this lane has ended.
     pub fn finished(&mut self, now: Time, lane: DiskLane) {
-        if lane == DiskLane::Head {
-            self.pace.heads_written(now, self.syncs.end(now));
+        match lane {
+            DiskLane::Head => self.pace.heads_written(now, self.syncs.end(now)),
+            DiskLane::LargeWrites => self.throughput.end(now),
+            _ => {}
         }
     }
 

@@ -9,6 +9,9 @@ pub type FileName = Arc<str>;
 /// The least that a device writes.
 pub const SECTOR_BYTES: usize = 512;
 
+/// The bytes a second that a disk is assumed to write, unless it is known to be slower.
+pub const USUAL_WRITE_RATE: u32 = 100_000_000;
+
 /// What a job is for, most urgent first. The backup's scheduler shares out the disk by this.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum DiskClass {

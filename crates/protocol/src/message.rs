@@ -142,6 +142,10 @@ pub enum ToMaster {
         /// quicker.
         #[n(4)]
         is_disk_low: bool,
+        /// The bytes a second at which its disk takes large writes, if that is known to be less
+        /// than [`USUAL_WRITE_RATE`](crate::disk::USUAL_WRITE_RATE).
+        #[n(5)]
+        write_rate: Option<u32>,
     },
     #[n(1)]
     Closed {

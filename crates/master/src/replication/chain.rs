@@ -31,6 +31,9 @@ const APPEND_BYTES_MAX: usize = 128 << 10;
 const UNCONFIRMED_BYTES_MAX: usize = 1 << 20;
 /// When this many heads in a row have failed, the next must wait. Each costs its backups a file.
 const QUICK_CHANGES_MAX: u32 = 3;
+/// So many heads in a row may be left for a slow disk. Where most disks are slow, the master would
+/// otherwise never get to write.
+const SLOW_HEADS_LEFT_MAX: u32 = 2;
 
 pub struct Chain {
     log: LogId,
@@ -51,6 +54,8 @@ pub struct Chain {
     changed: Time,
     /// How often that has happened since a head last counted.
     changes: u32,
+    /// How many heads in a row have been left for a slow disk.
+    slow_heads_left: u32,
     heads_abandoned: u64,
     supervised_until: Time,
     coordinator: Option<Leader>,
@@ -108,6 +113,7 @@ impl Chain {
             last_writable: None,
             changed: now,
             changes: 0,
+            slow_heads_left: 0,
             heads_abandoned: 0,
             supervised_until: Time::NEVER,
             coordinator: None,
@@ -297,6 +303,7 @@ impl Chain {
             self.send_appends(parts.log, turn);
         } else if self.head().is_none_or(Head::is_drained) {
             let backups = self.next_backups(&[], parts.placement, turn);
+            self.slow_heads_left = 0;
             self.change_head(&backups, false, parts, turn);
         }
         self.tell_durable_mark(turn);
@@ -341,7 +348,8 @@ impl Chain {
     fn reason_to_leave(&self, placement: &mut Placement, turn: &Turn) -> Option<Trouble> {
         let head = self.head()?;
         let writes_wait = !(self.unsent.is_empty() && head.is_drained());
-        let trouble = head.trouble(&self.patience, writes_wait, turn.now).ok()?;
+        let trouble = head.trouble(&self.patience, writes_wait, turn.now).ok();
+        let trouble = trouble.or_else(|| self.foreseen_trouble(head))?;
         let must_rest = self.changes >= QUICK_CHANGES_MAX
             && turn.now < self.changed + self.timing.head_change().first;
         let would_help = match &trouble {
@@ -353,8 +361,19 @@ impl Chain {
             Trouble::Late(late) => {
                 late.len() == head.backups().count() || placement.has_spare(head.backups(), turn)
             }
+            Trouble::Slow(_) => placement.has_spare(head.backups(), turn),
         };
         (would_help && !must_rest).then_some(trouble)
+    }
+
+    /// A slow disk is best left before the writes are sent to it.
+    fn foreseen_trouble(&self, head: &Head) -> Option<Trouble> {
+        if self.slow_heads_left >= SLOW_HEADS_LEFT_MAX || !head.takes_writes() {
+            return None;
+        }
+        let unsent_bytes = self.unsent.iter().map(|it| it.range.len()).sum();
+        let slow = head.slow_backups(unsent_bytes, self.patience.with_slow_disk());
+        (!slow.is_empty()).then_some(Trouble::Slow(slow))
     }
 
     /// No coordinator is expected to help, but the present backups can still do without one.
@@ -373,7 +392,9 @@ impl Chain {
         tracing::info!(log = %self.log, head = %head.id(), ?trouble, "leaving the head");
         Mark::HeadAbandoned.hit();
         let (mut prompt, waited) = (Vec::new(), head.waited(turn.now));
-        if let Trouble::Silent(culprits) | Trouble::Late(culprits) = &trouble {
+        if let Trouble::Silent(culprits) | Trouble::Late(culprits) | Trouble::Slow(culprits) =
+            &trouble
+        {
             prompt.extend(head.backups().filter(|it| !culprits.contains(it)));
             for &backup in culprits {
                 parts.placement.penalize(backup, turn.now);
@@ -381,8 +402,10 @@ impl Chain {
             }
             self.heads_abandoned += 1;
         }
-        if let Trouble::Late(late) = &trouble {
-            self.patience.note_hedge(late.len(), waited, turn.now);
+        match &trouble {
+            Trouble::Late(late) => self.patience.note_hedge(late.len(), waited, turn.now),
+            Trouble::Slow(_) => self.slow_heads_left += 1,
+            Trouble::Broken | Trouble::Silent(_) => {}
         }
         let backups = self.next_backups(&prompt, parts.placement, turn);
         self.change_head(&backups, true, parts, turn);

@@ -8,12 +8,16 @@ use bytes::Bytes;
 use scatterback_log::{Appended, BufferId};
 use scatterback_probes::Mutant;
 use scatterback_protocol::copies::BackupId;
+use scatterback_protocol::disk::USUAL_WRITE_RATE;
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::message::{Append, Open, ToBackup};
 use scatterback_protocol::segment::SegmentInfo;
 use scatterback_protocol::{Addr, COPIES, LogId, SegmentId, Time, Timing, checksum};
 use std::collections::VecDeque;
 use std::time::Duration;
+
+/// A disk is slow if another of the same head is this many times as fast.
+const SLOW_DISK_FACTOR: u32 = 8;
 
 pub struct Head {
     log: LogId,
@@ -50,6 +54,8 @@ struct Link {
     /// How long after the quickest backup it confirms.
     lag: Peak,
     is_disk_low: bool,
+    /// The bytes a second that its disk takes, by its own word. None until it has answered.
+    write_rate: Option<u32>,
     is_closed: bool,
 }
 
@@ -67,6 +73,7 @@ pub struct Answer {
     pub ticket: u64,
     pub held: Option<u32>,
     pub is_disk_low: bool,
+    pub write_rate: Option<u32>,
 }
 
 /// A reason to leave a head.
@@ -78,6 +85,8 @@ pub enum Trouble {
     Silent(Vec<BackupId>),
     /// These have not confirmed a write in time.
     Late(Vec<BackupId>),
+    /// These say that their disks are far slower than another's, and would be late.
+    Slow(Vec<BackupId>),
 }
 
 impl Head {
@@ -97,6 +106,7 @@ impl Head {
             held: None,
             lag: Peak::default(),
             is_disk_low: false,
+            write_rate: None,
             is_closed: false,
         };
         let empty = SegmentInfo {
@@ -225,6 +235,7 @@ impl Head {
             return;
         };
         link.is_disk_low = answer.is_disk_low;
+        link.write_rate = Some(answer.write_rate.unwrap_or(USUAL_WRITE_RATE));
         link.granted = link.granted.max(Time(answer.ticket).min(now));
         link.silent_since = (link.granted < self.renewed).then_some(now);
         if answer.held <= link.held || answer.held > Some(self.sent.length) {
@@ -306,6 +317,19 @@ impl Head {
             return Ok(Trouble::Late(self.those(|link| link.held < oldest.held)));
         }
         Err(late_at.min(silent_at))
+    }
+
+    /// The backups whose disks are slow, and would need longer than `bearable` for what they lack
+    /// and for `unsent_bytes` more.
+    pub fn slow_backups(&self, unsent_bytes: usize, bearable: Duration) -> Vec<BackupId> {
+        let fastest = self.links.iter().filter_map(|link| link.write_rate).max();
+        self.those(|link| {
+            link.write_rate.zip(fastest).is_some_and(|(rate, fastest)| {
+                let lacks = (self.sent.length - link.held.unwrap_or(0)) as usize + unsent_bytes;
+                rate < fastest / SLOW_DISK_FACTOR
+                    && lacks as f64 > f64::from(rate) * bearable.as_secs_f64()
+            })
+        })
     }
 
     /// For how long the oldest thing that some backup lacks has been on its way.
@@ -437,6 +461,7 @@ pub(super) mod tests {
             ticket: ticket.0,
             held: Some(held),
             is_disk_low: false,
+            write_rate: None,
         }
     }
 
@@ -473,16 +498,35 @@ pub(super) mod tests {
     }
 
     #[test]
+    fn a_slow_disk_matters_only_beside_a_fast_one_and_when_there_is_much_to_write() {
+        let (mut head, bearable) = (open_head(1), Duration::from_millis(5));
+        let report = |head: &mut Head, number, write_rate| {
+            let answer = Answer {
+                write_rate: Some(write_rate),
+                ..answer(at(1), 0)
+            };
+            head.acked(backup(number).addr, answer, at(3));
+        };
+        report(&mut head, 0, 3_000_000);
+        report(&mut head, 1, 3_000_000);
+        assert_eq!(head.slow_backups(10_000, bearable), []);
+        assert_eq!(head.slow_backups(20_000, bearable), [0, 1].map(backup));
+        report(&mut head, 2, 10_000_000);
+        assert_eq!(head.slow_backups(1 << 20, bearable), []);
+    }
+
+    #[test]
     fn a_backup_is_late_only_by_comparison_with_the_others() {
         let (mut head, patience) = (open_head(1), Patience::new(Timing::default(), at(0)));
-        append(&mut head, 10, 10, at(3));
-        assert!(head.trouble(&patience, true, at(500)).is_err());
+        append(&mut head, 10, 10, at(50_000));
+        assert!(head.trouble(&patience, true, at(50_500)).is_err());
         for number in [0, 1] {
-            head.acked(backup(number).addr, answer(at(3), 10), at(50_000));
+            head.acked(backup(number).addr, answer(at(50_000), 10), at(50_002));
         }
-        assert_eq!(head.trouble(&patience, true, at(50_004)), Err(at(50_005)));
+        // It gets the 2 ms that the others took, and 5 more.
+        assert_eq!(head.trouble(&patience, true, at(50_008)), Err(at(50_009)));
         let late = Trouble::Late(vec![backup(2)]);
-        assert_eq!(head.trouble(&patience, true, at(50_005)), Ok(late));
+        assert_eq!(head.trouble(&patience, true, at(50_009)), Ok(late));
         assert_eq!((head.end().len(), head.saved().length), (1, 0));
     }
 }

@@ -145,11 +145,13 @@ impl Replication {
                 ticket,
                 held,
                 is_disk_low,
+                write_rate,
             } if log == mine => {
                 let answer = head::Answer {
                     ticket,
                     held,
                     is_disk_low,
+                    write_rate,
                 };
                 self.chain
                     .acked(from, segment, answer, &mut self.placement, turn);

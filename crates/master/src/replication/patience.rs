@@ -73,6 +73,11 @@ impl Patience {
         wait.clamp(self.timing.hedge(), self.timing.slow_disk_max())
     }
 
+    /// For a backup that says itself that it is slow. That is no guess, so lags do not matter.
+    pub fn with_slow_disk(&self) -> Duration {
+        self.change_time.or_zero().max(self.timing.hedge())
+    }
+
     pub fn with_two_late(&self, now: Time) -> Duration {
         let wait = self.with_one_late(Duration::ZERO, now) * WEAKER_EVIDENCE;
         wait.clamp(self.timing.slow_disk(), self.timing.slow_disk_max())
