@@ -74,17 +74,21 @@ impl Pace {
             Purpose::Replayed => MULTIPLE_MAX,
         };
         self.last_copy = Some(now);
-        self.copies_rest_until = now
-            + self
-                .rest(now, self.multiple(now).min(most))
-                .min(COPY_REST_MAX);
+        let rest = self.rest(now, self.multiple(now).min(most));
+        self.copies_rest_until = self.copies_rest_until.max(now + rest.min(COPY_REST_MAX));
     }
 
     pub fn deleted(&mut self, now: Time) {
-        self.deletions_rest_until = now
-            + self
-                .rest(now, DELETION_MULTIPLE + self.multiple(now))
-                .min(DELETION_REST_MAX);
+        let rest = self.rest(now, DELETION_MULTIPLE + self.multiple(now));
+        self.deletions_rest_until = self
+            .deletions_rest_until
+            .max(now + rest.min(DELETION_REST_MAX));
+    }
+
+    /// Makes copies and deletions rest ahead of a burst of writes that can be foreseen.
+    pub fn rest_until(&mut self, until: Time) {
+        self.copies_rest_until = self.copies_rest_until.max(until);
+        self.deletions_rest_until = self.deletions_rest_until.max(until);
     }
 
     fn multiple(&self, now: Time) -> f64 {
