@@ -305,7 +305,7 @@ impl Backup {
         self.copies.give_way_to_replay(now);
         // The writes that have piled up for the dead master's slots are about to come all at once.
         let thawed_at = now + self.config.timing.replay_pause_max();
-        self.scheduler.pace().rest_until(thawed_at);
+        self.scheduler.pace().expect_burst(thawed_at);
     }
 
     fn serve_read(&mut self, now: Time, owner: Addr, read: Read, out: &mut Outbox) {

@@ -29,7 +29,7 @@ const DELETION_REST_MAX: Duration = Duration::from_millis(250);
 /// How long after its last chunk a copy may still disturb a batch.
 const WAKE: Duration = Duration::from_millis(500);
 
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub struct Pace {
     /// Of the batches that had no copy near them.
     undisturbed: Average<64>,
@@ -39,15 +39,20 @@ pub struct Pace {
     last_copy: Option<Time>,
     copies_rest_until: Time,
     deletions_rest_until: Time,
+    burst_until: Time,
 }
 
 impl Pace {
-    pub fn copies_rest_until(&self) -> Time {
-        self.copies_rest_until
+    /// Only the cleaner's copies can afford to wait out a burst.
+    pub fn copies_rest_until(&self, purpose: Purpose) -> Time {
+        match purpose {
+            Purpose::Merged => self.copies_rest_until.max(self.burst_until),
+            _ => self.copies_rest_until,
+        }
     }
 
     pub fn deletions_rest_until(&self) -> Time {
-        self.deletions_rest_until
+        self.deletions_rest_until.max(self.burst_until)
     }
 
     pub fn background_starts(&mut self, now: Time) {
@@ -75,20 +80,17 @@ impl Pace {
         };
         self.last_copy = Some(now);
         let rest = self.rest(now, self.multiple(now).min(most));
-        self.copies_rest_until = self.copies_rest_until.max(now + rest.min(COPY_REST_MAX));
+        self.copies_rest_until = now + rest.min(COPY_REST_MAX);
     }
 
     pub fn deleted(&mut self, now: Time) {
         let rest = self.rest(now, DELETION_MULTIPLE + self.multiple(now));
-        self.deletions_rest_until = self
-            .deletions_rest_until
-            .max(now + rest.min(DELETION_REST_MAX));
+        self.deletions_rest_until = now + rest.min(DELETION_REST_MAX);
     }
 
-    /// Makes copies and deletions rest ahead of a burst of writes that can be foreseen.
-    pub fn rest_until(&mut self, until: Time) {
-        self.copies_rest_until = self.copies_rest_until.max(until);
-        self.deletions_rest_until = self.deletions_rest_until.max(until);
+    /// Clients' writes are about to need the whole disk until then.
+    pub fn expect_burst(&mut self, until: Time) {
+        self.burst_until = until;
     }
 
     fn multiple(&self, now: Time) -> f64 {
@@ -114,7 +116,7 @@ mod tests {
             pace.heads_written(*now, batch);
             pace.copied(*now, Purpose::Replayed);
         }
-        pace.copies_rest_until() - *now
+        pace.copies_rest_until(Purpose::Replayed) - *now
     }
 
     #[test]

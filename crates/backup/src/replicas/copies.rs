@@ -257,16 +257,22 @@ impl Copies {
         if self.jobs.is_empty() {
             return Time::NEVER;
         }
-        let rest_until = scheduler.pace().copies_rest_until();
-        let is_ready = |job: &Job| {
-            matches!(job.stage, Stage::Fetched(_) | Stage::Complete)
-                && (now >= rest_until || !job.rests())
+        let pace = *scheduler.pace();
+        let ready_at = |job: &Job| match job.stage {
+            Stage::Fetched(_) | Stage::Complete if job.rests() => {
+                pace.copies_rest_until(job.order.purpose)
+            }
+            Stage::Fetched(_) | Stage::Complete => now,
+            _ => Time::NEVER,
         };
+        let is_ready = |job: &Job| ready_at(job) <= now;
         let ready = self.jobs.values().filter(|job| is_ready(job));
         let class = match scheduler.pick(now, ready.map(|job| job.order.class())) {
             Ok(class) => class,
-            Err(later) if now < rest_until => return later.min(rest_until),
-            Err(later) => return later,
+            Err(later) => {
+                let rests = self.jobs.values().map(ready_at).filter(|&at| at > now);
+                return rests.fold(later, Time::min);
+            }
         };
         let jobs = self.jobs.iter_mut();
         let ready = jobs.filter(|(_, job)| is_ready(job) && job.order.class() == class);
