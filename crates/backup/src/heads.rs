@@ -10,7 +10,7 @@ use crate::catalog::Catalog;
 use crate::directories::Directories;
 use crate::head::{DiskState, Fit, Head};
 use crate::housekeeping::Checkpoints;
-use crate::journal::{self, Journal};
+use crate::journal::Journal;
 use crate::membership::Membership;
 use crate::scheduler::Scheduler;
 use crate::seals::Seals;
@@ -88,7 +88,7 @@ impl Heads {
             boot_id: config.boot_id,
             timing: config.timing,
             open: BTreeMap::new(),
-            small_bytes: journal::WRITE_BYTES_MAX.min(config.segment_bytes / 8),
+            small_bytes: config.small_write_bytes,
             small_writes: Lane::default(),
             large_writes: Lane::default(),
             highest: BTreeMap::new(),

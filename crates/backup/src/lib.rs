@@ -40,7 +40,7 @@ mod syncs;
 mod throughput;
 
 pub use backup::Backup;
-pub use journal::JOURNAL_BYTES_MAX;
+pub use journal::{JOURNAL_BYTES_MAX, WRITE_BYTES_MAX as SMALL_WRITE_BYTES};
 pub use scatterback_format::replica::Identity;
 
 use scatterback_protocol::Timing;
@@ -60,6 +60,9 @@ pub struct Config {
     pub memory_bytes: usize,
     /// Tests make it small, so that it is often reused.
     pub journal_bytes: usize,
+    /// A head with more than this to write uses the disk's lane for large writes. Tests make it
+    /// small, so that both lanes are used.
+    pub small_write_bytes: usize,
     /// Must be new for each process.
     pub seed: u64,
     pub timing: Timing,

@@ -513,6 +513,7 @@ impl Rig {
             segment_bytes: 4096,
             memory_bytes: 1 << 20,
             journal_bytes,
+            small_write_bytes: scatterback_backup::SMALL_WRITE_BYTES,
             seed: 1,
             disk_rate: 0,
             disk_seek: Duration::ZERO,

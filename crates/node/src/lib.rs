@@ -51,6 +51,9 @@ pub struct Config {
     pub segment_bytes: usize,
     /// Tests make it small, so that it is often reused.
     pub journal_bytes: usize,
+    /// A head with more than this to write uses the disk's lane for large writes. Tests make it
+    /// small, so that both lanes are used.
+    pub small_write_bytes: usize,
     /// Bytes a second, reads and writes together. 0 is no limit.
     pub disk_rate: u64,
     /// Charged for each read or write that does not start where the last one ended.

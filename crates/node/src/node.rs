@@ -54,6 +54,7 @@ impl Node {
             segment_bytes,
             memory_bytes,
             journal_bytes: config.journal_bytes,
+            small_write_bytes: config.small_write_bytes,
             seed: rng.u64(..),
             disk_rate: config.disk_rate,
             disk_seek: config.disk_seek,

@@ -159,6 +159,7 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
         coordinators: flags.coordinators,
         segment_bytes: flags.segment_size as usize,
         journal_bytes: scatterback_backup::JOURNAL_BYTES_MAX,
+        small_write_bytes: scatterback_backup::SMALL_WRITE_BYTES,
         disk_rate: flags.disk_rate,
         disk_seek: flags.disk_seek,
         durability: match flags.durability {

@@ -88,6 +88,7 @@ fn node(setup: &Setup, launch: Launch) -> Node {
         coordinators: coordinators.map(peer_addr).collect(),
         segment_bytes: setup.segment_bytes,
         journal_bytes: 2 * setup.segment_bytes,
+        small_write_bytes: setup.small_write_bytes,
         disk_rate: setup.disk_rate,
         disk_seek: Default::default(),
         durability: setup.durability,
