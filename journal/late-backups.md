@@ -47,7 +47,7 @@ unavailable in a case where it is available today. The experiment implements tho
 ## How long the master waits
 
 A backup is given twice the worst lag that *other* backups have lately shown. It gets at least 5 ms, and at least as
-long as a change of head takes ([`patience.rs`](../crates/master/src/replication/patience.rs)). An abandoned head counts
+long as a change of head takes ([`hedging.rs`](../crates/master/src/replication/hedging.rs)). An abandoned head counts
 as such a lag, so the next wait is twice as long. Remembered lags fade with a half-life of 4 s. The master keeps the two
 prompt backups for its next head, and avoids the late one's machine for 6 s. If no write is waiting, or no better
 machine exists, the master keeps its head.

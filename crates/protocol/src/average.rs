@@ -1,5 +1,6 @@
-//! A moving average of durations.
+//! Summaries of recent durations: a moving average, and a peak that fades.
 
+use crate::Time;
 use std::time::Duration;
 
 /// An exponentially weighted average, in which each new sample has one part in `WINDOW`.
@@ -19,6 +20,30 @@ impl<const WINDOW: u32> Average<WINDOW> {
 
     pub fn or_zero(self) -> Duration {
         self.0.unwrap_or_default()
+    }
+}
+
+/// The highest of some durations, each of which fades as it ages.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Peak {
+    height: Duration,
+    at: Time,
+}
+
+impl Peak {
+    pub fn new(height: Duration, now: Time) -> Peak {
+        Peak { height, at: now }
+    }
+
+    pub fn add(&mut self, sample: Duration, now: Time, half_life: Duration) {
+        *self = Peak::new(sample.max(self.get(now, half_life)), now);
+    }
+
+    /// The peak falls to a half in each half-life, in a straight line.
+    pub fn get(self, now: Time, half_life: Duration) -> Duration {
+        let ages = (now - self.at).div_duration_f64(half_life);
+        let whole = self.height / 2u32.saturating_pow(ages as u32);
+        whole.mul_f64(1.0 - ages.fract() / 2.0)
     }
 }
 

@@ -30,7 +30,7 @@ pub mod takeover;
 pub mod time;
 mod timeouts;
 
-pub use average::Average;
+pub use average::{Average, Peak};
 pub use ids::{AssignmentId, ClusterId, LogId, NodeId, SegmentId, Seq};
 pub use level::{FeatureLevel, FeatureLevels};
 pub use retry::{Backoff, Penalties, Retry};

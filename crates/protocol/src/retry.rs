@@ -64,6 +64,11 @@ impl Retry {
         is_due
     }
 
+    /// Makes the next try due no later than this.
+    pub fn hurry(&mut self, at: Time) {
+        self.due = self.due.min(at);
+    }
+
     pub fn is_due(self, now: Time) -> bool {
         now >= self.due
     }
@@ -87,7 +92,7 @@ impl<K> Default for Penalties<K> {
 impl<K: Ord> Penalties<K> {
     /// Adds a strike. A peer that is still being avoided keeps its earlier ones.
     pub fn penalize(&mut self, peer: K, now: Time, time: Duration) {
-        self.0.retain(|_, penalty| now < penalty.until);
+        self.expire(now);
         let penalty = self.0.entry(peer).or_default();
         penalty.until = penalty.until.max(now + time);
         penalty.strikes = penalty.strikes.saturating_add(1);
@@ -102,6 +107,22 @@ impl<K: Ord> Penalties<K> {
 
     pub fn forgive(&mut self, peer: &K) {
         self.0.remove(peer);
+    }
+
+    pub fn forgive_all(&mut self, mut is_forgiven: impl FnMut(&K) -> bool) {
+        self.0.retain(|peer, _| !is_forgiven(peer));
+    }
+
+    /// Forgets the penalties that are over, and returns whether there were any.
+    pub fn expire(&mut self, now: Time) -> bool {
+        let before = self.0.len();
+        self.0.retain(|_, penalty| now < penalty.until);
+        self.0.len() < before
+    }
+
+    /// Whether the peer was being avoided when penalties last expired, or has been penalized since.
+    pub fn contains(&self, peer: &K) -> bool {
+        self.0.contains_key(peer)
     }
 
     /// 0 unless the peer is being avoided.

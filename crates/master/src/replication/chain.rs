@@ -10,8 +10,8 @@
 
 use super::fence::Fence;
 use super::head::{Answer, Head, Trouble};
+use super::hedging::Hedging;
 use super::lease::Lease;
-use super::patience::Patience;
 use super::placement::Placement;
 use super::segments::Segments;
 use crate::{Config, Turn};
@@ -43,7 +43,7 @@ pub struct Chain {
     stage: Stage,
     fence: Fence,
     lease: Lease,
-    patience: Patience,
+    hedging: Hedging,
     /// Records of which the present head does not have all yet.
     unsent: VecDeque<Appended>,
     last_appended: Seq,
@@ -107,7 +107,7 @@ impl Chain {
             },
             fence: Fence::default(),
             lease: Lease::new(timing, now),
-            patience: Patience::new(timing, now),
+            hedging: Hedging::new(timing, now),
             unsent: VecDeque::new(),
             last_appended: Seq(0),
             last_writable: None,
@@ -188,7 +188,7 @@ impl Chain {
             return;
         };
         if let Some(took) = head.round_trip(from, answer, turn.now) {
-            self.patience.note_round_trip(from, took, turn.now);
+            self.hedging.note_round_trip(from, took, turn.now);
         }
         head.acked(from, answer, turn.now);
         if !is_present {
@@ -205,7 +205,7 @@ impl Chain {
             && let Stage::Opening { after_trouble } = self.stage
         {
             let wait = if self.fence.closes_may_do() && takes_writes && !after_trouble {
-                self.patience.with_closes(turn.now)
+                self.hedging.wait_for_closes(turn.now)
             } else {
                 Duration::ZERO
             };
@@ -217,7 +217,7 @@ impl Chain {
     pub fn closed(&mut self, from: Addr, id: SegmentId, now: Time) {
         self.fence.closed(from, id);
         if self.fence.closes_awaited() == 1 {
-            self.hurry_min_open_segment(now + self.patience.with_one_late(Duration::ZERO, now));
+            self.hurry_min_open_segment(now + self.hedging.wait_for_one(Duration::ZERO, now));
         }
     }
 
@@ -254,7 +254,7 @@ impl Chain {
         }
         if matches!(self.stage, Stage::Fencing { .. }) && self.fence.is_behind(head) {
             (self.stage, self.changes) = (Stage::Counts, 0);
-            self.patience.note_change(now - self.changed);
+            self.hedging.note_change(now - self.changed);
         }
         if self.stage == Stage::Counts {
             assert!(head.is_open());
@@ -321,7 +321,7 @@ impl Chain {
             head.send_renewal(turn.now, turn.out);
         }
         let writes_wait = !(self.unsent.is_empty() && head.is_drained());
-        let trouble_at = head.trouble(&self.patience, writes_wait, turn.now).err();
+        let trouble_at = head.trouble(&self.hedging, writes_wait, turn.now).err();
         head.renewal_due().min(trouble_at.unwrap_or(Time::NEVER))
     }
 
@@ -348,7 +348,7 @@ impl Chain {
     fn reason_to_leave(&self, placement: &mut Placement, turn: &Turn) -> Option<Trouble> {
         let head = self.head()?;
         let writes_wait = !(self.unsent.is_empty() && head.is_drained());
-        let trouble = head.trouble(&self.patience, writes_wait, turn.now).ok();
+        let trouble = head.trouble(&self.hedging, writes_wait, turn.now).ok();
         let trouble = trouble.or_else(|| self.foreseen_trouble(head))?;
         let must_rest = self.changes >= QUICK_CHANGES_MAX
             && turn.now < self.changed + self.timing.head_change().first;
@@ -372,7 +372,7 @@ impl Chain {
             return None;
         }
         let unsent_bytes = self.unsent.iter().map(|it| it.range.len()).sum();
-        let slow = head.slow_backups(unsent_bytes, self.patience.with_slow_disk());
+        let slow = head.slow_backups(unsent_bytes, self.hedging.wait_for_slow_disk());
         (!slow.is_empty()).then_some(Trouble::Slow(slow))
     }
 
@@ -403,7 +403,7 @@ impl Chain {
             self.heads_abandoned += 1;
         }
         match &trouble {
-            Trouble::Late(late) => self.patience.note_hedge(late.len(), waited, turn.now),
+            Trouble::Late(late) => self.hedging.note_hedge(late.len(), waited, turn.now),
             Trouble::Slow(_) => self.slow_heads_left += 1,
             Trouble::Broken | Trouble::Silent(_) => {}
         }
@@ -431,7 +431,7 @@ impl Chain {
         }
         // A change holds up writes for two trips to the disks, so those that can wait are spaced
         // out.
-        if turn.now < self.changed + self.patience.between_changes() {
+        if turn.now < self.changed + self.hedging.between_changes() {
             return false;
         }
         if !head.takes_writes() {
@@ -507,7 +507,7 @@ impl Chain {
         let Some(mut head) = self.head.take() else {
             return;
         };
-        self.patience.note_lag(head.usual_lag(turn.now), turn.now);
+        self.hedging.note_lag(head.usual_lag(turn.now), turn.now);
         for appended in head.end().into_iter().rev() {
             Mark::TailAppendedAgain.hit();
             self.unsent.push_front(appended);

@@ -3,7 +3,7 @@
 //! A head mirrors one stretch of one of the log's buffers. When it ends early, the next head simply
 //! carries on from there, and nothing moves in memory.
 
-use super::patience::{Patience, Peak};
+use super::hedging::Hedging;
 use bytes::Bytes;
 use scatterback_log::{Appended, BufferId};
 use scatterback_probes::Mutant;
@@ -12,7 +12,7 @@ use scatterback_protocol::disk::USUAL_WRITE_RATE;
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::message::{Append, Open, ToBackup};
 use scatterback_protocol::segment::SegmentInfo;
-use scatterback_protocol::{Addr, COPIES, LogId, SegmentId, Time, Timing, checksum};
+use scatterback_protocol::{Addr, COPIES, LogId, Peak, SegmentId, Time, Timing, checksum};
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -250,7 +250,8 @@ impl Head {
                 *place = Some(now);
             }
         }
-        link.lag.add(now - first_confirmed, now, self.timing);
+        link.lag
+            .add(now - first_confirmed, now, self.timing.lag_half_life());
         (link.held, self.progressed) = (answer.held, now);
         let all_hold = self.links.iter().map(|link| link.held).min().flatten();
         let done = self.unconfirmed.partition_point(|it| it.held <= all_hold);
@@ -280,7 +281,7 @@ impl Head {
     /// What is wrong with it, or else when to look again. There is no hurry unless `writes_wait`.
     pub fn trouble(
         &self,
-        patience: &Patience,
+        hedging: &Hedging,
         writes_wait: bool,
         now: Time,
     ) -> Result<Trouble, Time> {
@@ -289,7 +290,7 @@ impl Head {
         }
         let stalls_at = |link: &Link| {
             let since = link.silent_since.unwrap_or(Time::NEVER);
-            since + patience.with_silence(now)
+            since + hedging.wait_for_renewal(now)
         };
         let silent_at = self
             .links
@@ -305,13 +306,15 @@ impl Head {
         let late_at = match oldest.confirmed_at {
             [_, Some(second)] if writes_wait => {
                 let others = self.links.iter().filter(|link| link.held >= oldest.held);
-                let their_lag = others.map(|link| link.lag.get(now, self.timing)).max();
+                let their_lag = others
+                    .map(|link| link.lag.get(now, self.timing.lag_half_life()))
+                    .max();
                 // A new head would need about as long again for the same bytes.
                 let resending = second - oldest.sent_at;
-                second + resending + patience.with_one_late(their_lag.unwrap_or_default(), now)
+                second + resending + hedging.wait_for_one(their_lag.unwrap_or_default(), now)
             }
-            [Some(first), _] => first + patience.with_two_late(now),
-            [None, _] => oldest.sent_at.max(self.progressed) + patience.with_all_late(now),
+            [Some(first), _] => first + hedging.wait_for_two(now),
+            [None, _] => oldest.sent_at.max(self.progressed) + hedging.wait_for_all(now),
         };
         if now >= late_at {
             return Ok(Trouble::Late(self.those(|link| link.held < oldest.held)));
@@ -341,7 +344,10 @@ impl Head {
 
     /// The lag of its second worst backup, which one straggler does not distort.
     pub fn usual_lag(&self, now: Time) -> Duration {
-        let lags = self.links.iter().map(|link| link.lag.get(now, self.timing));
+        let lags = self
+            .links
+            .iter()
+            .map(|link| link.lag.get(now, self.timing.lag_half_life()));
         let mut lags: Vec<Duration> = lags.collect();
         lags.sort_unstable();
         lags.into_iter().nth_back(1).unwrap_or_default()
@@ -517,16 +523,16 @@ pub(super) mod tests {
 
     #[test]
     fn a_backup_is_late_only_by_comparison_with_the_others() {
-        let (mut head, patience) = (open_head(1), Patience::new(Timing::default(), at(0)));
+        let (mut head, hedging) = (open_head(1), Hedging::new(Timing::default(), at(0)));
         append(&mut head, 10, 10, at(50_000));
-        assert!(head.trouble(&patience, true, at(50_500)).is_err());
+        assert!(head.trouble(&hedging, true, at(50_500)).is_err());
         for number in [0, 1] {
             head.acked(backup(number).addr, answer(at(50_000), 10), at(50_002));
         }
         // It gets the 2 ms that the others took, and 5 more.
-        assert_eq!(head.trouble(&patience, true, at(50_008)), Err(at(50_009)));
+        assert_eq!(head.trouble(&hedging, true, at(50_008)), Err(at(50_009)));
         let late = Trouble::Late(vec![backup(2)]);
-        assert_eq!(head.trouble(&patience, true, at(50_009)), Ok(late));
+        assert_eq!(head.trouble(&hedging, true, at(50_009)), Ok(late));
         assert_eq!((head.end().len(), head.saved().length), (1, 0));
     }
 }

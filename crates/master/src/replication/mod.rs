@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `chain` | from head to head: when to change, and when a write is saved |
 //! | `head` | one head and its three backups |
-//! | `patience` | how long to wait for a backup that is later than the others |
+//! | `hedging` | how long to wait for a backup that is later than the others |
 //! | `fence` | making sure that recovery cannot take an earlier head for the end |
 //! | `lease` | until when the master may answer |
 //! | `placement` | choosing backups |
@@ -16,9 +16,10 @@ mod chain;
 mod copying;
 mod fence;
 mod head;
+mod hedging;
 mod inventory;
 mod lease;
-mod patience;
+
 mod placement;
 mod racks;
 mod segments;

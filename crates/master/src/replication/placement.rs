@@ -8,7 +8,7 @@ use scatterback_protocol::copies::BackupId;
 use scatterback_protocol::map::{ClusterMap, Duty, Member, Profile};
 use scatterback_protocol::probes::Probes;
 use scatterback_protocol::{COPIES, LogId, NodeId, Penalties, Retry, Time, Timing};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 pub struct Placement {
     me: Profile,
@@ -23,9 +23,9 @@ pub struct Placement {
     /// What the best three of them would give.
     least_crowding: usize,
     standard: Standard,
-    /// Backups that have told this master of a nearly full disk, and until when that is believed.
-    /// The map says so too, but later, and not at all without a coordinator.
-    disk_low: BTreeMap<LogId, Time>,
+    /// Backups that have told this master of a nearly full disk. The map says so too, but later,
+    /// and not at all without a coordinator.
+    disk_low: Penalties<LogId>,
     /// Backups that have lately failed this master.
     failed: Penalties<BackupId>,
     /// Machines that have lately been slow, and are chosen only if there is no other.
@@ -62,7 +62,7 @@ impl Placement {
             has_choice: false,
             least_crowding: 0,
             standard: Standard::Staying,
-            disk_low: BTreeMap::new(),
+            disk_low: Penalties::default(),
             failed: Penalties::default(),
             slow: Penalties::default(),
             unreached: Unreached::default(),
@@ -135,19 +135,17 @@ impl Placement {
     }
 
     pub fn note_disk_low(&mut self, backup: BackupId, turn: &Turn) {
-        let until = turn.now + self.timing.avoid_full_disk();
-        if self.disk_low.insert(backup.incarnation, until).is_none() {
+        let is_news = !self.disk_low.contains(&backup.incarnation);
+        let have_ended = self.disk_low.expire(turn.now);
+        self.disk_low
+            .penalize(backup.incarnation, turn.now, self.timing.avoid_full_disk());
+        if is_news || have_ended {
             self.follow_map(turn.map);
         }
     }
 
     pub fn forget_disk_low(&mut self, turn: &Turn) {
-        if self
-            .disk_low
-            .extract_if(.., |_, until| turn.now >= *until)
-            .count()
-            > 0
-        {
+        if self.disk_low.expire(turn.now) {
             self.follow_map(turn.map);
         }
     }
@@ -171,7 +169,7 @@ impl Placement {
         self.failed
             .penalize(backup, now, self.timing.avoid_failed());
         self.unreached
-            .note_failure(backup.node, now, now + self.timing.avoid_slow());
+            .note_failure(backup.node, now, self.timing.avoid_slow());
     }
 
     pub fn note_answer(&mut self, backup: BackupId, map: &ClusterMap) {
@@ -262,7 +260,7 @@ impl Placement {
     }
 
     fn meets(&self, standard: Standard, member: &Member) -> bool {
-        let has_room = !member.is_disk_low && !self.disk_low.contains_key(&member.log);
+        let has_room = !member.is_disk_low && !self.disk_low.contains(&member.log);
         match standard {
             Standard::Staying => member.duty == Duty::Full && has_room,
             Standard::HasRoom => member.duty != Duty::Draining && has_room,

@@ -7,8 +7,9 @@
 
 use scatterback_protocol::copies::BackupId;
 use scatterback_protocol::map::{ClusterMap, Profile};
-use scatterback_protocol::{COPIES, NodeId, Time};
-use std::collections::{BTreeMap, BTreeSet};
+use scatterback_protocol::{COPIES, NodeId, Penalties, Time};
+use std::collections::BTreeSet;
+use std::time::Duration;
 
 /// When this many of a rack's nodes have failed a master in a row, the rack may be out of reach.
 const FAILURES_IN_A_ROW: usize = 2;
@@ -24,7 +25,7 @@ pub struct Racks<'a> {
 /// With four racks each head needs all of them. A master that is cut off from one would otherwise
 /// try that rack's nodes one after another, and save no write meanwhile.
 #[derive(Default)]
-pub struct Unreached(BTreeMap<NodeId, Time>);
+pub struct Unreached(Penalties<NodeId>);
 
 impl<'a> Racks<'a> {
     pub fn of(master: &'a Profile, backups: &[BackupId], map: &'a ClusterMap) -> Racks<'a> {
@@ -91,19 +92,18 @@ pub fn least_crowding<'a>(
 }
 
 impl Unreached {
-    pub fn note_failure(&mut self, node: NodeId, now: Time, until: Time) {
-        self.0.retain(|_, until| now < *until);
-        self.0.insert(node, until);
+    pub fn note_failure(&mut self, node: NodeId, now: Time, remembered: Duration) {
+        self.0.penalize(node, now, remembered);
     }
 
     pub fn note_answer(&mut self, node: NodeId, map: &ClusterMap) {
         self.0
-            .retain(|&failed, _| rack_of(failed, map) != rack_of(node, map));
+            .forgive_all(|&failed| rack_of(failed, map) == rack_of(node, map));
     }
 
     pub fn racks<'a>(&self, map: &'a ClusterMap, now: Time) -> Vec<&'a str> {
-        let recent = self.0.iter().filter(|(_, until)| now < **until);
-        let mut racks: Vec<&str> = recent.filter_map(|(&node, _)| rack_of(node, map)).collect();
+        let recent = self.0.avoided(now);
+        let mut racks: Vec<&str> = recent.filter_map(|&node| rack_of(node, map)).collect();
         racks.sort_unstable();
         let failures = racks.chunk_by(|one, next| one == next);
         let unreached = failures.filter(|failures| failures.len() >= FAILURES_IN_A_ROW);

@@ -13,7 +13,7 @@ use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::message::Message;
 use scatterback_protocol::takeover::Ticket;
 use scatterback_protocol::{
-    Addr, AssignmentId, Average, Backoff, COPIES, LogId, Seq, Slot, Time, Timing,
+    Addr, AssignmentId, Average, Backoff, COPIES, LogId, Retry, Seq, Slot, Time, Timing,
 };
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -105,8 +105,7 @@ struct Asking {
     lookup: Lookup,
     epoch: AssignmentId,
     first_sent: Time,
-    repeat_at: Time,
-    attempts: usize,
+    retry: Retry,
 }
 
 #[derive(Default)]
@@ -281,7 +280,7 @@ impl Lookups {
             ended += 1;
         }
         let is_unfinished = !self.runnable.is_empty() && self.asking.len() < QUESTIONS_MAX;
-        let repeats = self.asking.values().map(|asking| asking.repeat_at);
+        let repeats = self.asking.values().map(|asking| asking.retry.due());
         let deadline = repeats.chain(is_unfinished.then_some(now)).min();
         (ended, deadline.unwrap_or(Time::NEVER))
     }
@@ -294,26 +293,26 @@ impl Lookups {
         };
         Mark::KeyFetchedOnDemand.hit();
         out.send(question.to, question.message);
+        let mut retry = Retry::default();
+        retry.fire(now, self.backoff(question.likely_time));
         let asking = Asking {
             lookup,
             epoch: question.epoch,
             first_sent: now,
-            repeat_at: now + self.timeout(question.likely_time, 0),
-            attempts: 1,
+            retry,
         };
         self.asking.insert(ticket.number, asking);
     }
 
     /// The ticket stays the same, so whichever holder answers first is believed.
     fn repeat_overdue(&mut self, sources: &impl Sources, now: Time, out: &mut Outbox) {
-        let overdue = self.asking.extract_if(.., |_, it| now >= it.repeat_at);
+        let overdue = self.asking.extract_if(.., |_, it| it.retry.is_due(now));
         for (number, mut asking) in overdue.collect::<Vec<_>>() {
             let Lookup { key, cursor, .. } = &asking.lookup;
-            match sources.question(key, *cursor, asking.attempts, self.ticket(number)) {
+            match sources.question(key, *cursor, asking.attempts(), self.ticket(number)) {
                 Some(question) if now < asking.lookup.expires => {
                     out.send(question.to, question.message);
-                    asking.repeat_at = now + self.timeout(question.likely_time, asking.attempts);
-                    asking.attempts += 1;
+                    asking.retry.fire(now, self.backoff(question.likely_time));
                     self.asking.insert(number, asking);
                 }
                 _ => self.runnable.push_back(asking.lookup),
@@ -322,10 +321,10 @@ impl Lookups {
     }
 
     /// It grows with the usual time, so that overloaded disks are not given more to do.
-    fn timeout(&self, likely_time: Duration, attempts: usize) -> Duration {
+    fn backoff(&self, likely_time: Duration) -> Backoff {
         let first = (self.usual.get().unwrap_or(likely_time) * 3).max(self.timing.lookup_hedge());
         let longest = first.clamp(self.timing.failure_timeout, self.timing.heartbeat());
-        Backoff { first, longest }.pause(attempts as u32)
+        Backoff { first, longest }
     }
 
     fn note_unavailable(&mut self, key: Key) {
@@ -348,10 +347,14 @@ impl Lookups {
 }
 
 impl Asking {
+    fn attempts(&self) -> usize {
+        self.retry.tries() as usize
+    }
+
     /// The next holder is asked at once, unless all have had their turn.
     fn fail(&mut self, now: Time) {
-        if self.attempts < COPIES {
-            self.repeat_at = now;
+        if self.attempts() < COPIES {
+            self.retry.hurry(now);
         }
     }
 }

@@ -10,7 +10,7 @@ use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::map::ClusterMap;
 use scatterback_protocol::message::ToMaster;
 use scatterback_protocol::takeover::{Cursor, MigrationChunk, MigrationPart, Pull};
-use scatterback_protocol::{Addr, AssignmentId, LogId, Seq, Slot, Time, Timing};
+use scatterback_protocol::{Addr, AssignmentId, Backoff, LogId, Retry, Seq, Slot, Time, Timing};
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -28,7 +28,7 @@ pub struct Migration {
     /// Where the next chunk begins. None when everything has come.
     next: Option<Cursor>,
     waiting: VecDeque<Bytes>,
-    ask_at: Time,
+    ask: Retry,
     /// When that chunk was first asked for, and how long the one before it took.
     first_asked: Option<Time>,
     last_trip: Duration,
@@ -46,7 +46,7 @@ impl Migration {
             highest_seq: None,
             next: Some(start_of(first_slot)),
             waiting: VecDeque::new(),
-            ask_at: Time(0),
+            ask: Retry::default(),
             first_asked: None,
             last_trip: Duration::ZERO,
             unanswered: Duration::ZERO,
@@ -85,7 +85,7 @@ impl Migration {
     pub fn take_chunk(&mut self, chunk: MigrationChunk, now: Time) {
         self.highest_seq.get_or_insert(chunk.highest_seq);
         if self.next == Some(chunk.start) {
-            (self.next, self.ask_at, self.unanswered) = (chunk.next, Time(0), Duration::ZERO);
+            (self.next, self.ask, self.unanswered) = (chunk.next, Retry::default(), Duration::ZERO);
             self.last_trip = now - self.first_asked.take().unwrap_or(now);
             self.waiting.push_back(chunk.entries);
         }
@@ -130,16 +130,18 @@ impl Migration {
         else {
             return Time::NEVER;
         };
-        if now >= self.ask_at {
-            // Each repeat brings a whole chunk, so on a slow link haste would fill the queue with
-            // repeats.
-            let waited = now - *self.first_asked.get_or_insert(now);
-            let wait =
-                (timing.renewal() + self.last_trip * 2 + waited / 2).min(timing.failure_timeout);
-            (self.ask_at, self.unanswered) = (now + wait, self.unanswered + wait);
+        // Each repeat brings a whole chunk, so on a slow link haste would fill the queue with
+        // repeats.
+        let backoff = Backoff {
+            first: timing.renewal() + self.last_trip * 2,
+            longest: timing.failure_timeout,
+        };
+        if self.ask.fire(now, backoff) {
+            self.first_asked.get_or_insert(now);
+            self.unanswered += self.ask.due() - now;
             out.send(master, pull);
         }
-        self.ask_at
+        self.ask.due()
     }
 }
 

@@ -6,7 +6,7 @@
 //! such a lag, and so doubles the next wait. The master therefore leaves a lone straggler within
 //! milliseconds, and among disks that all struggle it leaves a head only once in several seconds.
 
-use scatterback_protocol::{Addr, Average, Time, Timing};
+use scatterback_protocol::{Addr, Average, Peak, Time, Timing};
 use std::time::Duration;
 
 /// How many times longer a head waits when two of its backups are late, and again when all are.
@@ -14,7 +14,7 @@ const WEAKER_EVIDENCE: u32 = 8;
 /// Changes of head that could wait take at most one part in this many of the time.
 const CHANGING_SHARE: u32 = 20;
 
-pub struct Patience {
+pub struct Hedging {
     timing: Timing,
     /// Of the backups of earlier heads.
     lag: Peak,
@@ -27,38 +27,12 @@ pub struct Patience {
     second_slowest: Peak,
 }
 
-/// The highest of some durations, each of which fades as it ages.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Peak {
-    height: Duration,
-    at: Time,
-}
-
-impl Peak {
-    pub fn add(&mut self, sample: Duration, now: Time, timing: Timing) {
-        *self = Peak {
-            height: sample.max(self.get(now, timing)),
-            at: now,
-        };
-    }
-
-    /// It falls to a half in each half-life, in a straight line.
-    pub fn get(self, now: Time, timing: Timing) -> Duration {
-        let ages = (now - self.at).div_duration_f64(timing.lag_half_life());
-        let whole = self.height / 2u32.saturating_pow(ages as u32);
-        whole.mul_f64(1.0 - ages.fract() / 2.0)
-    }
-}
-
-impl Patience {
+impl Hedging {
     /// At first nothing is known of the disks, and no connection has been made.
-    pub fn new(timing: Timing, now: Time) -> Patience {
-        Patience {
+    pub fn new(timing: Timing, now: Time) -> Hedging {
+        Hedging {
             timing,
-            lag: Peak {
-                height: timing.hedge() * 3 / 2,
-                at: now,
-            },
+            lag: Peak::new(timing.hedge() * 3 / 2, now),
             change_time: Average::default(),
             slowest: None,
             second_slowest: Peak::default(),
@@ -67,37 +41,37 @@ impl Patience {
 
     /// For the one backup that has not confirmed what the other two have. `their_lag` is the worst
     /// that those two have shown in this head.
-    pub fn with_one_late(&self, their_lag: Duration, now: Time) -> Duration {
-        let lag = their_lag.max(self.lag.get(now, self.timing));
+    pub fn wait_for_one(&self, their_lag: Duration, now: Time) -> Duration {
+        let lag = their_lag.max(self.lag.get(now, self.timing.lag_half_life()));
         let wait = (lag * 2).max(self.change_time.or_zero());
         wait.clamp(self.timing.hedge(), self.timing.slow_disk_max())
     }
 
     /// For a backup that says itself that it is slow. That is no guess, so lags do not matter.
-    pub fn with_slow_disk(&self) -> Duration {
+    pub fn wait_for_slow_disk(&self) -> Duration {
         self.change_time.or_zero().max(self.timing.hedge())
     }
 
-    pub fn with_two_late(&self, now: Time) -> Duration {
-        let wait = self.with_one_late(Duration::ZERO, now) * WEAKER_EVIDENCE;
+    pub fn wait_for_two(&self, now: Time) -> Duration {
+        let wait = self.wait_for_one(Duration::ZERO, now) * WEAKER_EVIDENCE;
         wait.clamp(self.timing.slow_disk(), self.timing.slow_disk_max())
     }
 
     /// If all three disks are slow, the next three probably are too.
-    pub fn with_all_late(&self, now: Time) -> Duration {
-        (self.with_two_late(now) * WEAKER_EVIDENCE / 2).min(self.timing.slow_disk_max() * 2)
+    pub fn wait_for_all(&self, now: Time) -> Duration {
+        (self.wait_for_two(now) * WEAKER_EVIDENCE / 2).min(self.timing.slow_disk_max() * 2)
     }
 
     /// For an answer to a renewal. That needs no disk, but it does need a processor.
-    pub fn with_silence(&self, now: Time) -> Duration {
+    pub fn wait_for_renewal(&self, now: Time) -> Duration {
         let stall = self.timing.stall();
-        let round_trip = self.second_slowest.get(now, self.timing);
+        let round_trip = self.second_slowest.get(now, self.timing.lag_half_life());
         (self.change_time.or_zero().max(round_trip) * 2).clamp(stall, stall * WEAKER_EVIDENCE)
     }
 
     /// For the closes of the old head, before the coordinator is asked instead.
-    pub fn with_closes(&self, now: Time) -> Duration {
-        self.with_silence(now) / 2
+    pub fn wait_for_closes(&self, now: Time) -> Duration {
+        self.wait_for_renewal(now) / 2
     }
 
     /// How long a head is kept, at least, when the reason for a new one can wait.
@@ -114,18 +88,19 @@ impl Patience {
         }
         let took = took.min(stall * WEAKER_EVIDENCE / 2);
         let (slowest, peak) = self.slowest.get_or_insert((backup, Peak::default()));
-        let longest = peak.get(now, timing);
+        let longest = peak.get(now, timing.lag_half_life());
         if *slowest != backup {
-            self.second_slowest.add(took.min(longest), now, timing);
+            self.second_slowest
+                .add(took.min(longest), now, timing.lag_half_life());
         }
         if took >= longest {
             *slowest = backup;
-            peak.add(took, now, timing);
+            peak.add(took, now, timing.lag_half_life());
         }
     }
 
     pub fn note_lag(&mut self, lag: Duration, now: Time) {
-        self.lag.add(lag, now, self.timing);
+        self.lag.add(lag, now, self.timing.lag_half_life());
     }
 
     /// A head has been left because some of its backups had not confirmed a write in so long.
@@ -153,43 +128,43 @@ mod tests {
 
     #[test]
     fn a_lone_straggler_is_left_within_milliseconds() {
-        let mut patience = Patience::new(Timing::default(), Time(0));
-        patience.note_change(MS * 3);
-        assert_eq!(patience.with_one_late(MS, Time(0) + MS * 8000), MS * 5);
+        let mut hedging = Hedging::new(Timing::default(), Time(0));
+        hedging.note_change(MS * 3);
+        assert_eq!(hedging.wait_for_one(MS, Time(0) + MS * 8000), MS * 5);
     }
 
     #[test]
     fn among_erratic_or_slow_disks_it_waits_longer() {
-        let mut patience = Patience::new(Timing::default(), Time(0));
-        assert_eq!(patience.with_one_late(MS * 30, Time(0)), MS * 60);
-        (0..20).for_each(|_| patience.note_change(MS * 500));
-        assert!(patience.with_one_late(MS, Time(0)) > MS * 450);
+        let mut hedging = Hedging::new(Timing::default(), Time(0));
+        assert_eq!(hedging.wait_for_one(MS * 30, Time(0)), MS * 60);
+        (0..20).for_each(|_| hedging.note_change(MS * 500));
+        assert!(hedging.wait_for_one(MS, Time(0)) > MS * 450);
     }
 
     #[test]
     fn it_bears_silence_longer_once_two_backups_have_proven_to_be_only_slow() {
         let backup = |port| Addr::from(([127, 0, 0, 1], port));
-        let (mut patience, now) = (Patience::new(Timing::default(), Time(0)), Time(0));
-        patience.note_round_trip(backup(1), MS * 4000, now);
-        patience.note_round_trip(backup(1), MS * 3950, now);
-        assert_eq!(patience.with_silence(now), MS * 100);
-        patience.note_round_trip(backup(2), MS * 150, now);
-        assert_eq!(patience.with_silence(now), MS * 300);
-        assert_eq!(patience.with_silence(now + MS * 8000), MS * 100);
+        let (mut hedging, now) = (Hedging::new(Timing::default(), Time(0)), Time(0));
+        hedging.note_round_trip(backup(1), MS * 4000, now);
+        hedging.note_round_trip(backup(1), MS * 3950, now);
+        assert_eq!(hedging.wait_for_renewal(now), MS * 100);
+        hedging.note_round_trip(backup(2), MS * 150, now);
+        assert_eq!(hedging.wait_for_renewal(now), MS * 300);
+        assert_eq!(hedging.wait_for_renewal(now + MS * 8000), MS * 100);
     }
 
     #[test]
     fn changes_that_do_not_help_become_rare_and_are_forgotten_later() {
-        let (mut patience, mut now, mut changes) =
-            (Patience::new(Timing::default(), Time(0)), Time(0), 0);
+        let (mut hedging, mut now, mut changes) =
+            (Hedging::new(Timing::default(), Time(0)), Time(0), 0);
         while now < Time(0) + MS * 60_000 {
-            let waited = patience.with_one_late(Duration::ZERO, now);
+            let waited = hedging.wait_for_one(Duration::ZERO, now);
             now = now + waited;
-            patience.note_hedge(1, waited, now);
+            hedging.note_hedge(1, waited, now);
             changes += 1;
         }
         assert!(changes < 35, "{changes}");
         let later = now + MS * 60_000;
-        assert_eq!(patience.with_one_late(Duration::ZERO, later), MS * 5);
+        assert_eq!(hedging.wait_for_one(Duration::ZERO, later), MS * 5);
     }
 }
