@@ -5,6 +5,7 @@
 //! them promptly.
 
 use crate::direct::DirectFile;
+use crate::trash::{self, Trash};
 use crate::worker::{Results, Worker};
 use crate::{Error, clock, sys};
 use bytes::Bytes;
@@ -18,14 +19,13 @@ use std::collections::VecDeque;
 use std::collections::btree_map::{BTreeMap, Entry};
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::{Duration, Instant};
 
 const OPEN_FILES_MAX: usize = 64;
-const FREEING_STEP_BYTES: u64 = 256 << 10;
 /// A process that was just killed holds its lock until the kernel has freed its memory.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 /// More than this would keep the serving thread from its readers for longer than a round trip.
@@ -45,6 +45,7 @@ pub struct DataDir {
     /// The lock is on the folder itself, so there is no lock file to be lost, damaged or listed.
     handle: File,
     cache: Mutex<OpenFiles>,
+    trash: Trash,
     /// Until this [`Time`](scatterback_protocol::Time), a write is expected to block.
     wary_until: AtomicU64,
     /// The driver is waiting awake, so there are cores for the heads' worker to do the same.
@@ -141,6 +142,7 @@ impl DataDir {
                     return Ok(DataDir {
                         path: path.into(),
                         handle,
+                        trash: Trash::open(path).map_err(failed)?,
                         cache,
                         wary_until,
                         may_spin,
@@ -281,7 +283,7 @@ impl DataDir {
         for entry in fs::read_dir(&self.path)? {
             let entry = entry?;
             match (entry.file_name().to_str(), entry.metadata()) {
-                (Some(name), Ok(metadata)) if metadata.is_file() => {
+                (Some(name), Ok(metadata)) if metadata.is_file() && !trash::holds(name) => {
                     files.push((name.into(), metadata.len()))
                 }
                 (_, Err(error)) if error.kind() != ErrorKind::NotFound => return Err(error),
@@ -303,15 +305,11 @@ impl DataDir {
     }
 
     fn delete(&self, name: &FileName) -> io::Result<()> {
-        let path = self.path.join(&**name);
-        let file = File::options().write(true).open(&path);
-        let result = fs::remove_file(&path);
+        let result = self.trash.delete(&self.path.join(&**name));
         let mut cache = self.cache();
         cache.deletions += 1;
         let _closed_unlocked = cache.take(name);
         drop(cache);
-        // Whatever this fails to free is freed when the file is closed.
-        let _ = file.and_then(free_in_steps);
         result.or_else(|error| {
             if error.kind() == ErrorKind::NotFound {
                 Ok(())
@@ -368,20 +366,6 @@ impl OpenFiles {
     fn position(&self, name: &FileName) -> Option<usize> {
         self.files.iter().position(|(open, _)| open == name)
     }
-}
-
-/// Frees a deleted file's blocks a few at a time. A device that is told to discard megabytes at
-/// once makes every sync wait meanwhile.
-fn free_in_steps(file: File) -> io::Result<()> {
-    let metadata = file.metadata()?;
-    // An operator may have made a hard link to it.
-    if metadata.nlink() == 0 {
-        let steps = metadata.len().div_ceil(FREEING_STEP_BYTES);
-        for step in (1..steps).rev() {
-            file.set_len(step * FREEING_STEP_BYTES)?;
-        }
-    }
-    Ok(())
 }
 
 fn read(file: &File, offset: u64, length: usize) -> io::Result<Bytes> {

@@ -24,6 +24,7 @@ mod spin;
 mod stream;
 mod sys;
 pub mod tls;
+mod trash;
 pub mod watcher;
 mod worker;
 
