@@ -204,7 +204,8 @@ impl Builder {
             } else if Mutant::NoCellForTombstone.is_on() && entry.kind() == Kind::Tombstone {
                 continue;
             }
-            // Rule: every-entry-has-a-cell. Without those of tombstones, deleted keys would return.
+            // Every entry gets a cell. Without those of tombstones, deleted keys would return
+            // (rule: every-entry-has-a-cell).
             let hash = KeyHash::new(self.log, entry.slot(), entry.key());
             let place = (hash.slot.index() as u64) << BUCKET_BITS | u64::from(hash.bucket);
             self.cells

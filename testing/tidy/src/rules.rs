@@ -11,8 +11,8 @@ const RULES: &str = "docs/rules.md";
 /// A citation may list several names, and may be broken over lines. Each name has a hyphen, which
 /// tells it from prose, unless it follows a parenthesis.
 const CITATION: &str = r"(?x)
-    \( rules?: [\s/!]+ ( [a-z-]+ (?: (?: ,|\ and) [\s/!]+ [a-z]+-[a-z-]+ )* )
-  | \b rules?: [\s/!]+ ( [a-z]+-[a-z-]+ (?: (?: ,|\ and) [\s/!]+ [a-z]+-[a-z-]+ )* )";
+    \( [Rr]ules?: [\s/!]+ ( [a-z-]+ (?: (?: ,|\ and) [\s/!]+ [a-z]+-[a-z-]+ )* )
+  | \b [Rr]ules?: [\s/!]+ ( [a-z]+-[a-z-]+ (?: (?: ,|\ and) [\s/!]+ [a-z]+-[a-z-]+ )* )";
 
 pub fn check(tree: &Tree) -> Vec<String> {
     let rules = anchors(tree.text(Path::new(RULES)).expect("the rules are there"));
