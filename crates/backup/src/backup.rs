@@ -532,10 +532,10 @@ impl Backup {
             Finished::Read(Subject::Identify { key, whole }, read) => {
                 self.identify(now, key, whole, read, out)
             }
-            Finished::Read(Subject::Scrub { key, segment }, read) => {
+            Finished::Scrub(key, scrub, read) => {
                 let (catalog, directories) = (&mut self.catalog, &mut self.directories);
                 let scrubber = &mut self.scrubber;
-                if scrubber.finds_damage(now, (key, segment), read, catalog, directories) {
+                if scrubber.finds_damage(now, (key, &scrub), read, catalog, directories) {
                     self.heads.reject(key, &self.seals, out);
                     self.mark_damaged(key);
                 }

@@ -66,20 +66,12 @@ impl Directories {
         }
     }
 
-    /// Rebuilds the directory of a complete replica whose records are sound, and writes it again
-    /// unless the file has just that (rule: directories-are-scrubbed).
-    pub fn scrub(&mut self, key: Key, segment: SegmentInfo, records_start: usize, file: &[u8]) {
-        if !self.are_stored
-            || self.unwritten.contains_key(&key)
-            || Mutant::NoDirectoryScrubbing.is_on()
-        {
-            return;
-        }
-        let (records, stored) = file[records_start..].split_at(segment.length as usize);
-        let mut builder = Builder::new(key.log);
-        builder.add(records);
-        if let Some(directory) = builder.finish(segment)
-            && !stored.starts_with(directory.bytes())
+    /// Writes again a directory that the scrubber has found missing or wrong
+    /// (rule: directories-are-scrubbed).
+    pub fn rewrite(&mut self, key: Key, directory: Directory, records_start: usize) {
+        if self.are_stored
+            && !self.unwritten.contains_key(&key)
+            && !Mutant::NoDirectoryScrubbing.is_on()
         {
             Mark::DirectoryRewritten.hit();
             self.queue(key, directory, records_start);

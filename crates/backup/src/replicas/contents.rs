@@ -107,14 +107,7 @@ fn unclosed_head(
     )
 }
 
-/// Judges the whole of a file that is thought to hold this.
-pub fn still_holds(header: &Header, segment: SegmentInfo, file: &[u8]) -> bool {
-    let blocks_are_sound = Header::read_from(file).is_ok_and(|found| found == *header)
-        && !matches!(Closing::read_from(file), Err(Unread::Damaged));
-    blocks_are_sound && has_its_digest(header, file) && has_its_records(header, segment, file)
-}
-
-fn has_its_digest(header: &Header, file: &[u8]) -> bool {
+pub fn has_its_digest(header: &Header, file: &[u8]) -> bool {
     file.get(header.digest_range())
         .is_some_and(|digest| checksum(digest) == header.digest_checksum)
 }

@@ -4,5 +4,6 @@
 pub mod contents;
 pub mod copies;
 pub mod reads;
+pub mod scrub;
 pub mod scrubber;
 pub mod startup;

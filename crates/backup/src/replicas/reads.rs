@@ -2,6 +2,7 @@
 //!
 //! Reads for peers are answered from here. The bytes of all others are handed back to the backup.
 
+use super::scrub::Scrub;
 use crate::catalog::Catalog;
 use crate::journal;
 use crate::scheduler::Scheduler;
@@ -12,7 +13,6 @@ use scatterback_protocol::checksum::checksum;
 use scatterback_protocol::disk::{DiskClass, DiskLane, DiskOp, DiskResult, DiskValue, FileName};
 use scatterback_protocol::machine::Outbox;
 use scatterback_protocol::message::{Fetch, ToBackup, ToCoordinator};
-use scatterback_protocol::segment::SegmentInfo;
 use scatterback_protocol::{Addr, LogId, SegmentId, Time};
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -43,6 +43,8 @@ struct Task {
 /// What a task's bytes are for.
 enum Goal {
     Own(Subject),
+    /// A whole file, which is checked as it is read and is not kept.
+    Scrub(Key, Box<Scrub>),
     Digest {
         key: Key,
         coordinator: Addr,
@@ -59,11 +61,6 @@ enum Goal {
 pub enum Subject {
     Journal,
     Identity,
-    /// A whole file, to check that it still holds this.
-    Scrub {
-        key: Key,
-        segment: SegmentInfo,
-    },
     /// A file of which nothing is known: its blocks, or the `whole` of it if those do not tell.
     Identify {
         key: Key,
@@ -76,6 +73,7 @@ pub enum Finished {
     /// The folder's files and their lengths, unless the listing failed.
     Listing(Option<Vec<(FileName, u64)>>),
     Read(Subject, ReadResult),
+    Scrub(Key, Box<Scrub>, Result<(), ReadFailed>),
 }
 
 /// The bytes are fewer than were asked for if the file is short.
@@ -115,9 +113,10 @@ impl Reads {
     /// Reads a replica that is thought to be sound, so that it can be checked.
     pub fn scrub(&mut self, catalog: &Catalog, key: Key, class: DiskClass) {
         if let Some(stored) = catalog.get(key).filter(|stored| !stored.is_damaged())
-            && let Some(segment) = stored.replica().map(|replica| replica.segment)
+            && let Some((header, replica)) = stored.header().zip(stored.replica())
         {
-            let goal = Goal::Own(Subject::Scrub { key, segment });
+            let scrub = Scrub::new(header.clone(), replica.segment, stored.is_complete());
+            let goal = Goal::Scrub(key, scrub.into());
             self.add_unless_repeat(key, 0..stored.file_bytes(), class, goal);
         }
     }
@@ -207,7 +206,10 @@ impl Reads {
             (Lane::Listing, _) => Some(Finished::Listing(None)),
             (Lane::Reading(mut task), Some(Ok(DiskValue::Bytes(chunk)))) => {
                 task.unread.start += chunk.len();
-                task.bytes.extend_from_slice(&chunk);
+                match &mut task.goal {
+                    Goal::Scrub(_, scrub) => scrub.add(&chunk),
+                    _ => task.bytes.extend_from_slice(&chunk),
+                }
                 if task.unread.is_empty() || chunk.is_empty() {
                     return self.finish(task.goal, Ok(task.bytes), catalog, out);
                 }
@@ -229,6 +231,7 @@ impl Reads {
     ) -> Option<Finished> {
         let (key, is_sound) = match goal {
             Goal::Own(subject) => return Some(Finished::Read(subject, read)),
+            Goal::Scrub(key, scrub) => return Some(Finished::Scrub(key, scrub, read.map(drop))),
             Goal::Digest {
                 key,
                 coordinator,
@@ -278,10 +281,9 @@ impl Reads {
 
 impl Goal {
     fn repeats(&self, other: &Goal) -> bool {
-        use Goal::{Digest, Fetch, Own};
-        use Subject::Scrub;
+        use Goal::{Digest, Fetch, Scrub};
         match (self, other) {
-            (Own(Scrub { key, .. }), Own(Scrub { key: other, .. })) => key == other,
+            (Scrub(key, _), Scrub(other, _)) => key == other,
             (
                 Digest {
                     key, coordinator, ..

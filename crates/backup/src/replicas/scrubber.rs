@@ -1,14 +1,13 @@
 //! The scrubber: it has each replica read and checked in turn (rule: replicas-are-rechecked), and
 //! has files read again that the disk could not read.
 
-use super::contents::still_holds;
-use super::reads::{ReadFailed, ReadResult, Reads};
+use super::reads::{ReadFailed, Reads};
+use super::scrub::Scrub;
 use crate::catalog::Catalog;
 use crate::directories::Directories;
 use scatterback_format::replica::Key;
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::disk::DiskClass;
-use scatterback_protocol::segment::SegmentInfo;
 use scatterback_protocol::{Time, Timing};
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -62,13 +61,12 @@ impl Scrubber {
         retry_at.min(self.due(catalog))
     }
 
-    /// Checks a file that held `segment` when its read was queued. Returns whether it has to be
-    /// marked as damaged.
+    /// Acts on a scrub whose reads have ended. Returns whether its file has to be marked as damaged.
     pub fn finds_damage(
         &mut self,
         now: Time,
-        (key, segment): (Key, SegmentInfo),
-        read: ReadResult,
+        (key, scrub): (Key, &Scrub),
+        read: Result<(), ReadFailed>,
         catalog: &mut Catalog,
         directories: &mut Directories,
     ) -> bool {
@@ -79,13 +77,16 @@ impl Scrubber {
             return false;
         };
         let is_sound = match (stored.header(), read) {
-            (Some(header), Ok(file)) if still_holds(header, segment, &file) => {
-                if stored.is_complete() && replica.segment == segment {
-                    directories.scrub(key, segment, header.records_start(), &file);
+            (Some(header), Ok(())) if header == scrub.header() && scrub.is_sound() => {
+                if stored.is_complete()
+                    && replica.segment == scrub.segment()
+                    && let Some(directory) = scrub.missing_directory()
+                {
+                    directories.rewrite(key, directory, header.records_start());
                 }
                 true
             }
-            (_, Ok(_)) => {
+            (_, Ok(())) => {
                 Mark::ScrubberFoundDamage.hit();
                 false
             }
@@ -152,8 +153,10 @@ mod tests {
         assert_eq!(scrubber.poll(at(4000), 0, &catalog, &mut reads), at(8000));
         assert!(!reads.is_idle());
 
-        let (file, directories) = ((head(1), segment(b"")), &mut Directories::default());
-        assert!(scrubber.finds_damage(at(4000), file, Ok(vec![]), &mut catalog, directories));
+        let header = catalog.get(head(1)).unwrap().header().unwrap();
+        let of_empty_file = Scrub::new(header.clone(), segment(b""), false);
+        let (file, directories) = ((head(1), &of_empty_file), &mut Directories::default());
+        assert!(scrubber.finds_damage(at(4000), file, Ok(()), &mut catalog, directories));
         let next = scrubber.poll(at(4000), 0, &catalog, &mut reads);
         assert_eq!(next, at(4000) + timing.scrub_pause());
     }
