@@ -17,7 +17,7 @@ const BUSY_SHARE_MAX: f32 = 2.0 / 3.0;
 /// The kernel counts idle time in hundredths of a second.
 const IDLE_INTERVAL: Duration = Duration::from_millis(200);
 /// A node with a replication thread has its cores to itself, and of four, three may be waiting awake.
-const OWN_IDLE_SHARE_MIN: f32 = 0.1;
+const OWN_BUSY_SHARE_MAX: f32 = 0.9;
 
 /// When a busy thread may take more of the processor than its work needs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,7 +31,7 @@ pub enum Spinning {
 
 pub struct Cores {
     are_always_spare: bool,
-    idle_share_min: f32,
+    busy_share_max: f32,
     /// How many this process may use, whichever they are.
     count: f32,
     /// The processor time that its control group allows, in whole cores.
@@ -77,9 +77,9 @@ impl Cores {
     pub fn for_spinning(spinning: Spinning) -> Option<Cores> {
         (spinning != Spinning::Never).then(|| Cores {
             are_always_spare: spinning == Spinning::Always,
-            idle_share_min: match spinning {
-                Spinning::OnOwnCores => OWN_IDLE_SHARE_MIN,
-                _ => 1.0 - BUSY_SHARE_MAX,
+            busy_share_max: match spinning {
+                Spinning::OnOwnCores => OWN_BUSY_SHARE_MAX,
+                _ => BUSY_SHARE_MAX,
             },
             ..Cores::new()
         })
@@ -88,7 +88,7 @@ impl Cores {
     pub fn with(count: usize, loadavg: Option<File>) -> Cores {
         Cores {
             are_always_spare: false,
-            idle_share_min: 1.0 - BUSY_SHARE_MAX,
+            busy_share_max: BUSY_SHARE_MAX,
             count: count as f32,
             quota: usize::MAX,
             average_runnable: count as f32,
@@ -116,7 +116,7 @@ impl Cores {
     }
 
     fn computer_is_quiet(&self) -> bool {
-        self.average_runnable <= self.count * BUSY_SHARE_MAX
+        self.average_runnable <= self.count * self.busy_share_max
     }
 
     fn look_at_own_cores(&mut self, now: Time) {
@@ -137,7 +137,7 @@ impl Cores {
         let before = std::mem::replace(&mut own.ticks, ticks);
         own.were_idle = before.zip(ticks).is_some_and(|(before, after)| {
             let idle = after.idle.saturating_sub(before.idle) as f32;
-            idle > after.all.saturating_sub(before.all) as f32 * self.idle_share_min
+            idle > after.all.saturating_sub(before.all) as f32 * (1.0 - self.busy_share_max)
         });
     }
 
