@@ -5,6 +5,7 @@
 //! them promptly.
 
 use crate::direct::DirectFile;
+use crate::slicing::Slicing;
 use crate::trash::{self, Trash};
 use crate::worker::{Results, Worker};
 use crate::{Error, clock, sys};
@@ -50,6 +51,7 @@ pub struct DataDir {
     wary_until: AtomicU64,
     /// The driver is waiting awake, so there are cores for the heads' worker to do the same.
     may_spin: AtomicBool,
+    slicing: Slicing,
 }
 
 #[derive(Default)]
@@ -99,7 +101,7 @@ impl Disk {
                 let work = move |ops: Vec<_>| {
                     Input::Disk(DiskDone {
                         lane,
-                        results: folder.run(&ops),
+                        results: folder.run_on(lane, &ops),
                     })
                 };
                 entry.insert(Worker::start(
@@ -138,7 +140,7 @@ impl DataDir {
         loop {
             match handle.try_lock() {
                 Ok(()) => {
-                    let (cache, wary_until, may_spin) = Default::default();
+                    let (cache, wary_until, may_spin, slicing) = Default::default();
                     return Ok(DataDir {
                         path: path.into(),
                         handle,
@@ -146,6 +148,7 @@ impl DataDir {
                         cache,
                         wary_until,
                         may_spin,
+                        slicing,
                     });
                 }
                 Err(TryLockError::Error(error)) => return Err(failed(error)),
@@ -166,6 +169,22 @@ impl DataDir {
         });
         bytes.is_some_and(|bytes| bytes <= ON_THE_SPOT_BYTES_MAX)
             && clock::now().0 >= self.wary_until.load(Relaxed)
+    }
+
+    /// A background job that begins with a sync is a checkpoint. Copies come in chunks already.
+    fn run_on(&self, lane: DiskLane, ops: &[DiskOp]) -> Vec<DiskResult> {
+        let is_checkpoint = lane == DiskLane::Background && matches!(ops, [DiskOp::Sync(_), ..]);
+        if !(is_checkpoint && self.slicing.is_worthwhile()) {
+            return self.run(ops);
+        }
+        disk::run(ops, |op| {
+            let written = match op {
+                DiskOp::Sync(name) => self.open(name).and_then(|it| self.slicing.write_back(&it)),
+                _ => Ok(()),
+            };
+            let result = written.and_then(|()| self.apply(op));
+            result.map_err(|error| error.kind())
+        })
     }
 
     fn run(&self, ops: &[DiskOp]) -> Vec<DiskResult> {
@@ -265,6 +284,7 @@ impl DataDir {
         };
         let result = direct.write(offset, bytes, self.may_spin.load(Relaxed));
         self.cache().direct = Some((Arc::downgrade(&file), direct));
+        self.slicing.note_journal_sync();
         result.unwrap_or_else(|| {
             self.write(name, offset, bytes)?;
             file.sync_data()

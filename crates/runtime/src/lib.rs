@@ -20,6 +20,7 @@ mod network;
 mod peers;
 mod readiness;
 mod send_thread;
+mod slicing;
 mod spin;
 mod stream;
 mod sys;

@@ -97,3 +97,15 @@ pub fn start_writeback(file: &File) {
     // SAFETY: the file is open, and the call takes no pointers.
     unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE) };
 }
+
+/// Writes the dirty pages in this part of the file, and waits for them. The device's cache is not
+/// flushed.
+#[expect(unsafe_code)]
+pub fn write_back(file: &File, offset: u64, length: u64) -> io::Result<()> {
+    let flags = libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+    // SAFETY: the file is open, and the call takes no pointers.
+    match unsafe { libc::sync_file_range(file.as_raw_fd(), offset as _, length as _, flags) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
