@@ -4,8 +4,11 @@
 //! the device gets only the sectors that a record touches.
 //!
 //! A thread that sleeps through the write and the sync is woken twice, which adds half to the time
-//! of a fast disk. So where cores are spare it starts both with one of Linux's asynchronous calls,
+//! of a fast disk. So where cores are spare it starts each with one of Linux's asynchronous calls,
 //! and waits awake.
+//!
+//! One call could start both, and is a little faster still. But the kernel then does the sync on the
+//! core that takes the disk's interrupts, where it waits for milliseconds behind any busy thread.
 
 use scatterback_protocol::disk::SECTOR_BYTES;
 use std::fs::File;
@@ -31,8 +34,13 @@ pub struct DirectFile {
     context: Option<Option<AioContext>>,
 }
 
-/// The kernel's queue for asynchronous writes. Ours has at most one in it.
+/// The kernel's queue for asynchronous calls. Ours has at most one in it.
 struct AioContext(libc::c_ulong);
+
+enum Call<'a> {
+    Write { offset: u64, bytes: &'a [u8] },
+    Sync,
+}
 
 /// The kernel's `struct io_event`.
 #[repr(C)]
@@ -110,23 +118,41 @@ impl AioContext {
 
     /// Writes and syncs.
     fn write_awake(&mut self, file: &File, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        match self.call(Call::Write { offset, bytes }, file).transpose()? {
+            None => file.write_all_at(bytes, offset)?,
+            Some(length) if length < bytes.len() => return Err(ErrorKind::WriteZero.into()),
+            Some(_) => {}
+        }
+        match self.call(Call::Sync, file) {
+            None => file.sync_data(),
+            Some(result) => result.map(drop),
+        }
+    }
+
+    /// Returns the length that was written, or None if the kernel would not start the call.
+    fn call(&mut self, call: Call, file: &File) -> Option<io::Result<usize>> {
         const PWRITE: u16 = 1;
+        const FDATASYNC: u16 = 3;
         // SAFETY: all zeros is a valid `iocb`.
         let mut request: libc::iocb = unsafe { std::mem::zeroed() };
-        (request.aio_lio_opcode, request.aio_fildes) = (PWRITE, file.as_raw_fd() as u32);
-        (request.aio_buf, request.aio_nbytes) = (bytes.as_ptr() as u64, bytes.len() as u64);
-        (request.aio_offset, request.aio_rw_flags) = (offset as i64, libc::RWF_DSYNC);
+        request.aio_fildes = file.as_raw_fd() as u32;
+        match call {
+            Call::Write { offset, bytes } => {
+                (request.aio_lio_opcode, request.aio_offset) = (PWRITE, offset as i64);
+                (request.aio_buf, request.aio_nbytes) = (bytes.as_ptr() as u64, bytes.len() as u64);
+            }
+            Call::Sync => request.aio_lio_opcode = FDATASYNC,
+        }
         let (requests, began) = ([&raw mut request], Instant::now());
         // SAFETY: the kernel only reads `bytes`, and this function returns only once it is done.
         if unsafe { libc::syscall(libc::SYS_io_submit, self.0, 1usize, requests.as_ptr()) } != 1 {
-            return write_asleep(file, offset, bytes);
+            return None;
         }
         loop {
             match self.take_result(began.elapsed() > AWAKE_MAX) {
                 None => std::thread::yield_now(),
-                Some(error @ ..0) => return Err(io::Error::from_raw_os_error(-error as i32)),
-                Some(length) if length as usize == bytes.len() => return Ok(()),
-                Some(_) => return Err(ErrorKind::WriteZero.into()),
+                Some(error @ ..0) => return Some(Err(io::Error::from_raw_os_error(-error as i32))),
+                Some(length) => return Some(Ok(length as usize)),
             }
         }
     }
@@ -139,7 +165,7 @@ impl AioContext {
         let count = unsafe { libc::syscall(call, self.0, least, 1usize, &raw mut event, forever) };
         assert!(
             count >= 0 || io::Error::last_os_error().kind() == ErrorKind::Interrupted,
-            "a write that was started can be waited for"
+            "a call that was started can be waited for"
         );
         (count == 1).then_some(event.result)
     }
