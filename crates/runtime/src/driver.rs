@@ -110,6 +110,7 @@ impl<M: Machine> Driver<M> {
         Driver::with_network(machine, |registry, send_thread, _| {
             sys::raise_file_limit();
             sys::grow_file_table(registry);
+            sys::keep_freed_memory();
             let listener = Listener::bind(listen, registry, Source::PeerListener.into())?;
             let peers = Peers::new(listener, send_thread, listen.ip(), addr, timing);
             Ok(Network::Own(peers))

@@ -32,6 +32,15 @@ pub fn grow_file_table(any: impl AsFd) {
     drop(rustix::io::fcntl_dupfd_cloexec(any, FILES_EXPECTED));
 }
 
+/// Stops the heap from shrinking and growing again with every few messages, which took a fourteenth
+/// of a busy master's time in page faults. The GNU C library keeps twice as much free memory as the
+/// largest mapped block that it has seen freed. Setting that limit outright would stop it from
+/// rising further.
+pub fn keep_freed_memory() {
+    const BLOCK_BYTES: usize = 2 << 20;
+    drop(std::hint::black_box(Vec::<u8>::with_capacity(BLOCK_BYTES)));
+}
+
 /// A thread that is woken normally pushes its waker off the core. When nodes far outnumber cores, a
 /// client or coordinator that writes to many of them is pushed off at every write. So this thread,
 /// and those that it starts, wait their turn instead.
