@@ -23,6 +23,9 @@ const BYTES_PER_TURN_MAX: usize = 2 << 20;
 const READ_BYTES_MAX: usize = 64 << 10;
 /// Other clients' requests and replies get their turn between the parts of a large value.
 const WRITE_BYTES_MAX: usize = 64 << 10;
+/// So many connections get their replies ahead of what a turn has for peers and the disk.
+const FIRST_REPLIES_MAX: usize = 4;
+const FIRST_REPLY_BYTES_MAX: usize = 8 << 10;
 
 /// Clients may not use up the files that peers and the disk need.
 const FILES_RESERVED: usize = 4096;
@@ -85,22 +88,36 @@ impl Clients {
         }
     }
 
+    /// Sends a few short replies, ahead of the turn's other sends. Long ones are passed over, since
+    /// they would hold up everything else twice in each turn. Returns when the next turn is due.
+    pub fn send_first(&mut self, port: &mut dyn ClientPort) -> Time {
+        self.send_some(port, FIRST_REPLIES_MAX, FIRST_REPLY_BYTES_MAX)
+    }
+
     /// Returns when the next turn is due.
-    pub fn send(&mut self, port: &mut dyn ClientPort, connections_max: usize) -> Time {
+    pub fn send(&mut self, port: &mut dyn ClientPort) -> Time {
+        self.send_some(port, WRITES_PER_TURN_MAX, usize::MAX)
+    }
+
+    fn send_some(
+        &mut self,
+        port: &mut dyn ClientPort,
+        writes_max: usize,
+        output_bytes_max: usize,
+    ) -> Time {
         while let Some(ClientId(key)) = port.next_ready() {
             self.plan_write(key);
         }
         self.send_thread.note_waiting(self.to_write.len());
         let (mut bytes, mut poll_again) = (0, false);
-        for _ in 0..self
-            .to_write
-            .len()
-            .min(connections_max)
-            .min(WRITES_PER_TURN_MAX)
-        {
+        for _ in 0..self.to_write.len().min(writes_max) {
             let Some(key) = self.to_write.pop_front_if(|_| bytes < BYTES_PER_TURN_MAX) else {
                 break;
             };
+            if self.sockets.contains(key) && port.output(ClientId(key)).len() > output_bytes_max {
+                self.to_write.push_back(key);
+                continue;
+            }
             let sent = self.write(key, port);
             bytes += sent;
             poll_again |= sent > 0 && port.advance(ClientId(key), sent);

@@ -30,9 +30,6 @@ const EVENTS_MAX: usize = 1024;
 /// The most that one read takes. All connections share the buffer, so that an idle one needs none.
 const SCRATCH_BYTES: usize = 128 << 10;
 
-/// So many connections get their replies ahead of what a turn has for peers and the disk.
-const REPLIES_FIRST_MAX: usize = 4;
-
 /// Runs one machine, in turns.
 pub struct Driver<M> {
     machine: M,
@@ -272,7 +269,7 @@ impl<M: Machine> Driver<M> {
             self.hand_over();
             due = self.poll_machine()?;
         }
-        due = due.min(self.send_replies(usize::MAX));
+        due = due.min(self.send_replies(Clients::send));
         if let Some(peers) = self.network.peers() {
             peers.flush(Lane::Bulk, &mut self.inputs);
         }
@@ -288,16 +285,16 @@ impl<M: Machine> Driver<M> {
         let clock = clock::read();
         let mut due = self.machine.poll(clock, &mut self.outbox);
         // A reply is one send from done, while a write has two more hops to go whenever it leaves.
-        due = due.min(self.send_replies(REPLIES_FIRST_MAX));
+        due = due.min(self.send_replies(Clients::send_first));
         self.carry_out(clock.now)?;
         Ok(due)
     }
 
-    fn send_replies(&mut self, connections_max: usize) -> Time {
+    fn send_replies(&mut self, send: fn(&mut Clients, &mut dyn ClientPort) -> Time) -> Time {
         let Some((clients, port)) = &mut self.clients else {
             return Time::NEVER;
         };
-        clients.send(port(&mut self.machine), connections_max)
+        send(clients, port(&mut self.machine))
     }
 
     fn hand_over(&mut self) {
