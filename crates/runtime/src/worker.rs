@@ -19,10 +19,10 @@ pub struct Results {
 }
 
 impl<Job: Send + 'static> Worker<Job> {
-    pub fn start(
+    pub fn start<R: Into<Option<Input>>>(
         name: &str,
         results: Results,
-        mut work: impl FnMut(Job) -> Input + Send + 'static,
+        mut work: impl FnMut(Job) -> R + Send + 'static,
     ) -> io::Result<Self> {
         let (sender, jobs) = channel();
         std::thread::Builder::new()
@@ -31,7 +31,10 @@ impl<Job: Send + 'static> Worker<Job> {
                 let mut awake_for = Duration::ZERO;
                 while let Some((job, then_awake_for)) = next(&jobs, awake_for) {
                     awake_for = then_awake_for;
-                    if results.sender.send(work(job)).is_ok() {
+                    if work(job)
+                        .into()
+                        .is_some_and(|it| results.sender.send(it).is_ok())
+                    {
                         results.waker.wake().expect("an eventfd can be written");
                     }
                 }
