@@ -50,7 +50,7 @@ pub struct Heads {
 #[derive(Default)]
 struct Lane {
     /// The job that the disk has.
-    batch: VecDeque<Batch>,
+    batch: Option<Batch>,
     /// The next batch starts after this head, so that a busy one cannot crowd out the rest.
     last_served: Option<Key>,
 }
@@ -101,7 +101,7 @@ impl Heads {
     }
 
     pub fn is_writing(&self) -> bool {
-        !(self.small_writes.batch.is_empty() && self.large_writes.batch.is_empty())
+        self.small_writes.batch.is_some() || self.large_writes.batch.is_some()
     }
 
     pub fn is_in_batch(&self, key: Key) -> bool {
@@ -275,15 +275,7 @@ impl Heads {
             let is_large = || has_two_lanes && head.has_large_write(self.small_bytes);
             head.has_unwritten() && is_large() == (name == DiskLane::LargeWrites) && !other.has(key)
         };
-        let is_plain = |batch: &Batch| {
-            batch
-                .shares
-                .iter()
-                .all(|it| batch.is_journalled(it) && !it.is_new)
-        };
-        let has_room = lane.batch.len() < scatterback_protocol::disk::HEAD_JOBS_MAX
-            && lane.batch.iter().all(is_plain);
-        if !has_room || !self.open.iter().any(|(&key, it)| is_due(key, &it.head)) {
+        if lane.batch.is_some() || !self.open.iter().any(|(&key, it)| is_due(key, &it.head)) {
             return Time::NEVER;
         }
         if let Err(later) = scheduler.admit(now, DiskClass::Head) {
@@ -313,10 +305,10 @@ impl Heads {
                 batch.add_watermarks(&mut ops);
             }
         }
-        if name == DiskLane::Head && !other.batch.is_empty() {
+        if name == DiskLane::Head && other.batch.is_some() {
             Mark::SmallWritePassedLarge.hit();
         }
-        lane.batch.push_back(batch);
+        lane.batch = Some(batch);
         scheduler.start(now, DiskClass::Head, name, ops, out);
         Time::NEVER
     }
@@ -327,7 +319,7 @@ impl Heads {
             DiskLane::LargeWrites => &mut self.large_writes,
             _ => &mut self.small_writes,
         };
-        let (batch, results) = (lane.batch.pop_front().expect("it had a job"), &done.results);
+        let (batch, results) = (lane.batch.take().expect("it had a job"), &done.results);
         if let Some(record) = batch.journal_record.clone() {
             cx.journal
                 .appended(results[record].iter().all(Result::is_ok));

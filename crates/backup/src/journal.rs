@@ -137,11 +137,6 @@ impl Journal {
         }
         let mut record = vec![0; HEADER_BYTES];
         encode_into(&writes, &mut record);
-        // Records that are in flight together must not share a sector.
-        record.resize(
-            (self.offset + record.len()).next_multiple_of(SECTOR_BYTES) - self.offset,
-            0,
-        );
         if self.offset + record.len() > self.half_bytes {
             if record.len() > self.half_bytes
                 || self.wants_checkpointing() && !Mutant::ReuseDirtyJournal.is_on()

@@ -6,10 +6,6 @@ use std::sync::Arc;
 
 pub type FileName = Arc<str>;
 
-/// An experiment, to be measured only. Above 1, a watermark can reach the disk before an earlier
-/// batch's record has, which after a loss of power would look like damage.
-pub const HEAD_JOBS_MAX: usize = 1;
-
 /// The least that a device writes.
 pub const SECTOR_BYTES: usize = 512;
 

@@ -61,7 +61,7 @@ struct OpenFiles {
     /// A file that was opened while another lane deleted one may be that one, and must not be kept.
     deletions: u64,
     /// The file of the last [`DiskOp::SyncLastWrite`], and the entry of `files` that it had then.
-    direct: Vec<(Weak<File>, DirectFile)>,
+    direct: Option<(Weak<File>, DirectFile)>,
 }
 
 pub struct Disk {
@@ -69,9 +69,7 @@ pub struct Disk {
     results: Results,
     /// Started when first needed: a thousand nodes on one machine should not need four thousand
     /// threads.
-    workers: BTreeMap<(DiskLane, u64), Worker<(u64, Vec<DiskOp>)>>,
-    heads_started: u64,
-    heads_done: Arc<AtomicU64>,
+    workers: BTreeMap<DiskLane, Worker<Vec<DiskOp>>>,
 }
 
 impl Disk {
@@ -80,8 +78,6 @@ impl Disk {
             folder: Arc::new(folder),
             results,
             workers: BTreeMap::new(),
-            heads_started: 0,
-            heads_done: Arc::default(),
         }
     }
 
@@ -98,30 +94,15 @@ impl Disk {
             }));
         }
         self.folder.may_spin.store(may_spin, Relaxed);
-        let (number, is_head) = (self.heads_started, lane == DiskLane::Head);
-        self.heads_started += u64::from(is_head);
-        let index = if is_head {
-            number % disk::HEAD_JOBS_MAX as u64
-        } else {
-            0
-        };
-        let worker = match self.workers.entry((lane, index)) {
+        let worker = match self.workers.entry(lane) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
                 let folder = self.folder.clone();
-                let (done, back) = (self.heads_done.clone(), self.results.clone());
-                let work = move |(number, ops): (u64, Vec<_>)| {
-                    let results = folder.run_on(lane, &ops);
-                    // Only an unbroken prefix of the batches is reported.
-                    while is_head && done.load(std::sync::atomic::Ordering::SeqCst) != number {
-                        std::thread::yield_now();
-                    }
-                    back.sender
-                        .send(Input::Disk(DiskDone { lane, results }))
-                        .ok();
-                    done.fetch_add(u64::from(is_head), std::sync::atomic::Ordering::SeqCst);
-                    back.waker.wake().ok();
-                    None::<Input>
+                let work = move |ops: Vec<_>| {
+                    Input::Disk(DiskDone {
+                        lane,
+                        results: folder.run_on(lane, &ops),
+                    })
                 };
                 entry.insert(Worker::start(
                     &format!("disk {lane:?}"),
@@ -131,10 +112,8 @@ impl Disk {
             }
         };
         match lane {
-            DiskLane::Head if may_spin => {
-                worker.give_and_keep_awake((number, ops), NEXT_BATCH_WITHIN)
-            }
-            _ => worker.give((number, ops)),
+            DiskLane::Head if may_spin => worker.give_and_keep_awake(ops, NEXT_BATCH_WITHIN),
+            _ => worker.give(ops),
         }
         Ok(None)
     }
@@ -298,13 +277,13 @@ impl DataDir {
     /// Writes and syncs.
     fn write_through(&self, name: &FileName, offset: u64, bytes: &[u8]) -> io::Result<()> {
         // A name that has been given to another file has another entry among the open ones.
-        let (file, last) = (self.open(name)?, self.cache().direct.pop());
+        let (file, last) = (self.open(name)?, self.cache().direct.take());
         let mut direct = match last {
             Some((of, direct)) if of.as_ptr() == Arc::as_ptr(&file) => direct,
             _ => DirectFile::open(&self.path.join(&**name))?,
         };
         let result = direct.write(offset, bytes, self.may_spin.load(Relaxed));
-        self.cache().direct.push((Arc::downgrade(&file), direct));
+        self.cache().direct = Some((Arc::downgrade(&file), direct));
         self.slicing.note_journal_sync();
         result.unwrap_or_else(|| {
             self.write(name, offset, bytes)?;

@@ -19,10 +19,10 @@ pub struct Results {
 }
 
 impl<Job: Send + 'static> Worker<Job> {
-    pub fn start<R: Into<Option<Input>>>(
+    pub fn start(
         name: &str,
         results: Results,
-        mut work: impl FnMut(Job) -> R + Send + 'static,
+        mut work: impl FnMut(Job) -> Input + Send + 'static,
     ) -> io::Result<Self> {
         let (sender, jobs) = channel();
         std::thread::Builder::new()
@@ -31,10 +31,7 @@ impl<Job: Send + 'static> Worker<Job> {
                 let mut awake_for = Duration::ZERO;
                 while let Some((job, then_awake_for)) = next(&jobs, awake_for) {
                     awake_for = then_awake_for;
-                    if work(job)
-                        .into()
-                        .is_some_and(|it| results.sender.send(it).is_ok())
-                    {
+                    if results.sender.send(work(job)).is_ok() {
                         results.waker.wake().expect("an eventfd can be written");
                     }
                 }
