@@ -1,7 +1,8 @@
 //! The freeze of one master's slots, from the requests for them that were slow.
 //!
 //! - A *stretch* is a time during which some slow request was always waiting. The *outage* is the
-//!   longest stretch. It begins when its first request was due. That stands for the moment of the
+//!   longest stretch that had begun when the master was declared dead, or the longest of all if it
+//!   never was. The outage begins when its first request was due. That stands for the moment of the
 //!   fault, which nobody knows as well: a machine that loses its power writes no note of it.
 //! - Requests pile up until the slots are served again. So the *backlog* is the outage's requests
 //!   that were due by the last moment at which the most were waiting.
@@ -11,6 +12,9 @@
 
 use super::record::{Class, UnixMs, Wait};
 
+/// How far a coordinator's clock may be behind that of a record.
+const CLOCK_ERROR_MS: u64 = 200;
+
 #[derive(Debug, PartialEq)]
 pub struct Freeze {
     pub began: UnixMs,
@@ -19,8 +23,10 @@ pub struct Freeze {
 }
 
 /// The waits must be in the order in which they were due. Without any, there was no freeze.
-pub fn measure(waits: &[Wait]) -> Option<Freeze> {
-    let outage = longest_stretch(waits)?;
+pub fn measure(waits: &[Wait], declared_dead: Option<UnixMs>) -> Option<Freeze> {
+    let latest = declared_dead.map_or(UnixMs::MAX, |time| time + CLOCK_ERROR_MS);
+    let candidates = stretches(waits).take_while(|(_, waits)| waits[0].due <= latest);
+    let (_, outage) = candidates.max_by_key(|(length, _)| *length)?;
     let (began, peak) = (outage[0].due, peak(outage));
     let freeze = |class| {
         let backlog = outage.iter().filter(|it| it.due <= peak);
@@ -33,16 +39,23 @@ pub fn measure(waits: &[Wait]) -> Option<Freeze> {
     })
 }
 
-fn longest_stretch(mut waits: &[Wait]) -> Option<&[Wait]> {
-    let stretches = std::iter::from_fn(|| {
+/// The length of the longest stretch, whenever it began. Later stretches than the outage come from
+/// a replay that slows the new owners, or from slots that move back.
+pub fn longest_stretch_ms(waits: &[Wait]) -> u64 {
+    let lengths = stretches(waits).map(|(length, _)| length);
+    lengths.max().unwrap_or(0)
+}
+
+/// Each stretch's length, and its requests.
+fn stretches(mut waits: &[Wait]) -> impl Iterator<Item = (u64, &[Wait])> {
+    std::iter::from_fn(move || {
         let first = waits.first()?;
         let (mut count, mut until) = (0, first.answered);
         while let Some(next) = waits.get(count).filter(|next| next.due <= until) {
             (count, until) = (count + 1, until.max(next.answered));
         }
         Some((until - first.due, waits.split_off(..count)?))
-    });
-    Some(stretches.max_by_key(|(length, _)| *length)?.1)
+    })
 }
 
 /// The last time at which the most requests were waiting.
@@ -69,7 +82,7 @@ mod tests {
             slot: 0,
             class,
         };
-        let freeze = measure(&waits.iter().map(wait).collect::<Vec<_>>())?;
+        let freeze = measure(&waits.iter().map(wait).collect::<Vec<_>>(), Some(1350))?;
         let of = |class: Class| freeze.by_class_ms[class as usize];
         Some((freeze.began, [Recent, Cold, New].map(of)))
     }
@@ -93,7 +106,7 @@ mod tests {
             (New, 1100, 1420),
             (Cold, 1200, 1500),
             (New, 1450, 1600),
-            (Cold, 5000, 5100),
+            (Cold, 5000, 6000),
         ];
         let expected = [Some(400), Some(500), Some(420)];
         assert_eq!(freeze(&waits), Some((1000, expected)));

@@ -51,6 +51,8 @@ struct Row {
     /// From the time in the list until the first outage began, as a check on both.
     onset_ms: Option<u64>,
     freeze_ms: [Option<u64>; 6],
+    /// See [`freeze::longest_stretch_ms`].
+    longest_stretch_ms: u64,
     /// The longest wait for the victims' slots, in the freeze or after it. 0 means that none was
     /// slow, here and in the next two.
     longest_wait_ms: u64,
@@ -137,15 +139,19 @@ impl Evidence {
             };
             *longest = wait.length_ms().max(*longest);
         }
-        let freezes: Vec<_> = (by_victim.iter().map(Vec::as_slice))
-            .filter_map(freeze::measure)
-            .collect();
+        let deaths = || self.deaths.iter().filter(|it| during.contains(&it.at));
+        let mut freezes = Vec::new();
+        for (victim, waits) in fault.victims.iter().zip(&by_victim) {
+            let death = deaths().filter(|it| it.node == victim.name);
+            freezes.extend(freeze::measure(waits, death.map(|it| it.at).max()));
+            row.longest_stretch_ms = freeze::longest_stretch_ms(waits).max(row.longest_stretch_ms);
+        }
         row.onset_ms = freezes.iter().map(|it| it.began - fault.at).min();
         row.freeze_ms = Class::ALL.map(|class| {
             let of_class = freezes.iter().map(|it| it.by_class_ms[class as usize]);
             of_class.flatten().max()
         });
-        for death in self.deaths.iter().filter(|it| during.contains(&it.at)) {
+        for death in deaths() {
             if fault.victims.iter().any(|it| it.name == death.node) {
                 row.deaths += 1;
             } else {
@@ -160,7 +166,7 @@ fn csv(rows: &[Row], began: UnixMs) -> Result<String> {
     let classes = Class::NAMES.map(|name| name.replace('-', "_") + "_ms");
     let mut text = format!(
         "second,fault,nodes,slots,onset_ms,{},\
-         longest_wait_ms,other_reads_ms,other_writes_ms,deaths,false_deaths\n",
+         longest_stretch_ms,longest_wait_ms,other_reads_ms,other_writes_ms,deaths,false_deaths\n",
         classes.join(",")
     );
     let cell = |ms: Option<u64>| ms.map_or(String::new(), |ms| ms.to_string());
@@ -168,6 +174,7 @@ fn csv(rows: &[Row], began: UnixMs) -> Result<String> {
         let (second, freezes) = ((row.at - began) / 1000, row.freeze_ms.map(cell).join(","));
         write!(text, "{second},{},{},{},", row.kind, row.nodes, row.slots)?;
         write!(text, "{},{freezes},", cell(row.onset_ms))?;
+        write!(text, "{},", row.longest_stretch_ms)?;
         write!(text, "{},{},", row.longest_wait_ms, row.other_reads_ms)?;
         write!(text, "{},{},", row.other_writes_ms, row.deaths)?;
         writeln!(text, "{}", row.false_deaths)?;
@@ -270,6 +277,7 @@ mod tests {
             slots: 10,
             onset_ms: Some(20),
             freeze_ms: [None, None, Some(300), None, None, None],
+            longest_stretch_ms: 300,
             longest_wait_ms: 300,
             other_reads_ms: 60,
             other_writes_ms: 100,
