@@ -37,7 +37,7 @@ master's keys waited until its whole log had been replayed.
 
 ## Harder failures
 
-- [separate-machines.md](separate-machines.md): faults on clusters of real machines, and what limits them
+- [separate-machines.md](separate-machines.md): faults on clusters of real machines, with the freeze for each class of key
 - [repeated-faults.md](repeated-faults.md): a fault every 10 s on slow machines
 - [under-stress.md](under-stress.md): overload, a shared disk, large values, and the pace of background copies
 - [moves-under-overload.md](moves-under-overload.md): putting off rebalancing while masters are overloaded, so that reads go on

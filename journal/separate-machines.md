@@ -1,18 +1,109 @@
 # Faults on separate machines
 
 **Summary.** Most of our measurements ran on one computer, where a killed process's writes survive in the page cache and
-no packet is ever late. So we also ran clusters of 7, 10, 45, 56, 100 and 159 rented virtual machines, with one node on
-each, and killed, paused, partitioned and powered off their masters under load. **No answer was wrong, and no
-acknowledged write was lost.** From 45 machines on, the *freeze* (the time for which a dead master's keys do not answer
-promptly) was under 1 s in the median, and 1.5 s at worst. With 7 and 10 machines it missed the aim of 2 s, and with 7
-by far. These runs are from the first version, in which most keys waited for the replay of the dead master's log. The
-limit was CPU, and the largest part of that went to the machines' tunnelled network.
+no packet is ever late. So we also ran clusters of 7 to 159 rented virtual machines, with one node on each, and killed,
+paused, partitioned and powered off their masters under load. **No answer was wrong, and no acknowledged write was
+lost.** The *freeze* is the time for which a failed master's keys do not answer. [On 24 machines with 1 GB
+each](#59-faults-on-24-machines), it was **about 0.1 s after a crash and 0.46 s after any other failure of one node** in
+the median, for keys of every kind. It was 0.86 s at worst, even for the loss of a rack. After a power cut of all the
+machines, some keys waited for 23 s.
+
+The other runs are from the first version, in which most keys waited for the replay of the dead master's log. From 45
+machines on, its freeze was under 1 s in the median, and 1.5 s at worst. With 7 and 10 machines it missed the aim of 2 s,
+and with 7 by far. Its limit was CPU, and the largest part of that went to the machines' tunnelled network.
 
 One living node was declared dead, [among 159](#159-machines). **We have not tried 400 machines**, because 159 servers
 were the most that we could get. [400 nodes on 16 machines](#400-nodes-on-16-machines) gave right answers, and froze for
 0.2 to 1.4 s. [under-stress.md](under-stress.md#seven-one-core-machines) has later runs on seven machines.
 
-## The set-up
+## How a drill measures
+
+[`scatterback-bench drill`](../testing/bench/src/drill/mod.rs) sends requests through the proxies at a fixed rate,
+whether or not earlier ones have been answered. Each request has a connection to itself, so none waits behind another.
+There are six classes, and each but the first and the last has keys of its own:
+
+| class | share | the request |
+|---|---|---|
+| recent | 25% | reads a key that one of the sender's last 2,048 overwrites has saved |
+| read-only | 25% | reads a key that was loaded first and never written again, chosen with a Zipf skew of 0.99 |
+| cold | 15% | reads a key that nobody has touched since it was loaded. No such key is read twice |
+| absent | 15% | reads a key that never existed, and a different one each time |
+| new | 10% | writes a key for the first time |
+| overwrite | 10% | writes an existing key, chosen with the same skew |
+
+The drill records every request that waits for 50 ms or more. For a failed master's slots, it takes the unbroken stretch of
+such waits around the declaration of the death. Requests pile up during that stretch until the slots are served again. A class's
+**freeze** runs from the start of the stretch until the *last* request of that class in the pile has been answered
+([`freeze.rs`](../testing/bench/src/drill/freeze.rs)). The start of the stretch stands for the moment of the fault,
+because a machine that loses its power cannot note the time. For seven kills we compared the two, and the stretch began 4 to
+34 ms after the signal. If no request of a class waited 50 ms, that fault has no figure for the class, so the medians
+after kills are a little too high.
+
+At first the drill took the longest stretch until the next fault. After two of the first three kills, that was a later run of
+shorter waits, which says nothing about the freeze. The rows still have that figure, as `longest_stretch_ms`.
+Its worst value after a kill was 328 ms.
+
+## 59 faults on 24 machines
+
+This is one run of 27 minutes at 37dd3f0. [The data file](data/separate-machines-24.csv) has a row for each fault.
+
+- **The machines.** 24 nodes had two cores each, in six racks. Five more machines ran etcd, and three of those a
+  coordinator. Three machines each ran a proxy and the drill. A round trip took 1.0 and 1.5 ms to the two nodes that we
+  timed, and one TCP stream carried 231 and 76 MB/s. The network was tunnelled, at the cost of the machines' own cores, and
+  the host at times withheld about 40% of the processor time of three nodes.
+- **The settings.** `scatterback generate` made every host's files from one description, as in
+  [operations.md](../docs/operations.md#setting-up), with TLS, a password, `memory = "2GiB"`, `disk-rate = "100MB"` and the
+  default `failure-timeout`. Each host's own `install` script put them in place. We did not use `fleet`, and a loop stood in for systemd.
+- **The load.** Each master had 1 GB of keys and values, and the dead logs had 1.0 to 1.3 GB. The drill sent 9,000 timed
+  requests a second, and about 4,000 more for its checks. The median read took 2.3 ms, and the median write 6.5 ms.
+- **The pace.** Single faults came 18 s apart, and each node was back after 2 to 8 s. A recovery took 34 s to make its
+  new copies, so most faults met a cluster that was still healing from the last.
+
+The figures are milliseconds: the median, and then the worst. Of an even number, the median is the worse of the middle two. The
+last two columns are the longest waits for other masters' keys until the next fault, where 0 means under 50.
+
+| fault | times | recent | read-only | cold | absent | new | overwrite | other reads | other writes |
+|---|---|---|---|---|---|---|---|---|---|
+| a node is killed | 16 | 99, 167 | 104, 169 | 100, 173 | 96, 172 | 105, 151 | 103, 176 | 63, 186 | 103, 152 |
+| its machine loses power | 7 | 444, 476 | 455, 492 | 455, 491 | 447, 481 | 459, 491 | 459, 491 | 71, 500 | 121, 417 |
+| it is paused | 8 | 447, 480 | 461, 494 | 456, 497 | 454, 494 | 451, 487 | 458, 494 | 67, 112 | 98, 349 |
+| it is cut off | 5 | 437, 457 | 446, 461 | 437, 486 | 428, 484 | 445, 452 | 445, 466 | 90, 94 | 126, 149 |
+| it cannot send | 2 | 450, 450 | 477, 477 | 468, 468 | 461, 461 | 489, 489 | 466, 466 | 53, 53 | 108, 108 |
+| it cannot receive | 3 | 653, 724 | 698, 757 | 714, 767 | 714, 767 | 698, 729 | 698, 732 | 82, 84 | 98, 117 |
+| its disk falls to 20 operations a second | 4 | none | 50 | none | none | none | none | 64, 67 | 74, 137 |
+| two are killed at once | 3 | 122, 142 | 160, 161 | 129, 154 | 129, 152 | 122, 154 | 132, 147 | 73, 86 | 96, 116 |
+| two are cut off at once | 2 | 558, 558 | 557, 557 | 556, 556 | 557, 557 | 565, 565 | 561, 561 | 130, 130 | 171, 171 |
+| two lose power, 1 s apart | 2 | 507, 507 | 515, 515 | 515, 515 | 507, 507 | 511, 511 | 504, 504 | 95, 95 | 118, 118 |
+| a node is cut off with the machine of the active coordinator | 1 | 835 | 863 | 863 | 847 | 841 | 852 | 97 | 111 |
+| a rack of four is cut off | 1 | 524 | 546 | 546 | 544 | 535 | 535 | 92 | 133 |
+| a rack loses power, with the active coordinator and etcd's leader | 1 | 623 | 637 | 637 | 626 | 667 | 646 | 189 | 354 |
+| the machines of the active coordinator and of etcd's leader are destroyed | 1 | none | none | none | none | none | none | 0 | 0 |
+| a node is then killed | 1 | none | 104 | 100 | none | none | none | 105 | 107 |
+| a node then loses power | 1 | 481 | 497 | 491 | 491 | 539 | 509 | 0 | 100 |
+| all machines lose power | 1 | 16471 | 23102 | 23102 | 21253 | 19664 | 21237 |  |  |
+
+The aim was 300 ms after a kill and 700 ms after silence in the median, and 2 s at worst for one or two failures. Over
+the 25 faults from the power cut to the node that cannot receive, the classes' medians were 447 to 461 ms.
+
+**No living node was declared dead** except those that we had paused or cut off. Every one of the 14.8 million timed answers was checked, and
+23.8 million keys were read back at the end. A history of 998,795 saved writes, sent straight to the nodes, was
+linearizable. So were 287,073 operations through a proxy, which also gave 3.6 million pipelined replies exactly as foreseen.
+Nothing needed an operator, except the two destroyed machines. We gave their replacements the same addresses and
+installed them as the manual says. Twelve seconds after the second had started, `status` showed five members again.
+
+These results are worse than the rest:
+
+- **A node that can send but not receive** misses the aim by a little, for cold and absent keys. Its freeze is about 250 ms longer than
+  that of a silent node. It is declared dead as soon, but its backups still hear from it and renew its lease, which the new
+  owners then have to wait out.
+- **After the power cut of everything, keys were slow to answer.** The machines were off for about 6 s. A second later every log's end had
+  been proven, but the new owners then took 3.6 to 14.7 s before they could answer for any key, where one death takes 0.06 s. We
+  have not found out why. All was in memory after 31 s, and had its new copies after about 140 s. Until then the fullest disk had to hold 6.9 GB.
+- **Slots that are moving when a fault comes can wait too.** Once, slots were on their way from the failed node back to one
+  that had just restarted, and froze with the rest. A second later, reads of slots that were moving between two
+  living nodes waited 500 ms, which was the longest wait for other keys.
+
+## The set-up of the earlier runs
 
 The clusters had etcd, TLS on every port, a password, `--durability disk` and the default `--failure-timeout` of 350 ms.
 A power cut on these machines drops all unsynced writes.
