@@ -231,7 +231,6 @@ impl DeadLogs {
         }
         self.lookups
             .retain(|task| !matches!(task.goal, Lookup::Block((of, _), _) if of == name));
-        self.replay.hurry(|task| task.goal.0 == name);
     }
 
     /// Keeps a directory, and answers the requests that waited for it.
@@ -294,8 +293,15 @@ impl DeadLogs {
         if let Some((segment, _)) = self.segments.get(name, now) {
             let segment = segment.clone();
             self.answer_from_segment(name, segment, vec![request], now, out);
-        } else if enlist(self.for_segment.entry(name).or_default(), request) {
+            return;
+        }
+        let is_awaited = !matches!(request.read.part, ReadPart::Entries(_));
+        if enlist(self.for_segment.entry(name).or_default(), request) {
             self.replay.add(place.file, range, (name, Scan::default()));
+        }
+        // Clients wait for directories and blocks, but not for the replay.
+        if is_awaited && !self.replay.is_hurried(|task| task.goal.0 == name) {
+            self.replay.hurry(|task| task.goal.0 == name);
         }
     }
 

@@ -271,7 +271,7 @@ impl DeadLog {
         self.chunks.set_bytes(position, answer.entry_bytes as usize);
         self.segments[position].responsive = Some(backup);
         self.set_stage(position, Stage::Listed(runs));
-        self.pace.directory_came(now);
+        self.pace.directory_came(answer.entry_bytes, now);
     }
 
     /// Without `has_room` the chunk is dropped, and asked for again later, unless the others are

@@ -7,9 +7,14 @@
 //! end with this master's queue, since the other recovery masters use the same disks.
 
 use scatterback_protocol::{Time, Timing};
+use std::time::Duration;
 
 /// So many unsaved bytes are more than one trip to the backups' disks takes.
 const QUEUED_BYTES_MIN: usize = 512 << 10;
+
+/// Directories that are late are waited for as long as the replay would take at this many bytes a
+/// second. A long replay loses little by that, and would hold them up for long once it had begun.
+const WAITING_RATE: f64 = 500e6;
 
 pub struct Pace {
     timing: Timing,
@@ -17,6 +22,8 @@ pub struct Pace {
     directories_until: Time,
     /// Until then, the dead master may be answering.
     fence: Time,
+    /// What the replay has to fetch of the segments whose directories have come.
+    listed_bytes: u64,
     writes_have_queued: bool,
 }
 
@@ -26,6 +33,7 @@ impl Pace {
             timing,
             directories_until: now + timing.failure_timeout,
             fence: Time::NEVER,
+            listed_bytes: 0,
             writes_have_queued: false,
         }
     }
@@ -38,9 +46,12 @@ impl Pace {
         self.writes_have_queued |= bytes >= QUEUED_BYTES_MIN;
     }
 
-    pub fn directory_came(&mut self, now: Time) {
+    /// `entry_bytes` is what the directory's segment has for this master.
+    pub fn directory_came(&mut self, entry_bytes: u32, now: Time) {
+        self.listed_bytes += u64::from(entry_bytes);
         if now < self.directories_until {
-            self.directories_until = now + self.timing.directories_stalled();
+            let in_proportion = Duration::from_secs_f64(self.listed_bytes as f64 / WAITING_RATE);
+            self.directories_until = now + self.timing.directories_stalled().max(in_proportion);
         }
     }
 
@@ -65,14 +76,22 @@ impl Pace {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use std::time::Duration;
+
+    #[test]
+    fn a_long_replay_waits_longer_for_the_last_directories() {
+        let at = |ms| Time(0) + Duration::from_millis(ms);
+        let mut pace = Pace::new(at(0), Timing::default());
+        pace.directory_came(1_000_000_000, at(10));
+        assert_eq!(pace.pause_ends(false, at(500)), Some(at(2010)));
+        assert_eq!(pace.pause_ends(true, at(600)), None);
+    }
 
     #[test]
     fn the_replay_uses_the_wait_for_the_lease_and_pauses_after_it() {
         let at = |ms| Time(0) + Duration::from_millis(ms);
         let mut pace = Pace::new(at(0), Timing::default());
         pace.fence_at(at(250));
-        pace.directory_came(at(10));
+        pace.directory_came(1000, at(10));
         assert_eq!(pace.pause_ends(false, at(10)), Some(at(110)));
         assert_eq!(pace.pause_ends(true, at(20)), None);
         assert_eq!(pace.pause_ends(true, at(250)), Some(at(400)));
