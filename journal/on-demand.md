@@ -34,7 +34,8 @@ We built only the last. The others were ruled out by arithmetic.
 A directory holds 20 bits of each key's hash and the number of its 4 KiB block, sorted by slot
 ([`directory.rs`](../crates/format/src/directory.rs)). It never leaves a key out, so it can prove that a key is absent.
 Backups build directories as appends arrive, so a master that is not recovering spends no memory and no time on them.
-Directories are never synced, because a missing or damaged one is rebuilt from its segment.
+Nothing waits for a directory to be synced, because a missing or damaged one is rebuilt from its segment
+([what that costs after a power cut](after-a-power-cut.md)).
 
 **The new owner now pulls the data.** Before, the coordinator ordered each backup to read each segment, and had to guess
 which chunks were lost on their way. That was thousands of decisions in its one thread. Now it sends one *manifest*,

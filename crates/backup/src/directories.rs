@@ -1,8 +1,8 @@
 //! Key directories, from a replica's first bytes until the directory is written behind them.
 //!
 //! A directory is built as appends and copies arrive. That of an open head stays in memory, because
-//! every look-up in its log needs it. Directories are never synced: one that is missing or damaged
-//! is rebuilt from its segment, which costs only time.
+//! every look-up in its log needs it. Nothing waits for a directory to be synced: one that is
+//! missing or damaged is rebuilt from its segment, which costs only time.
 
 use scatterback_format::directory::{Builder, Directory};
 use scatterback_format::replica::Key;

@@ -28,6 +28,10 @@ use scatterback_protocol::{Time, Timing};
 use space::Space;
 use std::ops::Range;
 
+/// The directory of a file this large is synced. After a power cut, clients would otherwise wait
+/// for all recent segments to be read whole. A smaller file is not worth another sync.
+const DIRECTORY_SYNCED_FROM_BYTES: usize = 1 << 20;
+
 pub struct Housekeeping {
     durability: Durability,
     timing: Timing,
@@ -166,6 +170,9 @@ impl Housekeeping {
                 Chore::WriteDirectories => {
                     for (key, file_bytes) in cx.directories.written() {
                         cx.catalog.grow(key, file_bytes);
+                        if file_bytes >= DIRECTORY_SYNCED_FROM_BYTES {
+                            cx.checkpoints.request(key);
+                        }
                     }
                 }
             }
