@@ -26,6 +26,7 @@ master's keys waited until its whole log had been replayed.
 
 - [freeze.md](freeze.md): how long a crash makes keys wait, and what each step takes
 - [on-demand.md](on-demand.md): answering any key from the backups' disks while the replay goes on
+- [after-a-power-cut.md](after-a-power-cut.md): why keys took seconds to answer after every machine lost power
 - [watcher.md](watcher.md): proving that a process has exited, so that nobody waits for its lease
 - [core-protocol.md](core-protocol.md): where the protocol departs from RAMCloud's, and why
 - [replay.md](replay.md): how fast a master replays its share of a dead one's log
@@ -67,6 +68,8 @@ master's keys waited until its whole log had been replayed.
 - [large-hashes.md](large-hashes.md) (replaced): hashes as whole values or in pages, before that tree
 - [damaged-memory.md](damaged-memory.md): why a master that finds a flipped bit stops
 - [head-journal.md](head-journal.md): one sync for all of a backup's open segments
+- [bursts-of-writes.md](bursts-of-writes.md): keeping small writes quick beside large ones, and leaving slow disks early
+- [deleting-slowly.md](deleting-slowly.md): why deleting replicas slowed every write, and copying them did not
 - [full-disks.md](full-disks.md): making a full disk cost writes, and never reads
 
 ## Clients
