@@ -76,6 +76,16 @@ backup then holds up the whole replay, though not the answers to single keys. We
 whose memory will be left with less room than the replay has brought. The test is
 `a_slot_that_fits_is_replayed_although_its_deleted_values_come_first`.
 
+A sweep of 36,000 seeds on 469a75e found yet another, in seed 50004460. A slot that filled its master had four sources. The
+newer source goes first only when memory is short, and the owner judged that by the manifests that it had. The manifest of
+the log with the deletions came 290 ms after the oldest log's. By then all of the oldest log was in memory, and the newer
+one stopped at 127,154 bytes, before its tombstones.
+
+An older log's replay now waits until the manifests of the slots' newer sources have come, unless the coordinator has said that
+such a log is incomplete. Those slots are frozen for that time anyway. Other slots of the older log answer on demand meanwhile,
+since key directories are loaded regardless, but their replay starts that much later. The seed passes on 469a75e with this
+change alone, under the same faults. The test is `a_slot_that_fits_is_replayed_although_its_newer_source_is_found_late`.
+
 ## The coordinator was flooded with complaints
 
 An owner that was a little too full complained about every range of slots that it was taking over, and each complaint

@@ -188,6 +188,8 @@ listed_enum! {
         ShedOwnWrites,
         /// A slot's sources are replayed all at once, however short memory is.
         OlderSourcesNeverWait,
+        /// An older source is replayed while the size of a newer one is still unknown.
+        LateManifestIsNotAwaited,
         /// A dead log's segments are replayed as they come, however short memory is.
         OlderSegmentsNeverWait,
         /// Slots are rebalanced however slowly their masters' writes are saved.

@@ -180,9 +180,9 @@ impl Takeover {
         }
     }
 
-    /// The dead logs that come before a source which is still being replayed, and can be.
-    pub fn overtaken(&self, logs: &DeadLogs) -> impl Iterator<Item = Ticket> {
-        let newest = self.sources.iter().rposition(|it| it.is_coming(logs));
+    /// The dead logs that come before a source of which `goes_first` holds.
+    pub fn overtaken(&self, goes_first: impl Fn(&Source) -> bool) -> impl Iterator<Item = Ticket> {
+        let newest = self.sources.iter().rposition(goes_first);
         let older = &self.sources[..newest.unwrap_or(0)];
         older.iter().filter_map(Source::ticket)
     }
@@ -342,6 +342,16 @@ impl Source {
             SourceState::Dead(ticket) => logs[ticket].loss().is_none(),
             SourceState::Unknown | SourceState::Replayed => false,
         }
+    }
+
+    /// Its master is dead, and nothing is known to keep the manifest from coming.
+    pub fn awaits_manifest(&self) -> bool {
+        let lacks_manifest = match &self.state {
+            SourceState::Unknown => true,
+            SourceState::Live(migration) => !migration.is_alive(),
+            SourceState::Dead(_) | SourceState::Replayed => false,
+        };
+        lacks_manifest && self.blocked.is_none()
     }
 
     pub fn ticket(&self) -> Option<Ticket> {

@@ -416,17 +416,20 @@ impl Takeovers {
 
     /// An older source has values that a newer one replaces or deletes, and on the way the slots
     /// could outgrow a memory that they fit in. So if memory is short, the newer is replayed first.
+    /// Whether it is short is not known until the newer one's manifest has come.
     fn deferred_logs(&self, log: &Log) -> BTreeSet<Ticket> {
-        if log.has_room_for_all_replays() || Mutant::OlderSourcesNeverWait.is_on() {
-            return BTreeSet::new();
-        }
+        let is_short = !log.has_room_for_all_replays() && !Mutant::OlderSourcesNeverWait.is_on();
+        let is_awaited =
+            |source: &Source| source.awaits_manifest() && !Mutant::LateManifestIsNotAwaited.is_on();
+        let goes_first =
+            |source: &Source| is_awaited(source) || is_short && source.is_coming(&self.dead_logs);
         let takeovers = self.assignments.values();
-        let overtaken = takeovers.flat_map(|it| it.overtaken(&self.dead_logs));
+        let overtaken = takeovers.flat_map(|it| it.overtaken(goes_first));
         let mut deferred: BTreeSet<Ticket> = overtaken.collect();
         // Two logs may each be the newer one for some slots.
         let mut sources = self.assignments.values().flat_map(Takeover::sources);
         let goes_ahead = |source: &Source| {
-            source.is_coming(&self.dead_logs)
+            (is_awaited(source) || source.is_coming(&self.dead_logs))
                 && source.ticket().is_none_or(|it| !deferred.contains(&it))
         };
         if !sources.any(goes_ahead) {

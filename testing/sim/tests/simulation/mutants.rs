@@ -101,6 +101,9 @@ fn script(mutant: Mutant) -> Option<Script> {
                 crate::overload::slots_are_due_to_move,
             ));
         }
+        LateManifestIsNotAwaited => {
+            return Some((room::one_small_slot, room::newer_manifest_is_late));
+        }
         OlderSourcesNeverWait => {
             return Some((
                 room::one_small_slot,

@@ -12,6 +12,7 @@ use scatterback_sim::world::Id;
 use scatterback_sim::world::network::Fate;
 use scatterback_sim::{Promise, Setup, World};
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 /// Each slot has enough keys to fill most of a master.
 fn few_slots(absorb: usize, seed: u64) -> Setup {
@@ -304,6 +305,11 @@ fn a_slot_that_fits_is_replayed_although_its_two_sources_together_do_not() {
 }
 
 pub fn slot_is_refilled_between_two_deaths(world: &mut World) {
+    refill_between_two_deaths(world, Duration::ZERO);
+}
+
+/// The second dead log's manifest is lost for the time `lateness`.
+fn refill_between_two_deaths(world: &mut World, lateness: Duration) {
     let cold = world.keys(|key| key.kind == KeyKind::Cold);
     let (first, second) = cold.split_at(cold.len() / 2);
     world.obstruct(Fate::Lost, FOREVER, |packet| {
@@ -317,8 +323,15 @@ pub fn slot_is_refilled_between_two_deaths(world: &mut World) {
     world.run_for(SECOND * 3);
     shrink(world, first.iter().copied());
     second.iter().for_each(|&key| assert!(grow(world, key)));
-    world.kill(master_of(world, cold[0]));
-    let complaint = world.run_until_sent(SECOND * 3, |packet| {
+    let newer = world.subject_of(cold[0]);
+    if !lateness.is_zero() {
+        world.obstruct(Fate::Lost, lateness, move |packet| {
+            matches!(packet.message, Message::Master(ToMaster::Manifest { source, .. })
+                if source == newer.log)
+        });
+    }
+    world.kill(newer.master);
+    let complaint = world.run_until_sent(lateness + SECOND * 3, |packet| {
         matches!(
             packet.message,
             Message::Coordinator(ToCoordinator::CannotReplay { .. })
@@ -329,6 +342,17 @@ pub fn slot_is_refilled_between_two_deaths(world: &mut World) {
     }
     world.heal_network();
     shrink(world, second.iter().copied());
+}
+
+#[test]
+fn a_slot_that_fits_is_replayed_although_its_newer_source_is_found_late() {
+    play_with(one_small_slot, newer_manifest_is_late);
+}
+
+/// One slot fills its master. Under its next owner, new values take the room of deleted ones. The
+/// third owner learns of the first log long before it learns of the second.
+pub fn newer_manifest_is_late(world: &mut World) {
+    refill_between_two_deaths(world, SECOND * 2);
 }
 
 #[test]
