@@ -145,6 +145,11 @@ in place.
   that takes up to 2.4 s. The log was then incomplete with or without the mutant, and its keys were not judged. Our
   first guess, bad luck with the random draws, was wrong: six times as many power cuts caught nothing. The script now
   waits four heartbeats, and in every other run the disks keep nothing unsynced.
+- It demanded that each node of a full cluster of 12 can be filled to 75% (seed 50108353 on 469a75e). But the emptiest
+  node [keeps room for another master's three largest slots](whole-slots.md), and with the balancer's margin its share
+  came to 74.0%. The cluster as a whole was 87% full, and at its limit. Now two nodes at most may be below the floor, and
+  only if those slots would fill them to 85%. A new check demands 82% of the whole cluster, where 75% had been implied.
+  Of 777 such clusters in which the limit stopped the filling, the emptiest was 84% full.
 
 ## The history checker
 
@@ -176,8 +181,9 @@ These later sweeps ran on about 100 cores, in ten minutes each.
 | 4746727 | 200,000 | **3**, all from [a close that a restart undid](head-journal.md#a-restart-could-undo-a-close) | 17: a lost rack that was taken for an outage (b92ca56), full memory, and ends that could not be proven |
 | 1b5d1a9 | 96,000 | none | 8, of the same kinds |
 | 8b5a952 | 204,000 | none | 1 |
+| 469a75e | 36,000 | none | 2: [a late manifest](full-memory.md#slots-that-fitted-and-were-never-replayed), and [a wrong demand](#where-the-simulator-itself-was-wrong) |
 
-The last failure is seed 3002680. One slot nearly filled a node, and its replay ran out of memory because deleted values
+The failure on 8b5a952 is seed 3002680. One slot nearly filled a node, and its replay ran out of memory because deleted values
 arrived before their tombstones. That [has been fixed since](full-memory.md#slots-that-fitted-and-were-never-replayed).
 
 Some of the unproven ends were the first excused case above, reached through a bit that was flipped before the head was

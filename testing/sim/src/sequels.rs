@@ -9,6 +9,8 @@ use crate::nemesis::Nemesis;
 use crate::run::add_clients;
 use crate::setup::{FULL_NODES, Setup};
 use crate::world::World;
+use scatterback_log::Usage;
+use scatterback_protocol::room::SLOTS_REPORTED;
 use scatterback_protocol::slot::SLOT_COUNT;
 use scatterback_protocol::{COPIES, Slot};
 use std::ops::{RangeFrom, RangeInclusive};
@@ -22,6 +24,8 @@ const FULL_PERCENT: RangeInclusive<u64> = 85..=90;
 /// With fewer nodes and larger slots, the limit on growth may stop the filling this early
 /// (rule: room-for-failures).
 const SMALL_FULL_PERCENT_MIN: u64 = 75;
+/// That is for one node. All of them together must get this far.
+const SMALL_CLUSTER_PERCENT_MIN: u64 = 82;
 
 pub fn of(seed: u64) -> Option<Sequel> {
     match seed % 25 {
@@ -153,30 +157,59 @@ fn fill(world: &mut World) {
         // The limit on growth follows the nodes' reports, and so lags behind.
         world.run_for(world.setup.timing.heartbeat());
     }
-    let is_small = world.setup.nodes < FULL_NODES;
-    let least = if is_small {
-        SMALL_FULL_PERCENT_MIN
-    } else {
-        *FULL_PERCENT.start()
+    demand_fullness(world);
+}
+
+/// The limit on growth must not have stopped the filling sooner than it has to.
+fn demand_fullness(world: &mut World) {
+    let (least, least_in_all) = match world.setup.nodes < FULL_NODES {
+        true => (SMALL_FULL_PERCENT_MIN, SMALL_CLUSTER_PERCENT_MIN),
+        false => (*FULL_PERCENT.start(), *FULL_PERCENT.start()),
     };
-    let lacking = lacking_bytes(world, least);
-    if lacking.iter().any(|&bytes| bytes > 0) {
+    let usages = usages(world);
+    let sum = |figure: fn(&Usage) -> u64| usages.iter().map(figure).sum::<u64>();
+    let in_all = sum(|it| it.live_bytes) * 100 / sum(|it| it.capacity_bytes);
+    if in_all < least_in_all {
+        Promise::Limits.fail(format!("it can be filled only to {in_all}%"));
+    }
+    let is_short = |usage: &&Usage| lack(usage, least) > 0;
+    let short: Vec<&Usage> = usages.iter().filter(is_short).collect();
+    if short.is_empty() {
+        return;
+    }
+    // The emptiest node keeps room for any other master's largest slots, and the next emptiest
+    // for that node's own. With that room counted they must be full, not merely nearly so.
+    let kept_bytes = largest_slots_bytes(world);
+    let keeps_room = |usage: &&Usage| lack(usage, *FULL_PERCENT.start()) <= kept_bytes;
+    if world.setup.absorb == 0 || short.len() > 2 || !short.iter().all(keeps_room) {
+        let lacking = lacking_bytes(world, least);
         Promise::Limits.fail(format!(
             "the nodes cannot be filled to {least}%: they lack {lacking:?}"
         ));
     }
 }
 
-fn lacking_bytes(world: &mut World, percent: u64) -> Vec<u64> {
+/// The most that one master has in those of its slots for which room is kept one by one.
+fn largest_slots_bytes(world: &mut World) -> u64 {
+    let status = world.operator().status().expect("nothing has failed yet");
+    let healths = status.nodes.iter().filter_map(|node| node.health);
+    let sums = healths.map(|it| it.largest_slots[..SLOTS_REPORTED - 1].iter().sum());
+    sums.max().unwrap_or(0)
+}
+
+fn usages(world: &mut World) -> Vec<Usage> {
     let nodes = world.nodes();
-    let lacking = |node| {
-        let usage = world
-            .log_in_memory(node)
-            .map(|log| log.usage())
-            .unwrap_or_default();
-        (usage.capacity_bytes * percent / 100).saturating_sub(usage.live_bytes)
-    };
-    nodes.map(lacking).collect()
+    let usage = |node| world.log_in_memory(node).map(|log| log.usage());
+    nodes.map(usage).map(Option::unwrap_or_default).collect()
+}
+
+/// How many bytes more would fill the node to `percent`.
+fn lack(usage: &Usage, percent: u64) -> u64 {
+    (usage.capacity_bytes * percent / 100).saturating_sub(usage.live_bytes)
+}
+
+fn lacking_bytes(world: &mut World, percent: u64) -> Vec<u64> {
+    usages(world).iter().map(|it| lack(it, percent)).collect()
 }
 
 /// For each node, the writes of new keys that make up half of what it lacks. So the last round
