@@ -94,6 +94,7 @@ master's keys waited until its whole log had been replayed.
 - [busy-polling.md](busy-polling.md): when a node polls instead of sleeping
 - [send-thread.md](send-thread.md): a second thread for sends, and when it does harm
 - [replication-thread.md](replication-thread.md): taking replication off the thread that serves reads
+- [slowest-writes.md](slowest-writes.md): what the slowest writes waited for, why one sync is in flight at a time, and disk wear
 - [epoll-or-io-uring.md](epoll-or-io-uring.md): why io_uring was built, measured and removed
 - [peer-connections.md](peer-connections.md): reconnecting after a partition, bulk data, and the cost of idle nodes
 - [tls.md](tls.md): what TLS costs, and how it was made cheap

@@ -20,6 +20,10 @@ process that is confined to some cores now also polls if `/proc/stat` shows that
 thread](replication-thread.md). With one core, or a CPU quota of less than two, a node never polls. `--spin on` and
 `--spin off` overrule all of this.
 
+Since eaf0948 a node with a replication thread also allows nine tenths in the count of runnable threads, and not two
+thirds. Four such nodes and their clients on a quiet computer were just at the old limit. Their serving threads slept for
+3% of the time, and a third of the slowest reads had waited for one to wake.
+
 ## What it gains and costs
 
 We ran 4781f5d with and without polling, on virtual machines of 8 cores that ran nothing else but were noisy. Times are

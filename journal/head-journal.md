@@ -66,14 +66,15 @@ work.
 | asynchronous write, then an asynchronous sync | 480, 471 | 467, 475 | 415, 456 |
 
 **Our wrong guess** was that several syncs in flight would matter most. This disk does them one after another, so they
-only made the batches smaller, and we did not build them into the node. A disk with real queues may differ. What
+only made the batches smaller, and at that time we did not build them into the node. A disk with real queues may differ. What
 mattered was that the waiting thread does not sleep.
 
 **The choice** ([`direct.rs`](../crates/runtime/src/direct.rs)). The journal's writes bypass the page cache. A node that
 has a [replication thread](replication-thread.md) and spare cores busy-polls for their completion. In a cluster at the
 target load, the writes' p50 / p99 were then 690 / 2,680 µs, against 790 / 4,000 with a plain sync and 1,030 / 4,300
 with a sleeping worker. That is 1.7 and 3.5 times a sync's p50 and p99, where the aims were 2 and 2.5. The polling costs
-0.6 of a core.
+0.6 of a core. We later split the one call into two, and tried several syncs in flight in the node
+([slowest-writes.md](slowest-writes.md)).
 
 The file's format is unchanged, because the driver writes a record's first sector again, together with what that sector
 already held. We first built the alternative of padding each record to whole sectors, which saves about 3% of the

@@ -4,7 +4,8 @@
 disk. With one thread for both roles, reads queued behind the socket calls of replication. A node with four cores now
 runs its backup, and all its connections to other nodes, on a second thread. At 18,750 requests a second for each node,
 that took reads from about 41 / 250 µs (p50 / p99) to 28 / 121 µs, also in a container on a busy host. The aims were 24
-/ 98 µs, so they are missed.
+/ 98 µs, so they were missed. [Later changes](#later-figures) brought reads to about 1.4 and 1.5 times a bare round
+trip's p50 and p99, where the aims are 1.4 and 1.6, unless the client shares a core with the disk's interrupts.
 
 ## The problem
 
@@ -82,3 +83,25 @@ when a request was due. Within one cluster, the stalls went away when we moved t
 when we moved it back. Valkey and the echo server use no disk, so they never showed the effect. An asynchronous write
 does more of its work on that core, which is why the bold row of the table has got worse. When you measure, keep
 busy-polling clients off the core that `/proc/interrupts` names for the disk.
+
+## Later figures
+
+These are from 2d35e24, after [the changes for the slowest writes](slowest-writes.md) and to [the rule for
+polling](busy-polling.md#the-rule). The load was the same, on a quiet machine with 32 Intel cores. Each column is one
+window of 12 s, with an echo server, Valkey and bare syncs measured just before it. Misses are in bold.
+
+| | aim | clients on free cores | one on the core of the disk's interrupts | the same again |
+|---|---|---|---|---|
+| reads, p50 / p99 in µs | | 17 / 63 | 20 / 141 | 21 / 176 |
+| their p50, in the echo server's | 1.4 | **1.42** | 1.33 | 1.40 |
+| their p99, in the echo server's | 1.6 | 1.47 | **2.94** | **4.09** |
+| their p99, in Valkey's | 0.7 | 0.46 | 0.68 | **1.44** |
+| their p99.9, in Valkey's | 1 | 0.35 | 0.23 | 0.38 |
+| writes, p50 / p99 in µs | | 505 / 1,356 | 525 / 1,315 | 499 / 1,200 |
+| their p50, in a sync's | 2 | 1.84 | **2.01** | 1.76 |
+| their p99, in a sync's | 2.5 | 2.31 | 2.33 | 1.62 |
+| the device's bytes, in the user's | 11 | **12.1** | **11.8** | **11.3** |
+
+The four backups' disk interrupts one core for some 50,000 operations a second, which delays a client there and cannot
+delay an echo server's client. With each node confined to four cores, reads took 15 / 65 and 17 / 66 µs, and with busy
+loops on ten other cores 16 / 68 and 17 / 68.

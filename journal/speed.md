@@ -49,8 +49,48 @@ fast as they can write. We miss these:
 - **A read beside a large value or a flood of writes** should not wait at all. It waits for one turn of the event loop,
   though never for the whole transfer or for that write's backups ([greedy-clients.md](greedy-clients.md)).
 
-Three things got 10 to 25% worse between the two commits, and we have not found out why: a lone `SET`, a `GET` beside
-large `GET`s, and the throughput of one deep pipeline for each node.
+## Three losses of 10 to 25%
+
+Three things seemed to get 10 to 25% worse between the two commits, each in three runs. We later ran both commits six or
+seven times in turn, on a noisy virtual machine of 8 cores. We also ran 452c9f5 without e140c7d, which sends a turn's
+first replies early. The table has medians and ranges.
+
+| | 258e71f | 452c9f5 | without e140c7d |
+|---|---|---|---|
+| a lone `SET`, µs | 80 (65 to 87) | 77 (64 to 85) | 78 (73 to 90) |
+| a `GET` beside `GET`s of 1 MB, µs | 64 (61 to 78) | 78 (64 to 100) | 63 (58 to 78) |
+| 8,192 requests in flight to each node, millions a second | 7.0 (5.8 to 8.8) | 6.7 (3.9 to 7.7) | 7.1 (5.6 to 7.9) |
+
+**Only the second loss came back**, and e140c7d accounts for it. With that change a turn sends replies twice, so a large
+value got two sends of 64 KiB in each turn, and the small `GET` waited for both. Since d3ce8b9 only short replies go
+early. We did not measure that fix by itself. The other two losses are within the noise.
+
+## The figures at 2d35e24
+
+These are from a quiet machine with 32 Intel cores, as ours divided by Valkey's, and the median of three pairs. The rows
+for one master were measured with this commit's changes to the runtime, just before large writes got their own lane.
+
+| | aim | result |
+|---|---|---|
+| one master: a lone `GET`, p50 and p99 | at most 0.6 and 0.8 | 0.55 and 0.55 |
+| `GET`s a second, 50 connections | 1.2 | 1.84 |
+| `GET`s, pipelines of 16 | 2 | **1.88** |
+| `SET`s, pipelines of 16 | 1 | 1.13 |
+| eight nodes on eight cores, against eight Valkey servers: `GET`s | 0.95 | 0.95 |
+| `GET`s, pipelines of 16 | 1.05 | 1.22 |
+| `SET`s | 0.5 | **0.39** |
+| `SET`s, pipelines of 16 | 0.37 | **0.31** |
+| bytes of memory for each key, beyond its own | at most 40 | 36 (Valkey 71) |
+
+- **Pipelined `GET`s** run as fast as at 39f1c40. The send thread is nine tenths busy, nearly all of it in the kernel, so
+  little is to be gained on the serving thread. Prefetching a fourth cache line of each entry halved the checksum's share
+  of the profile and left the rate as it was, so we did not commit it.
+- **Pipelined `SET`s** lost 7% of the serving thread to page faults, because the C library kept shrinking the heap and
+  growing it again. Higher thresholds removed nine tenths of those faults, and 9f2a89e raises them.
+- **Nodes that share their cores** left a quarter of them idle under a flood of `SET`s, at 39f1c40 too. The kernel seems
+  to put nodes that wake each other on one core. Binding each of four nodes to a core raised pipelined `SET`s from 790
+  thousand a second to 1,050, and did nothing for plain ones, where the one shared disk was also near its limit. We did
+  not build that in, since real nodes do not share a computer.
 
 ## What later features cost
 
@@ -94,7 +134,7 @@ writes](saved-reads.md), it put 4 to 5 ms into the reads' p99 too.
 | huge pages for the log, [faulted in on another thread](replay.md) | with the two rows above, pipelined `SET`s from 0.74 to 1.05 of Valkey's | ec04b62 |
 | huge pages for the heap, and so the index | perhaps a tenth of a `SET`; it needs a setting of the C library's | not committed |
 | allowing the disks 100% garbage, not 20% | a `SET` from 2.1-2.7 to 1.3-2.3 µs; but garbage is time in a recovery | not committed |
-| higher thresholds for `malloc` to return memory | perhaps a tenth of a `SET`, but a setting that should not matter showed as much | not committed |
+| higher thresholds for `malloc` to return memory | perhaps a tenth of a `SET`, but a setting that should not matter showed as much | later, 9f2a89e |
 
 Replication was already batched for each turn, and pipelined. We left changes of head alone, and did not measure their
 cost by itself. A read allocates nothing: a million pipelined `GET`s came with 213 calls to `malloc`.
