@@ -105,3 +105,15 @@ window of 12 s, with an echo server, Valkey and bare syncs measured just before 
 The four backups' disk interrupts one core for some 50,000 operations a second, which delays a client there and cannot
 delay an echo server's client. With each node confined to four cores, reads took 15 / 65 and 17 / 66 µs, and with busy
 loops on ten other cores 16 / 68 and 17 / 68.
+
+**With one core a node** is four fifths busy at this load, mostly in socket calls. A trace of the scheduler showed that the
+disk's threads seldom keep the serving thread off the core for over 300 µs, so we did not give them lower priorities.
+The one long wait of our own was the scrubber's 3.6 ms, which is gone. The p99 has not clearly changed, and most of
+its fall from 3 ms is the quieter machine. On a noisy one it ranged from 320 to 5,650 µs before, and 330 to 2,550 after.
+
+| one core a node, µs | 92578b1 | 2d35e24 |
+|---|---|---|
+| reads, p50 | 67, 75, 85, 77 | 137, 123, 72, 75, 97, 116 |
+| their p99 | 414, 615, 640, 2,005 | 1,057, 976, 547, 537, 851, 712 |
+| their p99.9 | 1,177, 1,449, 3,311, 3,692 | 2,887, 1,622, 979, 1,177, 1,453, 1,206 |
+| writes, p99 | 3,735, 3,809, 5,425, 7,161 | 4,897, 4,442, 2,798, 3,133, 3,807, 3,485 |

@@ -89,8 +89,9 @@ for one master were measured with this commit's changes to the runtime, just bef
   growing it again. Higher thresholds removed nine tenths of those faults, and 9f2a89e raises them.
 - **Nodes that share their cores** left a quarter of them idle under a flood of `SET`s, at 39f1c40 too. The kernel seems
   to put nodes that wake each other on one core. Binding each of four nodes to a core raised pipelined `SET`s from 790
-  thousand a second to 1,050, and did nothing for plain ones, where the one shared disk was also near its limit. We did
-  not build that in, since real nodes do not share a computer.
+  thousand a second to 1,050, and did nothing for plain ones, where the one shared disk was also near its limit. With
+  eight nodes it gave only 8%. We did not build it in, since real nodes do not share a computer. The misses are not new:
+  in one run each, 39f1c40 made 253 and 1,514 thousand `SET`s a second, plain and pipelined, and this code 268 and 1,466.
 
 ## What later features cost
 
