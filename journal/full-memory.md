@@ -86,6 +86,10 @@ such a log is incomplete. Those slots are frozen for that time anyway. Other slo
 since key directories are loaded regardless, but their replay starts that much later. The seed passes on 469a75e with this
 change alone, under the same faults. The test is `a_slot_that_fits_is_replayed_although_its_newer_source_is_found_late`.
 
+Reading that code showed the same hole for a slot whose new owner dies during a move. The older source is then alive, and was always
+replayed first. It now waits for the newer sources whether or not memory is short, because nothing says how large a live source is.
+No seed had shown this, but a script does (`a_slot_that_fits_is_replayed_although_its_older_source_is_alive`).
+
 ## The coordinator was flooded with complaints
 
 An owner that was a little too full complained about every range of slots that it was taking over, and each complaint

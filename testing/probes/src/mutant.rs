@@ -190,6 +190,8 @@ listed_enum! {
         OlderSourcesNeverWait,
         /// An older source is replayed while the size of a newer one is still unknown.
         LateManifestIsNotAwaited,
+        /// A live source is replayed before the newer ones, which may delete its values.
+        LiveSourcesNeverWait,
         /// A dead log's segments are replayed as they come, however short memory is.
         OlderSegmentsNeverWait,
         /// Slots are rebalanced however slowly their masters' writes are saved.

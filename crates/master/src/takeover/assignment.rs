@@ -187,6 +187,16 @@ impl Takeover {
         older.iter().filter_map(Source::ticket)
     }
 
+    /// The index of the newest source that is going to be replayed. A live source before it waits
+    /// for it, since nobody knows how much memory a live source will take.
+    pub fn foremost_source(&self, logs: &DeadLogs) -> usize {
+        let goes_first = |source: &Source| source.awaits_manifest() || source.is_coming(logs);
+        let newest = self.sources.iter().rposition(goes_first);
+        newest
+            .filter(|_| !Mutant::LiveSourcesNeverWait.is_on())
+            .unwrap_or(0)
+    }
+
     pub fn postpone_copying(&mut self, time: Time) {
         if let Stage::Resting { until } = &mut self.stage {
             *until = time;

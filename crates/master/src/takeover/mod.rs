@@ -427,7 +427,9 @@ impl Takeovers {
         let overtaken = takeovers.flat_map(|it| it.overtaken(goes_first));
         let mut deferred: BTreeSet<Ticket> = overtaken.collect();
         // Two logs may each be the newer one for some slots.
-        let mut sources = self.assignments.values().flat_map(Takeover::sources);
+        let takeovers = self.assignments.values();
+        let mut sources =
+            takeovers.flat_map(|it| &it.sources()[it.foremost_source(&self.dead_logs)..]);
         let goes_ahead = |source: &Source| {
             (is_awaited(source) || source.is_coming(&self.dead_logs))
                 && source.ticket().is_none_or(|it| !deferred.contains(&it))
@@ -467,12 +469,9 @@ impl Takeovers {
     fn replay_chunks(&mut self, log: &mut Log, budget: &mut Budget) {
         self.order_segments(log, budget);
         let bytes_before = budget.bytes;
-        let mut migrations = self.assignments.values_mut().flat_map(Takeover::migrations);
-        let mut dead_logs = self.dead_logs.values_mut();
-        let outcome = migrations
-            .try_for_each(|migration| migration.replay(log, budget))
-            .and_then(|()| dead_logs.try_for_each(|dead_log| dead_log.replay(log, budget)));
-        drop(migrations);
+        let outcome = self.replay_migrations(log, budget).and_then(|()| {
+            (self.dead_logs.values_mut()).try_for_each(|dead_log| dead_log.replay(log, budget))
+        });
         self.obstacle = match outcome {
             Err(ReplayError::OutOfMemory) => Some(NO_MEMORY),
             Err(ReplayError::UnknownKind) => Some(UNKNOWN_KIND),
@@ -503,6 +502,15 @@ impl Takeovers {
             self.lookups.wake();
             self.progress += 1;
         }
+    }
+
+    fn replay_migrations(&mut self, log: &mut Log, budget: &mut Budget) -> Result<(), ReplayError> {
+        for takeover in self.assignments.values_mut() {
+            let foremost = takeover.foremost_source(&self.dead_logs);
+            let sources = takeover.sources_mut()[foremost..].iter_mut();
+            (sources.filter_map(Source::migration)).try_for_each(|it| it.replay(log, budget))?;
+        }
+        Ok(())
     }
 
     /// Notes what a dead log is going to bring.

@@ -104,6 +104,9 @@ fn script(mutant: Mutant) -> Option<Script> {
         LateManifestIsNotAwaited => {
             return Some((room::one_small_slot, room::newer_manifest_is_late));
         }
+        LiveSourcesNeverWait => {
+            return Some((room::one_small_slot, room::slot_is_refilled_during_a_move));
+        }
         OlderSourcesNeverWait => {
             return Some((
                 room::one_small_slot,

@@ -331,15 +331,7 @@ fn refill_between_two_deaths(world: &mut World, lateness: Duration) {
         });
     }
     world.kill(newer.master);
-    let complaint = world.run_until_sent(lateness + SECOND * 3, |packet| {
-        matches!(
-            packet.message,
-            Message::Coordinator(ToCoordinator::CannotReplay { .. })
-        )
-    });
-    if complaint.is_some() {
-        Promise::Recovery.fail("a slot that fits has run its owner out of memory");
-    }
+    demand_no_complaint(world, lateness + SECOND * 3);
     world.heal_network();
     shrink(world, second.iter().copied());
 }
@@ -353,6 +345,46 @@ fn a_slot_that_fits_is_replayed_although_its_newer_source_is_found_late() {
 /// third owner learns of the first log long before it learns of the second.
 pub fn newer_manifest_is_late(world: &mut World) {
     refill_between_two_deaths(world, SECOND * 2);
+}
+
+#[test]
+fn a_slot_that_fits_is_replayed_although_its_older_source_is_alive() {
+    play_with(one_small_slot, slot_is_refilled_during_a_move);
+}
+
+/// The new owner deletes what the old one still holds, nearly fills itself, and dies.
+pub fn slot_is_refilled_during_a_move(world: &mut World) {
+    let cold = world.keys(|key| key.kind == KeyKind::Cold);
+    let (first, second) = (&cold[..50], &cold[50..170]);
+    first.iter().for_each(|&key| assert!(grow(world, key)));
+    let old_owner = master_of(world, cold[0]);
+    world.operator().drain(old_owner, false);
+    assert!(world.run_until(SECOND * 10, |world| master_of(world, cold[0]) != old_owner));
+    world.obstruct(Fate::Lost, FOREVER, |packet| {
+        matches!(
+            packet.message,
+            Message::Coordinator(ToCoordinator::DropSources { .. })
+        )
+    });
+    world.run_for(SECOND);
+    shrink(world, first.iter().copied());
+    second.iter().for_each(|&key| assert!(grow(world, key)));
+    world.kill(master_of(world, cold[0]));
+    demand_no_complaint(world, SECOND * 3);
+    world.heal_network();
+    shrink(world, second.iter().copied());
+}
+
+fn demand_no_complaint(world: &mut World, duration: Duration) {
+    let complaint = world.run_until_sent(duration, |packet| {
+        matches!(
+            packet.message,
+            Message::Coordinator(ToCoordinator::CannotReplay { .. })
+        )
+    });
+    if complaint.is_some() {
+        Promise::Recovery.fail("a slot that fits has run its owner out of memory");
+    }
 }
 
 #[test]
