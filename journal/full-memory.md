@@ -104,7 +104,11 @@ masters' keys waited 1.4 s at worst, and the others' 0.8 s.
 
 - A replay brings back tombstones that the dead master had dropped, and within one log it can meet old values before new
   ones. Both have to fit in the 2% of memory between a master's capacity and the replay's limit. Beyond that, slots are
-  handed on.
+  handed on. That does not help a single slot that fills a node, which then is never restored. Two of 32,000 seeds ended
+  so after the changes above. In one, a master died with about 124,300 bytes of values, and 1,104 of tombstones at its last
+  report. The replay stopped at its limit, with 4,286 bytes of tombstones. In the other, 31,779 of the 126,938 bytes were
+  tombstones, most of them written under an interim owner. A replay could leave out a tombstone whose key is neither in
+  memory nor in the directory of any segment still to come. That is not built.
 - The reserve has no margin. After two deaths at the limit every survivor is 100% full, and some handing on is usual.
 - The limit counts the free memory of a node that is leaving, which `status` does not.
 - All runs on real processes were on a machine with a load of 100 to 400 on 32 cores, and some of them filled the
