@@ -38,6 +38,8 @@ pub struct Heads {
     small_bytes: usize,
     small_writes: Lane,
     large_writes: Lane,
+    /// The disk limit has let small writes pass large ones, which therefore go next.
+    is_turn_of_large: bool,
     /// For each log, the highest head that this process has been asked to open.
     highest: BTreeMap<LogId, SegmentId>,
     /// The last few heads whose close this process has confirmed. It may confirm those again, but
@@ -91,6 +93,7 @@ impl Heads {
             small_bytes: config.small_write_bytes,
             small_writes: Lane::default(),
             large_writes: Lane::default(),
+            is_turn_of_large: false,
             highest: BTreeMap::new(),
             closed: VecDeque::new(),
         }
@@ -252,8 +255,16 @@ impl Heads {
         scheduler: &mut Scheduler,
         out: &mut Outbox,
     ) -> Time {
+        // At the disk limit the lanes take turns. Otherwise the one that asks first could use it all.
+        if self.is_turn_of_large {
+            self.start_batch(now, DiskLane::LargeWrites, None, scheduler, out);
+        }
+        let small_was_free = self.small_writes.batch.is_none();
         let small = self.start_batch(now, DiskLane::Head, Some(journal), scheduler, out);
-        small.min(self.start_batch(now, DiskLane::LargeWrites, None, scheduler, out))
+        let large = self.start_batch(now, DiskLane::LargeWrites, None, scheduler, out);
+        self.is_turn_of_large |= small_was_free && self.small_writes.batch.is_some();
+        self.is_turn_of_large &= large != Time::NEVER;
+        small.min(large)
     }
 
     /// Only one lane is given the journal, whose records must be written in order.
