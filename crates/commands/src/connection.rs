@@ -135,7 +135,10 @@ impl Session {
 impl Connection {
     /// Runs the front request, if there is one and there is room for its reply.
     pub fn step(&mut self, context: &mut Context) -> Step {
-        self.output.throttle(context.host.log().unsaved_bytes());
+        // A blocked request that did not run when its key is written would lose its place in line.
+        if self.session.wait.is_none() {
+            self.output.throttle(context.host.log().unsaved_bytes());
+        }
         if self.session.quitting || !self.output.has_room() {
             return Step::Idle;
         }

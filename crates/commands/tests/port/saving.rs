@@ -241,3 +241,18 @@ fn a_bulk_loader_leaves_room_in_the_backlog_for_other_writers() {
     rig.save();
     assert_eq!(rig.read(0), ["+OK"; 40].join(" "));
 }
+
+#[test]
+fn a_blocked_loader_keeps_its_place_in_line_when_the_backlog_grows() {
+    let (mut rig, value) = (Rig::new(), "v".repeat(100_000));
+    rig.send_bytes(0, &encode(&["SET", "large", &value]));
+    rig.send(0, "BLPOP queue 0");
+    rig.send(1, "BLPOP queue 0");
+    for key in 0..40 {
+        rig.send_bytes(2, &encode(&["SET", &key.to_string(), &value]));
+    }
+    rig.send(3, "RPUSH queue job");
+    rig.save();
+    assert_eq!(rig.read(1), "");
+    assert!(rig.read(0).contains("job"));
+}
