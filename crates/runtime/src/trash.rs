@@ -40,7 +40,7 @@ struct Pile {
 
 /// Whether a file of this name is in the trash.
 pub fn holds(name: &str) -> bool {
-    name.starts_with(PREFIX)
+    (name.strip_prefix(PREFIX)).is_some_and(|inode| inode.parse::<u64>().is_ok())
 }
 
 impl Trash {
@@ -152,7 +152,7 @@ mod tests {
     fn files_go_in_the_end_and_other_links_to_them_are_unharmed() {
         let temp = tempfile::tempdir().unwrap();
         let (folder, contents) = (temp.path(), vec![7; 1 << 20]);
-        for name in ["deleted-by-an-earlier-process", "large", "linked"] {
+        for name in ["deleted-0", "large", "linked"] {
             fs::write(folder.join(name), &contents).unwrap();
         }
         fs::hard_link(folder.join("linked"), folder.join("link")).unwrap();
@@ -168,5 +168,10 @@ mod tests {
             std::thread::sleep(Duration::from_millis(5));
         }
         assert_eq!(fs::read(folder.join("link")).unwrap(), contents);
+    }
+
+    #[test]
+    fn a_strangers_file_is_not_taken_for_trash() {
+        assert!(holds("deleted-12") && !holds("deleted-customers.csv"));
     }
 }
