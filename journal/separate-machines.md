@@ -41,7 +41,9 @@ after kills are a little too high.
 
 At first the drill took the longest stretch until the next fault. After two of the first three kills, that was a later run of
 shorter waits, which says nothing about the freeze. The rows still have that figure, as `longest_stretch_ms`.
-Its worst value after a kill was 328 ms.
+Its worst value after a kill was 328 ms, and its median 126. A freeze leaves out the waits that come after the pile, so the
+drill's table shows that figure too, and the longest single wait. That wait was longer than every class's freeze after four
+of the 16 kills, by 20 ms at most, and after no other fault.
 
 ## 59 faults on 24 machines
 

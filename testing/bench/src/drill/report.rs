@@ -186,9 +186,10 @@ fn csv(rows: &[Row], began: UnixMs) -> Result<String> {
 fn summary(rows: &[Row]) -> Result<String> {
     let mut text = format!(
         "Each figure is the median and then the worst, in milliseconds.\n\n\
-         | fault | times | {} | longest wait | other reads | other writes | false deaths |\n|{}\n",
+         | fault | times | {} | longest stretch | longest wait | other reads | other writes | \
+         false deaths |\n|{}\n",
         Class::NAMES.join(" | "),
-        "---|".repeat(12)
+        "---|".repeat(13)
     );
     let mut kinds: Vec<&str> = Vec::new();
     for row in rows {
@@ -204,9 +205,10 @@ fn summary(rows: &[Row]) -> Result<String> {
         let freezes = Class::ALL.map(|class| spread(&|row| row.freeze_ms[class as usize]));
         writeln!(
             text,
-            "| {kind} | {} | {} | {} | {} | {} | {} |",
+            "| {kind} | {} | {} | {} | {} | {} | {} | {} |",
             rows.len(),
             freezes.join(" | "),
+            spread(&|row| Some(row.longest_stretch_ms)),
             spread(&|row| Some(row.longest_wait_ms)),
             spread(&|row| Some(row.other_reads_ms)),
             spread(&|row| Some(row.other_writes_ms)),
