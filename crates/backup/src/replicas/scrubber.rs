@@ -76,6 +76,10 @@ impl Scrubber {
         let Some(replica) = stored.replica() else {
             return false;
         };
+        // A head that was closed short meanwhile has its key directory where its unsaved tail was.
+        if replica.segment.length < scrub.segment().length {
+            return false;
+        }
         let is_sound = match (stored.header(), read) {
             (Some(header), Ok(())) if header == scrub.header() && scrub.is_sound() => {
                 if stored.is_complete()
@@ -159,5 +163,15 @@ mod tests {
         assert!(scrubber.finds_damage(at(4000), file, Ok(()), &mut catalog, directories));
         let next = scrubber.poll(at(4000), 0, &catalog, &mut reads);
         assert_eq!(next, at(4000) + timing.scrub_pause());
+    }
+
+    #[test]
+    fn a_head_that_was_closed_short_during_its_scrub_is_not_called_damaged() {
+        let mut catalog = catalog_of(&[head(1)]);
+        let mut scrubber = Scrubber::new(Duration::MAX, Timing::default());
+        let header = catalog.get(head(1)).unwrap().header().unwrap();
+        let of_longer_head = Scrub::new(header.clone(), segment(b"an unsaved tail"), false);
+        let (file, directories) = ((head(1), &of_longer_head), &mut Directories::default());
+        assert!(!scrubber.finds_damage(at(0), file, Ok(()), &mut catalog, directories));
     }
 }
