@@ -3,7 +3,7 @@
 **Summary.** A fault test that is changed after it has failed may have been wrong, or it may have been loosened until it
 passes. So when such a test fails, we fix the system. We do not change the test's limits, timing, workload or seed, and
 we do not rerun it until it passes. If the test itself is wrong, we replace it with one that is as strict, and someone
-who did not write the change reviews it. Those reviews have covered about ninety changes. More than a dozen were weaker
+who did not write the change reviews it. Those reviews have covered about a hundred changes. More than a dozen were weaker
 than they needed to be, and one of them hid a bug, so the practice has earned its cost.
 
 ## How a change is reviewed
