@@ -147,7 +147,7 @@ in place.
   waits four heartbeats, and in every other run the disks keep nothing unsynced.
 - It demanded that each node of a full cluster of 12 can be filled to 75% (seed 50108353 on 469a75e). But the emptiest
   node [keeps room for another master's three largest slots](whole-slots.md), and with the balancer's margin its share
-  came to 74.0%. The cluster as a whole was 87% full, and at its limit. Now two nodes at most may be below the floor, and
+  came to 74.0%. The cluster as a whole was 87% full, and at its limit. Now two nodes at most of so small a cluster may be below the floor, and
   only if those slots would fill them to 85%. A new check demands 82% of the whole cluster, where 75% had been implied.
   Of 777 such clusters in which the limit stopped the filling, the emptiest was 84% full.
 

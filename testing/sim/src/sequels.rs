@@ -162,7 +162,8 @@ fn fill(world: &mut World) {
 
 /// The limit on growth must not have stopped the filling sooner than it has to.
 fn demand_fullness(world: &mut World) {
-    let (least, least_in_all) = match world.setup.nodes < FULL_NODES {
+    let is_small = world.setup.nodes < FULL_NODES;
+    let (least, least_in_all) = match is_small {
         true => (SMALL_FULL_PERCENT_MIN, SMALL_CLUSTER_PERCENT_MIN),
         false => (*FULL_PERCENT.start(), *FULL_PERCENT.start()),
     };
@@ -181,7 +182,7 @@ fn demand_fullness(world: &mut World) {
     // for that node's own. With that room counted they must be full, not merely nearly so.
     let kept_bytes = largest_slots_bytes(world);
     let keeps_room = |usage: &&Usage| lack(usage, *FULL_PERCENT.start()) <= kept_bytes;
-    if world.setup.absorb == 0 || short.len() > 2 || !short.iter().all(keeps_room) {
+    if !is_small || world.setup.absorb == 0 || short.len() > 2 || !short.iter().all(keeps_room) {
         let lacking = lacking_bytes(world, least);
         Promise::Limits.fail(format!(
             "the nodes cannot be filled to {least}%: they lack {lacking:?}"
