@@ -9,6 +9,7 @@ use crate::network::{Bridge, Network};
 use crate::peers::Peers;
 use crate::send_thread::SendThread;
 use crate::spin::Spin;
+use crate::stalls::Stalls;
 use crate::tls::{Acceptor, PeerTls};
 use crate::worker::{Results, Worker};
 use crate::{Error, clock, sys};
@@ -33,6 +34,7 @@ const SCRATCH_BYTES: usize = 128 << 10;
 /// Runs one machine, in turns.
 pub struct Driver<M> {
     machine: M,
+    timing: Timing,
     poll: Poll,
     events: Events,
     spin: Option<Spin>,
@@ -104,7 +106,7 @@ impl ReplicationThread {
 impl<M: Machine> Driver<M> {
     /// Listens for peers on `listen`. They know this process as `addr`.
     pub fn new(machine: M, listen: Addr, addr: Addr, timing: Timing) -> Result<Self, Error> {
-        Driver::with_network(machine, |registry, send_thread, _| {
+        Driver::with_network(machine, timing, |registry, send_thread, _| {
             sys::raise_file_limit();
             sys::grow_file_table(registry);
             sys::keep_freed_memory();
@@ -116,13 +118,14 @@ impl<M: Machine> Driver<M> {
 
     /// For the serving half of a node, which reaches its peers through that thread.
     pub fn beside(machine: M, thread: ReplicationThread, timing: Timing) -> Result<Self, Error> {
-        Driver::with_network(machine, |_, _, waker| {
+        Driver::with_network(machine, timing, |_, _, waker| {
             Ok(Network::serving(thread.0, waker, timing))
         })
     }
 
     fn with_network(
         machine: M,
+        timing: Timing,
         make: impl FnOnce(&Registry, Rc<SendThread>, Arc<Waker>) -> Result<Network, Error>,
     ) -> Result<Self, Error> {
         let poll = Poll::new()?;
@@ -132,6 +135,7 @@ impl<M: Machine> Driver<M> {
         let network = make(poll.registry(), send_thread.clone(), waker.clone())?;
         Ok(Driver {
             machine,
+            timing,
             poll,
             events: Events::with_capacity(EVENTS_MAX),
             spin: None,
@@ -224,12 +228,16 @@ impl<M: Machine> Driver<M> {
     /// Returns when the machine asks to exit.
     pub fn run(mut self) -> Result<(), Error> {
         let (mut due, mut began) = (Time(0), clock::now());
+        let (mut stalls, mut ended) = (Stalls::of_this_thread(self.timing), began);
         loop {
             let looked = self.wait_until(due)?;
             let expected = due.max(began);
             began = clock::now();
+            let ready = due.max(ended).min(began);
             self.network.take_mail(began, expected, &mut self.inputs)?;
             due = self.turn(began, looked)?;
+            ended = clock::now();
+            stalls.turn_ended(ready, ended);
             if let Some(exit) = self.outbox.exit.take() {
                 return exit.map_err(Error::Machine);
             }

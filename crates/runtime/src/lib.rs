@@ -22,6 +22,7 @@ mod readiness;
 mod send_thread;
 mod slicing;
 mod spin;
+mod stalls;
 mod stream;
 mod sys;
 pub mod tls;
