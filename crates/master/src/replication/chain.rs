@@ -430,13 +430,15 @@ impl Chain {
             }
         }
         // A change holds up writes for two trips to the disks, so those that can wait are spaced
-        // out.
-        if turn.now < self.changed + self.hedging.between_changes() {
-            return false;
-        }
+        // out. One that lets writes resume cannot wait.
+        let has_rested = turn.now >= self.changed + self.hedging.between_changes();
         if !head.takes_writes() {
             let one_will_do = self.lease.one_backup_will_do(turn.now);
-            return parts.placement.for_head(&[], one_will_do, turn).len() > head.backups().count();
+            let found = parts.placement.for_head(&[], one_will_do, turn).len();
+            return found == COPIES || has_rested && found > head.backups().count();
+        }
+        if !has_rested {
+            return false;
         }
         let is_eligible = |backup| parts.placement.is_still_eligible(backup);
         parts.segments.has_ready_revision(parts.log)
