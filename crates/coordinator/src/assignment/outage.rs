@@ -5,11 +5,11 @@
 
 use crate::Turn;
 use crate::membership::Detector;
-use crate::store::State;
+use crate::store::{LogRecord, Process, State};
 use scatterback_probes::Mark;
-use scatterback_protocol::map::{ClusterMap, Member};
+use scatterback_protocol::map::{Member, Profile};
 use scatterback_protocol::{LogId, NodeId, Time};
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 #[derive(Default)]
 pub struct OutageWatch {
@@ -29,18 +29,23 @@ impl OutageWatch {
     ) -> bool {
         let is_new = self.suspected.is_none();
         let outage = self.suspected.take().unwrap_or_else(|| {
-            let lost = dead_logs.filter_map(|log| Some(draft.logs.get(&log)?.node));
-            let until = turn.now + turn.config.timing.outage();
-            Outage::new(lost.collect(), &draft.map, until)
+            Outage::new(dead_logs, draft, turn.now + turn.config.timing.outage())
         });
-        if outage.is_likely(&draft.map, |node| detector.is_in_doubt(node)) {
+        let census = outage.census(draft, |node| detector.is_in_doubt(node));
+        if census.shows_an_outage() {
             if is_new {
                 Mark::Outage.hit();
-                tracing::info!("most nodes seem to be down; their slots wait for them to return");
+                tracing::info!(
+                    ?census,
+                    "most nodes seem to be down; their slots wait for them to return"
+                );
             }
             self.suspected = Some(outage);
         } else if !is_new {
-            tracing::info!("most nodes have survived after all; no slots wait for the dead");
+            tracing::info!(
+                ?census,
+                "most nodes have survived after all; no slots wait for the dead"
+            );
         }
         self.holds_slots_back(turn)
     }
@@ -66,6 +71,7 @@ impl OutageWatch {
     /// Ends the outage, if there is one and `is_over` says so.
     pub fn end_if(&mut self, is_over: impl FnOnce(&OutageWatch) -> bool) {
         if self.suspected.is_some() && is_over(self) {
+            tracing::info!("no slots wait for their nodes any more");
             self.suspected = None;
         }
     }
@@ -76,43 +82,87 @@ impl OutageWatch {
 struct Outage {
     /// The slots wait no longer than this.
     until: Time,
-    /// The nodes that had lost their logs when it began.
-    first_lost: BTreeSet<NodeId>,
-    /// The other incarnations of that time. Later ones show nothing about what has survived.
-    others: Vec<(NodeId, LogId)>,
+    /// The nodes that were up when it began, or had left slots behind.
+    nodes: BTreeMap<NodeId, Earlier>,
+}
+
+/// What a node was when the outage began.
+#[derive(Clone, Copy)]
+struct Earlier {
+    log: LogId,
+    process: Process,
+}
+
+/// What has become of an outage's nodes.
+#[derive(Debug)]
+struct Census {
+    well: usize,
+    in_doubt: usize,
+    lost: usize,
+    /// The lost ones are all in one rack, and most nodes outside it are well.
+    is_one_rack: bool,
 }
 
 impl Outage {
-    fn new(first_lost: BTreeSet<NodeId>, map: &ClusterMap, until: Time) -> Outage {
-        let others = map.up().filter(|member| !first_lost.contains(&member.id));
+    fn new(dead_logs: impl Iterator<Item = LogId>, state: &State, until: Time) -> Outage {
+        let earlier = |log| {
+            let &LogRecord { node, process, .. } = state.logs.get(&log)?;
+            Some((node, Earlier { log, process }))
+        };
+        // A node that has joined again already is judged by its dead log, which comes last.
+        let logs = state.map.up().map(|member| member.log).chain(dead_logs);
         Outage {
             until,
-            others: others.map(|member| (member.id, member.log)).collect(),
-            first_lost,
+            nodes: logs.filter_map(earlier).collect(),
         }
     }
 
-    /// Whether the nodes that have lost their logs, or are in doubt, outnumber those that are well.
-    /// The failure of one rack is no outage, however large that rack is.
-    fn is_likely(&self, map: &ClusterMap, is_in_doubt: impl Fn(NodeId) -> bool) -> bool {
-        let (mut alive, mut lost) = (Vec::new(), Vec::from_iter(self.first_lost.iter().copied()));
-        for &(node, log) in &self.others {
-            match map.alive(node, log) {
-                Some(member) => alive.push(member),
-                None => lost.push(node),
+    fn census(&self, state: &State, is_in_doubt: impl Fn(NodeId) -> bool) -> Census {
+        let (mut well, mut in_doubt, mut lost) = (Vec::new(), Vec::new(), Vec::new());
+        for (node, earlier) in &self.nodes {
+            let Some(member) = state.map.members.get(node) else {
+                continue;
+            };
+            match earlier.has_survived_as(member, state) {
+                true if is_in_doubt(member.id) => in_doubt.push(&member.profile),
+                true => well.push(&member.profile),
+                false => lost.push(&member.profile),
             }
         }
-        let vote = |member: &&Member| if is_in_doubt(member.id) { -1 } else { 1 };
-        let is_one_rack = || {
-            let members = lost.iter().filter_map(|node| map.members.get(node));
-            let mut profiles = members.map(|member| &member.profile);
-            profiles.clone().next().is_some_and(|first| {
-                let is_outside = |it: &&&Member| !it.profile.shares_rack_with(first);
-                let outside: isize = alive.iter().filter(is_outside).map(vote).sum();
-                profiles.all(|it| it.shares_rack_with(first)) && outside > 0
-            })
+        let is_one_rack = lost.first().is_some_and(|first| {
+            let outside = |nodes: &[&Profile]| {
+                nodes
+                    .iter()
+                    .filter(|it| !it.shares_rack_with(first))
+                    .count()
+            };
+            outside(&lost) == 0 && outside(&well) > outside(&in_doubt)
+        });
+        Census {
+            well: well.len(),
+            in_doubt: in_doubt.len(),
+            lost: lost.len(),
+            is_one_rack,
+        }
+    }
+}
+
+impl Earlier {
+    /// A node that has restarted shows nothing about what has survived. One that was wrongly
+    /// declared dead does, and it is known by joining again with the same watcher.
+    fn has_survived_as(self, member: &Member, state: &State) -> bool {
+        let is_same_process = || {
+            let process = state.logs.get(&member.log).map(|record| record.process);
+            matches!(self.process, Process::Watched(_)) && process == Some(self.process)
         };
-        alive.iter().map(vote).sum::<isize>() < lost.len() as isize && !is_one_rack()
+        member.up && (member.log == self.log || is_same_process())
+    }
+}
+
+impl Census {
+    /// The failure of one rack is no outage, however large that rack is.
+    fn shows_an_outage(&self) -> bool {
+        self.lost + self.in_doubt > self.well && !self.is_one_rack
     }
 }
 
@@ -131,16 +181,19 @@ mod tests {
             (6, 0, 6, false),
             (7, 0, 6, true),
         ] {
-            let mut map = ClusterMap::default();
+            let mut state = State::default();
             for node in 0..10 {
                 let mut member = member(node);
                 member.up = node >= lost;
                 member.profile.rack = (node < in_one_rack).then(|| "a".into());
-                map.members.insert(member.id, member);
+                let record = LogRecord::new(member.id, Process::Unwatched);
+                state.logs.insert(member.log, record);
+                state.map.members.insert(member.id, member);
             }
-            let outage = Outage::new((0..lost).map(NodeId).collect(), &map, Time::NEVER);
-            let is_likely = outage.is_likely(&map, |node| node.0 < lost + in_doubt);
-            assert_eq!(is_likely, expected, "{lost} lost, {in_doubt} in doubt");
+            let dead_logs = (0..lost).map(|node| member(node).log);
+            let outage = Outage::new(dead_logs, &state, Time::NEVER);
+            let census = outage.census(&state, |node| node.0 < lost + in_doubt);
+            assert_eq!(census.shows_an_outage(), expected, "{census:?}");
         }
     }
 }

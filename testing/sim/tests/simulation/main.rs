@@ -6,6 +6,7 @@ mod calm;
 mod drains;
 mod exits;
 mod failback;
+mod false_deaths;
 mod fixtures;
 mod full_size;
 mod giving_way;
