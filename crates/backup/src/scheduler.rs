@@ -3,12 +3,14 @@
 //!
 //! The scheduler keeps a model of the disk, on which a job takes its bytes divided by the rate,
 //! plus its seeks. Whether the page cache could have served the job makes no difference. A job may
-//! start when the modelled disk is free, and there are three rules for who gets it:
+//! start when the modelled disk is free, and there are four rules for who gets it:
 //!
 //! - Clients wait for heads and look-ups, so those may start a little before the disk is free, and
 //!   in practice never wait for another class's chunk.
 //! - Heads come first, but leave the other classes a tenth of the disk's time. A head's seeks count
 //!   for more than its bytes, because heads that wait make fewer seeks for the same bytes.
+//! - The copy of a dead log's end counts as a head, and shares the heads' time equally with them.
+//!   It is one segment at most, and all of that log's keys wait for it.
 //! - The other classes share what is left by weight (start-time fair queueing), so none starves.
 //!
 //! A real disk can also fill up below its limit, when others use it or it takes long over a
@@ -39,6 +41,8 @@ const RUN_BYTES_MAX: u64 = 4 << 20;
 const NOMINAL_RATE: u64 = 1_000_000_000;
 /// Look-ups come in bursts. One of this length goes ahead of a replay before they share equally.
 const LOOKUP_BURST: Duration = Duration::from_millis(100);
+/// The copies of ends go before the heads until they are this far ahead, which is one batch.
+const ENDS_LEAD: Duration = Duration::from_millis(10);
 
 pub struct Scheduler {
     /// Bytes a second. 0 is no limit.
@@ -56,6 +60,8 @@ pub struct Scheduler {
     virtual_time: Duration,
     /// The seconds of the disk's time that the heads owe to the classes that wait.
     heads_owe: f64,
+    /// How much more of the disk's time the copies of ends have had than the heads.
+    ends_lead: Duration,
     syncs: Syncs,
     throughput: Throughput,
     pace: Pace,
@@ -82,6 +88,7 @@ impl Scheduler {
             queues: Default::default(),
             virtual_time: Duration::ZERO,
             heads_owe: 0.0,
+            ends_lead: Duration::ZERO,
             syncs: Syncs::default(),
             throughput: Throughput::default(),
             pace: Pace::default(),
@@ -121,7 +128,7 @@ impl Scheduler {
             0 => now,
             _ => now + left.mul_f64(self.rate.min(rate) as f64 / rate as f64),
         };
-        self.queues = Default::default();
+        (self.queues, self.ends_lead) = Default::default();
         (self.rate, self.heads_owe, self.virtual_time) = (rate, 0.0, Duration::ZERO);
     }
 
@@ -268,10 +275,14 @@ impl Scheduler {
 
     fn goes_before(&self, one: DiskClass, other: DiskClass) -> bool {
         let heads_go_first = self.heads_owe < CHUNK_TIME.as_secs_f64();
-        let place = |class: DiskClass| match class {
-            DiskClass::Head if heads_go_first => (Duration::ZERO, class),
-            DiskClass::Head => (Duration::MAX, class),
-            _ => (self.queues[class as usize].tag, class),
+        let ends_go_first = self.ends_lead < ENDS_LEAD;
+        let place = |class: DiskClass| {
+            let tag = match class {
+                DiskClass::Head | DiskClass::End if heads_go_first => Duration::ZERO,
+                DiskClass::Head | DiskClass::End => Duration::MAX,
+                _ => self.queues[class as usize].tag,
+            };
+            (tag, class != DiskClass::End || !ends_go_first, class)
         };
         place(one) < place(other)
     }
@@ -279,6 +290,8 @@ impl Scheduler {
     fn free_for(&self, class: DiskClass) -> Time {
         let head_start = match class {
             DiskClass::Head => CHUNK_TIME * 4,
+            // A copy has one chunk under way at a time, so it must not wait out each batch.
+            DiskClass::End => CHUNK_TIME * 8,
             DiskClass::Lookup => CHUNK_TIME * 2,
             _ => Duration::ZERO,
         };
@@ -290,14 +303,20 @@ impl Scheduler {
     }
 
     fn share_out(&mut self, class: DiskClass, transfer: Duration, seeking: Duration) {
+        let took = transfer + seeking;
+        match class {
+            DiskClass::Head => self.ends_lead = self.ends_lead.saturating_sub(took),
+            // What they get while no head is written is not held against them for long.
+            DiskClass::End => self.ends_lead = self.ends_lead.min(ENDS_LEAD * 2) + took,
+            _ => {}
+        }
         let queue = &mut self.queues[class as usize];
         queue.is_waiting = false;
-        if class != DiskClass::Head {
-            let took = transfer + seeking;
+        if class > DiskClass::End {
             self.virtual_time = self.virtual_time.max(queue.tag);
             queue.tag += took * stride(class);
             self.heads_owe = (self.heads_owe - took.as_secs_f64()).max(-took.as_secs_f64());
-        } else if self.waiting().next().is_some() {
+        } else if self.waiting().any(|other| other > DiskClass::End) {
             // Never more than one run for their seeks, since a change of head waits several times.
             let for_seeks = (seeking * 2).min(self.seek * (SEEKS_PER_RUN + 1));
             self.heads_owe += (transfer / 8 + for_seeks).as_secs_f64();
@@ -356,7 +375,7 @@ impl Scheduler {
 /// The inverse of a class's weight. While a replay runs, all that is below it gets 2% of the disk.
 fn stride(class: DiskClass) -> u32 {
     match class {
-        DiskClass::Head | DiskClass::Lookup | DiskClass::Replay => 1,
+        DiskClass::Head | DiskClass::End | DiskClass::Lookup | DiskClass::Replay => 1,
         DiskClass::Repair => 64,
         DiskClass::Copy => 256,
         DiskClass::Background => 512,
@@ -366,7 +385,7 @@ fn stride(class: DiskClass) -> u32 {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use DiskClass::{Background, Copy, Head, Lookup, Repair, Replay};
+    use DiskClass::{Background, Copy, End, Head, Lookup, Repair, Replay};
 
     const RATE: u64 = 100_000_000;
     const SEEK: Duration = Duration::from_millis(8);
@@ -421,6 +440,14 @@ mod tests {
         let [copy, head] = greedy([Copy, Head]);
         assert!(head > 85.0 && copy > 9.0, "{head} {copy}");
         assert!(head + copy <= 100.1);
+    }
+
+    #[test]
+    fn the_end_of_a_log_shares_equally_with_heads_and_starves_nothing() {
+        let [head, end, replay] = greedy([Head, End, Replay]);
+        assert!(head > 42.0 && end > 42.0 && replay > 9.0, "{head} {end}");
+        let [end, lookup] = greedy([End, Lookup]);
+        assert!(end > 85.0 && lookup > 9.0, "{end} {lookup}");
     }
 
     #[test]

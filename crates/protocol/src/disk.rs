@@ -17,7 +17,9 @@ pub const USUAL_WRITE_RATE: u32 = 100_000_000;
 pub enum DiskClass {
     /// Writes to heads, which clients wait for.
     Head,
-    /// Other work that clients wait for: small reads, and copying the end of a dead log.
+    /// Copying the end of a dead log, which all of that log's keys wait for.
+    End,
+    /// Small reads that clients wait for.
     Lookup,
     /// Reading whole segments for a recovery.
     Replay,
@@ -30,8 +32,9 @@ pub enum DiskClass {
 }
 
 impl DiskClass {
-    pub const ALL: [DiskClass; 6] = [
+    pub const ALL: [DiskClass; 7] = [
         DiskClass::Head,
+        DiskClass::End,
         DiskClass::Lookup,
         DiskClass::Replay,
         DiskClass::Repair,

@@ -527,7 +527,7 @@ pub enum Purpose {
 impl Purpose {
     pub fn class(self) -> DiskClass {
         match self {
-            Purpose::End => DiskClass::Lookup,
+            Purpose::End => DiskClass::End,
             Purpose::Repair => DiskClass::Repair,
             Purpose::Replayed | Purpose::Merged => DiskClass::Copy,
         }

@@ -2,7 +2,7 @@
 //! reading, declares no live node dead, still recovers a real death, and soon is itself again.
 
 use crate::stage::{FOREVER, SECOND, Stage, play_with};
-use scatterback_protocol::message::{Message, ToBackup, ToNode};
+use scatterback_protocol::message::{Message, ToBackup, ToMaster, ToNode};
 use scatterback_sim::clients::{Command, KeyKind, Request};
 use scatterback_sim::world::costs::Costs;
 use scatterback_sim::world::network::Fate;
@@ -129,6 +129,40 @@ fn an_overloaded_cluster_recovers_a_real_death() {
         demand_settling(world, writers, SECOND);
         assert_eq!(world.observer.deaths, [victim.log]);
         world.costs = Costs::default();
+    });
+}
+
+/// When a master dies together with a backup of its head, nothing is served until that head has
+/// been copied. The copy must not be left with the tenth of the disks that writers do not use.
+#[test]
+fn the_end_of_a_log_is_copied_soon_although_writers_fill_the_disks() {
+    let limited = |seed| Setup {
+        segment_bytes: 1 << 20,
+        memory_bytes: 64 << 20,
+        disk_rate: 4_000_000,
+        watchers: true,
+        ..setup(seed)
+    };
+    play_with(limited, |world| {
+        let key = world.subject().key;
+        for _ in 0..80 {
+            let command = Command::Set(world.workload.values.issue(10_000));
+            let client = world.begin_patiently(&[Request { key, command }]);
+            world.finish(client, SECOND * 10);
+        }
+        let victim = world.subject_of(key);
+        world.kill(victim.master);
+        world.kill(victim.backups[0]);
+        let (began, writers) = (world.now, burst(world, 150));
+        world.await_sent(|packet| match packet.message {
+            Message::Master(ToMaster::Manifest { source, .. }) => source == victim.log,
+            _ => false,
+        });
+        let took = world.now - began;
+        assert!(took < MS * 1250, "{took:?}");
+        for writer in writers {
+            world.finish(writer, SECOND * 120);
+        }
     });
 }
 
