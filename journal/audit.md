@@ -54,6 +54,47 @@ promise, requests waited up to 2.8 s.
 Two of the auditor's checks flagged behaviour that the manuals allow, and were replaced. [A
 reviewer](changed-fault-tests.md) found both replacements too loose, and tightened them.
 
+### Two deaths under bulk loaders
+
+A later scenario has seven nodes with disks of 50 MB/s, which loaders of 100 kB to 1 MB fill, and it kills a master
+together with a backup of its head. In one run, on a machine with a load of 40 to 75 on 32 cores, the dead masters' keys
+waited 2.9 s and other keys 2.6 s. Nothing was lost. We found three faults of our own, and each now has a simulated test
+that fails without its fix.
+
+**Writes were refused for 1.4 s although five machines were up.** Two living nodes had been declared dead, which left
+three, so the survivors opened heads that take no writes. Both nodes rejoined within 0.2 s. But a master spaces out its
+changes of head by twenty times what a change takes, up to 1.6 s, and it applied that to those heads too. One survivor's
+last refusal came 1.60 s after its change of head. The spacing exists to protect writes, so a head that takes none is now
+left as soon as three backups can be had.
+
+**The copy of a log's end got a tenth of the disk.** We found this one by running the scenario again, when the dead
+master's keys waited 2.8 s with no false death, and 2.7 s of that went to recording the end. The head had lost a backup,
+so it had to be copied before anything was served. That copy had the priority of a look-up, and writes to heads leave
+all other work a tenth of a full disk, which is 1.6 s for a head of 8 MB. The copy now shares the disk equally with those
+writes, and its chunks no longer wait out each of their batches. In twelve simulated runs with full disks, the time from
+the deaths to the manifest went from 0.48–3.29 s to under 1.25 s. With real processes, the dead masters' keys waited
+1.6 and 2.8 s in two runs before the change, and 0.55 and 0.56 s in two runs with a first version of it, which gave the copy up to
+two thirds of the heads' time.
+
+**Nodes that had run all along did not count as survivors.** The coordinator took the two false deaths, and a moment's
+doubt about other nodes, for [an outage](racks.md#what-we-got-wrong). That cost about 0.3 s at most, since both nodes
+returned at once, but the log showed no end of it. Had all four deaths come together, the slots of the two killed nodes
+would have waited 4.8 s, and in the simulator they did. A node that rejoins with the same watcher now counts as a
+survivor, which ends the wait. A node without a watcher still cannot be told from one that has restarted.
+
+**We could not establish why the living nodes fell silent.** Both were answering clients just before the verdict, while
+other masters found them silent as backups. That points to their replication threads, which also carry the coordinator's
+pings. The disks were in memory, so no write was throttled. In a profile of another run, the eight longest stretches
+for which each of a node's two threads went without sleeping took 65 to 178 ms, of which it ran for 45 ms at most and waited for a
+core for the rest. So the busy machine is the likely cause, but the false deaths did not recur in four runs. A process
+now logs each time that a thread is held for 100 ms, with the time that it ran and the time that it waited for a core.
+
+The audit saw two other freezes of 1.6 s after a single kill. One was at feature level 1, where no key directories are
+stored, so some keys had to wait until nearly all of a log of 112 MB was read. In the other, the machine itself lagged by 0.3 s
+and every key could be answered after 0.6 s, and we did not find what the rest went to. The run with the false deaths
+also needed 32 s until no segment lacked a copy or waited for one, after two wiped disks and three false deaths. Its
+logs do not say how much of that was [deliberate delay](fewer-bytes.md). The same step took 4 to 6 s in our four runs.
+
 ### What it missed, and did not try
 
 Four of these runs passed over a bug that could lose acknowledged writes after a restart of the whole cluster. [The
