@@ -51,6 +51,10 @@ The names in parentheses are mutants: deliberate bugs that the simulator must ca
 A later audit saw two messages from the proxy change places while slots were moving, probably because they went through
 two living nodes. We left that, and the proxy's manual says so.
 
+The next audit saw the same while no slot moved, and that led to a bug. On a connection with unsaved writes, a message
+waited for *all* of the node's unsaved writes, but its reply waited only for the connection's own. The publisher could
+therefore be answered, and send a second message that went out first. The reply now waits as long as the message does.
+
 ## What it costs
 
 A silent home delays all messages of a publisher's node by up to 100 ms, since they stay in order. For 3 s after a node

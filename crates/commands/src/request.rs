@@ -206,11 +206,11 @@ impl<'a> Request<'a> {
     /// A message waits as its publisher's reply does. Whoever gets it can then read what was
     /// written before it, in this request or an earlier one on the connection.
     fn publish(&mut self, publication: Publication) {
-        let after = match self.is_first_in_line {
-            true => self.tally.shown,
-            false => self.host.log().last_seq(),
-        };
-        self.shared.pubsub.publish(publication, after);
+        // The reply must wait as long, or the client's next message could overtake this one.
+        if !self.is_first_in_line {
+            self.tally.shown = self.host.log().last_seq();
+        }
+        self.shared.pubsub.publish(publication, self.tally.shown);
         self.shared.pubsub.release_saved(self.host.log());
     }
 

@@ -97,3 +97,19 @@ impl Client {
         }
     }
 }
+
+#[test]
+fn a_message_has_gone_out_when_its_publisher_is_answered() {
+    let mut rig = Rig::new();
+    rig.send(2, "SSUBSCRIBE news");
+    rig.discard_output(2);
+    rig.send(0, "SET a 1");
+    rig.send(1, "SET b 1");
+    rig.send(0, "SPUBLISH news first");
+
+    rig.save_one_record();
+    let is_answered = rig.read(0) == "+OK :1";
+    assert_eq!(is_answered, rig.read(2).ends_with("first"));
+    rig.save();
+    assert!(is_answered || rig.read(0) == ":1" && rig.read(2).ends_with("first"));
+}
