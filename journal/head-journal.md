@@ -102,3 +102,15 @@ and the next head's backups are away. The first release, 301c64d, has the bug.
 Now the zeros are not journalled, and a replay skips those that the first release left. The simulator also fails as soon
 as any backup lists a head as open after it has confirmed that head's close. The bug is kept as the mutant
 `ReplayBlanks`, and with it the first version of that check failed in 91 of 200 seeds.
+
+## Old damage hid new records
+
+A restarted backup used to read each half of the journal only up to its first unsound record. That is right for a torn last record. But
+one flipped bit in an old record, which nobody needed any more, also hid everything that was written and confirmed after it. In
+seed 65004992 a backup thus lost a head that was opened 13 ms after the flip. With a second replica damaged, the log's end could not be proven.
+
+We could have had the simulator count a damaged journal as harm to all later heads. Instead the reader now searches on for the next sound record with the
+same pass number, which is safe because records can be replayed in any order. A client cannot plant a record in a value, since it does not know that random
+number. The format is unchanged. The seed's log is recovered when only that one restart reads its journal in the new way. The mutant is `JournalEndsAtDamage`.
+
+The number comes from the half's first record, or from its second if only the number is damaged in the first. If the first sector is lost as a whole, so is the half.

@@ -27,6 +27,7 @@ use scatterback_protocol::{LogId, SegmentId, blob};
 use std::collections::BTreeSet;
 
 pub const FILE: &str = "journal";
+const PASS_OFFSET: usize = 8;
 const HEADER_BYTES: usize = 16;
 /// The most, and what a real node has. Checkpointing one half must take far less time than filling
 /// the other.
@@ -167,7 +168,8 @@ impl Journal {
     pub fn appended(&mut self, succeeded: bool) {
         self.records += 1;
         if !succeeded {
-            // Nothing after a broken record would be found.
+            // If the broken record is the first, it does not give the pass's number. And earlier
+            // releases read nothing after a broken record.
             self.offset = self.half_bytes;
         }
     }
@@ -177,7 +179,7 @@ impl Journal {
 /// journal's bytes and the files that are present. There are none if the journal names no such file.
 pub fn redo(journal: &[u8], present: &BTreeSet<FileName>) -> Vec<DiskOp> {
     let (first, second) = journal.split_at(journal.len() / 2);
-    let writes = records(first).chain(records(second)).flatten();
+    let writes = [first, second].into_iter().flat_map(records).flatten();
     let writes: Vec<Write> = writes.filter(|write| !write.blanks_blocks()).collect();
     let (mut ops, mut touched) = (Vec::new(), BTreeSet::new());
     for write in &writes {
@@ -211,22 +213,65 @@ pub fn redo(journal: &[u8], present: &BTreeSet<FileName>) -> Vec<DiskOp> {
     ops
 }
 
-/// The records of the last pass over this half.
-fn records(mut half: &[u8]) -> impl Iterator<Item = Vec<Write>> {
-    let mut first_pass = None;
-    std::iter::from_fn(move || {
-        let mut header = half.get(..HEADER_BYTES)?;
-        let (sum, length, pass) = (
-            header.get_u32_le(),
-            header.get_u32_le(),
-            header.get_u64_le(),
-        );
-        let (record, rest) = half.split_at_checked(HEADER_BYTES + length as usize)?;
-        half = rest;
-        let is_sound = sum == checksum(&record[4..]) && pass == *first_pass.get_or_insert(pass);
-        is_sound.then(|| decode(&record[HEADER_BYTES..]).ok())?
-    })
-    .fuse()
+/// The sound records of the last pass over this half. A damaged record does not hide those after it,
+/// or old damage to the disk would cost writes that were made and confirmed later.
+fn records(half: &[u8]) -> Vec<Vec<Write>> {
+    let (mut found, mut rest) = (Vec::new(), half);
+    let Some(pass) = pass_of(half) else {
+        return found;
+    };
+    while !rest.is_empty() {
+        let record = Record::at(rest).filter(|it| it.pass == pass && it.is_sound_in(pass));
+        rest = match record {
+            Some(record) => {
+                found.extend(decode(record.writes).ok());
+                record.rest
+            }
+            None if Mutant::JournalEndsAtDamage.is_on() => break,
+            None => &rest[1..],
+        };
+    }
+    found
+}
+
+/// The number of the last pass over this half, which its first record gives. If the number itself is
+/// damaged there, the second record's is believed, provided that it fits the first one's checksum.
+fn pass_of(half: &[u8]) -> Option<u64> {
+    let written = half.get(PASS_OFFSET..HEADER_BYTES)?.get_u64_le();
+    let mended = Record::at(half).and_then(|first| {
+        let pass = Record::at(first.rest)?.pass;
+        first.is_sound_in(pass).then_some(pass)
+    });
+    // A blank header has no random number, so a client's value could imitate its records.
+    Some(mended.unwrap_or(written)).filter(|&pass| pass != 0)
+}
+
+/// What may be a record, and the bytes after it.
+struct Record<'a> {
+    sum: u32,
+    pass: u64,
+    writes: &'a [u8],
+    rest: &'a [u8],
+}
+
+impl Record<'_> {
+    fn at(bytes: &[u8]) -> Option<Record<'_>> {
+        let (mut header, body) = bytes.split_at_checked(HEADER_BYTES)?;
+        let sum = header.get_u32_le();
+        let (writes, rest) = body.split_at_checked(header.get_u32_le() as usize)?;
+        Some(Record {
+            sum,
+            pass: header.get_u64_le(),
+            writes,
+            rest,
+        })
+    }
+
+    /// Whether the checksum is right, supposing that the record belongs to this pass.
+    fn is_sound_in(&self, pass: u64) -> bool {
+        let length = (self.writes.len() as u32).to_le_bytes();
+        self.sum == checksum(&[&length[..], &pass.to_le_bytes(), self.writes].concat())
+    }
 }
 
 #[cfg(test)]
@@ -251,7 +296,11 @@ mod tests {
     }
 
     fn numbers(half: &[u8]) -> Vec<u32> {
-        records(half).flatten().map(|write| write.offset).collect()
+        records(half)
+            .iter()
+            .flatten()
+            .map(|write| write.offset)
+            .collect()
     }
 
     #[test]
@@ -275,5 +324,42 @@ mod tests {
         journal.release(2);
         assert!(append(&mut journal, &mut disk, 5, &[7; 26]));
         assert_eq!(numbers(&disk[..100]), [5]);
+    }
+
+    fn three_records() -> [u8; 200] {
+        let (mut journal, mut disk) = (Journal::new(400, 1), [0; 200]);
+        journal.created(true);
+        (1..=3).for_each(|number| assert!(append(&mut journal, &mut disk, number, &[7; 26])));
+        disk
+    }
+
+    #[test]
+    fn a_flipped_bit_costs_only_the_record_that_it_is_in() {
+        let sound = three_records();
+        let record_bytes = HEADER_BYTES + Record::at(&sound).unwrap().writes.len();
+        for bit in 0..sound.len() * 8 {
+            let mut disk = sound;
+            disk[bit / 8] ^= 1 << (bit % 8);
+            let spared = (1..=3).filter(|&number| number as usize != bit / 8 / record_bytes + 1);
+            assert_eq!(numbers(&disk), spared.collect::<Vec<_>>(), "bit {bit}");
+        }
+    }
+
+    #[test]
+    fn a_value_that_imitates_a_record_is_not_believed() {
+        for pass in [0, 5] {
+            let (mut forger, mut forged) = (Journal::new(400, 1), [0; 60]);
+            forger.created(true);
+            forger.pass = pass;
+            assert!(append(&mut forger, &mut forged, 9, &[7; 26]));
+            let mut disk = three_records();
+            let second = disk.len() - Record::at(&disk).unwrap().rest.len();
+            disk[second..][..forged.len()].copy_from_slice(&forged);
+            // The first record is torn, and then its header is lost too.
+            disk[HEADER_BYTES + 9] ^= 1;
+            assert!(!numbers(&disk).contains(&9));
+            disk[..HEADER_BYTES].fill(0);
+            assert!(!numbers(&disk).contains(&9));
+        }
     }
 }

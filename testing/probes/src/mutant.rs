@@ -60,6 +60,8 @@ listed_enum! {
         ReadWithoutLease,
         /// Half of the journal is overwritten before the files that it names are synced.
         ReuseDirtyJournal,
+        /// A damaged record of the journal hides all those after it.
+        JournalEndsAtDamage,
         /// A head keeps the name of its spare file after a loss of power.
         ForgetRenaming,
         /// The journal's replay blanks a head's blocks again, and so undoes its close.

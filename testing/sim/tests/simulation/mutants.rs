@@ -70,6 +70,7 @@ fn script(mutant: Mutant) -> Option<Script> {
         MigrateBeforeSaved => races::slot_is_migrated_with_an_unsaved_write_and_both_sides_die,
         ForgetRenaming => races::power_is_lost_while_only_the_journal_names_the_head,
         ReuseDirtyJournal => races::power_is_lost_while_only_the_journal_is_synced,
+        JournalEndsAtDamage => races::power_is_lost_after_the_journals_have_rotted,
         IgnoreRacks => return Some((racks::four_racks, racks::rack_is_destroyed)),
         NoSourceRepair => races::source_loses_one_disk_after_another,
         IgnoreDiskLimit => return Some((limits::slow_disks, limits::recovery_on_slow_disks)),

@@ -70,6 +70,7 @@ tests!(
     source_loses_one_disk_after_another,
     power_is_lost_while_only_the_journal_is_synced,
     power_is_lost_while_only_the_journal_names_the_head,
+    power_is_lost_after_the_journals_have_rotted,
     slot_is_migrated_with_an_unsaved_write_and_both_sides_die,
     segment_becomes_unreadable_after_serving_began
 );
@@ -592,6 +593,23 @@ pub fn power_is_lost_while_only_the_journal_names_the_head(world: &mut World) {
     world.run_for(SECOND * 3);
     for node in world.nodes() {
         world.trouble_disk(node, DiskTrouble::Stuck(DiskLane::Background), SECOND * 5);
+    }
+    world.hint(subject.master, subject.backups[0], false);
+    world.run_for(SECOND / 20);
+    world.set(subject.key);
+    world.cut_all_power();
+}
+
+/// The damage is to records that are no longer needed, and the write comes after it.
+pub fn power_is_lost_after_the_journals_have_rotted(world: &mut World) {
+    let subject = world.subject();
+    world.run_for(SECOND * 3);
+    for node in world.nodes() {
+        world.trouble_disk(node, DiskTrouble::Stuck(DiskLane::Background), SECOND * 5);
+        for half in [0, world.setup.segment_bytes] {
+            let offset = half + world.rng.usize(..24);
+            world.flip_bit(node, &"journal".into(), offset);
+        }
     }
     world.hint(subject.master, subject.backups[0], false);
     world.run_for(SECOND / 20);
