@@ -90,6 +90,39 @@ Reading that code showed the same hole for a slot whose new owner dies during a 
 replayed first. It now waits for the newer sources whether or not memory is short, because nothing says how large a live source is.
 No seed had shown this, but a script does (`a_slot_that_fits_is_replayed_although_its_older_source_is_alive`).
 
+## A loan for tombstones
+
+A replay brings back the tombstones that the dead master had dropped, and must keep every tombstone while its slot has a source.
+They had to fit in the 2% of memory between a master's capacity and the replay's limit. Beyond that, slots are handed on, which does
+not help a single slot that fills a node. Seeds 65003182 and 65004523 ended so, on a build just before a2b0947. In the first, the replay held
+4,286 bytes of tombstones where the dead master had reported 1,104. In the second, tombstones were 31,779 of 126,938 bytes.
+
+| option | verdict |
+|---|---|
+| leave out a tombstone whose key is neither in memory nor in the directory of any segment still to come | It needs no more memory, but a mistake would bring deleted keys back, and live sources have no directories. Not built. |
+| **let a replay go beyond its limit by as much as its tombstones take** | chosen. It changes no entry, so it cannot give a wrong answer. |
+
+The loan is taken only when the replay would otherwise stop, and it is repaid as the sweeper drops the tombstones
+([`budget.rs`](../crates/log/src/memory/budget.rs)). Values and the index stay within the old limit, and clients get no more room to grow.
+The price is memory beyond `--memory`. So the loan is at most an eighth of that, and at most 512 MiB, which fits in
+[the RAM that operators allow](../docs/operations.md#sizing). The two seeds pass with loans of 1.0 and 1.4% of the memory. The largest among 7,983
+crowded seeds was 2.9%. The test is `a_slot_that_fits_is_replayed_although_its_tombstones_do_not`.
+
+## Each new owner filled the same room
+
+One of those crowded seeds, 66066060, failed with a single tombstone in memory. A recovery master keeps room for what its replay will
+bring, and took that from the digest. But a digest gives the slots' sizes as they were when the head was opened. The first
+master's head held about 1,700 bytes more, so the next owner let clients fill room that was not free. It died with those writes in its own head, and the third
+owner gave the same room away again. The slot was then larger than any node.
+
+An owner now also keeps room for the whole length of each dead log's head. So a master that is within a segment of being full refuses
+growth in the slots that it is replaying a little sooner. The seed passes, but its faults change once a write is refused, so the evidence is
+the test `a_slot_does_not_outgrow_its_masters_while_they_die_one_after_another`.
+
+We had suspected the replay from the newest segment (f2b79bd) of making such failures likelier. Of the same 7,983 crowded seeds, before
+the loan, two failed with that order and none without it. That is too few to tell a difference, and the order changes neither the tombstones
+that a finished replay holds nor the size of a slot. With the loan alone, 1 of 27,987 crowded seeds failed, which was the one above.
+
 ## The coordinator was flooded with complaints
 
 An owner that was a little too full complained about every range of slots that it was taking over, and each complaint
@@ -102,13 +135,8 @@ masters' keys waited 1.4 s at worst, and the others' 0.8 s.
 
 ## What is left
 
-- A replay brings back tombstones that the dead master had dropped, and within one log it can meet old values before new
-  ones. Both have to fit in the 2% of memory between a master's capacity and the replay's limit. Beyond that, slots are
-  handed on. That does not help a single slot that fills a node, which then is never restored. Two of 32,000 seeds ended
-  so after the changes above. In one, a master died with about 124,300 bytes of values, and 1,104 of tombstones at its last
-  report. The replay stopped at its limit, with 4,286 bytes of tombstones. In the other, 31,779 of the 126,938 bytes were
-  tombstones, most of them written under an interim owner. A replay could leave out a tombstone whose key is neither in
-  memory nor in the directory of any segment still to come. That is not built.
+- Tombstones beyond the loan still stop a replay, and a single slot that fills a node is then not restored. On a node of 64 GiB
+  the loan is under 1% of the memory, where the simulator's small nodes may borrow an eighth. So the sweeps do not speak for a slot of that size.
 - The reserve has no margin. After two deaths at the limit every survivor is 100% full, and some handing on is usual.
 - The limit counts the free memory of a node that is leaving, which `status` does not.
 - All runs on real processes were on a machine with a load of 100 to 400 on 32 cores, and some of them filled the

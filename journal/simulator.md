@@ -182,12 +182,11 @@ These later sweeps ran on about 100 cores, in ten minutes each.
 | 1b5d1a9 | 96,000 | none | 8, of the same kinds |
 | 8b5a952 | 204,000 | none | 1 |
 | 469a75e | 36,000 | none | 2: [a late manifest](full-memory.md#slots-that-fitted-and-were-never-replayed), and [a wrong demand](#where-the-simulator-itself-was-wrong) |
-| f58519a and a2b0947, nearly | 32,000 | none | 3: two from [tombstones that a replay brings back](full-memory.md#what-is-left), and one unproven end (see below) |
+| f58519a and a2b0947, nearly | 32,000 | none | 3: two from [tombstones that a replay brings back](full-memory.md#a-loan-for-tombstones), and one from [a damaged journal](head-journal.md#old-damage-hid-new-records) |
 
 The failure on 8b5a952 is seed 3002680. One slot nearly filled a node, and its replay ran out of memory because deleted values
 arrived before their tombstones. That [has been fixed since](full-memory.md#slots-that-fitted-and-were-never-replayed).
 
 Some of the unproven ends were the first excused case above, reached through a bit that was flipped before the head was
-opened. The simulator does not excuse that way of reaching it, so it will report such a seed now and then. In the
-latest one, a bit of one backup's journal was flipped 13 ms before the head was opened, and after a power cut that backup
-had none of the head's entries. A second backup's replica was damaged, and the third had restarted.
+opened. The simulator does not excuse that. In the one such seed that we traced, the bit was in a backup's journal, and the system
+was at fault.

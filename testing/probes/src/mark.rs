@@ -27,6 +27,8 @@ listed_enum! {
         WriteHeldForCleaner,
         /// A replay ran out of memory, so its buffers went to disk before it ended, to be cleaned.
         ReplayOfferedEarly,
+        /// Tombstones took a replay beyond its limit, and it got a loan of memory for them.
+        ReplayBorrowed,
         ReplayedEntryShed,
         HeadAbandoned,
         SmallWritePassedLarge,

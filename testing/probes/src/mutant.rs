@@ -196,6 +196,10 @@ listed_enum! {
         LiveSourcesNeverWait,
         /// A dead log's segments are replayed as they come, however short memory is.
         OlderSegmentsNeverWait,
+        /// A replay gets no memory beyond its limit for the tombstones that it must keep.
+        ReplayNeverBorrows,
+        /// Clients may fill the memory that the entries of a dead log's head will need.
+        NoRoomKeptForHead,
         /// Slots are rebalanced however slowly their masters' writes are saved.
         MoveWhileOverloaded,
         /// A segment whose directory has not come is taken not to hold the key

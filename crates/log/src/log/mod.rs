@@ -511,7 +511,7 @@ impl Log {
             store: &mut self.store,
             observers: &mut self.observers,
             disk_log: &mut self.disk_log,
-            budget: &self.budget,
+            budget: &mut self.budget,
             backpressure: &mut self.backpressure,
         };
         let result = action(&mut self.replay, &mut target);
@@ -608,6 +608,7 @@ impl Log {
     pub fn maintain(&mut self, wall_ms: u64, may_append: bool) -> bool {
         Stopwatch::CleanerTurn.time(|| {
             self.backpressure.set_clock_max(None);
+            self.budget.repay(self.store.footprint());
             self.observers.captures.forget_idle(wall_ms);
             if self.store.release_dropped() {
                 return true;

@@ -11,6 +11,7 @@
 use super::{Footprint, Limits, Memory};
 use crate::{Config, ReplayNeeds, SlotState};
 use scatterback_format::entry::{KEY_BYTES_MAX, Kind, Write};
+use scatterback_probes::{Mark, Mutant};
 
 /// The overdraft is one part in this many of the memory, but not above the maximum.
 const OVERDRAFT_PARTS: usize = 200;
@@ -98,6 +99,28 @@ impl Budget {
             limits: self.limits,
             store,
             directory_bytes: self.replay_needs.directory_bytes,
+        }
+    }
+
+    /// Raises the limits so that a replay may hold `needed_bytes`, and returns whether it could.
+    #[cold]
+    pub fn borrow(&mut self, needed_bytes: usize, tombstone_bytes: usize) -> bool {
+        let loan = self.limits.loan_for(needed_bytes, tombstone_bytes);
+        let Some(loan) = loan.filter(|_| !Mutant::ReplayNeverBorrows.is_on()) else {
+            return false;
+        };
+        Mark::ReplayBorrowed.hit();
+        self.limits = self.limits.with_loan(loan);
+        true
+    }
+
+    /// Gives back as much of the loan as is no longer needed.
+    #[inline]
+    pub fn repay(&mut self, store: Footprint) {
+        if self.limits.loan_bytes > 0 {
+            let needed = self.memory(store).needed_bytes();
+            let spare = self.limits.replay_bytes_max().saturating_sub(needed);
+            self.limits = (self.limits).with_loan(self.limits.loan_bytes.saturating_sub(spare));
         }
     }
 
@@ -287,6 +310,22 @@ mod tests {
         assert!(!refuses(&budget, holding(500_000, 0), (Ordinary, Owned, 0)));
         budget.note_growth(0, 100);
         assert!(refuses(&budget, holding(100, 0), (Ordinary, Owned, 0)));
+    }
+
+    #[test]
+    fn a_replay_borrows_only_for_tombstones_and_repays_as_they_go() {
+        let (mut budget, own) = (budget(), 972_500);
+        assert_eq!(budget.limits().replay_bytes_max(), own);
+        assert!(!budget.borrow(own + 1_001, 1_000));
+        assert!(!budget.borrow(own + 125_001, 500_000));
+        assert!(budget.borrow(own + 1_000, 500_000) && budget.borrow(own + 125_000, 500_000));
+        assert!(!budget.borrow(own + 125_001, 500_000));
+        assert!(refuses(&budget, holding(950_000, 0), (Ordinary, Owned, 0)));
+        for (tombstones, loan) in [(125_000, 125_000), (40, 40), (900, 40), (0, 0)] {
+            budget.repay(holding(own, tombstones));
+            assert_eq!(budget.limits().replay_bytes_max(), own + loan);
+            assert_eq!(budget.limits().ceiling_bytes, 995_000 + loan);
+        }
     }
 
     #[test]

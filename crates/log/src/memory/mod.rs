@@ -13,6 +13,7 @@
 //! Some things are beyond the configured memory:
 //!
 //! - A merge's lead over its victims, which is half a segment at most.
+//! - A loan to a replay, for tombstones that would otherwise stop it. See [`Limits::loan_for`].
 //! - The sweeper's filter, which takes one byte for each dead value on disk.
 //! - The unused end of each buffer's last pages, which is 32 KiB at most. An open buffer that came
 //!   from the page pool has all its pages, but there is a pool only while two segments are free.
@@ -26,6 +27,11 @@ pub use budget::AppendError;
 pub(crate) use budget::{Budget, Purpose, Record};
 
 use crate::Config;
+
+/// A replay may borrow one part in this many of the configured memory, but not above the maximum,
+/// which operators allow for when they choose a machine's RAM.
+const LOAN_PARTS: usize = 8;
+const LOAN_BYTES_MAX: usize = 512 << 20;
 
 /// The log's accounts, for reports to the coordinator and to operators.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -48,7 +54,7 @@ pub struct Usage {
     pub keys_expired: u64,
 }
 
-/// The marks in the diagram above, which follow from the configuration alone.
+/// The marks in the diagram above, which follow from the configuration and the loan.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Limits {
     pub memory_bytes: usize,
@@ -59,6 +65,8 @@ pub(crate) struct Limits {
     pub capacity_bytes: usize,
     pub segment_bytes: usize,
     pub value_bytes_max: usize,
+    /// How far the memory and the ceiling are above their configured places. Normally it is 0.
+    pub loan_bytes: usize,
 }
 
 /// What the store takes at one instant.
@@ -98,12 +106,36 @@ impl Limits {
             capacity_bytes: memory - for_cleaner.min(memory / 2),
             segment_bytes: config.segment_bytes,
             value_bytes_max,
+            loan_bytes: 0,
         }
+    }
+
+    /// The same limits with this loan in place of the present one. The capacity never moves.
+    pub fn with_loan(self, loan_bytes: usize) -> Limits {
+        Limits {
+            memory_bytes: self.memory_bytes - self.loan_bytes + loan_bytes,
+            ceiling_bytes: self.ceiling_bytes - self.loan_bytes + loan_bytes,
+            loan_bytes,
+            ..self
+        }
+    }
+
+    /// The loan with which a replay could hold `needed_bytes`, if it may have that much.
+    ///
+    /// A replay brings back the tombstones that the dead master had dropped, and must keep them
+    /// while their slots have sources. So slots can need more memory on the way than they did before
+    /// or will afterwards, and a slot that filled one master would fit no other. The loan covers only
+    /// tombstones, since those go once the sources are dropped.
+    pub fn loan_for(&self, needed_bytes: usize, tombstone_bytes: usize) -> Option<usize> {
+        let own = self.with_loan(0);
+        let loan = needed_bytes.saturating_sub(own.replay_bytes_max());
+        let most = (own.memory_bytes / LOAN_PARTS).min(LOAN_BYTES_MAX);
+        (loan <= tombstone_bytes.min(most)).then_some(loan)
     }
 
     /// A recovery may go beyond the capacity, but must leave the cleaner some room.
     pub fn replay_bytes_max(&self) -> usize {
-        self.capacity_bytes.midpoint(self.ceiling_bytes)
+        (self.capacity_bytes + self.loan_bytes).midpoint(self.ceiling_bytes)
     }
 }
 

@@ -58,7 +58,7 @@ pub(crate) struct Target<'a> {
     pub store: &'a mut Store,
     pub observers: &'a mut Observers,
     pub disk_log: &'a mut DiskLog,
-    pub budget: &'a Budget,
+    pub budget: &'a mut Budget,
     pub backpressure: &'a mut Backpressure,
 }
 
@@ -295,7 +295,7 @@ impl Replay {
         }
         // The old entry is about to lose by its number, which must therefore be right.
         let old_bytes = old_entry.map_or(0, |old| old.verified().len());
-        target.admit(entry.len(), old_bytes)?;
+        target.admit(entry, old_bytes)?;
 
         let store = &mut *target.store;
         let live_before = store.footprint().live_bytes() as u64;
@@ -313,14 +313,20 @@ impl Replay {
 }
 
 impl Target<'_> {
-    /// Decides whether an entry of `bytes` may now replace one of `old_bytes`.
+    /// Decides whether the entry may now replace one of `old_bytes`.
     #[inline]
-    fn admit(&mut self, bytes: usize, old_bytes: usize) -> Result<(), ReplayError> {
-        let memory = self.budget.memory(self.store.footprint());
-        let (needed, limits) = (memory.unreclaimable_bytes() + bytes, memory.limits);
-        if bytes > old_bytes && needed - old_bytes > limits.replay_bytes_max() {
-            return Err(ReplayError::OutOfMemory);
+    fn admit(&mut self, entry: Encoded, old_bytes: usize) -> Result<(), ReplayError> {
+        let (bytes, mut memory) = (entry.len(), self.budget.memory(self.store.footprint()));
+        let needed = memory.unreclaimable_bytes() + bytes;
+        if bytes > old_bytes && needed - old_bytes > memory.limits.replay_bytes_max() {
+            let is_tombstone = entry.kind() == Kind::Tombstone;
+            let tombstones = memory.store.tombstone_bytes + if is_tombstone { bytes } else { 0 };
+            if !self.budget.borrow(needed - old_bytes, tombstones) {
+                return Err(ReplayError::OutOfMemory);
+            }
+            memory.limits = *self.budget.limits();
         }
+        let limits = memory.limits;
         let claim = (bytes, limits.ceiling_bytes);
         if (self.backpressure).admits(claim, &memory, self.store.buffers(), self.disk_log) {
             Ok(())
@@ -351,7 +357,7 @@ mod tests {
             store: &mut it.store,
             observers: &mut it.observers,
             disk_log: &mut it.disk_log,
-            budget: &it.budget,
+            budget: &mut it.budget,
             backpressure: &mut Backpressure::default(),
         })
     }

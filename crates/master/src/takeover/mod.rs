@@ -87,6 +87,8 @@ pub struct Takeovers {
     replayed_at: Time,
     /// What the log's replayed bytes will come to, going by the manifests.
     expected_bytes: u64,
+    /// The lengths of the dead logs' heads, whose entries the manifests' sizes do not count.
+    head_bytes: u64,
     has_large_share: bool,
     /// A dead log has become a source since this was last asked.
     has_news_of_death: bool,
@@ -123,6 +125,7 @@ impl Takeovers {
             progress: 0,
             replayed_at: Time(0),
             expected_bytes: 0,
+            head_bytes: 0,
             has_large_share: false,
             has_news_of_death: false,
         }
@@ -252,6 +255,7 @@ impl Takeovers {
         }
         if !slots.is_empty() {
             self.expect(&slots, sizes, log);
+            self.expect_head(&manifest);
             let seqs = manifest.segments.iter().map(|it| it.info.highest_seq);
             if !Mutant::ReuseSequenceNumbers.is_on() {
                 log.skip_past(seqs.max().unwrap_or_default());
@@ -528,13 +532,23 @@ impl Takeovers {
         self.has_large_share |= bytes >= LARGE_SHARE_BYTES;
     }
 
+    /// The sizes are from when the head was opened, and any of its entries may be for these slots.
+    fn expect_head(&mut self, manifest: &Manifest) {
+        let head = manifest.segments.iter().max_by_key(|it| it.info.id);
+        if let Some(head) = head.filter(|_| !Mutant::NoRoomKeptForHead.is_on()) {
+            self.head_bytes += u64::from(head.info.length);
+        }
+    }
+
     fn plan_memory(&mut self, log: &mut Log, turn: &mut Turn) {
         if self.dead_logs.is_empty() {
-            (self.expected_bytes, self.has_large_share) = (0, false);
+            (self.expected_bytes, self.head_bytes, self.has_large_share) = (0, 0, false);
         }
         let to_come = self.expected_bytes.saturating_sub(log.replayed_bytes());
+        let at_most = self.expected_bytes.saturating_add(self.head_bytes);
+        let reserved = at_most.saturating_sub(log.replayed_bytes());
         log.set_replay_needs(ReplayNeeds {
-            reserved_bytes: usize::try_from(to_come).unwrap_or(usize::MAX),
+            reserved_bytes: usize::try_from(reserved).unwrap_or(usize::MAX),
             directory_bytes: self.directory_bytes().saturating_sub(FREE_DIRECTORY_BYTES),
         });
         let pages_for = if self.has_large_share { to_come } else { 0 };

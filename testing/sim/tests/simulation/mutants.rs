@@ -96,6 +96,12 @@ fn script(mutant: Mutant) -> Option<Script> {
                 room::deletions_are_slow_to_be_replayed,
             ));
         }
+        ReplayNeverBorrows => {
+            return Some((room::many_keys, room::full_slot_has_many_tombstones));
+        }
+        NoRoomKeptForHead => {
+            return Some((room::one_small_slot, room::each_owner_fills_the_same_room));
+        }
         MoveWhileOverloaded => {
             return Some((
                 crate::overload::rebalancing,

@@ -420,11 +420,73 @@ pub fn deletions_are_slow_to_be_replayed(world: &mut World) {
     world.kill(subject.master);
     world.run_for(SECOND * 2);
     world.heal_network();
+    demand_restoration(world);
+    shrink(world, cold);
+}
+
+fn demand_restoration(world: &mut World) {
     let is_restored =
         |world: &World| (world.observer.map.assignments()).all(|it| it.sources.is_empty());
     if !world.run_until(SECOND * 20, is_restored) {
         Promise::Recovery.fail("a slot that fitted its master fits no other");
     }
+}
+
+#[test]
+fn a_slot_does_not_outgrow_its_masters_while_they_die_one_after_another() {
+    play_with(one_small_slot, each_owner_fills_the_same_room);
+}
+
+/// One slot nearly fills its master. Each new owner takes what writes it can before its replay, and
+/// dies while those are still in its head, so that no digest counts them.
+pub fn each_owner_fills_the_same_room(world: &mut World) {
+    let cold = world.keys(|key| key.kind == KeyKind::Cold);
+    let filled = cold.iter().take_while(|&&key| grow(world, key)).count();
+    shrink(world, cold[..3].iter().copied());
+    // These overwrites begin a new head, whose digest shows the room.
+    cold[3..10]
+        .iter()
+        .for_each(|&key| assert!(grow(world, key)));
+    let mut small = cold[filled..].iter().copied();
+    world.lose_reads(|read| matches!(read.part, ReadPart::Entries(_)));
+    for _ in 0..4 {
+        let master = master_of(world, cold[0]);
+        world.kill(master);
+        world.start_after(master, SECOND);
+        world.run_for(SECOND * 3);
+        small.find(|&key| !grow(world, key));
+    }
+    world.heal_network();
+    demand_restoration(world);
+    shrink(world, cold);
+}
+
+pub fn many_keys(seed: u64) -> Setup {
+    Setup {
+        cold_keys: 300,
+        ..one_small_slot(seed)
+    }
+}
+
+#[test]
+fn a_slot_that_fits_is_replayed_although_its_tombstones_do_not() {
+    play_with(many_keys, full_slot_has_many_tombstones);
+}
+
+/// Many small keys are deleted, and large values take their room. The master drops the tombstones
+/// from its memory, but they are still in its log on disk when it dies.
+pub fn full_slot_has_many_tombstones(world: &mut World) {
+    let cold = world.keys(|key| key.kind == KeyKind::Cold);
+    let (kept, deleted) = cold.split_at(170);
+    let fill = |world: &mut World, keys: &[usize]| {
+        keys.iter().take_while(|&&key| grow(world, key)).count()
+    };
+    let filled = fill(world, kept);
+    shrink(world, deleted.iter().copied());
+    assert!(filled + fill(world, &kept[filled..]) < kept.len());
+    world.kill(master_of(world, cold[0]));
+    world.run_for(SECOND * 2);
+    demand_restoration(world);
     shrink(world, cold);
 }
 
