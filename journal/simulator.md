@@ -188,5 +188,7 @@ The failure on 8b5a952 is seed 3002680. One slot nearly filled a node, and its r
 arrived before their tombstones. That [has been fixed since](full-memory.md#slots-that-fitted-and-were-never-replayed).
 
 Some of the unproven ends were the first excused case above, reached through a bit that was flipped before the head was
-opened. The simulator does not excuse that. In the one such seed that we traced, the bit was in a backup's journal, and the system
-was at fault.
+opened. The simulator does not excuse that. In seed 65004992 the bit was in a backup's journal, and the system
+was at fault. That has been fixed, but there is another way. Of 20,000 seeds after that fix, one failed (72006401, on a build without 65a2782). Bits of one backup's
+files were flipped 96 ms before a head was opened there, and after a power cut its replica of that head was damaged. A second replica
+was damaged later, and the third backup had restarted. We suspect a bit in the spare file that became the head, and have not confirmed that.
