@@ -3,17 +3,24 @@
 **Summary.** Most of our measurements ran on one computer, where a killed process's writes survive in the page cache and
 no packet is ever late. So we also ran clusters of 7 to 159 rented virtual machines, with one node on each, and killed,
 paused, partitioned and powered off their masters under load. **No answer was wrong, and no acknowledged write was
-lost.** The *freeze* is the time for which a failed master's keys do not answer. [On 24 machines with 1 GB
-each](#59-faults-on-24-machines), it was **about 0.1 s after a crash and 0.46 s after any other failure of one node** in
-the median, for keys of every kind. It was 0.86 s at worst, even for the loss of a rack. After a power cut of all the
-machines, some keys waited for 23 s.
+lost.** The *freeze* is the time for which a failed master's keys do not answer. The two latest runs had 1 GB for each
+master, and 105 faults in all. The table has the median and the worst freeze in seconds, for the slowest kind of key.
 
-The other runs are from the first version, in which most keys waited for the replay of the dead master's log. From 45
+| machines | a crash | any other failure of one node | two nodes, worst | a rack, worst | a power cut of all | false deaths |
+|---|---|---|---|---|---|---|
+| [24 of two cores](#59-faults-on-24-machines) | 0.11, 0.18 | 0.46, 0.77 | 0.57 | 0.67 | 23 | 0 |
+| [100 of one core](#46-faults-on-100-machines) | 0.21, 0.81 | 0.53, 1.43 | 0.85 | 1.51 | 20 | 0 |
+
+On one core, the replay of a dead master's log also held up the keys that the new owners already had. The longest such
+wait after a fault was about 0.55 s in the median, and 2.2 s at worst.
+
+The other runs are from the first version, in which most keys waited for that replay. From 45
 machines on, its freeze was under 1 s in the median, and 1.5 s at worst. With 7 and 10 machines it missed the aim of 2 s,
 and with 7 by far. Its limit was CPU, and the largest part of that went to the machines' tunnelled network.
 
-One living node was declared dead, [among 159](#159-machines). **We have not tried 400 machines**, because 159 servers
-were the most that we could get. [400 nodes on 16 machines](#400-nodes-on-16-machines) gave right answers, and froze for
+One living node was declared dead, [among 159](#159-machines). **We have not run on 400 machines.** We once rented
+that many, but their start used up so much of our budget that we had to give back all but 100 unused.
+[400 nodes on 16 machines](#400-nodes-on-16-machines) gave right answers, and froze for
 0.2 to 1.4 s. [under-stress.md](under-stress.md#seven-one-core-machines) has later runs on seven machines.
 
 ## How a drill measures
@@ -39,11 +46,81 @@ because a machine that loses its power cannot note the time. For seven kills we 
 34 ms after the signal. If no request of a class waited 50 ms, that fault has no figure for the class, so the medians
 after kills are a little too high.
 
-At first the drill took the longest stretch until the next fault. After two of the first three kills, that was a later run of
+In the run on 24 machines, the drill at first took the longest stretch until the next fault. After two of the first three kills, that was a later run of
 shorter waits, which says nothing about the freeze. The rows still have that figure, as `longest_stretch_ms`.
 Its worst value after a kill was 328 ms, and its median 126. A freeze leaves out the waits that come after the pile, so the
 drill's table shows that figure too, and the longest single wait. That wait was longer than every class's freeze after four
 of the 16 kills, by 20 ms at most, and after no other fault.
+
+## 46 faults on 100 machines
+
+This is one run of 12 minutes at 5e7efd5, made after the one [on 24 machines](#59-faults-on-24-machines) and with the same
+settings. [The data file](data/separate-machines-100.csv) has a row for each fault.
+
+- **The machines.** 100 nodes had one core each, in five racks. Five more machines ran etcd, and three of those a
+  coordinator. Eight machines each ran a proxy and the drill. A round trip took 1.1 and 1.7 ms to the two nodes that we
+  timed, and one TCP stream carried 179 and 78 MB/s. The network was again tunnelled, at the cost of the machines' own cores.
+- **The load.** Each master had 1 GB of keys and values. The drill sent 20,000 timed requests a second, and about 3,000 more
+  for its checks. The median read took 2.6 to 3.4 ms, depending on the sender, and the median write 7.3 to 8.6 ms.
+- **The pace.** Single faults came 11 s apart, and each node was back after 2 to 8 s. In the median, the new owners
+  answered 0.11 s after the declaration of a death, had replayed the log after 4 s, and had made their copies after 68 s. So about six recoveries were
+  unfinished at any time.
+
+The figures are milliseconds: the median, and then the worst. Of an even number, the median is the worse of the middle two. The
+*stretch* is the longest time during which some request for the failed slots had waited 50 ms. The
+last two columns are the longest waits for other masters' keys until the next fault.
+
+| fault | times | recent | read-only | cold | absent | new | overwrite | stretch | other reads | other writes |
+|---|---|---|---|---|---|---|---|---|---|---|
+| a node is killed | 12 | 150, 700 | 201, 767 | 169, 789 | 199, 700 | 156, 781 | 202, 660 | 867, 1233 | 472, 2126 | 522, 2214 |
+| its machine loses power | 6 | 487, 529 | 498, 614 | 504, 703 | 491, 547 | 501, 665 | 494, 547 | 852, 1441 | 590, 1189 | 542, 1210 |
+| it is paused | 6 | 513, 623 | 526, 678 | 561, 621 | 502, 620 | 519, 728 | 499, 682 | 936, 1115 | 543, 967 | 563, 952 |
+| it is cut off | 3 | 476, 827 | 518, 862 | 506, 566 | 506, 843 | 491, 874 | 478, 1092 | 1308, 1499 | 547, 548 | 673, 710 |
+| it cannot send | 2 | 831, 831 | 852, 852 | 807, 807 | 852, 852 | 841, 841 | 858, 858 | 1280, 1280 | 948, 948 | 788, 788 |
+| it cannot receive | 2 | 1028, 1028 | 1222, 1222 | 1278, 1278 | 1191, 1191 | 1278, 1278 | 1433, 1433 | 1679, 1679 | 642, 642 | 706, 706 |
+| its disk falls to 20 operations a second | 3 | none | 58 | none | none | none | none | 0, 58 | 111, 146 | 156, 193 |
+| two are killed at once | 2 | 320, 320 | 309, 309 | 313, 313 | 233, 233 | 339, 339 | 302, 302 | 1544, 1544 | 562, 562 | 697, 697 |
+| two are cut off at once | 1 | 544 | 551 | 563 | 544 | 534 | 560 | 1532 | 963 | 1162 |
+| two lose power, one just after the other | 1 | 750 | 817 | 817 | 798 | 846 | 792 | 901 | 650 | 702 |
+| a rack of 20 loses power, with a member of etcd | 1 | 983 | 1509 | 1428 | 1422 | 963 | 1128 | 6728 | 1474 | 1484 |
+| the machines of the active coordinator and of etcd's leader are destroyed | 1 | none | none | none | none | none | none | 0 | 109 | 136 |
+| a node is then killed | 3 | 158, 732 | 255, 762 | 810, 810 | 282, 763 | 275, 751 | 155, 760 | 1151, 1599 | 480, 516 | 547, 606 |
+| a node then loses power | 1 | 590 | 581 | 580 | 581 | 591 | 575 | 627 | 218 | 325 |
+| a node is then paused | 1 | 491 | 497 | 510 | 494 | 462 | 461 | 1192 | 887 | 877 |
+| all machines then lose power | 1 | 19551 | 19674 | 19953 | 19606 | 19718 | 19732 | 29893 |  |  |
+
+Over all 15 single kills the classes' medians were 150 to 207 ms, and the aim was 300. Over the 21 silent failures of one node they were
+491 to 526 ms, and the aim was 700. No freeze after one or two failures reached the limit of 2 s.
+
+**No living node was declared dead** except those that we had paused or cut off. Every one of the 14.3 million timed answers was checked, and
+94.3 million keys were read back at the end. A history of 434,537 saved writes, sent straight to the nodes, was
+linearizable. So were 95,482 operations through a proxy, which also gave 1.2 million pipelined replies exactly as foreseen.
+Nothing needed an operator. We did not replace the two destroyed machines, so the run ended with three of etcd's five members.
+
+These results are worse than the rest:
+
+- **A replay holds up the new owners' other keys.** After a single fault, the longest wait for other keys was about 0.55 s in the median,
+  where it had been about 0.1 s on two cores. Of the 2,396 such waits of 300 ms or more, 95% were at a node that had just
+  taken over some of the failed slots. We think that the replay and the tunnel leave too little of the one core, since the nodes' logs show the serving
+  thread waiting over 100 ms for it. The median node was only 44% busy.
+- **Once, other keys waited 2.2 s.** Their node had restarted 45 s before. It was taking over a dead master's slots while
+  slots were also moving to it from a living node, and its core was never idle. The host withheld over a quarter of that core's time.
+- **The drill sometimes measured the replay in place of the outage.** It allows 200 ms for the error of clocks, and takes the longest
+  stretch that had begun by then. After 11 of the 36 single deaths, that was a stretch which began 137 to 199 ms *after* the declaration. This
+  gave nine figures that are too high, among them every kill over 300 ms, and two that are too low, by 92 and 35 ms. The table is as the drill printed it. The requests that were
+  waiting at the moment of the declaration had all been answered 115 to 255 ms after the first of them was due if the node was killed, and after 413 to 591 ms
+  if it was silent, except in the next case.
+- **A node that can send but not receive** froze its keys for up to 1.4 s, which is twice the aim. It was declared dead
+  about 0.2 s later than other silent nodes, and its lease then had 0.19 s to run, as on 24 machines. We guess that the rest is
+  the replay's delay again.
+- **After the rack's loss, some request was slow for 6.7 s on end**, although none waited over 1.5 s. The five replays that `status` listed took 10 to 22 s.
+- **After the power cut of everything, keys waited for 20 s.** The machines were off for 5 s. The store then took 11 s to elect a leader,
+  because its members [wait 5 s for the silent ones](../docs/operations.md#the-store-has-no-quorum), two never came, and a look for those took 2 s. The new owners answered 0.7 to 2.5 s after that
+  (`answering_ms`, with a median of 1.2 s), where it had been 3.6 to 14.7 s before [key directories were synced](after-a-power-cut.md). The replays took 19 to 37 s. These
+  figures are of the 59 logs that had their new copies when the run ended, three minutes later. The fullest disk held 6.7 GB.
+- **During most of the faults, `status` said that the loss of a rack could not be borne**, because up to 45 of about 16,000 segments had all their backups
+  in one rack. We guess that those had lost two of their three copies to faults that came faster than the copying. It named 35 just
+  before we cut a rack's power, and nothing was lost, but that rack came back with its disks after 8 s.
 
 ## 59 faults on 24 machines
 
@@ -100,7 +177,7 @@ These results are worse than the rest:
   owners then have to wait out.
 - **After the power cut of everything, keys were slow to answer.** The machines were off for about 6 s. A second later every log's end had
   been proven, but the new owners then took 3.6 to 14.7 s before they could answer for any key, where one death takes 0.06 s. We
-  have not found out why. All was in memory after 31 s, and had its new copies after about 140 s. Until then the fullest disk had to hold 6.9 GB.
+  found out why only [later](after-a-power-cut.md). All was in memory after 31 s, and had its new copies after about 140 s. Until then the fullest disk had to hold 6.9 GB.
 - **Slots that are moving when a fault comes can wait too.** Once, slots were on their way from the failed node back to one
   that had just restarted, and froze with the rest. A second later, reads of slots that were moving between two
   living nodes waited 500 ms, which was the longest wait for other keys.
