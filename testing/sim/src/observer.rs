@@ -3,6 +3,7 @@
 use crate::failure::Promise;
 use crate::world::Id;
 use crate::world::network::{Packet, id_of};
+use scatterback_format::replica::Key;
 use scatterback_protocol::admin::{AdminReply, IncompleteLog};
 use scatterback_protocol::machine::Input;
 use scatterback_protocol::map::{ClusterMap, MapChange};
@@ -49,6 +50,8 @@ struct Close {
     /// A loss of power may undo it: either the journal that holds it had rotted, or the head is freed.
     /// The min open segment has passed a freed head, so its file may come back in any state.
     is_fragile: bool,
+    /// A sync of its file has failed since it was confirmed.
+    was_dropped: bool,
 }
 
 pub struct Head {
@@ -186,12 +189,24 @@ impl Observer {
             if matches!(replica.state, ReplicaState::Open(_))
                 && let Some(close) = self.closes.get(&(backup, log, segment))
                 && self.damaged[backup] < close.confirmed_at
+                && !close.was_dropped
                 && !(close.is_fragile && self.lost_power[backup] >= close.confirmed_at)
             {
                 Promise::ThreeCopies.fail(format!(
                     "n{backup} has closed segment {log}-{segment}, and now lists it as open"
                 ));
             }
+        }
+    }
+
+    /// The disk has dropped what was written to this file since its last sync, which may be a close.
+    /// Every other check still applies to such a harmed disk.
+    pub(crate) fn sync_failed(&mut self, backup: Id, file: &str) {
+        if let Some(key) = Key::from_file_name(file)
+            && key == Key::head(key.log, key.segment)
+            && let Some(close) = self.closes.get_mut(&(backup, key.log, key.segment))
+        {
+            close.was_dropped = true;
         }
     }
 
@@ -214,6 +229,7 @@ impl Observer {
                 let close = Close {
                     confirmed_at: now,
                     is_fragile: self.journal_rotted[packet.from] > self.ended[packet.from],
+                    was_dropped: false,
                 };
                 self.closes
                     .entry((packet.from, log, segment))
@@ -224,6 +240,7 @@ impl Observer {
                     let unconfirmed = Close {
                         confirmed_at: Time(0),
                         is_fragile: true,
+                        was_dropped: false,
                     };
                     let close = self.closes.entry((packet.to, *log, segment));
                     close.or_insert(unconfirmed).is_fragile = true;

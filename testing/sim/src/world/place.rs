@@ -309,6 +309,9 @@ impl Place {
             }
         };
         let result = self.disk.execute(op, cx.now, cx.rng, witness);
+        if let (DiskOp::Sync(file), Err(_)) = (op, &result) {
+            cx.observer.sync_failed(self.id, file);
+        }
         let outcome = result.as_ref().map(drop);
         tracing::trace!("{} disk: {op:?} -> {outcome:?}", self.name);
         result
