@@ -21,10 +21,15 @@ reply, and reads every key at the end. It then searches each key's history for a
 have given those replies.
 
 **The checker can fail.** In every run it caught a real loss that was caused with `accept-loss`, and about 30 doctored
-records. In the last run it missed one doctored record, a pop whose reply had been changed to nil. An earlier pop of
-unknown outcome would make that reply legal, but we have not confirmed that there was one.
+records. At 52733cd it missed one doctored record, a pop whose reply had been changed to nil. A second auditor proved
+that record legal, by finding an order for all its 2,231 operations, and now doctors only pops whose loss is illegal.
 
-| commit | requests | faults | what failed, among the 33 promises |
+That second auditor listed the promises afresh from the rewritten manuals, again without sight of the code. Of 72, it
+checks 52 in 40 scenarios, which add bulk loaders, full and failing disks, jumping clocks, drains, TLS and roles. The
+other 20 need real reboots, systemd or client libraries, or are about speed, or have no scenario yet, such as hung disks
+and damaged memory.
+
+| commit | requests | faults | what failed, among 33 promises, or 52 from 5e7efd5 on |
 |---|---|---|---|
 | 49dd5f0 | 8,365,910 | 440 | full memory, hard disks, the list of a master's present backups, and a check that was itself wrong |
 | f9f6c03 | 7,702,821 | 387 | full memory, hard disks, the order of messages, expiry |
@@ -32,8 +37,9 @@ unknown outcome would make that reply legal, but we have not confirmed that ther
 | 4746727 | 12,880,767 | 700 | expiry, once |
 | 8b5a952 | 13,726,081 | 706 | the 2 s limit, twice in one scenario |
 | 52733cd | 12,298,771 | 683 | none |
+| 5e7efd5 | 15,415,931 | 864 | the order of messages, once |
 
-The first three runs were on a machine with a load of 100 to 550 on 32 cores. In the last run, a crashed master's keys
+The first three runs were on a machine with a load of 100 to 550 on 32 cores. At 52733cd, a crashed master's keys
 were unavailable for 0.7 s at most. Where faults come on top of each other at random, which is not timed against a
 promise, requests waited up to 2.8 s.
 
@@ -45,10 +51,11 @@ promise, requests waited up to 2.8 s.
 | On disks with seeks, writes stalled for 1 to 3 s during a replay. | The stalls were [halved](under-stress.md#disks-with-seeks). |
 | With starved processors, masters replaced their backups again and again, and saved little for 7 s. | [Two causes](under-stress.md#starved-processors) were removed. |
 | A transaction saw a value that had expired before the transaction took effect. | [Fixed](saved-reads.md#a-hole-that-the-audit-found). |
-| Slots that moved to a node just as it was cut off from the coordinators were unavailable for 2.1 s, until it asked its neighbours for the map. | Fixed: the two sides of a move now tell each other (52733cd), unless the one that hears of the move learns of it from a whole map. |
+| Slots that moved to a node just as it was cut off from the coordinators were unavailable for 2.1 s, until it asked its neighbours for the map. | Fixed: the two sides of a move now tell each other (52733cd, 2d0b04c). |
 | A node that returned with an empty disk did not end [the delay of repairs](fewer-bytes.md). | Fixed. |
 | A node that woke after its declared death delivered an old published message after later ones. | Fixed (eb9b58d). |
 | Through the proxy, a published message overtook the one before it, probably while its channel's slot moved. | **Not fixed.** [docs/proxy.md](../docs/proxy.md) now allows it. |
+| A message overtook the one before it although no slot had moved. | [Fixed](publishing.md#the-details-that-matter) (65a2782). The finding above may have had this cause too. |
 | A member of etcd with a damaged database stops once before it rejoins. | **Not fixed.** Its second start succeeds. |
 
 Two of the auditor's checks flagged behaviour that the manuals allow, and were replaced. [A
@@ -100,9 +107,8 @@ logs do not say how much of that was [deliberate delay](fewer-bytes.md). The sam
 Four of these runs passed over a bug that could lose acknowledged writes after a restart of the whole cluster. [The
 simulator found it](head-journal.md#a-restart-could-undo-a-close).
 
-This audit did not try clocks that drift or jump, disks that are full or hang, damaged memory, TLS and users, upgrades,
-RESP3, more than 12 nodes, real networks, the web page or `generate`. The project's own tests cover most of those, and
-the first audit tried clocks, full disks and TLS.
+This audit did not try clocks that drift, disks that hang, damaged memory, upgrades from a release, RESP3, more than 12
+nodes, real networks, the web page or `generate`. The project's own tests cover most of those.
 
 ## The audit of the first version
 

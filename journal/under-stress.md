@@ -5,9 +5,10 @@ is a node that keeps part of the master's log on its disk), background copies ar
 writes, and lost replicas are rebuilt only after a delay. We ran them under overload, on shared disks and on seven slow
 machines. No answer was wrong, the cluster's reactions to overload no longer make the overload worse, and 800 nodes
 survive a bulk import. Pacing starved the copies on noisy machines, so the copies that matter most now skip it
-(346b630). **Three aims are still missed**: requests for a dead master's keys should be quick again within 2 s on seven
-one-core machines (the worst was 3.4 s), they should all be back in 0.5 s when values are large, and the p99 of writes
-should at most double while copies are made.
+(346b630). Later work met two aims that this entry misses: [large values](bursts-of-writes.md) are back in about
+0.5 s, and [the p99 of writes](deleting-slowly.md) no longer doubles after a crash. **One aim is still missed.** On seven
+one-core machines no request now waits over 1.3 s, but some requests for a dead master's keys stay slower than 50 ms for
+up to 6 s, and the aim is 2 s.
 
 Figures are from one quiet machine with 32 cores and one disk, unless a section says otherwise. The builds that we
 measured were the steps towards 346b630 and cdd6022, before those were merged with [the work on full
@@ -64,7 +65,7 @@ synced after every 250 kB.
 
 In each pair the first run was on a fresh virtual machine, whose memory is slow when it is first touched. The last
 option shows no gain in so few runs. Three copies of 96 MB and the other traffic take this device 0.4 s at its best
-rate, so the aim of 0.5 s is at the edge of what it can do.
+rate, so the aim of 0.5 s is at the edge of what it can do. [bursts-of-writes.md](bursts-of-writes.md) continues from here.
 
 ## Pacing copies
 
@@ -85,8 +86,8 @@ other logs. It still gives way to a replay.
 
 **The aim for the p99 is missed.** After a master of 3 GB was killed among 21 nodes, copying took 52 s. Over 75 s the
 writes' p99 was 13.9 ms, against 3.3 ms without a fault (one run each, with rests of at most 40 ms). Twenty backups
-share that device, so even their slowest pace adds up to 120 MB/s. We have not measured the p99 with a disk for each
-node.
+share that device, so even their slowest pace adds up to 120 MB/s. That explanation was wrong: the copies
+did no harm, and [the deletions after them](deleting-slowly.md) did.
 
 ## Seven one-core machines
 
@@ -100,17 +101,24 @@ faults were double. Here a *freeze* lasts for as long as *some* request for the 
 | a batch is slow above the p99 | 46,000 | 2.5, 7.7 | 2.6 | 38 |
 | rests of at most 40 ms (19 faults watched) | 57,000 | 3.1, 6.7 | 1.5 | 34 |
 | **kept**: rests of at most 100 ms | 76,000 | **1.0, 3.4** | 2.4 | 24 |
+| later, at 469a75e (12 kills and pauses) | 52,000 | 2.0, 4.3 | 0.9 | 29 |
+| later, at 81bf5f4 | 63,000 | 1.6, 6.0 | 1.3 | 26 |
 
-The machines' speed varied by a factor of two, as the second column shows, and that explains the last row better than
+The machines' speed varied by a factor of two, as the second column shows, and that explains the row marked *kept* better than
 the code does. In that row 8 of 25 freezes were over 2 s. (There are more freezes than faults, because the measuring
 client also counts a node that hands most of its slots back to their earlier owner.) One machine was declared dead
 without a fault. Its coordinator was replaced in the same instant, so we think that the machine had stalled.
 
-In the last two runs, any key could be had within 0.9 s of each declaration of death. But the cores are about 90% busy,
+In the third and fourth runs, any key could be had within 0.9 s of each declaration of death. But the cores are about 90% busy,
 the host withholds a fifth of that time, and the median write takes 24 to 38 ms. A replay therefore pushes requests over
 50 ms, and the measured freeze lasts as long as the replay does. Copies cannot keep up either, at 5 to 10 MB/s for each
 node. Nodes that the faults spare collect two or three times their share of the data, and the replay of such a node's
 log takes up to 9 s.
+
+In the last run, 8 of 24 freezes by that definition were over 2 s, and no living node was declared dead. The definition
+says little on these machines. Before the first fault of the run before it, some write had always waited over 50 ms for
+18 s on end, and about half of the busy time went to the machines' own network tunnel and supervisor. We left the
+definition as it is, and give the longest wait of any request beside it. We did not try to slow the replay further.
 
 ## Starved processors
 
