@@ -309,7 +309,7 @@ impl Place {
             }
         };
         let result = self.disk.execute(op, cx.now, cx.rng, witness);
-        if let (DiskOp::Sync(file), Err(_)) = (op, &result) {
+        if let (DiskOp::Sync(file), Err(std::io::ErrorKind::Other)) = (op, &result) {
             cx.observer.sync_failed(self.id, file);
         }
         let outcome = result.as_ref().map(drop);
