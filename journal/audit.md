@@ -3,11 +3,11 @@
 **Summary.** Our own tests share our blind spots. So auditors who read only the manuals listed every promise in them,
 and wrote a load generator, a fault injector and a checker of their own. They recorded what clients sent and got back
 while nodes failed under load, and checked the record against each promise. The audit of the first version found that
-rolled-back disks and a wrong clock could lose data. In six full runs against the present design, which this entry calls
+rolled-back disks and a wrong clock could lose data. In eight full runs against the present design, which this entry calls
 the second version, no acknowledged write was lost and no read was stale, but the audit found that clients could fill
 the memory that is kept free for recoveries, that hard disks caused long stalls, and that an expired value could be seen
-in one case. Those are fixed. **The last run, at 52733cd, kept all 33 promises that the auditor had drawn from the
-manuals.**
+in one case. Those are fixed. Later runs found that a crash under bulk loaders could take over 2 s, and that a published
+message could overtake another. Those are fixed too. **The last run, at be3bba2, kept all 52 promises that it checks.**
 
 ## The audit of the second version
 
@@ -38,9 +38,10 @@ and damaged memory.
 | 8b5a952 | 13,726,081 | 706 | the 2 s limit, twice in one scenario |
 | 52733cd | 12,298,771 | 683 | none |
 | 5e7efd5 | 15,415,931 | 864 | the order of messages, once |
+| be3bba2 | 16,127,671 | 877 | none |
 
-The first three runs were on a machine with a load of 100 to 550 on 32 cores. At 52733cd, a crashed master's keys
-were unavailable for 0.7 s at most. Where faults come on top of each other at random, which is not timed against a
+The first three runs were on a machine with a load of 100 to 550 on 32 cores. In the last run, a crashed master's keys
+were unavailable for 1.0 s at most. Where faults come on top of each other at random, which is not timed against a
 promise, requests waited up to 2.8 s.
 
 ### What it found

@@ -83,28 +83,28 @@ three runs in order.
 
 | | command | Scatterback | its [baseline](baseline.md), RAMCloud's plain recovery | Valkey 9 Cluster, two replicas |
 |---|---|---|---|---|
-| a master of 3 GB among 21 is killed: any key answers, s | `freeze` | 0.04, 0.14, 0.06 | 12.6, 13.1, 13.3 | 0.93, 0.82, 0.96 |
-| thousands have answered, in every slot, s | `freeze` | 0.07, 0.21, 0.13 | 12.6, 13.1, 13.3 | 0.93, 0.82, 0.96 |
-| all is in memory again, s (our disks need 1.5 to read the log) | `freeze` | 1.85, 2.06, 1.86 | 12.6, 13.1, 13.3 | it always is |
+| a master of 3 GB among 21 is killed: any key answers, s | `freeze` | 0.039, 0.048, 0.046 | 12.6, 13.1, 13.3 | 0.93, 0.82, 0.96 |
+| thousands have answered, in every slot, s | `freeze` | 0.076, 0.082, 0.082 | 12.6, 13.1, 13.3 | 0.93, 0.82, 0.96 |
+| all is in memory again, s (our disks need 1.5 to read the log) | `freeze` | 1.84, 1.86, 1.83 | 12.6, 13.1, 13.3 | it always is |
 | a master is cut off, at 5,000 writes a second: writes lost after OK | `loss` | 0, 0, 0 | 0, 0, 0 | 3,867, 3,308, 3,797 |
 | a master is paused: the same | `loss --fault pause` | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 |
 | master's bytes a key, beyond its 124 of key and value | `memory` | 37, 37, 37 | 35, 35, 35 | 69, 69, 69 |
 | cluster's memory for each byte of data | `memory` | 1.32, 1.35, 1.36 | 1.29, 1.30, 1.29 | 4.71, 4.71, 4.71 |
 | a lone `GET`, median µs | `speed` | 39, 39, 39 | 71, 87, 79 | 71, 87, 79 |
-| pipelined `GET`s, thousands a second | `speed` | 1,332, 1,332, 1,713 | 666, 545, 631 | 705, 631, 666 |
-| pipelined `SET`s, thousands a second | `speed` | 545, 521, 545 | 363, 342, 363 | 479, 399, 413 |
+| pipelined `GET`s, thousands a second | `speed` | 1,332, 1,199, 1,199 | 666, 545, 631 | 705, 631, 666 |
+| pipelined `SET`s, thousands a second | `speed` | 599, 666, 599 | 363, 342, 363 | 479, 399, 413 |
 | the same, Valkey without replicas | `speed --replicas 0` | | | 631, 521, 571 |
 
-Our figures for `freeze` are three runs at dd9e0f3, on a rented machine whose host withheld processor time in the
-second. They use the probes of cold and absent keys, whereas the other systems' columns were timed with earlier probes,
+Our figures for `freeze` and `speed` are three runs at be3bba2, on our own quiet machine. Before that, `freeze` gave 0.04,
+0.14 and 0.06 s at dd9e0f3, on a rented machine whose host withheld processor time in the second run. At 9c362b3, `speed`
+gave 1,332, 1,332 and 1,713 thousand `GET`s a second, and 545, 521 and 545 thousand `SET`s. Our runs of `freeze` use the probes of cold and absent keys, whereas the other systems' columns were timed with earlier probes,
 of recently written keys and of all keys. The first row is therefore not quite like for like, but neither of those
 systems answers one kind of key sooner than another. At 9c362b3 our recent keys took 0.28 to 0.30 s, and every key 1.63
 s.
 
 The baseline and Valkey have the same three figures for a lone `GET`. That is how they were first recorded, and the
 steps of 8 µs make it possible, but we have not ruled out a mistake in copying. The rest of the table is three runs of
-each system in turn at 9c362b3, on 32 quiet cores, so our figures there predate the [replication
-thread](replication-thread.md). Our pipelined `SET`s are lower there than in the older table below, so we then ran the
+each system in turn at 9c362b3, on 32 quiet cores. Our pipelined `SET`s were lower then than in the older table below, so we then ran the
 old and new code alternately. They made 631, 665, 749 and 665 thousand a second at 452c9f5, and 666, 705, 666 and 571 at
 109db1a, so the difference is noise.
 

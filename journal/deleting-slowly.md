@@ -44,4 +44,5 @@ freeze. The file is renamed instead, and a new process goes on where the last on
 
 The space comes back later: 30 s after the log was retired, instead of 17 s. The waiting files take at most 2 GiB, and at
 most an eighth of the disk's free space. The rests shrink as they approach that, and any further file is deleted at once.
-Files of up to 512 kB are always deleted at once.
+Files of up to 512 kB are always deleted at once. Under a steady load the waiting files pile up until the rests are short
+enough, so a run of a few seconds may see fewer discards than a long one would. We have not measured that steady state.

@@ -106,6 +106,11 @@ The four backups' disk interrupts one core for some 50,000 operations a second, 
 delay an echo server's client. With each node confined to four cores, reads took 15 / 65 and 17 / 66 µs, and with busy
 loops on ten other cores 16 / 68 and 17 / 68.
 
+A whole run of three such windows at be3bba2, with one client on the interrupts' core, missed five of the seven aims. Reads
+took 23 / 185, 19 / 163 and 25 / 162 µs, which in the median is 2.3 and 4.4 times the echo server's p50 and p99, and 1.3
+times Valkey's p99 and p99.9. One window had a p99.9 of 11 ms, which we cannot explain. Writes met both aims, at 1.8 syncs
+each, and the device took 12.1 bytes for each of the user's.
+
 **With one core a node** is four fifths busy at this load, mostly in socket calls. A trace of the scheduler showed that the
 disk's threads seldom keep the serving thread off the core for over 300 µs, so we did not give them lower priorities.
 The one long wait of our own was the scrubber's 3.6 ms, which is gone. The p99 has not clearly changed, and most of

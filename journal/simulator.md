@@ -183,6 +183,7 @@ These later sweeps ran on about 100 cores, in ten minutes each.
 | 8b5a952 | 204,000 | none | 1 |
 | 469a75e | 36,000 | none | 2: [a late manifest](full-memory.md#slots-that-fitted-and-were-never-replayed), and [a wrong demand](#where-the-simulator-itself-was-wrong) |
 | f58519a and a2b0947, nearly | 32,000 | none | 3: two from [tombstones that a replay brings back](full-memory.md#a-loan-for-tombstones), and one from [a damaged journal](head-journal.md#old-damage-hid-new-records) |
+| be3bba2 | 200,000 | none | 1: seed 84518777 expected a close to outlast a failed sync of its file. [That check was replaced](changed-fault-tests.md), and the seed passes. |
 
 The failure on 8b5a952 is seed 3002680. One slot nearly filled a node, and its replay ran out of memory because deleted values
 arrived before their tombstones. That [has been fixed since](full-memory.md#slots-that-fitted-and-were-never-replayed).
@@ -192,3 +193,8 @@ opened. The simulator does not excuse that. In seed 65004992 the bit was in a ba
 was at fault. That has been fixed, but there is another way. Of 20,000 seeds after that fix, one failed (72006401, on a build without 65a2782). Bits of one backup's
 files were flipped 96 ms before a head was opened there, and after a power cut its replica of that head was damaged. A second replica
 was damaged later, and the third backup had restarted. We suspect a bit in the spare file that became the head, and have not confirmed that.
+
+## Fuzzing
+
+At 5e7efd5, each of the eight targets of `scripts/soak fuzz` ran for an hour on a core of its own, and none found anything.
+The parsers made hundreds of millions of runs, the commands 1.5 million, and whole simulated clusters 45,616.
