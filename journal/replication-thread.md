@@ -109,7 +109,9 @@ loops on ten other cores 16 / 68 and 17 / 68.
 A whole run of three such windows at be3bba2, with one client on the interrupts' core, missed five of the seven aims. Reads
 took 23 / 185, 19 / 163 and 25 / 162 µs, which in the median is 2.3 and 4.4 times the echo server's p50 and p99, and 1.3
 times Valkey's p99 and p99.9. One window had a p99.9 of 11 ms, which we cannot explain. Writes met both aims, at 1.8 syncs
-each, and the device took 12.1 bytes for each of the user's.
+each, and the device took 12.1 bytes for each of the user's. With the clients on free cores, a whole run missed three aims.
+Reads then took 16 / 67, 20 / 74 and 19 / 75 µs, which is 1.9 and 2.0 times the echo server's, and 0.66 and 0.16 times
+Valkey's. The device took 11.5 bytes.
 
 **With one core a node** is four fifths busy at this load, mostly in socket calls. A trace of the scheduler showed that the
 disk's threads seldom keep the serving thread off the core for over 300 µs, so we did not give them lower priorities.
