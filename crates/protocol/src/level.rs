@@ -35,13 +35,15 @@ impl FeatureLevel {
     pub const KEY_DIRECTORIES: FeatureLevel = FeatureLevel(2);
     /// The map says which rack each node is in.
     pub const RACKS: FeatureLevel = FeatureLevel(3);
+    /// The messages and records that guard against failed disks, wrong clocks and late requests.
+    pub const SAFEGUARDS: FeatureLevel = FeatureLevel(4);
 }
 
 impl FeatureLevels {
     /// `lowest` rises when the code for sending some old message is removed.
     pub const OF_THIS_BUILD: FeatureLevels = FeatureLevels {
         lowest: FeatureLevel::BASE,
-        highest: FeatureLevel::RACKS,
+        highest: FeatureLevel::SAFEGUARDS,
     };
 
     /// The levels of a process of this build that acts like an older one.
