@@ -477,6 +477,7 @@ impl Recovery {
             let head = end
                 .head
                 .zip(self.digests.latest())
+                .inspect(|(head, digest)| assert_eq!(head.id, digest.head, "an end has its digest"))
                 .map(|(head, digest)| (head, digest.bytes.clone()));
             let due = if all_are_due {
                 located.short.len()

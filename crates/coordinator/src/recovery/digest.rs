@@ -50,6 +50,8 @@ impl DigestFetcher {
         turn: &mut Turn,
     ) -> Option<&HeadDigest> {
         if self.latest().is_some_and(|latest| latest.head == head) {
+            // A late answer about another head must not replace this digest.
+            self.asked = None;
             return self.latest();
         }
         let is_awaited =
