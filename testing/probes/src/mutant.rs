@@ -66,6 +66,9 @@ listed_enum! {
         ForgetRenaming,
         /// The journal's replay blanks a head's blocks again, and so undoes its close.
         ReplayBlanks,
+        /// A source that was skipped and must be read after all does not hold writes back
+        /// (rule: writes-outrank-sources).
+        WriteBelowSkippedSource,
         /// A master goes on serving slots that it has migrated (rule: one-owner).
         ServeWhileMigrating,
         /// A master migrates slots before its last writes to them are saved.

@@ -30,6 +30,8 @@ pub struct Config {
 pub struct Log {
     store: Store,
     tail: Tail,
+    /// See [`Log::forbid_writes`].
+    forbidden: Vec<SlotRange>,
     disk_log: DiskLog,
     budget: Budget,
     backpressure: Backpressure,
@@ -48,6 +50,7 @@ impl Log {
         Log {
             store: Store::new(config),
             tail: Tail::default(),
+            forbidden: Vec::new(),
             disk_log: DiskLog::new(config),
             budget: Budget::new(config),
             backpressure: Backpressure::default(),
@@ -272,6 +275,12 @@ impl Log {
         self.tail.skip_past(seq);
     }
 
+    /// Names the slots, in order, that have a source whose numbers the log may not have passed.
+    /// An append to one of them is a bug (rule: writes-outrank-sources).
+    pub fn forbid_writes(&mut self, slots: Vec<SlotRange>) {
+        self.forbidden = slots;
+    }
+
     /// The longest value that one entry may have.
     pub fn value_bytes_max(&self) -> usize {
         self.budget.limits().value_bytes_max
@@ -294,6 +303,11 @@ impl Log {
         if writes.is_empty() {
             return Ok(self.last_seq());
         }
+        let next = self.forbidden.partition_point(|slots| slots.last < slot);
+        assert!(
+            self.forbidden.get(next).is_none_or(|it| !it.contains(slot)),
+            "a write is numbered above every source of its slot"
+        );
         let record = Record {
             bytes: self.budget.check_size(writes)?,
             purpose: purpose.unless_deletion(writes),

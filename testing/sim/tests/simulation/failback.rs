@@ -110,3 +110,37 @@ pub fn recovery_master_dies_while_sending_slots_home(world: &mut World) {
     world.kill(recovery_master);
     world.heal_network();
 }
+
+#[test]
+fn a_write_during_a_failback_outranks_the_dead_log() {
+    play_with(setup, idle_recovery_master_dies_before_its_first_chunk);
+}
+
+/// The recovery master writes nothing, so its log on disk has only low numbers. The node that has
+/// returned gets that log's manifest long before the one of its own former log.
+pub fn idle_recovery_master_dies_before_its_first_chunk(world: &mut World) {
+    world.run_for(SECOND * 20);
+    let victim = world.subject();
+    let rewrites = Vec::from_iter((0..3000).map(|_| world.new_value(victim.key)));
+    let client = world.begin(&rewrites);
+    world.finish(client, SECOND * 60);
+    world.kill(victim.master);
+    let recovery_master = world.await_recovery_master(victim);
+    world.start_after(victim.master, SECOND);
+    world.obstruct(Fate::Lost, FOREVER, move |packet| match packet.message {
+        Message::Master(ToMaster::MigrationChunk(_)) => true,
+        Message::Master(ToMaster::Manifest { source, .. }) => {
+            source == victim.log && packet.to == victim.master
+        }
+        _ => false,
+    });
+    let slot = world.workload.keys[victim.key].slot;
+    let is_going_home = |world: &World| world.observer.owner(slot) == Some(victim.master);
+    assert!(world.run_until(SECOND * 20, is_going_home));
+    world.kill(recovery_master);
+    let write = world.new_value(victim.key);
+    let client = world.begin(&[write]);
+    world.run_for(SECOND);
+    world.heal_network();
+    world.finish(client, SECOND * 20);
+}

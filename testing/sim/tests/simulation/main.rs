@@ -30,7 +30,7 @@ mod stranded;
 mod upgrades;
 
 use scatterback_probes::Mark;
-use scatterback_sim::Sweep;
+use scatterback_sim::{QUIET_SEEDS, Sweep};
 
 const SHARE: u64 = 2000;
 const SEEDS_MAX: u64 = 20_000;
@@ -53,5 +53,19 @@ fn random_seeds_keep_every_promise_and_reach_every_rare_path() {
         }
         missed.retain(|mark| !findings.marks.contains_key(mark));
         seeds = seeds.end..seeds.end + SHARE / 4;
+    }
+}
+
+/// Here the masters are idle, and faults are set off by messages and not by the time.
+#[test]
+fn quiet_seeds_keep_every_promise() {
+    let sweep = Sweep {
+        seeds: QUIET_SEEDS..QUIET_SEEDS + SHARE / 2,
+        threads: stage::threads(),
+        mutant: None,
+        failures_max: 1,
+    };
+    if let Some((seed, failure)) = sweep.run(|_, _| ()).failures.first_key_value() {
+        panic!("{failure}\nTo see it: cargo simulate --seed {seed} --trace");
     }
 }

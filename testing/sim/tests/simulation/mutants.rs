@@ -132,6 +132,12 @@ fn script(mutant: Mutant) -> Option<Script> {
                 crate::failback::recovery_master_dies_while_sending_slots_home,
             ));
         }
+        WriteBelowSkippedSource => {
+            return Some((
+                crate::failback::setup,
+                crate::failback::idle_recovery_master_dies_before_its_first_chunk,
+            ));
+        }
         IgnoreDurableMark => losses::all_three_disks_of_a_head_go_back,
         SkipConfirmation => {
             return Some((
