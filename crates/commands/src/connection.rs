@@ -287,9 +287,10 @@ impl Connection {
         if lies {
             self.output.reply.error("TRYAGAIN the log is dead");
         }
+        self.output.cut_off();
         self.input = Input::default();
         (self.session.transaction, self.session.flush_cursor) = (None, None);
-        self.session.wait = None;
+        (self.session.wait, self.session.inquiry) = (None, None);
         (self.session.quitting, self.aborted) = (true, true);
     }
 

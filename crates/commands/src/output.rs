@@ -31,6 +31,8 @@ pub struct Output {
     unsaved_bytes: usize,
     /// It has its share of a long backlog, and runs nothing until some of that is saved.
     is_throttled: bool,
+    /// Where in the whole stream it was cut off.
+    end: Option<usize>,
 }
 
 /// Nothing from `offset` on may be sent until `seq` is saved.
@@ -89,6 +91,12 @@ impl Output {
         self.advance(0);
     }
 
+    /// Nothing that is written from now on is released. The client would take it for the reply to
+    /// an earlier request, or for a part of that.
+    pub fn cut_off(&mut self) {
+        self.end = Some(self.offset + self.released_end());
+    }
+
     pub fn released(&self) -> &[u8] {
         &self.reply.bytes[self.sent..self.released_end()]
     }
@@ -134,9 +142,8 @@ impl Output {
     }
 
     fn released_end(&self) -> usize {
-        self.gates
-            .front()
-            .map_or(self.reply.bytes.len(), |gate| gate.offset - self.offset)
+        let end = self.end.or(self.gates.front().map(|gate| gate.offset));
+        end.map_or(self.reply.bytes.len(), |end| end - self.offset)
     }
 }
 

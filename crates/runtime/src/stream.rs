@@ -205,6 +205,11 @@ impl Tls {
         self.unreported += if self.unreported == 0 {
             self.session.writer().write_vectored(slices)?
         } else {
+            if slices.iter().map(|slice| slice.len()).sum::<usize>() < self.unreported {
+                return Err(io::Error::other(
+                    "bytes that were encrypted have been withdrawn",
+                ));
+            }
             let mut rest = &mut slices.to_vec()[..];
             IoSlice::advance_slices(&mut rest, self.unreported);
             self.session.writer().write_vectored(rest)?

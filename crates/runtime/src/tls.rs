@@ -4,14 +4,16 @@
 //! The settings follow the files, so each new connection uses the latest certificates.
 
 use crate::{Error, Live};
-use rustls::client::{Resumption, verify_server_name};
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::client::{Resumption, WebPkiServerVerifier, verify_server_name};
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
-use rustls::server::danger::ClientCertVerifier;
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{
-    ClientConfig, ClientConnection, Connection, RootCertStore, ServerConfig, ServerConnection,
+    ClientConfig, ClientConnection, Connection, DigitallySignedStruct, DistinguishedName,
+    RootCertStore, ServerConfig, ServerConnection, SignatureScheme,
 };
 use scatterback_protocol::Addr;
 use std::fmt::Display;
@@ -52,6 +54,12 @@ pub(crate) struct PeerSettings {
 /// The listening end.
 #[derive(Clone)]
 pub struct Acceptor(Live<Arc<ServerConfig>>);
+
+/// Checks a certificate without the intermediates that came with it. A cluster's authorities sign
+/// every certificate themselves, and to search a stranger's intermediates for a path can take
+/// seconds.
+#[derive(Debug)]
+struct SignedDirectly<V: ?Sized>(Arc<V>);
 
 impl Realm {
     pub const ALL: [Realm; 3] = [Realm::Peer, Realm::Store, Realm::Client];
@@ -108,11 +116,15 @@ impl PeerSettings {
         let realm = Realm::Peer;
         let verifier = verifier(dir, realm)?;
         let (roots, (chain, key)) = (read_roots(dir, realm)?, read_identity(dir, realm)?);
+        // Anybody may listen at the address of a peer that is down.
+        let listeners = WebPkiServerVerifier::builder_with_provider(roots.into(), provider());
+        let listeners = listeners.build().map_err(unusable(&realm.authority(dir)))?;
         let mut dialer = ClientConfig::builder_with_provider(provider())
             .with_safe_default_protocol_versions()
             .and_then(|builder| {
                 builder
-                    .with_root_certificates(roots)
+                    .dangerous()
+                    .with_custom_certificate_verifier(Arc::new(SignedDirectly(listeners)))
                     .with_client_auth_cert(chain, key)
             })
             .map_err(unusable(&realm.key(dir)))?;
@@ -181,10 +193,84 @@ impl Acceptor {
     }
 }
 
+impl ClientCertVerifier for SignedDirectly<dyn ClientCertVerifier> {
+    fn verify_client_cert(
+        &self,
+        own: &CertificateDer,
+        _intermediates: &[CertificateDer],
+        now: UnixTime,
+    ) -> Result<ClientCertVerified, rustls::Error> {
+        self.0.verify_client_cert(own, &[], now)
+    }
+
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        self.0.root_hint_subjects()
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        message: &[u8],
+        own: &CertificateDer,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        self.0.verify_tls12_signature(message, own, signature)
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        own: &CertificateDer,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        self.0.verify_tls13_signature(message, own, signature)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.0.supported_verify_schemes()
+    }
+}
+
+impl ServerCertVerifier for SignedDirectly<WebPkiServerVerifier> {
+    fn verify_server_cert(
+        &self,
+        own: &CertificateDer,
+        _intermediates: &[CertificateDer],
+        name: &ServerName,
+        ocsp_response: &[u8],
+        now: UnixTime,
+    ) -> Result<ServerCertVerified, rustls::Error> {
+        self.0
+            .verify_server_cert(own, &[], name, ocsp_response, now)
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        message: &[u8],
+        own: &CertificateDer,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        self.0.verify_tls12_signature(message, own, signature)
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        own: &CertificateDer,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        self.0.verify_tls13_signature(message, own, signature)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.0.supported_verify_schemes()
+    }
+}
+
 fn verifier(dir: &Path, realm: Realm) -> Result<Arc<dyn ClientCertVerifier>, Error> {
     let verifier =
         WebPkiClientVerifier::builder_with_provider(read_roots(dir, realm)?.into(), provider());
     let verifier = verifier.build().map_err(unusable(&realm.authority(dir)))?;
+    let verifier = Arc::new(SignedDirectly(verifier));
     // Better one clear error now than a refusal from every peer.
     let chain = read_certificates(&realm.certificate(dir))?;
     let verdict = verifier.verify_client_cert(&chain[0], &chain[1..], UnixTime::now());
@@ -288,4 +374,74 @@ pub fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, Er
 
 pub fn unusable<E: Display>(path: &Path) -> impl Fn(E) -> Error {
     move |problem| Error::Credential(path.into(), problem.to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
+    use rustls::sign::{CertifiedKey, SingleCertAndKey};
+
+    type Authority = CertifiedIssuer<'static, KeyPair>;
+
+    fn authority(name: &str, parent: Option<&Authority>) -> Authority {
+        let (mut params, key) = (CertificateParams::default(), KeyPair::generate().unwrap());
+        params.distinguished_name.push(DnType::CommonName, name);
+        params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        match parent {
+            Some(parent) => CertifiedIssuer::signed_by(params, key, parent).unwrap(),
+            None => CertifiedIssuer::self_signed(params, key).unwrap(),
+        }
+    }
+
+    fn member(issuer: &Authority) -> (rcgen::Certificate, KeyPair) {
+        let params = CertificateParams::new([format!("*.{MEMBER_DOMAIN}")]).unwrap();
+        let key = KeyPair::generate().unwrap();
+        (params.signed_by(&key, issuer).unwrap(), key)
+    }
+
+    fn shake_hands(mut sides: [Connection; 2]) -> Result<(), rustls::Error> {
+        for (from, to) in [(0, 1), (1, 0), (0, 1)] {
+            let mut flight = Vec::new();
+            sides[from].write_tls(&mut flight).unwrap();
+            let mut unread = &flight[..];
+            while !unread.is_empty() {
+                sides[to].read_tls(&mut unread).unwrap();
+                sides[to].process_new_packets()?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Even a sound path is not found, which shows that none is looked for.
+    #[test]
+    fn neither_end_searches_the_intermediates_that_the_other_shows() {
+        let (dir, root) = (tempfile::tempdir().unwrap(), authority("root", None));
+        let (dir, (own, key)) = (dir.path(), member(&root));
+        let texts = [root.pem(), own.pem(), key.serialize_pem()];
+        for (path, text) in Realm::Peer.files(dir).into_iter().zip(texts) {
+            std::fs::write(&path, text).unwrap();
+            std::fs::set_permissions(path, PermissionsExt::from_mode(0o600)).unwrap();
+        }
+        let ours = PeerSettings::load(dir).unwrap();
+        let middle = authority("middle", Some(&root));
+        for (issuer, is_accepted) in [(&root, true), (&middle, false)] {
+            let (own, key) = member(issuer);
+            let chain = vec![own.der().clone(), middle.der().clone()];
+            let shown = CertifiedKey::from_der(chain, key.into(), &provider()).unwrap();
+            let shown = Arc::new(SingleCertAndKey::from(shown));
+            let (mut acceptor, mut dialer) = ((*ours.acceptor).clone(), (*ours.dialer).clone());
+            (acceptor.cert_resolver, dialer.client_auth_cert_resolver) = (shown.clone(), shown);
+            // A session that is resumed shows no certificate.
+            (acceptor.send_tls13_tickets, dialer.resumption) = (0, Resumption::disabled());
+            let caller = ClientConnection::new(dialer.into(), member_name("any").unwrap());
+            let listener = ServerConnection::new(acceptor.into()).unwrap();
+            let dialed = ours.dial(([127, 0, 0, 1], 1).into()).unwrap();
+            let verdicts = [
+                shake_hands([caller.unwrap().into(), ours.accept().unwrap().into()]),
+                shake_hands([dialed.into(), listener.into()]),
+            ];
+            assert_eq!(verdicts.map(|it| it.is_ok()), [is_accepted; 2]);
+        }
+    }
 }

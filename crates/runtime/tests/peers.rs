@@ -222,3 +222,20 @@ fn a_caller_of_another_version_is_told_ours() {
         scatterback_protocol::message::WIRE_VERSION.to_le_bytes()
     );
 }
+
+#[test]
+fn a_caller_gains_no_time_for_its_hello_by_sending_it_slowly() {
+    let a = Peer::start(Timing {
+        failure_timeout: Duration::from_millis(20),
+    });
+    let mut stream = TcpStream::connect(a.addr).unwrap();
+    let mut hello = b"SCBK".to_vec();
+    hello.extend(scatterback_protocol::message::WIRE_VERSION.to_le_bytes());
+    hello.extend([0; 22]);
+    // It has one second at most. This takes seven, and leaves out the last byte.
+    let is_cut_off = hello.iter().any(|&byte| {
+        std::thread::sleep(Duration::from_millis(250));
+        stream.write_all(&[byte]).is_err()
+    });
+    assert!(is_cut_off);
+}

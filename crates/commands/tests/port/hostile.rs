@@ -170,6 +170,20 @@ fn a_client_that_never_reads_is_slowed_and_many_are_dropped() {
 }
 
 #[test]
+fn a_client_that_is_dropped_for_its_memory_is_sent_nothing_more() {
+    let mut rig = Rig::with(Config {
+        buffer_bytes_max: 1 << 20,
+        ..Config::default()
+    });
+    rig.ask(&format!("SET k {}", "v".repeat(50_000)));
+    // Both in one turn, in which the first reply crosses the limit.
+    while !rig.is_closed(1) {
+        rig.send(1, "GET k; CLIENT INFO");
+    }
+    assert_eq!(rig.read(1), "");
+}
+
+#[test]
 fn a_flood_does_not_keep_others_from_their_turn() {
     let mut rig = Rig::new();
     rig.clients

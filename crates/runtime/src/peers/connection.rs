@@ -5,7 +5,7 @@ use super::wire::{Decoder, Item, WireError};
 use crate::readiness::Readiness;
 use crate::stream::Stream;
 use crate::sys;
-use crate::tls::PeerSettings;
+use crate::tls::{self, PeerSettings};
 use mio::net::TcpStream;
 use rustix::buffer::spare_capacity;
 use scatterback_protocol::message::Lane;
@@ -18,6 +18,8 @@ use std::sync::Arc;
 /// Below this, a read of its own costs more than the copy that it saves.
 const DIRECT_READ_BYTES_MIN: usize = 16 << 10;
 const WRITE_BYTES_MAX: usize = 512 << 10;
+/// An operator's tools make a connection for each request. The longest names every log.
+const OPERATOR_BYTES_MAX: usize = 64 << 10;
 
 pub struct Connection {
     pub stream: Stream,
@@ -26,6 +28,9 @@ pub struct Connection {
     pub lane: Lane,
     /// It has shown only an operator's certificate.
     pub is_operator: bool,
+    /// What it has sent as an operator.
+    operator_bytes: usize,
+    pub has_made_request: bool,
     /// The TLS settings under which the other end was last trusted.
     pub trusted_under: Option<Arc<PeerSettings>>,
     pub opened: Time,
@@ -75,6 +80,8 @@ impl Connection {
             peer: None,
             lane: Lane::Urgent,
             is_operator: false,
+            operator_bytes: 0,
+            has_made_request: false,
             trusted_under: None,
             opened: now,
             last_used: now,
@@ -112,6 +119,7 @@ impl Connection {
             Ok(length) => {
                 self.readiness
                     .after_read(length == room || self.stream.stopped_early());
+                self.admit(length)?;
                 let copied = if is_direct { &[] } else { &scratch[..length] };
                 self.decoder.feed(copied, items).map_err(End::Garbled)?;
                 Ok(length)
@@ -122,6 +130,20 @@ impl Connection {
             }
             Err(error) => Err(error.into()),
         }
+    }
+
+    /// Decides, before they are decoded, whether the other end may send so many more bytes.
+    fn admit(&mut self, length: usize) -> Result<(), End> {
+        if self.peer.is_none() {
+            self.is_operator = self.stream.session().is_some_and(|it| !tls::is_member(it));
+        }
+        if self.is_operator {
+            self.operator_bytes += length;
+            if self.operator_bytes > OPERATOR_BYTES_MAX {
+                return Err(End::Garbled(WireError::TooMuchFromOperator));
+            }
+        }
+        Ok(())
     }
 
     /// Makes one write, and returns its length.

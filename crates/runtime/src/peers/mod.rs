@@ -15,7 +15,7 @@ use crate::driver::Source;
 use crate::listener::Listener;
 use crate::send_thread::SendThread;
 use crate::stream::Stream;
-use crate::tls::{self, PeerSettings, PeerTls};
+use crate::tls::{PeerSettings, PeerTls};
 use connection::{Connection, End};
 use mio::event::Event;
 use mio::net::TcpStream;
@@ -260,11 +260,7 @@ impl Peers {
         for item in items.drain(..) {
             match (item, self.connections[key].peer) {
                 (Item::Hello { lane, addr }, None) => {
-                    let connection = &mut self.connections[key];
-                    connection.is_operator = connection
-                        .stream
-                        .session()
-                        .is_some_and(|it| !tls::is_member(it));
+                    let connection = &self.connections[key];
                     // Under a member's address, it would be sent that member's messages.
                     let addr = if connection.is_operator {
                         connection.stream.socket.peer_addr()?
@@ -274,10 +270,14 @@ impl Peers {
                     self.introduce(key, addr, lane)?;
                 }
                 (Item::Message(cluster, message), Some(from)) => {
-                    if self.connections[key].is_operator
-                        && !matches!(message, Message::Coordinator(ToCoordinator::Admin(_)))
-                    {
-                        return Err(End::Garbled(WireError::NotAMember));
+                    let connection = &mut self.connections[key];
+                    if connection.is_operator {
+                        if !matches!(message, Message::Coordinator(ToCoordinator::Admin(_))) {
+                            return Err(End::Garbled(WireError::NotAMember));
+                        }
+                        if std::mem::replace(&mut connection.has_made_request, true) {
+                            return Err(End::Garbled(WireError::TooMuchFromOperator));
+                        }
                     }
                     inputs.push(Input::Message {
                         from,
@@ -360,10 +360,11 @@ impl Peers {
     fn sweep(&mut self, now: Time) {
         let interval = self.timing.failure_timeout * SWEEP_TIMEOUTS;
         self.next_sweep = now + interval;
+        // A stranger gains no time by sending a byte now and then.
         let quiet = self
             .connections
             .iter()
-            .filter(|(_, connection)| now - connection.last_used >= interval);
+            .filter(|(_, it)| now - it.peer.map_or(it.opened, |_| it.last_used) >= interval);
         for key in quiet.map(|(key, _)| key).collect::<Vec<_>>() {
             let connection = &mut self.connections[key];
             if connection.peer.is_none() || connection.said_goodbye {

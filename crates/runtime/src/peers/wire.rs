@@ -51,6 +51,8 @@ pub enum WireError {
     Tls(rustls::Error),
     #[error("it has an operator's certificate, and sent what only a node or coordinator may")]
     NotAMember,
+    #[error("it has an operator's certificate, and sent more than one short request")]
+    TooMuchFromOperator,
     #[error("it speaks version {0} of the peer protocol, and this program version {WIRE_VERSION}")]
     Version(u16),
     #[error("it supports {0} of the cluster's features, and this program {ours}", ours = FeatureLevels::OF_THIS_BUILD)]

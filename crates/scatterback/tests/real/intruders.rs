@@ -166,6 +166,23 @@ fn only_an_operator_or_a_member_gets_an_answer_to_an_order() {
 }
 
 #[test]
+fn an_operator_is_hung_up_on_for_more_than_one_short_request() {
+    let scene = Scene::new();
+    let operator = scene.operator_identity();
+    let long = AdminRequest::ConfirmDisks(vec![scene.victim.log; 100_000]);
+    let long = Message::from(ToCoordinator::Admin(long));
+    for to in [scene.coordinator, scene.victim.profile.peer_addr] {
+        let call = scene.send(&operator, to, &long);
+        assert_hung_up("a long list", call.and_then(|mut call| call.receive()));
+    }
+    let status = Message::from(ToCoordinator::Admin(AdminRequest::Status));
+    let mut call = scene.send(&operator, scene.coordinator, &status).unwrap();
+    call.receive().unwrap();
+    let again = call.send(scene.id, status);
+    assert_hung_up("a second request", again.and_then(|()| call.receive()));
+}
+
+#[test]
 fn only_members_and_coordinators_reach_etcd() {
     let mut secured = Secured::new(Settings {
         store: StoreKind::Etcd,

@@ -1,0 +1,17 @@
+# One connection of a stranger froze a node or a coordinator for 7 s
+
+**State:** fixed.
+
+**How it showed.** A caller without any certificate of the cluster showed a peer port some 240 made-up certificates that named each other as issuers
+(`security/stranger_chain`). The handshake took 6 to 8 s of the event loop's time, and the node was declared dead.
+
+**The cause.** The caller's intermediates were handed to the search for a path to the authority, which may take 200,000 steps.
+
+**The fix.** Intermediates are ignored, since a cluster's authorities sign every certificate themselves. That holds on the peer ports and on the port of a waiting member of the store.
+It also holds when a process dials a peer, because anybody may listen at the address of one that is down. A caller's time to say hello now counts from when it
+connected, where each byte used to renew it.
+
+**The tests.** `neither_end_searches_the_intermediates_that_the_other_shows` and `a_caller_gains_no_time_for_its_hello_by_sending_it_slowly`, in `scatterback-runtime`.
+
+**The cost.** Hand-made certificates for the peer ports or the store cannot have an intermediate authority. A process that is given one refuses to start, and names the file.
+The number of strangers' connections is still not limited, as docs/security.md says.
