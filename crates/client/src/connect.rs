@@ -34,6 +34,9 @@ pub async fn dial(
 ) -> io::Result<Box<dyn Stream>> {
     let socket = staggered(|| TcpStream::connect(node)).await?;
     socket.set_nodelay(true)?;
+    // After a plain close, a node runs the requests that it has received. After a reset it drops
+    // them, so that those which were given up do not run late.
+    socket.set_zero_linger()?;
     let shake_hands = async {
         let mut stream: Box<dyn Stream> = match tls {
             None => Box::new(socket),

@@ -84,6 +84,7 @@ pub fn run<'a>(
     slot: Option<Slot>,
     id: Option<RequestId>,
 ) -> Outcome {
+    request.tally.may_block = true;
     let (now, wait) = (request.clock.now, request.session.wait.as_deref());
     let attempt = Attempt {
         may_block: wait.is_none_or(|wait| now < wait.until),

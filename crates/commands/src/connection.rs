@@ -37,6 +37,8 @@ pub struct Connection {
     gave_up_hold: bool,
     /// It is to be closed without waiting for its replies to be sent.
     aborted: bool,
+    /// The client sends nothing more, and nothing tells whether it is still there.
+    has_hung_up: bool,
 }
 
 /// What commands remember about their connection.
@@ -154,7 +156,10 @@ impl Connection {
             return Step::Idle;
         }
         let (outcome, tally) = match parsed {
-            Ok(Parsed::Incomplete) => return Step::Idle,
+            Ok(Parsed::Incomplete) => {
+                self.session.quitting = self.has_hung_up;
+                return Step::Idle;
+            }
             Ok(Parsed::Request) => self.run(context),
             Ok(Parsed::Oversized) => {
                 transactions::spoil(&mut self.session);
@@ -175,6 +180,14 @@ impl Connection {
         let mut work = REQUEST_WORK + tally.work + self.output.reply.written().len();
         if outcome.is_err() {
             self.output.reply.rewind(0);
+        }
+        // What it waited for could be popped for a client that has gone.
+        if self.has_hung_up
+            && tally.may_block
+            && matches!(outcome, Err(Stop::Blocked(_) | Stop::Held(..)))
+        {
+            self.stop_waiting();
+            return Step::Worked(work);
         }
         if let Err(Stop::Held(slot, Cause::NotReady)) = outcome {
             work += self.look_ahead(slot, tally, context);
@@ -294,12 +307,27 @@ impl Connection {
         (self.session.quitting, self.aborted) = (true, true);
     }
 
+    /// The requests that have arrived are still run, up to the first that blocks.
+    pub fn end_input(&mut self) {
+        self.has_hung_up = true;
+        if self.session.wait.is_some() {
+            self.stop_waiting();
+        }
+    }
+
+    /// Ends the connection after the replies to the requests before the front one.
+    fn stop_waiting(&mut self) {
+        (self.session.wait, self.session.quitting) = (None, true);
+    }
+
     pub fn is_finished(&self) -> bool {
         self.aborted || self.session.quitting && self.output.is_empty()
     }
 
+    /// A blocked client is read without end, since only that shows whether it is still there.
     pub fn wants_input(&self) -> bool {
-        !self.session.quitting && self.input.has_room()
+        let has_room = self.input.has_room() || self.session.wait.is_some();
+        has_room && !self.session.quitting && !self.has_hung_up
     }
 
     /// The memory that counts against [`Config::buffer_bytes_max`].
@@ -415,7 +443,7 @@ impl Connection {
         let situation = Situation {
             cause,
             waiting: self.input.waiting(now),
-            prefers_refusal: self.session.no_hold,
+            prefers_refusal: self.session.no_hold || self.has_hung_up,
             all_are_affected: self.input.all_are_affected(),
             follows_refusal: self.gave_up_hold,
         };

@@ -47,6 +47,8 @@ pub struct Tally {
     pub found_slot: Option<Slot>,
     /// It is held for a key that was not being fetched yet.
     pub began_fetch: bool,
+    /// It is a command that blocks if it finds nothing.
+    pub may_block: bool,
 }
 
 /// All that a command on keys is given.

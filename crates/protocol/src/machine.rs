@@ -85,6 +85,9 @@ pub trait ClientPort {
 
     fn receive(&mut self, client: ClientId, bytes: &[u8]);
 
+    /// The client sends nothing more. It may have gone, or may still read its replies.
+    fn end_input(&mut self, client: ClientId);
+
     /// Forgets the connection, and its commands that have not run.
     fn close(&mut self, client: ClientId);
 

@@ -179,6 +179,7 @@ impl Clients {
                 self.plan_read(key);
                 return length + tls_work;
             }
+            Ok(0) if !socket.broken => port.end_input(ClientId(key)),
             Err(error) if error.kind() == ErrorKind::WouldBlock => {
                 socket.readiness.readable = false
             }

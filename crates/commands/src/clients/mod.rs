@@ -547,6 +547,12 @@ impl ClientPort for Clients {
         }
     }
 
+    fn end_input(&mut self, client: ClientId) {
+        self.shared.waiters.remove(client);
+        self.update(client, Connection::end_input);
+        self.schedule(client);
+    }
+
     fn close(&mut self, client: ClientId) {
         let Some(mut connection) = self.connections.close(client) else {
             return;

@@ -1,7 +1,7 @@
 //! Commands that wait for a key to be written.
 
 use crate::rig::{Rig, START_MS, addr};
-use scatterback_commands::Access;
+use scatterback_commands::{Access, Writes};
 use scatterback_protocol::machine::{ClientId, ClientPort};
 
 #[test]
@@ -70,6 +70,54 @@ fn a_client_that_has_gone_takes_nothing() {
     rig.clients.close(ClientId(1));
     rig.clients.open(ClientId(1));
     assert_eq!(rig.ask("RPUSH q a; LLEN q"), ":1 :1");
+}
+
+#[test]
+fn a_blocked_client_is_seen_to_hang_up_however_much_it_has_sent() {
+    let mut rig = Rig::new();
+    rig.send(1, "PING; BLPOP q 0");
+    for _ in 0..100 {
+        assert!(rig.clients.wants_input(ClientId(1)));
+        rig.send(1, &format!("SET behind {}", "v".repeat(10_000)));
+    }
+    rig.clients.end_input(ClientId(1));
+    assert_eq!(rig.ask("RPUSH q a; LLEN q; EXISTS behind"), ":1 :1 :0");
+    assert!(rig.read(1) == "+PONG" && rig.is_closed(1));
+}
+
+#[test]
+fn a_client_that_has_hung_up_is_answered_up_to_the_first_request_that_would_block() {
+    let mut rig = Rig::new();
+    rig.clients
+        .receive(ClientId(1), &b"INCR n\r\n".repeat(1000));
+    rig.clients.receive(
+        ClientId(2),
+        b"RPUSH q a\r\nBLPOP q 0\r\nBLPOP q 0\r\nDEL n\r\n",
+    );
+    rig.clients.end_input(ClientId(1));
+    rig.clients.end_input(ClientId(2));
+    rig.serve();
+    assert!(!rig.is_closed(1) && !rig.is_closed(2));
+    assert_eq!(rig.ask("RPUSH q b; LLEN q; GET n"), ":1 :1 $4 1000");
+    assert!(rig.read(1).ends_with(":999 :1000") && rig.is_closed(1));
+    assert!(rig.read(2) == ":1 *2 $1 q $1 a" && rig.is_closed(2));
+}
+
+#[test]
+fn a_client_that_has_hung_up_waits_neither_for_a_slot_nor_to_pop() {
+    let mut rig = Rig::new();
+    rig.ask("RPUSH q a");
+    rig.host.writes = Writes::Backlogged;
+    rig.send(1, "BLPOP q 0");
+    rig.clients.end_input(ClientId(1));
+    rig.serve();
+    (rig.host.writes, rig.host.access) = (Writes::Open, Access::Wait);
+    rig.send(2, "LPOP q");
+    rig.clients.end_input(ClientId(2));
+    rig.serve();
+    rig.host.access = Access::Open;
+    assert_eq!(rig.ask("LLEN q"), ":1");
+    assert!(rig.is_closed(1) && rig.read(2).starts_with("-TRYAGAIN"));
 }
 
 #[test]

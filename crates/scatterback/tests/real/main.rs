@@ -7,6 +7,7 @@ mod differential;
 mod examples;
 mod faults;
 mod fixture;
+mod hanging_up;
 mod harness;
 mod intruders;
 mod monitoring;

@@ -1,0 +1,59 @@
+//! Clients that close their connections, or only their sending side, while requests are under way.
+
+use crate::fixture::Fixture;
+use crate::harness::eventually;
+use redis::cmd;
+use scatterback::local::Settings;
+use std::io::{self, Write};
+use std::net::{Shutdown, TcpStream};
+use std::time::Duration;
+
+/// The long timeout keeps a busy machine from moving the slot.
+fn start() -> (Fixture, String, TcpStream) {
+    let mut fixture = Fixture::start_with_fixed_slots(Settings {
+        failure_timeout: Duration::from_secs(10),
+        ..Settings::default()
+    });
+    let owner = fixture.owner("node-0", "{x}");
+    let node = fixture
+        .cluster
+        .nodes()
+        .into_iter()
+        .position(|it| it.name == owner);
+    let socket = TcpStream::connect(fixture.cluster.client_addrs()[node.unwrap()]).unwrap();
+    socket
+        .set_read_timeout(Some(Duration::from_secs(60)))
+        .unwrap();
+    (fixture, owner, socket)
+}
+
+#[test]
+fn a_client_that_shuts_down_its_sending_side_gets_all_its_replies() {
+    let (_fixture, _, mut socket) = start();
+    socket.write_all(&b"INCR {x}n\r\n".repeat(1000)).unwrap();
+    socket.shutdown(Shutdown::Write).unwrap();
+    let expected: String = (1..=1000).map(|count| format!(":{count}\r\n")).collect();
+    assert!(io::read_to_string(socket).unwrap() == expected);
+}
+
+#[test]
+fn nothing_is_popped_for_a_client_that_left_with_a_long_pipeline_behind_its_pop() {
+    let (fixture, owner, mut socket) = start();
+    let await_blocked = |count: usize| {
+        eventually("the count of blocked clients is right", || {
+            let info: String = fixture.ask(&owner, cmd("INFO").arg("clients")).unwrap();
+            let is_right = info.contains(&format!("blocked_clients:{count}\r"));
+            is_right.then_some(()).ok_or(info)
+        })
+    };
+    socket.write_all(b"BLPOP {x}jobs 0\r\n").unwrap();
+    await_blocked(1);
+    socket.write_all(&b"PING\r\n".repeat(40_000)).unwrap();
+    drop(socket);
+    await_blocked(0);
+    let ask = |name, args: &[&str]| fixture.ask::<u64>(&owner, cmd(name).arg(args)).unwrap();
+    assert_eq!(
+        [ask("RPUSH", &["{x}jobs", "a"]), ask("LLEN", &["{x}jobs"])],
+        [1, 1]
+    );
+}
