@@ -163,6 +163,9 @@ impl Connection {
             Ok(Parsed::Request) => self.run(context),
             Ok(Parsed::Oversized) => {
                 transactions::spoil(&mut self.session);
+                if self.input.front_was_for("watch") {
+                    self.session.watched.note_refused();
+                }
                 (
                     Err(refused("ERR the request is too large")),
                     Tally::default(),

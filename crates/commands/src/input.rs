@@ -86,6 +86,11 @@ impl Input {
         self.parser.is_oversized() || self.parser.extent() > bytes
     }
 
+    /// Whether the front request, which is oversized, was for this command.
+    pub fn front_was_for(&self, command: &str) -> bool {
+        self.parser.was_for(command)
+    }
+
     /// What the next few requests will probably look up, if there are several and they were not
     /// given out before. The front request must have been parsed.
     pub fn upcoming<'a>(

@@ -124,6 +124,10 @@ impl Session {
                         }
                     }
                     Ok(Parsed::Oversized) => {
+                        if parser.was_for("watch") {
+                            let slot = self.watch.as_ref().map(|watch| watch.slot);
+                            self.watch = Some(Watch::lost(slot.unwrap_or_default()));
+                        }
                         let error = self.spoil(mistake("ERR the request is too large"));
                         self.answer(Err(error));
                     }
@@ -520,6 +524,11 @@ impl Session {
         let watch = self.watch.take();
         let aborted = || mistake("EXECABORT Transaction discarded because of previous errors.");
         let mut plan = transaction.plan.ok_or_else(aborted)?;
+        if watch.as_ref().is_some_and(Watch::is_lost) {
+            return Ok(Some(replies::build(origin.caller.resp3, |reply| {
+                reply.null_array()
+            })));
+        }
         plan.seal(watch.as_ref().map(|watch| watch.slot))?;
         self.run_plan(plan, watch, origin).await
     }

@@ -183,6 +183,21 @@ fn a_watch_that_is_lost_is_not_renewed() {
 }
 
 #[test]
+fn a_watch_that_is_too_large_fails_the_transaction() {
+    let rig = Rig::in_turn(&["+OK"]);
+    let mut line = rig.connect();
+    let watch = format!(
+        "*200001\r\n$5\r\nWATCH\r\n{}",
+        "$1\r\na\r\n".repeat(200_000)
+    );
+    line.0.write_all(watch.as_bytes()).unwrap();
+    assert_eq!(
+        line.ask("MULTI;INCR a;EXEC", 4),
+        "-ERR the request is too large +OK +QUEUED *-1"
+    );
+}
+
+#[test]
 fn a_message_that_may_have_gone_out_is_never_published_again() {
     let rig = Rig::in_turn(&["-TRYAGAIN", HANG_UP, ":5"]);
     assert_eq!(rig.connect().ask("PUBLISH news hello", 1), ":0");

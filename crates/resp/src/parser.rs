@@ -3,7 +3,7 @@
 //! The parser keeps its place between calls, so a request costs the same however it is split up. It
 //! copies nothing, and allocates only for arguments that have arrived.
 
-use crate::words::parse_integer;
+use crate::words::{KEYWORD_BYTES_MAX, Keyword, parse_integer};
 use std::ops::Range;
 
 pub const REQUEST_BYTES_MAX: usize = 8 << 20;
@@ -22,6 +22,8 @@ pub struct Parser {
     arguments: Vec<Range<usize>>,
     /// The request is read to its end without being kept, so that the connection can go on.
     oversized: bool,
+    /// Its first string, which is all that is kept of an oversized request.
+    name: Option<Keyword>,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -98,6 +100,11 @@ impl Parser {
         self.oversized
     }
 
+    /// Whether an oversized request was for this command, given in lower case.
+    pub fn was_for(&self, command: &str) -> bool {
+        self.name.is_some_and(|name| name.as_str() == command)
+    }
+
     /// How far the request is known to reach.
     pub fn extent(&self) -> usize {
         match self.state {
@@ -119,7 +126,7 @@ impl Parser {
     pub fn finish(&mut self) -> usize {
         self.arguments.clear();
         self.arguments.shrink_to(COMMON_ARGUMENTS_MAX);
-        (self.state, self.oversized) = (State::Start, false);
+        (self.state, self.oversized, self.name) = (State::Start, false, None);
         std::mem::take(&mut self.position)
     }
 
@@ -180,6 +187,8 @@ impl Parser {
         let end = self.position + length;
         match input.get(end..end + 2) {
             Some(b"\r\n") => {
+                self.name
+                    .get_or_insert_with(|| Keyword::new(&input[self.position..end]));
                 if !self.oversized {
                     self.arguments.push(self.position..end);
                 }
@@ -187,7 +196,8 @@ impl Parser {
                 Ok(Some(State::Header { left: left - 1 }))
             }
             Some(_) => Err(Malformed::Terminator),
-            None if self.oversized => {
+            None if self.oversized && (self.name.is_some() || length > KEYWORD_BYTES_MAX) => {
+                self.name.get_or_insert(Keyword::new(b""));
                 self.position = end.min(input.len());
                 self.state = State::Body {
                     left,

@@ -55,7 +55,8 @@ pub fn exec(request: &mut Request) -> Outcome {
 pub fn watch(request: &mut Request) -> Outcome {
     forbid_in_transaction(request)?;
     let keys = &request.args[1..];
-    let slot = common_slot(keys.iter().map(|key| Slot::of(key)))?;
+    let slot = common_slot(keys.iter().map(|key| Slot::of(key)))
+        .inspect_err(|_| request.session.watched.note_refused())?;
     if request.session.watched.footprint() > REQUEST_BYTES_MAX {
         return Err(Stop::Refused("ERR too many keys are watched".into()));
     }

@@ -1,6 +1,6 @@
 //! `MULTI`, `EXEC` and `WATCH`, where they meet holds, refusals and changes of owner.
 
-use crate::rig::{Rig, addr, catching};
+use crate::rig::{Rig, addr, catching, encode};
 use scatterback_commands::Access;
 use scatterback_log::{SlotState, whole_records};
 use scatterback_probes::Mutant;
@@ -112,4 +112,29 @@ fn a_transaction_does_not_run_unguarded_because_its_watch_was_refused() {
         reply.starts_with("-TRYAGAIN") && reply.ends_with(FAILED),
         "{reply}"
     );
+}
+
+#[test]
+fn nor_does_it_after_a_watch_of_two_slots_or_of_too_much() {
+    let long = "k".repeat(9_000_000);
+    let many = [vec!["WATCH"], vec!["k"; 200_000]].concat();
+    for (request, outcome) in [
+        (encode(&["WATCH", "k", "other"]), FAILED),
+        (encode(&["watch", "k", &long]), FAILED),
+        (encode(&many), FAILED),
+        (encode(&["SET", "watch", &long]), "*1 +OK"),
+    ] {
+        let mut rig = Rig::new();
+        // The name arrives a byte at a time.
+        let (start, rest) = request.split_at(24);
+        start
+            .chunks(1)
+            .chain(rest.chunks(65_536))
+            .for_each(|part| rig.send_bytes(0, part));
+        let reply = rig.ask(GUARDED);
+        assert!(
+            reply.starts_with('-') && reply.ends_with(outcome),
+            "{reply}"
+        );
+    }
 }

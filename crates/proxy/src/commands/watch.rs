@@ -25,6 +25,10 @@ impl Watch {
         }
     }
 
+    pub fn is_lost(&self) -> bool {
+        self.private.is_none()
+    }
+
     /// Returns once the keys that `watch` names are watched at their owner.
     pub async fn begin(
         cluster: &Cluster,

@@ -1,0 +1,13 @@
+# A transaction ran unguarded after a `WATCH` that got `-CROSSSLOT` or was too large
+
+**State:** fixed.
+
+**How it showed.** `WATCH` was refused, another client changed the key, and the transaction that followed overwrote it (`commands/watch_refused`).
+
+**The cause.** `-CROSSSLOT` is a command's own error, and only refusals were noted. Of an oversized request, the parser kept nothing, not even its name. The proxy had the second fault too.
+
+**The fix.** `WATCH` notes its own error. The parser keeps an oversized request's name, so that the node and the proxy can fail the next `EXEC` if that was `WATCH`, and only then.
+
+**The tests.** `nor_does_it_after_a_watch_of_two_slots_or_of_too_much` in `scatterback-commands`, and `a_watch_that_is_too_large_fails_the_transaction` in `scatterback-proxy`.
+
+**The cost.** None. A `WATCH` that names no key at all still has no effect, as in Valkey.
