@@ -26,6 +26,8 @@ use std::time::Duration;
 const SLOT_CHECK_PERIOD: Duration = Duration::from_millis(20);
 /// A longer timeout is taken as none.
 const TIMEOUT_MAX: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
+/// What a key that is waited for takes beyond its three copies. Most of it is its line of clients.
+const KEY_OVERHEAD_BYTES: usize = 512;
 
 /// What a command needs to know of its own waiting. The default is for a transaction or a script,
 /// in which nothing blocks.
@@ -46,6 +48,8 @@ pub struct Wait {
     until: Time,
     ends_with_error: bool,
     blocked: Box<Blocked>,
+    /// The memory that it takes, here and in [`Waiters`].
+    pub footprint: usize,
 }
 
 /// The blocked clients, and which of them should be run again.
@@ -58,6 +62,8 @@ pub struct Waiters {
     by_slot: BTreeMap<(Slot, Option<AssignmentId>), BTreeSet<ClientId>>,
     /// The keys that were written and are being offered to their clients.
     written: VecDeque<Vec<u8>>,
+    /// The tickets of waits that have ended, with the keys in whose lines they still are.
+    ended: Vec<(u64, Vec<Vec<u8>>)>,
     last_ticket: u64,
     next_slot_check: Time,
 }
@@ -67,6 +73,8 @@ struct Waiter {
     place: (Slot, Option<AssignmentId>),
     until: Time,
     keys: Vec<Vec<u8>>,
+    /// The keys that were offered to it when its request was held. Their lines wait for it.
+    reserved: BTreeSet<Vec<u8>>,
 }
 
 #[derive(Default)]
@@ -109,6 +117,9 @@ pub fn run<'a>(
                 until: timeout.map_or(Time::NEVER, |timeout| now + timeout),
                 ends_with_error: false,
                 blocked: blocked.clone(),
+                footprint: (blocked.keys.iter())
+                    .map(|key| KEY_OVERHEAD_BYTES + 3 * key.len())
+                    .sum(),
             })
         });
         wait.assignment = request.host.log().assignment(slot);
@@ -199,6 +210,10 @@ impl Waiters {
         self.by_client.len()
     }
 
+    pub fn has(&self, client: ClientId) -> bool {
+        self.by_client.contains_key(&client)
+    }
+
     pub fn keys(&self) -> usize {
         self.by_key.len()
     }
@@ -217,6 +232,7 @@ impl Waiters {
             place,
             until: wait.until,
             keys: wait.blocked.keys.clone(),
+            reserved: BTreeSet::new(),
         };
         for key in &waiter.keys {
             let line = self.by_key.entry(key.clone()).or_default();
@@ -227,18 +243,13 @@ impl Waiters {
         self.by_client.insert(client, waiter);
     }
 
+    /// Its keys are left to [`Self::forget_ended`].
     pub fn remove(&mut self, client: ClientId) {
+        self.offer_reserved(client);
         let Some(waiter) = self.by_client.remove(&client) else {
             return;
         };
-        for key in &waiter.keys {
-            if let Some(line) = self.by_key.get_mut(key) {
-                line.clients.remove(&waiter.ticket);
-                if line.clients.is_empty() {
-                    self.by_key.remove(key);
-                }
-            }
-        }
+        self.ended.push((waiter.ticket, waiter.keys));
         self.by_deadline.remove(&(waiter.until, client));
         if let Some(clients) = self.by_slot.get_mut(&waiter.place) {
             clients.remove(&client);
@@ -248,13 +259,60 @@ impl Waiters {
         }
     }
 
+    pub fn has_ended(&self) -> bool {
+        !self.ended.is_empty()
+    }
+
+    /// Takes ended waits out of their lines, as far as `work_left` allows.
+    pub fn forget_ended(&mut self, work_left: &mut usize) {
+        while let Some((ticket, keys)) = self.ended.last_mut().filter(|_| *work_left > 0) {
+            let Some(key) = keys.pop() else {
+                self.ended.pop();
+                continue;
+            };
+            *work_left = work_left.saturating_sub(LOOKUP_WORK + key.len());
+            if let Some(line) = self.by_key.get_mut(&key) {
+                line.clients.remove(ticket);
+                if line.clients.is_empty() {
+                    self.by_key.remove(&key);
+                }
+            }
+        }
+    }
+
     /// Looks among a record's writes for keys that clients wait for.
     pub fn note(&mut self, writes: &[Write]) {
         for write in writes.iter().filter(|write| write.kind.is_key()) {
-            if let Some(line) = self.by_key.get_mut(write.key)
-                && line.next_offer.replace(0).is_none()
-            {
-                self.written.push_back(write.key.to_vec());
+            self.offer(write.key);
+        }
+    }
+
+    /// Offers a key to its line, from the first client on.
+    fn offer(&mut self, key: &[u8]) {
+        if let Some(line) = self.by_key.get_mut(key)
+            && line.next_offer.replace(0).is_none()
+        {
+            self.written.push_back(key.to_vec());
+        }
+    }
+
+    /// The client that was last given an offer is held, so those behind it get none for now.
+    pub fn reserve_offer(&mut self, client: ClientId) {
+        if let Some(waiter) = self.by_client.get_mut(&client)
+            && let Some(key) = self.written.pop_front()
+        {
+            if let Some(line) = self.by_key.get_mut(&key) {
+                line.next_offer = None;
+            }
+            waiter.reserved.insert(key);
+        }
+    }
+
+    /// The client is no longer held, so the lines that waited for it go on.
+    pub fn offer_reserved(&mut self, client: ClientId) {
+        if let Some(waiter) = self.by_client.get_mut(&client) {
+            for key in std::mem::take(&mut waiter.reserved) {
+                self.offer(&key);
             }
         }
     }
@@ -266,11 +324,16 @@ impl Waiters {
     /// The next client for which a written key may have something. A key is offered to one client
     /// after another for as long as it exists, so a single push wakes a single worker.
     pub fn next_offer(&mut self, log: &Log) -> Option<ClientId> {
+        let still_waits = |(ticket, client): &(&u64, &ClientId)| {
+            self.by_client
+                .get(client)
+                .is_some_and(|it| it.ticket == **ticket)
+        };
         loop {
             let key = self.written.front()?;
             if let Some(line) = self.by_key.get_mut(key)
                 && let Some(from) = line.next_offer.take()
-                && let Some((&ticket, &client)) = line.clients.range(from..).next()
+                && let Some((&ticket, &client)) = line.clients.range(from..).find(still_waits)
                 && log
                     .get(Slot::of(key), key)
                     .is_some_and(|entry| entry.kind.is_key())

@@ -127,10 +127,13 @@ impl Session {
         }
     }
 
-    /// Ends its watches and subscriptions.
+    /// Ends its watches and subscriptions. They leave the node's tables over the next turns.
     pub fn unregister(&mut self, shared: &mut Shared) {
         self.watched.clear(&mut shared.watches);
-        (shared.pubsub).unsubscribe_all(&mut self.subscribed, self.origin.client);
+        if !self.subscribed.is_empty() {
+            let ended = (self.origin.client, std::mem::take(&mut self.subscribed));
+            shared.ended_subscriptions.push(ended);
+        }
     }
 }
 
@@ -345,6 +348,7 @@ impl Connection {
             + queued
             + self.session.watched.footprint()
             + self.session.subscribed.footprint()
+            + self.session.wait.as_ref().map_or(0, |wait| wait.footprint)
     }
 
     /// Counts a request that comes before authentication, and returns whether it is within the

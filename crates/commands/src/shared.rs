@@ -6,7 +6,7 @@ use crate::families::slowlog::Slowlog;
 use crate::latency::Latencies;
 use crate::next_map::EncodedMap;
 use crate::parser::Parser;
-use crate::pubsub::PubSub;
+use crate::pubsub::{PubSub, Subscribed};
 use crate::script_cache::ScriptCache;
 use crate::stats::Stats;
 use crate::users::User;
@@ -14,6 +14,7 @@ use crate::watches::Watches;
 use scatterback_keyspace::read_ahead::Hint;
 use scatterback_lua::Sandbox;
 use scatterback_protocol::Time;
+use scatterback_protocol::machine::ClientId;
 use std::time::Duration;
 
 /// What an operator can set about the client port.
@@ -44,6 +45,8 @@ pub struct Shared {
     pub hints: Vec<Hint>,
     pub slowlog: Slowlog,
     pub pubsub: PubSub,
+    /// The subscriptions of closed connections, which `pubsub` still has.
+    pub ended_subscriptions: Vec<(ClientId, Subscribed)>,
     pub scripts: ScriptCache,
     /// It is made for the first script, and taken while one runs.
     pub sandbox: Option<Sandbox>,

@@ -4,14 +4,19 @@
 //! cleaned. So writes to watched keys are counted here. The count covers only this process and this
 //! assignment of the slot, and a watch that outlives either fails.
 
+use crate::view::LOOKUP_WORK;
 use scatterback_log::Write;
 use scatterback_probes::Mutant;
 use scatterback_protocol::{AssignmentId, Slot};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, btree_map};
 
 /// The keys that anybody watches.
 #[derive(Default)]
-pub struct Watches(BTreeMap<Vec<u8>, Counts>);
+pub struct Watches {
+    counts: BTreeMap<Vec<u8>, Counts>,
+    /// The keys of watches that have ended, and are still counted.
+    ended: Vec<btree_map::IntoKeys<Vec<u8>, Seen>>,
+}
 
 #[derive(Default)]
 struct Counts {
@@ -37,8 +42,28 @@ impl Watches {
     /// Counts a record's writes against the keys that are watched.
     pub fn note(&mut self, writes: &[Write]) {
         for write in writes {
-            if let Some(counts) = self.0.get_mut(write.key) {
+            if let Some(counts) = self.counts.get_mut(write.key) {
                 counts.writes += 1;
+            }
+        }
+    }
+
+    pub fn has_ended(&self) -> bool {
+        !self.ended.is_empty()
+    }
+
+    /// Takes the keys of ended watches out of the table, as far as `work_left` allows.
+    pub fn forget_ended(&mut self, work_left: &mut usize) {
+        while let Some(keys) = self.ended.last_mut().filter(|_| *work_left > 0) {
+            let Some(key) = keys.next() else {
+                self.ended.pop();
+                continue;
+            };
+            *work_left = work_left.saturating_sub(LOOKUP_WORK + key.len());
+            let counts = self.counts.get_mut(&key).expect("a watched key is counted");
+            counts.watchers -= 1;
+            if counts.watchers == 0 {
+                self.counts.remove(&key);
             }
         }
     }
@@ -53,7 +78,7 @@ impl Watched {
         existed: bool,
     ) {
         if !self.keys.contains_key(key) {
-            let counts = all.0.entry(key.to_vec()).or_default();
+            let counts = all.counts.entry(key.to_vec()).or_default();
             counts.watchers += 1;
             self.keys.insert(
                 key.to_vec(),
@@ -78,12 +103,9 @@ impl Watched {
     }
 
     pub fn clear(&mut self, all: &mut Watches) {
-        for key in std::mem::take(self).keys.into_keys() {
-            let counts = all.0.get_mut(&key).expect("a watched key is counted");
-            counts.watchers -= 1;
-            if counts.watchers == 0 {
-                all.0.remove(&key);
-            }
+        let keys = std::mem::take(self).keys;
+        if !keys.is_empty() {
+            all.ended.push(keys.into_keys());
         }
     }
 
@@ -103,7 +125,7 @@ impl Watched {
     pub fn is_untouched(&self, all: &Watches, assignment: Option<AssignmentId>) -> bool {
         let is_same = |(key, seen): (&Vec<u8>, &Seen)| {
             let same_assignment = seen.assignment == assignment && assignment.is_some();
-            all.0[key].writes == seen.writes
+            all.counts[key].writes == seen.writes
                 && (same_assignment || Mutant::WatchOutlivesAssignment.is_on())
         };
         (!self.spoiled || Mutant::WatchOutlivesAssignment.is_on()) && self.keys.iter().all(is_same)

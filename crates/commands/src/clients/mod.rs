@@ -1,6 +1,7 @@
 //! All of a node's client connections, and the loop that serves them.
 
 mod connections;
+mod ended;
 mod queue;
 mod scheduler;
 
@@ -96,6 +97,7 @@ impl Clients {
     pub fn serve(&mut self, clock: Clock, host: &mut impl Host) -> Time {
         self.now = clock.now;
         self.shared.started_at.get_or_insert(clock.now);
+        ended::forget(&mut self.shared, &self.connections, SERVE_WORK);
         self.release_saved(host);
         self.end_moved_shards(host);
         if self.connections.overdue_at() <= clock.now {
@@ -107,7 +109,8 @@ impl Clients {
             self.close_unauthenticated(clock.now);
         }
         let conditions_of = |slot| Conditions::of(slot, host);
-        let mut wake = self.scheduler.retry_held(clock.now, conditions_of);
+        let on_due = |client| self.shared.waiters.offer_reserved(client);
+        let mut wake = self.scheduler.retry_held(clock.now, conditions_of, on_due);
         wake = wake.min(self.unauthenticated_due);
         self.shared.connections_held = self.scheduler.held().len();
         for client in self.map_waiters.take_due(clock.now, host) {
@@ -137,6 +140,7 @@ impl Clients {
         if self.scheduler.runnable().len() == 0
             && !self.shared.waiters.has_offers()
             && !self.shared.pubsub.has_deliveries()
+            && !ended::are_left(&self.shared)
         {
             wake.min(self.connections.overdue_at())
         } else {
@@ -265,6 +269,10 @@ impl Clients {
                 continue;
             };
             let subscribed = &mut connection.session.subscribed;
+            // It was a closed connection's, which had the same id.
+            if !subscribed.contains(Scope::Shard, &name) {
+                continue;
+            }
             self.shared
                 .pubsub
                 .unsubscribe(subscribed, client, Scope::Shard, &name);
@@ -360,6 +368,8 @@ impl Clients {
             }
             wake = wake.min(self.scheduler.held_until(client).unwrap_or(Time::NEVER));
         }
+        // So that requests cannot add to the tables faster than they are emptied.
+        ended::forget(&mut self.shared, &self.connections, work);
         wake
     }
 
@@ -374,7 +384,10 @@ impl Clients {
         {
             self.scheduler.end_hold(client);
             *work += self.run_requests(client, 0, clock, host);
-            wake = wake.min(self.scheduler.held_until(client).unwrap_or(Time::NEVER));
+            if let Some(until) = self.scheduler.held_until(client) {
+                self.shared.waiters.reserve_offer(client);
+                wake = wake.min(until);
+            }
         }
         wake
     }
@@ -420,6 +433,9 @@ impl Clients {
                 Some(wait) => waiters.add(client, wait),
                 None if was_blocked => waiters.remove(client),
                 None => {}
+            }
+            if was_blocked && !matches!(step, Step::Held(_)) {
+                waiters.offer_reserved(client);
             }
             let may_go_on = !waiters.has_offers() && connection.session.inquiry.is_none();
             match step {
@@ -543,7 +559,10 @@ impl ClientPort for Clients {
             .is_some_and(|connection| !connection.session.quitting)
         {
             self.update(client, |connection| connection.input.push(bytes));
-            self.schedule(client);
+            // A blocked request that ran now could pass those that are ahead of it in line.
+            if !self.shared.waiters.has(client) || self.scheduler.held_until(client).is_some() {
+                self.schedule(client);
+            }
         }
     }
 

@@ -74,8 +74,14 @@ impl Scheduler {
     }
 
     /// Schedules the held requests that may fare differently now, and says when the next one will.
+    /// `on_due` is told of each.
     #[inline]
-    pub fn retry_held(&mut self, now: Time, conditions_of: impl Fn(Slot) -> Conditions) -> Time {
+    pub fn retry_held(
+        &mut self,
+        now: Time,
+        conditions_of: impl Fn(Slot) -> Conditions,
+        mut on_due: impl FnMut(ClientId),
+    ) -> Time {
         let mut wake = Time::NEVER;
         if self.held.is_empty() {
             return wake;
@@ -83,7 +89,10 @@ impl Scheduler {
         self.held.retain(|&client, hold| {
             let is_due = hold.until <= now || hold.conditions != conditions_of(hold.slot);
             match is_due {
-                true => self.runnable.push(client),
+                true => {
+                    self.runnable.push(client);
+                    on_due(client);
+                }
                 false => wake = wake.min(hold.until),
             }
             !is_due

@@ -13,7 +13,7 @@ use std::time::Duration;
 /// A subscription is confirmed after this long, even if a node that should know of it is silent.
 pub const ANNOUNCING_MAX: Duration = Duration::from_secs(1);
 const CHANNEL_BYTES_MAX: usize = 4096;
-/// Of one connection's subscriptions, which all end in one turn when it closes: about 50,000.
+/// Of one connection's subscriptions, which one request can end: about 50,000.
 const SUBSCRIBED_BYTES_MAX: usize = 16 << 20;
 const NAMES_PER_REQUEST_MAX: usize = 10_000;
 

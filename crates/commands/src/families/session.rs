@@ -5,7 +5,9 @@ use super::{auth, transactions};
 use crate::arguments::{Keyword, excerpt, integer, parse_integer};
 use crate::connection::Session;
 use crate::outcome::{Outcome, SYNTAX, error, error_from, wrong_arity};
+use crate::pubsub::Scope;
 use crate::request::{Call, Request};
+use crate::view::LOOKUP_WORK;
 use scatterback_protocol::COPIES;
 
 const NAME_BYTES_MAX: usize = 256;
@@ -81,6 +83,8 @@ pub fn quit(request: &mut Request) -> Outcome {
 pub fn reset(request: &mut Request) -> Outcome {
     transactions::end(request.session, request.shared);
     let (session, shared) = (&mut *request.session, &mut *request.shared);
+    let names = Scope::ALL.map(|scope| session.subscribed.len(scope));
+    request.tally.work += names.iter().sum::<usize>() * LOOKUP_WORK;
     shared
         .pubsub
         .unsubscribe_all(&mut session.subscribed, session.origin.client);

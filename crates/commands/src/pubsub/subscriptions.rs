@@ -120,9 +120,7 @@ impl Subscriptions {
         scope: Scope,
         name: &[u8],
     ) -> bool {
-        if subscribed.names[scope as usize].remove(name) {
-            subscribed.bytes -= name.len() + OVERHEAD_BYTES;
-        }
+        subscribed.disown(scope, name);
         let by_name = &mut self.0[scope as usize];
         let was_last = by_name
             .get_mut(name)
@@ -171,6 +169,17 @@ impl Subscribed {
 
     pub fn first(&self, scope: Scope) -> Option<Bytes> {
         self.names[scope as usize].first().cloned()
+    }
+
+    pub fn contains(&self, scope: Scope, name: &[u8]) -> bool {
+        self.names[scope as usize].contains(name)
+    }
+
+    /// Drops a name here, and leaves it in the node's table.
+    pub fn disown(&mut self, scope: Scope, name: &[u8]) {
+        if self.names[scope as usize].remove(name) {
+            self.bytes -= name.len() + OVERHEAD_BYTES;
+        }
     }
 
     pub fn footprint(&self) -> usize {

@@ -18,6 +18,36 @@ fn waiting_clients_are_served_in_order_and_before_later_requests() {
 }
 
 #[test]
+fn waiting_clients_keep_their_order_when_they_are_woken_during_a_backlog() {
+    for leaves in [false, true] {
+        let mut rig = Rig::new();
+        rig.clients.open(ClientId(4));
+        for client in [4, 3, 2] {
+            rig.send(client, "BLPOP q 0");
+        }
+        // The push is the last write that the log takes.
+        rig.host.backlogged_after = Some(rig.host.log.last_seq());
+        rig.send(0, "RPUSH q a b c");
+        rig.send(1, "BLPOP q 0");
+        rig.send(2, "PING");
+        if leaves {
+            rig.clients.close(ClientId(4));
+        }
+        rig.wait_ms(100);
+        rig.host.backlogged_after = None;
+        rig.serve();
+        rig.save();
+        let got = [4, 3, 2, 1].map(|client| rig.read(client).replace("*2 $1 q $1 ", ""));
+        let expected = if leaves {
+            ["", "a", "b +PONG", "c"]
+        } else {
+            ["a", "b", "c +PONG", ""]
+        };
+        assert_eq!(got, expected);
+    }
+}
+
+#[test]
 fn a_pop_is_shown_only_once_it_is_saved() {
     let mut rig = Rig::new();
     rig.send(1, "BZPOPMIN z 0");

@@ -9,6 +9,7 @@ mod expensive;
 mod hashes;
 mod holding;
 mod hostile;
+mod leaving;
 mod maps;
 mod operating;
 mod ordering;

@@ -6,7 +6,7 @@ use scatterback_probes::Mutant;
 use scatterback_protocol::machine::{ClientId, ClientPort, Outbox};
 use scatterback_protocol::map::{Assignment, ClusterMap, Duty, MapChange, Member, Profile};
 use scatterback_protocol::{
-    Addr, AssignmentId, Clock, FeatureLevels, LogId, NodeId, Slot, SlotRange, Time, Timing,
+    Addr, AssignmentId, Clock, FeatureLevels, LogId, NodeId, Seq, Slot, SlotRange, Time, Timing,
 };
 use std::time::Duration;
 
@@ -27,6 +27,8 @@ pub struct Scripted {
     /// The keys that requests have waited for.
     pub fetches: std::collections::BTreeSet<Vec<u8>>,
     pub writes: Writes,
+    /// Writes are backlogged once the log has gone beyond this.
+    pub backlogged_after: Option<Seq>,
     pub requests: u64,
     myself: Member,
     disk_rate: u64,
@@ -53,6 +55,7 @@ impl Rig {
             access: Access::Open,
             fetches: Default::default(),
             writes: Writes::Open,
+            backlogged_after: None,
             requests: 0,
             disk_rate: 0,
         };
@@ -287,7 +290,10 @@ impl Host for Scripted {
     }
 
     fn writes(&self) -> Writes {
-        self.writes
+        match self.backlogged_after {
+            Some(seq) if self.log.last_seq() > seq => Writes::Backlogged,
+            _ => self.writes,
+        }
     }
 
     fn info(&self) -> Vec<(&'static str, String)> {

@@ -1,0 +1,16 @@
+# A node was declared dead when clients with many subscriptions, watches or blocked keys hung up
+
+**State:** fixed.
+
+**How it showed.** When a process with some tens of such connections exited, the node stopped for 0.6 to 2 s (`security/mass_hang_up`, `commands/blocked_clients_leave`).
+Blocked clients also took six times the memory that the node counted for them.
+
+**The cause.** Closing a connection took all that it had registered out of the node's tables at once, outside any budget, and a turn closed up to 256 connections.
+`UNWATCH`, `RESET` and the redirection of blocked clients did the same. The keys of a blocked request were not counted as its connection's memory.
+
+**The fix.** A watch or a wait that ends, for whatever reason, and the subscriptions of a closed connection, go on a list. Each turn takes about a thousand entries of it out of the tables, and as many more as its requests could have added.
+Until then they are passed over. `RESET` is charged for its subscriptions. Blocked keys count against the limit on buffers.
+
+**The tests.** `leaving.rs` in the tests of `scatterback-commands`.
+
+**The cost.** For some turns after such an exit, `PUBLISH`, `PUBSUB` and `INFO` still count what the closed connections had. All blocked clients of a node together can wait for about 450,000 keys.
