@@ -6,7 +6,7 @@
 
 **The cause.** `-CROSSSLOT` is a command's own error, and only refusals were noted. Of an oversized request, the parser kept nothing, not even its name. The proxy had the second fault too.
 
-**The fix.** `WATCH` notes its own error. The parser keeps an oversized request's name, so that the node and the proxy can fail the next `EXEC` if that was `WATCH`, and only then.
+**The fix.** `WATCH` notes its own error. The parser notes whether an oversized request is a `WATCH`, so that the node and the proxy can fail the next `EXEC` then, and only then.
 
 **The tests.** `nor_does_it_after_a_watch_of_two_slots_or_of_too_much` in `scatterback-commands`, and `a_watch_that_is_too_large_fails_the_transaction` in `scatterback-proxy`.
 

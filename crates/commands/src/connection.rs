@@ -48,7 +48,7 @@ pub struct Session {
     pub origin: Origin,
     pub name: Vec<u8>,
     /// The name and the version of the client's library.
-    pub library: [Vec<u8>; 2],
+    pub library: [Box<[u8]>; 2],
     pub user: Vec<u8>,
     /// When it was answered, and what it ran.
     pub last_request: Option<(Time, Option<&'static Command>)>,
@@ -166,7 +166,7 @@ impl Connection {
             Ok(Parsed::Request) => self.run(context),
             Ok(Parsed::Oversized) => {
                 transactions::spoil(&mut self.session);
-                if self.input.front_was_for("watch") {
+                if self.input.front_is_watch() {
                     self.session.watched.note_refused();
                 }
                 (

@@ -86,9 +86,9 @@ impl Input {
         self.parser.is_oversized() || self.parser.extent() > bytes
     }
 
-    /// Whether the front request, which is oversized, was for this command.
-    pub fn front_was_for(&self, command: &str) -> bool {
-        self.parser.was_for(command)
+    /// Whether the front request, which is oversized, is a `WATCH`.
+    pub fn front_is_watch(&self) -> bool {
+        self.parser.is_watch()
     }
 
     /// What the next few requests will probably look up, if there are several and they were not

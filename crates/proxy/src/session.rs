@@ -124,7 +124,7 @@ impl Session {
                         }
                     }
                     Ok(Parsed::Oversized) => {
-                        if parser.was_for("watch") {
+                        if parser.is_watch() {
                             let slot = self.watch.as_ref().map(|watch| watch.slot);
                             self.watch = Some(Watch::lost(slot.unwrap_or_default()));
                         }

@@ -3,7 +3,7 @@
 //! The parser keeps its place between calls, so a request costs the same however it is split up. It
 //! copies nothing, and allocates only for arguments that have arrived.
 
-use crate::words::{KEYWORD_BYTES_MAX, Keyword, parse_integer};
+use crate::words::parse_integer;
 use std::ops::Range;
 
 pub const REQUEST_BYTES_MAX: usize = 8 << 20;
@@ -13,6 +13,7 @@ const INLINE_BYTES_MAX: usize = 64 << 10;
 const HEADER_BYTES_MAX: usize = 24;
 /// A longer string is taken for garbage, not for a request that is too large.
 const DECLARED_BYTES_MAX: usize = 512 << 20;
+const WATCH: &[u8] = b"watch";
 
 #[derive(Default)]
 pub struct Parser {
@@ -22,8 +23,8 @@ pub struct Parser {
     arguments: Vec<Range<usize>>,
     /// The request is read to its end without being kept, so that the connection can go on.
     oversized: bool,
-    /// Its first string, which is all that is kept of an oversized request.
-    name: Option<Keyword>,
+    /// None until its first string has been seen. This is all that is kept of an oversized request.
+    is_watch: Option<bool>,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -100,9 +101,9 @@ impl Parser {
         self.oversized
     }
 
-    /// Whether an oversized request was for this command, given in lower case.
-    pub fn was_for(&self, command: &str) -> bool {
-        self.name.is_some_and(|name| name.as_str() == command)
+    /// Whether an oversized request was a `WATCH`, whose refusal must fail the next transaction.
+    pub fn is_watch(&self) -> bool {
+        self.is_watch == Some(true)
     }
 
     /// How far the request is known to reach.
@@ -126,7 +127,7 @@ impl Parser {
     pub fn finish(&mut self) -> usize {
         self.arguments.clear();
         self.arguments.shrink_to(COMMON_ARGUMENTS_MAX);
-        (self.state, self.oversized, self.name) = (State::Start, false, None);
+        (self.state, self.oversized, self.is_watch) = (State::Start, false, None);
         std::mem::take(&mut self.position)
     }
 
@@ -187,8 +188,8 @@ impl Parser {
         let end = self.position + length;
         match input.get(end..end + 2) {
             Some(b"\r\n") => {
-                self.name
-                    .get_or_insert_with(|| Keyword::new(&input[self.position..end]));
+                self.is_watch
+                    .get_or_insert(input[self.position..end].eq_ignore_ascii_case(WATCH));
                 if !self.oversized {
                     self.arguments.push(self.position..end);
                 }
@@ -196,8 +197,8 @@ impl Parser {
                 Ok(Some(State::Header { left: left - 1 }))
             }
             Some(_) => Err(Malformed::Terminator),
-            None if self.oversized && (self.name.is_some() || length > KEYWORD_BYTES_MAX) => {
-                self.name.get_or_insert(Keyword::new(b""));
+            None if self.oversized && (self.is_watch.is_some() || length != WATCH.len()) => {
+                self.is_watch.get_or_insert(false);
                 self.position = end.min(input.len());
                 self.state = State::Body {
                     left,

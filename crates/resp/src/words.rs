@@ -3,15 +3,13 @@
 /// A command's name and its arguments.
 pub type Args<'a> = &'a [&'a [u8]];
 
-pub(crate) const KEYWORD_BYTES_MAX: usize = 16;
-
 /// A name or an option in lower case, ready to be matched. Empty if it is too long to be one.
 #[derive(Clone, Copy)]
 pub struct Keyword([u8; 16]);
 
 impl Keyword {
     pub fn new(word: &[u8]) -> Keyword {
-        if word.is_empty() || word.len() > KEYWORD_BYTES_MAX || word.contains(&0) {
+        if word.is_empty() || word.len() > 16 || word.contains(&0) {
             return Keyword([0; 16]);
         }
         // Gathered in registers: reading back as one number what was stored bytewise stalls the

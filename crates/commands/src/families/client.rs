@@ -120,7 +120,7 @@ fn set_info(session: &mut Session, attribute: &[u8], value: &[u8]) -> Outcome {
         "lib-ver" => &mut session.library[1],
         _ => return Err(error_from(format!("ERR Unrecognized option '{shown}'"))),
     };
-    *place = checked_name(value).map_err(|_| {
+    *place = checked_name(value).map(Box::from).map_err(|_| {
         error_from(format!(
             "ERR {shown} cannot contain spaces, newlines or special characters."
         ))

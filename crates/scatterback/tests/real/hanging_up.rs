@@ -10,7 +10,8 @@ use std::time::Duration;
 
 /// The long timeout keeps a busy machine from moving the slot.
 fn start() -> (Fixture, String, TcpStream) {
-    let mut fixture = Fixture::start_with_fixed_slots(Settings {
+    let fixture = Fixture::start_keeping_timeout(Settings {
+        rebalance: false,
         failure_timeout: Duration::from_secs(10),
         ..Settings::default()
     });
@@ -18,7 +19,7 @@ fn start() -> (Fixture, String, TcpStream) {
     let node = fixture
         .cluster
         .nodes()
-        .into_iter()
+        .iter()
         .position(|it| it.name == owner);
     let socket = TcpStream::connect(fixture.cluster.client_addrs()[node.unwrap()]).unwrap();
     socket
