@@ -145,6 +145,7 @@ impl<'a> Request<'a> {
         let slot = slot.unwrap_or_default();
         // Writing adds work without checking the limit, so that is checked once more at the end.
         let result = body(&mut call).and_then(|result| call.keys.charge(0).map(|()| result));
+        let result = result.and_then(|result| call.keys.check_gap().map(|()| result));
         let first_sent_ms = call.first_sent_ms;
         let (effects, publications) = (call.keys.into_effects(), call.publications);
         self.tally.work += effects.work;

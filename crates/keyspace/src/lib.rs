@@ -17,10 +17,12 @@
 //! | `read_ahead` | overlapping the cache misses of pipelined requests |
 //! | `contents` | reading and writing a whole value of any type |
 //! | `captured` | the same from a copy of a slot's entries, away from the log |
+//! | `check` | removing the collections that an accepted loss has torn |
 
 #![warn(missing_docs)]
 
 pub mod captured;
+pub mod check;
 pub mod collection;
 pub mod contents;
 mod item;

@@ -84,6 +84,22 @@ impl Pages {
         self.put_anchor(keys, key, &[]);
     }
 
+    /// The key and the value of the anchor that these pages have while `key` refers to them.
+    pub fn live_anchor(self, slot: Slot, key: &[u8]) -> (Vec<u8>, Vec<u8>) {
+        let anchor_key = [&hidden_tag(slot)[..], &[ANCHOR], &self.id.to_le_bytes()].concat();
+        (anchor_key, encode_anchor(key, &[]))
+    }
+
+    /// The key that an anchor's value names.
+    pub fn anchored_key(anchor: &[u8]) -> Option<&[u8]> {
+        decode_anchor(anchor).map(|(key, _)| key)
+    }
+
+    /// Whether a key with this value refers to these pages.
+    pub fn belong_to(self, kind: Kind, value: &[u8]) -> bool {
+        kind == Kind::Root && value.starts_with(&self.id.to_le_bytes())
+    }
+
     pub fn page_key(self, slot: Slot, number: u64) -> PageKey {
         PageKey::new(slot, PAGE, [self.id, number])
     }
@@ -100,9 +116,9 @@ impl Pages {
     /// Reads a page, and with `needs_counts` a branch's tally too. During a recovery both are asked
     /// for at once.
     ///
-    /// A page is known to be absent only after an operator has accepted a loss. It then counts as
-    /// an empty leaf, so that what is left can be read. A page that is merely not back yet holds
-    /// the request.
+    /// A page is known to be absent only if a loss was accepted under a build that left torn
+    /// collections in place. It then counts as an empty leaf, so that what is left can be read. A
+    /// page that is merely not back yet holds the request.
     #[inline]
     pub fn read<'log>(
         self,
@@ -172,10 +188,7 @@ impl Pages {
     }
 
     fn put_anchor(self, keys: &mut View, key: &[u8], unfreed: &[Unfreed]) {
-        let mut value = [&Varint::new(key.len() as u64), key].concat();
-        for page in unfreed {
-            value.extend_from_slice(&Varint::new(page.number << 1 | u64::from(page.is_leaf)));
-        }
+        let value = encode_anchor(key, unfreed);
         let (anchor_key, value) = (self.anchor_key(keys), keys.keep(&value));
         keys.put(anchor_key, Kind::Anchor, None, value);
     }
@@ -206,7 +219,7 @@ pub fn sweep(keys: &mut View, id: u64) -> Outcome<bool> {
     };
     let key = keys.keep(key);
     let owner = keys.get(key)?;
-    if owner.is_some_and(|it| it.kind == Kind::Root && it.bytes.starts_with(&id.to_le_bytes())) {
+    if owner.is_some_and(|it| pages.belong_to(it.kind, it.bytes)) {
         return Ok(false);
     }
     Mark::PagesSwept.hit();
@@ -237,6 +250,14 @@ pub fn sweep(keys: &mut View, id: u64) -> Outcome<bool> {
         }
         Ok(!unfreed.is_empty())
     })
+}
+
+fn encode_anchor(key: &[u8], unfreed: &[Unfreed]) -> Vec<u8> {
+    let mut value = [&Varint::new(key.len() as u64), key].concat();
+    for page in unfreed {
+        value.extend_from_slice(&Varint::new(page.number << 1 | u64::from(page.is_leaf)));
+    }
+    value
 }
 
 /// An anchor that lists no pages has not been swept yet, so all is left from the roots down.

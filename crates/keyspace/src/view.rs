@@ -8,7 +8,7 @@ use crate::read_ahead::Hint;
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
 use hashbrown::HashTable;
-use scatterback_log::{Entry, Kind, Log, Superseded, Write, hidden_tag};
+use scatterback_log::{Entry, Gap, Kind, Log, Superseded, Write, hidden_tag};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::{AssignmentId, Seq, Slot};
 use siphasher::sip::SipHasher13;
@@ -405,6 +405,24 @@ impl<'a, 'log> View<'a, 'log> {
         self.log.value_bytes_max()
     }
 
+    /// Holds a request that has changed a large collection which may have pages in a missing
+    /// segment. If that loss were accepted, the change would be removed with the collection (rule:
+    /// no-torn-collections).
+    pub fn check_gap(&self) -> Outcome {
+        let Some(final_above) = self.final_above else {
+            return Ok(());
+        };
+        // A collection's id is the number of its first entry.
+        let is_older = |id: &[u8; 8]| Seq(u64::from_le_bytes(*id)) <= final_above;
+        let mut roots = (self.effects.writes.iter()).filter(|it| it.kind == Kind::Root);
+        if roots.any(|it| it.value.first_chunk().is_some_and(is_older))
+            && self.log.gap(self.slot).is_some()
+        {
+            return Err(Stop::Held(self.slot, Cause::NotReady));
+        }
+        Ok(())
+    }
+
     /// Ends the view, so that its writes can be appended to the log that it borrowed.
     pub fn into_effects(self) -> Effects<'a> {
         self.effects
@@ -438,6 +456,12 @@ impl<'a, 'log> View<'a, 'log> {
                     self.effects.awaited.push(key);
                     return Err(Stop::Held(self.slot, Cause::NotReady));
                 };
+                // (rule: no-torn-collections)
+                if entry.is_some_and(|it| it.kind == Kind::Root)
+                    && self.log.gap(self.slot) == Some(Gap::Accepted)
+                {
+                    return Err(Stop::Held(self.slot, Cause::NotReady));
+                }
                 Mark::ServedWhileRestoring.hit();
                 entry
             }

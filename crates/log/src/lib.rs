@@ -43,7 +43,7 @@ mod tail;
 mod turn;
 
 pub use disk_log::{Revision, RevisionId, SideBuffer};
-pub use log::{Config, Log};
+pub use log::{Config, Gap, Log};
 pub use memory::{AppendError, Usage};
 pub use observers::{CaptureStep, OrphanCandidate, OrphanCandidates, ReceiptCursor};
 pub use replay::{ReplayError, ReplayNeeds, Unsettled};

@@ -310,7 +310,8 @@ impl Master {
         if self.takeovers.take_news_of_death() {
             self.log.open_overdraft(clock.wall_ms);
         }
-        let has_more = self.log.maintain(clock.wall_ms, may_append);
+        let is_checking = (self.takeovers).check_collections(&mut self.log, may_append, turn.now);
+        let has_more = self.log.maintain(clock.wall_ms, may_append) || is_checking;
         let is_saved = |seq| self.log.is_saved(seq);
         (self.overload).follow(self.log.last_seq(), is_saved, turn.now, self.timing);
 

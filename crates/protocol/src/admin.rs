@@ -4,6 +4,7 @@ use crate::history::History;
 use crate::latency::Histogram;
 use crate::map::{Duty, Member};
 use crate::room::SLOTS_REPORTED;
+use crate::takeover::REMOVED_NAMES_MAX;
 use crate::{Addr, FeatureLevel, FeatureLevels, LogId, SegmentId, Slot, SlotRange};
 use minicbor::{Decode, Encode};
 use serde::Serialize;
@@ -337,6 +338,20 @@ pub struct RecoveryReport {
     pub backups_read: usize,
     #[n(10)]
     pub recovery_masters: usize,
+    /// The first few large collections that were removed, because an accepted loss tore them.
+    #[cbor(n(13), default)]
+    pub removed: Vec<String>,
+}
+
+impl RecoveryReport {
+    /// Adds those of these names that are new, as far as there is room for them.
+    pub fn note_removed(&mut self, names: &[String]) {
+        for name in names {
+            if self.removed.len() < REMOVED_NAMES_MAX && !self.removed.contains(name) {
+                self.removed.push(name.clone());
+            }
+        }
+    }
 }
 
 impl NodeStatus {

@@ -15,6 +15,9 @@ pub struct Manifest {
     pub backups: Vec<Addr>,
     #[n(1)]
     pub segments: Vec<LocatedSegment>,
+    /// An operator has accepted the loss of some of the log's segments, or of its end.
+    #[cbor(n(2), default)]
+    pub has_gap: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -173,7 +176,13 @@ pub struct TakeoverReport {
     /// The segments that it cannot replay in full, because they have damaged entries.
     #[n(4)]
     pub damaged: Vec<SegmentId>,
+    /// The first few large collections that it has removed, because an accepted loss tore them.
+    #[cbor(n(5), default)]
+    pub removed: Vec<String>,
 }
+
+/// So many removed collections are named in a report. The new owners' own logs name them all.
+pub const REMOVED_NAMES_MAX: usize = 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 pub enum Progress {

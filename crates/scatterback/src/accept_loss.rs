@@ -39,7 +39,10 @@ pub fn run(flags: &Flags) -> anyhow::Result<()> {
     println!(
         "Any key in these slots may vanish, go back to an older value, or return after being deleted."
     );
-    println!("A transaction, or a large hash, may be left with only some of its changes.");
+    println!("A transaction may be left with only some of its changes.");
+    println!(
+        "A large collection that is left torn is removed whole, and `scatterback status` names it."
+    );
     if !flags.yes {
         print!("Type the log's number to go on: ");
         std::io::stdout().flush()?;

@@ -240,6 +240,8 @@ listed_enum! {
         ExpireDuringReplay,
         /// Keys are listed and counted while some of them are not in memory yet.
         ScanDuringReplay,
+        /// Large collections are served unchecked after an accepted loss.
+        KeepTornCollections,
         /// The scrubber leaves a missing or wrong directory as it is
         /// (rule: directories-are-scrubbed).
         NoDirectoryScrubbing,

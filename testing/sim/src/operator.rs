@@ -200,7 +200,8 @@ impl<'a> Operator<'a> {
         log.map_or(Ok(()), |log| audit.check(log))
     }
 
-    fn tell(&mut self, request: AdminRequest) {
+    /// Does not wait for an answer.
+    pub fn tell(&mut self, request: AdminRequest) {
         let message = ToCoordinator::Admin(request).into();
         self.world.tell_coordinators(OPERATOR, message);
     }

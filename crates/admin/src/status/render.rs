@@ -7,6 +7,7 @@ use scatterback_protocol::admin::{Figures, IncompleteLog, NodeStatus, RecoveryRe
 use scatterback_protocol::latency::Histogram;
 use scatterback_protocol::map::Duty;
 use scatterback_protocol::slot::SLOT_COUNT;
+use scatterback_protocol::takeover::REMOVED_NAMES_MAX;
 use std::cmp::Reverse;
 use std::fmt::{self, Display};
 use std::time::{Duration, SystemTime};
@@ -34,6 +35,20 @@ pub(crate) enum State {
     Copying(Reverse<u64>),
     Ok,
     Retired,
+}
+
+/// The large collections that an accepted loss has torn.
+fn describe_removed(recovery: &RecoveryReport) -> Vec<String> {
+    let mut lines = Vec::from_iter(recovery.removed.iter().map(|key| format!("  {key}")));
+    if lines.len() >= REMOVED_NAMES_MAX {
+        lines.push("  There may be more. The nodes' logs name them all.".into());
+    }
+    if !lines.is_empty() {
+        let log = recovery.log;
+        let title = format!("These collections were torn by the loss in log {log}, and removed:");
+        lines.insert(0, title);
+    }
+    lines
 }
 
 /// What is missing of a log, and so what accepting its loss would give up.
@@ -112,6 +127,7 @@ pub fn render(status: &Status, all: bool) -> String {
         let newest = recoveries.iter().rev().take(RECOVERIES_SHOWN_MAX);
         let mut lines = table(header, newest.map(recovery_row));
         lines.push(RECOVERY_LEGEND.into());
+        lines.extend(recoveries.iter().rev().flat_map(describe_removed));
         sections.push(lines);
     }
     sections

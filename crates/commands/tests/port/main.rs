@@ -17,6 +17,7 @@ mod rig;
 mod saving;
 mod scripts;
 mod slowlog;
+mod torn;
 mod transactions;
 
 /// `REWRITE=1` brings the file up to date.

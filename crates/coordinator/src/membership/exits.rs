@@ -80,6 +80,7 @@ mod tests {
             head: None,
             lease: Duration::ZERO,
             given_up: Vec::new(),
+            is_guess: false,
         });
         state.logs.remove(&LogId(3));
         assert_eq!(exits.take_due(&state, 11), [LogId(1)]);

@@ -236,7 +236,7 @@ fn resume(earlier: &RecoveryReport, later: RecoveryReport) -> RecoveryReport {
         .declared_wall_ms
         .saturating_sub(earlier.declared_wall_ms);
     let shifted = |phase: Option<Duration>| Some(Duration::from_millis(offset) + phase?);
-    RecoveryReport {
+    let mut whole = RecoveryReport {
         proven: earlier.proven.or(shifted(later.proven)),
         fenced: earlier.fenced.or(shifted(later.fenced)),
         answering: earlier.answering.or(shifted(later.answering)),
@@ -248,7 +248,9 @@ fn resume(earlier: &RecoveryReport, later: RecoveryReport) -> RecoveryReport {
         backups_read: earlier.backups_read.max(later.backups_read),
         recovery_masters: earlier.recovery_masters.max(later.recovery_masters),
         ..earlier.clone()
-    }
+    };
+    whole.note_removed(&later.removed);
+    whole
 }
 
 #[cfg(test)]

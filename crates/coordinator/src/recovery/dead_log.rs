@@ -189,6 +189,7 @@ impl Recovery {
         view: View,
         turn: &mut Turn,
     ) {
+        self.report.note_removed(&report.removed);
         let located = self.locator.as_ref().and_then(Locator::located);
         let lacks_manifest = self
             .recovery_masters
@@ -248,7 +249,10 @@ impl Recovery {
                 // lacks.
                 None => self
                     .find_end(record, view, turn)
-                    .inspect(|_| self.accepts_loss = false)
+                    .map(|end| End {
+                        is_guess: std::mem::take(&mut self.accepts_loss),
+                        ..end
+                    })
                     .map(Decision::Record),
                 Some(end) => self.use_end(end, work_left, view, turn),
             };
@@ -383,6 +387,7 @@ impl Recovery {
                 head: None,
                 lease,
                 given_up: Vec::new(),
+                is_guess: false,
             });
         };
         self.fence = Some(proven.fence);
@@ -390,6 +395,7 @@ impl Recovery {
             head: proven.head,
             lease: proven.lease,
             given_up: Vec::new(),
+            is_guess: false,
         };
         let Some(head) = proven.head else {
             return Some(end);
@@ -435,7 +441,7 @@ impl Recovery {
             segments.retain(|segment| segment.length > 0);
             self.report.segments = segments.len();
             self.report.log_bytes = segments.iter().map(|it| u64::from(it.length)).sum();
-            self.locator = Some(Locator::new(segments));
+            self.locator = Some(Locator::new(segments, end.is_guess));
         }
         let is_early = turn.now < self.declared + turn.config.timing.failure_timeout;
         let locator = self.locator.as_mut().expect("it has just been made");

@@ -22,6 +22,7 @@ const SEGMENTS_PER_BEAT: usize = 1000;
 pub struct Locator {
     segments: Vec<SegmentInfo>,
     given_up: BTreeSet<SegmentId>,
+    is_end_guessed: bool,
     walk: Option<Walk>,
     located: Option<Located>,
     /// The replica map's revision when the last walk began, unless segments were given up since.
@@ -64,10 +65,11 @@ struct Backup {
 }
 
 impl Locator {
-    pub fn new(segments: Vec<SegmentInfo>) -> Locator {
+    pub fn new(segments: Vec<SegmentInfo>, is_end_guessed: bool) -> Locator {
         Locator {
             segments,
             given_up: BTreeSet::new(),
+            is_end_guessed,
             walk: None,
             located: None,
             revision: None,
@@ -122,7 +124,8 @@ impl Locator {
         for &segment in step.filter(|segment| !self.given_up.contains(&segment.id)) {
             walk.visit(segment, replica_map, view);
         }
-        if let Some(walk) = self.walk.take_if(|walk| walk.next == self.segments.len()) {
+        if let Some(mut walk) = self.walk.take_if(|walk| walk.next == self.segments.len()) {
+            walk.manifest.has_gap = self.is_end_guessed || !self.given_up.is_empty();
             (self.located, self.walked_at) = (Some(walk.finish()), turn.now);
         }
     }

@@ -121,6 +121,7 @@ mod tests {
                 }),
                 lease: Duration::ZERO,
                 given_up: Vec::new(),
+                is_guess: false,
             }),
             ..record.clone()
         };

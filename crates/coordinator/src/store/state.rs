@@ -71,6 +71,9 @@ pub struct End {
     /// Segments whose loss an operator has accepted.
     #[n(2)]
     pub given_up: Vec<SegmentId>,
+    /// An operator has accepted that the log may have gone on beyond `head`.
+    #[cbor(n(3), default)]
+    pub is_guess: bool,
 }
 
 #[derive(Clone, Debug, Encode, Decode)]

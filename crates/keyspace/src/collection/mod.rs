@@ -5,7 +5,7 @@
 //! entry is written on every change, so watching the key is enough to notice any.
 
 mod cost;
-mod header;
+pub(crate) mod header;
 mod names;
 
 use crate::item::Item;

@@ -26,6 +26,15 @@ pub struct Config {
     pub hash_seed: [u64; 2],
 }
 
+/// Why a slot that is being replayed may lack some of its entries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Gap {
+    /// A segment cannot be found at present.
+    Open,
+    /// An operator has given up part of a source, and large collections are yet to be checked.
+    Accepted,
+}
+
 /// All the data of one master. The [crate's documentation](crate) describes its parts.
 pub struct Log {
     store: Store,
@@ -42,6 +51,8 @@ pub struct Log {
     merger: Merger,
     sweeper: Sweeper,
     keys_expired: u64,
+    /// In the order of their slots.
+    gaps: Vec<(SlotRange, Gap)>,
 }
 
 impl Log {
@@ -61,6 +72,7 @@ impl Log {
             merger: Merger::default(),
             sweeper: Sweeper::default(),
             keys_expired: 0,
+            gaps: Vec::new(),
         }
     }
 
@@ -458,6 +470,18 @@ impl Log {
             return Ok(logged);
         }
         (self.replay).settled_entry(self.store.index().hash(slot, key), key, logged)
+    }
+
+    /// Says which slots have gaps, in order, in place of what was said before.
+    pub fn set_gaps(&mut self, gaps: Vec<(SlotRange, Gap)>) {
+        self.gaps = gaps;
+    }
+
+    /// What [`Self::set_gaps`] has said of this slot.
+    pub fn gap(&self, slot: Slot) -> Option<Gap> {
+        let at = self.gaps.partition_point(|(slots, _)| slots.last < slot);
+        let (slots, gap) = self.gaps.get(at)?;
+        slots.contains(slot).then_some(*gap)
     }
 
     /// Must be called whenever the slots that are being replayed, or their sources, have changed.

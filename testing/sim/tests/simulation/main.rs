@@ -27,6 +27,7 @@ mod room;
 mod saturated;
 mod stage;
 mod stranded;
+mod torn;
 mod upgrades;
 
 use scatterback_probes::Mark;

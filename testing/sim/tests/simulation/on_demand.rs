@@ -569,7 +569,7 @@ fn expect_only_provable_keys(world: &mut World, owner: Id) {
     assert!(matches!(world.try_get_at(owner, 0), Some(Reply::Bulk(_))));
 }
 
-fn await_missing(world: &mut World, segment: SegmentId) {
+pub fn await_missing(world: &mut World, segment: SegmentId) {
     world.run_for(SECOND * 5);
     let incomplete = world
         .operator()
@@ -581,7 +581,7 @@ fn await_missing(world: &mut World, segment: SegmentId) {
 }
 
 /// Returns its holders, and copies of their disks as they were.
-fn destroy_segment(world: &mut World, log: LogId, segment: SegmentId) -> Vec<(Id, Disk)> {
+pub fn destroy_segment(world: &mut World, log: LogId, segment: SegmentId) -> Vec<(Id, Disk)> {
     let mut replicas = closed_replicas(world, log);
     replicas.retain(|replica| replica.segment == segment);
     let destroy = |replica: ReplicaFile| {
@@ -610,7 +610,7 @@ fn subject_with_closed_segments(world: &mut World) -> Subject {
 
 /// The commands begin a segment, which is closed when this returns. The rest of it is not garbage,
 /// so the cleaner leaves it alone.
-fn write_in_own_segment(world: &mut World, subject: Subject, commands: &str) {
+pub fn write_in_own_segment(world: &mut World, subject: Subject, commands: &str) {
     let close_head = |world: &mut World| {
         let head = |world: &World| world.observer.head(subject.log).map(|it| it.open.segment);
         let first = head(world);
@@ -670,7 +670,7 @@ fn closed_replicas(world: &World, log: LogId) -> Vec<ReplicaFile> {
     replicas
 }
 
-fn segment_with(world: &World, log: LogId, text: &str) -> SegmentId {
+pub fn segment_with(world: &World, log: LogId, text: &str) -> SegmentId {
     let mut replicas = closed_replicas(world, log).into_iter();
     let replica = replicas.find(|replica| replica.find(text).is_some());
     replica.expect("it is in a closed segment").segment
@@ -708,12 +708,12 @@ fn damage_unnoticed(
 }
 
 /// In `commands`, `@` is the hash tag that all keys share.
-fn ask(world: &mut World, node: Id, commands: &str) -> Option<Reply> {
+pub fn ask(world: &mut World, node: Id, commands: &str) -> Option<Reply> {
     let request = world.workload.text(0, commands);
     world.try_at(node, request)
 }
 
-fn expect(world: &mut World, node: Id, commands: &str, expected: &str) {
+pub fn expect(world: &mut World, node: Id, commands: &str, expected: &str) {
     let reply = ask(world, node, commands);
     if show(reply.as_ref()) != expected {
         Promise::RightAnswers.fail(format!("{commands} got {reply:?}, and not {expected}"));
@@ -721,7 +721,7 @@ fn expect(world: &mut World, node: Id, commands: &str, expected: &str) {
 }
 
 /// Of an error, only the first word is shown.
-fn show(reply: Option<&Reply>) -> String {
+pub fn show(reply: Option<&Reply>) -> String {
     match reply {
         None => "no reply".into(),
         Some(Reply::Nil) => "nil".into(),

@@ -1,0 +1,337 @@
+//! Finding and removing the large collections that an accepted loss has torn.
+//!
+//! A log with a gap can have pages of one collection from different times, and can lack others. No
+//! command can work on such a tree (rule: no-torn-collections). Each page is sound by itself, so
+//! the check is of how they fit together. A collection that passes may have older values in it, as
+//! any key may, but it does not contradict itself.
+
+use crate::collection::header::{Header, Paged, Shape};
+use crate::item::Item;
+use crate::order::{Order, SortKey};
+use crate::pages::Pages;
+use crate::stream::{History, StreamId};
+use crate::tree::{Branch, Tree};
+use crate::types::Type;
+use crate::view::LOOKUP_WORK;
+use scatterback_log::{Entry, Kind, Log, Write};
+use scatterback_protocol::{Seq, Slot, SlotRange};
+use siphasher::sip::SipHasher13;
+use std::collections::BTreeSet;
+use std::hash::{Hash, Hasher};
+
+const ENTRIES_PER_STEP: usize = 64;
+/// What decoding and hashing a page costs for each of its bytes.
+const PAGE_BYTE_WORK: usize = 8;
+
+/// Goes through some slots, all of whose entries are in the log, a little at a time. Until it has
+/// ended, no request may read a large collection of theirs. Requests may replace or create one.
+pub struct CollectionCheck {
+    last_slot: Slot,
+    /// Where the search for keys goes on, unless it has ended.
+    cursor: Option<(Slot, u32)>,
+    /// The keys that are found and not judged yet. The last is being checked.
+    found: Vec<Found>,
+    walk: Option<Walk>,
+    last_write: Seq,
+}
+
+/// How far a call of [`CollectionCheck::advance`] has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Checked {
+    /// It has done the work that it was allowed.
+    Partly,
+    /// It waits for the log to take a write, or to save one.
+    Waiting,
+    /// Every large collection is sound, and what it took to make that so is saved.
+    All,
+}
+
+struct Found {
+    slot: Slot,
+    key: Vec<u8>,
+    seq: Seq,
+}
+
+/// The way through one collection's trees, each from its first item to its last.
+struct Walk {
+    paged: Paged,
+    /// The first is being walked.
+    trees: &'static [Tree],
+    /// The next is last.
+    unvisited: Vec<Expected>,
+    visited: BTreeSet<u64>,
+    /// The highest key or boundary so far in this tree, and whether a leaf ends with it.
+    passed: Option<(Boundary, bool)>,
+    sums: Sums,
+    /// Those of the first tree, which the second must have too.
+    first_sums: Option<Sums>,
+    /// Of a stream: no entry's id may be above it.
+    last_id: Option<StreamId>,
+    is_torn: bool,
+}
+
+type Boundary = (u64, Vec<u8>);
+
+/// What its parent says of a page.
+struct Expected {
+    page: u64,
+    /// It is not known of a root.
+    level: Option<u8>,
+    items: u64,
+    begins_at: Option<Boundary>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+struct Sums {
+    item_bytes: u64,
+    /// The same for the same items in any order.
+    hashes: u64,
+}
+
+impl CollectionCheck {
+    /// A check that has not begun.
+    pub fn new(slots: SlotRange) -> CollectionCheck {
+        CollectionCheck {
+            last_slot: slots.last,
+            cursor: Some((slots.first, 0)),
+            found: Vec::new(),
+            walk: None,
+            last_write: Seq(0),
+        }
+    }
+
+    /// Goes on until `work_left`, in bytes copied, is used up. It calls `removed` with each key
+    /// that it deletes, and writes nothing unless it `may_append`.
+    pub fn advance(
+        &mut self,
+        log: &mut Log,
+        may_append: bool,
+        work_left: &mut usize,
+        mut removed: impl FnMut(&[u8]),
+    ) -> Checked {
+        while *work_left > 0 {
+            let mut work = LOOKUP_WORK;
+            match (self.found.last(), self.cursor, &mut self.walk) {
+                (None, None, _) if log.is_saved(self.last_write) => return Checked::All,
+                (None, None, _) => return Checked::Waiting,
+                (None, Some(cursor), _) => work += self.search(log, cursor),
+                // A client has written the key since, without reading it.
+                (Some(found), ..) if log.seq_of(found.slot, &found.key) != Some(found.seq) => {
+                    (self.walk, _) = (None, self.found.pop());
+                }
+                (Some(found), _, Some(walk)) if !walk.has_ended() => {
+                    work += walk.step(log, found.slot);
+                }
+                (Some(found), _, walk) => {
+                    if walk.is_none()
+                        && let Some(new) = log.get(found.slot, &found.key).and_then(Walk::new)
+                    {
+                        *walk = Some(new);
+                        continue;
+                    }
+                    let sound = walk.as_ref().filter(|it| !it.is_torn);
+                    let repair = Repair::of(log, found, sound.map(|it| it.paged.pages));
+                    let writes = repair.writes();
+                    if !writes.is_empty() {
+                        let appended = may_append.then(|| log.append_removal(found.slot, &writes));
+                        let Some(Ok(seq)) = appended else {
+                            return Checked::Waiting;
+                        };
+                        self.last_write = seq;
+                    }
+                    repair.doomed.as_deref().map(&mut removed);
+                    (self.walk, _) = (None, self.found.pop());
+                }
+            }
+            *work_left = work_left.saturating_sub(work);
+        }
+        Checked::Partly
+    }
+
+    /// Finds some more keys of large collections, and returns the work that this took.
+    fn search(&mut self, log: &Log, (slot, from): (Slot, u32)) -> usize {
+        let mut work = 0;
+        let next = log.scan_visible(slot, from, ENTRIES_PER_STEP, |entry| {
+            let Some(entry) = entry else { return };
+            work += LOOKUP_WORK + crate::view::check_work(&entry);
+            if entry.kind == Kind::Root {
+                let (key, seq) = (entry.key.to_vec(), entry.seq);
+                self.found.push(Found { slot, key, seq });
+            }
+        });
+        self.cursor = match next {
+            Some(position) => Some((slot, position)),
+            None => (slot < self.last_slot).then(|| (Slot::at(slot.index() + 1), 0)),
+        };
+        work
+    }
+}
+
+/// The one record that settles a key's case.
+#[derive(Default)]
+struct Repair {
+    doomed: Option<Vec<u8>>,
+    /// The key and the value of a new anchor.
+    anchor: Option<(Vec<u8>, Vec<u8>)>,
+}
+
+impl Repair {
+    /// `sound` is the collection's pages, unless it is torn. They need an anchor that names this
+    /// key, or the sweeper would free them. If a `RENAME` was lost, two keys may claim them, and
+    /// the one that was written later keeps them.
+    fn of(log: &Log, found: &Found, sound: Option<Pages>) -> Repair {
+        let removal = || Repair {
+            doomed: Some(found.key.clone()),
+            anchor: None,
+        };
+        let Some(pages) = sound else {
+            return removal();
+        };
+        let (anchor_key, wanted) = pages.live_anchor(found.slot, &found.key);
+        let anchor = log.get(found.slot, &anchor_key);
+        let anchor = anchor.filter(|it| it.kind == Kind::Anchor);
+        if anchor.is_some_and(|it| it.value == wanted) {
+            return Repair::default();
+        }
+        let rival = anchor
+            .and_then(|it| log.get(found.slot, Pages::anchored_key(it.value)?))
+            .filter(|it| it.key != found.key && pages.belong_to(it.kind, it.value));
+        match rival {
+            Some(rival) if rival.seq > found.seq => removal(),
+            rival => Repair {
+                doomed: rival.map(|it| it.key.to_vec()),
+                anchor: Some((anchor_key, wanted)),
+            },
+        }
+    }
+
+    fn writes(&self) -> Vec<Write<'_>> {
+        let anchor = self.anchor.iter().map(|(key, value)| Write {
+            kind: Kind::Anchor,
+            expires_at_ms: None,
+            key,
+            value,
+        });
+        let tombstone = self.doomed.iter().map(|key| Write::tombstone(key));
+        tombstone.chain(anchor).collect()
+    }
+}
+
+impl Walk {
+    /// None if the header cannot be decoded.
+    fn new(entry: Entry) -> Option<Walk> {
+        let of = Type::of(entry.kind, entry.value)?;
+        let header = Header::decode(of, entry.kind, entry.value)?;
+        let Shape::Paged(paged) = header.shape else {
+            return None;
+        };
+        let mut walk = Walk {
+            paged,
+            trees: of.trees(),
+            unvisited: Vec::new(),
+            visited: BTreeSet::new(),
+            passed: None,
+            sums: Sums::default(),
+            first_sums: None,
+            last_id: (of == Type::Stream).then(|| History::decode(header.metadata).last_id),
+            is_torn: false,
+        };
+        walk.begin_tree();
+        Some(walk)
+    }
+
+    fn has_ended(&self) -> bool {
+        self.is_torn || self.trees.is_empty()
+    }
+
+    fn begin_tree(&mut self) {
+        (self.passed, self.sums) = (None, Sums::default());
+        self.unvisited.extend(self.trees.first().map(|it| Expected {
+            page: it.root,
+            level: None,
+            items: self.paged.items,
+            begins_at: None,
+        }));
+    }
+
+    /// Visits one page, and returns the work that this took.
+    fn step(&mut self, log: &Log, slot: Slot) -> usize {
+        let Some(expected) = self.unvisited.pop() else {
+            self.is_torn = self.sums.item_bytes != self.paged.item_bytes
+                || *self.first_sums.get_or_insert(self.sums) != self.sums;
+            self.trees = &self.trees[1..];
+            self.begin_tree();
+            return 0;
+        };
+        let (pages, number) = (self.paged.pages, expected.page);
+        let read = |key: &[u8]| {
+            let entry = log.get(slot, key).filter(|it| it.kind == Kind::Page);
+            entry.map_or(&[][..], |it| it.value)
+        };
+        let bytes = read(&pages.page_key(slot, number));
+        // A number that the header has yet to give out would be given to a second page.
+        let fits = number < pages.next
+            && self.visited.insert(number)
+            && (expected.level).is_none_or(|level| bytes.first() == Some(&level))
+            && (expected.begins_at).is_none_or(|it| self.pass((it.0, &it.1), false));
+        self.is_torn = !fits
+            || !match bytes {
+                [] => false,
+                [0, items @ ..] => self.visit_leaf(items, expected.items),
+                _ => Branch::decode(bytes, read(&pages.tally_key(slot, number)))
+                    .is_ok_and(|branch| self.visit_branch(branch, expected.items)),
+            };
+        bytes.len() * PAGE_BYTE_WORK
+    }
+
+    fn visit_branch(&mut self, branch: Branch, items: u64) -> bool {
+        let children = branch.children();
+        let counts = children.iter().map(|child| child.count);
+        let is_sorted = self.trees[0].order != Order::Position;
+        for (index, child) in children.iter().enumerate().rev() {
+            let SortKey { head, rest } = child.boundary;
+            self.unvisited.push(Expected {
+                page: child.page,
+                level: Some(branch.level - 1),
+                items: child.count,
+                begins_at: (is_sorted && index > 0).then(|| (head, rest.to_vec())),
+            });
+        }
+        counts.fold(0, u64::saturating_add) == items
+    }
+
+    fn visit_leaf(&mut self, bytes: &[u8], items: u64) -> bool {
+        let order = self.trees[0].order;
+        let (mut count, mut ends) = (0, None);
+        for item in Item::decode_all(bytes) {
+            let key = order.key(item);
+            let (lowest, highest) = ends.unwrap_or((key, key));
+            (count, ends) = (count + 1, Some((lowest.min(key), highest.max(key))));
+            let mut hasher = SipHasher13::new();
+            (item.name, item.value).hash(&mut hasher);
+            self.sums.hashes = self.sums.hashes.wrapping_add(hasher.finish());
+            if (self.last_id).is_some_and(|last| StreamId::decode(item.name) > last) {
+                return false;
+            }
+        }
+        self.sums.item_bytes += bytes.len() as u64;
+        let Some((lowest, highest)) = ends.filter(|_| count == items) else {
+            return false;
+        };
+        order == Order::Position
+            || self.pass((lowest.head, lowest.rest), false)
+                && self.pass((highest.head, highest.rest), true)
+    }
+
+    /// Whether this may come next in the tree's order. Nothing may be equal to a leaf's last key.
+    fn pass(&mut self, (head, rest): (u64, &[u8]), ends_leaf: bool) -> bool {
+        let new = (head, rest.to_vec());
+        let is_in_order = match &self.passed {
+            None => true,
+            Some((old, true)) => *old < new,
+            Some((old, false)) => *old <= new,
+        };
+        self.passed = Some((new, ends_leaf));
+        is_in_order
+    }
+}

@@ -1,0 +1,219 @@
+//! What an accepted loss leaves of large collections and of transactions.
+
+use crate::on_demand::write_in_own_segment;
+use crate::on_demand::{ask, await_missing, destroy_segment, expect, segment_with, show};
+use crate::races;
+use crate::stage::{FOREVER, SECOND, Stage, Subject, play, play_with};
+use scatterback_protocol::admin::AdminRequest;
+use scatterback_protocol::message::Message::{Backup, Coordinator, Master};
+use scatterback_protocol::message::{ToBackup, ToCoordinator, ToMaster, decode};
+use scatterback_protocol::takeover::Manifest;
+use scatterback_sim::world::Id;
+use scatterback_sim::world::network::{Fate, Packet};
+use scatterback_sim::{Promise, World};
+
+#[test]
+fn a_torn_collection_is_removed_and_named_and_the_others_stay() {
+    play_with(races::setup, collection_is_torn);
+}
+
+pub fn collection_is_torn(world: &mut World) {
+    let (subject, _) = tear_collection(world);
+    accept_loss(world, subject);
+    expect_only_sound_collections(world, subject);
+    let status = world.operator().status().expect("a coordinator answers");
+    let recoveries = status.history.recoveries.iter();
+    let names = Vec::from_iter(recoveries.flat_map(|it| &it.removed));
+    assert!(matches!(names[..], [name] if name.ends_with("}torn")));
+}
+
+#[test]
+fn a_collection_that_may_be_torn_takes_no_write_and_a_new_one_does() {
+    play_with(races::setup, |world| {
+        let (subject, owner) = tear_collection(world);
+        expect(world, owner, "LINDEX @torn -1", "newest");
+        expect(world, owner, "RPUSH @torn doomed", "-UNAVAILABLE");
+        let pushed = "x".repeat(300);
+        expect(world, owner, "SET @fresh 1; DEL @fresh", "1");
+        for length in 1..6 {
+            let commands = format!("RPUSH @fresh {pushed}");
+            expect(world, owner, &commands, &length.to_string());
+        }
+        accept_loss(world, subject);
+        expect_only_sound_collections(world, subject);
+    });
+}
+
+#[test]
+fn a_torn_collection_is_not_served_while_the_replay_is_unfinished() {
+    play_with(races::setup, |world| {
+        world.hinder_replays(1, Fate::Lost);
+        let (subject, owner) = tear_collection(world);
+        accept_loss(world, subject);
+        world.run_for(SECOND);
+        expect(world, owner, "GET @string", "1");
+        expect(world, owner, "LLEN @torn", "no reply");
+        world.heal_network();
+        expect_only_sound_collections(world, subject);
+    });
+}
+
+#[test]
+fn a_torn_collection_is_removed_although_its_new_owner_dies_meanwhile() {
+    for delay_us in [0, 300, 600, 1000, 3000, 400_000] {
+        play_with(races::setup, |world| {
+            let (subject, owner) = tear_collection(world);
+            await_gap(world, subject, owner);
+            world.run_for(SECOND * delay_us / 1_000_000);
+            world.kill(owner);
+            expect_only_sound_collections(world, subject);
+        });
+    }
+}
+
+#[test]
+fn the_torn_log_is_kept_until_the_removal_is_saved() {
+    play_with(races::setup, |world| {
+        let (subject, owner) = tear_collection(world);
+        await_gap(world, subject, owner);
+        world.obstruct(Fate::Lost, FOREVER, move |packet| {
+            packet.from == owner && matches!(packet.message, Backup(ToBackup::Append(_)))
+        });
+        world.run_for(SECOND);
+        world.kill(owner);
+        world.heal_network();
+        expect_only_sound_collections(world, subject);
+    });
+}
+
+#[test]
+fn a_torn_collection_is_removed_although_its_new_owner_hands_the_slot_on() {
+    play_with(races::setup, |world| {
+        world.hinder_replays(1, Fate::Lost);
+        let (subject, owner) = tear_collection(world);
+        accept_loss(world, subject);
+        let slot = world.workload.keys[subject.key].slot;
+        let assignment = world.observer.map.assignment_of(slot);
+        let (log, assignment) = assignment.map(|it| (it.log, it.id)).expect("it is formed");
+        let packet = world.await_sent(|packet| {
+            packet.from == owner
+                && matches!(packet.message, Coordinator(ToCoordinator::Takeover(_)))
+        });
+        let message = ToCoordinator::CannotReplay { log, assignment }.into();
+        world.transmit(Box::new(Packet { message, ..packet }));
+        assert!(
+            world.run_until(SECOND * 5, |world| world.observer.owner(slot)
+                != Some(owner))
+        );
+        world.heal_network();
+        expect_only_sound_collections(world, subject);
+    });
+}
+
+/// A log that ends too early may lack what its master had inherited, and have changes to that.
+#[test]
+fn an_end_that_was_guessed_counts_as_a_gap() {
+    play(9, |world| {
+        let subject = world.subject();
+        world.kill(subject.master);
+        subject.backups.into_iter().for_each(|it| world.wipe(it));
+        world.end_faults();
+        world.run_for(SECOND * 10);
+        let owner = world.await_recovery_master(subject);
+        world
+            .keys(|_| true)
+            .into_iter()
+            .for_each(|it| world.forfeit(it));
+        await_gap(world, subject, owner);
+        world.operator().demand_recovery(true);
+    });
+}
+
+/// The cleaner has the same effect as this move, which stores entries in the order of the index.
+#[test]
+#[should_panic(expected = "half of a transaction is served")]
+fn known_bug_an_accepted_loss_leaves_transactions_half_applied() {
+    play_with(races::setup, |world| {
+        let first = world.subject();
+        for index in 0..40 {
+            let value = "v".repeat(200);
+            let commands = format!("MSET @x{index} pair-{index}-{value} @y{index} {value}");
+            expect(world, first.master, &commands, "OK");
+        }
+        world.operator().drain(first.master, false);
+        world.run_for(SECOND * 10);
+        let subject = world.subject();
+        let lost = segment_with(world, subject.log, "pair-20-");
+        destroy_segment(world, subject.log, lost);
+        world.kill(subject.master);
+        let owner = world.await_recovery_master(subject);
+        await_missing(world, lost);
+        accept_loss(world, subject);
+        world.run_for(SECOND * 3);
+        for index in 0..40 {
+            let reply = ask(world, owner, &format!("EXISTS @x{index} @y{index}"));
+            if show(reply.as_ref()) == "1" {
+                Promise::RightAnswers.fail("half of a transaction is served");
+            }
+        }
+    });
+}
+
+/// Some additions to a list are in a segment that is destroyed. Returns the dead master's subject,
+/// and the new owner.
+fn tear_collection(world: &mut World) -> (Subject, Id) {
+    let subject @ Subject { master, .. } = world.subject();
+    let push = |world: &mut World, indexes: std::ops::Range<usize>| {
+        for index in indexes {
+            let commands = format!("RPUSH @torn {index:040}");
+            expect(world, master, &commands, &(index + 1).to_string());
+        }
+    };
+    for index in 0..40 {
+        let commands = format!("ZADD @whole {index} {index:040}");
+        expect(world, master, &commands, "1");
+    }
+    push(world, 0..40);
+    let commands = "SET @victim victims-value; LINSERT @torn BEFORE 00000000000000000000000000000000\
+                    00000020 lost";
+    write_in_own_segment(world, subject, commands);
+    push(world, 41..60);
+    write_in_own_segment(world, subject, "SET @string 1; RPUSH @torn newest");
+    let lost = segment_with(world, subject.log, "victims-value");
+    destroy_segment(world, subject.log, lost);
+    world.kill(master);
+    let owner = world.await_recovery_master(subject);
+    await_missing(world, lost);
+    (subject, owner)
+}
+
+fn accept_loss(world: &mut World, subject: Subject) {
+    world
+        .keys(|_| true)
+        .into_iter()
+        .for_each(|it| world.forfeit(it));
+    world.operator().ask(&AdminRequest::AcceptLoss(subject.log));
+}
+
+/// Accepts the loss, and returns just as the owner is being told of it.
+fn await_gap(world: &mut World, subject: Subject, owner: Id) {
+    world
+        .keys(|_| true)
+        .into_iter()
+        .for_each(|it| world.forfeit(it));
+    world.operator().tell(AdminRequest::AcceptLoss(subject.log));
+    world.await_sent(|packet| match &packet.message {
+        Master(ToMaster::Manifest { manifest, .. }) if packet.to == owner => {
+            decode::<Manifest>(manifest).is_ok_and(|it| it.has_gap)
+        }
+        _ => false,
+    });
+}
+
+fn expect_only_sound_collections(world: &mut World, subject: Subject) {
+    world.run_for(SECOND * 5);
+    let owner = world.subject_of(subject.key).master;
+    expect(world, owner, "EXISTS @torn", "0");
+    expect(world, owner, "RPUSH @torn new; LRANGE @torn 0 -1", "[new]");
+    expect(world, owner, &format!("ZRANK @whole {:040}", 39), "39");
+}
