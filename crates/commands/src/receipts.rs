@@ -22,8 +22,12 @@ use serde::{Deserialize, Serialize};
 
 const REPLIES_MAX: usize = 512;
 /// The most that the encoding adds to a list of replies, and to each of them.
-const OVERHEAD_BYTES: usize = 32;
+const OVERHEAD_BYTES: usize = 42;
 const REPLY_OVERHEAD_BYTES: usize = 14;
+/// The saved reply of a request that was settled before it had run.
+const GIVEN_UP: &[u8] = b"-ERR this request was given up before it had run\r\n";
+/// A request that runs this long after it was first sent has that time noted in its receipt.
+const LATE_MS: u64 = 10_000;
 
 /// The arguments of `ONCE`.
 #[derive(Clone, Copy)]
@@ -35,6 +39,8 @@ pub struct RequestId<'a> {
     pub acked: u64,
     /// By the client's clock, of the first attempt.
     pub sent_ms: u64,
+    /// The request is not to run any more, and the client asks what became of it.
+    pub is_settling: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -47,6 +53,10 @@ struct Receipts<'v> {
     /// By `seq`, all above `acked`.
     #[serde(borrow)]
     replies: Vec<(u64, &'v [u8])>,
+    /// When a request last ran long after it was sent, as a blocking pop can. Unless it is 0, it
+    /// follows the other fields, where older builds ignore it.
+    #[serde(skip)]
+    ran_late_ms: u64,
 }
 
 /// Runs `body`, which writes the whole reply, unless it has an id and has run under that before.
@@ -57,11 +67,18 @@ pub fn run_once<'a, 'log>(
 ) -> Outcome {
     let Some(id) = id else { return body(call) };
     call.first_sent_ms = Some(id.sent_ms);
+    if call.names_no_key {
+        call.script_seed = Some(id.seed());
+    }
     if call.slot.is_none() {
         body(call)?;
         // Without keys, only a message can be an effect. The receipt then lies in its channel's
         // slot.
         let needed = call.publications.first().map(|it| Slot::of(it.channel()));
+        if id.is_settling {
+            call.reply.rewind(0);
+            answer_settling(call, GIVEN_UP);
+        }
         return needed.map_or(Ok(()), |slot| Err(Stop::Held(slot, Cause::NoSlot)));
     }
     let key = receipts_key(&mut call.keys, id.client);
@@ -76,6 +93,10 @@ pub fn run_once<'a, 'log>(
         .replies
         .binary_search_by_key(&id.seq, |&(seq, _)| seq)
     {
+        Ok(place) if id.is_settling => {
+            answer_settling(call, receipts.replies[place].1);
+            return Ok(());
+        }
         Ok(place) if !Mutant::DuplicateRunsAgain.is_on() => {
             Mark::DuplicateAnswered.hit();
             call.reply.encoded(receipts.replies[place].1);
@@ -88,18 +109,34 @@ pub fn run_once<'a, 'log>(
             "FORGOTTEN this request may have run before, and its reply is no longer kept",
         ));
     }
-    body(call)?;
-    receipts
-        .replies
-        .insert(place, (id.seq, call.reply.written()));
+    let reply = if id.is_settling {
+        answer_settling(call, GIVEN_UP);
+        GIVEN_UP
+    } else {
+        body(call)?;
+        call.reply.written()
+    };
+    receipts.replies.insert(place, (id.seq, reply));
+    if call.keys.wall_ms > id.sent_ms.saturating_add(LATE_MS) {
+        receipts.ran_late_ms = call.keys.wall_ms;
+    }
     receipts.last_sent_ms = receipts.last_sent_ms.max(id.sent_ms);
     receipts.acknowledge(id.acked);
     receipts.trim(call.keys.value_bytes_max());
-    let encoded = call
-        .keys
-        .keep(&postcard::to_stdvec(&receipts).map_err(|_| CORRUPT)?);
+    let encoded = call.keys.keep(&receipts.encode()?);
     call.keys.put(key, Kind::Receipts, None, encoded);
     Ok(())
+}
+
+/// An array of the request's saved reply, or an empty one if it has not run and never will. No
+/// refusal can pass for either.
+fn answer_settling(call: &mut Call, saved: &[u8]) {
+    if saved == GIVEN_UP {
+        call.reply.array(0);
+    } else {
+        call.reply.array(1);
+        call.reply.encoded(saved);
+    }
 }
 
 /// Has the keys fetched that [`run_once`] reads for this client.
@@ -111,8 +148,12 @@ pub fn foresee(keys: &mut View, client: &[u8]) -> Outcome {
 
 /// Drops a client's receipts, if it has sent nothing for `kept_ms`.
 pub fn sweep<'a>(keys: &mut View<'a, '_>, key: &'a [u8], receipts: &[u8], kept_ms: u64) -> Outcome {
-    let last_sent_ms = Receipts::decode(receipts)?.last_sent_ms;
-    if last_sent_ms.saturating_add(kept_ms) > keys.wall_ms {
+    let Receipts {
+        last_sent_ms,
+        ran_late_ms,
+        ..
+    } = Receipts::decode(receipts)?;
+    if last_sent_ms.max(ran_late_ms).saturating_add(kept_ms) > keys.wall_ms {
         return Ok(());
     }
     Mark::ReceiptsDropped.hit();
@@ -127,9 +168,30 @@ pub fn sweep<'a>(keys: &mut View<'a, '_>, key: &'a [u8], receipts: &[u8], kept_m
     Ok(())
 }
 
+impl RequestId<'_> {
+    /// The same for each attempt, at any node. It is the FNV-1a hash of the id.
+    fn seed(&self) -> u64 {
+        let numbers = [self.seq, self.sent_ms].map(u64::to_le_bytes);
+        let bytes = self.client.iter().chain(numbers.as_flattened());
+        bytes.fold(0xcbf2_9ce4_8422_2325, |hash, &byte| {
+            (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3)
+        })
+    }
+}
+
 impl<'v> Receipts<'v> {
     fn decode(bytes: &'v [u8]) -> Outcome<Self> {
-        postcard::from_bytes(bytes).map_err(|_| CORRUPT)
+        let (mut receipts, rest) = postcard::take_from_bytes::<Self>(bytes).map_err(|_| CORRUPT)?;
+        receipts.ran_late_ms = rest.first_chunk().map_or(0, |it| u64::from_le_bytes(*it));
+        Ok(receipts)
+    }
+
+    fn encode(&self) -> Outcome<Vec<u8>> {
+        let mut bytes = postcard::to_stdvec(self).map_err(|_| CORRUPT)?;
+        if self.ran_late_ms > 0 {
+            bytes.extend(self.ran_late_ms.to_le_bytes());
+        }
+        Ok(bytes)
     }
 
     fn acknowledge(&mut self, seq: u64) {

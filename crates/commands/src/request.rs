@@ -60,6 +60,10 @@ pub struct Call<'a: 'log, 'log> {
     pub shared: &'log mut Shared,
     /// None if the request has named no key. The view must then not be used.
     pub slot: Option<Slot>,
+    /// Its slot, if it has one, is that of the first key that a script of it has touched.
+    pub names_no_key: bool,
+    /// For the next script's random numbers, if every attempt must draw the same ones.
+    pub script_seed: Option<u64>,
     pub role: Role,
     /// Only under `ONCE`, when its reply will be kept as a receipt.
     pub first_sent_ms: Option<u64>,
@@ -199,6 +203,8 @@ impl<'a> Request<'a> {
             attempt: Attempt::default(),
             shared: self.shared,
             slot,
+            names_no_key: slot.is_none() || self.tally.found_slot.is_some(),
+            script_seed: None,
             role: self.session.role.unwrap_or(Role::ReadOnly),
             first_sent_ms: None,
             is_scripted: false,
@@ -362,10 +368,12 @@ impl<'a> Request<'a> {
         }
         let log = self.host.log();
         let unsaved_before = log.unsaved_bytes();
-        let is_removal = effects.only_removes && writes.iter().any(|it| it.kind != Kind::Receipts);
         let appended = match first_sent_ms {
-            _ if is_removal => log.append_removal(slot, writes),
+            Some(sent_ms) if effects.only_removes => {
+                log.append_removal_sent_at(slot, writes, sent_ms)
+            }
             Some(sent_ms) => log.append_sent_at(slot, writes, sent_ms),
+            None if effects.only_removes => log.append_removal(slot, writes),
             None => log.append(slot, writes),
         };
         let seq = appended.map_err(|error| match error {

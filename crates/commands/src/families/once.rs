@@ -43,10 +43,16 @@ fn parse_id<'a>(request: &Request<'a>) -> Outcome<RequestId<'a>> {
         let number = parse_integer(digits).and_then(|number| u64::try_from(number).ok());
         number.ok_or(refused("ERR seq, acked and sent-ms must be whole numbers"))
     };
+    let is_settling = request.args[3].eq_ignore_ascii_case(b"settle");
     let id = RequestId {
         client: request.args[1],
         seq: number(request.args[2])?,
-        acked: number(request.args[3])?,
+        acked: if is_settling {
+            0
+        } else {
+            number(request.args[3])?
+        },
+        is_settling,
         sent_ms: number(request.args[4])?,
     };
     if !(1..=CLIENT_BYTES_MAX).contains(&id.client.len()) {

@@ -18,6 +18,27 @@ const NO_SCRIPT: &str = "NOSCRIPT No matching script.";
 const OTHER_SLOT: Stop =
     error("ERR Script attempted to access keys that do not hash to the same slot");
 
+/// Another attempt could choose another slot, where it would not find this one's receipt.
+pub const UNREPEATABLE: &str = "ERR within ONCE, a script must declare a key if its first key may depend on the time or on subscribers";
+
+/// The codes by which a node or a proxy tells clients whether a request has had an effect, or makes
+/// them send it again. A script has run when it returns, so it may not use them.
+const RESERVED_CODES: [&str; 13] = [
+    "ASK",
+    "CLUSTERDOWN",
+    "FORGOTTEN",
+    "INDOUBT",
+    "LOADING",
+    "MASTERDOWN",
+    "MOVED",
+    "NOAUTH",
+    "NOSCRIPT",
+    "OOM",
+    "READONLY",
+    "TRYAGAIN",
+    "UNAVAILABLE",
+];
+
 /// Runs a script's commands.
 struct Gateway<'c, 'a, 'log> {
     call: &'c mut Call<'a, 'log>,
@@ -27,6 +48,8 @@ struct Gateway<'c, 'a, 'log> {
     replied: usize,
     /// How much of the work that the script has counted is charged to the view.
     charged: usize,
+    /// The script has had a reply that may be different in another attempt.
+    may_vary: bool,
     /// Why the script was ended.
     stop: Option<Stop>,
 }
@@ -124,9 +147,10 @@ fn run(
         keys,
         args,
         resp3: call.reply.resp3,
-        seed: call.keys.fresh_number(),
+        seed: call.script_seed.unwrap_or(call.keys.fresh_number()),
         work_max: call.keys.work_left(),
     };
+    call.script_seed = call.script_seed.map(|seed| seed.wrapping_add(1));
     let (mut sandbox, mut reply) = (call.shared.sandbox.take().unwrap_or_default(), Vec::new());
     call.is_scripted = true;
     let mut gateway = Gateway {
@@ -134,6 +158,7 @@ fn run(
         may_write: may_write && !compiled.is_read_only,
         call,
         charged: 0,
+        may_vary: false,
         stop: None,
     };
     let (outcome, work) = sandbox.run(&compiled.script, invocation, &mut gateway, &mut reply);
@@ -147,6 +172,7 @@ fn run(
     call.reply.rewind(replied);
     call.reply.resp3 = invocation.resp3;
     let paid = call.keys.charge(work.saturating_sub(charged));
+    disown_reserved_code(&mut reply);
     match outcome {
         Ok(()) => paid.map(|()| call.reply.encoded(&reply)),
         Err(Halt::TooMuchMemory) => Err(refused(
@@ -159,7 +185,29 @@ fn run(
     }
 }
 
+fn disown_reserved_code(reply: &mut Vec<u8>) {
+    let Some(text) = reply.strip_prefix(b"-") else {
+        return;
+    };
+    let code = text.split(u8::is_ascii_whitespace).next();
+    if RESERVED_CODES.iter().any(|it| Some(it.as_bytes()) == code) {
+        reply.splice(1..1, *b"ERR ");
+    }
+}
+
 impl Gateway<'_, '_, '_> {
+    /// For each command within `ONCE` until the request has a slot. The first key decides where the
+    /// receipt lies, or else the first channel, so all attempts must agree on those.
+    fn keep_slot_repeatable(&mut self, command: &Command, has_key: bool) -> Outcome {
+        let name = command.name();
+        let is_first_message = name.as_str() == "publish" && self.call.publications.is_empty();
+        if self.may_vary && (has_key || is_first_message) {
+            return Err(refused(UNREPEATABLE));
+        }
+        self.may_vary |= !matches!(name.as_str(), "echo" | "ping" | "publish" | "select");
+        Ok(())
+    }
+
     /// An error is a reply for the script. Any other stop ends it.
     fn dispatch(&mut self, args: Args) -> Outcome {
         let command =
@@ -182,13 +230,33 @@ impl Gateway<'_, '_, '_> {
                 "NOPERM the user has no permissions to run this command from a script",
             ));
         }
-        match (self.call.slot, command.slot(args).map_err(|_| OTHER_SLOT)?) {
+        let needed = command.slot(args).map_err(|_| OTHER_SLOT)?;
+        let is_once = self.call.names_no_key && self.call.first_sent_ms.is_some();
+        let seeks_slot = is_once && self.call.slot.is_none();
+        if seeks_slot {
+            self.keep_slot_repeatable(command, needed.is_some())?;
+        }
+        match (self.call.slot, needed) {
             (None, Some(needed)) => return Err(Stop::Held(needed, Cause::NoSlot)),
-            (Some(slot), Some(needed)) if needed != slot => return Err(OTHER_SLOT),
+            (Some(slot), Some(needed)) if needed != slot => {
+                // It may have gone another way now that its message has a true count.
+                let has_strayed = is_once && !self.call.publications.is_empty();
+                return Err(if has_strayed {
+                    refused(UNREPEATABLE)
+                } else {
+                    OTHER_SLOT
+                });
+            }
             _ => {}
         }
         let args = self.call.keys.keep_all(args)?;
+        let published = self.call.publications.len();
         self.call.run(run, args)?;
+        // This run only finds the slot, which must not depend on the number of subscribers.
+        if seeks_slot && self.call.publications.len() > published {
+            self.call.reply.rewind(self.replied);
+            self.call.reply.integer(0);
+        }
         self.call
             .shared
             .stats

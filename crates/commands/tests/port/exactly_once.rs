@@ -138,3 +138,73 @@ fn the_sweeper_does_not_make_a_slot_look_busy() {
     rig.save();
     assert_eq!((rig.count(Kind::Receipts), rig.host.requests), (0, 1));
 }
+
+#[test]
+fn settling_finds_the_saved_reply_or_keeps_the_request_from_ever_running() {
+    let mut rig = Rig::new();
+    let settle = |seq, command| format!("ONCE c {seq} SETTLE {START_MS} {command}");
+    rig.ask(&once("c", 1, 0, START_MS, "INCR k"));
+    let failure = rig.ask(&once("c", 2, 0, START_MS, "LPOP k"));
+    for _ in 0..2 {
+        assert_eq!(rig.ask(&settle(1, "INCR k")), "*1 :1");
+        assert_eq!(rig.ask(&settle(2, "LPOP k")), format!("*1 {failure}"));
+        assert_eq!(rig.ask(&settle(3, "INCR k")), "*0");
+        assert_eq!(rig.ask(&settle(4, "BLPOP list 0")), "*0");
+        assert_eq!(rig.ask(&settle(5, "EVAL return(7) 0")), "*0");
+        let transaction = format!("MULTI; INCR k; {}", settle(6, "EXEC"));
+        assert_eq!(rig.ask(&transaction), "+OK +QUEUED *0");
+        rig.recover();
+    }
+    let late = rig.ask(&once("c", 3, 0, START_MS, "INCR k"));
+    assert!(late.starts_with("-ERR this request was given up"), "{late}");
+    assert_eq!(rig.ask("GET k"), "$1 1");
+}
+
+#[test]
+fn a_pop_that_was_blocked_for_long_keeps_its_receipt() {
+    let (mut rig, pop) = (Rig::new(), once("c", 1, 0, START_MS, "BLPOP jobs 0"));
+    rig.send(1, &pop);
+    rig.wait_ms(660_000);
+    rig.ask("RPUSH jobs job");
+    rig.recover();
+    rig.wait_ms(590_000);
+    rig.save();
+    assert_eq!(rig.ask(&pop), "*2 $4 jobs $3 job");
+    rig.wait_ms(20_000);
+    rig.save();
+    assert_eq!(rig.count(Kind::Receipts), 0);
+}
+
+#[test]
+fn a_full_node_answers_requests_that_add_nothing_but_their_receipts() {
+    let mut rig = Rig::new();
+    rig.ask("SET k v");
+    rig.host.log.set_growth_limit(Some(0));
+    for (command, reply) in [
+        ("LPOP jobs", "$-1"),
+        ("DEL gone", ":0"),
+        ("EVAL return(7) 1 k", ":7"),
+    ] {
+        assert_eq!(rig.ask(&once("c", 1, 0, START_MS, command)), reply);
+    }
+}
+
+#[test]
+fn the_receipts_of_removals_take_little_beyond_the_limit_and_cannot_keep_deletions_out() {
+    let (mut rig, large) = (Rig::new(), "v".repeat(20_000));
+    rig.ask(&format!("SET {{t}}state {large}; SET small v"));
+    (0..500).for_each(|job| drop(rig.ask(&format!("RPUSH {{t}}jobs {job}"))));
+    rig.host.log.set_growth_limit(Some(0));
+    let pop = |rig: &mut Rig, worker: u64| {
+        let exec = once(&format!("w{worker}"), 1, 0, rig.clock.wall_ms, "EXEC");
+        let reply = rig.ask(&format!("MULTI; LPOP {{t}}jobs; GET {{t}}state; {exec}"));
+        !reply.contains("-OOM")
+    };
+    let popped = (0..400).filter(|&worker| pop(&mut rig, worker)).count() as u64;
+    let most = rig.host.log.usage().capacity_bytes / 200 / 20_000;
+    assert!((1..=most).contains(&popped), "{popped} large receipts");
+    assert_eq!(rig.ask(&once("c", 1, 0, START_MS, "DEL small")), ":1");
+    rig.wait_ms(610_000);
+    rig.save();
+    assert!(pop(&mut rig, 400), "dropped receipts make room again");
+}

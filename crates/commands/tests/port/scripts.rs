@@ -185,3 +185,55 @@ fn scripts_that_are_made_up_without_end_do_not_push_out_loaded_ones() {
         .find_map(|it| it.strip_prefix("number_of_cached_scripts:"));
     assert!(cached.unwrap().parse::<u32>().unwrap() < 200);
 }
+
+#[test]
+fn a_scripts_own_error_never_passes_for_a_refusal() {
+    let mut rig = Rig::new();
+    for code in
+        "MOVED ASK TRYAGAIN LOADING CLUSTERDOWN OOM UNAVAILABLE FORGOTTEN INDOUBT NOSCRIPT NOAUTH"
+            .split(' ')
+    {
+        for ending in [
+            "return redis.error_reply(ARGV[1] .. ' now')",
+            "return {err = ARGV[1]}",
+            "error({err = ARGV[1] .. ' now'})",
+        ] {
+            let reply = eval(&mut rig, ending, &format!("1 k {code}"));
+            assert!(reply.starts_with(&format!("-ERR {code}")), "{reply}");
+        }
+    }
+    let own = eval(&mut rig, "return redis.error_reply('ASKED twice')", "0");
+    assert_eq!(own, "-ASKED twice");
+}
+
+#[test]
+fn a_script_without_declared_keys_runs_once_whatever_its_first_key_depends_on() {
+    for (varying, runs) in [
+        ("redis.call('TIME')[1]", 0),
+        ("redis.call('PUBSUB', 'NUMSUB', 'news')[2]", 0),
+        ("redis.call('PUBLISH', 'news', 'a')", 1),
+        ("math.random(1e9)", 1),
+    ] {
+        let mut rig = Rig::new();
+        let script = format!("return redis.call('INCR', 'k' .. {varying})");
+        let mut replies = Vec::new();
+        for _ in 0..2 {
+            send(
+                &mut rig,
+                &format!("ONCE c 1 0 {START_MS} EVAL"),
+                &script,
+                "0",
+            );
+            rig.save();
+            replies.push(rig.read(0));
+            rig.wait_ms(1500);
+            rig.send(1, "SUBSCRIBE news");
+        }
+        assert_eq!(rig.ask("DBSIZE"), format!(":{runs}"), "{varying}");
+        let expected = match runs {
+            0 => format!("-{}", scatterback_commands::UNREPEATABLE),
+            _ => ":1".into(),
+        };
+        assert_eq!(replies, [&*expected; 2], "{varying}");
+    }
+}

@@ -257,6 +257,9 @@ impl Log {
         writes: &[Write],
         sent_ms: u64,
     ) -> Result<Seq, AppendError> {
+        if Purpose::Ordinary.unless_deletion(writes) == Purpose::Deletion {
+            return self.append_removal_sent_at(slot, writes, sent_ms);
+        }
         let outcome = self.append(slot, writes);
         if outcome != Err(AppendError::OutOfMemory) || !self.budget.overdraft_applies_to(sent_ms) {
             return outcome;
@@ -268,6 +271,41 @@ impl Log {
         }
         let seq = self.append_record(slot, writes, Purpose::Exempt)?;
         self.budget.draw_overdraft(growth);
+        Ok(seq)
+    }
+
+    /// As [`Self::append_sent_at`], for a record that adds nothing but its receipt. At the limit on
+    /// growth, the receipt draws on a small allowance.
+    pub fn append_removal_sent_at(
+        &mut self,
+        slot: Slot,
+        writes: &[Write],
+        sent_ms: u64,
+    ) -> Result<Seq, AppendError> {
+        let (memory, state) = (self.memory(), self.store.index().state(slot));
+        let state = state.expect("only adopted slots are written to");
+        if (self.budget).has_room_for(self.budget.check_size(writes)?, &memory, state) {
+            self.budget.renew_receipt_allowance();
+            return self.append_removal(slot, writes);
+        }
+        let growth_of = |writes: &[Write]| {
+            let values = writes.iter().filter(|it| it.kind != Kind::Tombstone);
+            let bytes: usize = values.map(Write::encoded_bytes).sum();
+            bytes.saturating_sub(self.store.replaced_bytes(slot, writes))
+        };
+        let receipt = writes.iter().find(|it| it.kind == Kind::Receipts);
+        let growth = growth_of(writes).min(growth_of(receipt.map_or(&[], std::slice::from_ref)));
+        let is_allowed = self.budget.receipt_allowance_covers(growth);
+        let may_overdraw = self.budget.overdraft_applies_to(sent_ms)
+            && self.budget.overdraft_covers(memory.store, growth);
+        if !is_allowed && !may_overdraw {
+            return Err(AppendError::OutOfMemory);
+        }
+        let seq = self.append_removal(slot, writes)?;
+        match is_allowed {
+            true => self.budget.draw_receipt_allowance(growth),
+            false => self.budget.draw_overdraft(growth),
+        }
         Ok(seq)
     }
 

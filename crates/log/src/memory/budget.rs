@@ -7,6 +7,9 @@
 //! A death can take a cluster over that limit at once. A client that does not know whether its
 //! write reached the dead master cannot take `-OOM` for an answer, and would ask again until its
 //! time is up. So a recovery master accepts such writes within a small *overdraft*.
+//!
+//! A request that adds no data still adds its receipt. At the limit, such receipts draw on an
+//! *allowance* of the overdraft's size, which is paid back as data or receipts are deleted.
 
 use super::{Footprint, Limits, Memory};
 use crate::{Config, ReplayNeeds, SlotState};
@@ -16,6 +19,10 @@ use scatterback_probes::{Mark, Mutant};
 /// The overdraft is one part in this many of the memory, but not above the maximum.
 const OVERDRAFT_PARTS: usize = 200;
 const OVERDRAFT_BYTES_MAX: usize = 16 << 20;
+
+/// A receipt that adds more than this may use only half of the allowance, so that large replies
+/// cannot keep deletions out.
+const SMALL_RECEIPT_BYTES: usize = 256;
 
 /// Why a record was not appended. In every case nothing was written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -57,6 +64,7 @@ pub(crate) struct Budget {
     /// The overdraft is for requests that were first sent up to this time.
     overdraft_sent_ms_max: u64,
     overdraft_bytes_left: usize,
+    receipt_allowance_drawn: usize,
 }
 
 impl Purpose {
@@ -86,6 +94,7 @@ impl Budget {
             grown_bytes_max: i64::MAX,
             overdraft_sent_ms_max: 0,
             overdraft_bytes_left: 0,
+            receipt_allowance_drawn: 0,
         }
     }
 
@@ -143,6 +152,8 @@ impl Budget {
     #[inline]
     pub fn note_growth(&mut self, before: usize, after: usize) {
         self.grown_bytes += after as i64 - before as i64;
+        let freed = before.saturating_sub(after);
+        self.receipt_allowance_drawn = self.receipt_allowance_drawn.saturating_sub(freed);
     }
 
     pub fn set_grown_bytes_max(&mut self, most: i64) {
@@ -221,6 +232,30 @@ impl Budget {
 
     pub fn draw_overdraft(&mut self, growth: usize) {
         self.overdraft_bytes_left -= growth;
+    }
+
+    /// Whether so many more bytes of values are within the limit on growth.
+    #[inline]
+    pub fn has_room_for(&self, bytes: usize, memory: &Memory, state: SlotState) -> bool {
+        memory.store.value_bytes() + bytes <= self.value_bytes_limit(memory, state)
+    }
+
+    pub fn receipt_allowance_covers(&self, growth: usize) -> bool {
+        let most = match growth {
+            0 => return true,
+            1..=SMALL_RECEIPT_BYTES => self.overdraft_bytes(),
+            _ => self.overdraft_bytes() / 2,
+        };
+        self.receipt_allowance_drawn + growth <= most
+    }
+
+    pub fn draw_receipt_allowance(&mut self, growth: usize) {
+        self.receipt_allowance_drawn += growth;
+    }
+
+    /// The log is within its limit again, with all the receipts that it has.
+    pub fn renew_receipt_allowance(&mut self) {
+        self.receipt_allowance_drawn = 0;
     }
 
     fn overdraft_bytes(&self) -> usize {
