@@ -53,6 +53,16 @@ impl Command {
         words.iter().fold(empty, Command::arg)
     }
 
+    /// Names the key of a command whose first argument is not a key, such as `EVAL` or `LMPOP`.
+    /// Without this, the command reaches its key's owner only by a redirection.
+    #[must_use]
+    pub fn routed_by(self, key: impl AsRef<[u8]>) -> Command {
+        Command {
+            slot: Slot::of(key.as_ref()),
+            ..self
+        }
+    }
+
     /// The length of its words as they are sent.
     pub fn bytes(&self) -> usize {
         self.words.len()

@@ -67,7 +67,7 @@ pub mod routing {
     pub use crate::access::is_denial;
     pub use crate::connect::{Stream, dial};
     pub use crate::once::{Senders, Ticket};
-    pub use crate::retry::{Redirection, Retries, Retry, error_of, is_lasting, pause};
+    pub use crate::retry::{Losses, Redirection, Retries, Retry, error_of, is_lasting, pause};
 }
 
 /// Why a request has no result.
@@ -79,9 +79,12 @@ pub enum Error {
     #[error("not done: {0}")]
     NoEffect(String),
     /// The write was sent, and its answer was lost for good. It may have taken effect, or may yet.
+    /// Any request ends this way, even a read, once three masters have died while they had it.
     #[error("outcome unknown: {0}")]
     Unknown(String),
-    /// Any other error from the server, such as `WRONGTYPE`. It makes no promise about the effect.
+    /// Any other error from the server, such as `WRONGTYPE`. It is the outcome of the whole
+    /// request, and no earlier attempt has had an effect besides. A script keeps the writes that it
+    /// made before an error of its own.
     #[error("{0}")]
     Server(String),
 }

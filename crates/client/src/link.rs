@@ -234,7 +234,7 @@ impl Pipeline {
 
     fn hand_out_replies(&mut self) -> io::Result<()> {
         while let Some(reply) = self.parser.next(&mut self.unparsed)? {
-            if matches!(&reply, Reply::Error(text) if text.starts_with("NOAUTH")) {
+            if matches!(&reply, Reply::Error(text) if text.starts_with("NOAUTH ")) {
                 return Err(denied("NOAUTH it wants a user and a password"));
             }
             let mut owed = self

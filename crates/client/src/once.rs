@@ -26,6 +26,9 @@ pub struct Ticket {
     sender: u32,
     seq: i64,
     sent_ms: u128,
+    /// The write is not to run any more. The node is asked what became of it instead, and answers
+    /// with an array: of the saved reply, or of nothing if the write has not run and never will.
+    pub is_settling: bool,
 }
 
 #[derive(Debug, Default)]
@@ -63,6 +66,7 @@ impl Senders {
             sender,
             seq: senders.last_seq,
             sent_ms,
+            is_settling: false,
         }
     }
 
@@ -75,13 +79,19 @@ impl Ticket {
     /// Appends `ONCE sender seq acked sent-ms command...`. Acknowledging all before it also
     /// keeps a write that this sender gave up from taking effect after this one.
     pub fn encode(&self, command: &Command, wire: &mut Vec<u8>) {
-        let mut name = [0; 16];
+        // Each slot has its own numbers. So the name holds the slot, in case the write turns out to
+        // be on another one, as a script's can.
+        let mut name = [0; 18];
         name[..12].copy_from_slice(&self.senders.identity);
-        name[12..].copy_from_slice(&self.sender.to_le_bytes());
+        name[12..16].copy_from_slice(&self.sender.to_le_bytes());
+        name[16..].copy_from_slice(&u16::from(self.slot).to_le_bytes());
         let [mut seq, mut acked, mut sent_ms] = [itoa::Buffer::new(); 3];
         let numbers = [
             seq.format(self.seq),
-            acked.format(self.seq - 1),
+            match self.is_settling {
+                true => "SETTLE",
+                false => acked.format(self.seq - 1),
+            },
             sent_ms.format(self.sent_ms),
         ];
         let [seq, acked, sent_ms] = numbers.map(str::as_bytes);

@@ -3,7 +3,7 @@
 use crate::link::{Frames, Outcome};
 use crate::map::{Lane, Map, Worry};
 use crate::once::Ticket;
-use crate::retry::{Redirection, Retries, error_of};
+use crate::retry::{Losses, Redirection, Retries, error_of};
 use crate::{Command, Error, Reply};
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -19,6 +19,7 @@ pub struct Request<'a> {
     pub attempts: Retries,
     /// If false, it is sent only once.
     pub retries: bool,
+    pub losses: Losses<SocketAddr>,
 }
 
 impl<'a> Request<'a> {
@@ -36,6 +37,7 @@ impl<'a> Request<'a> {
             command,
             attempts,
             retries: true,
+            losses: Losses::default(),
         }
     }
 
@@ -51,6 +53,31 @@ impl<'a> Request<'a> {
         map: &Map,
         mut send: impl FnMut(SocketAddr, Frames) -> F,
     ) -> Result<Reply, Error> {
+        let result = self.until_answered(map, &mut send).await;
+        let (Err(Error::Server(why)), true) = (&result, self.attempts.in_doubt) else {
+            return result;
+        };
+        // The error may be the write's saved reply, or may concern only its last attempt.
+        let unknown = Err(Error::Unknown(why.clone()));
+        let Some(ticket) = &mut self.attempts.ticket else {
+            return unknown;
+        };
+        ticket.is_settling = true;
+        match self.until_answered(map, &mut send).await {
+            Ok(Reply::Array(mut saved)) => match saved.pop() {
+                Some(Reply::Error(text)) => Err(Error::Server(text)),
+                Some(reply) => Ok(reply),
+                None => result,
+            },
+            _ => unknown,
+        }
+    }
+
+    async fn until_answered<F: Future<Output = Outcome>>(
+        &mut self,
+        map: &Map,
+        send: &mut impl FnMut(SocketAddr, Frames) -> F,
+    ) -> Result<Reply, Error> {
         let (slot, writes) = (self.command.slot, self.command.writes);
         let deadline = self.attempts.deadline;
         let mut worry = None;
@@ -61,9 +88,13 @@ impl<'a> Request<'a> {
                 Some(node) => (node, self.frames().after(&Command::keyless("ASKING"))),
                 None => (owner, self.frames()),
             };
+            self.losses.permit(&node)?;
             let outcome = self
                 .await_answer(send(node, frames), map, owner, deadline, &mut worry)
                 .await;
+            if let Outcome::Lost(_) = outcome {
+                self.losses.note(node);
+            }
             let failure = match result_of(outcome, writes) {
                 Err(failure @ (Error::NoEffect(_) | Error::Unknown(_))) => failure,
                 settled => return settled,

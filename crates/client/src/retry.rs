@@ -15,6 +15,13 @@ const PAUSE_MAX: Duration = Duration::from_millis(25);
 /// requests.
 const PAUSE_MAX_PER_WAITER: Duration = Duration::from_micros(50);
 
+/// A request is given up when so many masters have died while they had it, since it may be what
+/// kills them. That is one more than the failures which the cluster promises to ride out.
+const DEATHS_MAX: usize = 3;
+
+/// How much more time a request that outlasts its doubt gets, whenever its time is up.
+const EXTENSION: Duration = Duration::from_secs(5);
+
 /// The errors after which a command has had no effect, and never will have.
 const REFUSALS: [&str; 7] = [
     "MOVED",
@@ -34,6 +41,10 @@ pub struct Retries {
     pub in_doubt: bool,
     /// Whether `-UNAVAILABLE` is tried again until the deadline.
     pub outwait_unavailable: bool,
+    /// Whether the deadline is put off for as long as the request is in doubt.
+    pub outlast_doubt: bool,
+    /// The deadline has been put off.
+    pub is_overdue: bool,
     /// No attempt begins after this.
     pub deadline: Instant,
     /// The node at which it last failed other than by a redirection, and since when it fails there.
@@ -57,6 +68,40 @@ pub struct Redirection {
     pub is_ask: bool,
 }
 
+/// The masters that were sent a request, and never answered it.
+pub struct Losses<N>(Vec<N>);
+
+impl<N> Default for Losses<N> {
+    fn default() -> Self {
+        Losses(Vec::new())
+    }
+}
+
+impl<N: PartialEq> Losses<N> {
+    /// An attempt was sent to this node, and got no answer.
+    pub fn note(&mut self, node: N) {
+        if !self.0.contains(&node) {
+            self.0.push(node);
+        }
+    }
+
+    /// Whether one more death would end the request.
+    pub fn is_last_chance(&self) -> bool {
+        self.0.len() + 1 >= DEATHS_MAX
+    }
+
+    /// Fails if the request must not go to `next`. A node that has lost the request counts as dead
+    /// once another has taken its place, so connections may break any number of times.
+    pub fn permit(&self, next: &N) -> Result<(), Error> {
+        if self.0.iter().filter(|&node| node != next).count() < DEATHS_MAX {
+            return Ok(());
+        }
+        Err(Error::Unknown(format!(
+            "{DEATHS_MAX} masters have failed while they had this request, so it is not sent again"
+        )))
+    }
+}
+
 impl Retries {
     /// For a request that has been waiting since `began`, and may take `timeout` in all.
     pub fn new(began: Instant, timeout: Duration) -> Retries {
@@ -64,6 +109,8 @@ impl Retries {
             ticket: None,
             in_doubt: false,
             outwait_unavailable: false,
+            outlast_doubt: false,
+            is_overdue: false,
             deadline: began + timeout,
             failing_at: (None, began),
             may_hurry: true,
@@ -89,9 +136,14 @@ impl Retries {
                 let may_retry = self.ticket.is_some() && code(&why) != "FORGOTTEN";
                 (why, may_retry)
             }
+            // It is no receipt, so it says nothing about the earlier attempts.
+            Error::Server(why) if self.in_doubt => (why, false),
             Error::Server(_) => return Err(failure),
         };
         let now = Instant::now();
+        if self.outlast_doubt && self.in_doubt && now >= self.deadline {
+            (self.deadline, self.is_overdue) = (now + EXTENSION, true);
+        }
         if !may_retry || now >= self.deadline {
             return Err(if self.in_doubt {
                 Error::Unknown(why)

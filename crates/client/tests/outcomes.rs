@@ -72,6 +72,69 @@ async fn a_refusal_does_not_settle_an_earlier_sending() {
 }
 
 #[tokio::test]
+async fn after_a_lost_answer_only_a_receipt_settles_a_write() {
+    let (error, server) = ("-ERR not now", |text: &str| Err(Error::Server(text.into())));
+    for (receipt, expected) in [
+        (error, Err(Error::Unknown("ERR not now".into()))),
+        ("*1\r\n:1", Ok(1)),
+        ("*1\r\n-WRONGTYPE saved", server("WRONGTYPE saved")),
+        ("*0", server("ERR not now")),
+    ] {
+        let (result, seen) = increment(true, &[HANG_UP, error, receipt]).await;
+        assert_eq!(result, expected);
+        assert_eq!(
+            (&seen[2][..3], &*seen[2][3]),
+            (&seen[0][..3], &b"SETTLE"[..])
+        );
+    }
+}
+
+#[tokio::test]
+async fn writes_that_were_meant_for_different_slots_never_share_a_name() {
+    // The script goes by the slot of its text, and a node would redirect it to that of its key.
+    let script = Command::write("EVAL", "return 1").number(1).arg("coins");
+    let (_, seen) = against(Options::default(), &[":1"], async |client| {
+        client.call(script).await.unwrap();
+        client.incr_by("coins", 1).await.unwrap();
+    })
+    .await;
+    assert_ne!(seen[0][1..3], seen[1][1..3]);
+}
+
+#[tokio::test]
+async fn a_request_rides_out_two_deaths_and_is_not_sent_again_after_a_third() {
+    for command in [Command::read("GET", "k"), Command::write("INCR", "k")] {
+        for fatal_for in [2, 5] {
+            let listeners = [(); 6].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+            let addrs = (listeners.each_ref()).map(|listener| listener.local_addr().unwrap());
+            // The first node that is left owns the slots.
+            let deaths = Arc::new(AtomicUsize::new(0));
+            for (node, listener) in listeners.into_iter().enumerate() {
+                let deaths = deaths.clone();
+                accept(listener, move |stream| {
+                    converse(stream, |words| match (deaths.load(SeqCst), &words[0][..]) {
+                        (owner, b"CLUSTER") => map_naming(addrs[owner].port()),
+                        (owner, _) if owner != node => format!("-MOVED 0 {}", addrs[owner]),
+                        _ if node >= fatal_for => ":1".into(),
+                        _ => {
+                            deaths.fetch_add(1, SeqCst);
+                            HANG_UP.into()
+                        }
+                    })
+                });
+            }
+            let client = Client::connect(&addrs, Options::default()).await.unwrap();
+            let result = client.call(command.clone()).await;
+            assert_eq!(deaths.load(SeqCst), fatal_for.min(3));
+            match fatal_for {
+                2 => assert_eq!(result, Ok(Reply::Integer(1))),
+                _ => assert!(matches!(result, Err(Error::Unknown(_))), "{result:?}"),
+            }
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_node_that_returns_after_a_cut_gets_new_connections() {
     let listeners = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
     let addrs = listeners
