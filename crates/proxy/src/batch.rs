@@ -73,9 +73,15 @@ impl Batch {
         let fill = |place, result| output.fill(place, &replies::of(result, cluster));
         let result = async {
             if let Some((node, failure)) = first_attempt {
+                attempts.note_loss(&failure, node);
                 attempts.pause_after(failure, node).await?;
             }
-            self.answer(&attempts.run(&self.request()).await?, output)
+            // A transaction's error is settled below, before its commands go one by one.
+            let reply = match self.commands.len() {
+                1 => attempts.run(&self.request()).await?,
+                _ => attempts.until_answered(&self.request()).await?,
+            };
+            self.answer(&reply, output)
         };
         let Err(error) = result.await else {
             return;

@@ -19,6 +19,7 @@ use crate::replies;
 use crate::request::{Kind, Origin, Request, refusal};
 use foldhash::HashMap;
 use futures_util::future::LocalBoxFuture;
+use scatterback_client::routing::Losses;
 use scatterback_client::{Command, Error};
 use scatterback_resp::slot::Slot;
 use std::cell::RefCell;
@@ -43,6 +44,7 @@ struct Turns {
 }
 
 struct Reads {
+    node: Node,
     link: Rc<Link>,
     lane: Lane,
     unanswered: usize,
@@ -62,6 +64,8 @@ struct Single {
     place: Place,
     origin: Origin,
     command: Command,
+    /// Those of a read's attempts on the quick path.
+    losses: Losses<Node>,
 }
 
 /// Each slot that it waits for holds a reference to it, and the last to come free starts it.
@@ -86,6 +90,7 @@ impl Pipeline {
             place: self.output.reserve(command.bytes()),
             origin,
             command,
+            losses: Losses::default(),
         };
         let work = if writes {
             Work::Write(single)
@@ -148,6 +153,7 @@ impl Pipeline {
                 let lane = self.kind_of_reads().lane();
                 let reads = turns.reads.insert(Reads {
                     lane,
+                    node: owner,
                     link: self.cluster.link(owner, first.origin.caller, lane),
                     unanswered: 0,
                     to_repeat: Vec::new(),
@@ -162,10 +168,9 @@ impl Pipeline {
                 let pipeline = self.clone();
                 spawn_local(async move {
                     let request = Request::new(slot, pipeline.kind_of_reads(), &read.command);
-                    pipeline.answer(
-                        read.place,
-                        request.run(&pipeline.cluster, read.origin).await,
-                    );
+                    let mut attempts = request.attempts(&pipeline.cluster, read.origin);
+                    attempts.losses = read.losses;
+                    pipeline.answer(read.place, attempts.run(&request).await);
                     pipeline.release(slot);
                 });
             }
@@ -214,10 +219,13 @@ impl Pipeline {
         );
     }
 
-    fn end_read(self: &Rc<Pipeline>, slot: Slot, read: Single, outcome: Outcome) {
+    fn end_read(self: &Rc<Pipeline>, slot: Slot, mut read: Single, outcome: Outcome) {
         let mut slots = self.slots.borrow_mut();
         let turns = slots.get_mut(&slot).expect("a slot with reads is busy");
         let reads = turns.reads.as_mut().expect("its reads are noted");
+        if let Err(Error::Unknown(_)) = outcome {
+            read.losses.note(reads.node);
+        }
         match outcome {
             Ok(reply) if reads.to_repeat.is_empty() && refusal(reply).is_none() => {
                 self.output.fill(read.place, reply);
@@ -234,8 +242,9 @@ impl Pipeline {
             return;
         };
         while let Some(read) = reads.to_repeat.pop() {
-            let is_first = reads.to_repeat.is_empty();
-            turns.waiting.push_front(if is_first {
+            // If one of them kills masters, it must not take the others along to their end.
+            let goes_alone = reads.to_repeat.is_empty() || read.losses.is_last_chance();
+            turns.waiting.push_front(if goes_alone {
                 Work::Reread(read)
             } else {
                 Work::Read(read)

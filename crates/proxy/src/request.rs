@@ -3,14 +3,17 @@
 //! The rules are the Rust client's, in [`Retries`]. A write goes inside `ONCE`, so it may be sent
 //! again even if an earlier attempt has taken effect.
 
+use crate::clients::Latch;
 use crate::cluster::{Caller, Cluster, Lane};
 use crate::link::{Link, encode_all};
 use crate::map::Node;
 use crate::stats::Raised;
-use scatterback_client::routing::{Retries, Ticket, error_of};
+use scatterback_client::routing::{Losses, Retries, Retry, Ticket, error_of};
 use scatterback_client::{Command, Error};
+use scatterback_commands::UNREPEATABLE;
 use scatterback_resp::frames;
 use scatterback_resp::slot::Slot;
+use std::rc::Rc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
@@ -57,6 +60,8 @@ pub struct Attempts<'c> {
     slot: Slot,
     caller: Caller,
     pub retries: Retries,
+    pub losses: Losses<Node>,
+    overdue: Option<Rc<Latch>>,
     /// A redirection holds for one attempt, and never changes the map. So a node with an old map
     /// cannot send later requests to a dead one.
     redirected: Option<Node>,
@@ -78,14 +83,13 @@ impl<'a> Request<'a> {
         self.kind.attempts(cluster, self.slot, origin)
     }
 
-    /// Makes one attempt.
+    /// Makes one attempt. Its error has yet to be [weighed](Kind::weigh).
     pub async fn send(&self, link: &Link, ticket: Option<&Ticket>) -> Result<Vec<u8>, Error> {
         let replies = link.call(|wire| self.encode(ticket, wire)).await;
-        let reply = replies.and_then(|replies| match self.body {
+        replies.and_then(|replies| match self.body {
             Body::Command(_) => unless_refused(replies),
             Body::Transaction(_) => unless_refused(self.reply_in(&replies).to_vec()),
-        });
-        reply.map_err(|error| self.kind.weigh(error))
+        })
     }
 
     /// The reply that counts, among all that an attempt got. If a command could not be queued, its
@@ -162,21 +166,73 @@ impl<'c> Attempts<'c> {
             slot,
             caller: origin.caller,
             retries: Retries::new(origin.arrived, cluster.timeout),
+            losses: Losses::default(),
+            overdue: None,
             redirected: None,
             waiting: None,
         }
     }
 
-    /// Tries a request on the shared links until it has its reply.
+    /// Makes the request go on beyond its timeout for as long as it is in doubt. `overdue` is set
+    /// when that happens.
+    pub fn outlast_doubt(&mut self, overdue: &Rc<Latch>) {
+        self.retries.outlast_doubt = true;
+        self.overdue = Some(overdue.clone());
+    }
+
+    /// Tries a request on the shared links until it has a reply that holds for all its attempts.
     pub async fn run(&mut self, request: &Request<'_>) -> Result<Vec<u8>, Error> {
+        let reply = self.until_answered(request).await?;
+        let reply = self.confirm(request, reply).await?;
+        // A node runs a script whose slot may vary only outside `ONCE`, so it cannot be repeated.
+        if request.kind == Kind::WriteAnywhere
+            && !self.retries.in_doubt
+            && frames::error(&reply).is_some_and(|text| text == UNREPEATABLE)
+        {
+            self.retries.ticket = None;
+            return self.until_answered(request).await;
+        }
+        Ok(reply)
+    }
+
+    /// As [`Self::run`], but an error reply may concern only the last attempt.
+    pub async fn until_answered(&mut self, request: &Request<'_>) -> Result<Vec<u8>, Error> {
         loop {
             let node = self.next_node().await?;
             let link = self.cluster.link(node, self.caller, request.kind.lane());
             let sent = request.send(&link, self.retries.ticket.as_ref());
             match self.in_time(sent).await {
                 Ok(reply) => return Ok(reply),
-                Err(error) => self.pause_after(request.kind.weigh(error), node).await?,
+                Err(error) => {
+                    self.note_loss(&error, node);
+                    self.pause_after(request.kind.weigh(error), node).await?
+                }
             }
+        }
+    }
+
+    /// While an earlier attempt is in doubt, only a receipt settles the request. Any reply but an
+    /// error is one. After an error, the node is asked for the receipt.
+    pub async fn confirm(
+        &mut self,
+        request: &Request<'_>,
+        reply: Vec<u8>,
+    ) -> Result<Vec<u8>, Error> {
+        let Some(why) = frames::error(&reply).filter(|_| self.retries.in_doubt) else {
+            return Ok(reply);
+        };
+        let unknown = || Error::Unknown(why.to_string());
+        let ticket = self.retries.ticket.as_mut().ok_or_else(unknown)?;
+        ticket.is_settling = true;
+        let answer = self.until_answered(request).await?;
+        let saved = frames::items(&answer).ok_or_else(unknown)?.next();
+        Ok(saved.map_or(reply, <[u8]>::to_vec))
+    }
+
+    /// `failure` must not have been weighed.
+    pub fn note_loss(&mut self, failure: &Error, node: Node) {
+        if let Error::Unknown(_) = failure {
+            self.losses.note(node);
         }
     }
 
@@ -202,13 +258,13 @@ impl<'c> Attempts<'c> {
         let (cluster, slot) = (self.cluster, self.slot);
         loop {
             if let Some(node) = self.redirected.take().or_else(|| cluster.owner(slot)) {
-                return Ok(node);
+                return self.losses.permit(&node).map(|()| node);
             }
             self.become_waiter();
             let owned = cluster.await_map(|map| map.owner(slot).is_some());
             if timeout_at(self.retries.deadline, owned).await.is_err() {
                 let failure = Error::NoEffect(format!("slot {slot} has no owner"));
-                self.retries.after(failure, None, 0)?;
+                self.after(failure, None, 0)?;
             }
         }
     }
@@ -228,7 +284,7 @@ impl<'c> Attempts<'c> {
         let (cluster, slot) = (self.cluster, self.slot);
         self.become_waiter();
         let waiters = cluster.counters.waiting.get() as usize;
-        let retry = self.retries.after(failure, Some(node.addr), waiters)?;
+        let retry = self.after(failure, Some(node), waiters)?;
         cluster.counters.retries.add(1);
         let owner = cluster.owner(slot);
         if retry.at > Instant::now() {
@@ -241,6 +297,19 @@ impl<'c> Attempts<'c> {
             .redirection
             .and_then(|it| cluster.map().node_at(it.to));
         Ok(())
+    }
+
+    fn after(
+        &mut self,
+        failure: Error,
+        node: Option<Node>,
+        waiters: usize,
+    ) -> Result<Retry, Error> {
+        let retry = (self.retries).after(failure, node.map(|node| node.addr), waiters)?;
+        if let Some(overdue) = self.overdue.as_ref().filter(|_| self.retries.is_overdue) {
+            overdue.set();
+        }
+        Ok(retry)
     }
 
     fn become_waiter(&mut self) {

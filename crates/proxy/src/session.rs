@@ -26,6 +26,7 @@ use scatterback_resp::shape::Split;
 use scatterback_resp::slot::Slot;
 use scatterback_resp::words::{Args, Keyword};
 use smallvec::SmallVec;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 use tokio::io::AsyncWriteExt;
@@ -99,10 +100,11 @@ impl Session {
         while self.read(&mut buffer).await {
             self.proxy.has_input.notify_one();
             charge.set(buffer.capacity());
-            let (arrived, mut start) = (Instant::now(), 0);
+            let (mut arrived, mut start) = (Instant::now(), 0);
             loop {
                 if !self.pipeline.output.has_room() {
                     self.pipeline.output.until(Output::has_room).await;
+                    arrived = Instant::now();
                 }
                 let parsed = parser.parse(&mut buffer[start..]);
                 start += parser.take_discarded();
@@ -119,7 +121,7 @@ impl Session {
                         let args: SmallVec<[&[u8]; 8]> =
                             ranges.map(|it| &request[it.clone()]).collect();
                         if !args.is_empty() {
-                            let dispatched = self.dispatch(&args, arrived).await;
+                            let dispatched = self.dispatch(&args, &mut arrived).await;
                             self.answer(dispatched);
                         }
                     }
@@ -174,11 +176,19 @@ impl Session {
         }
     }
 
-    async fn dispatch(&mut self, args: Args<'_>, arrived: Instant) -> Dispatched {
+    /// The time for which a command blocks does not count toward the timeout of those behind it, so
+    /// it renews `arrived`.
+    async fn dispatch(&mut self, args: Args<'_>, arrived: &mut Instant) -> Dispatched {
         self.proxy.cluster.counters.commands.add(1);
         let entry = self.admit(args).map_err(|error| self.spoil(error))?;
         let (name, caller) = (Keyword::new(args[0]), self.identity.caller);
-        let (name, origin) = (name.as_str(), Origin { caller, arrived });
+        let (name, origin) = (
+            name.as_str(),
+            Origin {
+                caller,
+                arrived: *arrived,
+            },
+        );
         let is_plain = self.transaction.is_none()
             && (caller.resp3 || self.subscriptions.is_empty())
             && entry.fits_transaction()
@@ -191,7 +201,11 @@ impl Session {
             return Ok(None);
         }
         // The rest is rare, and would make every request's future large.
-        Box::pin(self.dispatch_other(entry, name, args, origin)).await
+        let dispatched = Box::pin(self.dispatch_other(entry, name, args, origin)).await;
+        if entry.timeout.is_some() {
+            *arrived = Instant::now();
+        }
+        dispatched
     }
 
     /// The nodes check the role again, for all that reaches them.
@@ -333,8 +347,13 @@ impl Session {
             Slots::Several if entry.split == Some(Split::Move) => {
                 splits_writes.then_some(()).ok_or_else(plan::needs_flag)?;
                 self.await_turn().await;
-                let cancelled = self.input.await_end(&self.client);
-                return queues::move_element(entry, args, &cluster, origin, cancelled).await;
+                let client = self.client.clone();
+                let mut moved = pin!(queues::move_element(entry, args, cluster, client, origin));
+                return tokio::select! {
+                    biased;
+                    moved = &mut moved => moved,
+                    () = self.input.await_end(&self.client), if entry.timeout.is_some() => moved.await,
+                };
             }
             Slots::Several => {
                 let mut plan = Plan::new(false, splits_writes);
@@ -408,7 +427,7 @@ impl Session {
         reply.map(Some)
     }
 
-    /// A read-only user may run `EVAL` but not `ONCE`, and the node refuses the script's writes.
+    /// A read-only user may run `EVAL` but not `ONCE`. [`Self::eval`] keeps its scripts from writing.
     fn writes(&self, entry: &Entry) -> bool {
         entry.writes && self.identity.role > Some(Role::ReadOnly)
     }
@@ -428,7 +447,8 @@ impl Session {
         let proxy = self.proxy.clone();
         let text;
         let mut words = args.to_vec();
-        if name.starts_with("evalsha") {
+        let mut is_by_name = name.starts_with("evalsha");
+        if is_by_name {
             let slot = entry.keys_in(args).next().map(Slot::of);
             let found = proxy
                 .scripts
@@ -436,22 +456,20 @@ impl Session {
                 .await;
             text = found.map_err(|error| self.spoil(error))?;
             match &text {
-                Some(text) => {
-                    (words[0], words[1]) = (
-                        if entry.writes {
-                            &b"EVAL"[..]
-                        } else {
-                            b"EVAL_RO"
-                        },
-                        text,
-                    )
-                }
+                Some(text) => (is_by_name, words[1]) = (false, text),
                 None if self.transaction.is_some() => {}
                 None => return Err(mistake("NOSCRIPT No matching script. Please use EVAL.")),
             }
         } else {
             proxy.scripts.remember(args[1]);
         }
+        // What goes without `ONCE` must not write, even if the user has since been allowed to.
+        words[0] = match (is_by_name, self.writes(entry)) {
+            (false, true) => b"EVAL",
+            (false, false) => b"EVAL_RO",
+            (true, true) => b"EVALSHA",
+            (true, false) => b"EVALSHA_RO",
+        };
         let name = if entry.writes { "eval" } else { "eval_ro" };
         match self.transaction {
             Some(_) => self.queue(entry, name, &words).map(Some),

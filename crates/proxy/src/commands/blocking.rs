@@ -3,8 +3,10 @@
 //! A pop goes inside `ONCE` like any write. A long wait is cut into slices with a ticket each,
 //! since a node keeps receipts only for some minutes after a request was first sent.
 
+use crate::clients::Latch;
 use crate::cluster::Cluster;
 use crate::request::{Kind, Origin, Request};
+use scatterback_client::routing::Losses;
 use scatterback_client::{Command, Error};
 use scatterback_commands::Command as Entry;
 use scatterback_resp::frames;
@@ -12,12 +14,16 @@ use scatterback_resp::shape::{Keys, Timeout};
 use scatterback_resp::slot::Slot;
 use scatterback_resp::words::{Args, parse_integer};
 use std::pin::{Pin, pin};
+use std::rc::Rc;
 use std::time::Duration;
 use tokio::time::Instant;
 
 const SLICE: Duration = Duration::from_secs(60);
 /// A timeout of 0 would mean for ever.
 const SLICE_MIN: Duration = Duration::from_millis(1);
+/// A command that a node has had for this long is taken to have been waiting, and not to have
+/// killed that node.
+const INNOCENT_AFTER: Duration = Duration::from_secs(2);
 /// Stands for any longer wait.
 const FOR_EVER: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
 /// The node refuses a longer timeout, as Redis does.
@@ -30,6 +36,7 @@ pub struct Blocking {
     words: Vec<Vec<u8>>,
     /// The position of the timeout among the words.
     position: usize,
+    overdue: Option<Rc<Latch>>,
 }
 
 impl Blocking {
@@ -40,6 +47,7 @@ impl Blocking {
             slot,
             kind: Kind::of(entry.writes),
             position: entry.timeout?.position_in(args)?,
+            overdue: None,
             words: args.iter().map(|word| word.to_vec()).collect(),
         })
     }
@@ -48,6 +56,14 @@ impl Blocking {
     pub fn harmless(self) -> Blocking {
         Blocking {
             kind: Kind::Read,
+            ..self
+        }
+    }
+
+    /// See [`Attempts::outlast_doubt`](crate::request::Attempts::outlast_doubt).
+    pub fn outlasting_doubt(self, overdue: &Rc<Latch>) -> Blocking {
+        Blocking {
+            overdue: Some(overdue.clone()),
             ..self
         }
     }
@@ -87,6 +103,9 @@ impl Blocking {
     ) -> Result<Option<Vec<u8>>, Error> {
         let kind = self.kind;
         let mut attempts = kind.attempts(cluster, self.slot, origin);
+        if let Some(overdue) = &self.overdue {
+            attempts.outlast_doubt(overdue);
+        }
         loop {
             let node = attempts.next_node().await?;
             let (private, began) = (cluster.take_private(node, origin.caller), Instant::now());
@@ -112,8 +131,14 @@ impl Blocking {
             }
             cluster.give_back(private);
             match outcome {
-                Ok(reply) => return Ok(Some(reply)),
-                Err(error) => attempts.pause_after(error, node).await?,
+                Ok(reply) => return attempts.confirm(&request, reply).await.map(Some),
+                Err(error) => {
+                    attempts.note_loss(&error, node);
+                    if wait.min(began.elapsed()) >= INNOCENT_AFTER {
+                        attempts.losses = Losses::default();
+                    }
+                    attempts.pause_after(kind.weigh(error), node).await?
+                }
             }
         }
     }

@@ -2,6 +2,7 @@
 //! lone server use them.
 
 use super::blocking::Blocking;
+use crate::clients::{Client, Latch};
 use crate::cluster::Cluster;
 use crate::replies::{self, unexpected, unless_error};
 use crate::request::{Kind, Origin, Request};
@@ -12,6 +13,8 @@ use scatterback_resp::frames;
 use scatterback_resp::slot::Slot;
 use scatterback_resp::words::{Args, Keyword};
 use std::pin::pin;
+use std::rc::Rc;
+use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep_until};
 
 /// A client that waits for several lists takes a connection to a node for each.
@@ -93,56 +96,125 @@ async fn await_element(key: &[u8], cluster: &Cluster, origin: Origin) -> Result<
 ///
 /// The element goes to a *transit list* in its own slot, is pushed onto the destination, and is then
 /// deleted from there. So no two clients get it, and it is not destroyed if the proxy dies.
-pub async fn move_element(
+///
+/// A task of its own does that, so that the element leaves the transit list even if the client has
+/// gone, or has been told that the time is up.
+pub fn move_element(
     entry: &'static Entry,
     args: Args<'_>,
-    cluster: &Cluster,
+    cluster: Rc<Cluster>,
+    client: Rc<Client>,
     origin: Origin,
-    cancelled: impl Future<Output = ()>,
-) -> Popped {
-    let (source, destination, slot) = (args[1], args[2], Slot::of(args[1]));
-    let transit = format!("{}-moving-{:032x}", slot.some_key(), fastrand::u128(..));
-    let mut words = args.to_vec();
-    words[2] = transit.as_bytes();
-    let reply = match Blocking::new(entry, slot, &words) {
-        Some(blocking) => blocking.run(cluster, origin, cancelled).await?,
-        None => Some(write(source, &Command::from_words(&words), cluster, origin).await?),
+) -> impl Future<Output = Popped> + use<> {
+    let slot = Slot::of(args[1]);
+    let job = Move {
+        entry,
+        words: args.iter().map(|word| word.to_vec()).collect(),
+        transit: format!("{}-moving-{:032x}", slot.some_key(), fastrand::u128(..)),
+        cluster,
+        origin,
+        overdue: Rc::default(),
     };
-    let Some(element) = reply.as_deref().and_then(frames::string) else {
-        return Ok(reply);
-    };
-    let origin = Origin {
-        arrived: Instant::now(),
-        ..origin
-    };
-    let (from, to) = match args {
-        [_, _, _, from, to, ..] => (*from, *to),
-        _ => (&b"RIGHT"[..], &b"LEFT"[..]),
-    };
-    // The move has begun to take effect, so no later step may be passed on as refused.
-    let finish = async |key: &[u8], command: Command| {
-        let request = Request::new(Slot::of(key), Kind::Write, &command);
-        let mut attempts = request.attempts(cluster, origin);
-        attempts.retries.in_doubt = true;
-        let reply = attempts.run(&request).await;
-        reply.map_err(|why| Error::Unknown(format!("the element may be left in {transit}: {why}")))
-    };
-    let push = if to.eq_ignore_ascii_case(b"left") {
-        "LPUSH"
-    } else {
-        "RPUSH"
-    };
-    let pushed = finish(destination, Command::write(push, destination).arg(element)).await?;
-    if frames::error(&pushed).is_some() {
-        let put_back = Command::write("LMOVE", &transit)
-            .arg(source)
-            .arg("LEFT")
-            .arg(from);
-        finish(source, put_back).await?;
-        return Ok(Some(pushed));
+    let overdue = job.overdue.clone();
+    let task = spawn_local(async move {
+        job.run(&client).await.map_err(|error| match error {
+            Error::Unknown(why) => {
+                tracing::warn!(key = job.transit, why, "an element may be left in transit");
+                Error::Unknown(format!("the element may be left in {}: {why}", job.transit))
+            }
+            error => error,
+        })
+    });
+    async move {
+        tokio::select! {
+            biased;
+            moved = task => moved.map_err(|_| Error::Unknown("the proxy is stopping".into()))?,
+            () = overdue.wait() => Err(Error::Unknown(
+                "the proxy goes on until the element is in one of the two lists".into(),
+            )),
+        }
     }
-    finish(source, Command::write("DEL", &transit)).await?;
-    Ok(reply)
+}
+
+struct Move {
+    entry: &'static Entry,
+    words: Vec<Vec<u8>>,
+    transit: String,
+    cluster: Rc<Cluster>,
+    origin: Origin,
+    /// A step is in doubt at its timeout, and the client waits no longer.
+    overdue: Rc<Latch>,
+}
+
+impl Move {
+    async fn run(&self, client: &Client) -> Popped {
+        let args: Vec<_> = self.words.iter().map(Vec::as_slice).collect();
+        let (source, destination) = (args[1], args[2]);
+        let reply = self.take(&args, client).await?;
+        let Some(element) = reply.as_deref().and_then(frames::string) else {
+            return Ok(reply);
+        };
+        let (from, to) = match args[..] {
+            [_, _, _, from, to, ..] => (from, to),
+            _ => (&b"RIGHT"[..], &b"LEFT"[..]),
+        };
+        let is_left = to.eq_ignore_ascii_case(b"left");
+        let push = Command::write(if is_left { "LPUSH" } else { "RPUSH" }, destination);
+        let pushed = self.step(destination, push.arg(element), Instant::now(), false);
+        let (clear, result) = match pushed.await {
+            Ok(_) => (Command::write("DEL", &self.transit), Ok(reply)),
+            Err(error @ Error::Unknown(_)) => return Err(error),
+            Err(refusal) => {
+                let put_back = Command::write("LMOVE", &self.transit).arg(source);
+                (put_back.arg("LEFT").arg(from), Err(refusal))
+            }
+        };
+        match self.step(source, clear, Instant::now(), true).await {
+            Ok(_) => result,
+            Err(Error::NoEffect(why) | Error::Unknown(why) | Error::Server(why)) => {
+                Err(Error::Unknown(why))
+            }
+        }
+    }
+
+    /// Moves the element to the transit list.
+    async fn take(&self, args: Args<'_>, client: &Client) -> Popped {
+        let mut words = args.to_vec();
+        words[2] = self.transit.as_bytes();
+        let Some(blocking) = Blocking::new(self.entry, Slot::of(args[1]), &words) else {
+            let command = Command::from_words(&words);
+            let taken = self.step(args[1], command, self.origin.arrived, false);
+            return taken.await.map(Some);
+        };
+        let cancelled = async {
+            tokio::select! {
+                () = client.ending.wait() => {}
+                () = self.overdue.wait() => {}
+            }
+        };
+        let blocking = blocking.outlasting_doubt(&self.overdue);
+        blocking.run(&self.cluster, self.origin, cancelled).await
+    }
+
+    /// A write that is tried for as long as it is in doubt. With `must_succeed`, it is tried again
+    /// after refusals too.
+    async fn step(
+        &self,
+        key: &[u8],
+        command: Command,
+        arrived: Instant,
+        must_succeed: bool,
+    ) -> Result<Vec<u8>, Error> {
+        let request = Request::new(Slot::of(key), Kind::Write, &command);
+        let origin = Origin {
+            arrived,
+            ..self.origin
+        };
+        let mut attempts = request.attempts(&self.cluster, origin);
+        attempts.outlast_doubt(&self.overdue);
+        attempts.retries.in_doubt = must_succeed;
+        unless_error(attempts.run(&request).await?)
+    }
 }
 
 async fn write(

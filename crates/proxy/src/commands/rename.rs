@@ -1,7 +1,8 @@
 //! `RENAME` and `RENAMENX` between slots, with `--split-writes`.
 //!
 //! The value is copied first, and the old key is then deleted only if it has not changed meanwhile.
-//! Otherwise it is copied again. So for a moment both keys exist, but no write is lost.
+//! Otherwise it is copied again, but only over our own copy. If others have changed both keys, both
+//! stay. So for a moment both keys exist, but no write is lost.
 
 use super::watch::Watch;
 use crate::cluster::Cluster;
@@ -19,14 +20,22 @@ pub struct Rename {
     pub replaces: bool,
 }
 
+/// What a key holds.
+#[derive(PartialEq)]
+struct Contents {
+    dump: Vec<u8>,
+    /// 0 for never.
+    expires_at_ms: i64,
+}
+
 impl Rename {
     pub async fn run(self, cluster: Rc<Cluster>, origin: Origin) -> Result<Vec<u8>, Error> {
-        let mut has_copied = false;
+        let mut copy = None;
         loop {
-            match self.try_once(&cluster, origin, &mut has_copied).await {
+            match self.try_once(&cluster, origin, &mut copy).await {
                 Ok(Some(renamed)) if !self.replaces => return Ok(replies::integer(renamed.into())),
                 Ok(Some(_)) => return Ok(OK.to_vec()),
-                Err(error) if !has_copied => return Err(error),
+                Err(error) if copy.is_none() => return Err(error),
                 Ok(None) | Err(Error::NoEffect(_))
                     if origin.arrived.elapsed() < cluster.timeout =>
                 {
@@ -43,59 +52,127 @@ impl Rename {
         }
     }
 
-    /// Whether the key was renamed. None if it changed while it was being copied.
+    /// Whether the key was renamed. None if it changed while it was being copied. `copy` is what
+    /// was last written to the new key.
     async fn try_once(
         &self,
         cluster: &Cluster,
         origin: Origin,
-        has_copied: &mut bool,
+        copy: &mut Option<Contents>,
     ) -> Result<Option<bool>, Error> {
-        let (from, slot) = (&self.from, Slot::of(&self.from));
-        let transaction = |kind, commands| Request {
-            slot,
-            kind,
-            body: Body::Transaction(commands),
-        };
-        let watch = Watch::begin(cluster, origin, slot, Command::read("WATCH", from)).await?;
-        let read = [
-            Command::read("DUMP", from),
-            Command::read("PEXPIRETIME", from),
-        ];
-        let reply = unless_error(transaction(Kind::Read, &read).run(cluster, origin).await?)?;
-        let items: Vec<_> = frames::items(&reply).into_iter().flatten().collect();
-        let [dump, expiry] = items[..] else {
-            return Err(unexpected());
-        };
-        if frames::is_nil(dump) {
+        let (watch, contents) = watch_and_read(&self.from, cluster, origin).await?;
+        let Some(contents) = contents else {
             watch.end(cluster);
             // If somebody has deleted the key since it was copied, the renaming came first.
-            return has_copied
-                .then_some(Some(true))
+            return (copy.is_some().then_some(Some(true)))
                 .ok_or_else(|| mistake("ERR no such key"));
-        }
-        let dump = frames::string(dump)
-            .ok_or_else(|| frames::error(dump).map_or_else(unexpected, mistake))?;
-        let expires_at_ms = frames::integer(expiry).ok_or_else(unexpected)?.max(0);
-        let mut restore = Command::write("RESTORE", &self.to)
-            .number(expires_at_ms)
-            .arg(dump)
-            .arg("ABSTTL");
-        if self.replaces || *has_copied {
-            restore = restore.arg("REPLACE");
-        }
-        let restore = Request::new(Slot::of(&self.to), Kind::Write, &restore);
-        match unless_error(restore.run(cluster, origin).await?) {
-            Ok(_) => *has_copied = true,
-            Err(Error::Server(why)) if why.starts_with("BUSYKEY") => {
+        };
+        if let Some(earlier) = copy {
+            if !self.copy_again(cluster, origin, earlier, &contents).await? {
                 watch.end(cluster);
-                return Ok(Some(false));
+                return Ok(None);
             }
-            Err(error) => return Err(error),
+        } else {
+            let restore = self.restore(&contents, self.replaces);
+            let restore = Request::new(Slot::of(&self.to), Kind::Write, &restore);
+            match unless_error(restore.run(cluster, origin).await?) {
+                Ok(_) => {}
+                Err(Error::Server(why)) if why.starts_with("BUSYKEY") => {
+                    watch.end(cluster);
+                    return Ok(Some(false));
+                }
+                Err(error) => return Err(error),
+            }
         }
-        let delete = [Command::write("DEL", from)];
-        let deleted = watch
-            .commit(cluster, origin, &transaction(Kind::Write, &delete))
-            .await?;
-        Ok(deleted.map(unless_error).transpose()?.map(|_| true))
+        *copy = Some(contents);
+        let deleted = commit(watch, Command::write("DEL", &self.from), cluster, origin).await?;
+        Ok(deleted.then_some(true))
     }
+
+    /// Returns true once the new key stems from `contents`, and false if it must be tried again.
+    async fn copy_again(
+        &self,
+        cluster: &Cluster,
+        origin: Origin,
+        earlier: &Contents,
+        contents: &Contents,
+    ) -> Result<bool, Error> {
+        let (watch, found) = watch_and_read(&self.to, cluster, origin).await?;
+        // Even the same value is written again. That stops a renaming in the other direction from
+        // deleting the new key while this one deletes the old.
+        if found.as_ref() == Some(earlier) {
+            return commit(watch, self.restore(contents, true), cluster, origin).await;
+        }
+        watch.end(cluster);
+        if found.is_some() && contents == earlier {
+            return Ok(true);
+        }
+        Err(mistake(
+            "others changed the new key, so the old one is kept",
+        ))
+    }
+
+    fn restore(&self, contents: &Contents, replaces: bool) -> Command {
+        let restore = Command::write("RESTORE", &self.to)
+            .number(contents.expires_at_ms)
+            .arg(&contents.dump)
+            .arg("ABSTTL");
+        if replaces {
+            restore.arg("REPLACE")
+        } else {
+            restore
+        }
+    }
+}
+
+async fn watch_and_read(
+    key: &[u8],
+    cluster: &Cluster,
+    origin: Origin,
+) -> Result<(Watch, Option<Contents>), Error> {
+    let slot = Slot::of(key);
+    let watch = Watch::begin(cluster, origin, slot, Command::read("WATCH", key)).await?;
+    let read = Request {
+        slot,
+        kind: Kind::Read,
+        body: Body::Transaction(&[
+            Command::read("DUMP", key),
+            Command::read("PEXPIRETIME", key),
+        ]),
+    };
+    let reply = unless_error(read.run(cluster, origin).await?)?;
+    let items: Vec<_> = frames::items(&reply).into_iter().flatten().collect();
+    let [dump, expiry] = items[..] else {
+        return Err(unexpected());
+    };
+    if frames::is_nil(dump) {
+        return Ok((watch, None));
+    }
+    let dump =
+        frames::string(dump).ok_or_else(|| frames::error(dump).map_or_else(unexpected, mistake))?;
+    let contents = Contents {
+        dump: dump.to_vec(),
+        expires_at_ms: frames::integer(expiry).ok_or_else(unexpected)?.max(0),
+    };
+    Ok((watch, Some(contents)))
+}
+
+/// False if the write has had no effect, because the watched key has changed or the watch is lost.
+async fn commit(
+    watch: Watch,
+    write: Command,
+    cluster: &Cluster,
+    origin: Origin,
+) -> Result<bool, Error> {
+    let transaction = Request {
+        slot: watch.slot,
+        kind: Kind::Write,
+        body: Body::Transaction(&[write]),
+    };
+    let Some(reply) = watch.commit(cluster, origin, &transaction).await? else {
+        return Ok(false);
+    };
+    let reply = unless_error(reply)?;
+    let written = frames::items(&reply).and_then(|mut items| items.next());
+    unless_error(written.ok_or_else(unexpected)?.to_vec()).map(|_| true)
 }

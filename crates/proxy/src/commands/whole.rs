@@ -255,6 +255,7 @@ async fn in_first_range(
         match attempts.in_time(request.send(&link, None)).await {
             Ok(reply) => return Ok((unless_error(reply)?, node, last)),
             Err(error) => {
+                attempts.note_loss(&error, node);
                 attempts
                     .pause_after(Kind::Question.weigh(error), node)
                     .await?

@@ -1,0 +1,409 @@
+//! Requests whose outcome is in doubt, and commands of several steps that are cut short, against a
+//! scripted cluster in which one node at a time owns every slot.
+
+use scatterback_client::Login;
+use scatterback_proxy::{Access, Config, Listener, Proxy};
+use scatterback_resp::frames::Scanner;
+use scatterback_resp::parser::{Parsed, Parser};
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, Mutex};
+use std::thread::{sleep, spawn};
+use std::time::{Duration, Instant};
+
+/// In a script: close the connection without an answer.
+const HANG_UP: &str = "";
+/// In a script: the node is declared dead, and returns as a new incarnation.
+const DIE: &str = "die";
+const TIMEOUT: Duration = Duration::from_secs(2);
+/// For the tests in which it should never pass.
+const LONG_TIMEOUT: Duration = Duration::from_secs(60);
+const JOB: &str = "$3\r\njob";
+
+#[test]
+fn after_a_lost_answer_only_a_receipt_settles_a_write() {
+    for command in ["INCR a", "BLPOP a 1", "EVAL script 1 a"] {
+        for (receipt, expected) in [
+            ("-ERR not now", "-INDOUBT"),
+            ("*1\r\n:1", ":1"),
+            ("*1\r\n-WRONGTYPE saved", "-WRONGTYPE saved"),
+            ("*0", "-ERR not now"),
+        ] {
+            let rig = Rig::new(LONG_TIMEOUT, move |request, earlier| match earlier {
+                _ if request.starts_with("SETTLE") => receipt.into(),
+                [] => HANG_UP.into(),
+                _ => "-ERR not now".into(),
+            });
+            let reply = rig.connect().ask(command, 1);
+            assert!(reply.starts_with(expected), "{command} got {reply}");
+        }
+    }
+}
+
+#[test]
+fn a_refused_login_says_nothing_about_a_write_that_was_sent_before() {
+    let rig = Rig::with_users(|request, earlier| match request {
+        "CLIENT ROLE" => "+read-write".into(),
+        "AUTH game old" if !earlier.iter().any(|it| it == "ONCE INCR a") => "+OK".into(),
+        "AUTH game old" => "-WRONGPASS".into(),
+        _ => HANG_UP.into(),
+    });
+    let mut client = rig.connect();
+    let reply = client.ask("AUTH game old;INCR a", 2);
+    assert!(reply.starts_with("+OK -INDOUBT"), "{reply}");
+    let reply = client.ask("INCR a", 1);
+    assert!(reply.starts_with("-NOAUTH"), "{reply}");
+}
+
+#[test]
+fn a_script_that_goes_without_once_cannot_write() {
+    let rig = Rig::with_users(|request, _| match request {
+        "CLIENT ROLE" => "+read-only".into(),
+        _ => "+OK".into(),
+    });
+    rig.connect().ask("AUTH game old;EVAL script 1 a", 2);
+    assert_eq!(rig.seen().last().unwrap(), "EVAL_RO script 1 a");
+}
+
+#[test]
+fn a_script_whose_slot_may_vary_runs_without_once_and_is_never_repeated() {
+    for (answer, expected) in [(":1", ":1"), (HANG_UP, "-INDOUBT")] {
+        let rig = Rig::new(LONG_TIMEOUT, move |request, _| match request {
+            "EVAL script 0" => answer.into(),
+            _ => format!("-{}", scatterback_commands::UNREPEATABLE),
+        });
+        assert!(rig.connect().ask("EVAL script 0", 1).starts_with(expected));
+        assert_eq!(rig.seen(), ["ONCE EVAL script 0", "EVAL script 0"]);
+    }
+}
+
+#[test]
+fn a_request_rides_out_two_deaths_and_is_not_sent_again_after_a_third() {
+    for command in [
+        "GET a",
+        "INCR a",
+        "EVAL_RO script 1 a",
+        "BLPOP a 0",
+        "DBSIZE",
+    ] {
+        for (failure, times, expected) in [(DIE, 2, ":1"), (DIE, 9, "-INDOUBT"), (HANG_UP, 9, ":1")]
+        {
+            let rig = Rig::new(LONG_TIMEOUT, move |_, earlier| {
+                if earlier.len() < times { failure } else { ":1" }.into()
+            });
+            let reply = rig.connect().ask(command, 1);
+            assert!(reply.starts_with(expected), "{command} got {reply}");
+            assert!(expected == ":1" || rig.seen().len() == 3, "{command}");
+        }
+    }
+}
+
+#[test]
+fn a_fatal_read_in_a_pipeline_is_given_up_alone() {
+    // The replies to the reads before it are lost with the node.
+    let rig = Rig::new(LONG_TIMEOUT, |request, _| {
+        if request == "GET {a}fatal" { DIE } else { ":1" }.into()
+    });
+    let pipeline = format!("{}GET {{a}}fatal", "GET a;".repeat(20));
+    let replies = rig.connect().ask(&pipeline, 21);
+    assert!(replies.starts_with(&format!("{}-INDOUBT", ":1 ".repeat(20))));
+    assert_eq!(rig.count("GET {a}fatal"), 3);
+}
+
+#[test]
+fn a_command_behind_a_long_pop_has_its_whole_timeout() {
+    let rig = Rig::new(TIMEOUT, |request, earlier| match earlier.len() {
+        _ if request.contains("BLPOP") => {
+            sleep(TIMEOUT + Duration::from_millis(100));
+            "*-1".into()
+        }
+        1 => HANG_UP.into(),
+        _ => ":1".into(),
+    });
+    assert_eq!(rig.connect().ask("BLPOP a 60;INCR a", 2), "*-1 :1");
+}
+
+#[test]
+fn a_move_is_finished_although_its_client_is_gone() {
+    let is_gone = Arc::new(AtomicBool::new(false));
+    let flag = is_gone.clone();
+    let rig = Rig::new(LONG_TIMEOUT, move |request, _| match request {
+        _ if !request.starts_with("ONCE LMOVE") => ":1".into(),
+        _ if flag.load(SeqCst) => JOB.into(),
+        _ => HANG_UP.into(),
+    });
+    let mut worker = rig.connect();
+    let id = worker.ask("CLIENT ID", 1);
+    worker.ask("LMOVE jobs taken LEFT RIGHT", 0);
+    rig.await_request("ONCE LMOVE");
+    let kill = format!("CLIENT KILL ID {}", &id[1..]);
+    assert_eq!(rig.connect().ask(&kill, 1), ":1");
+    assert_eq!(worker.0.read(&mut [0]).unwrap_or(0), 0);
+    is_gone.store(true, SeqCst);
+    rig.await_request("ONCE RPUSH taken job");
+    rig.await_request("ONCE DEL");
+}
+
+#[test]
+fn a_move_that_is_in_doubt_at_its_timeout_is_finished_later() {
+    for (command, lost) in [
+        ("LMOVE jobs taken LEFT RIGHT", "LMOVE"),
+        ("BLMOVE jobs taken LEFT RIGHT 0.001", "BLMOVE"),
+        ("LMOVE jobs taken LEFT RIGHT", "RPUSH"),
+    ] {
+        let is_back = Arc::new(AtomicBool::new(false));
+        let flag = is_back.clone();
+        let rig = Rig::new(TIMEOUT, move |request, _| {
+            let is_lost = request.contains(lost) || request.contains("EXISTS");
+            match request {
+                _ if is_lost && !flag.load(SeqCst) => HANG_UP.into(),
+                _ if request.contains("MOVE") || request.contains("EXISTS") => JOB.into(),
+                _ => ":1".into(),
+            }
+        });
+        assert!(rig.connect().ask(command, 1).starts_with("-INDOUBT"));
+        is_back.store(true, SeqCst);
+        rig.await_request("ONCE RPUSH taken job");
+        rig.await_request("ONCE DEL");
+    }
+}
+
+#[test]
+fn an_element_that_its_destination_refuses_is_put_back() {
+    for (refusal, expected) in [("-TRYAGAIN", "-UNAVAILABLE"), ("-OOM full", "-OOM")] {
+        let rig = Rig::new(TIMEOUT, move |request, _| {
+            if request.contains("RPUSH") {
+                refusal
+            } else {
+                JOB
+            }
+            .into()
+        });
+        let reply = rig.connect().ask("LMOVE jobs taken LEFT RIGHT", 1);
+        assert!(reply.starts_with(expected), "{reply}");
+        assert!(rig.seen().last().unwrap().ends_with(" jobs LEFT LEFT"));
+    }
+}
+
+#[test]
+fn a_second_copy_of_a_renamed_key_replaces_only_the_first() {
+    // What the keys hold when the first deletion has failed. The first copy was of "100".
+    for (old, new, expected, copies, deletions) in [
+        ("+100", "+150", ":1", 1, 2),
+        ("+101", "+100", ":1", 2, 2),
+        ("+101", "+150", "-INDOUBT", 1, 1),
+        ("+100", "$-1", "-INDOUBT", 1, 1),
+    ] {
+        let rig = Rig::new(LONG_TIMEOUT, move |request, earlier| {
+            let is_first = !earlier.iter().any(|it| it.contains("DEL"));
+            match request.split(',').next().unwrap() {
+                "DUMP old" => format!("*2\r\n{}\r\n:-1", if is_first { "+100" } else { old }),
+                "DUMP new" => format!("*2\r\n{new}\r\n:-1"),
+                "ONCE DEL old" if is_first => "*-1".into(),
+                _ if request.ends_with("EXEC") => "*1\r\n+OK".into(),
+                _ => "+OK".into(),
+            }
+        });
+        let reply = rig.connect().ask("RENAMENX old new", 1);
+        assert_eq!(rig.count("ONCE RESTORE"), copies, "{old} {new}");
+        assert_eq!(rig.count("ONCE DEL"), deletions, "{old} {new}");
+        assert!(reply.starts_with(expected), "{reply}");
+    }
+}
+
+struct Rig {
+    proxy: SocketAddr,
+    node: Arc<Node>,
+}
+
+/// It is given a request and all earlier ones. A request is led by `ONCE` or `SETTLE` if it was
+/// wrapped so, and a transaction's commands are joined by commas.
+type Script = dyn Fn(&str, &[String]) -> String + Send + Sync;
+
+struct Node {
+    addr: SocketAddr,
+    incarnation: AtomicUsize,
+    script: Box<Script>,
+    seen: Mutex<Vec<String>>,
+}
+
+struct Connection(TcpStream);
+
+impl Rig {
+    fn new(
+        timeout: Duration,
+        script: impl Fn(&str, &[String]) -> String + Send + Sync + 'static,
+    ) -> Rig {
+        Rig::start(timeout, None, Box::new(script))
+    }
+
+    fn with_users(script: impl Fn(&str, &[String]) -> String + Send + Sync + 'static) -> Rig {
+        let login = Login {
+            user: "proxy".into(),
+            password: b"secret".into(),
+        };
+        Rig::start(LONG_TIMEOUT, Some(login), Box::new(script))
+    }
+
+    fn start(timeout: Duration, login: Option<Login>, script: Box<Script>) -> Rig {
+        let [listener, proxy] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        let node = Arc::new(Node {
+            addr: listener.local_addr().unwrap(),
+            incarnation: AtomicUsize::new(1),
+            script,
+            seen: Mutex::default(),
+        });
+        let rig = Rig {
+            proxy: proxy.local_addr().unwrap(),
+            node: node.clone(),
+        };
+        let addr = node.addr;
+        spawn(move || {
+            for stream in listener.incoming().flatten() {
+                let node = node.clone();
+                spawn(move || node.serve(stream));
+            }
+        });
+        spawn(move || run_proxy(proxy, addr, timeout, login));
+        rig
+    }
+
+    fn connect(&self) -> Connection {
+        Connection(TcpStream::connect(self.proxy).unwrap())
+    }
+
+    fn seen(&self) -> Vec<String> {
+        self.node.seen.lock().unwrap().clone()
+    }
+
+    fn count(&self, start: &str) -> usize {
+        self.seen()
+            .iter()
+            .filter(|it| it.starts_with(start))
+            .count()
+    }
+
+    fn await_request(&self, start: &str) {
+        let began = Instant::now();
+        while self.count(start) == 0 {
+            assert!(began.elapsed() < LONG_TIMEOUT / 2, "{start} never came");
+            sleep(Duration::from_millis(5));
+        }
+    }
+}
+
+impl Node {
+    /// Replies are sent when no further request has arrived, so a failure loses several.
+    fn serve(&self, mut stream: TcpStream) -> Option<()> {
+        let (mut bytes, mut parser) = (Vec::new(), Parser::default());
+        let (mut queued, mut replies) = (None::<String>, String::new());
+        loop {
+            while parser.parse(&mut bytes).unwrap() != Parsed::Request {
+                stream
+                    .write_all(std::mem::take(&mut replies).as_bytes())
+                    .ok()?;
+                read_more(&mut stream, &mut bytes)?;
+            }
+            let words = parser.arguments().iter();
+            let words = words.map(|it| String::from_utf8_lossy(&bytes[it.clone()]).into_owned());
+            let mut words: Vec<_> = words.collect();
+            bytes.drain(..parser.finish());
+            let wrapper = match &*words[0] {
+                "ONCE" if words[3] == "SETTLE" => "SETTLE ",
+                "ONCE" => "ONCE ",
+                _ => "",
+            };
+            words.drain(..if wrapper.is_empty() { 0 } else { 5 });
+            let command = words.join(" ");
+            replies += &match (&*command, &mut queued) {
+                _ if command.starts_with("CLUSTER NEXTMAP") => self.next_map(&words[2]),
+                _ if command.starts_with("CLIENT") && command != "CLIENT ROLE" => "+OK".into(),
+                ("AUTH proxy secret" | "UNWATCH", _) => "+OK".into(),
+                ("MULTI", _) => {
+                    queued = Some(String::new());
+                    "+OK".into()
+                }
+                ("EXEC", _) | (_, None) => {
+                    let queued = queued.take().unwrap_or_default();
+                    self.answer(format!("{wrapper}{queued}{command}"))?
+                }
+                (_, Some(queued)) => {
+                    *queued += &format!("{command},");
+                    "+QUEUED".into()
+                }
+            };
+            replies += "\r\n";
+        }
+    }
+
+    fn answer(&self, request: String) -> Option<String> {
+        let mut seen = self.seen.lock().unwrap();
+        let earlier = seen.clone();
+        seen.push(request.clone());
+        drop(seen);
+        let answer = (self.script)(&request, &earlier);
+        if answer == DIE {
+            // The proxy closes the connection when it sees the new map.
+            self.incarnation.fetch_add(1, SeqCst);
+            loop {
+                std::thread::park();
+            }
+        }
+        Some(answer).filter(|answer| answer != HANG_UP)
+    }
+
+    fn next_map(&self, known: &str) -> String {
+        for _ in 0..100 {
+            let (addr, n) = (self.addr, self.incarnation.load(SeqCst));
+            if n.to_string() != known {
+                return format!(
+                    "*4\r\n:{n}\r\n:{n}\r\n*2\r\n+{addr}\r\n:{n}\r\n*2\r\n:16383\r\n:0"
+                );
+            }
+            sleep(Duration::from_millis(5));
+        }
+        "$-1".into()
+    }
+}
+
+impl Connection {
+    /// Sends commands, separated by semicolons. Returns so many replies, with a space for each
+    /// line's end.
+    fn ask(&mut self, commands: &str, replies: usize) -> String {
+        let text = format!("{}\r\n", commands.replace(';', "\r\n"));
+        self.0.write_all(text.as_bytes()).unwrap();
+        let (mut bytes, mut scanner) = (Vec::new(), Scanner::default());
+        while scanner.scan(&bytes, replies).unwrap().is_none() {
+            read_more(&mut self.0, &mut bytes).unwrap();
+        }
+        let text = String::from_utf8(bytes).unwrap();
+        text.trim_end().replace("\r\n", " ")
+    }
+}
+
+fn run_proxy(listener: TcpListener, node: SocketAddr, timeout: Duration, login: Option<Login>) {
+    let config = Config {
+        seeds: vec![node],
+        splits_writes: true,
+        timeout,
+        clients_max: 10,
+        buffer_bytes_max: 16 << 20,
+        access: scatterback_runtime::Live::fixed(Access { login, tls: None }),
+        client_tls: None,
+    };
+    listener.set_nonblocking(true).unwrap();
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    tokio::task::LocalSet::new().block_on(&runtime.enable_all().build().unwrap(), async {
+        let listeners = vec![Listener::Tcp(listener.try_into().unwrap())];
+        let proxy = Proxy::new(config).unwrap();
+        proxy.run(listeners, std::future::pending()).await.unwrap()
+    });
+}
+
+fn read_more(stream: &mut TcpStream, bytes: &mut Vec<u8>) -> Option<()> {
+    let mut chunk = [0; 4096];
+    let length = stream.read(&mut chunk).ok().filter(|&length| length > 0)?;
+    bytes.extend_from_slice(&chunk[..length]);
+    Some(())
+}

@@ -1,0 +1,13 @@
+# A pop that had been blocked for ten minutes lost its receipt at once
+
+**State:** fixed.
+
+**How it showed.** `proxy/long_pop`: the retry of a `BLPOP` within `ONCE` got `-FORGOTTEN`, and the job was gone.
+
+**Cause.** A receipt aged from the request's `sent-ms`, and not from when the request ran.
+
+**Fix.** A request that runs over 10 s after it was sent has that time noted in its receipt, which ages from it. The dedup watermark still rises only to sending times, so a node's fast clock cannot push it into the future.
+
+**Test.** `a_pop_that_was_blocked_for_long_keeps_its_receipt`, in [exactly_once.rs](../../crates/commands/tests/port/exactly_once.rs).
+
+**Cost.** Such a receipt has 8 more bytes at its end. Older builds ignore them, and age the receipt as they did.
