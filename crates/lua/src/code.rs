@@ -75,6 +75,8 @@ pub enum Op {
     Varargs {
         wanted: u16,
     },
+    /// Pushes a table of the extra arguments, with their number as its field `n`.
+    VarargsTable,
     /// Drops all from this place on.
     Truncate(Place),
 

@@ -42,6 +42,8 @@ struct Compiler<'s> {
     /// The functions around this one, outermost first.
     outer: Vec<Emitter>,
     depth: usize,
+    /// How often a variable named `arg` has been used so far.
+    mentions_of_arg: usize,
 }
 
 pub fn compile(source: &[u8], name: &str, meter: &mut Meter) -> Result<Chunk, CompileError> {
@@ -60,6 +62,7 @@ pub fn compile(source: &[u8], name: &str, meter: &mut Meter) -> Result<Chunk, Co
         function: Emitter::default(),
         outer: Vec::new(),
         depth: 0,
+        mentions_of_arg: 0,
     };
     compiler.chunk().map_err(|failure| match failure {
         Failure::Syntax(SyntaxError(line, text)) => {
@@ -176,6 +179,7 @@ impl<'s> Compiler<'s> {
     }
 
     fn variable(&mut self) -> Parsed<Expression> {
+        self.mentions_of_arg += usize::from(self.token == Token::Name(b"arg"));
         let name = self.name()?;
         let functions = self.outer.iter().chain([&self.function]);
         let searched: usize = functions
@@ -564,7 +568,10 @@ impl<'s> Compiler<'s> {
             Token::Str(_) => return self.string(),
             Token::Word("nil") => Op::Nil,
             Token::Word(truth @ ("true" | "false")) => Op::Bool(truth == "true"),
-            Token::Word("...") if self.function.prototype.is_variadic => Op::Varargs { wanted: 1 },
+            Token::Word("...") if self.function.prototype.is_variadic => {
+                self.function.uses_varargs = true;
+                Op::Varargs { wanted: 1 }
+            }
             Token::Word("...") => return self.fail("cannot use '...' outside a vararg function"),
             Token::Word("{") => return self.constructor(),
             Token::Word("function") => {
@@ -756,7 +763,17 @@ impl<'s> Compiler<'s> {
         self.function.prototype.parameters = self.function.locals.len();
         self.function.height = self.function.locals.len() as Place;
         self.expect(")")?;
+        let (is_variadic, mentions) = (self.function.prototype.is_variadic, self.mentions_of_arg);
+        if is_variadic {
+            let name = self.constant(b"arg");
+            self.declare(Some(name))?;
+            self.function.emit(Op::Nil, 1);
+        }
         self.statements()?;
+        // As in Lua 5.0, `arg` has the extra arguments, unless the function reads them by `...`.
+        if is_variadic && !self.function.uses_varargs && self.mentions_of_arg > mentions {
+            self.function.prototype.code[0] = Op::VarargsTable;
+        }
         self.close("end", "function", line)?;
         let prototype = self.finish_function();
         self.function.emit(Op::Closure(prototype), 1);

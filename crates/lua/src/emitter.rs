@@ -14,6 +14,8 @@ pub struct Emitter {
     pub loops: Vec<Loop>,
     /// The line that new instructions are ascribed to.
     pub line: u32,
+    /// Whether `...` has occurred in its body.
+    pub uses_varargs: bool,
 }
 
 pub struct Loop {

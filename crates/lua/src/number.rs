@@ -38,16 +38,34 @@ pub fn parse(text: &[u8]) -> Option<f64> {
         _ => (1.0, text),
     };
     match unsigned {
-        [b'0', b'x' | b'X', digits @ ..] => Some(sign * parse_digits(digits, 16)?),
+        [b'0', b'x' | b'X', digits @ ..] => Some(sign * parse_hexadecimal(digits)?),
         _ => str::from_utf8(text).ok()?.parse().ok(),
     }
 }
 
-pub fn parse_digits(digits: &[u8], base: u32) -> Option<f64> {
+/// As C's `strtoul`, which stops at the largest number of 64 bits.
+pub fn parse_digits(digits: &[u8], base: u32) -> Option<u64> {
     digits.first()?;
-    digits.iter().try_fold(0.0, |number, &digit| {
-        Some(number * f64::from(base) + f64::from(char::from(digit).to_digit(base)?))
+    digits.iter().try_fold(0, |number: u64, &digit| {
+        let digit = char::from(digit).to_digit(base)?;
+        Some((number.saturating_mul(base.into())).saturating_add(digit.into()))
     })
+}
+
+/// As C's `strtod`, which rounds only once.
+fn parse_hexadecimal(digits: &[u8]) -> Option<f64> {
+    digits.first()?;
+    let (mut leading, mut scale) = (0u64, 1.0);
+    for &digit in digits {
+        let digit = u64::from(char::from(digit).to_digit(16)?);
+        if leading >> 60 == 0 {
+            leading = leading << 4 | digit;
+        } else {
+            // The lowest bit lies beyond a double's, and tells a tie from what is just above it.
+            (leading, scale) = (leading | u64::from(digit > 0), scale * 16.0);
+        }
+    }
+    Some(leading as f64 * scale)
 }
 
 /// The number, if `tostring` prints it as plain digits.

@@ -49,13 +49,22 @@ fn read_table(heap: &mut Heap, reply: &mut &[u8], kind: u8, count: usize) -> Res
     let table = heap.new_table()?;
     for position in 0..count {
         let first = read(heap, reply)?;
-        let (key, value) = match kind {
-            b'%' => (first, read(heap, reply)?),
-            b'~' => (first, Value::Bool(true)),
-            _ => (Value::from(position + 1), first),
-        };
-        if !key.is_nil() {
-            heap.set(table, key, value)?;
+        match kind {
+            b'%' | b'~' => {
+                let value = match kind {
+                    b'%' => read(heap, reply)?,
+                    _ => Value::Bool(true),
+                };
+                if !first.is_nil() {
+                    heap.set(table, first, value)?;
+                }
+            }
+            _ if first.is_nil() => {}
+            // As in a constructor, the nils before an item count toward the length.
+            _ => {
+                let (items, mut context) = heap.open(table);
+                items.set_list(position, &[first], &mut context)?;
+            }
         }
     }
     Ok(Value::Table(table))

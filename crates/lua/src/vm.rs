@@ -334,6 +334,7 @@ impl<'r> Vm<'r> {
                     self.thread.stack.extend_from_within(first..frame.base);
                     self.deliver(end, end, wanted);
                 }
+                Op::VarargsTable => self.push_varargs_table(frame, prototype.parameters)?,
                 Op::Truncate(place) => self.thread.stack.truncate(at(place)),
 
                 Op::GetLocal(place) => {
@@ -521,6 +522,17 @@ impl<'r> Vm<'r> {
     fn store(&mut self, table: Value, key: Value) -> Run {
         let value = self.pop();
         operators::assign(self, table, key, value)
+    }
+
+    #[cold]
+    fn push_varargs_table(&mut self, frame: Frame, parameters: usize) -> Run {
+        let extra = (frame.function + 1 + parameters).min(frame.base)..frame.base;
+        let table = self.heap.new_table()?;
+        self.heap.set_field(table, "n", Value::from(extra.len()))?;
+        let (items, mut context) = self.heap.open(table);
+        items.set_list(0, &self.thread.stack[extra], &mut context)?;
+        self.push(Value::Table(table));
+        Ok(())
     }
 
     fn set_list(&mut self, at: usize, before: usize) -> Run {

@@ -246,7 +246,7 @@ fn tonumber(vm: &mut Vm, args: Args) -> Run<usize> {
                 [b'0', b'x', digits @ ..] if base == 16 => digits,
                 digits => digits,
             };
-            number::parse_digits(digits, base as u32)
+            number::parse_digits(digits, base as u32).map(|it| it as f64)
         }
         _ => return Err(args.bad(vm, 2, "base out of range")),
     };

@@ -19,7 +19,7 @@ pub static FUNCTIONS: &[Native] = &[
     native("decode_invalid_numbers", |vm, args| switch(vm, args, 1, |it| &mut it.decodes_invalid)),
     native("decode_max_depth", |vm, args| limit(vm, args, 1, |it| &mut it.decode_depth)),
     native("encode", encode),
-    native("encode_invalid_numbers", |vm, args| switch(vm, args, 1, |it| &mut it.encodes_invalid)),
+    native("encode_invalid_numbers", encode_invalid_numbers),
     native("encode_keep_buffer", |vm, args| switch(vm, args, 1, |it| &mut it.keeps_buffer)),
     native("encode_max_depth", |vm, args| limit(vm, args, 1, |it| &mut it.encode_depth)),
     native("encode_number_precision", |vm, args| limit(vm, args, 1, |it| &mut it.precision)),
@@ -31,6 +31,8 @@ pub struct Settings {
     decodes_invalid: bool,
     decode_depth: i64,
     encodes_invalid: bool,
+    /// Infinity and NaN are written as `null`, if they are written at all.
+    nullifies_invalid: bool,
     encode_depth: i64,
     /// It has no effect here.
     keeps_buffer: bool,
@@ -48,6 +50,7 @@ impl Default for Settings {
             decodes_invalid: true,
             decode_depth: DEPTH_MAX,
             encodes_invalid: false,
+            nullifies_invalid: false,
             encode_depth: DEPTH_MAX,
             keeps_buffer: true,
             precision: 14,
@@ -79,6 +82,19 @@ fn limit(vm: &mut Vm, args: Args, n: usize, setting: fn(&mut Settings) -> &mut i
     let limit = args.integer_or(vm, n, present)?.clamp(0, i32::MAX.into());
     *setting(&mut vm.settings.json) = limit;
     give(vm, [Value::Number(limit as f64)])
+}
+
+fn encode_invalid_numbers(vm: &mut Vm, args: Args) -> Run<usize> {
+    vm.settings.json.nullifies_invalid = match args.get(vm, 1) {
+        Value::Nil => vm.settings.json.nullifies_invalid,
+        Value::Str(word) => vm.heap.bytes(word) == b"null",
+        _ => false,
+    };
+    if !vm.settings.json.nullifies_invalid {
+        return switch(vm, args, 1, |it| &mut it.encodes_invalid);
+    }
+    vm.settings.json.encodes_invalid = true;
+    give_string(vm, b"null")
 }
 
 fn encode_sparse_array(vm: &mut Vm, args: Args) -> Run<usize> {
@@ -184,6 +200,7 @@ fn write_number(vm: &mut Vm, number: f64, out: &mut Vec<u8>) -> Run {
     let precision = vm.settings.json.precision.min(14) as usize;
     match number::as_small_integer(number).filter(|_| precision == 14) {
         Some(whole) => out.extend(itoa::Buffer::new().format(whole).bytes()),
+        None if !number.is_finite() && vm.settings.json.nullifies_invalid => out.extend(b"null"),
         None => {
             vm.heap.meter.charge(number::printing_work(number))?;
             out.extend(number::general(number, precision, false).bytes());

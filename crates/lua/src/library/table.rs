@@ -54,15 +54,21 @@ fn concat(vm: &mut Vm, args: Args) -> Run<usize> {
     give_string(vm, joined)
 }
 
+/// It goes from key to key, since a visitor that clears fields may shift the positions.
 fn foreach(vm: &mut Vm, args: Args) -> Run<usize> {
-    let (table, visit, mut position) = (args.table(vm, 1)?, args.callable(vm, 2)?, 0);
-    while let Some((key, value)) = vm.heap.advance(table, &mut position)? {
+    let (table, visit, mut last) = (args.table(vm, 1)?, args.callable(vm, 2)?, Value::Nil);
+    loop {
+        let (fields, mut context) = vm.heap.open(table);
+        let (key, value) = match fields.next(last, &mut context) {
+            Ok(Some(field)) => field,
+            Ok(None) => return Ok(0),
+            Err(_) => return Err(vm.plain_error("invalid key to 'next'")),
+        };
         match vm.call(visit, &[key, value])? {
-            Value::Nil => {}
+            Value::Nil => last = key,
             result => return give(vm, [result]),
         }
     }
-    Ok(0)
 }
 
 fn foreachi(vm: &mut Vm, args: Args) -> Run<usize> {

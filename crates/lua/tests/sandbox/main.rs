@@ -22,6 +22,28 @@ fn every_hostile_script_is_halted_and_leaves_nothing_behind() {
 }
 
 #[test]
+fn scripts_that_once_differed_give_valkeys_answers() {
+    let (mut sandbox, mut wrong) = (Sandbox::default(), Vec::new());
+    #[rustfmt::skip]
+    let cases = [
+        ("local t, n = {1, 2, 3, a = 1, b = 2}, 0 table.foreach(t, function(k) t[k] = nil n = n + 1 end) return n", ":5"),
+        ("return #redis.call('holes')", ":3"),
+        ("return cjson.encode_invalid_numbers('null') .. cjson.encode({1 / 0})", "$10 null[null]"),
+        ("return string.format('%.0f', tonumber('20000000000001F', 16))", "$18 144115188075855904"),
+        ("return string.format('%.0f', 0x20000000000001F)", "$18 144115188075855904"),
+        ("return string.format('%.0f', tonumber(('z'):rep(20), 36))", "$20 18446744073709551616"),
+        ("local function f(a, ...) return {arg.n, #arg, arg[1]} end return f(1, 2, nil, 4)", "*3 :3 :3 :2"),
+        ("local function f(...) return (function() return arg.n end)() end return f()", ":0"),
+        ("local arg = 1 local function f(...) return {type(arg), ...} end return f(7)", "*2 $3 nil :7"),
+    ];
+    for (script, expected) in cases {
+        let found = reply(&mut sandbox, script);
+        wrong.extend((found != expected).then_some((script, found)));
+    }
+    assert_eq!(wrong, []);
+}
+
+#[test]
 fn no_script_can_change_what_the_next_one_sees() {
     let mut sandbox = Sandbox::default();
     for attempt in [

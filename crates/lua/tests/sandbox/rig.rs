@@ -1,4 +1,4 @@
-//! Runs scripts against a server that answers `PONG` to everything.
+//! Runs scripts against a server that answers `PONG` to everything but `holes`.
 
 use scatterback_lua::{Answer, CompileError, Halt, Invocation, Sandbox, Script, Server};
 
@@ -8,11 +8,12 @@ pub const WORK_MAX: usize = 64 << 20;
 struct Pong;
 
 impl Server for Pong {
-    fn call(&mut self, _: &[&[u8]], _: bool, _: usize) -> Option<Answer<'_>> {
-        Some(Answer {
-            reply: b"+PONG\r\n",
-            work: 0,
-        })
+    fn call(&mut self, command: &[&[u8]], _: bool, _: usize) -> Option<Answer<'_>> {
+        let reply: &[u8] = match command {
+            [b"holes"] => b"*3\r\n:1\r\n_\r\n:3\r\n",
+            _ => b"+PONG\r\n",
+        };
+        Some(Answer { reply, work: 0 })
     }
 
     fn permits(&self, _: &[&[u8]]) -> Option<bool> {
