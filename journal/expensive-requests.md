@@ -34,6 +34,23 @@ budget, and gets an error.
   the peer port they were not, so failed handshakes were free.
 - **A reply may have 16 MiB** and no longer 32, and it counts as work.
 
+## The limit on processor time
+
+A later review found seven more kinds of work that were charged too little. So there is now a limit that does not
+depend on the prices. The driver gives the client port a clock of its thread's processor time, and the simulator gives
+it none, so a seed still repeats exactly.
+
+- **A request** is refused at its first charge after 150 ms. The clock is looked at before each command of a script or
+  a transaction, and at least at every 16th charge, whatever their prices. The view is dropped, so there is no effect.
+- **A turn** ends with the request that takes it beyond 10 ms. That covers many requests that are each priced too low.
+- **It is processor time**, so that waiting for a core, or a stopped process, refuses nothing. A hypervisor's pause can
+  pass for processor time, so one jump of the clock counts as 75 ms at most.
+- **Asking the kernel is a system call**, which would cost about as much as a `GET`. So the driver asks only when the
+  coarse clock has ticked, every few milliseconds. A `GET` costs one reading of the coarse clock, and a turn one more.
+
+The limit cannot interrupt a loop that charges nothing at all. Such a loop within one command would still hold its
+node. Only a second thread could stop it, and it could not do so safely.
+
 ## The fuzzer
 
 The fuzzer, [`expensive`](../crates/commands/tests/port/expensive/mod.rs), parses each command's usage line, and fills

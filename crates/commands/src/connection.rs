@@ -417,6 +417,7 @@ impl Connection {
             tally: Tally::default(),
         };
         while request.tally.work < DRY_RUN_WORK
+            && !request.shared.timer.deadline().has_passed()
             && let Some((args, length)) = self
                 .input
                 .next_for_dry_run(&mut request.shared.lookahead_parser, request.arena)

@@ -5,7 +5,7 @@ use crate::arguments::Keyword;
 use crate::families::once::PREFIX_ARGS;
 use crate::lookahead::{DryRuns, Finding};
 use crate::parser::{Malformed, Parsed, Parser};
-use crate::score::parse_double;
+use crate::score;
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
 use scatterback_keyspace::read_ahead::Wanted;
@@ -272,7 +272,7 @@ fn wanted_item(words: Words<&[u8]>) -> Option<Wanted<'_>> {
         "hget" | "hset" | "hincrby" | "sismember" | "sadd" | "zscore" => (second, false, None),
         "zrank" | "zrevrank" | "zrem" => (second, true, None),
         "zincrby" => (last, true, None),
-        "zadd" => (last, true, parse_double(second)),
+        "zadd" => (last, true, score::guess(second)),
         _ => return None,
     };
     Some(Wanted {

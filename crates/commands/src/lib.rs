@@ -57,6 +57,7 @@ mod shared;
 mod stats;
 mod sweeper;
 mod table;
+mod timer;
 mod users;
 mod watches;
 
@@ -72,4 +73,5 @@ pub use latency::{CommandLatency, Latencies};
 pub use pubsub::Peers;
 pub use shared::Config;
 pub use table::{Command, reference};
+pub use timer::TimeLimit;
 pub use users::{PasswordHash, Role, User, role_of};

@@ -193,6 +193,7 @@ impl<'a> Request<'a> {
         let (seed, wall_ms) = (self.seed(), self.clock.wall_ms);
         let (log, in_slot) = (self.host.log(), slot.unwrap_or_default());
         let mut keys = View::new(log, in_slot, final_above, wall_ms, seed, self.arena);
+        keys.deadline = self.shared.timer.deadline();
         if !self.shared.hints.is_empty() {
             keys.hints = self.arena.alloc_slice_copy(&self.shared.hints);
         }

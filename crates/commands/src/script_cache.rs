@@ -90,7 +90,7 @@ fn compile(source: &[u8], keys: &mut View) -> Outcome<Compiled> {
             (forbids_writes(&String::from_utf8_lossy(line))?, body)
         }
     };
-    let (script, work) = Script::compile(body, keys.work_left());
+    let (script, work) = Script::compile(body, keys.work_left(), keys.deadline);
     keys.charge(work)?;
     Ok(Compiled {
         source: source.to_vec(),

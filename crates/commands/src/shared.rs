@@ -9,6 +9,7 @@ use crate::parser::Parser;
 use crate::pubsub::{PubSub, Subscribed};
 use crate::script_cache::ScriptCache;
 use crate::stats::Stats;
+use crate::timer::{TimeLimit, Timer};
 use crate::users::User;
 use crate::watches::Watches;
 use scatterback_keyspace::read_ahead::Hint;
@@ -29,12 +30,15 @@ pub struct Config {
     pub receipts_kept: Duration,
     /// If there are no users, every connection is an admin's.
     pub users: Vec<User>,
+    /// Without it, only the work that a request is charged limits it, and every run repeats exactly.
+    pub time_limit: Option<TimeLimit>,
 }
 
 /// What commands share among connections.
 #[derive(Default)]
 pub struct Shared {
     pub config: Config,
+    pub timer: Timer,
     pub watches: Watches,
     pub waiters: Waiters,
     pub map_replies: MapReplies,
@@ -69,6 +73,7 @@ impl Default for Config {
             buffer_bytes_max: 256 << 20,
             receipts_kept: Duration::from_secs(600),
             users: Vec::new(),
+            time_limit: None,
         }
     }
 }

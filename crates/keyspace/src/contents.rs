@@ -25,6 +25,20 @@ pub enum Contents<'v> {
     Stream(Vec<StreamEntry<'v>>, History),
 }
 
+impl Contents<'_> {
+    /// The length of all its names and values together.
+    pub fn bytes(&self) -> usize {
+        let of_items = |items: &[Item]| items.iter().map(|it| it.name.len() + it.value.len()).sum();
+        match self {
+            Contents::String(bytes) => bytes.len(),
+            Contents::Hash(fields) => of_items(fields),
+            Contents::Set(names) | Contents::List(names) => names.iter().map(|it| it.len()).sum(),
+            Contents::SortedSet(members) => members.iter().map(|it| it.0.len()).sum(),
+            Contents::Stream(entries, _) => entries.iter().map(|it| of_items(&it.fields)).sum(),
+        }
+    }
+}
+
 /// None if the key does not exist.
 pub fn read<'a, 'log>(keys: &mut View<'a, 'log>, key: &'a [u8]) -> Outcome<Option<Contents<'log>>> {
     let Some(value) = keys.get(key)? else {

@@ -66,6 +66,8 @@ pub const CROSS_SLOT: Stop = error("CROSSSLOT Keys in request don't hash to the 
 pub const NO_MAP: Stop = refused("TRYAGAIN this node has no current map of the cluster");
 /// The request is beyond the limit on one request's work, or on one record's size.
 pub const TOO_MUCH: Stop = refused("ERR the request reads or writes too much at once");
+/// The request has had more processor time than one request may.
+pub const TOO_SLOW: Stop = refused("ERR the request ran for too long, and has had no effect");
 /// A value has passed its checksum, but is not in the format of its type.
 pub const CORRUPT: Stop = refused("ERR the stored value cannot be decoded");
 

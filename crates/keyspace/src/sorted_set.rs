@@ -85,14 +85,13 @@ impl<'a: 'log, 'log> SortedSet<'a, 'log> {
 
     /// As [`Collection::prefetch`], for members that are going to be given these scores.
     pub fn prefetch(&self, keys: &mut View<'a, 'log>, members: &[(&[u8], f64)]) -> Outcome {
-        if !keys.is_recovering() {
-            return Ok(());
-        }
         let old_places = self
             .items
             .prefetch(keys, members.iter().map(|member| member.0));
-        let new_places = keys.gather(members, |keys, &(name, score)| {
-            self.rank(keys, name, score).map(drop)
+        let new_places = keys.prefetching(|keys| {
+            keys.gather(members, |keys, &(name, score)| {
+                self.rank(keys, name, score).map(drop)
+            })
         });
         old_places.and(new_places)
     }

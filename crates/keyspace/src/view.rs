@@ -3,11 +3,12 @@
 //! A view changes nothing in the log. It notes the newest entry that was looked at, which the reply
 //! must wait for, and collects the writes, which become one record or are dropped together.
 
-use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, WRONG_TYPE};
+use crate::outcome::{Cause, Outcome, Stop, TOO_MUCH, TOO_SLOW, WRONG_TYPE};
 use crate::read_ahead::Hint;
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
 use hashbrown::HashTable;
+use scatterback_cost::Deadline;
 use scatterback_log::{Entry, Gap, Kind, Log, Superseded, Write, hidden_tag};
 use scatterback_probes::{Mark, Mutant};
 use scatterback_protocol::{AssignmentId, Seq, Slot};
@@ -22,6 +23,12 @@ pub const FRESH_BYTE_WORK: usize = 2;
 /// Some tens of milliseconds: one request may not keep the node from its lease, nor fill its
 /// memory.
 pub const REQUEST_WORK_MAX: usize = 64 << 20;
+/// The deadline is looked at after this much work, which a plain `GET` does not reach.
+const UNCHECKED_WORK: usize = 4096;
+/// For each unsaved version of a key that a read of what is saved has to step back through.
+const UNDO_WORK: usize = 128;
+/// The price of a step covers hashing and comparing a key of this length.
+const SHORT_KEY_BYTES: usize = 128;
 const SMALL_COPY_BYTES: usize = 16 << 10;
 /// So many writes are searched one by one, which spares most requests an index.
 const UNINDEXED_WRITES: usize = 16;
@@ -39,6 +46,11 @@ pub fn check_work(entry: &Entry) -> usize {
     (entry.key.len() + entry.value.len()) / 4
 }
 
+/// What it costs to find a key, in the log or among a request's writes, because it is long.
+fn key_work(key: &[u8]) -> usize {
+    2 * key.len().saturating_sub(SHORT_KEY_BYTES)
+}
+
 /// What is written lives for `'a`, and what is read only for `'log`, since appending may move it.
 pub struct View<'a: 'log, 'log> {
     /// The Unix time in milliseconds by which the whole request judges expiry.
@@ -52,6 +64,12 @@ pub struct View<'a: 'log, 'log> {
     pub is_of_saved: bool,
     /// Guesses from [`crate::read_ahead`], which may spare the request a descent through a tree.
     pub hints: &'a [Hint],
+    /// It stops a request whose work has been priced too low.
+    pub deadline: Deadline,
+    /// What has been charged since the deadline was last looked at.
+    unchecked_work: usize,
+    /// What [`Self::prefetching`] has cost.
+    prefetch_work: usize,
     arena: &'a Bump,
     effects: Effects<'a>,
     /// Where each key is in `effects.writes`, once they are more than [`UNINDEXED_WRITES`].
@@ -124,6 +142,9 @@ impl<'a, 'log> View<'a, 'log> {
             final_above,
             is_of_saved: false,
             hints: &[],
+            deadline: Deadline::default(),
+            unchecked_work: 0,
+            prefetch_work: 0,
             arena,
             effects,
             positions: HashTable::new(),
@@ -133,7 +154,7 @@ impl<'a, 'log> View<'a, 'log> {
     /// The key's value, with this request's own writes applied. Holds the request if that is not
     /// final yet.
     pub fn get(&mut self, key: &'a [u8]) -> Outcome<Option<Value<'log>>> {
-        self.charge(STEP_WORK)?;
+        self.charge(STEP_WORK + key_work(key))?;
         let value = match self
             .position(key)
             .map(|position| &self.effects.writes[position])
@@ -221,6 +242,23 @@ impl<'a, 'log> View<'a, 'log> {
         hold
     }
 
+    /// During a recovery, runs `body` only to learn which keys the request will lack. That has a
+    /// limit of its own, so that a request may do as much then as at other times.
+    pub fn prefetching(&mut self, body: impl FnOnce(&mut Self) -> Outcome) -> Outcome {
+        if !self.is_recovering() {
+            return Ok(());
+        }
+        let awaited = self.effects.awaited.len();
+        std::mem::swap(&mut self.effects.work, &mut self.prefetch_work);
+        // Whatever else stops it will stop the request itself, if that gets so far.
+        drop(self.charge(0).and_then(|()| body(self)));
+        std::mem::swap(&mut self.effects.work, &mut self.prefetch_work);
+        if self.effects.awaited.len() > awaited {
+            return Err(Stop::Held(self.slot, Cause::NotReady));
+        }
+        Ok(())
+    }
+
     /// Runs `body`, whose writes only take items away. They may take a few bytes more than they
     /// replace, and are allowed although memory is full.
     pub(crate) fn removing<T>(&mut self, body: impl FnOnce(&mut Self) -> T) -> T {
@@ -232,7 +270,7 @@ impl<'a, 'log> View<'a, 'log> {
 
     /// Says that the request is likely to read this key. It is fetched if it is not settled.
     pub fn foresee(&mut self, key: &'a [u8]) -> Outcome {
-        self.charge(STEP_WORK)?;
+        self.charge(STEP_WORK + key_work(key))?;
         drop(self.look_up(key));
         Ok(())
     }
@@ -257,6 +295,7 @@ impl<'a, 'log> View<'a, 'log> {
             key,
             value,
         };
+        self.effects.work += key_work(key);
         self.effects.only_expiries = None;
         self.effects.only_removes &= matches!(kind, Kind::Tombstone | Kind::Receipts);
         if let Some(position) = self.position(key) {
@@ -350,10 +389,24 @@ impl<'a, 'log> View<'a, 'log> {
             .saturating_add(work)
             .min(2 * REQUEST_WORK_MAX);
         if self.effects.work > REQUEST_WORK_MAX {
-            Err(TOO_MUCH)
-        } else {
-            Ok(())
+            return Err(TOO_MUCH);
         }
+        // Each call counts as a step, since the price that it was given may be far too low.
+        self.unchecked_work += work + STEP_WORK;
+        if self.unchecked_work < UNCHECKED_WORK {
+            return Ok(());
+        }
+        self.check_deadline()
+    }
+
+    /// Refuses the request if it has had its processor time, and then so does every later charge.
+    pub fn check_deadline(&mut self) -> Outcome {
+        if self.deadline.has_passed() {
+            self.unchecked_work = UNCHECKED_WORK;
+            return Err(TOO_SLOW);
+        }
+        self.unchecked_work = 0;
+        Ok(())
     }
 
     /// How much more work the request may do before it is refused.
@@ -424,7 +477,8 @@ impl<'a, 'log> View<'a, 'log> {
     }
 
     /// Ends the view, so that its writes can be appended to the log that it borrowed.
-    pub fn into_effects(self) -> Effects<'a> {
+    pub fn into_effects(mut self) -> Effects<'a> {
+        self.effects.work += self.prefetch_work;
         self.effects
     }
 
@@ -439,11 +493,14 @@ impl<'a, 'log> View<'a, 'log> {
     }
 
     fn look_up(&mut self, key: &'a [u8]) -> Outcome<Option<Value<'log>>> {
+        scatterback_probes::lag();
         let entry = match self.is_of_saved {
-            true => self
-                .log
-                .get_saved(self.slot, key)
-                .map_err(|Superseded| Stop::Held(self.slot, Cause::NotReady))?,
+            true => {
+                let mut steps = 0;
+                let entry = self.log.get_saved(self.slot, key, &mut steps);
+                self.effects.work += steps * UNDO_WORK;
+                entry.map_err(|Superseded| Stop::Held(self.slot, Cause::NotReady))?
+            }
             false => self.log.get(self.slot, key),
         };
         let entry = match self

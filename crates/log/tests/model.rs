@@ -256,7 +256,7 @@ impl World {
     }
 
     fn check_saved_read(&self, slot: Slot, key: &[u8]) -> Outcome {
-        let Ok(entry) = self.master.log.get_saved(slot, key) else {
+        let Ok(entry) = self.master.log.get_saved(slot, key, &mut 0) else {
             return Ok(());
         };
         let (expected, found) = (

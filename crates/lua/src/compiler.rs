@@ -5,6 +5,7 @@ use crate::emitter::{Emitter, Expression, Loop};
 use crate::lexer::{Lexer, SyntaxError, Token};
 use crate::meter::{Halt, Meter};
 use crate::value::{Str, hash_bytes};
+use scatterback_cost::rounding_work;
 use std::collections::BTreeMap;
 
 /// These four limits are Lua's own. They also bound the compiler's recursion and its searches.
@@ -94,6 +95,9 @@ impl<'s> Compiler<'s> {
         }
         self.function.line = self.lexer.line;
         let next = self.lexer.next().map_err(Failure::Syntax)?;
+        if let Token::Number(number) = next {
+            self.meter.note(rounding_work(self.lexer.text(), number));
+        }
         Ok(std::mem::replace(&mut self.token, next))
     }
 

@@ -49,6 +49,11 @@ impl<'s> Lexer<'s> {
         }
     }
 
+    /// The last token, as it was written.
+    pub fn text(&self) -> &'s [u8] {
+        &self.source[self.start..self.position]
+    }
+
     /// An error at the last token.
     pub fn error(&self, message: &str) -> SyntaxError {
         let token = match &self.source[self.start..self.position] {

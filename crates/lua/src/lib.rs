@@ -4,7 +4,8 @@
 //! of milliseconds, whatever it does. Lua's own interpreter cannot promise that: it can be stopped
 //! only between instructions, and one instruction or library call may take minutes. This one counts
 //! all of its work and memory, and running out of either is not an error that a script can catch.
-//! It reads no clock and compares no addresses, so a run can be repeated exactly.
+//! It compares no addresses, and reads no clock but that of a deadline which it may be given. So
+//! without one, a run can be repeated exactly.
 //!
 //! | file | concept |
 //! |---|---|
@@ -31,6 +32,7 @@ mod vm;
 
 pub use compiler::CompileError;
 pub use meter::{Halt, MEMORY_BYTES_MAX};
+pub use scatterback_cost::Deadline;
 
 use code::Chunk;
 use heap::Heap;
@@ -70,6 +72,7 @@ pub struct Invocation<'i> {
     pub seed: u64,
     /// Includes the work of the commands that it runs.
     pub work_max: usize,
+    pub deadline: Deadline,
 }
 
 /// What a script's commands go to.
@@ -90,8 +93,12 @@ pub struct Answer<'a> {
 
 impl Script {
     /// Also returns the work done.
-    pub fn compile(source: &[u8], work_max: usize) -> (Result<Script, CompileError>, usize) {
-        let mut meter = Meter::new(work_max);
+    pub fn compile(
+        source: &[u8],
+        work_max: usize,
+        deadline: Deadline,
+    ) -> (Result<Script, CompileError>, usize) {
+        let mut meter = Meter::new(work_max, deadline);
         let chunk = compiler::compile(source, "user_script", &mut meter);
         (chunk.map(|chunk| Script(Arc::new(chunk))), meter.work())
     }
@@ -124,7 +131,7 @@ impl Digest {
 impl Default for Sandbox {
     fn default() -> Sandbox {
         let mut heap = Heap::default();
-        heap.meter = Meter::new(usize::MAX);
+        heap.meter = Meter::new(usize::MAX, Deadline::default());
         let install = |heap: &mut Heap| {
             let libraries = Libraries::install(heap)?;
             let names = [heap.name("KEYS")?, heap.name("ARGV")?];
@@ -154,7 +161,7 @@ impl Sandbox {
         server: &mut dyn Server,
         out: &mut Vec<u8>,
     ) -> (Result<(), Halt>, usize) {
-        self.heap.meter = Meter::new(invocation.work_max);
+        self.heap.meter = Meter::new(invocation.work_max, invocation.deadline);
         let outcome = self.run_metered(script, invocation, server, out);
         self.heap.reset();
         (outcome, self.heap.meter.work())

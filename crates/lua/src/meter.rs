@@ -3,6 +3,8 @@
 //! The unit of work is the one that the client port uses: copying one byte, or about half a
 //! nanosecond. `examples/costs.rs` shows how closely the prices follow real time.
 
+use scatterback_cost::Deadline;
+
 /// Memory is not reused while a script runs, so this limits all that it ever allocates.
 pub const MEMORY_BYTES_MAX: usize = 32 << 20;
 
@@ -12,10 +14,13 @@ pub const STEP: usize = 8;
 pub const ALLOCATION: usize = 128;
 /// The price of filling a byte of new memory, which the kernel may first have to provide.
 const NEW_BYTE: usize = 2;
+/// The deadline is looked at after this much work, which should take some microseconds.
+const UNCHECKED_WORK: usize = 8192;
 
 /// Why a script was ended from outside. No script can catch this.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Halt {
+    /// It has been charged too much, or its deadline has passed.
     TooMuchWork,
     TooMuchMemory,
     /// The server wants the script to end, and knows why.
@@ -26,13 +31,18 @@ pub enum Halt {
 pub struct Meter {
     work: usize,
     work_max: usize,
+    deadline: Deadline,
+    /// Up to this much work, neither limit needs a look.
+    checked_work: usize,
     memory_bytes: usize,
 }
 
 impl Meter {
-    pub fn new(work_max: usize) -> Meter {
+    pub fn new(work_max: usize, deadline: Deadline) -> Meter {
         Meter {
             work_max,
+            deadline,
+            checked_work: work_max.min(UNCHECKED_WORK),
             ..Meter::default()
         }
     }
@@ -45,9 +55,18 @@ impl Meter {
     #[inline]
     pub fn charge(&mut self, work: usize) -> Result<(), Halt> {
         self.note(work);
-        if self.work > self.work_max {
+        if self.work > self.checked_work {
+            return self.check();
+        }
+        Ok(())
+    }
+
+    #[cold]
+    fn check(&mut self) -> Result<(), Halt> {
+        if self.work > self.work_max || self.deadline.has_passed() {
             return Err(Halt::TooMuchWork);
         }
+        self.checked_work = self.work_max.min(self.work.saturating_add(UNCHECKED_WORK));
         Ok(())
     }
 

@@ -2,9 +2,10 @@
 
 use crate::code::Arithmetic;
 use crate::meter::STEP;
-use crate::number::{self, PRINTING_WORK};
+use crate::number;
 use crate::value::{Str, TableId, Value};
 use crate::vm::{Fault, Run, Vm};
+use scatterback_cost::rounding_work;
 
 /// The longest chain of `__index` or `__newindex` tables, as in Lua.
 const CHAIN_MAX: usize = 100;
@@ -37,14 +38,12 @@ pub fn to_number(vm: &mut Vm, value: Value) -> Run<Option<f64>> {
     Ok(match value {
         Value::Number(number) => Some(number),
         Value::Str(string) => {
-            // Rounding a long number correctly can take microseconds.
-            let rounding = if string.len() > 19 {
-                32 * PRINTING_WORK
-            } else {
-                0
-            };
-            vm.heap.meter.charge((4 + string.len()) * STEP + rounding)?;
-            number::parse(vm.heap.bytes(string))
+            vm.heap.meter.charge((4 + string.len()) * STEP)?;
+            let text = vm.heap.bytes(string);
+            let number = number::parse(text);
+            let rounding = number.map_or(0, |number| rounding_work(text, number));
+            vm.heap.meter.charge(rounding)?;
+            number
         }
         _ => None,
     })

@@ -171,7 +171,7 @@ impl Writer<'_> {
         } else if let Some(text) = self.text(table, "ok")? {
             self.line(b'+', &text)?;
         } else if let Value::Number(number) = self.heap.field(table, "double") {
-            self.heap.meter.charge(number::PRINTING_WORK)?;
+            self.heap.meter.charge(number::printing_work(number))?;
             self.typed_line(b',', number::shortest(number).as_bytes())?;
         } else if let Some(digits) = self.text(table, "big_number")? {
             self.typed_line(b'(', &digits)?;

@@ -98,6 +98,9 @@ impl Value<'_> {
     }
 }
 
+/// What it costs, in bytes copied, to decode as much as takes one byte of a [budget](Reader::new).
+pub const DECODING_WORK: usize = 6;
+
 /// Redis has come to 12. Valkey has jumped to 80, to keep out of its way.
 pub fn is_known_version(version: u16) -> bool {
     matches!(version, 1..=12 | 80)

@@ -1,6 +1,6 @@
 //! Reads lengths, strings and values.
 
-use crate::{Blob, Error, Value, packed, stream, tag};
+use crate::{Blob, DECODING_WORK, Error, Value, packed, stream, tag};
 
 /// What an element takes from the budget, beyond its bytes.
 const ELEMENT_COST: usize = 64;
@@ -91,10 +91,14 @@ impl<'v, 'b> Reader<'v, 'b> {
                 Value::SortedSet(self.counted(|it| Ok((it.string()?, it.text_score()?)))?)
             }
             tag::SORTED_SET_ZIPLIST => {
-                Value::SortedSet(pairs(self.unpack(packed::ziplist)?, parse_score)?)
+                Value::SortedSet(pairs(self.unpack(packed::ziplist)?, |it| {
+                    self.parse_score(it)
+                })?)
             }
             tag::SORTED_SET_LISTPACK => {
-                Value::SortedSet(pairs(self.unpack(packed::listpack)?, parse_score)?)
+                Value::SortedSet(pairs(self.unpack(packed::listpack)?, |it| {
+                    self.parse_score(it)
+                })?)
             }
             tag::STREAM_1 | tag::STREAM_2 | tag::STREAM_3 => {
                 Value::Stream(stream::read(self, tag)?)
@@ -201,8 +205,21 @@ impl<'v, 'b> Reader<'v, 'b> {
             253 => Ok(f64::NAN),
             254 => Ok(f64::INFINITY),
             255 => Ok(f64::NEG_INFINITY),
-            length => parse_score(self.element(length.into())?),
+            length => self
+                .element(length.into())
+                .and_then(|it| self.parse_score(it)),
         }
+    }
+
+    /// Redis writes at most 17 digits. More may be slow to round, which the budget pays for.
+    fn parse_score(&mut self, text: Blob) -> Result<f64, Error> {
+        let short = str::from_utf8(&text).ok().filter(|text| text.len() <= 40);
+        let score = short
+            .and_then(|text| text.parse().ok())
+            .ok_or(Error::Malformed)?;
+        let cost = scatterback_cost::rounding_work(&text, score) / DECODING_WORK;
+        *self.budget = self.budget.checked_sub(cost).ok_or(Error::TooLarge)?;
+        Ok(score)
     }
 }
 
@@ -212,18 +229,11 @@ fn flatten<T>(lists: Vec<Vec<T>>) -> Vec<T> {
 
 fn pairs<'v, T>(
     elements: Vec<Blob<'v>>,
-    second: impl Fn(Blob<'v>) -> Result<T, Error>,
+    mut second: impl FnMut(Blob<'v>) -> Result<T, Error>,
 ) -> Result<Vec<(Blob<'v>, T)>, Error> {
     let (mut elements, mut pairs) = (elements.into_iter(), Vec::new());
     while let Some(first) = elements.next() {
         pairs.push((first, second(elements.next().ok_or(Error::Malformed)?)?));
     }
     Ok(pairs)
-}
-
-/// Redis writes at most 17 digits. Many more would be slow to round.
-fn parse_score(text: Blob) -> Result<f64, Error> {
-    let text = str::from_utf8(&text).ok().filter(|text| text.len() <= 40);
-    text.and_then(|text| text.parse().ok())
-        .ok_or(Error::Malformed)
 }

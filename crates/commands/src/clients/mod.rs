@@ -15,6 +15,7 @@ use crate::output::Output;
 use crate::pubsub::{Peers, Scope};
 use crate::shared::{Config, Shared};
 use crate::sweeper::Sweeper;
+use crate::timer::Timer;
 use crate::users::User;
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
@@ -26,7 +27,7 @@ use scatterback_protocol::{Addr, Clock, Slot, Time};
 use scheduler::Scheduler;
 use std::time::Duration;
 
-/// Work is counted in bytes copied, since there is no clock (see `view`). These allow about 70
+/// Work is counted in bytes copied (see `view`, and `timer`). These allow about 70
 /// small requests in a connection's turn, and 600 in one call to `serve`.
 const TURN_WORK: usize = 256 << 10;
 const SERVE_WORK: usize = 2 << 20;
@@ -84,6 +85,7 @@ impl Clients {
             now: Time(0),
             shards_checked: None,
             shared: Shared {
+                timer: Timer::new(config.time_limit),
                 config,
                 ..Shared::default()
             },
@@ -119,6 +121,7 @@ impl Clients {
         for client in self.shared.waiters.take_due(clock.now, host) {
             self.schedule(client);
         }
+        self.shared.timer.begin_turn();
         // The sweeper goes first, or clients could keep the log too backlogged for its deletions.
         let mut context = Context {
             clock,
@@ -428,6 +431,9 @@ impl Clients {
         loop {
             let was_blocked = connection.session.wait.is_some();
             let step = connection.step(&mut context);
+            if !matches!(step, Step::Idle) && context.shared.timer.end_request() {
+                work += SERVE_WORK;
+            }
             let waiters = &mut context.shared.waiters;
             match &connection.session.wait {
                 Some(wait) => waiters.add(client, wait),
@@ -466,7 +472,11 @@ impl Clients {
             .connections
             .get_mut(client)
             .and_then(|it| it.session.inquiry.take());
-        work + inquiry.map_or(0, |inquiry| self.answer_inquiry(client, &inquiry, host))
+        if let Some(inquiry) = inquiry {
+            work += self.answer_inquiry(client, &inquiry, host);
+            work += usize::from(self.shared.timer.end_request()) * SERVE_WORK;
+        }
+        work
     }
 
     #[inline]

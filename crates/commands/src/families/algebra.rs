@@ -149,8 +149,8 @@ fn of_sorted_sets(call: &mut Call, operation: Operation, usage: Use) -> Outcome 
         match Keyword::new(option).as_str() {
             "weights" if adds_scores => {
                 for (source, weight) in sources.iter_mut().zip(values(keys.len())?) {
-                    source.weight =
-                        parse_double(weight).ok_or(error("ERR weight value is not a float"))?;
+                    source.weight = parse_double(&mut call.keys, weight)?
+                        .ok_or(error("ERR weight value is not a float"))?;
                 }
             }
             "aggregate" if adds_scores => aggregate = Aggregate::parse(values(1)?[0])?,

@@ -1,6 +1,7 @@
 //! What the commands of several types of collection have in common.
 
-use super::scans::{Scan, Subject};
+use super::scans::{MATCHING_WORK_MAX, Scan, Subject};
+use super::sorted_sets::SCORE_WORK;
 use crate::arguments::{Args, Keyword, integer, parse_integer};
 use crate::blocking;
 use crate::outcome::{Outcome, SYNTAX, Stop, error, error_from};
@@ -240,6 +241,9 @@ pub fn reply_with_random(
     }
     let collection = open(call, of)?;
     let drawn = draw(call, &collection, count.unwrap_or(1))?;
+    if with_values && of == Type::SortedSet {
+        call.keys.charge(drawn.len() * SCORE_WORK)?;
+    }
     match count {
         None => call.reply.optional(drawn.first().map(|item| item.name)),
         Some(_) => reply_with_items(call, &drawn, with_values.then_some(reply_with_value)),
@@ -277,11 +281,25 @@ pub fn scan(call: &mut Call, of: Type, reply_with_value: Option<fn(&mut Call, It
         &[]
     };
     let scan = Scan::parse(options, Subject::Items(of))?;
-    let (mut items, next) = collection.scan(&mut call.keys, cursor, scan.count)?;
+    let (mut items, mut next, mut matching) = (Vec::new(), Some(cursor), 0);
+    while let Some(cursor) = next
+        && items.len() < scan.count
+        && matching <= MATCHING_WORK_MAX
+    {
+        let leaf;
+        (leaf, next) = collection.scan(&mut call.keys, cursor, 1)?;
+        matching += leaf
+            .iter()
+            .map(|it| scan.matching_work(it.name))
+            .sum::<usize>();
+        items.extend(leaf);
+    }
     call.keys
-        .charge(items.iter().map(|item| scan.matching_work(item.name)).sum())?;
-    items.retain(|item| scan.matches(item.name));
+        .charge(scan.filter(&mut items, |item| item.name))?;
     let reply_with_value = reply_with_value.filter(|_| scan.with_values);
+    if reply_with_value.is_some() && of == Type::SortedSet {
+        call.keys.charge(items.len() * SCORE_WORK)?;
+    }
     call.reply.array(2);
     call.reply.bulk(next.unwrap_or(0).to_string());
     call.reply

@@ -8,10 +8,8 @@ use scatterback_keyspace::Item;
 use scatterback_keyspace::collection::Collection;
 use scatterback_keyspace::contents::{self, Contents};
 use scatterback_keyspace::stream::{History, StreamEntry, StreamId};
-use scatterback_rdb::{self as rdb, Blob, Value};
+use scatterback_rdb::{self as rdb, Blob, DECODING_WORK, Value};
 
-/// What it costs to decode as much as takes a byte of memory.
-const DECODING_WORK: usize = 6;
 /// What an entry takes beyond its key and value, with its place in the index.
 const ENTRY_OVERHEAD_BYTES: u64 = 32;
 
@@ -24,6 +22,10 @@ struct RestoreOptions {
 
 pub fn dump(call: &mut Call) -> Outcome {
     match contents::read(&mut call.keys, call.args[1])? {
+        // A payload that could not be paid for is not built. It may be more compact than the value.
+        Some(contents) if contents.bytes() * DECODING_WORK / 2 > call.keys.work_left() => {
+            return Err(TOO_MUCH);
+        }
         Some(contents) => {
             let payload = rdb::dump(&to_rdb(contents));
             call.keys.charge(payload.len() * DECODING_WORK)?;

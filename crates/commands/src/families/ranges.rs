@@ -7,6 +7,7 @@ use crate::arguments::{Args, Keyword, integer};
 use crate::outcome::{Outcome, SYNTAX, error};
 use crate::request::Call;
 use crate::score::parse_loosely;
+use crate::view::View;
 use scatterback_keyspace::Item;
 use scatterback_keyspace::collection::Type;
 use scatterback_keyspace::sorted_set::{Cut, SortedSet};
@@ -67,7 +68,7 @@ pub fn zrevrangebylex(call: &mut Call) -> Outcome {
 }
 
 pub fn zrangestore(call: &mut Call) -> Outcome {
-    let members = Query::parse(&call.args[2..], None, false)?.run(call)?;
+    let members = Query::parse(&mut call.keys, &call.args[2..], None, false)?.run(call)?;
     collections::store(call, call.args[1], Type::SortedSet, members)
 }
 
@@ -93,20 +94,26 @@ pub fn zremrangebylex(call: &mut Call) -> Outcome {
 
 /// An older form's name fixes what `ZRANGE` takes as options.
 fn reply_with_range(call: &mut Call, fixed: Option<(By, End)>) -> Outcome {
-    let query = Query::parse(&call.args[1..], fixed, true)?;
+    let query = Query::parse(&mut call.keys, &call.args[1..], fixed, true)?;
     let members = query.run(call)?;
     reply_with_members(call, &members, query.with_scores)
 }
 
 fn count(call: &mut Call, by: By) -> Outcome {
-    let (bounds, set) = (Bounds::parse(by, call.args[2], call.args[3])?, open(call)?);
+    let (bounds, set) = (
+        Bounds::parse(&mut call.keys, by, call.args[2], call.args[3])?,
+        open(call)?,
+    );
     let ranks = bounds.ranks(call, &set)?;
     call.reply.integer(ranks.end - ranks.start);
     Ok(())
 }
 
 fn remove(call: &mut Call, by: By) -> Outcome {
-    let (bounds, mut set) = (Bounds::parse(by, call.args[2], call.args[3])?, open(call)?);
+    let (bounds, mut set) = (
+        Bounds::parse(&mut call.keys, by, call.args[2], call.args[3])?,
+        open(call)?,
+    );
     let ranks = bounds.ranks(call, &set)?;
     call.reply.integer(ranks.end - ranks.start);
     set.items.remove_range(&mut call.keys, ranks)
@@ -114,7 +121,12 @@ fn remove(call: &mut Call, by: By) -> Outcome {
 
 impl<'a> Query<'a> {
     /// `args` begin with the key.
-    fn parse(args: Args<'a>, fixed: Option<(By, End)>, may_have_scores: bool) -> Outcome<Self> {
+    fn parse(
+        keys: &mut View,
+        args: Args<'a>,
+        fixed: Option<(By, End)>,
+        may_have_scores: bool,
+    ) -> Outcome<Self> {
         let (mut by, mut from) = fixed.unzip();
         let (mut offset, mut count, mut with_scores) = (0, -1, false);
         let mut options = &args[3..];
@@ -143,8 +155,8 @@ impl<'a> Query<'a> {
             ));
         }
         let bounds = match from {
-            End::Back if by != By::Rank => Bounds::parse(by, args[2], args[1])?,
-            _ => Bounds::parse(by, args[1], args[2])?,
+            End::Back if by != By::Rank => Bounds::parse(keys, by, args[2], args[1])?,
+            _ => Bounds::parse(keys, by, args[1], args[2])?,
         };
         Ok(Query {
             key: args[0],
@@ -176,11 +188,11 @@ impl<'a> Query<'a> {
 }
 
 impl<'a> Bounds<'a> {
-    fn parse(by: By, low: &'a [u8], high: &'a [u8]) -> Outcome<Self> {
+    fn parse(keys: &mut View, by: By, low: &'a [u8], high: &'a [u8]) -> Outcome<Self> {
         match by {
             By::Rank => Ok(Bounds::Ranks(integer(low)?, integer(high)?)),
-            By::Score => parse_score_bound(low, End::Front)
-                .zip(parse_score_bound(high, End::Back))
+            By::Score => parse_score_bound(keys, low, End::Front)?
+                .zip(parse_score_bound(keys, high, End::Back)?)
                 .map(|cuts| Bounds::Scores(cuts.into()))
                 .ok_or(error("ERR min or max is not a float")),
             By::Name => parse_name_bound(low, End::Front)
@@ -210,11 +222,10 @@ impl<'a> Bounds<'a> {
     }
 }
 
-fn parse_score_bound(text: &[u8], side: End) -> Option<Cut<f64>> {
-    match text {
-        [b'(', score @ ..] => Some(cut(parse_loosely(score)?, side, false)),
-        score => Some(cut(parse_loosely(score)?, side, true)),
-    }
+fn parse_score_bound(keys: &mut View, text: &[u8], side: End) -> Outcome<Option<Cut<f64>>> {
+    let excluded = text.strip_prefix(b"(");
+    let score = parse_loosely(keys, excluded.unwrap_or(text))?;
+    Ok(score.map(|score| cut(score, side, excluded.is_none())))
 }
 
 fn parse_name_bound(text: &[u8], side: End) -> Option<NameBound<'_>> {

@@ -8,6 +8,7 @@ use crate::outcome::{Outcome, SYNTAX, Stop, TOO_MUCH, error, error_from};
 use crate::request::Request;
 use crate::view::{LOOKUP_WORK, REQUEST_WORK_MAX, check_work};
 use scatterback_keyspace::collection::Type;
+use scatterback_log::Kind;
 use scatterback_protocol::{Slot, SlotRange};
 
 /// `COUNT` is a hint, and no more than this is taken.
@@ -16,17 +17,28 @@ const COUNT_MAX: usize = 10_000;
 const KEYS_ENTRIES_MAX: usize = 30_000;
 /// So many hidden entries, such as the pages of collections, count as one.
 const HIDDEN_PER_ENTRY: usize = 64;
+/// So many tombstones count as one entry. They are small, and are not copied or matched.
+const TOMBSTONES_PER_ENTRY: usize = 8;
 const RANDOM_KEY_CANDIDATES: usize = 64;
 const FLUSH_ENTRIES_PER_STEP: usize = 64;
 /// What comparing one byte with one item of a pattern costs, in bytes copied.
 const MATCH_WORK: usize = 4;
+/// A scan goes no further once matching what it has found may cost this much.
+pub const MATCHING_WORK_MAX: usize = REQUEST_WORK_MAX / 4;
 
 /// The options of `SCAN`, and of the scans of collections.
 pub struct Scan<'a> {
     pub count: usize,
     pub with_values: bool,
-    pattern: Option<&'a [u8]>,
+    pattern: Option<Pattern<'a>>,
     type_name: Option<Keyword>,
+}
+
+#[derive(Clone, Copy)]
+struct Pattern<'a> {
+    text: &'a [u8],
+    /// From its first star on, it may be tried again at each byte of a name.
+    retried_bytes: usize,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -81,7 +93,7 @@ pub fn dbsize(request: &mut Request) -> Outcome {
 pub fn scan(request: &mut Request) -> Outcome {
     let cursor = Scan::cursor(request.args[1])?;
     let scan = Scan::parse(&request.args[2..], Subject::Keys)?;
-    let (found, next) = walk(request, cursor, scan.count)?;
+    let (found, next) = walk(request, cursor, scan.count, Some(&scan))?;
     let keys = select(request, found, &scan)?;
     request.reply.array(2);
     request.reply.bulk(next.unwrap_or(0).to_string());
@@ -105,7 +117,7 @@ pub fn randomkey(request: &mut Request) -> Outcome {
                 return Err(TOO_MUCH);
             }
             let found;
-            (found, cursor) = walk(request, from, RANDOM_KEY_CANDIDATES)?;
+            (found, cursor) = walk(request, from, RANDOM_KEY_CANDIDATES, None)?;
             if let Some(key) =
                 random.choice(select(request, found, &Scan::parse(&[], Subject::Keys)?)?)
             {
@@ -119,11 +131,11 @@ pub fn randomkey(request: &mut Request) -> Outcome {
 }
 
 pub fn keys(request: &mut Request) -> Outcome {
-    let (found, None) = walk(request, 0, KEYS_ENTRIES_MAX)? else {
+    let (found, None) = walk(request, 0, KEYS_ENTRIES_MAX, None)? else {
         return Err(error("ERR this node has too many keys for KEYS: use SCAN"));
     };
     let scan = Scan {
-        pattern: Some(request.args[1]),
+        pattern: Some(Pattern::new(request.args[1])),
         ..Scan::parse(&[], Subject::Keys)?
     };
     let keys = select(request, found, &scan)?;
@@ -145,7 +157,7 @@ pub fn flushall(request: &mut Request) -> Outcome {
         ));
     }
     let cursor = request.session.flush_cursor.unwrap_or(0);
-    let (found, next) = walk(request, cursor, FLUSH_ENTRIES_PER_STEP)?;
+    let (found, next) = walk(request, cursor, FLUSH_ENTRIES_PER_STEP, None)?;
     for Found { slot, key, .. } in found {
         request.on_slot(Some(slot), |call| {
             call.keys.delete(key);
@@ -184,7 +196,7 @@ impl<'a> Scan<'a> {
                     ..1 => return Err(SYNTAX),
                     count => scan.count = COUNT_MAX.min(count as usize),
                 },
-                ("match", _) => scan.pattern = Some(value()?),
+                ("match", _) => scan.pattern = Some(Pattern::new(value()?)),
                 ("type", Subject::Keys) => scan.type_name = Some(known_type(value()?)?),
                 ("novalues", Subject::Items(Type::Hash))
                 | ("noscores", Subject::Items(Type::SortedSet)) => scan.with_values = false,
@@ -200,15 +212,37 @@ impl<'a> Scan<'a> {
         Ok(scan)
     }
 
-    pub fn matches(&self, name: &[u8]) -> bool {
-        self.pattern
-            .is_none_or(|pattern| glob::matches(pattern, name))
+    /// Drops the items whose names do not match. Returns the work done, which may be too much.
+    pub fn filter<T>(&self, items: &mut Vec<T>, name: fn(&T) -> &[u8]) -> usize {
+        let Some(pattern) = self.pattern else {
+            return 0;
+        };
+        let worst_cases = || items.iter().map(|it| self.matching_work(name(it)));
+        let worst: usize = worst_cases().sum();
+        // The worst case is reckoned more tightly than a budget's steps, but seldom comes about.
+        let mut budget = glob::Budget::new(match worst {
+            ..=REQUEST_WORK_MAX => usize::MAX,
+            _ if worst_cases().any(|it| it > REQUEST_WORK_MAX) => return worst,
+            _ => REQUEST_WORK_MAX,
+        });
+        items.retain(|it| budget.matches(pattern.text, name(it)) == Some(true));
+        budget.spent().min(worst)
     }
 
-    /// The most that [`Self::matches`] can cost.
+    /// The most that matching this name can cost.
     pub fn matching_work(&self, name: &[u8]) -> usize {
-        self.pattern
-            .map_or(0, |pattern| pattern.len() * (name.len() + 1) * MATCH_WORK)
+        let work = |it: Pattern| (it.text.len() + it.retried_bytes * name.len()) * MATCH_WORK;
+        self.pattern.map_or(0, work)
+    }
+}
+
+impl Pattern<'_> {
+    fn new(text: &[u8]) -> Pattern<'_> {
+        let retried_bytes = text.iter().skip_while(|&&byte| byte != b'*').count();
+        Pattern {
+            text,
+            retried_bytes,
+        }
     }
 }
 
@@ -223,26 +257,32 @@ fn known_type(name: &[u8]) -> Outcome<Keyword> {
     }
 }
 
-/// The keys among about `count` entries from `cursor` on, and the cursor to go on from.
+/// The keys among about `count` entries from `cursor` on, and the cursor to go on from. They are
+/// fewer if matching them for a `scan` could cost too much.
 fn walk<'a>(
     request: &mut Request<'a>,
     cursor: u64,
     count: usize,
+    scan: Option<&Scan>,
 ) -> Outcome<(Vec<Found<'a>>, Option<u64>)> {
     let (arena, wall_ms) = (request.arena, request.clock.wall_ms);
     let (mut found, mut visited, mut key_bytes, mut checking) = (Vec::new(), 0, 0, 0);
-    let mut hidden = 0;
+    let (mut hidden, mut tombstones, mut matching) = (0, 0, 0);
     for slots in my_slots(request)? {
         for slot in
             (slots.first.index().max((cursor >> 32) as usize)..=slots.last.index()).map(Slot::at)
         {
             request.admit_whole_slot(slot)?;
+            if request.host.log().key_count(slot) == 0 {
+                continue;
+            }
             let start = (slot.index() as u64) << 32;
             let mut next = Some(cursor.saturating_sub(start) as u32);
             while let Some(from) = next {
                 if visited >= count
                     || key_bytes > REQUEST_WORK_MAX / 8
                     || checking > REQUEST_WORK_MAX / 2
+                    || matching > MATCHING_WORK_MAX
                 {
                     return Ok((found, Some(start | u64::from(from))));
                 }
@@ -257,10 +297,18 @@ fn walk<'a>(
                             request.tally.work += LOOKUP_WORK / HIDDEN_PER_ENTRY;
                             return;
                         };
-                        visited += 1;
-                        request.tally.work += LOOKUP_WORK + check_work(&entry);
                         checking += check_work(&entry);
+                        request.tally.work += check_work(&entry);
+                        if entry.kind == Kind::Tombstone {
+                            tombstones += 1;
+                            visited += usize::from(tombstones % TOMBSTONES_PER_ENTRY == 0);
+                            request.tally.work += LOOKUP_WORK / TOMBSTONES_PER_ENTRY;
+                            return;
+                        }
+                        visited += 1;
+                        request.tally.work += LOOKUP_WORK;
                         if entry.kind.is_key() {
+                            matching += scan.map_or(0, |it| it.matching_work(entry.key));
                             key_bytes += entry.key.len();
                             let is_expired = entry.expires_at_ms.is_some_and(|at| at <= wall_ms);
                             found.push(Found {
@@ -281,15 +329,12 @@ fn walk<'a>(
 /// The keys that have not expired, and match the scan's pattern and type.
 fn select<'a>(
     request: &mut Request<'a>,
-    found: Vec<Found<'a>>,
+    mut found: Vec<Found<'a>>,
     scan: &Scan,
 ) -> Outcome<Vec<&'a [u8]>> {
-    if found
-        .iter()
-        .map(|found| scan.matching_work(found.key))
-        .sum::<usize>()
-        > REQUEST_WORK_MAX
-    {
+    let work = scan.filter(&mut found, |found| found.key);
+    request.tally.work += work;
+    if work > REQUEST_WORK_MAX {
         return Err(TOO_MUCH);
     }
     let mut keys = Vec::new();
@@ -303,8 +348,7 @@ fn select<'a>(
         if is_expired {
             // Leaving it out says that it is gone, which looking at it makes true for good.
             request.on_slot(Some(slot), |call| call.keys.get(key).map(drop))?;
-        } else if scan.matches(key) && scan.type_name.is_none_or(|name| name.as_str() == type_name)
-        {
+        } else if scan.type_name.is_none_or(|name| name.as_str() == type_name) {
             keys.push(key);
         }
     }

@@ -149,6 +149,7 @@ fn run(
         resp3: call.reply.resp3,
         seed: call.script_seed.unwrap_or(call.keys.fresh_number()),
         work_max: call.keys.work_left(),
+        deadline: call.keys.deadline,
     };
     call.script_seed = call.script_seed.map(|seed| seed.wrapping_add(1));
     let (mut sandbox, mut reply) = (call.shared.sandbox.take().unwrap_or_default(), Vec::new());
@@ -268,6 +269,10 @@ impl Gateway<'_, '_, '_> {
 impl Server for Gateway<'_, '_, '_> {
     fn call(&mut self, command: &[&[u8]], resp3: bool, work: usize) -> Option<Answer<'_>> {
         self.call.keys.charge(work - self.charged).ok()?;
+        if let Err(stop) = self.call.keys.check_deadline() {
+            self.stop = Some(stop);
+            return None;
+        }
         let work_left = self.call.keys.work_left();
         self.call.reply.rewind(self.replied);
         self.call.reply.resp3 = resp3;

@@ -47,11 +47,13 @@ pub fn config(request: &mut Request) -> Outcome {
                 .iter()
                 .map(|pattern| pattern.to_ascii_lowercase())
                 .collect();
+            // The patterns and the names are too short to use up the budget.
+            let mut budget = glob::Budget::new(usize::MAX);
             settings.retain(|(name, _)| {
-                patterns
-                    .iter()
-                    .any(|pattern| glob::matches(pattern, name.as_bytes()))
+                let matches = |it: &Vec<u8>| budget.matches(it, name.as_bytes()) == Some(true);
+                patterns.iter().any(matches)
             });
+            request.tally.work += budget.spent();
             request.reply.map(settings.len());
             settings
                 .iter()

@@ -128,7 +128,7 @@ impl<'a> Options<'a> {
                 _ if self.is_alphabetic => (None, weight, element.name),
                 None => (Some(Score::new(0.0)), None, element.name),
                 Some(text) => {
-                    let number = parse_weight(text).ok_or(error(
+                    let number = parse_weight(keys, text)?.ok_or(error(
                         "ERR One or more scores can't be converted into double",
                     ))?;
                     (Some(Score::new(number)), None, element.name)
@@ -146,10 +146,10 @@ impl<'a> Options<'a> {
 }
 
 /// Valkey reads a weight as a C string, so it ends at a zero byte, and an empty one counts as 0.
-fn parse_weight(text: &[u8]) -> Option<f64> {
+fn parse_weight(keys: &mut View, text: &[u8]) -> Outcome<Option<f64>> {
     match text.split(|&byte| byte == 0).next().unwrap_or_default() {
-        [] => Some(0.0),
-        text => parse_double(text.trim_ascii_start()),
+        [] => Ok(Some(0.0)),
+        text => parse_double(keys, text.trim_ascii_start()),
     }
 }
 

@@ -11,8 +11,8 @@ use scatterback_keyspace::collection::Type;
 use scatterback_keyspace::sorted_set::{Score, SortedSet};
 
 const ENDS: [&str; 2] = ["min", "max"];
-/// What reading or printing a score costs at most, in bytes copied.
-const SCORE_WORK: usize = 256;
+/// What printing a score costs, or taking one in, in bytes copied.
+pub const SCORE_WORK: usize = 256;
 
 /// The options of `ZADD`.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -127,15 +127,10 @@ fn reply_with_score_of(call: &mut Call, item: Item) {
 
 fn add(call: &mut Call, mut options: Options) -> Outcome {
     let pairs = options.parse(&call.args[2..])?;
-    call.keys.charge(
-        pairs
-            .iter()
-            .map(|[score, _]| SCORE_WORK + 4 * score.len())
-            .sum(),
-    )?;
+    call.keys.charge(pairs.len() * SCORE_WORK)?;
     let members = pairs
         .iter()
-        .map(|&[score, name]| Ok((name, score::score(score)?)));
+        .map(|&[score, name]| Ok((name, score::score(&mut call.keys, score)?)));
     let (members, mut set) = (members.collect::<Outcome<Vec<_>>>()?, open(call)?);
     if options == Options::default() {
         let added = set.put_all(&mut call.keys, &members)?;

@@ -5,6 +5,7 @@ use crate::arguments::{Args, Keyword, integer, parse_integer};
 use crate::blocking;
 use crate::outcome::{Outcome, SYNTAX, Stop, error, error_from};
 use crate::request::Call;
+use crate::view::REQUEST_WORK_MAX;
 use scatterback_keyspace::Item;
 use scatterback_keyspace::collection::Type;
 use scatterback_keyspace::stream::{History, Stream, StreamEntry, StreamId};
@@ -85,10 +86,9 @@ pub fn xdel(call: &mut Call) -> Outcome {
     if stream.items.exists() {
         let ids = call.args[2..].iter().map(|id| parse_id(id, 0));
         let ids = ids.collect::<Outcome<Vec<_>>>()?;
-        if call.keys.is_recovering() {
-            call.keys
-                .gather(&ids, |keys, &id| stream.ranks(keys, id..=id).map(drop))?;
-        }
+        call.keys.prefetching(|keys| {
+            keys.gather(&ids, |keys, &id| stream.ranks(keys, id..=id).map(drop))
+        })?;
         for id in ids {
             deleted += usize::from(stream.delete(&mut call.keys, id)?);
         }
@@ -407,7 +407,18 @@ impl Options {
                 excess = excess.saturating_sub((gone + excess) % TRIM_STEP);
             }
         }
-        stream.items.remove_range(&mut call.keys, 0..excess)?;
-        Ok(excess)
+        let (keys, items) = (&mut call.keys, &mut stream.items);
+        let may_stop_early = self.is_approximate && self.limit != Some(0) && excess > TRIM_STEP;
+        if !may_stop_early || items.is_cheap_to_keep(keys, len - excess) {
+            return items.remove_range(keys, 0..excess).map(|()| excess);
+        }
+        // What this request cannot afford is left to the next. Each step ends where a trim may.
+        let mut removed = 0;
+        while removed < excess && keys.work_left() > REQUEST_WORK_MAX / 2 {
+            let step = (excess - removed - 1) % TRIM_STEP + 1;
+            items.remove_range(keys, 0..step)?;
+            removed += step;
+        }
+        Ok(removed)
     }
 }

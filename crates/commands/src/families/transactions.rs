@@ -172,7 +172,7 @@ impl Transaction {
     fn dry_run(&self, request: &mut Request) {
         let (arena, work_max) = (request.arena, request.tally.work + DRY_RUN_WORK);
         for queued in &self.queued {
-            if request.tally.work < work_max {
+            if request.tally.work < work_max && !request.shared.timer.deadline().has_passed() {
                 let args = queued.args.iter().map(|arg| &*arena.alloc_slice_copy(arg));
                 lookahead::dry_run(request, arena.alloc_slice_fill_iter(args));
             }
@@ -213,6 +213,7 @@ impl Transaction {
                 }
                 call.reply.array(self.queued.len());
                 self.queued.iter().try_for_each(|queued| {
+                    call.keys.check_deadline()?;
                     let args = queued.args.iter().map(|arg| &*arena.alloc_slice_copy(arg));
                     call.run(queued.run, arena.alloc_slice_fill_iter(args))
                 })

@@ -13,10 +13,12 @@ mod leaving;
 mod maps;
 mod operating;
 mod ordering;
+mod prices;
 mod rig;
 mod saving;
 mod scripts;
 mod slowlog;
+mod time_limit;
 mod torn;
 mod transactions;
 

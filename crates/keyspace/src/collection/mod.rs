@@ -143,17 +143,18 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
         keys: &mut View<'a, 'log>,
         names: impl IntoIterator<Item = &'n [u8]>,
     ) -> Outcome {
-        if !keys.is_recovering() || !self.is_paged() {
+        if !self.is_paged() {
             return Ok(());
         }
-        keys.gather(names, |keys, name| {
+        let visit = |keys: &mut View<'a, 'log>, name| {
             if let Some(value) = self.get(keys, name)?
                 && self.of.trees().len() > 1
             {
                 self.rank(keys, self.of.ranked().order.key(Item { name, value }))?;
             }
             Ok(())
-        })
+        };
+        keys.prefetching(|keys| keys.gather(names, visit))
     }
 
     /// The items with these ranks, as far as there are any.
@@ -384,11 +385,10 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
                 kept.append(&mut self.range(keys, ranks.end..len)?);
                 return self.rebuild(keys, kept);
             }
-            if keys.is_recovering() {
-                let doomed = self.range(keys, ranks.clone())?;
-                if self.of.trees().len() > 1 {
-                    self.prefetch(keys, doomed.iter().map(|item| item.name))?;
-                }
+            let mut doomed = Vec::new();
+            keys.prefetching(|keys| self.range(keys, ranks.clone()).map(|it| doomed = it))?;
+            if self.of.trees().len() > 1 {
+                self.prefetch(keys, doomed.iter().map(|item| item.name))?;
             }
             while !ranks.is_empty() {
                 match self.splice(keys, ranks.start, ranks.end - ranks.start, &[])? {
@@ -399,6 +399,11 @@ impl<'a: 'log, 'log> Collection<'a, 'log> {
             }
             Ok(())
         })
+    }
+
+    /// Whether removing all but so many neighbouring items costs no more than building those anew.
+    pub fn is_cheap_to_keep(&self, keys: &View, kept: u64) -> bool {
+        self.size(keys).is_cheaper_to_keep(kept)
     }
 
     /// Removes the items with other ranks than these.

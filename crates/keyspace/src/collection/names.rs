@@ -24,12 +24,17 @@ pub fn remove_duplicates(items: &mut Vec<Item>) {
     let mut sorted: Vec<(u64, usize)> = items.iter().enumerate().map(hash).collect();
     sorted.sort_unstable();
     let mut is_repeat = vec![false; items.len()];
+    // The hash's key is known, so a client can find a few names that collide, and repeat them.
+    let mut firsts: Vec<usize> = Vec::new();
     for alike in sorted.chunk_by(|a, b| a.0 == b.0) {
-        for (position, &(_, later)) in alike.iter().enumerate() {
-            let has_same_name =
-                |&&(_, first): &&(u64, usize)| items[first].name == items[later].name;
-            if let Some(&(_, first)) = alike[..position].iter().find(has_same_name) {
-                (items[first].value, is_repeat[later]) = (items[later].value, true);
+        firsts.clear();
+        for &(_, later) in alike {
+            match firsts
+                .iter()
+                .find(|&&it| items[it].name == items[later].name)
+            {
+                Some(&first) => (items[first].value, is_repeat[later]) = (items[later].value, true),
+                None => firsts.push(later),
             }
         }
     }

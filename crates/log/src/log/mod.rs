@@ -125,9 +125,15 @@ impl Log {
         self.store.get(slot, key).map(Encoded::decode)
     }
 
-    /// As [`Self::get`], if the log ended with its last saved record.
-    pub fn get_saved(&self, slot: Slot, key: &[u8]) -> Result<Option<Entry<'_>>, Superseded> {
-        self.tail.get_saved(&self.store, slot, key)
+    /// As [`Self::get`], if the log ended with its last saved record. Adds to `steps` for each
+    /// unsaved entry of the key that it passes over.
+    pub fn get_saved(
+        &self,
+        slot: Slot,
+        key: &[u8],
+        steps: &mut usize,
+    ) -> Result<Option<Entry<'_>>, Superseded> {
+        self.tail.get_saved(&self.store, slot, key, steps)
     }
 
     /// Notes that a request whose reply waits for the log has read or written a value that expires

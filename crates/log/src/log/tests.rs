@@ -58,7 +58,7 @@ fn merge_first_buffer(log: &mut Log) {
 #[test]
 fn a_damaged_entry_is_neither_read_nor_taken_for_absent() {
     each_flip_stops(|log| _ = log.get(slot(), VICTIM.key));
-    each_flip_stops(|log| _ = log.get_saved(slot(), VICTIM.key));
+    each_flip_stops(|log| _ = log.get_saved(slot(), VICTIM.key, &mut 0));
     each_flip_stops(|log| _ = log.scan(slot(), 0, usize::MAX, |_| ()));
 }
 

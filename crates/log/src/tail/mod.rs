@@ -102,9 +102,10 @@ impl Tail {
         store: &'a Store,
         slot: Slot,
         key: &[u8],
+        steps: &mut usize,
     ) -> Result<Option<Entry<'a>>, Superseded> {
         match store.locate(slot, key) {
-            Some(newest) => self.undo.last_saved(store, newest),
+            Some(newest) => self.undo.last_saved(store, newest, steps),
             None => Ok(None),
         }
     }
@@ -139,7 +140,7 @@ mod tests {
     use crate::fixture::{ASSIGNMENT, Fixture, SLOT, string};
 
     fn saved(it: &Fixture) -> Result<Option<&[u8]>, Superseded> {
-        let entry = it.tail.get_saved(&it.store, SLOT, b"key")?;
+        let entry = it.tail.get_saved(&it.store, SLOT, b"key", &mut 0)?;
         Ok(entry.map(|entry| entry.value))
     }
 

@@ -80,15 +80,18 @@ impl UndoLog {
         &self,
         store: &'a Store,
         mut location: Location,
+        steps: &mut usize,
     ) -> Result<Option<Entry<'a>>, Superseded> {
         let is_unmoved = |buffer, compactions| {
             let buffer = store.buffers().get(buffer);
             buffer.is_some_and(|it| it.compactions() == compactions && !it.is_being_cleaned())
         };
         for _ in 0..STEPS_BACK_MAX {
-            let entry = store.entry(location).verified();
+            // An entry that is passed over is not checked. If its number were damaged, no note would
+            // match it, and so it would be checked as the one to return.
+            let entry = store.entry(location);
             match self.before(entry.seq(), location) {
-                None => return Ok(Some(entry.decode())),
+                None => return Ok(Some(entry.verified().decode())),
                 Some(Before::Nothing) => return Ok(None),
                 Some(Before::Entry {
                     location: earlier,
@@ -97,6 +100,7 @@ impl UndoLog {
                 }) if is_unmoved(buffer, compactions) => location = earlier,
                 Some(_) => break,
             }
+            *steps += 1;
         }
         Err(Superseded)
     }

@@ -89,7 +89,7 @@ fn stringify(vm: &mut Vm, args: Args) -> Run {
             Value::Number(number)
                 if number == 0.0 || number::as_small_integer(number).is_none() =>
             {
-                vm.heap.meter.charge(number::PRINTING_WORK / 2)?;
+                vm.heap.meter.charge(number::printing_work(number))?;
                 vm.heap.new_str(number::shortest(number).as_bytes())?
             }
             other => operators::to_str(vm, other)?

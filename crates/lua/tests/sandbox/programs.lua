@@ -4,6 +4,22 @@
 local function fib(n) if n < 2 then return n end return fib(n - 1) + fib(n - 2) end
 return fib(15)
 
+local t, n = {1, 2, 3, a = 1, b = 2}, 0
+table.foreach(t, function(k) t[k] = nil n = n + 1 end)
+return n
+
+local mode = cjson.encode_invalid_numbers('null')
+local json = cjson.encode({1 / 0})
+return {mode, json, tostring(cjson.encode_invalid_numbers(false))}
+
+local numbers = {tonumber('20000000000001F', 16), 0x20000000000001F, 0x2000000000000100000001, tonumber(('z'):rep(20), 36)}
+return string.format('%.0f %.0f %.0f %.0f', unpack(numbers))
+
+local arg = 1
+local function old(first, ...) return {arg.n, #arg, arg[1]} end
+local function new(...) return {type(arg), ...} end
+return {old(1, 2, nil, 4), old(), new(7), arg}
+
 local counters = {}
 for i = 1, 3 do counters[i] = function() i = i + 1 return i end end
 return {counters[1](), counters[1](), counters[2](), counters[3]()}

@@ -1,6 +1,6 @@
 //! Runs scripts against a server that answers `PONG` to everything but `holes`.
 
-use scatterback_lua::{Answer, CompileError, Halt, Invocation, Sandbox, Script, Server};
+use scatterback_lua::{Answer, CompileError, Deadline, Halt, Invocation, Sandbox, Script, Server};
 
 /// As much as the client port gives one request.
 pub const WORK_MAX: usize = 64 << 20;
@@ -23,7 +23,7 @@ impl Server for Pong {
 
 /// The reply with a space for each line's end, and the work done.
 pub fn run(sandbox: &mut Sandbox, source: &[u8], work_max: usize) -> (Result<String, Halt>, usize) {
-    let script = match Script::compile(source, work_max) {
+    let script = match Script::compile(source, work_max, Deadline::default()) {
         (Ok(script), _) => script,
         (Err(CompileError::Syntax(why)), work) => return (Ok(why), work),
         (Err(CompileError::Halt(halt)), work) => return (Err(halt), work),
@@ -34,6 +34,7 @@ pub fn run(sandbox: &mut Sandbox, source: &[u8], work_max: usize) -> (Result<Str
         resp3: false,
         seed: 1,
         work_max,
+        deadline: Deadline::default(),
     };
     let mut reply = Vec::new();
     let (outcome, work) = sandbox.run(&script, invocation, &mut Pong, &mut reply);

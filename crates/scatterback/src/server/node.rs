@@ -5,7 +5,7 @@ use crate::flags::{self, Choice, Durability};
 use crate::users;
 use clap::Args;
 use clap::builder::NonEmptyStringValueParser;
-use scatterback_commands::User;
+use scatterback_commands::{TimeLimit, User};
 use scatterback_node::{Config, Node};
 use scatterback_probes::Stopwatch;
 use scatterback_protocol::exit::Watch;
@@ -20,6 +20,8 @@ use std::time::Duration;
 const USERS_PAUSE: Duration = Duration::from_millis(250);
 /// Both threads wait awake, and the disk's workers and the kernel need cores too.
 const CORES_FOR_TWO_THREADS: usize = 4;
+/// The largest requests that the limit on work allows take up to a third of this.
+const REQUEST_TIME_MIN: Duration = Duration::from_millis(150);
 
 #[derive(Args)]
 pub struct Flags {
@@ -69,6 +71,10 @@ pub struct Flags {
     /// copied again
     #[arg(long, value_name = "TIME", default_value = "15s", value_parser = humantime::parse_duration)]
     repair_delay: Duration,
+    /// The processor time after which a request is refused, however little work it has been charged;
+    /// 0s is no limit [default: 150ms, or 3/7 of --failure-timeout if that is more]
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    request_time_limit: Option<Duration>,
     /// Start as a backup only. The node takes no slots until some master dies, or the last node
     /// that started with slots leaves
     #[arg(long)]
@@ -154,6 +160,12 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
     } else {
         scatterback_runtime::take_short_turns();
     }
+    let per_request = (flags.request_time_limit)
+        .unwrap_or((common.timing().failure_timeout * 3 / 7).max(REQUEST_TIME_MIN));
+    let time_limit = (!per_request.is_zero()).then_some(TimeLimit {
+        clock: clock::processor_time,
+        per_request,
+    });
     let mut node = Node::new(Config {
         profile: profile.clone(),
         coordinators: flags.coordinators,
@@ -175,6 +187,7 @@ pub fn run(flags: Flags) -> anyhow::Result<()> {
         clients: scatterback_commands::Config {
             allow_flush: flags.allow_flush,
             users: users.to_vec(),
+            time_limit,
             ..Default::default()
         },
     });

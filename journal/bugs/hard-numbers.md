@@ -1,0 +1,22 @@
+# Numbers that are slow to parse held a node for seconds
+
+**State:** fixed.
+
+**How it showed.** A read-only script of 186 bytes took 5.6 s, and through the proxy had five or six of six nodes
+declared dead (`security/hard_numbers`, `commands/poison_score_parsing`, and the audit's `costly-requests`).
+
+**Cause.** A number of more than 19 digits that lies almost between two doubles takes the standard library up to 18 µs.
+Weights, bounds, timeouts, the numerals of scripts and `RESTORE` charged nothing for that, and `ZADD` and `SORT` too
+little.
+
+**Fix.** There is one price, `rounding_work`, which grows with the digits and the exponent. Commands can parse a double
+only through a function that charges it, and Lua and the RDB reader use the same price. Reading ahead, which no request
+pays for, leaves such numbers alone. Behind all prices there is now [a limit on processor
+time](../expensive-requests.md#the-limit-on-processor-time).
+
+**Test.** `numbers_that_are_hard_to_parse_are_charged` in [`prices.rs`](../../crates/commands/tests/port/prices.rs). The
+limit is tested in [`time_limit.rs`](../../crates/commands/tests/port/time_limit.rs), where look-ups are made slow on
+purpose, and on real processes by `a_request_is_refused_once_it_has_had_its_processor_time`.
+
+**Cost.** A request may have only about 1,000 numbers of over 19 digits with extreme exponents. The limit on time costs
+each request a reading of the coarse clock.
