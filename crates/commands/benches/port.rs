@@ -1,12 +1,21 @@
 //! What requests cost without a network or backups: `cargo bench -p scatterback-commands`. An argument
-//! picks one group: `strings`, `hashes`, `board` or `queue`.
+//! picks one group: `strings`, `hashes`, `board`, `queue` or `time-limit`.
 
 #[expect(dead_code, reason = "the tests use more of it")]
 #[path = "../tests/port/rig.rs"]
 mod rig;
 
+#[allow(
+    dead_code,
+    unused_imports,
+    reason = "only the driver's processor time is needed"
+)]
+#[path = "../../runtime/src/clock.rs"]
+mod clock;
+
 use fastrand::Rng;
 use rig::{Rig, START_MS, encode};
+use scatterback_commands::{Config, TimeLimit};
 use scatterback_protocol::machine::{ClientId, ClientPort};
 use std::time::{Duration, Instant};
 
@@ -21,6 +30,7 @@ fn main() {
         ("hashes", hashes),
         ("board", board),
         ("queue", queue),
+        ("time-limit", time_limit),
     ] {
         if only.as_ref().is_none_or(|only| only == name) {
             measure();
@@ -76,6 +86,25 @@ fn strings() {
         16,
         once,
     );
+}
+
+/// What the limit on processor time costs the cheapest request.
+fn time_limit() {
+    let limit = TimeLimit {
+        clock: clock::processor_time,
+        per_request: Duration::from_millis(150),
+    };
+    for depth in [1, 16] {
+        for (name, time_limit) in [("without", None), ("with", Some(limit))].repeat(3) {
+            let mut rig = Rig::with(Config {
+                time_limit,
+                ..Config::default()
+            });
+            rig.ask("SET key value");
+            let title = format!("GET, {depth} at a time, {name} the limit");
+            run(&mut rig, &title, KEYS, depth, |_| "GET key".into());
+        }
+    }
 }
 
 fn hashes() {
